@@ -1,0 +1,1 @@
+//! The requests and answers of Keyturn's HTTP API.

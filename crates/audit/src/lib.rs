@@ -1,0 +1,1 @@
+//! Exports and audits the history of a Keyturn network.

@@ -1,0 +1,148 @@
+//! The genesis of a network.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_crypto::{Domain, Hash, Keys, ProtocolVersion, Signable, Signatures, Signer, Suite};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Amount, Committee, Epochs, FORMAT_VERSION, Height, Member, Rejection, Roster, ValidatorId,
+    Weight,
+};
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Genesis {
+    pub format: u16,
+    pub name: String,
+    /// Milliseconds since 1970.
+    pub time_ms: u64,
+    pub epoch_blocks: u64,
+    pub block_ms: u32,
+    /// How far ahead a transfer may expire, and for how long its reference is then held.
+    pub window_blocks: u64,
+    /// The most bytes of batches that a proposal may name.
+    pub max_block_bytes: u32,
+    pub version: ProtocolVersion,
+    pub suite: Suite,
+    /// A founder's id is its place in this list.
+    pub validators: Vec<Founder>,
+    pub accounts: Allocation,
+}
+
+/// A validator of the first committee.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Founder {
+    pub operator: String,
+    pub weight: Weight,
+    pub keys: Keys,
+    /// By `keys`, over the network's name, `operator`, `weight` and `keys`.
+    pub proof: Signatures,
+}
+
+/// The first accounts. Genesis holds only their root, so it stays small with millions of them.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct Allocation {
+    pub count: u64,
+    pub supply: Amount,
+    pub root: Hash,
+}
+
+#[derive(BorshSerialize)]
+struct Founding<'a>(&'a str, Weight, &'a Keys);
+
+impl Signable for Founding<'_> {
+    const DOMAIN: Domain = Domain::new("keyturn/1/founder");
+}
+
+/// Proofs inside genesis cannot bind its hash, so they bind this.
+fn name_hash(network_name: &str) -> Hash {
+    Hash::of(Domain::new("keyturn/1/name"), network_name)
+}
+
+impl Founder {
+    pub fn sign(network_name: &str, operator: String, weight: Weight, signer: &Signer) -> Self {
+        let keys = signer.keys();
+        let proof = signer.sign(&name_hash(network_name), &Founding(&operator, weight, &keys));
+        Self { operator, weight, keys, proof }
+    }
+
+    pub fn verify(&self, network_name: &str) -> Result<(), keyturn_crypto::SignatureError> {
+        let founding = Founding(&self.operator, self.weight, &self.keys);
+        self.keys.verify(&name_hash(network_name), &founding, &self.proof)
+    }
+}
+
+impl Genesis {
+    /// A classical network of protocol version 1, with the production settings.
+    pub fn new(name: String, time_ms: u64, validators: Vec<Founder>, accounts: Allocation) -> Self {
+        Self {
+            format: FORMAT_VERSION,
+            name,
+            time_ms,
+            epoch_blocks: 7200,
+            block_ms: 500,
+            window_blocks: 1200,
+            max_block_bytes: 32 << 20,
+            version: ProtocolVersion::FIRST,
+            suite: Suite::CLASSICAL,
+            validators,
+            accounts,
+        }
+    }
+
+    pub fn hash(&self) -> Hash {
+        Hash::of(Domain::new("keyturn/1/genesis"), self)
+    }
+
+    pub fn epochs(&self) -> Epochs {
+        Epochs(self.epoch_blocks)
+    }
+
+    pub fn committee(&self) -> Committee {
+        let member = |(id, founder): (u32, &Founder)| Member {
+            id: ValidatorId(id),
+            operator: founder.operator.clone(),
+            weight: founder.weight,
+            keys: founder.keys.clone(),
+        };
+        Committee::new(Roster {
+            number: 0,
+            first_height: Height::GENESIS,
+            version: self.version,
+            suite: self.suite,
+            members: (0..).zip(&self.validators).map(member).collect(),
+        })
+    }
+
+    pub fn check(&self) -> Result<(), Rejection> {
+        if self.format != FORMAT_VERSION {
+            return Err(Rejection::UnknownFormat(self.format));
+        }
+        for (field, value, least, most) in [
+            ("epoch_blocks", self.epoch_blocks, 10, 100_000),
+            ("block_ms", self.block_ms.into(), 20, 60_000),
+            ("window_blocks", self.window_blocks, 10, 100_000),
+            ("max_block_bytes", self.max_block_bytes.into(), 1 << 20, 64 << 20),
+            ("the number of validators", self.validators.len() as u64, 1, 1024),
+        ] {
+            if !(least..=most).contains(&value) {
+                let range = format!("{field} is {value}, and must be from {least} to {most}");
+                return Err(Rejection::Genesis(range));
+            }
+        }
+        if !Member::is_name(&self.name) {
+            return Err(Rejection::Genesis("name must be 1 to 64 bytes of text".to_owned()));
+        }
+        let committee = self.committee();
+        committee.check()?;
+        for (member, founder) in committee.members.iter().zip(&self.validators) {
+            committee.signer(member.id)?;
+            founder.verify(&self.name).map_err(|error| Rejection::Signature(member.id, error))?;
+        }
+        Ok(())
+    }
+}

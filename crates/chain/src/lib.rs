@@ -1,0 +1,40 @@
+//! All that a light client needs: headers, the schedule, certificates and proofs. It does no I/O.
+//!
+//! [`Schedule`] is the one function from a height to its committee, and the only source of a
+//! [`Verified`] vote, certificate or header.
+
+mod body;
+mod certificate;
+mod committee;
+pub mod control;
+mod encoding;
+mod evidence;
+mod genesis;
+mod header;
+mod history;
+pub mod merkle;
+mod receipt;
+mod rejection;
+mod run;
+mod schedule;
+mod transfer;
+mod units;
+mod vote;
+
+pub use body::{Body, Contents, Posting, Tree};
+pub use certificate::Certificate;
+pub use committee::{Committee, Member, Roster, check_ratchet};
+pub use encoding::{FORMAT_VERSION, decode, encode};
+pub use evidence::{Ancestry, Evidence};
+pub use genesis::{Allocation, Founder, Genesis};
+pub use header::{Header, StoredHeader};
+pub use history::{EpochCursor, History};
+pub use receipt::Receipt;
+pub use rejection::Rejection;
+pub use run::{CheckedRun, HeaderRun};
+pub use schedule::{Era, Handover, Schedule, Verified};
+pub use transfer::{
+    AccountId, Action, Order, Outcome, Reason, Reference, Rekeying, Transfer, TransferId,
+};
+pub use units::{Amount, Epochs, Height, Round, ValidatorId, Weight};
+pub use vote::{Ballot, Statement, Vote};

@@ -1,0 +1,118 @@
+//! RFC 9162 Merkle trees.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_crypto::Hash;
+
+use crate::Rejection;
+
+/// The hash of the leaf whose data is `value`'s canonical encoding.
+pub fn leaf<T: BorshSerialize + ?Sized>(value: &T) -> Hash {
+    Hash::prefixed(0, value)
+}
+
+pub fn node(left: &Hash, right: &Hash) -> Hash {
+    let mut bytes = [1; 65];
+    bytes[1..33].copy_from_slice(&left.0);
+    bytes[33..].copy_from_slice(&right.0);
+    Hash::raw(&bytes)
+}
+
+pub fn empty_root() -> Hash {
+    Hash::raw(&[])
+}
+
+/// The root over leaf hashes.
+pub fn root(leaves: impl IntoIterator<Item = Hash>) -> Hash {
+    leaves.into_iter().collect::<Frontier>().root()
+}
+
+/// The root that `path` leads to from leaf `index` of a tree of `size` leaves (RFC 9162, 2.1.3.2).
+pub fn climb(leaf: Hash, index: u64, size: u64, path: &[Hash]) -> Result<Hash, Rejection> {
+    if index >= size {
+        return Err(Rejection::Path);
+    }
+    let (mut hash, mut index, mut last) = (leaf, index, size - 1);
+    let mut path = path.iter();
+    while last > 0 {
+        if index % 2 == 1 {
+            hash = node(path.next().ok_or(Rejection::Path)?, &hash);
+        } else if index < last {
+            hash = node(&hash, path.next().ok_or(Rejection::Path)?);
+        }
+        index /= 2;
+        last /= 2;
+    }
+    if path.next().is_some() { Err(Rejection::Path) } else { Ok(hash) }
+}
+
+/// Checks that `path` leads from leaf `index` of `size` leaves to `root`.
+pub fn verify(
+    leaf: Hash,
+    index: u64,
+    size: u64,
+    path: &[Hash],
+    root: &Hash,
+) -> Result<(), Rejection> {
+    if climb(leaf, index, size, path)? == *root { Ok(()) } else { Err(Rejection::Path) }
+}
+
+/// The right edge of a growing tree: enough to append and to give the root.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Frontier {
+    size: u64,
+    peaks: Vec<Hash>,
+}
+
+impl Frontier {
+    pub fn size(&self) -> u64 {
+        self.size
+    }
+
+    pub fn push(&mut self, leaf: Hash) {
+        let merged = self.peaks.len().saturating_sub(self.size.trailing_ones() as usize);
+        let peak = self.peaks.drain(merged..).rfold(leaf, |right, left| node(&left, &right));
+        self.peaks.push(peak);
+        self.size += 1;
+    }
+
+    pub fn root(&self) -> Hash {
+        let peaks = self.peaks.iter().rev().copied();
+        peaks.reduce(|right, left| node(&left, &right)).unwrap_or_else(empty_root)
+    }
+}
+
+impl FromIterator<Hash> for Frontier {
+    fn from_iter<I: IntoIterator<Item = Hash>>(leaves: I) -> Self {
+        let mut frontier = Self::default();
+        leaves.into_iter().for_each(|leaf| frontier.push(leaf));
+        frontier
+    }
+}
+
+/// A whole tree, from which paths are read.
+#[derive(Debug, Clone)]
+pub struct Levels(Vec<Vec<Hash>>);
+
+impl Levels {
+    pub fn new(leaves: Vec<Hash>) -> Self {
+        let mut levels = vec![leaves];
+        while let Some(level) = levels.last().filter(|level| level.len() > 1) {
+            let parent = |pair: &[Hash]| pair.get(1).map_or(pair[0], |right| node(&pair[0], right));
+            levels.push(level.chunks(2).map(parent).collect());
+        }
+        Self(levels)
+    }
+
+    pub fn size(&self) -> u64 {
+        self.0[0].len() as u64
+    }
+
+    pub fn root(&self) -> Hash {
+        self.0.last().and_then(|top| top.first().copied()).unwrap_or_else(empty_root)
+    }
+
+    pub fn path(&self, index: usize) -> Vec<Hash> {
+        let siblings = self.0.iter().enumerate().map(|(up, level)| level.get((index >> up) ^ 1));
+        siblings.flatten().copied().collect()
+    }
+}

@@ -1,0 +1,155 @@
+//! Transfers: everything that an account signs.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_crypto::{Domain, Hash, Keys, Signable, Signatures, Signer, hex_bytes};
+use serde::{Deserialize, Serialize};
+
+use crate::{Amount, Height};
+
+hex_bytes!(
+    /// Names an account. It comes from the account's first keys, and outlives them.
+    AccountId,
+    32
+);
+hex_bytes!(
+    /// Chosen by the sender. Attempts at one payment share it, so at most one takes effect.
+    Reference,
+    16
+);
+hex_bytes!(
+    /// An order's hash, with its first eight bytes replaced by its last valid height. So an id tells
+    /// which blocks can hold it, and no index over all of history is needed.
+    TransferId,
+    32
+);
+
+impl AccountId {
+    pub fn of(first_keys: &Keys) -> Self {
+        Self(Hash::of(Domain::new("keyturn/1/account"), first_keys).0)
+    }
+}
+
+impl TransferId {
+    pub fn last_valid(&self) -> Height {
+        Height(u64::from_be_bytes(*self.0.first_chunk().expect("an id has 32 bytes")))
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Action {
+    Pay {
+        receiver: AccountId,
+        amount: Amount,
+    },
+    /// Opens the account of `keys`, and pays it `amount`.
+    Open {
+        keys: Keys,
+        amount: Amount,
+    },
+    /// Replaces the sender's keys from the next block on. `proof` is the new keys' [`Rekeying`].
+    Rekey {
+        keys: Keys,
+        proof: Signatures,
+    },
+}
+
+/// What new keys sign, to show that the account's owner holds them.
+#[derive(BorshSerialize)]
+pub struct Rekeying<'a> {
+    pub account: AccountId,
+    pub reference: Reference,
+    pub keys: &'a Keys,
+}
+
+impl Signable for Rekeying<'_> {
+    const DOMAIN: Domain = Domain::new("keyturn/1/rekey");
+}
+
+/// The signed part of a transfer.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Order {
+    pub sender: AccountId,
+    pub reference: Reference,
+    pub last_valid: Height,
+    pub action: Action,
+}
+
+impl Signable for Order {
+    const DOMAIN: Domain = Domain::new("keyturn/1/transfer");
+}
+
+impl Order {
+    pub fn id(&self) -> TransferId {
+        let Self { sender, reference, last_valid, action } = self;
+        let domain = Domain::new("keyturn/1/transfer-id");
+        let Hash(mut id) = match action {
+            // A proof is a signature, and no id depends on one.
+            Action::Rekey { keys, .. } => {
+                let bare = Action::Rekey { keys: keys.clone(), proof: Signatures::default() };
+                Hash::of(domain, &(sender, reference, last_valid, bare))
+            }
+            _ => Hash::of(domain, self),
+        };
+        id[..8].copy_from_slice(&last_valid.0.to_be_bytes());
+        TransferId(id)
+    }
+
+    /// Whether `other` is an attempt at the same payment: alike in all but expiry and signatures.
+    pub fn is_same_payment(&self, other: &Self) -> bool {
+        let same_action = match (&self.action, &other.action) {
+            (Action::Rekey { keys, .. }, Action::Rekey { keys: others, .. }) => keys == others,
+            (action, others) => action == others,
+        };
+        same_action && (self.sender, self.reference) == (other.sender, other.reference)
+    }
+
+    pub fn sign(self, network: &Hash, signer: &Signer) -> Transfer {
+        Transfer { signatures: signer.sign(network, &self), order: self }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Transfer {
+    pub order: Order,
+    pub signatures: Signatures,
+}
+
+impl Transfer {
+    /// The longest encoding of a transfer. A longer one is malformed.
+    pub const MAX_BYTES: usize = 32 * 1024;
+}
+
+/// The one final outcome of a transfer that was not dropped.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Outcome {
+    Settled,
+    Rejected(Reason),
+}
+
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    thiserror::Error,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Reason {
+    #[error("the sender's balance is too low")]
+    InsufficientFunds,
+    #[error("the receiver has no account")]
+    UnknownReceiver,
+    #[error("the amount is zero")]
+    ZeroAmount,
+    #[error("the account is already open")]
+    AccountExists,
+    #[error("a key is malformed, weak or of a scheme outside the protocol version")]
+    BadKeys,
+    #[error("the new keys' proof of possession is not valid")]
+    BadProof,
+}

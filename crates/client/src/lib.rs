@@ -1,0 +1,1 @@
+//! Submits transfers to a Keyturn network and verifies its answers.

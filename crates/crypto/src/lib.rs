@@ -1,0 +1,26 @@
+//! Keyturn's signature schemes, suites and keys.
+//!
+//! Schemes are run-time values in one [registry]. Everything is signed through a [`Signer`] and
+//! verified through [`Checks`], which bind the kind of statement, the network and the suite.
+
+mod checks;
+mod hash;
+mod keys;
+pub mod registry;
+mod schemes;
+mod secret;
+mod statement;
+mod suite;
+mod text;
+
+pub use checks::{Checks, SignatureError};
+pub use hash::{Domain, Hash};
+pub use keys::{KeyError, Keys, PublicKey};
+pub use registry::{ProtocolVersion, Scheme};
+pub use secret::{Keyring, MissingKey, SecretKey, Seed, Signer};
+pub use statement::{Signable, Signatures, signed_bytes};
+pub use suite::{Suite, SuiteError};
+pub use text::{HexError, parse_hex};
+
+#[doc(hidden)]
+pub use {hex, serde};

@@ -1,0 +1,151 @@
+//! The one table of signature schemes.
+
+use std::cell::Cell;
+use std::fmt;
+use std::str::FromStr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::schemes::{ed25519, ml_dsa_65};
+use crate::{Seed, SuiteError};
+
+const REGISTRY: &[Entry] = &[ed25519::ENTRY, ml_dsa_65::ENTRY];
+
+/// A scheme's permanent id. Any id decodes, so that every binary refuses an unknown one alike.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Scheme(pub u8);
+
+/// Fixes the rules and the list of usable schemes.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct ProtocolVersion(pub u16);
+
+/// One row of the registry.
+pub struct Entry {
+    pub scheme: Scheme,
+    pub name: &'static str,
+    /// The first protocol version in which the scheme is usable.
+    pub since: ProtocolVersion,
+    /// The NIST post-quantum category, or 0 for a classical scheme.
+    pub strength: u8,
+    /// The algorithm's identifier in PKCS#8 files.
+    pub oid: &'static str,
+    pub algorithm: &'static dyn Algorithm,
+}
+
+/// One signature to check.
+#[derive(Clone, Copy)]
+pub struct Claim<'a> {
+    pub key: &'a [u8],
+    pub message: &'a [u8],
+    pub signature: &'a [u8],
+}
+
+/// A scheme's implementation.
+pub trait Algorithm: Sync {
+    fn signature_len(&self) -> usize;
+
+    /// Whether `key` is well formed, and binds a signature to its holder.
+    fn accepts_key(&self, key: &[u8]) -> bool;
+
+    /// Expands a seed into the public key and its private half.
+    fn expand(&self, seed: &Seed) -> (Vec<u8>, Box<dyn Sign>);
+
+    fn verify(&self, claim: Claim<'_>) -> bool;
+
+    /// One verdict a claim, each the same as [`Self::verify`] gives.
+    fn verify_each(&self, claims: &[Claim<'_>]) -> Vec<bool> {
+        claims.iter().map(|&claim| self.verify(claim)).collect()
+    }
+}
+
+/// A private key in the form that its library signs with.
+pub trait Sign: Send + Sync {
+    fn sign(&self, message: &[u8]) -> Vec<u8>;
+}
+
+impl ProtocolVersion {
+    pub const FIRST: Self = Self(1);
+
+    /// The newest version that this binary can run.
+    pub fn newest() -> Self {
+        REGISTRY.iter().map(|entry| entry.since).fold(Self::FIRST, Self::max)
+    }
+
+    pub fn allows(self, scheme: Scheme) -> bool {
+        scheme.entry().is_some_and(|entry| entry.since <= self)
+    }
+}
+
+impl Scheme {
+    pub const ED25519: Self = ed25519::ENTRY.scheme;
+    pub const ML_DSA_65: Self = ml_dsa_65::ENTRY.scheme;
+
+    pub fn known() -> impl Iterator<Item = &'static Entry> {
+        REGISTRY.iter()
+    }
+
+    pub fn entry(self) -> Option<&'static Entry> {
+        REGISTRY.iter().find(|entry| entry.scheme == self)
+    }
+
+    pub fn algorithm(self) -> Option<&'static dyn Algorithm> {
+        let entry = self.entry()?;
+        Some(STAND_INS.get().map_or(entry.algorithm, |stand_in| stand_in(self)))
+    }
+}
+
+/// Picks the implementation that stands in for a scheme.
+pub type StandIns = fn(Scheme) -> &'static dyn Algorithm;
+
+thread_local! {
+    static STAND_INS: Cell<Option<StandIns>> = const { Cell::new(None) };
+}
+
+/// Swaps every scheme's implementation on the calling thread alone, or restores the real ones.
+///
+/// This is for the simulator, which brings its own cheap implementations. They have no scheme id,
+/// so no chain can schedule them, and the `keyturn` binary does not contain them.
+#[doc(hidden)]
+pub fn simulate_on_this_thread(stand_ins: Option<StandIns>) {
+    STAND_INS.set(stand_ins);
+}
+
+impl fmt::Display for Scheme {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.entry() {
+            Some(entry) => f.write_str(entry.name),
+            None => write!(f, "scheme-{}", self.0),
+        }
+    }
+}
+
+impl FromStr for Scheme {
+    type Err = SuiteError;
+
+    fn from_str(name: &str) -> Result<Self, SuiteError> {
+        let entry = Self::known().find(|entry| entry.name.eq_ignore_ascii_case(name.trim()));
+        entry.map(|entry| entry.scheme).ok_or_else(|| SuiteError::UnknownName(name.to_owned()))
+    }
+}
+
+crate::serde_as_text!(Scheme);
+
+impl fmt::Display for ProtocolVersion {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}

@@ -1,0 +1,66 @@
+//! Ed25519 under ZIP-215, whose single and batched verdicts agree on every input.
+
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use ed25519_zebra::{Signature, SigningKey, VerificationKeyBytes, batch};
+
+use crate::registry::{Algorithm, Claim, Entry, Sign};
+use crate::{ProtocolVersion, Scheme, Seed};
+
+pub const ENTRY: Entry = Entry {
+    scheme: Scheme(1),
+    name: "ed25519",
+    since: ProtocolVersion(1),
+    strength: 0,
+    oid: "1.3.101.112",
+    algorithm: &Ed25519,
+};
+
+/// Below this many signatures, a batch is no faster than checking each.
+const MIN_BATCH: usize = 3;
+
+struct Ed25519;
+
+impl Algorithm for Ed25519 {
+    fn signature_len(&self) -> usize {
+        Signature::BYTE_SIZE
+    }
+
+    fn accepts_key(&self, key: &[u8]) -> bool {
+        // Anyone can sign for a key of small order.
+        let point = CompressedEdwardsY::from_slice(key).ok().and_then(|key| key.decompress());
+        point.is_some_and(|point| !point.is_small_order() && point.compress().as_bytes() == key)
+    }
+
+    fn expand(&self, seed: &Seed) -> (Vec<u8>, Box<dyn Sign>) {
+        let key = SigningKey::from_bytes(seed);
+        (key.verification_key().as_ref().to_vec(), Box::new(key))
+    }
+
+    fn verify(&self, claim: Claim<'_>) -> bool {
+        item(claim).is_some_and(|item| item.verify_single().is_ok())
+    }
+
+    fn verify_each(&self, claims: &[Claim<'_>]) -> Vec<bool> {
+        if claims.len() >= MIN_BATCH && all_valid(claims) {
+            return vec![true; claims.len()];
+        }
+        claims.iter().map(|&claim| self.verify(claim)).collect()
+    }
+}
+
+fn item(claim: Claim<'_>) -> Option<batch::Item> {
+    let key = VerificationKeyBytes::try_from(claim.key).ok()?;
+    Some((key, Signature::from_slice(claim.signature).ok()?, claim.message).into())
+}
+
+fn all_valid(claims: &[Claim<'_>]) -> bool {
+    let mut verifier = batch::Verifier::new();
+    claims.iter().all(|&claim| item(claim).map(|item| verifier.queue(item)).is_some())
+        && verifier.verify(rand::rng()).is_ok()
+}
+
+impl Sign for SigningKey {
+    fn sign(&self, message: &[u8]) -> Vec<u8> {
+        SigningKey::sign(self, message).to_bytes().to_vec()
+    }
+}

@@ -1,0 +1,5 @@
+//! One file a scheme.
+
+pub mod ed25519;
+mod ml_dsa;
+pub mod ml_dsa_65;

@@ -1,0 +1,38 @@
+//! What a signature covers.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{Domain, Hash, Suite};
+
+/// A kind of statement. No two kinds share a domain.
+pub trait Signable: BorshSerialize {
+    const DOMAIN: Domain;
+}
+
+/// One signer's signatures, end to end in the order of its suite.
+///
+/// They name no scheme: the verifier's suite decides how the bytes split, never the message.
+#[derive(
+    Clone, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Signatures(#[serde(with = "hex")] pub Vec<u8>);
+
+/// The bytes that every scheme of `suite` signs. They name the suite, so a half taken from a hybrid
+/// signature is valid nowhere else.
+pub fn signed_bytes<S: Signable>(network: &Hash, suite: Suite, statement: &S) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(192);
+    S::DOMAIN
+        .write(&mut bytes)
+        .and_then(|()| (network, suite, statement).serialize(&mut bytes))
+        .expect("a vector takes every write");
+    bytes
+}
+
+impl fmt::Debug for Signatures {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Signatures({} bytes)", self.0.len())
+    }
+}

@@ -1,0 +1,3 @@
+//! The Keyturn command line.
+
+fn main() {}

@@ -1,0 +1,3 @@
+//! Keyturn's simulator, fault runs, history generator and benchmarks.
+
+fn main() {}

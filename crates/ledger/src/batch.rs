@@ -1,0 +1,73 @@
+//! Batches: what one lane sends for one block.
+
+use std::io;
+use std::ops::Deref;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_chain::control::Control;
+use keyturn_chain::{Height, Transfer, ValidatorId, encode};
+use keyturn_crypto::{Domain, Hash};
+
+/// Transfers and control messages that nobody has vouched for.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Bundle {
+    pub controls: Vec<Control>,
+    pub transfers: Vec<Transfer>,
+}
+
+/// A bundle with the lane and height that it claims. Its content never makes a block invalid.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Batch {
+    lane: ValidatorId,
+    height: Height,
+    bundle: Bundle,
+    hash: Hash,
+    bytes: u32,
+}
+
+impl Batch {
+    pub fn new(lane: ValidatorId, height: Height, bundle: Bundle) -> Self {
+        let encoded = encode(&(lane, height, &bundle));
+        let hash = Hash::of(Domain::new("keyturn/1/batch"), &encoded);
+        Self { lane, height, bundle, hash, bytes: encoded.len().try_into().unwrap_or(u32::MAX) }
+    }
+
+    pub fn lane(&self) -> ValidatorId {
+        self.lane
+    }
+
+    /// The height that was open when its lane sent it. A slightly later block may include it.
+    pub fn height(&self) -> Height {
+        self.height
+    }
+
+    pub fn hash(&self) -> Hash {
+        self.hash
+    }
+
+    /// The length of its encoding.
+    pub fn bytes(&self) -> u32 {
+        self.bytes
+    }
+}
+
+impl Deref for Batch {
+    type Target = Bundle;
+
+    fn deref(&self) -> &Bundle {
+        &self.bundle
+    }
+}
+
+impl BorshSerialize for Batch {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.lane, self.height, &self.bundle).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Batch {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (lane, height, bundle) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self::new(lane, height, bundle))
+    }
+}

@@ -1,0 +1,1 @@
+//! A Keyturn node: sockets, disks, timers and the HTTP API.

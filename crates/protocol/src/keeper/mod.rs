@@ -1,0 +1,1 @@
+//! Owns the ledger and the chain: executes proposals, commits blocks and catches up.

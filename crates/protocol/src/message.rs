@@ -1,0 +1,97 @@
+//! What nodes say to each other.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_chain::{Certificate, Height, Round, ValidatorId, Vote};
+use keyturn_crypto::Hash;
+use keyturn_ledger::{Batch, Bundle};
+
+use crate::{Answer, Block, Inquiry, sync};
+
+/// The other end of a link. Safety never rests on it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Peer {
+    /// It proved all the keys that the committee holds for it, even if those are not a whole suite.
+    Validator(ValidatorId),
+    /// Anyone else with the right genesis. The number names the link.
+    Guest(u64),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum To {
+    One(Peer),
+    /// Every linked validator, with `first` served before the others.
+    Validators {
+        first: Option<ValidatorId>,
+    },
+    Guests,
+}
+
+#[derive(Debug, Clone)]
+pub struct Outgoing {
+    pub to: To,
+    pub message: Message,
+}
+
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// For the replica.
+    Consensus(Consensus),
+    /// For the sync server.
+    Request(sync::Request),
+    /// For the keeper.
+    Response(sync::Response),
+}
+
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub enum Consensus {
+    Vote(Vote),
+    Proposal(Proposal),
+    /// Pushed by its own lane, or sent by anyone in answer to [`Want::Batches`].
+    Batch(Arc<Batch>),
+    /// Asks the receiver to put these in its own lane.
+    Forward(Bundle),
+    /// Tells a leader which batches the sender holds, by the first bytes of their hashes.
+    Holding {
+        height: Height,
+        batches: Vec<u64>,
+    },
+    Want(Want),
+    Certificate(Arc<Certificate>),
+    Block(Arc<Block>),
+    Inquiry(Inquiry),
+    Answer(Box<Answer>),
+    /// The sender's last committed height, and whether it votes. A clean stop's goodbye is one.
+    Presence {
+        height: Height,
+        voting: bool,
+    },
+}
+
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct Proposal {
+    pub vote: Vote,
+    pub block: Arc<Block>,
+    /// How long after its due time the leader sent this. It is unsigned, and only tunes the pace.
+    pub late_us: u32,
+}
+
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub enum Want {
+    /// The certificates of `height`, but for the rounds whose certificate the asker holds.
+    Certificates {
+        height: Height,
+        prepared: Vec<Round>,
+        skipped: Vec<Round>,
+    },
+    Block(Hash),
+    Batches(Vec<Hash>),
+}
+
+impl Message {
+    /// Whether it is large and can wait, so that a link lets votes overtake it.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self, Self::Response(_) | Self::Consensus(Consensus::Certificate(_)))
+    }
+}

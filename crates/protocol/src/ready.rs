@@ -1,0 +1,108 @@
+//! What the replica asks of its shell, and the one path from a signature to the network.
+
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_chain::{Certificate, Height, Vote};
+use keyturn_ledger::Batch;
+
+use crate::{Block, Check, Event, Input, Outgoing, Task};
+
+/// One entry of the signing record.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Record {
+    /// A vote or proposal of this validator.
+    Signed(Vote),
+    Certificate(Arc<Certificate>),
+    Block(Arc<Block>),
+    /// A batch that a block of this height names.
+    Batch(Height, Arc<Batch>),
+}
+
+impl Record {
+    pub fn height(&self) -> Height {
+        match self {
+            Self::Signed(vote) => vote.statement.height,
+            Self::Certificate(certificate) => certificate.statement.height,
+            Self::Block(block) => block.header.height,
+            Self::Batch(height, _) => *height,
+        }
+    }
+}
+
+/// The signing record as a start finds it.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Recovered {
+    /// In the order of writing. Some may be below the height that was last discarded to.
+    pub records: Vec<Record>,
+    /// A record that was missing or damaged is marked as lost, durably, before it is handed over.
+    pub lost: bool,
+}
+
+/// The durable signing record. Any error stops the node.
+pub trait Log {
+    fn append_and_sync(&mut self, records: &[Record]) -> io::Result<()>;
+
+    /// Sets or clears the mark of a lost record, durably.
+    fn set_lost(&mut self, lost: bool) -> io::Result<()>;
+
+    /// Allows the records below `height` to go, now or later.
+    fn discard_below(&mut self, height: Height) -> io::Result<()>;
+}
+
+/// The replica's requests since the last time that they were taken.
+#[derive(Debug, Default)]
+pub struct Ready {
+    /// For the log's thread, in order.
+    pub gated: Option<Gated>,
+    /// Messages that carry no new signature of this node, to send at once.
+    pub outbox: Vec<Outgoing>,
+    /// For [`Check::run_all`], in any order and on any thread.
+    pub checks: Vec<Check>,
+    /// For the keeper, in order.
+    pub tasks: Vec<Task>,
+    /// For logs and metrics.
+    pub events: Vec<Event>,
+}
+
+/// Records, and the messages that may leave only once those are on disk.
+#[derive(Debug, Default)]
+pub struct Gated {
+    pub(crate) lost: Option<bool>,
+    pub(crate) records: Vec<Record>,
+    pub(crate) discard_below: Option<Height>,
+    pub(crate) outbox: Vec<Outgoing>,
+    pub(crate) own: Vec<Input>,
+}
+
+/// What a synced write lets go: messages to send, and then inputs for the replica.
+#[derive(Debug)]
+pub struct Released {
+    pub outbox: Vec<Outgoing>,
+    pub inputs: Vec<Input>,
+}
+
+impl Gated {
+    /// Adds a later request, so that one sync serves both.
+    pub fn merge(&mut self, later: Self) {
+        self.lost = later.lost.or(self.lost);
+        self.records.extend(later.records);
+        self.discard_below = self.discard_below.max(later.discard_below);
+        self.outbox.extend(later.outbox);
+        self.own.extend(later.own);
+    }
+
+    pub fn persist(self, log: &mut impl Log) -> io::Result<Released> {
+        if let Some(lost) = self.lost {
+            log.set_lost(lost)?;
+        }
+        if !self.records.is_empty() {
+            log.append_and_sync(&self.records)?;
+        }
+        if let Some(height) = self.discard_below {
+            log.discard_below(height)?;
+        }
+        Ok(Released { outbox: self.outbox, inputs: self.own })
+    }
+}

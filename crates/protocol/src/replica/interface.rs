@@ -1,0 +1,95 @@
+//! What a shell gives the replica, and what it can learn from it.
+
+use std::time::Duration;
+
+use keyturn_chain::{Height, Round, ValidatorId, Vote};
+use keyturn_crypto::{Keyring, Scheme};
+use keyturn_ledger::Bundle;
+
+use super::Checked;
+use crate::{Consensus, Done, Peer};
+
+#[derive(Debug, Clone)]
+pub struct Settings {
+    /// The validator that this node runs, or `None` for one that only follows.
+    pub validator: Option<ValidatorId>,
+    pub keyring: Keyring,
+    /// Fresh random bytes for each start.
+    pub nonce: [u8; 16],
+}
+
+#[derive(Debug)]
+pub enum Input {
+    Message(Peer, Consensus),
+    /// A link is up, or a new measure of its round trip is in.
+    Linked(Peer, Duration),
+    /// The last link to this peer is closed.
+    Unlinked(Peer),
+    Checked(Checked),
+    Done(Done),
+    /// Clients' transfers and control messages. Lanes may lose them, so whoever waits for an outcome
+    /// offers them `again` after [`REOFFER_BLOCKS`]; those are never passed on to another lane.
+    Offer {
+        bundle: Bundle,
+        again: bool,
+    },
+    /// The key files changed.
+    Keys(Keyring),
+    /// The operator's decision to resume a node that is [`Standing::HeldBack`].
+    Resume,
+    /// A clean stop: sign nothing more, and say goodbye.
+    Goodbye,
+}
+
+/// The number of commits after which an offer with no outcome counts as lost.
+pub const REOFFER_BLOCKS: u64 = 2;
+
+/// Whether a node votes, and if not, why.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Standing {
+    #[error("voting")]
+    Voting,
+    #[error("catching up")]
+    CatchingUp,
+    #[error("restarted: it signs from height {0} on")]
+    Waiting(Height),
+    #[error(
+        "held back: the chain has stalled and a third of the weight or more has lost its signing \
+         record, so an operator must decide whether to resume"
+    )]
+    HeldBack,
+    #[error("stopped signing: another process signs with this validator's keys")]
+    Twin,
+    #[error("missing key: it has no registered {0} key in the committee")]
+    Unregistered(Scheme),
+    #[error("missing key: it does not hold the private half of its scheduled {0} key")]
+    MissingKey(Scheme),
+    #[error("not a validator of the committee")]
+    NotAMember,
+    #[error("stopping")]
+    Stopping,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Status {
+    pub standing: Standing,
+    /// Until this is true, clients are told "catching up".
+    pub caught_up: bool,
+    pub record_lost: bool,
+    pub open_height: Height,
+    pub round: Round,
+}
+
+#[derive(Debug, Clone)]
+pub enum Event {
+    /// Two conflicting statements of one validator, both verified.
+    Equivocation(Box<[Vote; 2]>),
+    /// This node saw the height's commit certificate form, `delay` after the block was due.
+    Decided { height: Height, round: Round, delay: Duration },
+    /// This node gave up on a round: by its timeout, or early since its leader was gone.
+    Skipped { height: Height, round: Round, leader: ValidatorId, timed_out: bool },
+    /// This many batches of a proposal had to be asked for.
+    Pulled(usize),
+    /// A peer sent something that no honest node sends. The shell may close the link.
+    Misbehaved(Peer, &'static str),
+}

@@ -1,0 +1,13 @@
+//! Fetches history from peers, and serves it to them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    Status,
+}
+
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub enum Response {
+    Unavailable,
+}

@@ -1,0 +1,62 @@
+//! What the replica and the keeper say to each other.
+
+use std::sync::Arc;
+
+use keyturn_chain::control::Control;
+use keyturn_chain::{Certificate, Height, Round, Schedule, Verified};
+use keyturn_crypto::Hash;
+use keyturn_ledger::{Batch, Leaders};
+
+use crate::{Block, Peer};
+
+/// From the replica to the keeper. A task for a height that is not the open one is ignored.
+#[derive(Debug, Clone)]
+pub enum Task {
+    /// Verify this batch's signatures now, since a block will probably name it. It is only a hint.
+    Screen(Arc<Batch>),
+    /// Execute these batches into a new block, with this node's wall clock.
+    Build {
+        height: Height,
+        round: Round,
+        batches: Vec<Arc<Batch>>,
+    },
+    /// Execute a whole block's batches, and say whether that gives exactly its header.
+    Execute {
+        block: Arc<Block>,
+        batches: Vec<Arc<Batch>>,
+    },
+    /// Apply the block and make it durable.
+    Commit {
+        block: Arc<Block>,
+        batches: Vec<Arc<Batch>>,
+        certificate: Arc<Verified<Certificate>>,
+    },
+    /// The peer claims to have committed this height: fetch from it if that is past the tip.
+    PeerAt(Peer, Height),
+    PeerGone(Peer),
+}
+
+/// From the keeper to the replica.
+#[derive(Debug, Clone)]
+pub enum Done {
+    Built(Arc<Block>),
+    Executed {
+        height: Height,
+        block: Hash,
+        valid: bool,
+    },
+    /// The chain is durable up to a new tip, by [`Task::Commit`] or by sync. It may skip heights.
+    Advanced(Arc<Tip>),
+    /// A control message that the node signed by itself, for its lane.
+    Offer(Control),
+}
+
+/// The last committed block, and what follows from it for the open height.
+#[derive(Debug, Clone)]
+pub struct Tip {
+    pub height: Height,
+    pub hash: Hash,
+    /// It holds the open height's committee.
+    pub schedule: Arc<Schedule>,
+    pub leaders: Leaders,
+}

@@ -1,0 +1,1 @@
+//! Keyturn's files: signing record, blocks, archives and snapshots.
