@@ -1,3 +1,3 @@
-//! The Keyturn command line.
-
-fn main() {}
+fn main() -> std::process::ExitCode {
+    keyturn::output::main(keyturn::commands::Command::run)
+}

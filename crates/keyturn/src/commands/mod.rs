@@ -1,0 +1,23 @@
+//! One module for each group of commands.
+
+use crate::failure::Result;
+use crate::output::Report;
+
+/// A settlement network whose validators change signature scheme while the chain runs
+#[derive(Debug, clap::Parser)]
+#[command(name = "keyturn", version)]
+pub enum Command {}
+
+impl Command {
+    pub fn run(self) -> Result<Report> {
+        match self {}
+    }
+}
+
+/// Runs a command's asynchronous part. A node builds its own threads, so `main` starts none.
+pub fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let result = runtime.block_on(work);
+    runtime.shutdown_background();
+    result
+}

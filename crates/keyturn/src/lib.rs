@@ -1,0 +1,10 @@
+//! The `keyturn` command line, as a library so that tools can call its commands in-process.
+
+pub mod commands;
+pub mod failure;
+pub mod files;
+pub mod network;
+pub mod output;
+pub mod table;
+pub mod test_accounts;
+pub mod timeout;

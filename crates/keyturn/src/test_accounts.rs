@@ -1,0 +1,66 @@
+//! A test network's funded accounts, whose keys all derive from one seed file.
+
+use std::path::Path;
+
+use anyhow::Context;
+use keyturn_chain::{AccountId, FORMAT_VERSION, Rejection};
+use keyturn_crypto::{Domain, Hash, Scheme, SecretKey, Signer, Suite};
+use serde::{Deserialize, Serialize};
+
+use crate::failure::{BAD_INPUT, Result, WithCode};
+use crate::files;
+
+/// The seed file's name, beside `network.json`.
+pub const SEED_FILE: &str = "test-accounts.json";
+
+/// Account `index` of genesis has the classical keys of that index.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(tag = "kind", rename = "keyturn-test-accounts")]
+pub struct TestAccounts {
+    format: u16,
+    seed: Hash,
+    pub count: u64,
+}
+
+impl TestAccounts {
+    pub fn new(seed: [u8; 32], count: u64) -> Self {
+        Self { format: FORMAT_VERSION, seed: Hash(seed), count }
+    }
+
+    /// Accounts from a fresh random seed.
+    pub fn generate(count: u64) -> Self {
+        Self::new(rand::random(), count)
+    }
+
+    pub fn read(directory: &Path) -> Result<Self> {
+        let path = directory.join(SEED_FILE);
+        let accounts: Self = files::read_json(&path, "a seed file of test accounts")?;
+        if accounts.format != FORMAT_VERSION {
+            let unknown = Err(Rejection::UnknownFormat(accounts.format));
+            return unknown.with_context(|| path.display().to_string()).code(BAD_INPUT);
+        }
+        Ok(accounts)
+    }
+
+    pub fn write(&self, directory: &Path) -> Result<()> {
+        files::create_private(&directory.join(SEED_FILE), &serde_json::to_vec_pretty(self)?)
+    }
+
+    /// The keys of the funded account `index`.
+    pub fn signer(&self, index: u64) -> Signer {
+        self.signer_of_suite(index, Suite::CLASSICAL)
+    }
+
+    pub fn id(&self, index: u64) -> AccountId {
+        AccountId::of(&self.signer(index).keys())
+    }
+
+    /// Keys of any suite. Only the classical ones have an account in genesis.
+    pub fn signer_of_suite(&self, index: u64, suite: Suite) -> Signer {
+        let secret = |&scheme: &Scheme| {
+            let path = (self.seed, index, suite, scheme);
+            SecretKey::from_seed(scheme, &Hash::of(Domain::new("keyturn/1/test-key"), &path).0)
+        };
+        Signer::new(suite.schemes().iter().map(secret)).expect("one key for each scheme")
+    }
+}
