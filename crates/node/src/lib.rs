@@ -1,1 +1,7 @@
-//! A Keyturn node: sockets, disks, timers and the HTTP API.
+//! A Keyturn node: the sockets, disks, timers and HTTP API around the protocol's state machines.
+
+mod handle;
+pub mod home;
+
+pub use handle::{Command, Counters, Handle, View};
+pub use home::{Config, Home, HomeError};

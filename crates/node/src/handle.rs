@@ -1,0 +1,65 @@
+//! What the API's thread sees of a running node.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use keyturn_chain::{Genesis, ValidatorId};
+use keyturn_ledger::Bundle;
+use keyturn_protocol::{Event, Status};
+use tokio::sync::{broadcast, watch};
+
+use crate::Config;
+
+/// The replica as of its last change of standing, height or round.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct View {
+    pub status: Status,
+    /// The validators whose votes this node has seen lately, itself included.
+    pub voters: Vec<ValidatorId>,
+}
+
+/// Figures of the mesh and the threads, for metrics.
+#[derive(Debug, Default)]
+pub struct Counters {
+    /// Bytes written to and read from peers' sockets, TLS included.
+    pub sent_bytes: AtomicU64,
+    pub received_bytes: AtomicU64,
+    pub sent_messages: AtomicU64,
+    pub received_messages: AtomicU64,
+    /// Messages left out because a queue was full.
+    pub dropped_messages: AtomicU64,
+    /// Links refused or closed for a broken rule or a limit.
+    pub refused_links: AtomicU64,
+    /// Gauges: the validators and the guests that are linked now.
+    pub linked_validators: AtomicU64,
+    pub linked_guests: AtomicU64,
+    /// Syncs of the signing record, and the time that they took.
+    pub log_syncs: AtomicU64,
+    pub log_sync_micros: AtomicU64,
+}
+
+/// A request to the thread that runs the replica.
+#[derive(Debug)]
+pub enum Command {
+    Offer { bundle: Bundle, again: bool },
+}
+
+#[derive(Clone)]
+pub struct Handle {
+    pub genesis: Arc<Genesis>,
+    pub config: Arc<Config>,
+    pub view: watch::Receiver<View>,
+    pub counters: Arc<Counters>,
+    /// Subscribe to hear the replica's events. A receiver that lags loses the oldest.
+    pub events: broadcast::Sender<Event>,
+    /// Never blocks. The caller bounds how much it has on offer.
+    pub commands: Arc<dyn Fn(Command) + Send + Sync>,
+}
+
+impl Handle {
+    /// Hands transfers and control messages to the replica's lane. Each call may wake its thread,
+    /// so offer many at once.
+    pub fn offer(&self, bundle: Bundle, again: bool) {
+        (self.commands)(Command::Offer { bundle, again });
+    }
+}

@@ -1,0 +1,99 @@
+//! `config.toml`: a node's local settings. Nothing in it affects validity.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroUsize;
+use std::{fmt, str::FromStr};
+
+use keyturn_chain::ValidatorId;
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// The validator that this node runs. A node without one only follows and serves.
+    pub validator: Option<ValidatorId>,
+    /// Where it listens for other nodes.
+    pub p2p: SocketAddr,
+    /// Where it listens for HTTP.
+    pub api: SocketAddr,
+    /// The nodes that it dials. The list may name this node too.
+    pub peers: Vec<PeerAddress>,
+    /// The threads that verify and hash transfers.
+    pub workers: NonZeroUsize,
+    pub retention: Retention,
+}
+
+/// What a node keeps beyond headers, seals and committees, which it never prunes.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Retention {
+    /// Keep every block's own certificate, not only those of the last two epochs.
+    pub keep_certificates: bool,
+    /// Keep only this many of the newest bodies. Without it, all are kept.
+    pub body_blocks: Option<u64>,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            validator: None,
+            p2p: (Ipv4Addr::LOCALHOST, 7600).into(),
+            api: (Ipv4Addr::LOCALHOST, 7601).into(),
+            peers: Vec::new(),
+            workers: NonZeroUsize::MIN,
+            retention: Retention::default(),
+        }
+    }
+}
+
+impl Config {
+    /// The base URL at which this machine reaches the node's API.
+    pub fn api_url(&self) -> String {
+        let mut address = self.api;
+        if address.ip().is_unspecified() {
+            address.set_ip(Ipv4Addr::LOCALHOST.into());
+        }
+        format!("http://{address}")
+    }
+}
+
+/// `HOST:PORT`, where the host is an IP address or a name.
+#[derive(Clone, PartialEq, Eq)]
+pub struct PeerAddress(String);
+
+#[derive(Debug, thiserror::Error)]
+#[error("{0:?} is not an address of the form HOST:PORT")]
+pub struct AddressError(String);
+
+impl PeerAddress {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl From<SocketAddr> for PeerAddress {
+    fn from(address: SocketAddr) -> Self {
+        Self(address.to_string())
+    }
+}
+
+impl FromStr for PeerAddress {
+    type Err = AddressError;
+
+    fn from_str(text: &str) -> Result<Self, AddressError> {
+        let is_letter = |letter: char| letter.is_ascii_alphanumeric() || "-._".contains(letter);
+        let is_named = text.split_once(':').is_some_and(|(host, port)| {
+            !host.is_empty() && host.chars().all(is_letter) && port.parse::<u16>().is_ok()
+        });
+        let is_valid = is_named || text.parse::<SocketAddr>().is_ok();
+        if is_valid { Ok(Self(text.to_owned())) } else { Err(AddressError(text.to_owned())) }
+    }
+}
+
+impl fmt::Display for PeerAddress {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&self.0)
+    }
+}
+
+keyturn_crypto::serde_as_text!(PeerAddress);
