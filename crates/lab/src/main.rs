@@ -1,3 +1,3 @@
-//! Keyturn's simulator, fault runs, history generator and benchmarks.
-
-fn main() {}
+fn main() -> std::process::ExitCode {
+    keyturn::output::main(keyturn_lab::Command::run)
+}

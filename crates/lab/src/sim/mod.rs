@@ -1,0 +1,5 @@
+//! The deterministic simulator.
+
+mod command;
+
+pub use command::Args;
