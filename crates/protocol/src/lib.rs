@@ -9,6 +9,7 @@ pub mod keeper;
 mod message;
 mod ready;
 mod replica;
+pub mod storage;
 pub mod sync;
 mod task;
 
