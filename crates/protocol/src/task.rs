@@ -5,7 +5,7 @@ use std::sync::Arc;
 use keyturn_chain::control::Control;
 use keyturn_chain::{Certificate, Height, Round, Schedule, Verified};
 use keyturn_crypto::Hash;
-use keyturn_ledger::{Batch, Leaders};
+use keyturn_ledger::{Batch, Bundle, Leaders};
 
 use crate::{Block, Peer};
 
@@ -14,6 +14,8 @@ use crate::{Block, Peer};
 pub enum Task {
     /// Verify this batch's signatures now, since a block will probably name it. It is only a hint.
     Screen(Arc<Batch>),
+    /// Drop from a peer's forwarded bundle all that this node would not admit from a client.
+    Vet(Bundle),
     /// Execute these batches into a new block, with this node's wall clock.
     Build {
         height: Height,
@@ -39,6 +41,8 @@ pub enum Task {
 /// From the keeper to the replica.
 #[derive(Debug, Clone)]
 pub enum Done {
+    /// What is left of a [`Task::Vet`].
+    Vetted(Bundle),
     Built(Arc<Block>),
     Executed {
         height: Height,
