@@ -46,4 +46,8 @@ pub enum Rejection {
     Path,
     #[error("the block's contents do not match its header")]
     Contents,
+    #[error("the state does not match the header")]
+    State,
+    #[error("invalid statement page: {0}")]
+    StatementPage(&'static str),
 }

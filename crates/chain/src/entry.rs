@@ -1,0 +1,134 @@
+//! Statement entries: what one transfer did to one account.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_crypto::{Domain, Hash};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AccountId, Action, Amount, Body, Height, Order, Outcome, Posting, Reference, Transfer,
+    TransferId,
+};
+
+/// The account's part in a transfer.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Payer,
+    /// It opened the counterparty's account.
+    Opener,
+    /// It replaced its own keys. The amount is zero.
+    Rekeyer,
+    /// It was paid, or opened, by the counterparty.
+    Receiver,
+}
+
+/// A sender gets an entry for every outcome, and a receiver for a settled one. So a payment to
+/// oneself gives two.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Entry {
+    pub height: Height,
+    /// The transfer's place in its block.
+    pub position: u32,
+    pub transfer: TransferId,
+    pub reference: Reference,
+    pub role: Role,
+    pub counterparty: AccountId,
+    /// As ordered. It moved only if the transfer settled.
+    pub amount: Amount,
+    pub outcome: Outcome,
+    /// The account's balance after this entry.
+    pub balance: Amount,
+}
+
+impl Entry {
+    /// The entries of one transfer with their accounts, the sender's first. Their balances are zero,
+    /// since only the account knows them.
+    pub fn of_transfer(
+        height: Height,
+        position: u32,
+        (transfer, order): (TransferId, &Order),
+        outcome: Outcome,
+    ) -> impl Iterator<Item = (AccountId, Self)> + use<> {
+        let (role, counterparty, amount) = order.effect();
+        let (reference, balance) = (order.reference, Amount(0));
+        let sent = Self {
+            height,
+            position,
+            transfer,
+            reference,
+            role,
+            counterparty,
+            amount,
+            outcome,
+            balance,
+        };
+        let received = Self { role: Role::Receiver, counterparty: order.sender, ..sent };
+        let count = 1 + usize::from(outcome == Outcome::Settled && role != Role::Rekeyer);
+        [(order.sender, sent), (counterparty, received)].into_iter().take(count)
+    }
+
+    /// The entries that the block at `height` gives `account`, in order.
+    pub fn of_account(account: &AccountId, height: Height, body: &Body) -> Vec<Self> {
+        let Some((_, posting)) = body.posting(account) else { return Vec::new() };
+        let mut entries = Vec::new();
+        for (position, (Transfer { order, .. }, outcome)) in (0..).zip(&body.transfers) {
+            if order.sender == *account || order.effect().1 == *account {
+                let both = Self::of_transfer(height, position, (order.id(), order), *outcome);
+                entries.extend(both.filter(|(owner, _)| owner == account).map(|(_, entry)| entry));
+            }
+        }
+        // A body holds only the last balance, so the others follow backwards.
+        let mut balance = posting.balance;
+        for entry in entries.iter_mut().rev() {
+            entry.balance = balance;
+            balance = entry.balance_before();
+        }
+        entries
+    }
+
+    /// What the entry added to the balance.
+    pub fn change(&self) -> i128 {
+        match (self.outcome, self.role) {
+            (Outcome::Rejected(_), _) => 0,
+            (Outcome::Settled, Role::Receiver) => self.amount.0.into(),
+            (Outcome::Settled, _) => -i128::from(self.amount.0),
+        }
+    }
+
+    /// The balance before this entry. An entry that no ledger makes may give zero.
+    pub fn balance_before(&self) -> Amount {
+        Amount((i128::from(self.balance.0) - self.change()).try_into().unwrap_or(0))
+    }
+
+    /// The account's running hash after this entry. Before the first entry it is all zeros.
+    pub fn hash_after(&self, before: &Hash) -> Hash {
+        Hash::of(Domain::new("keyturn/1/entry"), &(before, self))
+    }
+}
+
+impl Posting {
+    /// An account with no entries.
+    pub fn opening(account: AccountId, balance: Amount) -> Self {
+        Self { account, balance, entries: 0, entries_hash: Hash::default() }
+    }
+}
+
+impl Order {
+    /// The sender's role, the other account, and the amount that moves if the order settles.
+    pub fn effect(&self) -> (Role, AccountId, Amount) {
+        match &self.action {
+            Action::Pay { receiver, amount } => (Role::Payer, *receiver, *amount),
+            Action::Open { keys, amount } => (Role::Opener, AccountId::of(keys), *amount),
+            Action::Rekey { .. } => (Role::Rekeyer, self.sender, Amount(0)),
+        }
+    }
+}
+
+impl Body {
+    /// The posting of `account` and its position, if the block gave that account an entry.
+    pub fn posting(&self, account: &AccountId) -> Option<(u32, &Posting)> {
+        (0..).zip(&self.postings).find(|(_, posting)| posting.account == *account)
+    }
+}
