@@ -1,1 +1,31 @@
-//! The requests and answers of Keyturn's HTTP API.
+//! The requests and answers of Keyturn's HTTP API, shared by the node and its clients.
+//!
+//! JSON carries each signed or hashed object as the hex of its canonical encoding ([`Encoded`]),
+//! beside readable fields. Only the encoded object can be verified. The hot paths and the bulk
+//! routes also speak that encoding directly ([`BINARY`]), in [`frames`] where the answer is a stream.
+
+mod accounts;
+mod blocks;
+mod encoded;
+mod error;
+pub mod frames;
+pub mod limits;
+pub mod paths;
+mod schedule;
+mod status;
+mod transfers;
+mod validators;
+
+pub use accounts::*;
+pub use blocks::*;
+pub use encoded::Encoded;
+pub use error::{ApiError, ErrorBody, ErrorCode};
+pub use schedule::*;
+pub use status::*;
+pub use transfers::*;
+pub use validators::*;
+
+/// The media type of the canonical encoding, for `Content-Type` and `Accept`.
+pub const BINARY: &str = "application/octet-stream";
+/// The media type of the commit stream in JSON: one object a line.
+pub const JSON_LINES: &str = "application/x-ndjson";

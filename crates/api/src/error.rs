@@ -1,0 +1,114 @@
+//! Errors.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The cause of an error, for programs.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorCode {
+    /// The request, or a transfer in it, cannot be decoded.
+    Malformed,
+    /// The signatures are not those of the signer's current keys.
+    Forged,
+    /// The transfer's last valid height has passed with no outcome.
+    Expired,
+    /// The transfer's last valid height is further ahead than the window allows.
+    BeyondWindow,
+    /// The sender has no account.
+    UnknownSender,
+    /// The ledger would drop this control message.
+    Refused,
+    /// There is no such route, block, account, transfer or validator.
+    NotFound,
+    MethodNotAllowed,
+    /// The request took too long to arrive.
+    Timeout,
+    /// Another payment holds the reference.
+    Conflict,
+    /// The control message's sequence number or suite is no longer the current one. Sign it again.
+    Stale,
+    /// This node does not hold the data. Another may.
+    Pruned,
+    TooLarge,
+    /// The node is overloaded, and has taken nothing of the request.
+    Busy,
+    /// The node failed, for example to read its disk.
+    Internal,
+    CatchingUp,
+    /// The node sees no commits.
+    Stalled,
+    /// No outcome came in time. One still may: send the same bytes again.
+    Undecided,
+}
+
+impl ErrorCode {
+    /// The HTTP status of an answer that holds only this error.
+    pub fn status(self) -> u16 {
+        match self {
+            Self::Malformed
+            | Self::Forged
+            | Self::Expired
+            | Self::BeyondWindow
+            | Self::UnknownSender
+            | Self::Refused => 400,
+            Self::NotFound => 404,
+            Self::MethodNotAllowed => 405,
+            Self::Timeout => 408,
+            Self::Conflict | Self::Stale => 409,
+            Self::Pruned => 410,
+            Self::TooLarge => 413,
+            Self::Busy => 429,
+            Self::Internal => 500,
+            Self::CatchingUp | Self::Stalled => 503,
+            Self::Undecided => 504,
+        }
+    }
+
+    /// Whether the cause lies with the node, so that the same request may succeed later or elsewhere.
+    pub fn is_transient(self) -> bool {
+        matches!(self, Self::Timeout | Self::Pruned | Self::Busy) || self.status() >= 500
+    }
+
+    pub fn because(self, message: impl ToString) -> ApiError {
+        ApiError { code: self, message: message.to_string() }
+    }
+}
+
+#[derive(
+    Debug,
+    Clone,
+    PartialEq,
+    Eq,
+    thiserror::Error,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
+)]
+#[error("{message}")]
+pub struct ApiError {
+    pub code: ErrorCode,
+    /// The cause, for people.
+    pub message: String,
+}
+
+/// The body of every answer whose status is not 200.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ErrorBody {
+    pub error: ApiError,
+}

@@ -1,0 +1,21 @@
+//! The limits that every node applies.
+
+use std::time::Duration;
+
+/// The most bytes in the body of a request.
+pub const MAX_REQUEST_BYTES: usize = 4 << 20;
+/// The most transfers in one request.
+pub const MAX_TRANSFERS: usize = 1024;
+/// The most handovers in one answer.
+pub const MAX_HANDOVERS: usize = 16;
+/// The most entries on one page of a statement.
+pub const MAX_STATEMENT_ENTRIES: u32 = 1000;
+/// The most bytes in one frame: the largest body with its postings, and a certificate.
+pub const MAX_FRAME_BYTES: usize = 256 << 20;
+
+/// The time that a client has to send a request's head, and again its body.
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a node waits for a commit before it answers `undecided`.
+pub const COMMIT_TIMEOUT: Duration = Duration::from_secs(30);
+/// A connection that moves no bytes for this long is closed.
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(60);

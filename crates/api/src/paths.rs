@@ -1,0 +1,69 @@
+//! Every route. All are `GET` unless they say otherwise.
+
+use std::fmt::Display;
+
+/// [`Status`](crate::Status). It answers in every state.
+pub const STATUS: &str = "/v1/status";
+/// [`Genesis`](keyturn_chain::Genesis), as in `genesis.json`. It answers in every state.
+pub const GENESIS: &str = "/v1/genesis";
+
+/// `POST` a [`Submission`](crate::Submission) in JSON. Or `POST` a `Vec<Transfer>` in binary, and
+/// read frames of [`Progress`](crate::Progress).
+pub const TRANSFERS: &str = "/v1/transfers";
+/// [`TransferRecord`](crate::TransferRecord).
+pub const TRANSFER: &str = "/v1/transfers/{id}";
+
+/// [`AccountRecord`](crate::AccountRecord).
+pub const ACCOUNT: &str = "/v1/accounts/{id}";
+/// [`TransferRecord`](crate::TransferRecord) of the transfer that holds the sender's reference.
+pub const REFERENCE: &str = "/v1/accounts/{id}/references/{reference}";
+/// [`StatementQuery`](crate::StatementQuery) gives a page of the account's statement.
+pub const STATEMENT: &str = "/v1/accounts/{id}/statement";
+/// [`Supply`](crate::Supply).
+pub const SUPPLY: &str = "/v1/supply";
+
+/// [`BlockRecord`](crate::BlockRecord).
+pub const BLOCK: &str = "/v1/blocks/{height}";
+/// [`EvidenceRecord`](crate::EvidenceRecord), or `Evidence` in binary.
+pub const EVIDENCE: &str = "/v1/blocks/{height}/evidence";
+/// [`AncestryQuery`](crate::AncestryQuery) gives an [`AncestryRecord`](crate::AncestryRecord).
+pub const ANCESTRY: &str = "/v1/blocks/{height}/ancestry";
+/// [`HandoverQuery`](crate::HandoverQuery) gives [`Handovers`](crate::Handovers), in either form.
+pub const HANDOVERS: &str = "/v1/handovers";
+/// [`CommitQuery`](crate::CommitQuery) gives an endless stream: lines of
+/// [`CommitRecord`](crate::CommitRecord), or in binary frames of [`Commit`](crate::Commit).
+pub const COMMITS: &str = "/v1/commits";
+
+/// [`ScheduleReport`](crate::ScheduleReport).
+pub const SCHEDULE: &str = "/v1/schedule";
+/// `POST` a [`ControlSubmission`](crate::ControlSubmission), and wait for its
+/// [`ControlRecord`](crate::ControlRecord).
+pub const CONTROLS: &str = "/v1/controls";
+/// [`Validators`](crate::Validators).
+pub const VALIDATORS: &str = "/v1/validators";
+/// [`ValidatorRecord`](crate::ValidatorRecord).
+pub const VALIDATOR: &str = "/v1/validators/{id}";
+/// [`Equivocations`](crate::Equivocations).
+pub const EQUIVOCATIONS: &str = "/v1/equivocations";
+
+/// A [`Span`](crate::Span) of epochs gives frames of `HeaderRun`. The open epoch's ends at the tip.
+pub const RUNS: &str = "/v1/archive/runs";
+/// A [`Span`](crate::Span) of heights gives frames of `Certificate`: each block's own.
+pub const CERTIFICATES: &str = "/v1/archive/certificates";
+/// A [`Span`](crate::Span) of heights gives frames of `Body`.
+pub const BODIES: &str = "/v1/archive/bodies";
+/// The bytes of the snapshot at height 0.
+pub const GENESIS_SNAPSHOT: &str = "/v1/archive/genesis-snapshot";
+
+pub const METRICS: &str = "/metrics";
+pub const HEALTH: &str = "/healthz";
+pub const READY: &str = "/readyz";
+pub const OPENAPI: &str = "/openapi.json";
+pub const PAGE: &str = "/";
+
+/// Replaces the first `{parameter}` of `route` with `value`.
+pub fn fill(route: &str, value: impl Display) -> String {
+    let (before, rest) = route.split_once('{').expect("the route has a parameter");
+    let (_, after) = rest.split_once('}').expect("a parameter ends");
+    format!("{before}{value}{after}")
+}

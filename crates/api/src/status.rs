@@ -1,0 +1,58 @@
+//! The state of one node.
+
+use keyturn_chain::{Height, Round, ValidatorId};
+use keyturn_crypto::{Hash, Suite};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The node's last committed block, and its part in consensus.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    /// The genesis hash.
+    #[schema(value_type = String)]
+    pub network: Hash,
+    #[schema(value_type = u64)]
+    pub height: Height,
+    #[schema(value_type = String)]
+    pub hash: Hash,
+    #[schema(value_type = String)]
+    pub suite: Suite,
+    /// The block's time, in milliseconds since 1970.
+    pub time: u64,
+    /// The number of the next height's committee.
+    pub committee: u32,
+    pub voting: bool,
+    /// Why it is not voting.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reason: Option<String>,
+    /// Until it is, most routes answer 503.
+    pub caught_up: bool,
+    /// Null for a node that only follows.
+    #[schema(value_type = Option<u32>)]
+    pub validator: Option<ValidatorId>,
+    /// The round of the open height.
+    #[schema(value_type = u32)]
+    pub round: Round,
+    /// Whether its signing record is marked as lost.
+    pub record_lost: bool,
+    pub earliest: Earliest,
+}
+
+/// The height from which on a node holds all data of a kind. Headers and seals are never pruned.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Earliest {
+    /// Each block's own certificate.
+    #[schema(value_type = u64)]
+    pub certificates: Height,
+    #[schema(value_type = u64)]
+    pub bodies: Height,
+    /// The indexes behind lookups of transfers and statements.
+    #[schema(value_type = u64)]
+    pub indexes: Height,
+}
+
+/// The answer of a probe that passes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Health {
+    pub ok: bool,
+}
