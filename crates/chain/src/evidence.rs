@@ -40,15 +40,24 @@ pub struct Evidence {
 
 impl Evidence {
     pub fn verify(&self, schedule: &Schedule) -> Result<Verified<Header>, Rejection> {
-        let Some(via) = &self.via else {
-            return schedule.verify_commit(&self.header, &self.certificate);
-        };
-        let epochs = schedule.epochs();
-        if epochs.of(via.descendant.height) != epochs.of(self.header.height) {
+        schedule.verify_evidence(&self.header, self.via.as_ref(), &self.certificate)
+    }
+}
+
+impl Schedule {
+    pub(crate) fn verify_evidence(
+        &self,
+        header: &Header,
+        via: Option<&Ancestry>,
+        certificate: &Certificate,
+    ) -> Result<Verified<Header>, Rejection> {
+        let Some(via) = via else { return self.verify_commit(header, certificate) };
+        let epochs = self.epochs();
+        if epochs.of(via.descendant.height) != epochs.of(header.height) {
             return Err(Rejection::OtherEpoch);
         }
-        via.check(epochs, &self.header)?;
-        schedule.verify_commit(&via.descendant, &self.certificate)?;
-        schedule.covered(self.header.clone())
+        via.check(epochs, header)?;
+        self.verify_commit(&via.descendant, certificate)?;
+        self.covered(header.clone())
     }
 }

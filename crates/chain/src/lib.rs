@@ -5,6 +5,7 @@
 
 mod body;
 mod certificate;
+mod checkpoint;
 mod committee;
 pub mod control;
 mod encoding;
@@ -13,8 +14,10 @@ mod evidence;
 mod genesis;
 mod header;
 mod history;
+mod light;
 pub mod merkle;
 mod page;
+mod proof_file;
 mod receipt;
 mod rejection;
 mod run;
@@ -26,6 +29,7 @@ mod vote;
 
 pub use body::{Body, Contents, Posting, Tree};
 pub use certificate::Certificate;
+pub use checkpoint::Checkpoint;
 pub use committee::{Committee, Member, Roster, check_ratchet};
 pub use encoding::{FORMAT_VERSION, decode, encode};
 pub use entry::{Entry, Role};
@@ -34,6 +38,8 @@ pub use genesis::{Allocation, Founder, Genesis};
 pub use header::{Header, StoredHeader};
 pub use history::{EpochCursor, History};
 pub use page::{Anchor, ProvedEntries, StatementPage};
+pub use light::{Distrust, Support, Trust};
+pub use proof_file::{ProofFile, Subject};
 pub use receipt::Receipt;
 pub use rejection::Rejection;
 pub use run::{CheckedRun, HeaderRun};

@@ -13,13 +13,20 @@ use crate::{
     ValidatorId, Vote,
 };
 
-/// A value that a [`Schedule`] has accepted. Nothing else can make one.
+/// A value that a [`Schedule`] or a checkpoint vouches for. Nothing else can make one.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize)]
 pub struct Verified<T>(T);
 
 impl<T> Verified<T> {
     pub fn into_inner(self) -> T {
         self.0
+    }
+}
+
+impl Verified<Header> {
+    /// Accepts a header that hashes have tied to a checkpoint.
+    pub(crate) fn under_checkpoint(header: Header) -> Self {
+        Self(header)
     }
 }
 

@@ -1,0 +1,43 @@
+//! Checkpoints: blocks that a verifier trusts from outside the chain.
+
+use std::fmt;
+use std::str::FromStr;
+
+use keyturn_crypto::Hash;
+
+use crate::{Header, Height};
+
+/// Written `HEIGHT:HASH`. One from the post-quantum era defeats a history forged with old keys.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Checkpoint {
+    pub height: Height,
+    pub hash: Hash,
+}
+
+impl Checkpoint {
+    pub fn of(header: &Header) -> Self {
+        Self { height: header.height, hash: header.hash() }
+    }
+}
+
+impl fmt::Display for Checkpoint {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}", self.height, self.hash)
+    }
+}
+
+impl FromStr for Checkpoint {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = |(height, hash): (&str, &str)| {
+            Some(Self { height: height.parse().ok()?, hash: hash.parse().ok()? })
+        };
+        let checkpoint = text.trim().split_once(':').and_then(parse);
+        checkpoint
+            .filter(|checkpoint| checkpoint.height > Height::GENESIS)
+            .ok_or("expected HEIGHT:HASH, with a height above 0 and 64 hex digits")
+    }
+}
+
+keyturn_crypto::serde_as_text!(Checkpoint);

@@ -1,0 +1,75 @@
+//! Proof files: a receipt or a block with all that an offline verifier needs beside genesis.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_crypto::Hash;
+
+use crate::{
+    Distrust, FORMAT_VERSION, Handover, Header, Receipt, Rejection, Support, Trust, Verified,
+    decode, encode,
+};
+
+const MAGIC: [u8; 8] = *b"KTNPROOF";
+
+/// What a proof is about.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Subject {
+    Block(Box<Header>),
+    Transfer(Box<Receipt>),
+}
+
+/// In a file, its encoding follows the magic `KTNPROOF` and the format version.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ProofFile {
+    /// The genesis hash.
+    pub network: Hash,
+    pub subject: Subject,
+    pub support: Support,
+    /// Every change of committee up to the block. A proof by hashes alone has none.
+    pub handovers: Vec<Handover>,
+    /// The header of a checkpoint below the block, for verifiers that know only its hash.
+    pub checkpoint_header: Option<Header>,
+}
+
+impl Subject {
+    pub fn header(&self) -> &Header {
+        match self {
+            Self::Block(header) => header,
+            Self::Transfer(receipt) => &receipt.header,
+        }
+    }
+}
+
+impl ProofFile {
+    pub fn to_bytes(&self) -> Vec<u8> {
+        encode(&(MAGIC, FORMAT_VERSION, self))
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Rejection> {
+        let marked = bytes.strip_prefix(&MAGIC).and_then(|rest| rest.split_first_chunk());
+        let other_kind = || Rejection::Malformed("it is not a receipt or proof file".to_owned());
+        let (format, rest) = marked.ok_or_else(other_kind)?;
+        match u16::from_le_bytes(*format) {
+            FORMAT_VERSION => decode(rest),
+            unknown => Err(Rejection::UnknownFormat(unknown)),
+        }
+    }
+
+    /// Checks the whole proof, and returns the header of the subject's block.
+    pub fn verify(&self, trust: &mut Trust) -> Result<Verified<Header>, Distrust> {
+        if self.network != *trust.schedule().network() {
+            return Err(Distrust::OtherNetwork(self.network));
+        }
+        if let Subject::Transfer(receipt) = &self.subject {
+            receipt.check_inclusion()?;
+        }
+        let header = self.subject.header();
+        if matches!(self.support, Support::Certificate { .. }) && !trust.needs_path(header.height) {
+            let lacks_header = trust.checkpoint().is_some() && trust.checkpoint_header().is_none();
+            if let Some(own) = self.checkpoint_header.clone().filter(|_| lacks_header) {
+                trust.learn_checkpoint(own)?;
+            }
+            trust.hand_over(&self.handovers)?;
+        }
+        trust.verify(header, &self.support)
+    }
+}
