@@ -2,6 +2,8 @@
 
 use std::fmt::Display;
 
+use keyturn_chain::{Distrust, Rejection};
+
 pub type Result<T, E = anyhow::Error> = std::result::Result<T, E>;
 
 /// The code of a wrong command line, which alone exits with status 2.
@@ -34,14 +36,16 @@ impl<T, E: Into<anyhow::Error>> WithCode<T> for Result<T, E> {
 }
 
 /// The code that `error` was given, or else the one that its type implies.
-pub fn code_of(error: &anyhow::Error) -> &str {
+pub fn code_of(error: &anyhow::Error) -> String {
     if let Some(coded) = error.downcast_ref::<Coded>() {
-        &coded.code
-    } else if error.is::<keyturn_chain::Rejection>() {
-        "invalid"
+        coded.code.clone()
+    } else if let Some(error) = error.downcast_ref::<keyturn_client::Error>() {
+        error.code()
+    } else if error.is::<Rejection>() || error.is::<Distrust>() {
+        "invalid".to_owned()
     } else if error.is::<std::io::Error>() {
-        "io"
+        "io".to_owned()
     } else {
-        "failed"
+        "failed".to_owned()
     }
 }

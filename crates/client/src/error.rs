@@ -1,0 +1,60 @@
+//! Why a request failed.
+
+use keyturn_api::{ApiError, ErrorCode};
+use keyturn_chain::{Distrust, Rejection};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error("{0:?} is not a node's URL; write it like http://127.0.0.1:7000")]
+    BadUrl(String),
+    #[error("no node was given")]
+    NoNodes,
+    #[error("cannot reach {node}: {cause}")]
+    Unreachable { node: String, cause: String },
+    /// The node's own word, which proves nothing.
+    #[error("{node} answered: {error}")]
+    Api { node: String, error: ApiError },
+    #[error("{node} gave a wrong answer: {cause}")]
+    BadAnswer { node: String, cause: String },
+    #[error(transparent)]
+    Distrust(#[from] Distrust),
+}
+
+impl From<Rejection> for Error {
+    fn from(rejection: Rejection) -> Self {
+        Self::Distrust(rejection.into())
+    }
+}
+
+impl Error {
+    /// The code of the node's answer, if the node answered.
+    pub fn api_code(&self) -> Option<ErrorCode> {
+        match self {
+            Self::Api { error, .. } => Some(error.code),
+            _ => None,
+        }
+    }
+
+    /// Whether the same request may succeed later or elsewhere.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Unreachable { .. })
+            || self.api_code().is_some_and(ErrorCode::is_transient)
+    }
+
+    /// A `snake_case` name of the cause, for scripts.
+    pub fn code(&self) -> String {
+        match self {
+            Self::BadUrl(_) | Self::NoNodes => "bad_input",
+            Self::Unreachable { .. } => "unreachable",
+            Self::BadAnswer { .. } => "bad_answer",
+            Self::Distrust(Distrust::Conflict { .. }) => "nodes_disagree",
+            Self::Distrust(_) => "invalid",
+            Self::Api { error, .. } => {
+                return serde_json::json!(error.code).as_str().unwrap_or_default().to_owned();
+            }
+        }
+        .to_owned()
+    }
+}

@@ -1,0 +1,99 @@
+//! A method for each route of the API.
+
+use keyturn_api::paths::{self, fill};
+use keyturn_api::{
+    AccountRecord, AncestryQuery, AncestryRecord, BlockRecord, Commit, CommitQuery, ControlRecord,
+    ControlSubmission, Encoded, HandoverQuery, Handovers, Health, Progress, ScheduleReport, Status,
+    Supply, TransferRecord, ValidatorRecord, Validators,
+};
+use keyturn_chain::control::Control;
+use keyturn_chain::{
+    AccountId, Evidence, Genesis, Handover, Height, Reference, Transfer, TransferId, ValidatorId,
+    encode,
+};
+
+use crate::{Frames, Node, Result};
+
+impl Node {
+    pub async fn status(&self) -> Result<Status> {
+        self.get(paths::STATUS, &()).await
+    }
+
+    /// Passes if the node is caught up and sees commits.
+    pub async fn ready(&self) -> Result<()> {
+        self.get::<Health>(paths::READY, &()).await.map(drop)
+    }
+
+    pub async fn genesis(&self) -> Result<Genesis> {
+        self.get(paths::GENESIS, &()).await
+    }
+
+    pub async fn block(&self, height: Height) -> Result<BlockRecord> {
+        self.get(&fill(paths::BLOCK, height), &()).await
+    }
+
+    pub async fn evidence(&self, height: Height) -> Result<Evidence> {
+        self.get_binary(&fill(paths::EVIDENCE, height), &()).await
+    }
+
+    /// The header at `height`, and the hash path from it to the later one at `to`.
+    pub async fn ancestry(&self, height: Height, to: Height) -> Result<AncestryRecord> {
+        self.get(&fill(paths::ANCESTRY, height), &AncestryQuery { to }).await
+    }
+
+    /// The next page of the changes of committee after the one numbered `after`, and whether more
+    /// follow.
+    pub async fn handovers(&self, after: u32) -> Result<(Vec<Handover>, bool)> {
+        let page: Handovers = self.get_binary(paths::HANDOVERS, &HandoverQuery { after }).await?;
+        let handovers: Vec<_> = page.handovers.into_iter().map(|Encoded(each)| each).collect();
+        let more = handovers.last().is_some_and(|last| last.committee.number < page.newest);
+        Ok((handovers, more))
+    }
+
+    pub async fn commits(&self, query: &CommitQuery) -> Result<Frames<Commit>> {
+        self.get_frames(paths::COMMITS, query).await
+    }
+
+    /// Returns once the node has taken the transfers. Their results follow in the stream.
+    pub async fn submit(&self, transfers: &[&Transfer]) -> Result<Frames<Progress>> {
+        self.post_for_frames(paths::TRANSFERS, encode(transfers)).await
+    }
+
+    pub async fn transfer(&self, id: TransferId) -> Result<TransferRecord> {
+        self.get(&fill(paths::TRANSFER, id), &()).await
+    }
+
+    /// The transfer that holds `sender`'s `reference`.
+    pub async fn reference(
+        &self,
+        sender: AccountId,
+        reference: Reference,
+    ) -> Result<TransferRecord> {
+        self.get(&fill(&fill(paths::REFERENCE, sender), reference), &()).await
+    }
+
+    pub async fn account(&self, id: AccountId) -> Result<AccountRecord> {
+        self.get(&fill(paths::ACCOUNT, id), &()).await
+    }
+
+    pub async fn supply(&self) -> Result<Supply> {
+        self.get(paths::SUPPLY, &()).await
+    }
+
+    pub async fn schedule(&self) -> Result<ScheduleReport> {
+        self.get(paths::SCHEDULE, &()).await
+    }
+
+    pub async fn validators(&self) -> Result<Validators> {
+        self.get(paths::VALIDATORS, &()).await
+    }
+
+    pub async fn validator(&self, id: ValidatorId) -> Result<ValidatorRecord> {
+        self.get(&fill(paths::VALIDATOR, id), &()).await
+    }
+
+    /// Submits a control message and waits for its commit.
+    pub async fn control(&self, control: Control) -> Result<ControlRecord> {
+        self.post(paths::CONTROLS, &ControlSubmission { control: Encoded(control) }).await
+    }
+}
