@@ -1,9 +1,14 @@
 //! Accounts and their statements.
 
-use keyturn_chain::{AccountId, Amount, Height};
+use keyturn_chain::{
+    AccountId, AccountProof, Amount, Entry, Header, Height, Reason, Reference, Role, StatementPage,
+    TransferId,
+};
 use keyturn_crypto::Suite;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
+
+use crate::{Encoded, OutcomeKind};
 
 /// An account, as the block at `height` left it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -19,6 +24,11 @@ pub struct AccountRecord {
     pub suite: Suite,
     /// The number of entries in its statement.
     pub entries: u64,
+    #[schema(value_type = String)]
+    pub proof: Encoded<AccountProof>,
+    /// The header that the proof leads to. Null at height 0.
+    #[schema(value_type = Option<String>)]
+    pub header: Option<Encoded<Header>>,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
@@ -33,6 +43,59 @@ pub struct StatementQuery {
     pub to: Option<Height>,
     /// The page ends with the block in which it reaches this many entries. At most 1,000.
     pub limit: Option<u32>,
+}
+
+/// All of an account's entries from the height `from` through the height `through`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StatementRecord {
+    #[schema(value_type = u64)]
+    pub from: Height,
+    #[schema(value_type = u64)]
+    pub through: Height,
+    /// The `from` of the next page, or null if this page ends the range.
+    #[schema(value_type = Option<u64>)]
+    pub next: Option<Height>,
+    #[schema(value_type = String)]
+    pub opening_balance: Amount,
+    #[schema(value_type = String)]
+    pub closing_balance: Amount,
+    pub entries: Vec<EntryRecord>,
+    /// Evidence for its header completes this proof.
+    #[schema(value_type = String)]
+    pub page: Encoded<StatementPage>,
+}
+
+/// What one transfer did to one account.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct EntryRecord {
+    #[schema(value_type = u64)]
+    pub height: Height,
+    #[schema(value_type = String)]
+    pub transfer: TransferId,
+    #[schema(value_type = String)]
+    pub reference: Reference,
+    /// `payer`, `opener`, `rekeyer` or `receiver`.
+    #[schema(value_type = String)]
+    pub role: Role,
+    #[schema(value_type = String)]
+    pub counterparty: AccountId,
+    /// As ordered. It moved only if the transfer settled.
+    #[schema(value_type = String)]
+    pub amount: Amount,
+    pub outcome: OutcomeKind,
+    #[schema(value_type = Option<String>)]
+    pub reason: Option<Reason>,
+    /// The balance after this entry.
+    #[schema(value_type = String)]
+    pub balance: Amount,
+}
+
+impl From<&Entry> for EntryRecord {
+    fn from(entry: &Entry) -> Self {
+        let Entry { height, transfer, reference, role, counterparty, amount, balance, .. } = *entry;
+        let (outcome, reason) = OutcomeKind::split(entry.outcome);
+        Self { height, transfer, reference, role, counterparty, amount, outcome, reason, balance }
+    }
 }
 
 /// All money, by the suite of the keys that hold it.

@@ -17,7 +17,7 @@ pub const TRANSFER: &str = "/v1/transfers/{id}";
 pub const ACCOUNT: &str = "/v1/accounts/{id}";
 /// [`TransferRecord`](crate::TransferRecord) of the transfer that holds the sender's reference.
 pub const REFERENCE: &str = "/v1/accounts/{id}/references/{reference}";
-/// [`StatementQuery`](crate::StatementQuery) gives a page of the account's statement.
+/// [`StatementQuery`](crate::StatementQuery) gives a [`StatementRecord`](crate::StatementRecord).
 pub const STATEMENT: &str = "/v1/accounts/{id}/statement";
 /// [`Supply`](crate::Supply).
 pub const SUPPLY: &str = "/v1/supply";
@@ -52,7 +52,7 @@ pub const RUNS: &str = "/v1/archive/runs";
 pub const CERTIFICATES: &str = "/v1/archive/certificates";
 /// A [`Span`](crate::Span) of heights gives frames of `Body`.
 pub const BODIES: &str = "/v1/archive/bodies";
-/// The bytes of the snapshot at height 0.
+/// Frames of `Vec<u8>`: the parts of the snapshot at height 0, in order.
 pub const GENESIS_SNAPSHOT: &str = "/v1/archive/genesis-snapshot";
 
 pub const METRICS: &str = "/metrics";

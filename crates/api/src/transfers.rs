@@ -91,6 +91,16 @@ pub enum OutcomeKind {
     Rejected,
 }
 
+impl OutcomeKind {
+    /// An outcome as JSON shows it: its kind, and the reason of a rejection.
+    pub fn split(outcome: Outcome) -> (Self, Option<Reason>) {
+        match outcome {
+            Outcome::Settled => (Self::Settled, None),
+            Outcome::Rejected(reason) => (Self::Rejected, Some(reason)),
+        }
+    }
+}
+
 impl TransferSummary {
     pub fn new(transfer: &Transfer, outcome: Outcome) -> Self {
         let order = &transfer.order;
@@ -101,10 +111,7 @@ impl TransferSummary {
             }
             Action::Rekey { .. } => (ActionKind::Rekey, None, None),
         };
-        let (outcome, reason) = match outcome {
-            Outcome::Settled => (OutcomeKind::Settled, None),
-            Outcome::Rejected(reason) => (OutcomeKind::Rejected, Some(reason)),
-        };
+        let (outcome, reason) = OutcomeKind::split(outcome);
         let (id, sender, reference) = (order.id(), order.sender, order.reference);
         Self { id, sender, reference, action, receiver, amount, outcome, reason }
     }
