@@ -96,6 +96,11 @@ impl Weight {
         3 * u128::from(self.0) > 2 * u128::from(total.0)
     }
 
+    /// The least weight that is a quorum of this total.
+    pub fn least_quorum(self) -> Self {
+        Self((2 * u128::from(self.0) / 3) as u64 + 1)
+    }
+
     /// Strictly less than a third of `total`: weight that may all be faulty.
     pub fn is_under_a_third_of(self, total: Self) -> bool {
         3 * u128::from(self.0) < u128::from(total.0)
@@ -123,7 +128,7 @@ impl iter::Sum for Weight {
 }
 
 /// The division of heights into epochs of a fixed number of blocks.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Epochs(pub u64);
 
 impl Epochs {
@@ -148,6 +153,17 @@ impl Epochs {
     /// The height after which the next epoch's committee is fixed.
     pub fn cut_off(self, epoch: u64) -> Height {
         self.start(epoch) + self.0 / 2
+    }
+
+    /// The start of the first epoch whose committee the block at `height` can still affect.
+    pub fn next_open_start(self, height: Height) -> Height {
+        let epoch = self.of(height);
+        self.start(epoch.saturating_add(if height <= self.cut_off(epoch) { 1 } else { 2 }))
+    }
+
+    /// The cut-off that fixes the committee of `height`.
+    pub fn cut_off_for(self, height: Height) -> Height {
+        self.cut_off(self.of(height).saturating_sub(1))
     }
 
     /// The height whose certificate seals `epoch`.

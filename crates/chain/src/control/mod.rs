@@ -1,0 +1,183 @@
+//! Control messages: how validators change the schedule.
+//!
+//! No encoding here depends on the schemes or protocol versions that a binary knows, so every
+//! binary decodes the same messages.
+
+mod proposal;
+mod ruling;
+pub mod view;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_crypto::{
+    Domain, Hash, Keys, PublicKey, SecretKey, Signable, SignatureError, Signatures, Signer, Suite,
+};
+pub use proposal::{
+    Applicant, Change, Membership, Proposal, ProposalId, Replacement, Share, ShareError,
+};
+pub use ruling::{Dropped, Refusal, Ruling};
+
+use crate::{Height, ValidatorId};
+
+/// One validator's authorized request.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Control {
+    pub validator: ValidatorId,
+    /// The number of this validator's control messages in earlier blocks, or earlier in this one.
+    pub sequence: u64,
+    /// The suite in force at the height that includes it.
+    pub suite: Suite,
+    pub request: Request,
+    /// By the validator's keys in the committee, over all the other fields.
+    pub signatures: Signatures,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    /// Registers a key of a new scheme, or rotates one.
+    Register(Registration),
+    /// Opens a proposal, with the proposer's approval, in place of its last unapproved one.
+    Propose(Proposal),
+    Approve(ProposalId),
+    Cancel(ProposalId),
+    Ready(Readiness),
+}
+
+#[derive(BorshSerialize)]
+struct Authorization<'a>(ValidatorId, u64, Suite, &'a Request);
+
+impl Signable for Authorization<'_> {
+    const DOMAIN: Domain = Domain::new("keyturn/1/control");
+}
+
+impl Control {
+    /// The longest encoding of a control message. A longer one is dropped.
+    pub const MAX_BYTES: usize = 64 * 1024;
+    /// The most that one block includes of one validator.
+    pub const MAX_A_BLOCK: usize = 4;
+
+    /// Names the message, whatever its authorizing signatures.
+    pub fn id(&self) -> Hash {
+        Hash::of(Domain::new("keyturn/1/control-id"), &self.authorization())
+    }
+
+    /// The proposal that this message opens, approves, cancels or reports ready for.
+    pub fn proposal(&self) -> Option<ProposalId> {
+        match &self.request {
+            Request::Register(_) => None,
+            Request::Propose(proposal) => Some(proposal.id(self.validator, self.sequence)),
+            Request::Approve(id) | Request::Cancel(id) => Some(*id),
+            Request::Ready(readiness) => readiness.proposal,
+        }
+    }
+
+    pub fn verify(&self, network: &Hash, keys: &Keys) -> Result<(), SignatureError> {
+        keys.verify(network, &self.authorization(), &self.signatures)
+    }
+
+    fn authorization(&self) -> Authorization<'_> {
+        Authorization(self.validator, self.sequence, self.suite, &self.request)
+    }
+}
+
+/// All that it takes to sign a validator's next control message.
+#[derive(Debug, Clone)]
+pub struct Author {
+    pub network: Hash,
+    pub validator: ValidatorId,
+    pub sequence: u64,
+    /// The suite in force. Only a laggard's `signer` has fewer schemes.
+    pub suite: Suite,
+    pub signer: Signer,
+}
+
+impl Author {
+    pub fn sign(&self, request: Request) -> Control {
+        let Self { validator, sequence, suite, .. } = *self;
+        let authorization = Authorization(validator, sequence, suite, &request);
+        let signatures = self.signer.sign(&self.network, &authorization);
+        Control { validator, sequence, suite, request, signatures }
+    }
+
+    /// Registers `secret`'s public key, with its proof of possession.
+    pub fn register(&self, secret: &SecretKey) -> Control {
+        let key = secret.public().clone();
+        let possession = Possession(self.validator, &key, self.sequence);
+        let proof = Signer::from(secret.clone()).sign(&self.network, &possession);
+        self.sign(Request::Register(Registration { key, proof }))
+    }
+
+    /// Reports that this process can sign with `coming` from `activation` on.
+    pub fn ready(
+        &self,
+        proposal: Option<ProposalId>,
+        activation: Height,
+        coming: &Signer,
+    ) -> Control {
+        let keys: Vec<_> = coming.keys().iter().map(PublicKey::fingerprint).collect();
+        let proof =
+            coming.sign(&self.network, &Ability(self.validator, proposal, activation, &keys));
+        self.sign(Request::Ready(Readiness { proposal, activation, keys, proof }))
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Registration {
+    pub key: PublicKey,
+    /// By `key`, over the validator's id, `key` and the message's sequence number.
+    pub proof: Signatures,
+}
+
+#[derive(BorshSerialize)]
+struct Possession<'a>(ValidatorId, &'a PublicKey, u64);
+
+impl Signable for Possession<'_> {
+    const DOMAIN: Domain = Domain::new("keyturn/1/possession");
+}
+
+impl Registration {
+    pub fn verify(
+        &self,
+        network: &Hash,
+        validator: ValidatorId,
+        sequence: u64,
+    ) -> Result<(), SignatureError> {
+        let possession = Possession(validator, &self.key, sequence);
+        Keys::from(self.key.clone()).verify(network, &possession, &self.proof)
+    }
+}
+
+/// A running node's statement that it can use certain keys from a certain height on.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Readiness {
+    /// The approved proposal, or `None` for a rotation alone.
+    pub proposal: Option<ProposalId>,
+    pub activation: Height,
+    /// The fingerprints of the keys that it would use, in order of scheme.
+    pub keys: Vec<Hash>,
+    /// By those keys, over the validator's id and the other fields.
+    pub proof: Signatures,
+}
+
+#[derive(BorshSerialize)]
+struct Ability<'a>(ValidatorId, Option<ProposalId>, Height, &'a [Hash]);
+
+impl Signable for Ability<'_> {
+    const DOMAIN: Domain = Domain::new("keyturn/1/ready");
+}
+
+impl Readiness {
+    /// Whether `keys` are the ones that the statement names.
+    pub fn names(&self, keys: &Keys) -> bool {
+        keys.iter().map(PublicKey::fingerprint).eq(self.keys.iter().copied())
+    }
+
+    pub fn verify(
+        &self,
+        network: &Hash,
+        validator: ValidatorId,
+        keys: &Keys,
+    ) -> Result<(), SignatureError> {
+        let ability = Ability(validator, self.proposal, self.activation, &self.keys);
+        keys.verify(network, &ability, &self.proof)
+    }
+}

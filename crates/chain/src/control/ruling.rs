@@ -1,0 +1,99 @@
+//! What becomes of a control message.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+/// The outcome of a control message that was not dropped. Each uses up the sequence number.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Ruling {
+    Applied,
+    /// What it asks for was already so.
+    Unchanged,
+    Refused(Refusal),
+}
+
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    thiserror::Error,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Refusal {
+    #[error("a scheme is outside the protocol version in force")]
+    OutsideVersion,
+    #[error("a key is malformed or of small order")]
+    WeakKey,
+    #[error("a key is in use, or has been before")]
+    DuplicateKey,
+    #[error("a proof of possession is not valid")]
+    BadProof,
+    #[error("a key may be rotated only once an epoch")]
+    RotatedThisEpoch,
+    #[error("the keys are not the validator's, or not one for each scheme of the suite")]
+    WrongKeys,
+    #[error("the activation height is not the start of an epoch")]
+    Unaligned,
+    #[error("the activation height has passed")]
+    PastHeight,
+    #[error("the deadline is before the first height at which the proposal can activate")]
+    EarlyDeadline,
+    #[error("min_ready must be from 0.67 to 1")]
+    MinReady,
+    #[error("the proposal changes nothing")]
+    NoChange,
+    #[error("the ratchet refuses it: a step adds one scheme or drops one")]
+    RatchetStep,
+    #[error("the ratchet refuses it: post-quantum strength never falls")]
+    RatchetStrength,
+    #[error("the protocol version never falls")]
+    VersionFalls,
+    #[error("a validator is not in the committee, or is named twice")]
+    BadMember,
+    #[error("a weight is outside 1 to 2^40, or an operator's name is not 1 to 64 bytes of text")]
+    BadTerms,
+    #[error("a committee has at most 1,024 members")]
+    TooManyMembers,
+    #[error("a proposal must add, remove or move less than a third of the weight")]
+    TooMuchWeight,
+    #[error("this validator's earlier proposal is approved and pending; cancel that one first")]
+    ProposerBusy,
+    #[error("a proposal has locked in, and nothing else can happen until it activates")]
+    LockedIn,
+    #[error("no such proposal is known")]
+    UnknownProposal,
+    #[error("the proposal is closed")]
+    Closed,
+    #[error("the next cut-off does not decide on that proposal and height")]
+    NotDue,
+}
+
+/// Why a control message has no outcome and changes nothing.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Dropped {
+    #[error("the control message is longer than 64 KiB")]
+    Oversized,
+    #[error("the validator is not in the committee")]
+    UnknownValidator,
+    #[error("the validator's next sequence number is {0}")]
+    OutOfSequence(u64),
+    #[error("the control message is not signed under the suite in force")]
+    StaleSuite,
+    #[error(
+        "the validator lacks a key of the suite in force, so it may only register a scheme that it \
+         has never registered"
+    )]
+    Unkeyed,
+    #[error("the control message is not signed by the validator's keys in the committee")]
+    BadSignature,
+}

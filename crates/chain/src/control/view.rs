@@ -1,0 +1,241 @@
+//! The state of governance as people and tools read it. Nothing here is signed or proved.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_crypto::{Hash, Keyring, ProtocolVersion, Scheme, SecretKey, Suite};
+use serde::{Deserialize, Serialize};
+
+use super::{Change, ProposalId, Refusal, Share};
+use crate::{Height, ValidatorId, Weight};
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GovernanceView {
+    /// The genesis hash.
+    pub network: Hash,
+    /// The last committed block. The other fields hold for the block after it.
+    pub height: Height,
+    pub epoch_blocks: u64,
+    pub version: ProtocolVersion,
+    /// The suite under which a control message must now be signed.
+    pub suite: Suite,
+    pub total_weight: Weight,
+    pub next_cut_off: Height,
+    /// The first activation height that leaves time to approve and to report ready.
+    pub earliest_activation: Height,
+    /// The approved proposal.
+    pub pending: Option<PendingView>,
+    /// The proposals that wait for approvals, or for the pending one to end. Oldest first.
+    pub open: Vec<ProposalView>,
+    /// The latest closed proposals, oldest first.
+    pub past: Vec<PastProposal>,
+    /// The committee, then those that the pending proposal adds.
+    pub validators: Vec<ValidatorView>,
+    pub operators: Vec<OperatorView>,
+}
+
+impl GovernanceView {
+    pub fn validator(&self, id: ValidatorId) -> Option<&ValidatorView> {
+        self.validators.iter().find(|validator| validator.validator == id)
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProposalView {
+    pub proposal: ProposalId,
+    pub proposer: ValidatorId,
+    /// The change, in words.
+    pub action: String,
+    /// The suite and the protocol version after the change.
+    pub suite: Suite,
+    pub version: ProtocolVersion,
+    /// It moves when the proposal is postponed.
+    pub activation_height: Height,
+    pub min_ready: Share,
+    pub deadline: Height,
+    pub approvals: Vec<ValidatorId>,
+    pub approved_weight: Weight,
+    pub cancellations: Vec<ValidatorId>,
+    pub cancelled_weight: Weight,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PendingView {
+    #[serde(flatten)]
+    pub terms: ProposalView,
+    pub state: Stage,
+    /// The height after which it locks in or is postponed.
+    pub cut_off: Height,
+    /// These weights are of the committee after the change.
+    pub total_weight: Weight,
+    pub registered_weight: Weight,
+    pub ready_weight: Weight,
+    /// The ready weight that it takes to lock in.
+    pub needed_weight: Weight,
+    /// How much ready weight could fail after the switch with no halt. Below 0, it is short.
+    pub spare_weight: i64,
+    pub not_ready: Vec<NotReady>,
+    pub postponements: u64,
+    /// Why it was last postponed.
+    pub postponed_because: Option<String>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    Approved,
+    Postponed,
+    Locked,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NotReady {
+    pub validator: ValidatorId,
+    pub operator: String,
+    pub weight: Weight,
+    pub reason: String,
+}
+
+/// Why a proposal was postponed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+pub enum Delay {
+    #[error("it was approved after the cut-off")]
+    LateApproval,
+    #[error("weight {ready} was registered and ready at the cut-off, and it takes {needed}")]
+    NotReady { ready: Weight, needed: Weight },
+    #[error("at the cut-off, {0}")]
+    Refused(Refusal),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PastProposal {
+    pub proposal: ProposalId,
+    pub proposer: ValidatorId,
+    pub action: String,
+    pub ending: Ending,
+    /// The height at which it closed.
+    pub height: Height,
+}
+
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Ending {
+    Activated,
+    Cancelled,
+    Lapsed,
+    /// Another proposal activated.
+    Voided,
+    /// Its proposer opened another.
+    Replaced,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ValidatorView {
+    pub validator: ValidatorId,
+    pub operator: String,
+    /// 0 until an added validator's activation.
+    pub weight: Weight,
+    /// The sequence number of its next control message.
+    pub sequence: u64,
+    /// Whether the committee holds its key for every scheme of the suite.
+    pub keyed: bool,
+    /// Whether its operator is passed over as a leader, since it lately failed to lead.
+    pub benched: bool,
+    /// Every key that it needs now or may need later.
+    pub keys: Vec<KeyView>,
+    /// These three are about the pending proposal, and false if there is none.
+    pub approved: bool,
+    pub registered: bool,
+    pub ready: bool,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyView {
+    pub scheme: Scheme,
+    pub fingerprint: Hash,
+    pub state: KeyState,
+}
+
+impl KeyView {
+    pub fn secret<'a>(&self, keyring: &'a Keyring) -> Option<&'a SecretKey> {
+        keyring.0.iter().find(|secret| secret.public().fingerprint() == self.fingerprint)
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum KeyState {
+    /// In the committee: it signs votes and control messages.
+    Active,
+    /// In the next epoch's committee.
+    Scheduled,
+    /// It waits for its scheme's activation, a cut-off, or its node's report that it is ready.
+    Registered,
+    /// Named by a proposal.
+    Proposed,
+}
+
+/// The sums over one operator's validators. Approval, registration and readiness are about the
+/// pending proposal.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OperatorView {
+    pub operator: String,
+    pub weight: Weight,
+    pub validators: u32,
+    pub keyed: u32,
+    pub approved: u32,
+    pub registered: u32,
+    pub ready: u32,
+}
+
+/// A [`Change`] without its keys and proofs: all that is kept of a closed proposal.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Summary {
+    Suite(Suite),
+    Version(ProtocolVersion),
+    Members {
+        add: Vec<(String, Weight, Hash)>,
+        remove: Vec<ValidatorId>,
+        reweigh: Vec<(ValidatorId, Weight)>,
+    },
+    Keys(ValidatorId, Hash),
+}
+
+impl Change {
+    pub fn summary(&self) -> Summary {
+        match self {
+            Self::Suite(suite) => Summary::Suite(*suite),
+            Self::Version(version) => Summary::Version(*version),
+            Self::Members(members) => Summary::Members {
+                add: (members.add.iter())
+                    .map(|new| (new.operator.clone(), new.weight, new.keys.fingerprint()))
+                    .collect(),
+                remove: members.remove.clone(),
+                reweigh: members.reweigh.clone(),
+            },
+            Self::Keys(new) => Summary::Keys(new.validator, new.keys.fingerprint()),
+        }
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Suite(suite) => write!(f, "change the suite to {suite}"),
+            Self::Version(version) => write!(f, "raise the protocol version to {version}"),
+            Self::Keys(id, keys) => write!(f, "give validator {id} the keys {keys}"),
+            Self::Members { add, remove, reweigh } => {
+                let add = add.iter().map(|(operator, weight, keys)| {
+                    format!("add a validator of {operator} with weight {weight} and keys {keys}")
+                });
+                let remove = remove.iter().map(|id| format!("remove validator {id}"));
+                let reweigh = reweigh
+                    .iter()
+                    .map(|(id, weight)| format!("give validator {id} weight {weight}"));
+                f.write_str(&add.chain(remove).chain(reweigh).collect::<Vec<_>>().join("; "))
+            }
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! Which changes are allowed, and the committee that each one gives.
+
+use std::collections::BTreeSet;
+
+use keyturn_chain::control::{Change, Membership, Refusal, Replacement};
+use keyturn_chain::{Committee, Member, Rejection, Roster, ValidatorId, Weight, check_ratchet};
+use keyturn_crypto::{Keys, ProtocolVersion, PublicKey, Suite};
+
+use super::agenda::Slot;
+use super::{Governance, require};
+
+impl Governance {
+    /// Checks `change` against the committee that it would replace.
+    pub(super) fn check_change(&self, change: &Change) -> Result<(), Refusal> {
+        let old = self.upcoming();
+        match change {
+            Change::Suite(suite) => {
+                // First, since only a binary that knows a scheme knows its strength.
+                require(suite.usable_in(old.version), Refusal::OutsideVersion)?;
+                require(*suite != old.suite, Refusal::NoChange)?;
+                check_ratchet(old.suite, *suite).map_err(|rejection| match rejection {
+                    Rejection::RatchetStrength(..) => Refusal::RatchetStrength,
+                    _ => Refusal::RatchetStep,
+                })
+            }
+            Change::Version(version) => {
+                require(*version != old.version, Refusal::NoChange)?;
+                require(*version > old.version, Refusal::VersionFalls)
+            }
+            Change::Members(membership) => {
+                check_weights(old, membership)?;
+                self.check_applicants(membership)
+            }
+            Change::Keys(replacement) => self.check_replacement(replacement),
+        }
+    }
+
+    fn check_applicants(&self, membership: &Membership) -> Result<(), Refusal> {
+        let mut seen = BTreeSet::new();
+        for applicant in &membership.add {
+            require(Member::is_name(&applicant.operator), Refusal::BadTerms)?;
+            require(applicant.keys.suite() == Some(self.upcoming().suite), Refusal::WrongKeys)?;
+            for key in applicant.keys.iter() {
+                self.check_new_key(key)?;
+                require(seen.insert(key), Refusal::DuplicateKey)?;
+            }
+            applicant.verify(&self.network).map_err(|_| Refusal::BadProof)?;
+        }
+        Ok(())
+    }
+
+    fn check_replacement(&self, replacement: &Replacement) -> Result<(), Refusal> {
+        let Replacement { validator, keys, .. } = replacement;
+        let member = self.upcoming().member(*validator).ok_or(Refusal::BadMember)?;
+        require(keys.suite() == Some(self.upcoming().suite), Refusal::WrongKeys)?;
+        require(*keys != member.keys, Refusal::NoChange)?;
+        let mut new = keys.iter().filter(|&key| self.keys_of(*validator).all(|own| own != key));
+        new.try_for_each(|key| self.check_new_key(key))?;
+        replacement.verify(&self.network).map_err(|_| Refusal::BadProof)
+    }
+
+    /// The protocol version and the suite after `change`.
+    pub(super) fn rules_after(&self, change: Option<&Change>) -> (ProtocolVersion, Suite) {
+        let old = self.upcoming();
+        match change {
+            Some(Change::Suite(suite)) => (old.version, *suite),
+            Some(Change::Version(version)) => (*version, old.suite),
+            _ => (old.version, old.suite),
+        }
+    }
+
+    /// The committee that a cut-off now would fix, with or without an approved proposal.
+    pub(super) fn plan(&self, slot: Option<&Slot>) -> Committee {
+        let old = self.upcoming();
+        let (version, suite) = self.rules_after(slot.map(Slot::change));
+        let member = |id, operator: &String, weight| Member {
+            id,
+            operator: operator.clone(),
+            weight,
+            keys: self.coming_keys(id, slot, |key| self.is_shown(id, key)),
+        };
+        let staying = old.members.iter().filter_map(|old| {
+            let weight = match slot.map(Slot::change) {
+                Some(Change::Members(membership)) => weight_after(membership, old)?,
+                _ => old.weight,
+            };
+            Some(member(old.id, &old.operator, weight))
+        });
+        let added = slot.into_iter().flat_map(Slot::applicants);
+        let added = added.map(|(id, new)| member(id, &new.operator, new.weight));
+        Committee::new(Roster {
+            number: old.number + 1,
+            first_height: self.epochs.next_open_start(self.height),
+            version,
+            suite,
+            members: staying.chain(added).collect(),
+        })
+    }
+
+    /// `validator`'s keys in the next committee, with or without an approved proposal. A rotated key
+    /// replaces a working one only if it is `usable`.
+    pub(super) fn coming_keys(
+        &self,
+        validator: ValidatorId,
+        slot: Option<&Slot>,
+        usable: impl Fn(&PublicKey) -> bool,
+    ) -> Keys {
+        if let Some(keys) = slot.and_then(|slot| slot.keys_for(validator)) {
+            return keys.clone();
+        }
+        let (_, suite) = self.rules_after(slot.map(Slot::change));
+        let keys = suite.schemes().iter().filter_map(|&scheme| {
+            let keys = self.keys_of(validator).filter(|key| key.scheme == scheme);
+            keys.reduce(|working, rotated| if usable(rotated) { rotated } else { working })
+        });
+        Keys::new(keys.cloned()).expect("at most one key for each scheme of a suite")
+    }
+}
+
+/// `None` if `member` is removed.
+fn weight_after(membership: &Membership, member: &Member) -> Option<Weight> {
+    let reweighed = membership.reweigh.iter().find(|(id, _)| *id == member.id);
+    let weight = reweighed.map_or(member.weight, |(_, weight)| *weight);
+    (!membership.remove.contains(&member.id)).then_some(weight)
+}
+
+fn check_weights(old: &Committee, membership: &Membership) -> Result<(), Refusal> {
+    let Membership { add, remove, reweigh } = membership;
+    let mut named = BTreeSet::new();
+    for id in remove.iter().chain(reweigh.iter().map(|(id, _)| id)) {
+        require(old.member(*id).is_some() && named.insert(id), Refusal::BadMember)?;
+    }
+    let added = add.iter().map(|applicant| applicant.weight);
+    let mut weights = added.clone().chain(reweigh.iter().map(|(_, weight)| *weight));
+    require(weights.all(|weight| (Weight(1)..=Weight::MAX).contains(&weight)), Refusal::BadTerms)?;
+    let members = old.members.len() + add.len() - remove.len();
+    require(members <= Committee::MAX_MEMBERS, Refusal::TooManyMembers)?;
+
+    let moved = old.members.iter().map(|member| {
+        Weight(weight_after(membership, member).unwrap_or_default().0.abs_diff(member.weight.0))
+    });
+    let moved: Weight = moved.chain(added).sum();
+    require(moved > Weight(0), Refusal::NoChange)?;
+    require(moved.is_under_a_third_of(old.total_weight()), Refusal::TooMuchWeight)
+}

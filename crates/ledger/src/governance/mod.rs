@@ -1,0 +1,217 @@
+//! The part of the state that decides committees and leaders.
+
+mod agenda;
+mod cached;
+mod changes;
+mod proposals;
+mod readiness;
+mod registration;
+mod turnover;
+mod view;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_chain::control::{Change, Control, Dropped, Refusal, Request, Ruling};
+use keyturn_chain::{Committee, Epochs, Genesis, Height, Round, ValidatorId};
+use keyturn_crypto::{Domain, Hash, Keys, ProtocolVersion, PublicKey, Scheme};
+pub use readiness::Reporter;
+
+use self::agenda::Agenda;
+use self::cached::Cached;
+use crate::leaders::{Bench, Leaders};
+
+/// Governance after one block. Copies share all that they have not changed.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct Governance {
+    network: Hash,
+    epochs: Epochs,
+    height: Height,
+    /// The committee of the next height.
+    committee: Arc<Committee>,
+    /// From a cut-off to its epoch's end: the next epoch's committee, if that differs.
+    successor: Option<Arc<Committee>>,
+    records: Cached<BTreeMap<ValidatorId, Record>>,
+    agenda: Cached<Agenda>,
+    /// The fingerprint of every key that was ever registered or scheduled.
+    used_keys: Cached<BTreeSet<Hash>>,
+    bench: Cached<Bench>,
+}
+
+/// What the chain knows of a validator, beyond its place in the committee.
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+struct Record {
+    sequence: u64,
+    /// Keys that no committee holds yet.
+    registered: BTreeMap<Scheme, PublicKey>,
+    /// The epoch of each scheme's last rotation.
+    rotated: BTreeMap<Scheme, u64>,
+    /// The fingerprints of the keys that its node has reported ready since the last cut-off.
+    shown: BTreeSet<Hash>,
+}
+
+/// The ruling on a request, with refusals on the side that `?` passes up.
+type Judgement = Result<Ruling, Refusal>;
+
+impl Governance {
+    pub fn new(genesis: &Genesis) -> Self {
+        let committee = Arc::new(genesis.committee());
+        let keys = committee.members.iter().flat_map(|member| member.keys.iter());
+        Self {
+            network: genesis.hash(),
+            epochs: genesis.epochs(),
+            height: Height::GENESIS,
+            successor: None,
+            records: Cached::default(),
+            agenda: Cached::new(Agenda::new(ValidatorId(committee.members.len() as u32))),
+            used_keys: Cached::new(keys.map(PublicKey::fingerprint).collect()),
+            bench: Cached::default(),
+            committee,
+        }
+    }
+
+    /// The last block that was run.
+    pub fn height(&self) -> Height {
+        self.height
+    }
+
+    /// The committee of the next height.
+    pub fn committee(&self) -> &Arc<Committee> {
+        &self.committee
+    }
+
+    /// The newest committee that is fixed: the next epoch's after a cut-off, else the present one.
+    pub fn upcoming(&self) -> &Arc<Committee> {
+        self.successor.as_ref().unwrap_or(&self.committee)
+    }
+
+    /// The leaders of the next height.
+    pub fn leaders(&self) -> Leaders {
+        Leaders::new(&self.committee, &self.bench, self.height.next())
+    }
+
+    /// The sequence number of `validator`'s next control message.
+    pub fn sequence(&self, validator: ValidatorId) -> u64 {
+        self.records.get(&validator).map_or(0, |record| record.sequence)
+    }
+
+    /// The highest protocol version that a proposal asks for, and its activation height. A binary
+    /// that lacks it must warn.
+    pub fn proposed_version(&self) -> Option<(ProtocolVersion, Height)> {
+        let versions = self.agenda.motions().filter_map(|motion| match motion.proposal.change {
+            Change::Version(version) => Some((version, motion.activation)),
+            _ => None,
+        });
+        versions.max()
+    }
+
+    /// Covers every field.
+    pub fn digest(&self) -> Hash {
+        let Self {
+            network,
+            epochs,
+            height,
+            committee,
+            successor,
+            records,
+            agenda,
+            used_keys,
+            bench,
+        } = self;
+        let committees = (committee.hash(), successor.as_ref().map(|next| next.hash()));
+        let parts = [records.hash(), agenda.hash(), used_keys.hash(), bench.hash()];
+        Hash::of(Domain::new("keyturn/1/governance"), &(network, epochs, height, committees, parts))
+    }
+
+    /// Runs the next block, whose header records `round`, and returns the control messages that it
+    /// includes. Running only those gives the same result, which is how a body is replayed.
+    pub fn run<'a>(
+        &mut self,
+        round: Round,
+        controls: impl IntoIterator<Item = &'a Control>,
+    ) -> Vec<(Control, Ruling)> {
+        self.open_block();
+        let mut included = Vec::new();
+        let mut counts: BTreeMap<ValidatorId, usize> = BTreeMap::new();
+        for control in controls {
+            if counts.get(&control.validator) != Some(&Control::MAX_A_BLOCK)
+                && let Ok(ruling) = self.judge(control)
+            {
+                *counts.entry(control.validator).or_default() += 1;
+                included.push((control.clone(), ruling));
+            }
+        }
+        if self.bench.is_changed_by(self.height, round) {
+            self.bench.edit().record(&self.committee, self.height, round);
+        }
+        self.close_block();
+        included
+    }
+
+    /// What would become of `control` as the first message of the next block.
+    pub fn dry_run(&self, control: &Control) -> Result<Ruling, Dropped> {
+        let mut trial = self.clone();
+        trial.open_block();
+        trial.judge(control)
+    }
+
+    fn judge(&mut self, control: &Control) -> Result<Ruling, Dropped> {
+        self.authorize(control)?;
+        let Control { validator, sequence, .. } = *control;
+        self.record_mut(validator).sequence += 1;
+        let judgement = match &control.request {
+            Request::Register(registration) => self.register(validator, sequence, registration),
+            Request::Propose(proposal) => self.propose(validator, sequence, proposal),
+            Request::Approve(id) => self.approve(validator, *id),
+            Request::Cancel(id) => self.cancel(validator, *id),
+            Request::Ready(readiness) => self.report_ready(validator, readiness),
+        };
+        Ok(judgement.unwrap_or_else(Ruling::Refused))
+    }
+
+    fn authorize(&self, control: &Control) -> Result<(), Dropped> {
+        if borsh::object_length(control).is_ok_and(|bytes| bytes > Control::MAX_BYTES) {
+            return Err(Dropped::Oversized);
+        }
+        if control.suite != self.committee.suite {
+            return Err(Dropped::StaleSuite);
+        }
+        let expected = self.sequence(control.validator);
+        if control.sequence != expected {
+            return Err(Dropped::OutOfSequence(expected));
+        }
+        control.verify(&self.network, self.authority(control)?).map_err(|_| Dropped::BadSignature)
+    }
+
+    /// The keys that must have signed `control`.
+    fn authority(&self, control: &Control) -> Result<&Keys, Dropped> {
+        // More than two thirds have approved these keys, and their holder has no others.
+        if let Request::Ready(readiness) = &control.request
+            && let Some(slot) = self.agenda.undecided()
+            && let Some(keys) = slot.keys_for(control.validator)
+            && readiness.proposal == Some(slot.motion.id)
+            && readiness.names(keys)
+        {
+            return Ok(keys);
+        }
+        let member = self.committee.member(control.validator).ok_or(Dropped::UnknownValidator)?;
+        let registers_late = matches!(&control.request, Request::Register(late)
+            if self.committee.suite.contains(late.key.scheme)
+                && member.keys.suite().is_some()
+                && self.keys_of(member.id).all(|key| key.scheme != late.key.scheme));
+        if self.committee.is_keyed(member) || registers_late {
+            Ok(&member.keys)
+        } else {
+            Err(Dropped::Unkeyed)
+        }
+    }
+
+    fn record_mut(&mut self, validator: ValidatorId) -> &mut Record {
+        self.records.edit().entry(validator).or_default()
+    }
+}
+
+fn require(holds: bool, refusal: Refusal) -> Result<(), Refusal> {
+    if holds { Ok(()) } else { Err(refusal) }
+}

@@ -1,0 +1,85 @@
+//! Proposing, approving and cancelling.
+
+use std::sync::Arc;
+
+use keyturn_chain::ValidatorId;
+use keyturn_chain::control::view::Ending;
+use keyturn_chain::control::{Proposal, ProposalId, Refusal, Ruling, Share};
+
+use super::agenda::Motion;
+use super::{Governance, Judgement, require};
+
+impl Governance {
+    pub(super) fn propose(
+        &mut self,
+        proposer: ValidatorId,
+        sequence: u64,
+        proposal: &Proposal,
+    ) -> Judgement {
+        let Proposal { activation, min_ready, deadline, .. } = *proposal;
+        // The coming activation would void it.
+        require(self.agenda.locked().is_none(), Refusal::LockedIn)?;
+        self.check_change(&proposal.change)?;
+        require(self.epochs.is_start(activation), Refusal::Unaligned)?;
+        require(activation > self.height, Refusal::PastHeight)?;
+        let first_chance = activation.max(self.epochs.next_open_start(self.height));
+        require(deadline >= first_chance, Refusal::EarlyDeadline)?;
+        require((Share::LEAST_READY..=Share::ALL).contains(&min_ready), Refusal::MinReady)?;
+        let holder = self.agenda.slot.as_ref().map(|slot| slot.motion.proposer);
+        require(holder != Some(proposer), Refusal::ProposerBusy)?;
+
+        let agenda = self.agenda.edit();
+        agenda.close(Ending::Replaced, self.height, |motion| motion.proposer == proposer);
+        agenda.open.push(Motion {
+            id: proposal.id(proposer, sequence),
+            proposer,
+            proposal: Arc::new(proposal.clone()),
+            activation,
+            approvals: [proposer].into(),
+            cancellations: [].into(),
+        });
+        Ok(Ruling::Applied)
+    }
+
+    pub(super) fn approve(&mut self, validator: ValidatorId, id: ProposalId) -> Judgement {
+        if let Some(ending) = self.agenda.ending(id) {
+            return require(ending == Ending::Activated, Refusal::Closed)
+                .map(|()| Ruling::Unchanged);
+        }
+        let motion = self.agenda.edit().motion_mut(id).ok_or(Refusal::UnknownProposal)?;
+        motion.cancellations.remove(&validator);
+        Ok(if motion.approvals.insert(validator) { Ruling::Applied } else { Ruling::Unchanged })
+    }
+
+    /// A cancellation also takes back the validator's approval, as an approval does the reverse.
+    pub(super) fn cancel(&mut self, validator: ValidatorId, id: ProposalId) -> Judgement {
+        if let Some(ending) = self.agenda.ending(id) {
+            return require(ending != Ending::Activated, Refusal::Closed)
+                .map(|()| Ruling::Unchanged);
+        }
+        require(self.agenda.locked().is_none_or(|slot| slot.motion.id != id), Refusal::LockedIn)?;
+        let agenda = self.agenda.edit();
+        let motion = agenda.motion_mut(id).ok_or(Refusal::UnknownProposal)?;
+        motion.approvals.remove(&validator);
+        if !motion.cancellations.insert(validator) {
+            return Ok(Ruling::Unchanged);
+        }
+        if self.committee.is_quorum(self.committee.weight_of(motion.cancellations.iter().copied()))
+        {
+            agenda.close(Ending::Cancelled, self.height, |motion| motion.id == id);
+        }
+        Ok(Ruling::Applied)
+    }
+
+    /// Gives a free slot to the oldest proposal that more than two thirds approve.
+    pub(super) fn fill_slot(&mut self) {
+        let approved = |motion: &Motion| {
+            self.committee.is_quorum(self.committee.weight_of(motion.approvals.iter().copied()))
+        };
+        if self.agenda.slot.is_none()
+            && let Some(index) = self.agenda.open.iter().position(approved)
+        {
+            self.agenda.edit().seat(index, self.epochs.next_open_start(self.height));
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Readiness: the chain's rule for it, and the node's side that reports it.
+
+use keyturn_chain::control::{Author, Control, ProposalId, Readiness, Refusal, Ruling};
+use keyturn_chain::{Height, ValidatorId};
+use keyturn_crypto::{Hash, Keyring, Keys, ProtocolVersion, PublicKey, Signer};
+
+use super::agenda::Slot;
+use super::{Governance, Judgement, require};
+
+/// The blocks that a control message may take from its signing to its commit.
+pub(super) const TRANSIT_BLOCKS: u64 = 3;
+/// While there is time, only about this many validators report in one block: all at once would
+/// hold that block up with their signatures.
+const REPORTS_A_BLOCK: usize = 24;
+
+impl Governance {
+    pub(super) fn report_ready(&mut self, validator: ValidatorId, report: &Readiness) -> Judgement {
+        // This admits a statement only in the epoch's worth of blocks that end at its cut-off.
+        require(report.activation == self.epochs.next_open_start(self.height), Refusal::NotDue)?;
+        let slot = report.proposal.and(self.due_at(report.activation));
+        require(slot.map(|slot| slot.motion.id) == report.proposal, Refusal::NotDue)?;
+        let (_, suite) = self.rules_after(slot.map(Slot::change));
+        let named = |key: &PublicKey| report.keys.contains(&key.fingerprint());
+        let keys = self.coming_keys(validator, slot, named);
+        require(keys.suite() == Some(suite) && report.names(&keys), Refusal::WrongKeys)?;
+        report.verify(&self.network, validator, &keys).map_err(|_| Refusal::BadProof)?;
+
+        self.record_mut(validator).shown.extend(&report.keys);
+        if report.proposal.is_some()
+            && let Some(slot) = &mut self.agenda.edit().slot
+        {
+            slot.reported.insert(validator);
+        }
+        Ok(Ruling::Applied)
+    }
+
+    pub(super) fn is_shown(&self, validator: ValidatorId, key: &PublicKey) -> bool {
+        let shown = self.records.get(&validator).map(|record| &record.shown);
+        shown.is_some_and(|shown| !shown.is_empty() && shown.contains(&key.fingerprint()))
+    }
+
+    /// Whether `validator` has reported ready for `slot`, and shown all of `keys`.
+    pub(super) fn is_ready(&self, slot: &Slot, validator: ValidatorId, keys: &Keys) -> bool {
+        slot.reported.contains(&validator) && keys.iter().all(|key| self.is_shown(validator, key))
+    }
+
+    /// The number of blocks over which the validators spread their reports.
+    pub(super) fn report_spread(&self) -> u64 {
+        self.committee.members.len().div_ceil(REPORTS_A_BLOCK) as u64
+    }
+
+    pub(super) fn due_at(&self, activation: Height) -> Option<&Slot> {
+        self.agenda.undecided().filter(|slot| slot.motion.activation == activation)
+    }
+
+    /// What `validator` should report next, with the keys that it would use, which `keyring` holds.
+    fn owed_report(
+        &self,
+        validator: ValidatorId,
+        keyring: &Keyring,
+        newest: ProtocolVersion,
+        activation: Height,
+    ) -> Option<(Option<ProposalId>, Signer)> {
+        let held = |key: &PublicKey| keyring.find(key).is_some();
+        let report = |slot: Option<&Slot>| {
+            let (version, suite) = self.rules_after(slot.map(Slot::change));
+            let keys = self.coming_keys(validator, slot, held);
+            let owed = match slot {
+                Some(slot) => !self.is_ready(slot, validator, &keys),
+                None => {
+                    let working = &self.upcoming().member(validator)?.keys;
+                    let rotated =
+                        |key: &&PublicKey| working.get(key.scheme).is_some_and(|k| k != *key);
+                    keys.iter().filter(rotated).any(|key| !self.is_shown(validator, key))
+                }
+            };
+            let able = version <= newest && keys.suite() == Some(suite);
+            let signer = (owed && able).then(|| keyring.signer(&keys).ok())??;
+            Some((slot.map(|slot| slot.motion.id), signer))
+        };
+        self.due_at(activation).and_then(|slot| report(Some(slot))).or_else(|| report(None))
+    }
+}
+
+/// Signs a running node's readiness statements.
+#[derive(Debug, Clone, Default)]
+pub struct Reporter {
+    /// The last statement: its sequence number, activation height and keys, and when it was signed.
+    last: Option<((u64, Height, Hash), Height)>,
+}
+
+impl Reporter {
+    /// The statement that `validator` should send now, if any, given the newest protocol version
+    /// that its binary runs. Call it after each commit at the chain's tip. It repeats a statement
+    /// only once that has had time to commit.
+    pub fn report(
+        &mut self,
+        governance: &Governance,
+        validator: ValidatorId,
+        keyring: &Keyring,
+        newest: ProtocolVersion,
+    ) -> Option<Control> {
+        let Governance { network, epochs, height, committee, .. } = governance;
+        let activation = epochs.next_open_start(height.next());
+        let has_time = epochs.cut_off_for(activation).since(*height) > 2 * TRANSIT_BLOCKS;
+        let turn = (*height + u64::from(validator.0)).0.is_multiple_of(governance.report_spread());
+        if has_time && !turn {
+            return None;
+        }
+        let (proposal, coming) = governance.owed_report(validator, keyring, newest, activation)?;
+        let sequence = governance.sequence(validator);
+        let subject = (sequence, activation, coming.keys().fingerprint());
+        if self.last.is_some_and(|(last, at)| last == subject && height.since(at) < TRANSIT_BLOCKS)
+        {
+            return None;
+        }
+        let slot = proposal.and(governance.agenda.undecided());
+        let signer = if slot.is_some_and(|slot| slot.keys_for(validator).is_some()) {
+            coming.clone()
+        } else {
+            keyring.signer(&committee.signer(validator).ok()?.keys).ok()?
+        };
+        self.last = Some((subject, *height));
+        let author =
+            Author { network: *network, validator, sequence, suite: committee.suite, signer };
+        Some(author.ready(proposal, activation, &coming))
+    }
+}

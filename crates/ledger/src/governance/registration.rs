@@ -1,0 +1,47 @@
+//! Registering and rotating keys.
+
+use keyturn_chain::ValidatorId;
+use keyturn_chain::control::{Refusal, Registration, Ruling};
+use keyturn_crypto::{KeyError, PublicKey};
+
+use super::{Governance, Judgement, require};
+
+impl Governance {
+    pub(super) fn register(
+        &mut self,
+        validator: ValidatorId,
+        sequence: u64,
+        registration: &Registration,
+    ) -> Judgement {
+        let key = &registration.key;
+        if self.keys_of(validator).any(|own| own == key) {
+            return Ok(Ruling::Unchanged);
+        }
+        self.check_new_key(key)?;
+        registration.verify(&self.network, validator, sequence).map_err(|_| Refusal::BadProof)?;
+        if self.keys_of(validator).any(|own| own.scheme == key.scheme) {
+            let epoch = self.epochs.of(self.height);
+            let last = self.record_mut(validator).rotated.insert(key.scheme, epoch);
+            require(last != Some(epoch), Refusal::RotatedThisEpoch)?;
+        }
+        self.record_mut(validator).registered.insert(key.scheme, key.clone());
+        self.used_keys.edit().insert(key.fingerprint());
+        Ok(Ruling::Applied)
+    }
+
+    pub(super) fn check_new_key(&self, key: &PublicKey) -> Result<(), Refusal> {
+        key.check(self.committee.version).map_err(|error| match error {
+            KeyError::OutsideVersion(..) => Refusal::OutsideVersion,
+            KeyError::Weak(_) => Refusal::WeakKey,
+        })?;
+        require(!self.used_keys.contains(&key.fingerprint()), Refusal::DuplicateKey)
+    }
+
+    /// `validator`'s keys in the upcoming committee, then those that wait to enter one.
+    pub(super) fn keys_of(&self, validator: ValidatorId) -> impl Iterator<Item = &PublicKey> {
+        let scheduled = self.upcoming().member(validator).into_iter();
+        let registered = self.records.get(&validator).into_iter();
+        let registered = registered.flat_map(|record| record.registered.values());
+        scheduled.flat_map(|member| member.keys.iter()).chain(registered)
+    }
+}

@@ -1,0 +1,100 @@
+//! What happens by height alone: the cut-off, the handover and the activation.
+
+use std::sync::Arc;
+
+use keyturn_chain::control::Change;
+use keyturn_chain::control::view::{Delay, Ending};
+use keyturn_chain::{Committee, Height};
+use keyturn_crypto::PublicKey;
+
+use super::Governance;
+use super::agenda::{Motion, Slot};
+
+impl Governance {
+    pub(super) fn open_block(&mut self) {
+        self.height = self.height.next();
+        if let Some(Slot { motion, .. }) = self.agenda.locked()
+            && motion.activation == self.height
+        {
+            let id = motion.id;
+            let agenda = self.agenda.edit();
+            agenda.close(Ending::Activated, self.height, |motion| motion.id == id);
+            agenda.close(Ending::Voided, self.height, |_| true);
+        }
+    }
+
+    pub(super) fn close_block(&mut self) {
+        self.fill_slot();
+        if self.height == self.epochs.cut_off(self.epochs.of(self.height)) {
+            self.cut_off();
+        }
+        if self.epochs.is_last(self.height) {
+            self.hand_over();
+        }
+    }
+
+    /// Fixes the next epoch's committee.
+    fn cut_off(&mut self) {
+        let activation = self.epochs.next_open_start(self.height);
+        let next_chance = activation + self.epochs.0;
+        let successor = self.decide(activation, next_chance).or_else(|| {
+            // Late registrations and rotations need no proposal.
+            Some(self.plan(None)).filter(|next| next.members != self.committee.members)
+        });
+
+        let lapses = |motion: &Motion| motion.proposal.deadline < next_chance;
+        let locked = self.agenda.locked().map(|slot| slot.motion.id);
+        let agenda = self.agenda.edit();
+        agenda.close(Ending::Lapsed, self.height, |m| Some(m.id) != locked && lapses(m));
+
+        self.records.edit().values_mut().for_each(|record| record.shown.clear());
+        for member in successor.iter().flat_map(|next| &next.members) {
+            self.used_keys.edit().extend(member.keys.iter().map(PublicKey::fingerprint));
+            if let Some(record) = self.records.edit().get_mut(&member.id) {
+                record.registered.retain(|&scheme, key| member.keys.get(scheme) != Some(key));
+            }
+        }
+        self.successor = successor.map(Arc::new);
+    }
+
+    /// Locks in or postpones the proposal that is due, and returns its committee if it locks in.
+    fn decide(&mut self, activation: Height, next_chance: Height) -> Option<Committee> {
+        let slot = self.due_at(activation)?;
+        let next = self.plan(Some(slot));
+        let counted: Vec<_> =
+            next.keyed().filter(|member| self.is_ready(slot, member.id, &member.keys)).collect();
+        let ready = counted.iter().map(|member| member.weight).sum();
+        let needed = slot.needed(next.total_weight());
+        let delay = match self.check_change(slot.change()) {
+            Err(refusal) => Some(Delay::Refused(refusal)),
+            Ok(()) => (ready < needed).then_some(Delay::NotReady { ready, needed }),
+        };
+
+        let slot = self.agenda.edit().slot.as_mut()?;
+        slot.counted = counted.iter().map(|member| member.id).collect();
+        slot.reported.clear();
+        match delay {
+            Some(delay) => slot.postpone(next_chance, delay),
+            None => slot.locked = true,
+        }
+        slot.locked.then_some(next)
+    }
+
+    /// Puts the next epoch's committee in force, and forgets the keys that must not outlive the old.
+    fn hand_over(&mut self) {
+        let Some(next) = self.successor.take() else { return };
+        let dropped =
+            |scheme| self.committee.suite.contains(scheme) && !next.suite.contains(scheme);
+        let slot = self.agenda.slot.as_ref();
+        let replaced = match self.agenda.locked().map(Slot::change) {
+            Some(Change::Keys(replacement)) => Some(replacement.validator),
+            _ => None,
+        };
+        self.records.edit().retain(|&id, record| {
+            // Whoever stole the replaced keys may have registered more.
+            record.registered.retain(|&scheme, _| !dropped(scheme) && replaced != Some(id));
+            next.member(id).is_some() || slot.is_some_and(|slot| slot.keys_for(id).is_some())
+        });
+        self.committee = next;
+    }
+}

@@ -1,0 +1,193 @@
+//! Governance as people and tools read it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use keyturn_chain::control::Change;
+use keyturn_chain::control::view::{
+    GovernanceView, KeyState, KeyView, NotReady, OperatorView, PastProposal, PendingView,
+    ProposalView, Stage, ValidatorView,
+};
+use keyturn_chain::{Committee, Member, ValidatorId, Weight};
+use keyturn_crypto::PublicKey;
+
+use super::Governance;
+use super::agenda::{Closed, Motion, Slot};
+use super::readiness::TRANSIT_BLOCKS;
+
+/// The approved proposal, with the committee that it would give and who is ready for it.
+struct Outlook<'a> {
+    slot: &'a Slot,
+    next: Committee,
+    ready: BTreeSet<ValidatorId>,
+}
+
+impl Governance {
+    /// This hashes every validator's keys, so build it when someone asks, not for each block.
+    pub fn view(&self) -> GovernanceView {
+        let outlook = self.agenda.slot.as_ref().map(|slot| self.outlook(slot));
+        let outlook = outlook.as_ref();
+        let members = self.committee.members.iter();
+        let added = outlook.into_iter().flat_map(|outlook| &outlook.next.members);
+        let added = added.filter(|member| self.committee.member(member.id).is_none());
+        let validators: Vec<_> =
+            members.chain(added).map(|member| self.validator_view(member, outlook)).collect();
+        let next_open = self.epochs.next_open_start(self.height.next());
+        GovernanceView {
+            network: self.network,
+            height: self.height,
+            epoch_blocks: self.epochs.0,
+            version: self.committee.version,
+            suite: self.committee.suite,
+            total_weight: self.committee.total_weight(),
+            next_cut_off: self.epochs.cut_off_for(next_open),
+            // A proposal, its approvals and the reports go through blocks one after another.
+            earliest_activation: self.epochs.next_open_start(self.height + 3 * TRANSIT_BLOCKS),
+            pending: outlook.map(|outlook| self.pending_view(outlook)),
+            open: self.agenda.open.iter().map(|motion| self.proposal_view(motion)).collect(),
+            past: self.agenda.closed.iter().map(past_view).collect(),
+            operators: operator_views(&validators),
+            validators,
+        }
+    }
+
+    fn outlook<'a>(&self, slot: &'a Slot) -> Outlook<'a> {
+        let next =
+            if slot.locked { Committee::clone(self.upcoming()) } else { self.plan(Some(slot)) };
+        // A postponement asks everyone to report again. Nobody is to be chased until that is due.
+        let postponed_at = self.epochs.cut_off_for(slot.motion.activation).back(self.epochs.0);
+        let renewing = self.height.since(postponed_at) < self.report_spread() + TRANSIT_BLOCKS;
+        let ready = next.keyed().filter(|member| {
+            let stands = (slot.locked || renewing) && slot.counted.contains(&member.id);
+            stands || self.is_ready(slot, member.id, &member.keys)
+        });
+        Outlook { slot, ready: ready.map(|member| member.id).collect(), next }
+    }
+
+    fn pending_view(&self, Outlook { slot, next, ready }: &Outlook<'_>) -> PendingView {
+        let total_weight = next.total_weight();
+        let ready_weight = next.weight_of(ready.iter().copied());
+        let not_ready = next.members.iter().filter(|member| !ready.contains(&member.id));
+        let not_ready = not_ready.map(|member| NotReady {
+            validator: member.id,
+            operator: member.operator.clone(),
+            weight: member.weight,
+            reason: self.why_not_ready(slot, next, member),
+        });
+        PendingView {
+            terms: self.proposal_view(&slot.motion),
+            state: match slot {
+                Slot { locked: true, .. } => Stage::Locked,
+                Slot { postponements: 0, .. } => Stage::Approved,
+                _ => Stage::Postponed,
+            },
+            cut_off: self.epochs.cut_off_for(slot.motion.activation),
+            total_weight,
+            registered_weight: next.keyed().map(|member| member.weight).sum(),
+            ready_weight,
+            needed_weight: slot.needed(total_weight),
+            spare_weight: ready_weight.0 as i64 - total_weight.least_quorum().0 as i64,
+            not_ready: not_ready.collect(),
+            postponements: slot.postponements,
+            postponed_because: slot.delay.map(|delay| delay.to_string()),
+        }
+    }
+
+    fn why_not_ready(&self, slot: &Slot, next: &Committee, member: &Member) -> String {
+        let opens = self.epochs.cut_off_for(slot.motion.activation).next().back(self.epochs.0);
+        match next.suite.schemes().iter().find(|&&scheme| member.keys.get(scheme).is_none()) {
+            Some(scheme) => format!("no {scheme} key is registered"),
+            None if slot.locked => "its node had not reported ready at the cut-off".to_owned(),
+            None if self.height < opens => format!("nodes report ready from height {opens} on"),
+            None => "its node has not reported ready: it may be down, lack a private key, or need \
+                     a newer build"
+                .to_owned(),
+        }
+    }
+
+    fn proposal_view(&self, motion: &Motion) -> ProposalView {
+        let (version, suite) = self.rules_after(Some(&motion.proposal.change));
+        ProposalView {
+            proposal: motion.id,
+            proposer: motion.proposer,
+            action: motion.proposal.change.summary().to_string(),
+            suite,
+            version,
+            activation_height: motion.activation,
+            min_ready: motion.proposal.min_ready,
+            deadline: motion.proposal.deadline,
+            approvals: motion.approvals.iter().copied().collect(),
+            approved_weight: self.committee.weight_of(motion.approvals.iter().copied()),
+            cancellations: motion.cancellations.iter().copied().collect(),
+            cancelled_weight: self.committee.weight_of(motion.cancellations.iter().copied()),
+        }
+    }
+
+    fn validator_view(&self, member: &Member, outlook: Option<&Outlook<'_>>) -> ValidatorView {
+        let id = member.id;
+        ValidatorView {
+            validator: id,
+            operator: member.operator.clone(),
+            weight: self.committee.member(id).map_or(Weight(0), |member| member.weight),
+            sequence: self.sequence(id),
+            keyed: self.committee.signer(id).is_ok(),
+            benched: self.bench.holds(&member.operator),
+            keys: self.key_views(id),
+            approved: outlook.is_some_and(|outlook| outlook.slot.motion.approvals.contains(&id)),
+            registered: outlook.is_some_and(|outlook| outlook.next.signer(id).is_ok()),
+            ready: outlook.is_some_and(|outlook| outlook.ready.contains(&id)),
+        }
+    }
+
+    fn key_views(&self, id: ValidatorId) -> Vec<KeyView> {
+        let mut keys: Vec<(&PublicKey, KeyState)> = Vec::new();
+        let mut add = |key, state| {
+            if keys.iter().all(|(listed, _)| *listed != key) {
+                keys.push((key, state));
+            }
+        };
+        for (committee, state) in
+            [(&self.committee, KeyState::Active), (self.upcoming(), KeyState::Scheduled)]
+        {
+            let member = committee.member(id).into_iter();
+            member.flat_map(|member| member.keys.iter()).for_each(|key| add(key, state));
+        }
+        self.keys_of(id).for_each(|key| add(key, KeyState::Registered));
+        let open = self.agenda.open.iter().filter_map(|motion| match &motion.proposal.change {
+            Change::Keys(new) if new.validator == id => Some(&new.keys),
+            _ => None,
+        });
+        let proposed = self.agenda.slot.iter().filter_map(|slot| slot.keys_for(id)).chain(open);
+        proposed.flat_map(|keys| keys.iter()).for_each(|key| add(key, KeyState::Proposed));
+        let view = |(key, state): (&PublicKey, _)| KeyView {
+            scheme: key.scheme,
+            fingerprint: key.fingerprint(),
+            state,
+        };
+        keys.into_iter().map(view).collect()
+    }
+}
+
+fn past_view(closed: &Closed) -> PastProposal {
+    PastProposal {
+        proposal: closed.id,
+        proposer: closed.proposer,
+        action: closed.summary.to_string(),
+        ending: closed.ending,
+        height: closed.height,
+    }
+}
+
+fn operator_views(validators: &[ValidatorView]) -> Vec<OperatorView> {
+    let mut operators: BTreeMap<&str, OperatorView> = BTreeMap::new();
+    for validator in validators {
+        let sums = operators.entry(&validator.operator).or_default();
+        sums.operator.clone_from(&validator.operator);
+        sums.weight += validator.weight;
+        sums.validators += 1;
+        sums.keyed += u32::from(validator.keyed);
+        sums.approved += u32::from(validator.approved);
+        sums.registered += u32::from(validator.registered);
+        sums.ready += u32::from(validator.ready);
+    }
+    operators.into_values().collect()
+}
