@@ -6,6 +6,7 @@
 mod checks;
 mod hash;
 mod keys;
+mod pem;
 pub mod registry;
 mod schemes;
 mod secret;
@@ -16,6 +17,7 @@ mod text;
 pub use checks::{Checks, SignatureError};
 pub use hash::{Domain, Hash};
 pub use keys::{KeyError, Keys, PublicKey};
+pub use pem::PemError;
 pub use registry::{ProtocolVersion, Scheme};
 pub use secret::{Keyring, MissingKey, SecretKey, Seed, Signer};
 pub use statement::{Signable, Signatures, signed_bytes};

@@ -43,6 +43,8 @@ pub struct Entry {
     pub strength: u8,
     /// The algorithm's identifier in PKCS#8 files.
     pub oid: &'static str,
+    /// The ASN.1 tag of the seed in those files.
+    pub seed_tag: u8,
     pub algorithm: &'static dyn Algorithm,
 }
 

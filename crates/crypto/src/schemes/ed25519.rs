@@ -12,6 +12,7 @@ pub const ENTRY: Entry = Entry {
     since: ProtocolVersion(1),
     strength: 0,
     oid: "1.3.101.112",
+    seed_tag: 0x04,
     algorithm: &Ed25519,
 };
 

@@ -12,5 +12,6 @@ pub const ENTRY: Entry = Entry {
     since: ProtocolVersion(1),
     strength: 3,
     oid: "2.16.840.1.101.3.4.3.18",
+    seed_tag: 0x80,
     algorithm: &MlDsa(&ML_DSA_65_SIGNING),
 };
