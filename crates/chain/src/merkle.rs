@@ -1,5 +1,7 @@
 //! RFC 9162 Merkle trees.
 
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_crypto::Hash;
 
@@ -95,12 +97,40 @@ pub struct Levels(Vec<Vec<Hash>>);
 
 impl Levels {
     pub fn new(leaves: Vec<Hash>) -> Self {
-        let mut levels = vec![leaves];
-        while let Some(level) = levels.last().filter(|level| level.len() > 1) {
-            let parent = |pair: &[Hash]| pair.get(1).map_or(pair[0], |right| node(&pair[0], right));
-            levels.push(level.chunks(2).map(parent).collect());
+        let size = leaves.len();
+        let mut levels = Self(vec![leaves]);
+        levels.resize(size);
+        levels.rehash(0..size, 0..usize::MAX);
+        levels
+    }
+
+    /// Makes room for `size` leaves. The caller then sets or rehashes the new nodes.
+    pub fn resize(&mut self, size: usize) {
+        self.0.resize(size.next_power_of_two().ilog2() as usize + 1, Vec::new());
+        for (up, level) in self.0.iter_mut().enumerate() {
+            level.resize(size.div_ceil(1 << up), Hash::default());
         }
-        Self(levels)
+    }
+
+    /// For each of `levels` in turn, hashes its nodes over `leaves` into the level above.
+    pub fn rehash(&mut self, leaves: Range<usize>, levels: Range<usize>) {
+        for up in levels.start..levels.end.min(self.0.len() - 1) {
+            let (below, above) = self.0.split_at_mut(up + 1);
+            let (first, end) = (leaves.start >> (up + 1), leaves.end.div_ceil(2 << up));
+            let pairs = below[up][2 * first..].chunks(2);
+            for (parent, pair) in above[0][first..end].iter_mut().zip(pairs) {
+                *parent = pair.get(1).map_or(pair[0], |right| node(&pair[0], right));
+            }
+        }
+    }
+
+    /// The nodes `up` levels above the leaves. There are none above the root.
+    pub fn level(&self, up: usize) -> &[Hash] {
+        self.0.get(up).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn level_mut(&mut self, up: usize) -> &mut [Hash] {
+        &mut self.0[up]
     }
 
     pub fn size(&self) -> u64 {

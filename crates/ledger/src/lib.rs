@@ -1,9 +1,32 @@
-//! Executes Keyturn's transfers and control messages.
+//! Executes Keyturn's transfers and control messages. It does no I/O and reads no clock.
+//!
+//! Execution is speculative: [`State::execute`] and [`State::replay`] change nothing, and give an
+//! [`Execution`] that [`State::apply`] takes once the block has committed.
 
+mod accounts;
+mod admit;
 mod batch;
+mod clock;
+mod execute;
 mod governance;
+mod index;
 mod leaders;
+mod parallel;
+mod references;
+mod replay;
+mod screen;
+mod settle;
+mod snapshot;
+mod state;
 
+pub use accounts::{AllocationError, Holding, allocation};
+pub use admit::{Admission, Admitting, Refusal};
 pub use batch::{Batch, Bundle};
+pub use execute::Execution;
 pub use governance::{Governance, Reporter};
 pub use leaders::Leaders;
+pub use references::Place;
+pub use replay::{Audited, Mismatch, Unaudited};
+pub use screen::Screened;
+pub use snapshot::{Frozen, Manifest, Restore, SnapshotError};
+pub use state::State;

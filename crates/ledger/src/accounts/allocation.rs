@@ -1,0 +1,66 @@
+//! The accounts of genesis.
+
+use keyturn_chain::merkle::{self, Levels};
+use keyturn_chain::{AccountId, Allocation, Amount};
+use keyturn_crypto::{Domain, Hash, KeyError, Keys, ProtocolVersion};
+
+use super::{AccountKeys, Accounts, HASHES_A_JOB, KeyWidths, Pages, Record};
+use crate::parallel;
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum AllocationError {
+    #[error("an account has no keys")]
+    NoKeys,
+    #[error("account {0}: {1}")]
+    Key(AccountId, KeyError),
+    #[error("account {0} is listed twice")]
+    Repeated(AccountId),
+    #[error("the balances add up to more than {}", u64::MAX)]
+    Supply,
+    #[error("the accounts are not those that genesis names")]
+    NotOfGenesis,
+}
+
+/// Checks the first accounts, and gives what genesis holds of them.
+pub fn allocation(
+    accounts: impl IntoIterator<Item = (Keys, Amount)>,
+) -> Result<Allocation, AllocationError> {
+    let accounts = Accounts::first(accounts)?;
+    let weakness = |record: &&Record| {
+        let error = record.expand().keys.check(ProtocolVersion::newest()).err()?;
+        Some(AllocationError::Key(record.posting.account, error))
+    };
+    let records: Vec<_> = accounts.records.iter().collect();
+    let first_weak = |records: &[&Record]| records.iter().find_map(weakness).into_iter().collect();
+    let weak = parallel::flat_map(&records, HASHES_A_JOB, first_weak);
+    weak.into_iter().next().map_or_else(|| Ok(accounts.allocation()), Err)
+}
+
+/// The root that genesis holds.
+pub(crate) fn allocation_root(tree_root: Hash, key_widths: Hash) -> Hash {
+    Hash::of(Domain::new("keyturn/1/allocation"), &(tree_root, key_widths))
+}
+
+impl Accounts {
+    pub fn first(
+        accounts: impl IntoIterator<Item = (Keys, Amount)>,
+    ) -> Result<Self, AllocationError> {
+        let record = |(keys, balance)| {
+            let compact = AccountKeys::new(&keys).ok_or(AllocationError::NoKeys)?;
+            Ok(Record::new(AccountId::of(&keys), compact, balance))
+        };
+        let records: Pages = accounts.into_iter().map(record).collect::<Result<_, _>>()?;
+        let mut widths = KeyWidths::default();
+        (0..).zip(records.iter()).for_each(|(number, record)| widths.note(number, &record.keys));
+        let tree = Levels::new(records.iter().map(merkle::leaf).collect());
+        Self::new(records, tree, widths)
+    }
+
+    pub fn allocation(&self) -> Allocation {
+        Allocation {
+            count: self.records.len().into(),
+            supply: self.supply(),
+            root: allocation_root(self.tree.root(), self.widths.digest()),
+        }
+    }
+}

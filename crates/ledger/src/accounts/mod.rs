@@ -1,0 +1,128 @@
+//! All accounts, numbered in order of opening.
+
+mod allocation;
+mod pages;
+mod record;
+mod tree;
+mod widths;
+
+use std::collections::BTreeMap;
+
+pub(crate) use allocation::allocation_root;
+pub use allocation::{AllocationError, allocation};
+use keyturn_chain::merkle::{self, Levels};
+use keyturn_chain::{AccountId, Amount, Tree};
+use keyturn_crypto::Suite;
+pub(crate) use pages::Pages;
+pub(crate) use record::{AccountKeys, Record};
+pub(crate) use tree::Subtree;
+use tree::{HASHES_A_JOB, Patch};
+pub(crate) use widths::{KeyWidths, STRETCH_ACCOUNTS};
+
+use crate::index::Index;
+use crate::parallel;
+
+/// The accounts of one suite, and the money that rests on it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Holding {
+    pub accounts: u64,
+    pub money: Amount,
+}
+
+#[derive(Debug, Clone)]
+pub(crate) struct Accounts {
+    pub records: Pages,
+    pub tree: Levels,
+    pub widths: KeyWidths,
+    pub holdings: BTreeMap<Suite, Holding>,
+    numbers: Index,
+}
+
+/// What one block does to the accounts.
+#[derive(Debug, Clone)]
+pub(crate) struct Change {
+    /// In order of number.
+    records: Vec<(u32, Record)>,
+    patch: Patch,
+    pub widths: KeyWidths,
+}
+
+impl Change {
+    pub fn tree(&self) -> Tree {
+        self.patch.tree()
+    }
+}
+
+impl Accounts {
+    /// Indexes and adds up `records`, over which `tree` and `widths` are.
+    pub fn new(records: Pages, tree: Levels, widths: KeyWidths) -> Result<Self, AllocationError> {
+        let numbers = Index::with_capacity(records.len() as usize);
+        let mut accounts = Self { records, tree, widths, holdings: BTreeMap::new(), numbers };
+        let mut supply = 0_u64;
+        for (number, record) in (0..).zip(accounts.records.iter()) {
+            let id = record.posting.account;
+            if accounts.number(&id).is_some() {
+                return Err(AllocationError::Repeated(id));
+            }
+            supply = supply.checked_add(record.posting.balance.0).ok_or(AllocationError::Supply)?;
+            accounts.numbers.insert(&id, number);
+            count_in(&mut accounts.holdings, record);
+        }
+        Ok(accounts)
+    }
+
+    #[inline]
+    pub fn number(&self, id: &AccountId) -> Option<u32> {
+        self.numbers.find(id, |number| self.record(number).posting.account == *id)
+    }
+
+    #[inline]
+    pub fn record(&self, number: u32) -> &Record {
+        self.records.get(number).expect("a number names an account")
+    }
+
+    pub fn summary(&self) -> Tree {
+        Tree { size: self.records.len(), root: self.tree.root() }
+    }
+
+    pub fn supply(&self) -> Amount {
+        Amount(self.holdings.values().map(|holding| holding.money.0).sum())
+    }
+
+    /// The change that gives accounts these `records`. New ones follow the old with no gap.
+    pub fn change(&self, mut records: Vec<(u32, Record)>) -> Change {
+        records.sort_by_cached_key(|(number, _)| *number);
+        let mut widths = self.widths.clone();
+        records.iter().for_each(|(number, record)| widths.note(*number, &record.keys));
+        let leaves = parallel::flat_map(&records, HASHES_A_JOB, |records| {
+            records.iter().map(|(number, record)| (*number, merkle::leaf(record))).collect()
+        });
+        let size = self.records.len().max(records.last().map_or(0, |(last, _)| last + 1));
+        Change { patch: Patch::new(&self.tree, size, leaves), records, widths }
+    }
+
+    pub fn apply(&mut self, change: Change) {
+        // The old balances leave the totals first, so that none exceeds the supply meanwhile.
+        for old in change.records.iter().filter_map(|(number, _)| self.records.get(*number)) {
+            let holding = self.holdings.get_mut(&old.keys.suite()).expect("it was counted in");
+            holding.accounts -= 1;
+            holding.money.0 -= old.posting.balance.0;
+        }
+        for (number, record) in change.records {
+            count_in(&mut self.holdings, &record);
+            if number == self.records.len() {
+                self.numbers.insert(&record.posting.account, number);
+            }
+            self.records.set(number, record);
+        }
+        self.holdings.retain(|_, holding| holding.accounts > 0);
+        change.patch.apply(&mut self.tree);
+        self.widths = change.widths;
+    }
+}
+
+fn count_in(holdings: &mut BTreeMap<Suite, Holding>, record: &Record) {
+    let holding = holdings.entry(record.keys.suite()).or_default();
+    holding.accounts += 1;
+    holding.money.0 += record.posting.balance.0;
+}

@@ -1,0 +1,101 @@
+//! Which transfers the open height would drop, and why.
+
+use keyturn_chain::{Action, Height, Transfer};
+use keyturn_crypto::{Hash, SignatureError};
+
+use crate::references::Held;
+use crate::screen::{self, Sender};
+use crate::{Place, State};
+
+/// What the open height would do with a transfer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Admission {
+    /// It would get an outcome.
+    Fit,
+    /// The transfer at this place has used its reference. Nothing else was checked, since a resend
+    /// must find its receipt also after it expired or its sender changed keys.
+    Repeat(Place),
+    Refused(Refusal),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("the transfer is longer than {} bytes", Transfer::MAX_BYTES)]
+    TooLarge,
+    #[error("the sender has no account")]
+    UnknownSender,
+    #[error("the transfer expired at height {last_valid}, and the next block is {open}")]
+    Expired { last_valid: Height, open: Height },
+    #[error("the last valid height is {last_valid}, and may be at most {most}")]
+    TooFarAhead { last_valid: Height, most: Height },
+    #[error("the transfer is not signed by the sender's keys: {0}")]
+    Signature(SignatureError),
+}
+
+/// Transfers that wait for their signature checks, which need no state.
+#[derive(Debug)]
+pub struct Admitting {
+    network: Hash,
+    senders: Vec<Result<Sender, Admission>>,
+}
+
+impl Admitting {
+    /// One answer for each of `transfers`, which must be those given to [`State::admit_many`].
+    pub fn verify<'a>(self, transfers: impl IntoIterator<Item = &'a Transfer>) -> Vec<Admission> {
+        let senders = self.senders.iter().map(|sender| sender.as_ref().ok().cloned());
+        let verdicts = screen::verify(&self.network, transfers.into_iter().zip(senders));
+        assert_eq!(verdicts.len(), self.senders.len(), "these are the transfers that were given");
+        let answer = |(sender, verdict): (Result<_, _>, Option<screen::Verdict>)| {
+            let forged = verdict.and_then(|verdict| verdict.signed.err()).map(Refusal::Signature);
+            sender.err().or(forged.map(Admission::Refused)).unwrap_or(Admission::Fit)
+        };
+        self.senders.into_iter().zip(verdicts).map(answer).collect()
+    }
+}
+
+impl State {
+    pub fn admit(&self, transfer: &Transfer) -> Admission {
+        self.admit_many([transfer]).verify([transfer])[0]
+    }
+
+    /// The quick part of [`Self::admit`], for a caller that holds a lock on the state.
+    pub fn admit_many<'a>(&self, transfers: impl IntoIterator<Item = &'a Transfer>) -> Admitting {
+        let sender = |transfer| self.gate(transfer, None).map(|number| self.sender(number));
+        Admitting { network: self.network, senders: transfers.into_iter().map(sender).collect() }
+    }
+
+    /// Every reason to drop a transfer but its signatures, or else the number of its sender.
+    /// `likely` saves the search for that number, if it is right.
+    #[inline]
+    pub(crate) fn gate(&self, transfer: &Transfer, likely: Option<u32>) -> Result<u32, Admission> {
+        let (order, open) = (&transfer.order, self.height().next());
+        let id_of = |number| self.accounts.records.get(number).map(|found| found.posting.account);
+        let likely = likely.filter(|&number| id_of(number) == Some(order.sender));
+        let sender = likely.or_else(|| self.accounts.number(&order.sender));
+        let sender = sender.ok_or(Admission::Refused(Refusal::UnknownSender))?;
+        if let Some(place) = self.references.find(&Held { sender, reference: order.reference }) {
+            return Err(Admission::Repeat(place));
+        }
+        let (last_valid, most) = (order.last_valid, open + self.window_blocks);
+        let suite = self.accounts.record(sender).keys.suite();
+        let refusal = if last_valid < open {
+            Refusal::Expired { last_valid, open }
+        } else if last_valid > most {
+            Refusal::TooFarAhead { last_valid, most }
+        } else if is_too_large(transfer) {
+            Refusal::TooLarge
+        } else if !suite.usable_in(self.committee().version) {
+            // Only genesis can hold such keys, and only some binaries could check them.
+            Refusal::Signature(SignatureError::NoKeys)
+        } else {
+            return Ok(sender);
+        };
+        Err(Admission::Refused(refusal))
+    }
+}
+
+fn is_too_large(transfer: &Transfer) -> bool {
+    let is_surely_small = matches!(transfer.order.action, Action::Pay { .. })
+        && transfer.signatures.0.len() < Transfer::MAX_BYTES / 2;
+    !is_surely_small && !borsh::object_length(transfer).is_ok_and(|len| len <= Transfer::MAX_BYTES)
+}

@@ -1,0 +1,222 @@
+//! The one path by which a block is executed.
+
+use std::sync::Arc;
+
+use keyturn_chain::control::{Control, Ruling};
+use keyturn_chain::merkle::Levels;
+use keyturn_chain::{
+    Body, Committee, Contents, EpochCursor, Header, Outcome, Posting, Round, StateSummary,
+    StoredHeader, Transfer, TransferId,
+};
+use keyturn_crypto::Hash;
+
+use crate::clock::Clock;
+use crate::screen::{self, Verdict};
+use crate::settle::{Cleared, Settlement};
+use crate::{Governance, Mismatch, Screened, State, accounts, references};
+
+/// A block that has been executed, and has not yet changed the state.
+#[derive(Debug, Clone)]
+pub struct Execution {
+    pub body: Arc<Body>,
+    pub contents: Contents,
+    /// The tree over the body's transfers, from which receipts take their paths.
+    pub paths: Arc<Levels>,
+    /// The ids of the body's transfers.
+    pub ids: Arc<[TransferId]>,
+    pub(crate) transition: Transition,
+}
+
+/// All that a block changes.
+#[derive(Debug, Clone)]
+pub(crate) struct Transition {
+    from: Hash,
+    round: Round,
+    committee: Hash,
+    summary: StateSummary,
+    accounts: accounts::Change,
+    references: references::Change,
+    governance: Governance,
+    clock: Clock,
+}
+
+/// What is known of a transfer's signatures before its execution.
+#[derive(Clone, Copy)]
+pub(crate) enum Authority<'a> {
+    /// It is verified now, unless this verdict still stands.
+    Screened(Option<&'a Verdict>),
+    /// A certificate vouches for its signatures, and for whether its proof of new keys is valid.
+    Certified { proved: bool },
+}
+
+pub(crate) struct Inputs<'a> {
+    pub round: Round,
+    pub clock_ms: u64,
+    pub controls: Vec<&'a Control>,
+    pub transfers: Vec<(&'a Transfer, Authority<'a>)>,
+}
+
+pub(crate) struct Results {
+    pub controls: Vec<(Control, Ruling)>,
+    /// One for each transfer that came in: `None` if it was dropped.
+    pub outcomes: Vec<Option<Outcome>>,
+    pub postings: Vec<Posting>,
+    pub ids: Arc<[TransferId]>,
+    pub transition: Transition,
+}
+
+impl Execution {
+    /// The root of the state after the block.
+    pub fn state_root(&self) -> Hash {
+        self.transition.summary.root()
+    }
+
+    pub fn time_ms(&self) -> u64 {
+        self.transition.clock.time_ms()
+    }
+
+    /// The committee of the height after the block's.
+    pub fn next_committee(&self) -> &Arc<Committee> {
+        self.transition.governance.committee()
+    }
+
+    /// The block's header, after the headers that led to `cursor`.
+    pub fn header(&self, cursor: &EpochCursor) -> Header {
+        let stored = StoredHeader {
+            round: self.transition.round,
+            time_ms: self.time_ms(),
+            contents: self.contents.hash(),
+            state: self.state_root(),
+        };
+        cursor.expand(&stored, self.transition.committee, self.next_committee().hash())
+    }
+
+    /// Whether `header` has every field that execution decides. The others follow from earlier
+    /// headers, and are for [`History::check`](keyturn_chain::History::check).
+    pub fn matches(&self, header: &Header) -> bool {
+        self.check(header).is_ok()
+    }
+
+    pub(crate) fn check(&self, header: &Header) -> Result<(), Mismatch> {
+        let Transition { round, committee, summary, .. } = &self.transition;
+        let fields = [
+            (header.height == summary.height, "height"),
+            (header.round == *round, "round"),
+            (header.time_ms == self.time_ms(), "time"),
+            (header.committee == *committee, "committee"),
+            (header.next_committee == self.next_committee().hash(), "next committee"),
+            (header.contents == self.contents.hash(), "contents"),
+            (header.state == self.state_root(), "state root"),
+        ];
+        let wrong = fields.into_iter().find(|(is_right, _)| !is_right);
+        wrong.map_or(Ok(()), |(_, field)| Err(Mismatch::Header(field)))
+    }
+}
+
+impl State {
+    /// Executes a new block at the open height, first proposed in `round`. No content of a batch
+    /// makes it fail: what is not fit is dropped.
+    pub fn execute(
+        &self,
+        round: Round,
+        clock_ms: u64,
+        batches_hash: Hash,
+        batches: &[Screened],
+    ) -> Execution {
+        let offered = || batches.iter().flat_map(Screened::transfers);
+        let Results { controls, outcomes, postings, ids, transition } = self.run(Inputs {
+            round,
+            clock_ms,
+            controls: batches.iter().flat_map(|screened| &screened.batch().controls).collect(),
+            transfers: offered().map(|(sent, seen)| (sent, Authority::Screened(seen))).collect(),
+        });
+        let kept = |((transfer, _), outcome): ((&Transfer, _), Option<_>)| {
+            outcome.map(|outcome| (transfer.clone(), outcome))
+        };
+        let mut transfers = Vec::with_capacity(ids.len());
+        transfers.extend(offered().zip(outcomes).filter_map(kept));
+        let body = Body { clock_ms, batches: batches_hash, controls, transfers, postings };
+        let (contents, paths) = body.contents_and_paths();
+        Execution { body: Arc::new(body), contents, paths: Arc::new(paths), ids, transition }
+    }
+
+    /// Moves past a block.
+    ///
+    /// # Panics
+    /// If the block was executed on another state.
+    pub fn apply(&mut self, execution: Execution) {
+        let Transition { from, summary, accounts, references, governance, clock, .. } =
+            execution.transition;
+        assert_eq!(from, self.root(), "an execution applies to the state that made it");
+        let supply = self.accounts.supply();
+        self.accounts.apply(accounts);
+        assert_eq!(supply, self.accounts.supply(), "the supply never changes");
+        self.references.apply(references);
+        (self.summary, self.governance, self.clock) = (summary, governance, clock);
+    }
+
+    pub(crate) fn run(&self, inputs: Inputs<'_>) -> Results {
+        let Inputs { round, clock_ms, controls, transfers } = inputs;
+        let height = self.height().next();
+        let mut settlement = Settlement::new(self, transfers.len());
+        let cleared = self.clear(&transfers).into_iter();
+        let outcomes = cleared.map(|transfer| settlement.settle(&transfer?)).collect();
+        let Settlement { touched, used, ids, .. } = settlement;
+        let postings = touched.iter().map(|(_, record)| record.posting).collect();
+
+        let accounts = self.accounts.change(touched);
+        let references = self.references.change(height, self.window_blocks, &used);
+        let mut governance = self.governance.clone();
+        let controls = governance.run(round, controls);
+        let clock = self.clock.after(clock_ms);
+        let summary = StateSummary {
+            height,
+            accounts: accounts.tree(),
+            key_widths: accounts.widths.digest(),
+            references: references.span.digest(),
+            governance: governance.digest(),
+            clock: clock.digest(),
+        };
+        let (from, committee) = (self.root(), self.committee().hash());
+        let transition =
+            Transition { from, round, committee, summary, accounts, references, governance, clock };
+        Results { controls, outcomes, postings, ids: ids.into(), transition }
+    }
+
+    /// Drops what the state at the block's start is enough to drop.
+    fn clear<'a>(&self, transfers: &[(&'a Transfer, Authority<'_>)]) -> Vec<Option<Cleared<'a>>> {
+        let mut cleared = Vec::with_capacity(transfers.len());
+        let mut unverified = Vec::new();
+        for &(transfer, authority) in transfers {
+            let verdict = match authority {
+                Authority::Screened(verdict) => verdict,
+                Authority::Certified { .. } => None,
+            };
+            let sender = self.gate(transfer, verdict.map(|verdict| verdict.sender.number)).ok();
+            cleared.push(sender.and_then(|sender| {
+                let keys = &self.accounts.record(sender).keys;
+                match (authority, verdict.filter(|verdict| verdict.sender.keys == *keys)) {
+                    (Authority::Certified { proved }, _) => {
+                        Some(Cleared { order: &transfer.order, sender, proved })
+                    }
+                    (_, Some(verdict)) => clear_by(verdict, transfer, sender),
+                    (_, None) => {
+                        unverified.push((cleared.len(), transfer, sender));
+                        None
+                    }
+                }
+            }));
+        }
+        let jobs = unverified.iter().map(|&(_, sent, sender)| (sent, Some(self.sender(sender))));
+        for (&(at, transfer, sender), verdict) in
+            unverified.iter().zip(screen::verify(&self.network, jobs))
+        {
+            cleared[at] = verdict.and_then(|verdict| clear_by(&verdict, transfer, sender));
+        }
+        cleared
+    }
+}
+
+fn clear_by<'a>(verdict: &Verdict, transfer: &'a Transfer, sender: u32) -> Option<Cleared<'a>> {
+    verdict.signed.ok().map(|()| Cleared { order: &transfer.order, sender, proved: verdict.proved })
+}

@@ -1,0 +1,25 @@
+//! Spreads large jobs over the cores that the process gave to rayon.
+
+use rayon::prelude::*;
+
+/// Maps `items` in chunks of `chunk_len`, and joins the results in order.
+///
+/// One chunk stays on the calling thread and never starts the pool. The simulator needs that, since
+/// its stand-in schemes exist on one thread only.
+pub fn flat_map<T: Sync, U: Send>(
+    items: &[T],
+    chunk_len: usize,
+    map: impl Fn(&[T]) -> Vec<U> + Sync + Send,
+) -> Vec<U> {
+    if items.len() <= chunk_len {
+        return map(items);
+    }
+    let parts: Vec<_> = if rayon::current_num_threads() > 1 {
+        items.par_chunks(chunk_len).map(map).collect()
+    } else {
+        items.chunks(chunk_len).map(map).collect()
+    };
+    let mut joined = Vec::with_capacity(parts.iter().map(Vec::len).sum());
+    parts.into_iter().for_each(|part| joined.extend(part));
+    joined
+}

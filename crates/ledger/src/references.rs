@@ -1,0 +1,166 @@
+//! The references that are held, which make every payment happen at most once.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_chain::{Height, Reference};
+use keyturn_crypto::{Domain, Hash};
+
+use crate::index::Index;
+
+/// The most references in one run, and in one chunk of a snapshot.
+pub const MAX_RUN: usize = 32_768;
+
+/// Where a transfer is in the chain.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Place {
+    pub height: Height,
+    pub position: u32,
+}
+
+/// A reference, and the number of the account that used it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Held {
+    pub sender: u32,
+    pub reference: Reference,
+}
+
+/// Stands for the references of consecutive transfers of one block.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RunDigest {
+    pub first: Place,
+    pub count: u32,
+    pub hash: Hash,
+}
+
+#[derive(Debug, Clone)]
+pub struct Run {
+    pub digest: RunDigest,
+    pub held: Arc<[Held]>,
+}
+
+impl Run {
+    pub fn new(first: Place, held: &[Held]) -> Self {
+        let hash = Hash::of(Domain::new("keyturn/1/run"), held);
+        Self { digest: RunDigest { first, count: held.len() as u32, hash }, held: held.into() }
+    }
+}
+
+/// Two points of a hash chain over all runs since genesis. The runs between them are held.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize)]
+pub struct Span {
+    released: Hash,
+    newest: Hash,
+}
+
+fn link(before: Hash, run: &RunDigest) -> Hash {
+    Hash::of(Domain::new("keyturn/1/run-link"), &(before, run))
+}
+
+impl Span {
+    pub fn new<'a>(released: Hash, held: impl IntoIterator<Item = &'a RunDigest>) -> Self {
+        Self { released, newest: held.into_iter().fold(released, link) }
+    }
+
+    pub fn released(&self) -> Hash {
+        self.released
+    }
+
+    pub fn digest(&self) -> Hash {
+        Hash::of(Domain::new("keyturn/1/references"), self)
+    }
+}
+
+/// What one block does to the references.
+#[derive(Debug, Clone)]
+pub struct Change {
+    released_runs: usize,
+    added: Vec<Run>,
+    pub span: Span,
+}
+
+/// The index knows a reference by a serial number, which wraps long after it is released.
+#[derive(Debug, Clone)]
+pub struct References {
+    /// Oldest first, each with the serial number of its first reference.
+    runs: VecDeque<(u32, Run)>,
+    next_serial: u32,
+    index: Index,
+    span: Span,
+}
+
+impl References {
+    /// Holds `runs`, which come after those whose chain ends in `released`.
+    pub fn new(released: Hash, runs: Vec<Run>) -> Self {
+        let mut references = Self {
+            runs: VecDeque::new(),
+            // Near the wrap, so that every test crosses it.
+            next_serial: u32::MAX - 8,
+            index: Index::with_capacity(runs.iter().map(|run| run.held.len()).sum()),
+            span: Span::new(released, runs.iter().map(|run| &run.digest)),
+        };
+        runs.into_iter().for_each(|run| references.hold(run));
+        references
+    }
+
+    pub fn span(&self) -> Span {
+        self.span
+    }
+
+    pub fn runs(&self) -> impl Iterator<Item = &Run> {
+        self.runs.iter().map(|(_, run)| run)
+    }
+
+    /// The transfer that used `held`.
+    #[inline]
+    pub fn find(&self, held: &Held) -> Option<Place> {
+        let holds_it = |serial| {
+            let (run, offset) = self.locate(serial);
+            run.held[offset as usize] == *held
+        };
+        let (run, offset) = self.locate(self.index.find(held, holds_it)?);
+        Some(Place { position: run.digest.first.position + offset, ..run.digest.first })
+    }
+
+    /// The change by a block at `height` whose transfers use `used`, in order.
+    pub fn change(&self, height: Height, window_blocks: u64, used: &[Held]) -> Change {
+        let digests = self.runs().map(|run| &run.digest);
+        let released = digests.take_while(|run| run.first.height + window_blocks <= height);
+        let run = |(position, held)| Run::new(Place { height, position }, held);
+        let added: Vec<_> = (0..).step_by(MAX_RUN).zip(used.chunks(MAX_RUN)).map(run).collect();
+        let released: Vec<_> = released.collect();
+        let span = Span {
+            released: released.iter().copied().fold(self.span.released, link),
+            newest: added.iter().map(|run| &run.digest).fold(self.span.newest, link),
+        };
+        Change { released_runs: released.len(), added, span }
+    }
+
+    pub fn apply(&mut self, change: Change) {
+        for (first, run) in self.runs.drain(..change.released_runs) {
+            for (offset, held) in (0..).zip(&*run.held) {
+                self.index.remove(held, first.wrapping_add(offset));
+            }
+        }
+        change.added.into_iter().for_each(|run| self.hold(run));
+        self.span = change.span;
+    }
+
+    fn hold(&mut self, run: Run) {
+        let first = self.next_serial;
+        for (offset, held) in (0..).zip(&*run.held) {
+            self.index.insert(held, first.wrapping_add(offset));
+        }
+        self.next_serial = first.wrapping_add(run.digest.count);
+        self.runs.push_back((first, run));
+    }
+
+    /// The run of a reference that is held, and its offset there.
+    fn locate(&self, serial: u32) -> (&Run, u32) {
+        let age = |serial: u32| self.next_serial.wrapping_sub(serial);
+        let after = self.runs.partition_point(|(first, _)| age(*first) >= age(serial));
+        let (first, run) = &self.runs[after - 1];
+        (run, serial.wrapping_sub(*first))
+    }
+}

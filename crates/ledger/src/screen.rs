@@ -1,0 +1,102 @@
+//! Signature checks of transfers, ahead of their execution.
+
+use std::sync::Arc;
+
+use keyturn_chain::{Action, Rekeying, Transfer};
+use keyturn_crypto::{Checks, Hash, SignatureError};
+
+use crate::accounts::AccountKeys;
+use crate::{Batch, State, parallel};
+
+/// Larger runs are hardly faster, and one bad signature makes its whole run be checked twice.
+const TRANSFERS_A_RUN: usize = 2048;
+
+/// An account and its keys, as some state had them.
+#[derive(Debug, Clone)]
+pub(crate) struct Sender {
+    pub number: u32,
+    pub keys: AccountKeys,
+}
+
+/// What a transfer's signatures are worth. It stands for as long as the sender has these keys.
+#[derive(Debug, Clone)]
+pub(crate) struct Verdict {
+    pub sender: Sender,
+    pub signed: Result<(), SignatureError>,
+    /// Whether the new keys' proof is valid, if the transfer has one.
+    pub proved: bool,
+}
+
+/// A batch with verdicts on none, some or all of its transfers. Execution checks the rest, so its
+/// result never depends on whether, or at which height, a batch was screened.
+#[derive(Debug, Clone)]
+pub struct Screened {
+    batch: Arc<Batch>,
+    verdicts: Arc<[Option<Verdict>]>,
+}
+
+impl Screened {
+    pub fn batch(&self) -> &Arc<Batch> {
+        &self.batch
+    }
+
+    pub(crate) fn transfers(&self) -> impl Iterator<Item = (&Transfer, Option<&Verdict>)> {
+        let verdict = |position: usize| self.verdicts.get(position)?.as_ref();
+        self.batch.transfers.iter().zip((0..).map(verdict))
+    }
+}
+
+impl From<Arc<Batch>> for Screened {
+    fn from(batch: Arc<Batch>) -> Self {
+        Self { batch, verdicts: Arc::default() }
+    }
+}
+
+impl State {
+    /// Verifies the transfers of `batches` together: the more at once, the cheaper each.
+    pub fn screen(&self, batches: &[Arc<Batch>]) -> Vec<Screened> {
+        let transfers = batches.iter().flat_map(|batch| &batch.transfers);
+        let sender = |transfer| self.gate(transfer, None).ok().map(|number| self.sender(number));
+        let jobs = transfers.map(|transfer| (transfer, sender(transfer)));
+        let mut verdicts = verify(&self.network, jobs).into_iter();
+        let screened = |batch: &Arc<Batch>| Screened {
+            batch: batch.clone(),
+            verdicts: verdicts.by_ref().take(batch.transfers.len()).collect(),
+        };
+        batches.iter().map(screened).collect()
+    }
+
+    pub(crate) fn sender(&self, number: u32) -> Sender {
+        Sender { number, keys: self.accounts.record(number).keys.clone() }
+    }
+}
+
+/// A verdict for each transfer that comes with a sender.
+pub(crate) fn verify<'a>(
+    network: &Hash,
+    jobs: impl Iterator<Item = (&'a Transfer, Option<Sender>)>,
+) -> Vec<Option<Verdict>> {
+    let jobs: Vec<_> = jobs.collect();
+    let run_len = jobs.len().div_ceil(jobs.len().div_ceil(TRANSFERS_A_RUN).max(1));
+    parallel::flat_map(&jobs, run_len, |run| verify_run(network, run))
+}
+
+fn verify_run(network: &Hash, jobs: &[(&Transfer, Option<Sender>)]) -> Vec<Option<Verdict>> {
+    let mut checks = Checks::default();
+    for (Transfer { order, signatures }, sender) in jobs {
+        let Some(sender) = sender else { continue };
+        checks.push(sender.keys.parts(), network, order, signatures);
+        if let Action::Rekey { keys, proof } = &order.action {
+            let rekeying = Rekeying { account: order.sender, reference: order.reference, keys };
+            checks.push(keys.parts(), network, &rekeying, proof);
+        }
+    }
+    let mut results = checks.run().into_iter();
+    let mut next = || results.next().expect("one result for each queued check");
+    let verdict = |(transfer, sender): &(&Transfer, Option<Sender>)| {
+        let (sender, signed) = (sender.clone()?, next());
+        let proved = !matches!(transfer.order.action, Action::Rekey { .. }) || next().is_ok();
+        Some(Verdict { sender, signed, proved })
+    };
+    jobs.iter().map(verdict).collect()
+}

@@ -1,0 +1,131 @@
+//! The rules that give a block's transfers their outcomes.
+
+use hashbrown::{HashMap, HashSet};
+use keyturn_chain::{
+    AccountId, Action, Amount, Entry, Height, Order, Outcome, Posting, Reason, Role, TransferId,
+};
+use keyturn_crypto::{Keys, ProtocolVersion};
+
+use crate::State;
+use crate::accounts::{AccountKeys, Accounts, Record};
+use crate::references::Held;
+
+/// A transfer that its sender authorized, inside its window and with a reference that no earlier
+/// block holds.
+pub struct Cleared<'a> {
+    pub order: &'a Order,
+    pub sender: u32,
+    /// Whether the new keys' proof is valid, if the order has one.
+    pub proved: bool,
+}
+
+/// The accounts and references as the block's transfers so far leave them.
+pub struct Settlement<'a> {
+    before: &'a Accounts,
+    height: Height,
+    version: ProtocolVersion,
+    /// In order of first entry, each with its number.
+    pub touched: Vec<(u32, Record)>,
+    slots: HashMap<u32, usize>,
+    opened: HashMap<AccountId, u32>,
+    /// One for each transfer that was not dropped.
+    pub used: Vec<Held>,
+    pub ids: Vec<TransferId>,
+    seen: HashSet<Held>,
+}
+
+impl<'a> Settlement<'a> {
+    pub fn new(state: &'a State, transfers: usize) -> Self {
+        Self {
+            before: &state.accounts,
+            height: state.height().next(),
+            version: state.committee().version,
+            touched: Vec::with_capacity(transfers),
+            slots: HashMap::with_capacity(transfers),
+            opened: HashMap::new(),
+            used: Vec::with_capacity(transfers),
+            ids: Vec::with_capacity(transfers),
+            seen: HashSet::with_capacity(transfers),
+        }
+    }
+
+    /// The outcome of the next transfer, or `None` if it repeats one of this block.
+    pub fn settle(&mut self, transfer: &Cleared<'_>) -> Option<Outcome> {
+        let Cleared { order, sender, proved } = *transfer;
+        let held = Held { sender, reference: order.reference };
+        if !self.seen.insert(held) {
+            return None;
+        }
+        let sender = self.touch(sender);
+        let receiver = self.decide(&order.action, sender, proved);
+        let outcome = receiver.map_or_else(Outcome::Rejected, |_| Outcome::Settled);
+        let (position, id) = (self.used.len() as u32, order.id());
+        for (_, entry) in Entry::of_transfer(self.height, position, (id, order), outcome) {
+            let receiver = receiver.ok().filter(|_| entry.role == Role::Receiver);
+            post(&mut self.touched[receiver.unwrap_or(sender)].1.posting, entry);
+        }
+        self.used.push(held);
+        self.ids.push(id);
+        Some(outcome)
+    }
+
+    /// Rejects the action with no change, or does all of it but move the money, and gives the slot
+    /// of the account to which that goes.
+    fn decide(&mut self, action: &Action, sender: usize, proved: bool) -> Result<usize, Reason> {
+        let require = |holds: bool, reason| holds.then_some(()).ok_or(reason);
+        let balance = self.touched[sender].1.posting.balance;
+        match action {
+            Action::Pay { receiver, amount } => {
+                require(amount.0 > 0, Reason::ZeroAmount)?;
+                let receiver = self.number(receiver).ok_or(Reason::UnknownReceiver)?;
+                require(*amount <= balance, Reason::InsufficientFunds)?;
+                Ok(self.touch(receiver))
+            }
+            Action::Open { keys, amount } => {
+                let (id, keys) = (AccountId::of(keys), self.usable(keys)?);
+                require(self.number(&id).is_none(), Reason::AccountExists)?;
+                require(*amount <= balance, Reason::InsufficientFunds)?;
+                Ok(self.open(id, keys))
+            }
+            Action::Rekey { keys, .. } => {
+                let keys = self.usable(keys)?;
+                require(proved, Reason::BadProof)?;
+                self.touched[sender].1.keys = keys;
+                Ok(sender)
+            }
+        }
+    }
+
+    fn usable(&self, keys: &Keys) -> Result<AccountKeys, Reason> {
+        keys.check(self.version).ok().and_then(|()| AccountKeys::new(keys)).ok_or(Reason::BadKeys)
+    }
+
+    fn number(&self, id: &AccountId) -> Option<u32> {
+        self.before.number(id).or_else(|| self.opened.get(id).copied())
+    }
+
+    /// The slot of an account that is about to get an entry.
+    fn touch(&mut self, number: u32) -> usize {
+        *self.slots.entry(number).or_insert_with(|| {
+            self.touched.push((number, self.before.record(number).clone()));
+            self.touched.len() - 1
+        })
+    }
+
+    fn open(&mut self, id: AccountId, keys: AccountKeys) -> usize {
+        let (number, slot) =
+            (self.before.records.len() + self.opened.len() as u32, self.touched.len());
+        self.opened.insert(id, number);
+        self.slots.insert(number, slot);
+        self.touched.push((number, Record::new(id, keys, Amount(0))));
+        slot
+    }
+}
+
+fn post(posting: &mut Posting, entry: Entry) {
+    let balance = (i128::from(posting.balance.0) + entry.change()).try_into();
+    posting.balance = Amount(balance.expect("funds were checked, and the supply fits an amount"));
+    posting.entries += 1;
+    posting.entries_hash =
+        Entry { balance: posting.balance, ..entry }.hash_after(&posting.entries_hash);
+}

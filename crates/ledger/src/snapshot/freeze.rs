@@ -1,0 +1,55 @@
+//! Taking a snapshot.
+
+use keyturn_chain::{FORMAT_VERSION, encode};
+
+use super::Manifest;
+use crate::State;
+use crate::accounts::Pages;
+use crate::references::Run;
+
+/// A state as it was at one height. It shares its memory with the live state, which copies each page
+/// that it changes meanwhile, so turn it into chunks soon.
+#[derive(Debug)]
+pub struct Frozen {
+    manifest: Manifest,
+    records: Pages,
+    runs: Vec<Run>,
+}
+
+impl State {
+    /// Copies no account and no reference.
+    pub fn freeze(&self) -> Frozen {
+        let (accounts, count) = (&self.accounts, self.accounts.records.len());
+        let chunks = accounts.widths.chunks(count);
+        let manifest = Manifest {
+            format: FORMAT_VERSION,
+            height: self.height(),
+            accounts: count,
+            key_widths: accounts.widths.clone(),
+            subtrees: chunks.map(|chunk| chunk.root_in(&accounts.tree)).collect(),
+            released: self.references.span().released(),
+            runs: self.references.runs().map(|run| run.digest).collect(),
+            clock: self.clock.clone(),
+            governance: self.governance.clone(),
+        };
+        let runs = self.references.runs().cloned().collect();
+        Frozen { manifest, records: accounts.records.clone(), runs }
+    }
+}
+
+impl Frozen {
+    pub fn manifest(&self) -> Manifest {
+        self.manifest.clone()
+    }
+
+    /// The chunks in order, each of about 1 MiB at most. Each is encoded when it is asked for.
+    pub fn into_chunks(self) -> impl Iterator<Item = Vec<u8>> + Send {
+        let Self { manifest, records, runs } = self;
+        let lengths = manifest.account_chunks().map(|chunk| chunk.accounts.len() as u32);
+        let accounts = records.split(lengths.collect::<Vec<_>>().into_iter());
+        let references = manifest.run_chunks().into_iter().map(move |chunk| {
+            encode(&runs[chunk].iter().map(|run| &*run.held).collect::<Vec<_>>())
+        });
+        accounts.map(|records| encode(&records.iter().collect::<Vec<_>>())).chain(references)
+    }
+}

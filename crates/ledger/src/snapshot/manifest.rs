@@ -1,0 +1,107 @@
+//! The small parts of a state, and the hashes of the large ones.
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_chain::{
+    FORMAT_VERSION, Genesis, Header, Height, Rejection, StateSummary, Tree, merkle,
+};
+use keyturn_crypto::Hash;
+
+use super::SnapshotError;
+use crate::Governance;
+use crate::accounts::{KeyWidths, STRETCH_ACCOUNTS, Subtree, allocation_root};
+use crate::clock::Clock;
+use crate::references::{MAX_RUN, RunDigest, Span};
+
+/// A state has exactly one manifest, so any peer's chunks fit any other peer's manifest.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct Manifest {
+    pub(super) format: u16,
+    pub(super) height: Height,
+    pub(super) accounts: u32,
+    pub(super) key_widths: KeyWidths,
+    /// The root of each chunk of accounts.
+    pub(super) subtrees: Vec<Hash>,
+    pub(super) released: Hash,
+    pub(super) runs: Vec<RunDigest>,
+    pub(super) clock: Clock,
+    pub(super) governance: Governance,
+}
+
+impl Manifest {
+    pub fn height(&self) -> Height {
+        self.height
+    }
+
+    /// How many chunks there are: first of accounts, then of references.
+    pub fn chunks(&self) -> u32 {
+        (self.subtrees.len() + self.run_chunks().len()) as u32
+    }
+
+    pub(super) fn account_chunks(&self) -> impl Iterator<Item = Subtree> {
+        self.key_widths.chunks(self.accounts)
+    }
+
+    /// The runs of each chunk of references: as many as fit.
+    pub(super) fn run_chunks(&self) -> Vec<Range<usize>> {
+        let (mut chunks, mut held) = (Vec::<Range<usize>>::new(), 0);
+        for (index, run) in self.runs.iter().enumerate() {
+            held += run.count as usize;
+            match chunks.last_mut() {
+                Some(chunk) if held <= MAX_RUN => chunk.end += 1,
+                _ => {
+                    chunks.push(index..index + 1);
+                    held = run.count as usize;
+                }
+            }
+        }
+        chunks
+    }
+
+    /// Checks it against the state that `header` commits to, or with none against that of genesis.
+    pub(super) fn check(
+        &self,
+        genesis: &Genesis,
+        header: Option<&Header>,
+    ) -> Result<(), SnapshotError> {
+        if self.format != FORMAT_VERSION {
+            return Err(Rejection::UnknownFormat(self.format).into());
+        }
+        let summary = self.summary().ok_or(SnapshotError::Manifest)?;
+        let is_right = match header {
+            Some(header) => summary.root() == header.state,
+            None => is_of_genesis(&summary, genesis),
+        };
+        if is_right { Ok(()) } else { Err(SnapshotError::Manifest) }
+    }
+
+    fn summary(&self) -> Option<StateSummary> {
+        let chunks: Vec<_> = self.account_chunks().take(self.subtrees.len() + 1).collect();
+        if chunks.len() != self.subtrees.len() {
+            return None;
+        }
+        let stretch = |chunk: &Subtree| chunk.accounts.start / STRETCH_ACCOUNTS;
+        let mut subtrees = self.subtrees.iter().copied();
+        let stretches = chunks.chunk_by(|a, b| stretch(a) == stretch(b));
+        let root = merkle::root(stretches.map(|of| merkle::root(subtrees.by_ref().take(of.len()))));
+        Some(StateSummary {
+            height: self.height,
+            accounts: Tree { size: self.accounts, root },
+            key_widths: self.key_widths.digest(),
+            references: Span::new(self.released, &self.runs).digest(),
+            governance: self.governance.digest(),
+            clock: self.clock.digest(),
+        })
+    }
+}
+
+fn is_of_genesis(summary: &StateSummary, genesis: &Genesis) -> bool {
+    let StateSummary { height, accounts, key_widths, references, governance, clock } = *summary;
+    height == Height::GENESIS
+        && u64::from(accounts.size) == genesis.accounts.count
+        && allocation_root(accounts.root, key_widths) == genesis.accounts.root
+        && references == Span::default().digest()
+        && governance == Governance::new(genesis).digest()
+        && clock == Clock::starting_at(genesis.time_ms).digest()
+}

@@ -1,0 +1,28 @@
+//! Snapshots: a manifest that a state root proves, and chunks that the manifest proves one by one.
+
+mod freeze;
+mod manifest;
+mod restore;
+
+pub use freeze::Frozen;
+use keyturn_chain::Rejection;
+pub use manifest::Manifest;
+pub use restore::Restore;
+
+use crate::AllocationError;
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum SnapshotError {
+    #[error(transparent)]
+    Encoding(#[from] Rejection),
+    #[error("the snapshot's manifest does not match the state that it must have")]
+    Manifest,
+    #[error("the snapshot has no chunk {0}")]
+    NoSuchChunk(u32),
+    #[error("chunk {0} does not match the snapshot's manifest")]
+    Chunk(u32),
+    #[error("chunk {0} of the snapshot is missing")]
+    Missing(u32),
+    #[error("the snapshot's accounts are not valid: {0}")]
+    Accounts(#[from] AllocationError),
+}

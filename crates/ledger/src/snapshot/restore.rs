@@ -1,0 +1,110 @@
+//! Building a state from a snapshot.
+
+use std::ops::Range;
+
+use keyturn_chain::merkle::{self, Levels};
+use keyturn_chain::{Genesis, Header, decode};
+
+use super::{Manifest, SnapshotError};
+use crate::accounts::{Accounts, Pages, Record, Subtree};
+use crate::references::{Held, References, Run};
+use crate::{AllocationError, State};
+
+/// A manifest that was checked, and the chunks so far. A bad chunk costs nothing but itself.
+#[derive(Debug)]
+pub struct Restore {
+    genesis: Genesis,
+    manifest: Manifest,
+    tree: Levels,
+    accounts: Vec<(Subtree, Option<Pages>)>,
+    references: Vec<(Range<usize>, Option<Vec<Run>>)>,
+}
+
+impl Restore {
+    /// Starts on the state that the committed `header` names, or with none on that of genesis.
+    pub fn new(
+        genesis: &Genesis,
+        manifest: Manifest,
+        header: Option<&Header>,
+    ) -> Result<Self, SnapshotError> {
+        manifest.check(genesis, header)?;
+        let mut tree = Levels::new(Vec::new());
+        tree.resize(manifest.accounts as usize);
+        let accounts = manifest.account_chunks().map(|chunk| (chunk, None)).collect();
+        let references = manifest.run_chunks().into_iter().map(|chunk| (chunk, None)).collect();
+        Ok(Self { genesis: genesis.clone(), manifest, tree, accounts, references })
+    }
+
+    pub fn manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
+    /// The chunks that it lacks, in order.
+    pub fn missing(&self) -> impl Iterator<Item = u32> {
+        let accounts = self.accounts.iter().map(|(_, records)| records.is_none());
+        let lacks = accounts.chain(self.references.iter().map(|(_, runs)| runs.is_none()));
+        (0..).zip(lacks).filter_map(|(index, is_missing)| is_missing.then_some(index))
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.missing().next().is_none()
+    }
+
+    /// Checks a chunk and keeps it. One that is already there is ignored.
+    pub fn add(&mut self, index: u32, chunk: &[u8]) -> Result<(), SnapshotError> {
+        let is_right = match (index as usize).checked_sub(self.accounts.len()) {
+            None => self.add_accounts(index as usize, chunk)?,
+            Some(at) if at < self.references.len() => self.add_references(at, chunk)?,
+            Some(_) => return Err(SnapshotError::NoSuchChunk(index)),
+        };
+        if is_right { Ok(()) } else { Err(SnapshotError::Chunk(index)) }
+    }
+
+    pub fn finish(self) -> Result<State, SnapshotError> {
+        if let Some(index) = self.missing().next() {
+            return Err(SnapshotError::Missing(index));
+        }
+        let Self { genesis, manifest, mut tree, accounts, references } = self;
+        let Manifest { height, key_widths, released, clock, governance, .. } = manifest;
+        let lowest = accounts.iter().map(|(chunk, _)| chunk.height as usize).min().unwrap_or(0);
+        tree.rehash(0..manifest.accounts as usize, lowest..usize::MAX);
+        let mut records = Pages::default();
+        accounts.into_iter().filter_map(|(_, part)| part).for_each(|part| records.append(part));
+        let accounts = Accounts::new(records, tree, key_widths)?;
+        if accounts.supply() != genesis.accounts.supply {
+            return Err(AllocationError::NotOfGenesis.into());
+        }
+        let runs = references.into_iter().filter_map(|(_, runs)| runs).flatten().collect();
+        let references = References::new(released, runs);
+        Ok(State::assemble(&genesis, height, accounts, references, governance, clock))
+    }
+
+    fn add_accounts(&mut self, at: usize, chunk: &[u8]) -> Result<bool, SnapshotError> {
+        let (subtree, kept @ None) = &mut self.accounts[at] else { return Ok(true) };
+        let records: Vec<Record> = decode(chunk)?;
+        let leaves = subtree.accounts.start as usize..subtree.accounts.end as usize;
+        if records.len() != leaves.len() {
+            return Ok(false);
+        }
+        // A bad chunk leaves wrong nodes only where the right one will write.
+        for (leaf, record) in self.tree.level_mut(0)[leaves.clone()].iter_mut().zip(&records) {
+            *leaf = merkle::leaf(record);
+        }
+        self.tree.rehash(leaves, 0..subtree.height as usize);
+        let is_right = subtree.root_in(&self.tree) == self.manifest.subtrees[at];
+        *kept = is_right.then(|| records.into_iter().collect());
+        Ok(is_right)
+    }
+
+    fn add_references(&mut self, at: usize, chunk: &[u8]) -> Result<bool, SnapshotError> {
+        let (range, kept @ None) = &mut self.references[at] else { return Ok(true) };
+        let (lists, digests) =
+            (decode::<Vec<Vec<Held>>>(chunk)?, &self.manifest.runs[range.clone()]);
+        let runs = digests.iter().zip(&lists).map(|(digest, held)| Run::new(digest.first, held));
+        let runs: Vec<_> = runs.collect();
+        let is_right =
+            lists.len() == digests.len() && runs.iter().map(|run| &run.digest).eq(digests);
+        *kept = is_right.then_some(runs);
+        Ok(is_right)
+    }
+}

@@ -1,0 +1,115 @@
+//! The state after a block.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use keyturn_chain::{
+    Account, AccountId, AccountProof, Amount, Committee, Genesis, Height, Reference, StateSummary,
+};
+use keyturn_crypto::{Hash, Keys, Suite};
+
+use crate::accounts::Accounts;
+use crate::clock::Clock;
+use crate::references::{Held, References};
+use crate::{AllocationError, Governance, Holding, Leaders, Place};
+
+/// All that affects the verdicts of later blocks.
+#[derive(Debug, Clone)]
+pub struct State {
+    pub(crate) network: Hash,
+    pub(crate) window_blocks: u64,
+    pub(crate) summary: StateSummary,
+    pub(crate) accounts: Accounts,
+    pub(crate) references: References,
+    pub(crate) governance: Governance,
+    pub(crate) clock: Clock,
+}
+
+impl State {
+    /// The state at height 0. `accounts` must be those whose [`allocation`](crate::allocation)
+    /// genesis holds.
+    pub fn genesis(
+        genesis: &Genesis,
+        accounts: impl IntoIterator<Item = (Keys, Amount)>,
+    ) -> Result<Self, AllocationError> {
+        let accounts = Accounts::first(accounts)?;
+        if accounts.allocation() != genesis.accounts {
+            return Err(AllocationError::NotOfGenesis);
+        }
+        let references = References::new(Hash::default(), Vec::new());
+        let (governance, clock) = (Governance::new(genesis), Clock::starting_at(genesis.time_ms));
+        Ok(Self::assemble(genesis, Height::GENESIS, accounts, references, governance, clock))
+    }
+
+    pub(crate) fn assemble(
+        genesis: &Genesis,
+        height: Height,
+        accounts: Accounts,
+        references: References,
+        governance: Governance,
+        clock: Clock,
+    ) -> Self {
+        let summary = StateSummary {
+            height,
+            accounts: accounts.summary(),
+            key_widths: accounts.widths.digest(),
+            references: references.span().digest(),
+            governance: governance.digest(),
+            clock: clock.digest(),
+        };
+        let (network, window_blocks) = (genesis.hash(), genesis.window_blocks);
+        Self { network, window_blocks, summary, accounts, references, governance, clock }
+    }
+
+    /// The height of the last block that was applied.
+    pub fn height(&self) -> Height {
+        self.summary.height
+    }
+
+    pub fn root(&self) -> Hash {
+        self.summary.root()
+    }
+
+    pub fn time_ms(&self) -> u64 {
+        self.clock.time_ms()
+    }
+
+    pub fn governance(&self) -> &Governance {
+        &self.governance
+    }
+
+    /// The committee of the open height.
+    pub fn committee(&self) -> &Arc<Committee> {
+        self.governance.committee()
+    }
+
+    /// The leaders of the open height.
+    pub fn leaders(&self) -> Leaders {
+        self.governance.leaders()
+    }
+
+    pub fn account(&self, id: &AccountId) -> Option<Account> {
+        Some(self.accounts.record(self.accounts.number(id)?).expand())
+    }
+
+    /// The account with its path to the state root.
+    pub fn prove_account(&self, id: &AccountId) -> Option<AccountProof> {
+        let position = self.accounts.number(id)?;
+        Some(AccountProof {
+            account: self.accounts.record(position).expand(),
+            position,
+            path: self.accounts.tree.path(position as usize),
+            state: self.summary,
+        })
+    }
+
+    /// The transfer that used `reference`, for as long as that is held.
+    pub fn find(&self, sender: &AccountId, reference: &Reference) -> Option<Place> {
+        self.references.find(&Held { sender: self.accounts.number(sender)?, reference: *reference })
+    }
+
+    /// The accounts and money on each suite that has any accounts.
+    pub fn holdings(&self) -> &BTreeMap<Suite, Holding> {
+        &self.accounts.holdings
+    }
+}
