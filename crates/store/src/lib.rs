@@ -1,1 +1,7 @@
-//! Keyturn's files: signing record, blocks, archives and snapshots.
+//! Keyturn's files: the signing record, blocks, archives and snapshots.
+
+mod durable;
+mod frame;
+mod record;
+
+pub use record::SigningRecord;

@@ -1,0 +1,47 @@
+//! File operations that survive a power cut.
+
+use std::io::{self, Write};
+use std::path::Path;
+
+use fs_err::File;
+
+/// Turns "no such file" into `None`.
+pub(crate) fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+fn parent(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+/// Makes the name `path` durable.
+pub(crate) fn sync_name(path: &Path) -> io::Result<()> {
+    File::open(parent(path))?.sync_all()
+}
+
+pub(crate) fn create_dir(path: &Path) -> io::Result<()> {
+    if path.is_dir() {
+        return Ok(());
+    }
+    create_dir(parent(path))?;
+    fs_err::create_dir_all(path)?;
+    sync_name(path)
+}
+
+/// Gives a synced file its lasting name.
+pub(crate) fn publish(draft: &Path, path: &Path) -> io::Result<()> {
+    fs_err::rename(draft, path)?;
+    sync_name(path)
+}
+
+/// Writes a whole file, so that a crash leaves the old one or the new one.
+pub(crate) fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let draft = path.with_extension("draft");
+    let mut file = File::create(&draft)?;
+    file.write_all(bytes)?;
+    file.sync_data()?;
+    publish(&draft, path)
+}

@@ -1,0 +1,139 @@
+//! The bytes that every file shares: a preamble, and then checksummed frames.
+
+use std::io;
+use std::path::Path;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_chain::{FORMAT_VERSION, Rejection, encode};
+use keyturn_crypto::Hash;
+
+const MAGIC: [u8; 8] = *b"keyturn\n";
+
+/// The error for bytes that are not what was written, or not what this build writes.
+pub(crate) fn damaged(path: &Path, cause: impl std::fmt::Display) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("{}: {cause}", path.display()))
+}
+
+fn with_checksum(mut bytes: Vec<u8>, seed: u32) -> Vec<u8> {
+    bytes.extend(checksum(seed, &bytes).to_le_bytes());
+    bytes
+}
+
+fn decode_checksummed<T: BorshDeserialize>(bytes: &[u8], seed: u32) -> Option<T> {
+    let (fields, sum) = bytes.split_last_chunk()?;
+    (checksum(seed, fields).to_le_bytes() == *sum).then(|| borsh::from_slice(fields).ok())?
+}
+
+fn checksum(seed: u32, bytes: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(seed);
+    hasher.update(bytes);
+    hasher.finalize()
+}
+
+/// What a file holds, in four letters.
+pub(crate) type Kind = [u8; 4];
+
+/// The first bytes of a file. Every later version keeps this layout, so that each can name another.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Preamble {
+    magic: [u8; 8],
+    kind: Kind,
+    version: u16,
+    /// The genesis hash, or in the signing record random bytes.
+    pub owner: Hash,
+}
+
+impl Preamble {
+    pub const BYTES: usize = 50;
+
+    pub fn new(kind: Kind, owner: Hash) -> Self {
+        Self { magic: MAGIC, kind, version: FORMAT_VERSION, owner }
+    }
+
+    pub fn to_bytes(self) -> Vec<u8> {
+        with_checksum(encode(&self), 0)
+    }
+
+    /// Reads the start of a file. Damage gives `None`, and an unknown version an error.
+    pub fn parse(path: &Path, kind: Kind, bytes: &[u8]) -> io::Result<Option<Self>> {
+        let found = bytes.get(..Self::BYTES).and_then(|bytes| decode_checksummed::<Self>(bytes, 0));
+        match found.filter(|found| found.magic == MAGIC) {
+            Some(Self { version, .. }) if version != FORMAT_VERSION => {
+                let cause = format!("{}: {}", path.display(), Rejection::UnknownFormat(version));
+                Err(io::Error::new(io::ErrorKind::Unsupported, cause))
+            }
+            found => Ok(found.filter(|found| found.kind == kind)),
+        }
+    }
+
+    /// Checks that a file starts with this preamble.
+    pub fn expect(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
+        match Self::parse(path, self.kind, bytes)? {
+            None => Err(damaged(path, "its first bytes are damaged")),
+            Some(found) if found == *self => Ok(()),
+            Some(found) => Err(damaged(path, format!("it is of another network, {}", found.owner))),
+        }
+    }
+
+    pub fn framing(&self) -> Framing {
+        Framing(checksum(0, &encode(self)))
+    }
+}
+
+/// What stands before a frame's payload.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Head {
+    /// A height, an epoch or a sequence number.
+    pub key: u64,
+    pub len: u32,
+    payload_checksum: u32,
+}
+
+impl Head {
+    pub const BYTES: usize = 20;
+
+    pub fn frame_bytes(&self) -> u64 {
+        Self::BYTES as u64 + u64::from(self.len)
+    }
+
+    pub fn matches(&self, payload: &[u8]) -> bool {
+        payload.len() == self.len as usize && checksum(0, payload) == self.payload_checksum
+    }
+}
+
+/// Writes and reads heads. Their checksums start from the preamble's, so a frame is valid only in
+/// a file of its own kind and owner.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Framing(u32);
+
+impl Framing {
+    /// Appends a frame to `buffer`.
+    pub fn push(
+        self,
+        buffer: &mut Vec<u8>,
+        key: u64,
+        value: &(impl BorshSerialize + ?Sized),
+    ) -> io::Result<()> {
+        let start = buffer.len();
+        buffer.extend([0; Head::BYTES]);
+        value.serialize(buffer)?;
+        let (head, payload) = buffer[start..].split_at_mut(Head::BYTES);
+        let len =
+            payload.len().try_into().map_err(|_| io::Error::other("a frame is over 4 GiB"))?;
+        let fields = Head { key, len, payload_checksum: checksum(0, payload) };
+        head.copy_from_slice(&with_checksum(encode(&fields), self.0));
+        Ok(())
+    }
+
+    /// The head with which `bytes` start, if it is intact.
+    pub fn head(self, bytes: &[u8]) -> Option<Head> {
+        decode_checksummed(bytes.get(..Head::BYTES)?, self.0)
+    }
+
+    /// The head and payload with which `bytes` start, if both are intact.
+    pub fn split(self, bytes: &[u8]) -> Option<(Head, &[u8])> {
+        let head = self.head(bytes)?;
+        let payload = bytes[Head::BYTES..].get(..head.len as usize)?;
+        head.matches(payload).then_some((head, payload))
+    }
+}

@@ -1,0 +1,206 @@
+//! The signing record.
+//!
+//! It is one file whose room is used again and again, so that a sync has no metadata to write.
+//! Each append is one numbered frame, at the first page boundary where it covers no frame that is
+//! still needed, and it names the oldest frame that is. A start looks at every page boundary, takes
+//! the highest intact number, and requires all frames back to the one that it names. So a torn
+//! write costs only itself, stale frames are ignored, and any other damage is noticed.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use fs_err::os::unix::fs::FileExt;
+use fs_err::{File, OpenOptions};
+use keyturn_chain::Height;
+use keyturn_crypto::Hash;
+use keyturn_protocol::{Log, Record, Recovered};
+
+use crate::durable;
+use crate::frame::{Framing, Kind, Preamble};
+
+const KIND: Kind = *b"sign";
+
+/// No two frames share a page, since a power cut may spoil all of a page that is being written.
+const PAGE_BYTES: usize = 4096;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Entry<R> {
+    oldest_needed: u64,
+    lost: bool,
+    records: R,
+}
+
+/// A frame that the last durable one still needs.
+#[derive(Debug)]
+struct Held {
+    number: u64,
+    place: Range<u64>,
+    newest: Option<Height>,
+}
+
+impl Held {
+    fn new(number: u64, start: u64, bytes: u64, records: &[Record]) -> Self {
+        let place = start..start + bytes.next_multiple_of(PAGE_BYTES as u64);
+        Self { number, place, newest: records.iter().map(Record::height).max() }
+    }
+}
+
+/// What a validator has signed, and what its signatures rest on.
+#[derive(Debug)]
+pub struct SigningRecord {
+    file: File,
+    framing: Framing,
+    held: VecDeque<Held>,
+    next_number: u64,
+    lost: bool,
+    discard_below: Height,
+    buffer: Vec<u8>,
+}
+
+impl SigningRecord {
+    /// The record's file in the data directory `data`.
+    pub fn path(data: &Path) -> PathBuf {
+        data.join("signing.record")
+    }
+
+    /// Writes the first, empty record of a validator that has never signed.
+    pub fn init(data: &Path) -> io::Result<()> {
+        let path = Self::path(data);
+        if path.exists() {
+            let cause = format!("{} exists already", path.display());
+            return Err(io::Error::new(io::ErrorKind::AlreadyExists, cause));
+        }
+        Self::create(data, &Recovered::default()).map(drop)
+    }
+
+    /// Opens the record. One that is missing or damaged is written anew, with what could be saved
+    /// and the mark of a lost record.
+    pub fn open(data: &Path) -> io::Result<(Self, Recovered)> {
+        let path = Self::path(data);
+        let bytes = durable::if_present(fs_err::read(&path))?.unwrap_or_default();
+        let framing = Preamble::parse(&path, KIND, &bytes)?.map(|preamble| preamble.framing());
+        let scan = framing.map(|framing| Scan::of(framing, &bytes)).unwrap_or_default();
+        let Scan { held, mut recovered, whole } = scan;
+        let (Some(framing), Some(last), true) = (framing, held.back(), whole) else {
+            tracing::warn!(path = %path.display(), "the signing record is missing or damaged");
+            recovered.lost = true;
+            return Ok((Self::create(data, &recovered)?, recovered));
+        };
+        let file = OpenOptions::new().write(true).open(&path)?;
+        // A killed process may have written a frame that it never synced.
+        file.sync_data()?;
+        let (next_number, lost) = (last.number + 1, recovered.lost);
+        Ok((Self { held, next_number, lost, ..Self::empty(file, framing) }, recovered))
+    }
+
+    fn empty(file: File, framing: Framing) -> Self {
+        let (held, buffer) = (VecDeque::new(), Vec::new());
+        Self { file, framing, held, next_number: 0, lost: false, discard_below: Height(0), buffer }
+    }
+
+    fn create(data: &Path, contents: &Recovered) -> io::Result<Self> {
+        durable::create_dir(data)?;
+        let path = Self::path(data);
+        let draft = path.with_extension("draft");
+        // Batches hold bytes that strangers chose. Checksums that start from a secret keep those
+        // from passing as a frame.
+        let preamble = Preamble::new(KIND, Hash(rand::random()));
+        let mut record = Self::empty(File::create(&draft)?, preamble.framing());
+        record.file.write_all_at(&preamble.to_bytes(), 0)?;
+        record.lost = contents.lost;
+        record.append_and_sync(&contents.records)?;
+        durable::publish(&draft, &path)?;
+        record.file = OpenOptions::new().write(true).open(&path)?;
+        Ok(record)
+    }
+
+    /// The first place where `bytes` cover no held frame.
+    fn room_for(&self, bytes: u64) -> u64 {
+        let mut places: Vec<_> = self.held.iter().map(|held| held.place.clone()).collect();
+        places.sort_by_key(|place| place.start);
+        let mut start = PAGE_BYTES as u64;
+        for place in places {
+            if start + bytes <= place.start {
+                break;
+            }
+            start = place.end;
+        }
+        start
+    }
+}
+
+impl Log for SigningRecord {
+    fn append_and_sync(&mut self, records: &[Record]) -> io::Result<()> {
+        let number = self.next_number;
+        let needed = self.held.iter().find(|held| held.newest >= Some(self.discard_below));
+        let oldest_needed = needed.map_or(number, |held| held.number);
+        self.buffer.clear();
+        let entry = Entry { oldest_needed, lost: self.lost, records };
+        self.framing.push(&mut self.buffer, number, &entry)?;
+        // Whole pages spare the kernel from reading the rest of the last one.
+        self.buffer.resize(self.buffer.len().next_multiple_of(PAGE_BYTES), 0);
+        let bytes = self.buffer.len() as u64;
+        let start = self.room_for(bytes);
+        self.file.write_all_at(&self.buffer, start)?;
+        self.file.sync_data()?;
+        // Only now is it durable that the older frames may go.
+        self.held.retain(|held| held.number >= oldest_needed);
+        self.held.push_back(Held::new(number, start, bytes, records));
+        self.next_number += 1;
+        Ok(())
+    }
+
+    fn set_lost(&mut self, lost: bool) -> io::Result<()> {
+        self.lost = lost;
+        // Twice, since damage to the last frame looks like a torn write and would undo the change.
+        self.append_and_sync(&[])?;
+        self.append_and_sync(&[])
+    }
+
+    fn discard_below(&mut self, height: Height) -> io::Result<()> {
+        self.discard_below = self.discard_below.max(height);
+        Ok(())
+    }
+}
+
+/// What a file's bytes hold.
+#[derive(Default)]
+struct Scan {
+    held: VecDeque<Held>,
+    recovered: Recovered,
+    /// Whether nothing is missing but, at most, the last write.
+    whole: bool,
+}
+
+impl Scan {
+    fn of(framing: Framing, bytes: &[u8]) -> Self {
+        let mut frames = BTreeMap::new();
+        let mut highest_begun = 0;
+        for start in (PAGE_BYTES..bytes.len()).step_by(PAGE_BYTES) {
+            let Some(head) = framing.head(&bytes[start..]) else { continue };
+            highest_begun = head.key.max(highest_begun);
+            if let Some((_, payload)) = framing.split(&bytes[start..]) {
+                frames.insert(head.key, (start as u64, head.frame_bytes(), payload));
+            }
+        }
+        let decode = |payload| borsh::from_slice::<Entry<Vec<Record>>>(payload).ok();
+        let Some((&last, &(_, _, payload))) = frames.last_key_value() else {
+            return Self::default();
+        };
+        let Some(Entry { oldest_needed, lost, .. }) = decode(payload) else {
+            return Self::default();
+        };
+        let (mut held, mut records) = (VecDeque::new(), Vec::new());
+        for (&number, &(start, bytes, payload)) in frames.range(oldest_needed..) {
+            if let Some(entry) = decode(payload) {
+                held.push_back(Held::new(number, start, bytes, &entry.records));
+                records.extend(entry.records);
+            }
+        }
+        let whole = oldest_needed + held.len() as u64 == last + 1 && highest_begun <= last + 1;
+        Self { held, recovered: Recovered { records, lost }, whole }
+    }
+}

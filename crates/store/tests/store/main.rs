@@ -1,0 +1,3 @@
+//! The files, held against crashes and damage.
+
+mod record;

@@ -1,0 +1,141 @@
+use std::fs;
+use std::io::ErrorKind;
+use std::path::Path;
+
+use keyturn_chain::{Ballot, Height, Round, Statement, ValidatorId, Vote};
+use keyturn_crypto::Signatures;
+use keyturn_protocol::{Log, Record, Recovered};
+use keyturn_store::SigningRecord;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tempfile::{TempDir, tempdir};
+
+fn vote(height: u64, bytes: usize) -> Record {
+    let statement = Statement { height: Height(height), round: Round(0), ballot: Ballot::Skip };
+    let signatures = Signatures(vec![height as u8 | 1; bytes]);
+    Record::Signed(Vote { signer: ValidatorId(0), statement, signatures })
+}
+
+fn fresh() -> (TempDir, SigningRecord) {
+    let data = tempdir().unwrap();
+    SigningRecord::init(data.path()).unwrap();
+    let (record, recovered) = SigningRecord::open(data.path()).unwrap();
+    assert_eq!(recovered, Recovered::default());
+    (data, record)
+}
+
+fn bytes(data: &TempDir) -> Vec<u8> {
+    fs::read(SigningRecord::path(data.path())).unwrap()
+}
+
+fn reopen(data: &Path) -> Recovered {
+    SigningRecord::open(data).unwrap().1
+}
+
+fn open_bytes(data: &TempDir, bytes: &[u8]) -> Recovered {
+    fs::write(SigningRecord::path(data.path()), bytes).unwrap();
+    reopen(data.path())
+}
+
+#[test]
+fn a_missing_record_stays_lost_across_restarts_until_it_is_cleared() {
+    let data = tempdir().unwrap();
+    assert!(reopen(data.path()).lost);
+    let (mut record, recovered) = SigningRecord::open(data.path()).unwrap();
+    assert!(recovered.lost);
+    record.append_and_sync(&[vote(1, 64)]).unwrap();
+    assert!(reopen(data.path()).lost);
+    record.set_lost(false).unwrap();
+    assert_eq!(reopen(data.path()), Recovered { records: vec![vote(1, 64)], lost: false });
+}
+
+#[test]
+fn init_never_overwrites_a_record() {
+    let (data, _) = fresh();
+    assert_eq!(SigningRecord::init(data.path()).unwrap_err().kind(), ErrorKind::AlreadyExists);
+}
+
+#[test]
+fn a_write_cut_at_any_byte_costs_only_itself() {
+    // The first write makes the file longer, and the second goes over stale frames.
+    for earlier_heights in [0, 9] {
+        let (data, mut record) = fresh();
+        for height in 1..=earlier_heights {
+            record.discard_below(Height(height)).unwrap();
+            record.append_and_sync(&[vote(height, 100)]).unwrap();
+        }
+        let before = bytes(&data);
+        record.append_and_sync(&[vote(earlier_heights, 150)]).unwrap();
+        let after = bytes(&data);
+        assert_eq!(after.len() > before.len(), earlier_heights == 0);
+        let differs = |&at: &usize| after[at] != before.get(at).copied().unwrap_or(0);
+        let written: Vec<_> = (0..after.len()).filter(differs).collect();
+        let saved = open_bytes(&data, &before);
+        assert!(!saved.lost);
+        for cut in written[0]..=written[written.len() - 1] {
+            let torn = [&after[..cut], before.get(cut..).unwrap_or_default()].concat();
+            assert_eq!(open_bytes(&data, &torn), saved, "cut at {cut}");
+        }
+        assert_eq!(open_bytes(&data, &after).records.last(), Some(&vote(earlier_heights, 150)));
+    }
+}
+
+#[test]
+fn damage_to_an_earlier_write_marks_the_record_lost_and_saves_the_rest() {
+    let (data, mut record) = fresh();
+    let start = bytes(&data).len();
+    for height in 1..=3 {
+        record.append_and_sync(&[vote(height, 20)]).unwrap();
+    }
+    let intact = bytes(&data);
+    let saved = Recovered { records: vec![vote(2, 20), vote(3, 20)], lost: true };
+    for at in start..start + 75 {
+        let mut damaged = intact.clone();
+        damaged[at] ^= 0x10;
+        assert_eq!(open_bytes(&data, &damaged), saved, "byte {at}");
+        assert_eq!(reopen(data.path()), saved, "the mark is on disk");
+    }
+}
+
+#[test]
+fn a_damaged_preamble_or_an_emptied_file_is_a_lost_record() {
+    let (data, _) = fresh();
+    let mut damaged = bytes(&data);
+    damaged[12] ^= 2;
+    assert!(open_bytes(&data, &damaged).lost);
+    assert!(open_bytes(&data, &[]).lost);
+}
+
+#[test]
+fn a_record_of_an_unknown_version_is_refused_and_left_alone() {
+    let (data, _) = fresh();
+    let mut newer = bytes(&data);
+    newer[12] = 2;
+    let checksum = crc32fast::hash(&newer[..46]);
+    newer[46..50].copy_from_slice(&checksum.to_le_bytes());
+    fs::write(SigningRecord::path(data.path()), &newer).unwrap();
+    let error = SigningRecord::open(data.path()).unwrap_err();
+    assert!(error.to_string().contains("format version 2 is unknown"), "{error}");
+    assert_eq!(bytes(&data), newer);
+}
+
+#[test]
+fn recycling_keeps_every_needed_record_and_the_file_small() {
+    let (data, mut record) = fresh();
+    let mut random = StdRng::seed_from_u64(7);
+    let mut written = Vec::new();
+    for height in 1..150 {
+        record.discard_below(Height(height - 1)).unwrap();
+        for _ in 0..random.random_range(1..4) {
+            written.push(vote(height, random.random_range(0..20_000)));
+            record.append_and_sync(&written[written.len() - 1..]).unwrap();
+        }
+        if random.random_ratio(1, 5) {
+            let recovered;
+            (record, recovered) = SigningRecord::open(data.path()).unwrap();
+            written.retain(|record| record.height() >= Height(height - 1));
+            assert_eq!(recovered, Recovered { records: written.clone(), lost: false });
+        }
+    }
+    assert!(bytes(&data).len() < 300_000);
+}
