@@ -2,6 +2,7 @@
 
 mod handle;
 pub mod home;
+pub mod mesh;
 
 pub use handle::{Command, Counters, Handle, View};
 pub use home::{Config, Home, HomeError};

@@ -1,6 +1,7 @@
 //! A node's directory: `config.toml`, `genesis.json`, `keys/`, and all else under `data/`.
 
 mod config;
+mod keys;
 
 use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
@@ -8,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::{fmt, fs, io};
 
 pub use config::{AddressError, Config, PeerAddress, Retention};
+pub use keys::{KeyDir, KeyFile, PASSPHRASE_FILE_VARIABLE, PASSPHRASE_VARIABLE};
 use keyturn_chain::Genesis;
 
 /// A file that cannot be used, and why.
@@ -49,6 +51,11 @@ impl Home {
     /// All that a node writes. It can be fetched again from peers.
     pub fn data_dir(&self) -> PathBuf {
         self.0.join("data")
+    }
+
+    /// The key files, under the passphrase that the environment gives, if any.
+    pub fn keys(&self) -> Result<KeyDir, HomeError> {
+        KeyDir::from_environment(self.0.join("keys"))
     }
 
     pub fn config(&self) -> Result<Config, HomeError> {

@@ -1,0 +1,131 @@
+//! Private key files: `keys/SCHEME.N.key`.
+
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::{env, fs, io};
+
+use keyturn_crypto::{Keyring, Scheme, SecretKey};
+use zeroize::Zeroizing;
+
+use super::{HomeError, read_text, write_durably};
+
+pub const PASSPHRASE_VARIABLE: &str = "KEYTURN_PASSPHRASE";
+pub const PASSPHRASE_FILE_VARIABLE: &str = "KEYTURN_PASSPHRASE_FILE";
+
+const MAX_FILE_BYTES: u64 = 64 * 1024;
+
+/// A directory of key files, and the passphrase that seals new ones and opens sealed ones.
+#[derive(Clone)]
+pub struct KeyDir {
+    dir: PathBuf,
+    passphrase: Option<Zeroizing<String>>,
+}
+
+#[derive(Debug, Clone)]
+pub struct KeyFile {
+    pub path: PathBuf,
+    /// Counts a scheme's keys from 0, in order of making.
+    pub number: u32,
+    pub secret: SecretKey,
+}
+
+impl KeyDir {
+    pub fn new(dir: PathBuf, passphrase: Option<Zeroizing<String>>) -> Self {
+        Self { dir, passphrase }
+    }
+
+    pub fn from_environment(dir: PathBuf) -> Result<Self, HomeError> {
+        let passphrase = match env::var_os(PASSPHRASE_FILE_VARIABLE) {
+            Some(path) => {
+                let text = Zeroizing::new(read_text(Path::new(&path))?);
+                text.lines().next().map(str::to_owned)
+            }
+            None => env::var(PASSPHRASE_VARIABLE).ok(),
+        };
+        Ok(Self::new(dir, passphrase.filter(|text| !text.is_empty()).map(Zeroizing::new)))
+    }
+
+    /// Every file whose name ends in `.key`. A missing directory holds none.
+    pub fn paths(&self) -> Result<Vec<PathBuf>, HomeError> {
+        let entries = match fs::read_dir(&self.dir) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+            entries => entries.map_err(HomeError::at(&self.dir))?,
+        };
+        let paths: io::Result<Vec<_>> = entries.map(|entry| Ok(entry?.path())).collect();
+        let mut paths = paths.map_err(HomeError::at(&self.dir))?;
+        paths.retain(|path| path.extension().is_some_and(|extension| extension == "key"));
+        Ok(paths)
+    }
+
+    pub fn read(&self, path: &Path) -> Result<KeyFile, HomeError> {
+        let refuse = |cause: &str| Err(HomeError::at(path)(cause));
+        let Some((scheme, number)) = parse_name(path) else {
+            return refuse(
+                "a key file's name is SCHEME.N.key, with a scheme that this build knows",
+            );
+        };
+        let metadata = fs::metadata(path).map_err(HomeError::at(path))?;
+        if !metadata.is_file() || metadata.len() > MAX_FILE_BYTES {
+            return refuse("a key file is a plain file of at most 64 KiB");
+        }
+        if metadata.permissions().mode() & 0o077 != 0 {
+            return refuse("other users have access to this key file: set its mode to 600");
+        }
+        let text = Zeroizing::new(read_text(path)?);
+        let secret = SecretKey::from_pem(&text, self.passphrase()).map_err(HomeError::at(path))?;
+        if secret.public().scheme != scheme {
+            return refuse(&format!("it holds a key of {}", secret.public().scheme));
+        }
+        Ok(KeyFile { path: path.to_owned(), number, secret })
+    }
+
+    /// Every key, by scheme and number. One bad file is an error.
+    pub fn list(&self) -> Result<Vec<KeyFile>, HomeError> {
+        let files: Result<Vec<_>, _> = self.paths()?.iter().map(|path| self.read(path)).collect();
+        let mut files = files?;
+        files.sort_by_key(|file| (file.secret.public().scheme, file.number));
+        Ok(files)
+    }
+
+    pub fn keyring(&self) -> Result<Keyring, HomeError> {
+        Ok(Keyring(self.list()?.into_iter().map(|file| file.secret).collect()))
+    }
+
+    /// Stores `secret` under its scheme's next number. It never replaces a file.
+    pub fn add(&self, secret: SecretKey) -> Result<KeyFile, HomeError> {
+        let created = fs::DirBuilder::new().recursive(true).mode(0o700).create(&self.dir);
+        created.map_err(HomeError::at(&self.dir))?;
+        let scheme = secret.public().scheme;
+        let paths = self.paths()?;
+        let names = paths.iter().filter_map(|path| parse_name(path));
+        let last = names.filter(|name| name.0 == scheme).map(|name| name.1).max();
+        let number = last.map_or(0, |last| last.saturating_add(1));
+        let path = self.dir.join(format!("{scheme}.{number}.key"));
+        let text = secret.to_pem(self.passphrase());
+        write_durably(&path, text.as_bytes(), 0o600, |draft| draft.persist_noclobber(&path))
+            .map_err(HomeError::at(&path))?;
+        Ok(KeyFile { path, number, secret })
+    }
+
+    /// Overwrites a key file and removes it. A file system may still hold old copies of its blocks.
+    pub fn erase(&self, file: &KeyFile) -> Result<(), HomeError> {
+        let erase = || {
+            let mut open = fs::OpenOptions::new().write(true).open(&file.path)?;
+            let zeros = vec![0; open.metadata()?.len() as usize];
+            io::Write::write_all(&mut open, &zeros)?;
+            open.sync_all()?;
+            fs::remove_file(&file.path)?;
+            fs::File::open(&self.dir)?.sync_all()
+        };
+        erase().map_err(HomeError::at(&file.path))
+    }
+
+    fn passphrase(&self) -> Option<&str> {
+        self.passphrase.as_deref().map(String::as_str)
+    }
+}
+
+fn parse_name(path: &Path) -> Option<(Scheme, u32)> {
+    let (scheme, number) = path.file_stem()?.to_str()?.rsplit_once('.')?;
+    Some((scheme.parse().ok()?, number.parse().ok()?))
+}

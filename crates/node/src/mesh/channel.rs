@@ -1,0 +1,93 @@
+//! One socket with its TLS session: frames in and frames out, never blocking.
+
+use std::io::{self, BufRead, ErrorKind, Read};
+
+use mio::net::TcpStream;
+use rustls::Connection;
+
+use super::fault::Fault;
+use super::frame::{Deframer, Incoming};
+use super::limits::WRITE_BYTES;
+use super::outbox::Outbox;
+
+pub struct Channel {
+    socket: TcpStream,
+    pub tls: Connection,
+    pub deframer: Deframer,
+    pub outbox: Outbox,
+    // Readiness is reported by edges, so it is remembered until a call uses it up.
+    pub readable: bool,
+    writable: bool,
+    hung_up: bool,
+}
+
+impl Channel {
+    pub fn new(socket: TcpStream, tls: Connection) -> io::Result<Self> {
+        socket.set_nodelay(true)?;
+        // What the kernel has queued, no vote can overtake.
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&socket).set_tcp_notsent_lowat(super::limits::UNSENT_BYTES)?;
+        let (deframer, outbox) = Default::default();
+        Ok(Self { socket, tls, deframer, outbox, readable: false, writable: true, hung_up: false })
+    }
+
+    pub fn note(&mut self, event: &mio::event::Event) {
+        self.hung_up |= event.is_read_closed() || event.is_error();
+        self.readable |= event.is_readable() || self.hung_up;
+        self.writable |= event.is_writable();
+    }
+
+    /// Reads the socket once, and returns the number of bytes.
+    pub fn read(&mut self, scratch: &mut [u8], into: &mut Vec<Incoming>) -> Result<usize, Fault> {
+        let count = match self.socket.read(scratch) {
+            Ok(0) => return Err(Fault::Closed),
+            Ok(count) => count,
+            Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(0),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
+            Err(error) => return Err(error.into()),
+        };
+        // A short read has emptied the socket, so no second call is needed to learn that.
+        self.readable = count == scratch.len() || (self.hung_up && count > 0);
+        let mut ciphertext = &scratch[..count];
+        while !ciphertext.is_empty() {
+            if self.tls.read_tls(&mut ciphertext)? == 0 {
+                return Err(Fault::Closed);
+            }
+            let mut unread = self.tls.process_new_packets()?.plaintext_bytes_to_read();
+            while unread > 0 {
+                let mut reader = self.tls.reader();
+                let plaintext = reader.fill_buf()?;
+                let length = plaintext.len();
+                self.deframer.feed(plaintext, into)?;
+                reader.consume(length);
+                unread -= length;
+            }
+        }
+        Ok(count)
+    }
+
+    pub fn is_flushed(&self) -> bool {
+        !self.tls.wants_write() && self.outbox.is_empty()
+    }
+
+    pub fn can_write(&self) -> bool {
+        self.writable && !self.is_flushed()
+    }
+
+    /// Writes for one turn, and returns the number of bytes.
+    pub fn write(&mut self) -> io::Result<usize> {
+        let mut total = 0;
+        while self.can_write() && total < WRITE_BYTES {
+            if !self.tls.wants_write() {
+                self.outbox.write_next(&mut self.tls.writer())?;
+            }
+            match self.tls.write_tls(&mut self.socket) {
+                Ok(count) => total += count,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => self.writable = false,
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(total)
+    }
+}

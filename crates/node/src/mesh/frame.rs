@@ -1,0 +1,187 @@
+//! The frames inside a link's TLS stream: a kind byte, a 32-bit length, and that many bytes.
+
+use std::mem;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use keyturn_chain::{FORMAT_VERSION, Rejection, decode};
+use keyturn_crypto::Hash;
+use keyturn_protocol::Message;
+
+use super::fault::Fault;
+use super::identity::Proof;
+use super::limits::{MAX_SIGNAL_BYTES, PIECE_BYTES};
+
+pub const HEAD_BYTES: usize = 5;
+
+/// What the two ends of a link say about the link itself.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub enum Signal {
+    Hello(Hello),
+    Proof(Proof),
+    Ping,
+    Pong,
+    /// The sender has moved to another link, and writes no more to this one.
+    Done,
+}
+
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct Hello {
+    pub format: Format,
+    pub network: Hash,
+    /// The port on which the sender listens, which spares the receiver a second link to it.
+    pub port: u16,
+    pub proof: Option<Proof>,
+}
+
+/// Decodes only as this build's format, so another is named before the rest is misread.
+#[derive(Debug, Clone, BorshSerialize)]
+pub struct Format(pub u16);
+
+impl BorshDeserialize for Format {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        match u16::deserialize_reader(reader)? {
+            FORMAT_VERSION => Ok(Self(FORMAT_VERSION)),
+            other => Err(std::io::Error::other(Rejection::UnknownFormat(other))),
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Signal,
+    Message,
+    /// A part of a bulk message. Other frames may come between its parts.
+    Piece,
+    LastPiece,
+}
+
+impl Kind {
+    const ALL: [Self; 4] = [Self::Signal, Self::Message, Self::Piece, Self::LastPiece];
+
+    pub fn head(self, length: usize) -> [u8; HEAD_BYTES] {
+        let [a, b, c, d] = u32::try_from(length).expect("no message has 4 GiB").to_le_bytes();
+        [self as u8, a, b, c, d]
+    }
+}
+
+/// A message that is encoded once, for any number of links.
+#[derive(Debug, Clone)]
+pub struct Encoded {
+    /// A whole frame, or for a bulk message the bytes that its pieces will carry.
+    pub(super) bytes: Bytes,
+    pub(super) bulk: bool,
+}
+
+impl Encoded {
+    pub fn new(message: &Message) -> Self {
+        Self::of(message, message.is_bulk())
+    }
+
+    /// Sends `value` in a message's place, whether or not it is one.
+    pub fn of(value: &impl BorshSerialize, bulk: bool) -> Self {
+        let bytes = frame(Kind::Message, value);
+        Self { bytes: if bulk { bytes.slice(HEAD_BYTES..) } else { bytes }, bulk }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub(super) fn signal(signal: &Signal) -> Self {
+        Self { bytes: frame(Kind::Signal, signal), bulk: false }
+    }
+}
+
+fn frame(kind: Kind, value: &impl BorshSerialize) -> Bytes {
+    let length = borsh::object_length(value).expect("a message has a length");
+    let mut bytes = Vec::with_capacity(HEAD_BYTES + length);
+    bytes.extend(kind.head(length));
+    value.serialize(&mut bytes).expect("a vector takes every write");
+    bytes.into()
+}
+
+#[derive(Debug)]
+pub enum Incoming {
+    Signal(Signal),
+    /// With the length of its encoding.
+    Message(Message, usize),
+}
+
+/// Turns a stream into messages. It holds memory only while one is unfinished.
+#[derive(Debug, Default)]
+pub struct Deframer {
+    /// The start of a frame.
+    partial: Vec<u8>,
+    /// The pieces so far of a bulk message.
+    bulk: Vec<u8>,
+}
+
+impl Deframer {
+    pub fn feed(&mut self, mut bytes: &[u8], into: &mut Vec<Incoming>) -> Result<(), Fault> {
+        while !bytes.is_empty() {
+            // Most frames arrive whole, and are decoded where they lie.
+            if self.partial.is_empty()
+                && let Some((kind, length)) = parse_head(bytes)?
+                && let Some((body, rest)) = bytes[HEAD_BYTES..].split_at_checked(length)
+            {
+                self.finish(kind, body, into)?;
+                bytes = rest;
+                continue;
+            }
+            let length = parse_head(&self.partial)?.map_or(0, |(_, length)| length);
+            let wanted = HEAD_BYTES + length - self.partial.len();
+            let (taken, rest) = bytes.split_at(wanted.min(bytes.len()));
+            self.partial.extend_from_slice(taken);
+            bytes = rest;
+            if let Some((kind, length)) = parse_head(&self.partial)?
+                && self.partial.len() == HEAD_BYTES + length
+            {
+                let frame = mem::take(&mut self.partial);
+                self.finish(kind, &frame[HEAD_BYTES..], into)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Refuses an unfinished message as soon as it is known to be longer than `limit`.
+    pub fn check(&self, limit: usize) -> Result<(), Fault> {
+        let declared = parse_head(&self.partial)?.map_or(0, |(_, length)| length);
+        let bytes = declared.max(self.bulk.len());
+        if bytes > limit { Err(Fault::TooLong { bytes, limit }) } else { Ok(()) }
+    }
+
+    pub fn unfinished_bytes(&self) -> usize {
+        self.partial.len() + self.bulk.len()
+    }
+
+    fn finish(&mut self, kind: Kind, body: &[u8], into: &mut Vec<Incoming>) -> Result<(), Fault> {
+        match kind {
+            Kind::Signal => into.push(Incoming::Signal(decode(body)?)),
+            Kind::Message => into.push(Incoming::Message(decode(body)?, body.len())),
+            Kind::Piece if body.len() < PIECE_BYTES => {
+                return Err(Fault::Misbehaved("only a message's last piece may be short"));
+            }
+            Kind::Piece => self.bulk.extend_from_slice(body),
+            Kind::LastPiece => {
+                let mut whole = mem::take(&mut self.bulk);
+                whole.extend_from_slice(body);
+                into.push(Incoming::Message(decode(&whole)?, whole.len()));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn parse_head(bytes: &[u8]) -> Result<Option<(Kind, usize)>, Fault> {
+    let Some(&[kind, a, b, c, d]) = bytes.first_chunk() else { return Ok(None) };
+    let kind = *Kind::ALL.get(usize::from(kind)).ok_or(Fault::UnknownFrame(kind))?;
+    let bytes = u32::from_le_bytes([a, b, c, d]) as usize;
+    let limit = match kind {
+        Kind::Signal => MAX_SIGNAL_BYTES,
+        Kind::Piece | Kind::LastPiece => PIECE_BYTES,
+        // Its limit depends on who the peer is, which the same read may only now be telling.
+        Kind::Message => usize::MAX,
+    };
+    if bytes > limit { Err(Fault::TooLong { bytes, limit }) } else { Ok(Some((kind, bytes))) }
+}

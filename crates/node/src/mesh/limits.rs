@@ -1,0 +1,78 @@
+//! Every bound of the mesh.
+
+use std::time::Duration;
+
+use keyturn_chain::{Committee, Genesis};
+use keyturn_crypto::Scheme;
+
+/// The period of upkeep. Patience is counted in ticks, so that a pause of this process does not
+/// look like silence of its peers.
+pub const TICK: Duration = Duration::from_millis(100);
+pub const TICKS_A_SECOND: u32 = 10;
+
+pub const CONNECT_TICKS: u32 = 25;
+pub const HANDSHAKE_TICKS: u32 = 80;
+/// A link that is silent for this long is pinged, and for [`DEAD_TICKS`] closed.
+pub const QUIET_TICKS: u32 = 20;
+pub const DEAD_TICKS: u32 = 50;
+pub const MAX_PING_GAP_TICKS: u32 = 320;
+pub const MAX_REDIAL_TICKS: u32 = 20;
+/// How long an identity outlives the keys that proved it.
+pub const GRACE_TICKS: u32 = 300;
+/// Signing and verifying proofs is spread out, so that an activation's first block does not wait.
+pub const PROOFS_A_TICK: usize = 12;
+/// The committees whose keys still earn a guest a slot of its own.
+pub const RECENT_COMMITTEES: usize = 16;
+
+pub const MAX_GUESTS: usize = 64;
+pub const MAX_GUESTS_A_HOST: usize = 16;
+/// A validator's processes that may be linked at once: twins, and earlier lives that seem alive.
+pub const MAX_INSTANCES: usize = 3;
+pub const MAX_HANDSHAKES: usize = 512;
+/// A flood of connections can use these up, but not the links that this node dials.
+pub const ACCEPTS_A_TICK: usize = 20;
+pub const HANDSHAKE_STEPS_A_TURN: usize = 4;
+
+pub const READ_BYTES: usize = 128 << 10;
+/// The most that one link writes before the others get a turn.
+pub const WRITE_BYTES: usize = 256 << 10;
+/// The most of a bulk message that a vote waits for, besides [`UNSENT_BYTES`] in the kernel.
+pub const PIECE_BYTES: usize = 32 << 10;
+pub const UNSENT_BYTES: u32 = 64 << 10;
+pub const MAX_SIGNAL_BYTES: usize = 32 << 10;
+
+/// What a message costs of a link's rate besides its bytes: about the work of handling it.
+pub const MESSAGE_COST_BYTES: usize = 16 << 10;
+
+/// What one link may take.
+#[derive(Debug, Clone, Copy)]
+pub struct Allowance {
+    pub message_bytes: usize,
+    /// Each of its two queues takes no more once it holds this much.
+    pub queue_bytes: usize,
+    /// Past this rate, with a second's worth as the burst, its socket is not read.
+    pub bytes_a_second: usize,
+}
+
+impl Allowance {
+    /// For a link that has not said hello.
+    pub const STRANGER: Self = Self { message_bytes: MAX_SIGNAL_BYTES, ..Self::GUEST };
+    pub const GUEST: Self =
+        Self { message_bytes: 4 << 20, queue_bytes: 2 << 20, bytes_a_second: 4 << 20 };
+
+    /// For validators and configured peers. The longest message is a full block's body, whose
+    /// postings and outcomes can double it, beside a few certificates and a committee.
+    pub fn known(genesis: &Genesis, committee: &Committee) -> Self {
+        let algorithms = Scheme::known().map(|entry| entry.algorithm);
+        let entry_bytes = 8 + algorithms.map(|each| each.signature_len()).sum::<usize>();
+        let certificates_bytes = 16 * committee.members.len() * entry_bytes;
+        let blocks_bytes = 3 * genesis.max_block_bytes as usize;
+        let message_bytes = Self::GUEST.message_bytes + blocks_bytes + certificates_bytes;
+        Self { message_bytes, queue_bytes: 16 << 20, bytes_a_second: 64 << 20 }
+    }
+
+    /// The most that all links together may hold of unfinished messages.
+    pub fn unfinished_bytes(&self) -> usize {
+        self.message_bytes + (32 << 20)
+    }
+}

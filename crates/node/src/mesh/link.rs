@@ -1,0 +1,150 @@
+//! One link: its channel, and all that is known of its far end.
+
+use std::net::SocketAddr;
+use std::time::Instant;
+
+use keyturn_crypto::Hash;
+use keyturn_protocol::Peer;
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+
+use super::channel::Channel;
+use super::fault::Fault;
+use super::frame::{Encoded, Signal};
+use super::identity::{Credentials, End, Identity, Prover, Side};
+use super::limits::{Allowance, HANDSHAKE_TICKS, TICKS_A_SECOND};
+use super::pulse::Pulse;
+use super::tls::{Instance, Tls};
+
+/// Rises with each link, and is its token in the poll.
+pub type LinkId = usize;
+
+pub struct Link {
+    pub channel: Channel,
+    pub remote: SocketAddr,
+    pub side: Side,
+    /// The configured address that was dialled, if this node dialled.
+    pub dialed: Option<usize>,
+    pub allowance: Allowance,
+    /// The bytes that may be read before the next tick.
+    pub credit: isize,
+    pub age_ticks: u32,
+    /// When the first flight of the handshake left, which gives the first round trip.
+    pub first_write: Option<Instant>,
+    /// Set once the handshake is done.
+    pub session: Option<Session>,
+}
+
+pub struct Session {
+    pub instance: Instance,
+    pub own_end: End,
+    /// The fingerprint of the keys that this node last proved itself with.
+    pub own_keys: Option<Hash>,
+    pub pulse: Pulse,
+    pub identity: Identity,
+    /// Set by the peer's hello.
+    pub greeting: Option<Greeting>,
+    pub done_sent: bool,
+    pub done_received: bool,
+}
+
+#[derive(Clone, Copy)]
+pub struct Greeting {
+    /// Rises with each hello. Of two links to one process, the later one is used.
+    pub order: u64,
+    /// The peer's number while it is a guest. All links to one process share it.
+    pub guest: u64,
+}
+
+impl Link {
+    pub fn open(
+        mut socket: TcpStream,
+        remote: SocketAddr,
+        dialed: Option<usize>,
+        tls: &Tls,
+        registry: &Registry,
+        id: LinkId,
+    ) -> Result<Self, Fault> {
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        let side = if dialed.is_some() {
+            registry.reregister(&mut socket, Token(id), interest)?;
+            Side::Dialer
+        } else {
+            registry.register(&mut socket, Token(id), interest)?;
+            Side::Acceptor
+        };
+        Ok(Self {
+            channel: Channel::new(socket, tls.begin(side)?)?,
+            remote,
+            side,
+            dialed,
+            allowance: Allowance::STRANGER,
+            credit: Allowance::STRANGER.bytes_a_second as isize,
+            age_ticks: 0,
+            first_write: None,
+            session: None,
+        })
+    }
+
+    /// Who is at the far end, once it has said hello.
+    pub fn peer(&self) -> Option<Peer> {
+        let session = self.session.as_ref()?;
+        let guest = Peer::Guest(session.greeting?.guest);
+        Some(session.identity.validator().map_or(guest, Peer::Validator))
+    }
+
+    pub fn can_read(&self) -> bool {
+        self.channel.readable && self.credit > 0
+    }
+
+    pub fn allow(&mut self, allowance: Allowance) {
+        self.credit += allowance.bytes_a_second as isize - self.allowance.bytes_a_second as isize;
+        self.allowance = allowance;
+    }
+
+    pub fn signal(&mut self, signal: &Signal) {
+        if self.session.as_ref().is_some_and(|session| !session.done_sent) {
+            // Signals get room beyond the messages', but a peer that never reads can fill that too.
+            self.channel.outbox.push(&Encoded::signal(signal), 2 * self.allowance.queue_bytes);
+        }
+    }
+
+    pub fn tick(&mut self, credentials: &Credentials) -> Result<(), Fault> {
+        self.age_ticks = self.age_ticks.saturating_add(1);
+        let (rate, is_throttled) = (self.allowance.bytes_a_second as isize, self.credit <= 0);
+        self.credit = rate.min(self.credit + rate / TICKS_A_SECOND as isize);
+        let Some(session) = self.session.as_mut().filter(|session| session.greeting.is_some())
+        else {
+            return if self.age_ticks > HANDSHAKE_TICKS { Err(Fault::Silent) } else { Ok(()) };
+        };
+        session.identity.tick(credentials);
+        if is_throttled && self.credit > -rate {
+            // It is this node that does not listen. A peer deep in debt is left to time out.
+            session.pulse.heard();
+        }
+        if session.pulse.tick()? {
+            self.signal(&Signal::Ping);
+        }
+        Ok(())
+    }
+
+    /// Proves this node's keys again if they changed, or else verifies the peer's new proof.
+    /// Says whether there was any such work.
+    pub fn refresh_proofs(
+        &mut self,
+        prover: Option<&Prover>,
+        credentials: &Credentials,
+    ) -> Result<bool, Fault> {
+        let Some(session) = &mut self.session else { return Ok(false) };
+        if let Some(prover) = prover.filter(|prover| session.own_keys != Some(prover.keys)) {
+            session.own_keys = Some(prover.keys);
+            let proof = prover.prove(session.own_end);
+            self.signal(&Signal::Proof(proof));
+        } else if session.identity.has_untried_proof(credentials) {
+            session.identity.try_proof(credentials, session.own_end.opposite())?;
+        } else {
+            return Ok(false);
+        }
+        Ok(true)
+    }
+}

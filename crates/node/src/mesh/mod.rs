@@ -1,0 +1,328 @@
+//! The encrypted mesh between nodes.
+//!
+//! It runs on its caller's thread and never blocks outside [`Mesh::poll`]. A message costs one
+//! read on the way in, and all that is sent to a peer between two flushes shares one write.
+
+mod channel;
+mod dialer;
+mod fault;
+mod frame;
+mod identity;
+mod limits;
+mod link;
+mod outbox;
+mod pulse;
+mod routes;
+mod session;
+mod tls;
+mod upkeep;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::ops::RangeBounds;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+use std::{io, mem};
+
+use dialer::Dialer;
+use fault::Fault;
+pub use frame::Encoded;
+use frame::Incoming;
+pub use identity::Credentials;
+use identity::Prover;
+use keyturn_chain::{Genesis, Schedule};
+use keyturn_crypto::Keyring;
+use keyturn_protocol::{Message, Peer, To};
+pub use limits::Allowance;
+use limits::{HANDSHAKE_STEPS_A_TURN, READ_BYTES};
+use link::{Link, LinkId};
+use mio::net::{TcpListener, TcpStream};
+use mio::{Events, Interest, Poll, Token, Waker};
+use tls::Tls;
+
+use crate::Counters;
+use crate::home::PeerAddress;
+
+const LISTENER: Token = Token(usize::MAX);
+const WAKER: Token = Token(usize::MAX - 1);
+
+#[derive(Debug)]
+pub enum News {
+    /// The first link to a peer is up, or its round trip has changed.
+    Linked(Peer, Duration),
+    /// The last link to a peer is gone.
+    Unlinked(Peer),
+    /// With the length of its encoding.
+    Message(Peer, Message, usize),
+}
+
+pub struct Mesh {
+    poll: Poll,
+    events: Events,
+    waker: Arc<Waker>,
+    listener: TcpListener,
+    port: u16,
+    tls: Tls,
+    dialer: Dialer,
+    genesis: Arc<Genesis>,
+    credentials: Credentials,
+    prover: Option<Prover>,
+    counters: Arc<Counters>,
+
+    links: BTreeMap<LinkId, Box<Link>>,
+    last_link: LinkId,
+    hellos: u64,
+    /// The links that carry what is sent to each peer: one for each of its processes.
+    routes: BTreeMap<Peer, Vec<LinkId>>,
+    to_read: BTreeSet<LinkId>,
+    to_write: Vec<LinkId>,
+    has_callers: bool,
+    accepts_left: usize,
+    next_tick: Instant,
+    last_warning: Option<Instant>,
+
+    scratch: Vec<u8>,
+    incoming: Vec<Incoming>,
+    news: Vec<News>,
+}
+
+impl Mesh {
+    pub fn new(
+        listener: std::net::TcpListener,
+        peers: &[PeerAddress],
+        genesis: Arc<Genesis>,
+        credentials: Credentials,
+        counters: Arc<Counters>,
+    ) -> io::Result<Self> {
+        let (poll, dialer) = (Poll::new()?, Dialer::new(peers)?);
+        listener.set_nonblocking(true)?;
+        let mut listener = TcpListener::from_std(listener);
+        poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
+        Ok(Self {
+            events: Events::with_capacity(1024),
+            waker: Arc::new(Waker::new(poll.registry(), WAKER)?),
+            poll,
+            port: listener.local_addr()?.port(),
+            listener,
+            tls: Tls::new().map_err(io::Error::other)?,
+            genesis,
+            prover: credentials.prover(),
+            credentials,
+            counters,
+            links: BTreeMap::new(),
+            last_link: dialer.tokens(),
+            dialer,
+            hellos: 0,
+            routes: BTreeMap::new(),
+            to_read: BTreeSet::new(),
+            to_write: Vec::new(),
+            has_callers: false,
+            accepts_left: limits::MAX_HANDSHAKES,
+            next_tick: Instant::now(),
+            last_warning: None,
+            scratch: vec![0; READ_BYTES],
+            incoming: Vec::new(),
+            news: Vec::new(),
+        })
+    }
+
+    /// Ends a [`Self::poll`] from another thread.
+    pub fn waker(&self) -> Arc<Waker> {
+        self.waker.clone()
+    }
+
+    pub fn set_schedule(&mut self, schedule: &Arc<Schedule>) {
+        if schedule.committees().len() != self.credentials.schedule.committees().len() {
+            self.credentials.schedule = schedule.clone();
+            self.prover = self.credentials.prover();
+            self.reroute();
+        }
+    }
+
+    pub fn set_keyring(&mut self, keyring: Keyring) {
+        self.credentials.keyring = keyring;
+        self.prover = self.credentials.prover();
+    }
+
+    /// Queues a message for the next flush. A link whose queue is full goes without it.
+    pub fn send(&mut self, to: To, message: &Encoded) {
+        let first_guest = Peer::Guest(0);
+        match to {
+            To::One(peer) => self.send_to(peer..=peer, None, message),
+            To::Guests => self.send_to(first_guest.., None, message),
+            To::Validators { first } => {
+                let first = first.map(Peer::Validator);
+                if let Some(first) = first {
+                    self.send_to(first..=first, None, message);
+                }
+                self.send_to(..first_guest, first, message);
+            }
+        }
+    }
+
+    fn send_to(&mut self, peers: impl RangeBounds<Peer>, but: Option<Peer>, message: &Encoded) {
+        let (mut sent, mut dropped) = (0, 0);
+        let routes = self.routes.range(peers).filter(|(peer, _)| Some(**peer) != but);
+        for id in routes.flat_map(|(_, ids)| ids) {
+            let link = self.links.get_mut(id).expect("a route names a link");
+            if !link.channel.can_write() {
+                self.to_write.push(*id);
+            }
+            let is_taken = link.channel.outbox.push(message, link.allowance.queue_bytes);
+            *if is_taken { &mut sent } else { &mut dropped } += 1;
+        }
+        self.counters.sent_messages.fetch_add(sent, Relaxed);
+        self.counters.dropped_messages.fetch_add(dropped, Relaxed);
+    }
+
+    /// Gives each link with something to send one turn at its socket.
+    pub fn flush(&mut self) {
+        let mut total = 0;
+        for id in mem::take(&mut self.to_write) {
+            let Some(link) = self.links.get_mut(&id) else { continue };
+            match link.channel.write() {
+                Ok(0) => {}
+                Ok(bytes) => {
+                    total += bytes as u64;
+                    link.first_write.get_or_insert_with(Instant::now);
+                    if link.channel.can_write() {
+                        self.to_write.push(id);
+                    }
+                }
+                Err(error) => self.close(id, error.into()),
+            }
+        }
+        self.counters.sent_bytes.fetch_add(total, Relaxed);
+    }
+
+    /// Whether all that was sent is with the kernel.
+    pub fn is_flushed(&self) -> bool {
+        self.links.values().all(|link| link.channel.is_flushed())
+    }
+
+    /// Closes a peer's links. It may come back.
+    pub fn disconnect(&mut self, peer: Peer, cause: &'static str) {
+        for id in self.routes.get(&peer).cloned().unwrap_or_default() {
+            self.close(id, Fault::Misbehaved(cause));
+        }
+    }
+
+    /// Flushes, waits at most `patience` for anything to happen, and gives each socket one turn.
+    pub fn poll(&mut self, patience: Duration, news: &mut Vec<News>) -> io::Result<()> {
+        self.flush();
+        let is_idle = self.to_read.is_empty() && self.to_write.is_empty() && self.news.is_empty();
+        let to_tick = self.next_tick.saturating_duration_since(Instant::now());
+        let timeout = if is_idle { patience.min(to_tick) } else { Duration::ZERO };
+        match self.poll.poll(&mut self.events, Some(timeout)) {
+            Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
+            _ => self.note_events(),
+        }
+        self.accept();
+        self.read();
+        if Instant::now() >= self.next_tick {
+            self.tick();
+        }
+        news.append(&mut self.news);
+        Ok(())
+    }
+
+    fn note_events(&mut self) {
+        let mut connected = Vec::new();
+        for event in &self.events {
+            let Token(id) = event.token();
+            if event.token() == LISTENER {
+                self.has_callers = true;
+            } else if id < self.dialer.tokens() {
+                connected.extend(self.dialer.connected(id).map(|socket| (socket, id)));
+            } else if let Some(link) = self.links.get_mut(&id) {
+                let could_write = link.channel.can_write();
+                link.channel.note(event);
+                if link.can_read() {
+                    self.to_read.insert(id);
+                }
+                if link.channel.can_write() && !could_write {
+                    self.to_write.push(id);
+                }
+            }
+        }
+        for ((socket, remote), index) in connected {
+            self.open(socket, remote, Some(index));
+        }
+    }
+
+    fn read(&mut self) {
+        let mut handshake_steps = 0;
+        for id in mem::take(&mut self.to_read) {
+            let Some(link) = self.links.get(&id) else { continue };
+            // Handshakes are dear, so votes are handled between every few.
+            let is_handshake = link.peer().is_none();
+            handshake_steps += usize::from(is_handshake);
+            if is_handshake && handshake_steps > HANDSHAKE_STEPS_A_TURN {
+                self.to_read.insert(id);
+            } else {
+                self.step(id, Self::receive);
+            }
+        }
+    }
+
+    /// Does something to a link, and then closes it or notes the I/O that it has become ready for.
+    fn step(&mut self, id: LinkId, act: impl FnOnce(&mut Self, LinkId) -> Result<(), Fault>) {
+        let Some(link) = self.links.get(&id) else { return };
+        let could_write = link.channel.can_write();
+        if let Err(fault) = act(self, id) {
+            return self.close(id, fault);
+        }
+        let Some(link) = self.links.get(&id) else { return };
+        if link.can_read() {
+            self.to_read.insert(id);
+        }
+        if link.channel.can_write() && !could_write {
+            self.to_write.push(id);
+        }
+    }
+
+    fn link(&mut self, id: LinkId) -> Result<&mut Link, Fault> {
+        self.links.get_mut(&id).map(AsMut::as_mut).ok_or(Fault::Closed)
+    }
+
+    fn open(&mut self, socket: TcpStream, remote: SocketAddr, dialed: Option<usize>) {
+        self.last_link += 1;
+        match Link::open(socket, remote, dialed, &self.tls, self.poll.registry(), self.last_link) {
+            Ok(link) => {
+                self.links.insert(self.last_link, Box::new(link));
+                self.to_write.push(self.last_link);
+            }
+            Err(fault) => {
+                tracing::debug!(%remote, %fault, "cannot open a link");
+                dialed.into_iter().for_each(|index| self.dialer.closed(index, 0, false));
+            }
+        }
+    }
+
+    fn close(&mut self, id: LinkId, fault: Fault) {
+        if self.remove(id, fault) {
+            self.reroute();
+        }
+    }
+
+    /// Drops a link, and says whether routes may have used it.
+    fn remove(&mut self, id: LinkId, fault: Fault) -> bool {
+        const WARNING_GAP: Duration = Duration::from_secs(5);
+        let Some(mut link) = self.links.remove(&id) else { return false };
+        // A peer with another genesis or format learns the cause from this node's hello.
+        let _ = link.channel.write();
+        let (remote, peer) = (link.remote, link.peer());
+        if let Some(index) = link.dialed {
+            self.dialer.closed(index, link.age_ticks, peer.is_some());
+        }
+        self.counters.refused_links.fetch_add(fault.is_refusal().into(), Relaxed);
+        if fault.is_refusal() && self.last_warning.is_none_or(|at| at.elapsed() > WARNING_GAP) {
+            self.last_warning = Some(Instant::now());
+            tracing::warn!(%remote, ?peer, cause = %fault, "refused a link");
+        } else {
+            tracing::debug!(%remote, ?peer, cause = %fault, "a link closed");
+        }
+        peer.is_some()
+    }
+}

@@ -1,0 +1,108 @@
+//! Which links stay, and which of them carry each peer's messages.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::atomic::Ordering::Relaxed;
+
+use keyturn_protocol::Peer;
+
+use super::fault::Fault;
+use super::limits::{Allowance, MAX_GUESTS, MAX_GUESTS_A_HOST, MAX_INSTANCES};
+use super::link::{Link, LinkId, Session};
+use super::tls::Instance;
+use super::{Mesh, News};
+
+impl Mesh {
+    /// The links whose peers have said hello, in order of hello.
+    fn greeted(&self) -> Vec<(LinkId, &Link, &Session, Peer)> {
+        let links = self.links.iter();
+        let mut greeted: Vec<_> = links
+            .filter_map(|(id, link)| Some((*id, &**link, link.session.as_ref()?, link.peer()?)))
+            .collect();
+        greeted.sort_by_key(|(_, _, session, _)| session.greeting.map(|greeting| greeting.order));
+        greeted
+    }
+
+    /// The processes that can be written to, each with its number as a guest.
+    pub(super) fn guest_numbers(&self) -> HashMap<Instance, u64> {
+        let sessions = self.links.values().filter_map(|link| link.session.as_ref());
+        let open = sessions.filter(|session| !session.done_sent);
+        open.filter_map(|session| Some((session.instance, session.greeting?.guest))).collect()
+    }
+
+    /// Works everything out anew after any change of a link or an identity.
+    pub(super) fn reroute(&mut self) {
+        let configured: HashSet<_> = self.dialer.instances().collect();
+        for (id, fault) in self.surplus(&configured) {
+            self.remove(id, fault);
+        }
+        let known = Allowance::known(&self.genesis, self.credentials.schedule.newest());
+        for link in self.links.values_mut() {
+            let (Some(peer), Some(session)) = (link.peer(), &link.session) else { continue };
+            let is_known =
+                matches!(peer, Peer::Validator(_)) || configured.contains(&session.instance);
+            link.allow(if is_known { known } else { Allowance::GUEST });
+        }
+
+        let routes = self.choose_routes();
+        let gone = self.routes.keys().filter(|peer| !routes.contains_key(peer));
+        self.news.extend(gone.map(|peer| News::Unlinked(*peer)));
+        for (peer, ids) in &routes {
+            // A new process behind a known name is news too: it has heard nothing yet.
+            let is_new = |id: &&LinkId| self.routes.get(peer).is_none_or(|old| !old.contains(id));
+            let session = ids.iter().find(is_new).and_then(|id| self.links[id].session.as_ref());
+            self.news.extend(session.map(|it| News::Linked(*peer, it.pulse.round_trip())));
+        }
+        let validators = routes.range(..Peer::Guest(0)).count();
+        self.counters.linked_validators.store(validators as u64, Relaxed);
+        self.counters.linked_guests.store((routes.len() - validators) as u64, Relaxed);
+        self.routes = routes;
+    }
+
+    /// For each process, its latest link that the peer has not left.
+    fn choose_routes(&self) -> BTreeMap<Peer, Vec<LinkId>> {
+        let mut candidates = self.greeted();
+        candidates.retain(|(_, _, session, _)| !session.done_sent);
+        candidates.sort_by_key(|(_, _, session, _)| !session.done_received);
+        let chosen: BTreeMap<_, _> = candidates
+            .into_iter()
+            .map(|(id, _, session, peer)| ((peer, session.instance), id))
+            .collect();
+        let mut routes = BTreeMap::<_, Vec<_>>::new();
+        for ((peer, _), id) in chosen {
+            routes.entry(peer).or_default().push(id);
+        }
+        routes
+    }
+
+    /// The links beyond a limit. Of a validator's, the most silent go; of guests, the latest.
+    fn surplus(&self, configured: &HashSet<Instance>) -> Vec<(LinkId, Fault)> {
+        let mut surplus = Vec::new();
+        let (mut by_validator, mut by_instance) = (HashMap::new(), HashMap::new());
+        let (mut by_host, mut guests) = (HashMap::new(), 0);
+        for (id, link, session, _) in self.greeted() {
+            if let Some(validator) = session.identity.recent_validator() {
+                let is_current = session.identity.validator().is_some();
+                let rank = (session.pulse.quiet_ticks(), Reverse(id));
+                by_validator.entry((validator, is_current)).or_insert_with(Vec::new).push(rank);
+            } else if configured.contains(&session.instance) {
+                let rank = (0, Reverse(id));
+                by_instance.entry(session.instance).or_insert_with(Vec::new).push(rank);
+            } else {
+                let of_host = by_host.entry(link.remote.ip()).or_insert(0);
+                if guests < MAX_GUESTS && *of_host < MAX_GUESTS_A_HOST {
+                    (guests, *of_host) = (guests + 1, *of_host + 1);
+                } else {
+                    surplus.push((id, Fault::Full("guest")));
+                }
+            }
+        }
+        for mut ranks in by_validator.into_values().chain(by_instance.into_values()) {
+            ranks.sort();
+            // Each process may have two links for a moment: one dialled from each end.
+            let beyond = ranks.into_iter().skip(2 * MAX_INSTANCES);
+            surplus.extend(beyond.map(|(_, Reverse(id))| (id, Fault::Replaced)));
+        }
+        surplus
+    }
+}

@@ -1,0 +1,104 @@
+//! The mesh's periodic work, and its door.
+
+use std::collections::HashSet;
+use std::io::ErrorKind;
+use std::time::Instant;
+
+use super::Mesh;
+use super::fault::Fault;
+use super::frame::Signal;
+use super::limits::{ACCEPTS_A_TICK, Allowance, MAX_HANDSHAKES, PROOFS_A_TICK, TICK};
+use super::link::LinkId;
+
+impl Mesh {
+    pub(super) fn accept(&mut self) {
+        while self.has_callers && self.accepts_left > 0 {
+            match self.listener.accept() {
+                Ok((socket, remote)) => {
+                    self.accepts_left -= 1;
+                    self.open(socket, remote, None);
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => self.has_callers = false,
+                Err(error) => {
+                    tracing::debug!(%error, "cannot accept a connection");
+                    self.accepts_left = 0;
+                }
+            }
+        }
+    }
+
+    pub(super) fn tick(&mut self) {
+        self.next_tick = Instant::now() + TICK;
+        self.accepts_left = (self.accepts_left + ACCEPTS_A_TICK).min(MAX_HANDSHAKES);
+        let routed: HashSet<_> = self.routes.values().flatten().copied().collect();
+        let (mut proofs, mut has_changed) = (0, false);
+        for id in self.links.keys().copied().collect::<Vec<_>>() {
+            self.step(id, |mesh, id| {
+                let link = mesh.links.get_mut(&id).ok_or(Fault::Closed)?;
+                let before = link.peer();
+                link.tick(&mesh.credentials)?;
+                if proofs < PROOFS_A_TICK {
+                    let worked = link.refresh_proofs(mesh.prover.as_ref(), &mesh.credentials)?;
+                    proofs += usize::from(worked);
+                }
+                has_changed |= link.peer() != before;
+                if has_changed || routed.contains(&id) { Ok(()) } else { mesh.retire(id) }
+            });
+        }
+        if has_changed {
+            self.reroute();
+        }
+        self.shed_handshakes();
+        self.shed_unfinished();
+        let linked = self.guest_numbers();
+        self.dialer.tick(self.poll.registry(), |instance| linked.contains_key(&instance));
+    }
+
+    /// Winds down a link that another link to the same process has replaced.
+    ///
+    /// The two ends may see two links come up in different orders, so the end with the lower
+    /// instance chooses and the other follows. Each reads on until the other is done.
+    fn retire(&mut self, id: LinkId) -> Result<(), Fault> {
+        let is_routed = self.routes.values().any(|ids| ids.contains(&id));
+        let own = self.tls.instance;
+        let link = self.link(id)?;
+        let is_drained = link.channel.is_flushed();
+        let Some(session) = link.session.as_ref().filter(|it| it.greeting.is_some()) else {
+            return Ok(());
+        };
+        if is_routed || !is_drained {
+            return Ok(());
+        }
+        if session.done_sent {
+            return if session.done_received { Err(Fault::Replaced) } else { Ok(()) };
+        }
+        if session.done_received || own < session.instance {
+            link.signal(&Signal::Done);
+            link.session.iter_mut().for_each(|session| session.done_sent = true);
+        }
+        Ok(())
+    }
+
+    /// Callers that say nothing make room for newer ones.
+    fn shed_handshakes(&mut self) {
+        let callers = self.links.iter().rev();
+        let callers = callers.filter(|(_, link)| link.dialed.is_none() && link.peer().is_none());
+        let oldest: Vec<_> = callers.skip(MAX_HANDSHAKES).map(|(id, _)| *id).collect();
+        oldest.into_iter().for_each(|id| self.close(id, Fault::Full("handshake")));
+    }
+
+    fn shed_unfinished(&mut self) {
+        let known = Allowance::known(&self.genesis, self.credentials.schedule.newest());
+        loop {
+            let held = self.links.iter();
+            let held = held.map(|(id, link)| (link.channel.deframer.unfinished_bytes(), *id));
+            let total: usize = held.clone().map(|(bytes, _)| bytes).sum();
+            match held.max() {
+                Some((_, id)) if total > known.unfinished_bytes() => {
+                    self.close(id, Fault::Full("unfinished message"));
+                }
+                _ => return,
+            }
+        }
+    }
+}
