@@ -5,6 +5,12 @@ use std::path::Path;
 
 use fs_err::File;
 
+/// Writers sync after about this much, so that a vote's sync never waits behind more.
+pub(crate) const MAX_UNSYNCED_BYTES: u64 = 2 << 20;
+
+/// The extension of a file that is not finished.
+pub(crate) const DRAFT: &str = "draft";
+
 /// Turns "no such file" into `None`.
 pub(crate) fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
@@ -39,9 +45,11 @@ pub(crate) fn publish(draft: &Path, path: &Path) -> io::Result<()> {
 
 /// Writes a whole file, so that a crash leaves the old one or the new one.
 pub(crate) fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let draft = path.with_extension("draft");
+    let draft = path.with_extension(DRAFT);
     let mut file = File::create(&draft)?;
-    file.write_all(bytes)?;
-    file.sync_data()?;
+    for step in bytes.chunks(MAX_UNSYNCED_BYTES as usize) {
+        file.write_all(step)?;
+        file.sync_data()?;
+    }
     publish(&draft, path)
 }

@@ -66,12 +66,15 @@ impl Preamble {
         }
     }
 
-    /// Checks that a file starts with this preamble.
-    pub fn expect(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
+    /// Whether a file starts with this preamble. One of another version or network is an error.
+    pub fn starts(&self, path: &Path, bytes: &[u8]) -> io::Result<bool> {
         match Self::parse(path, self.kind, bytes)? {
-            None => Err(damaged(path, "its first bytes are damaged")),
-            Some(found) if found == *self => Ok(()),
-            Some(found) => Err(damaged(path, format!("it is of another network, {}", found.owner))),
+            Some(found) if found != *self => {
+                let (path, owner) = (path.display(), found.owner);
+                let cause = format!("{path} is of another network, whose genesis hash is {owner}");
+                Err(io::Error::new(io::ErrorKind::InvalidInput, cause))
+            }
+            found => Ok(found.is_some()),
         }
     }
 
@@ -113,7 +116,7 @@ impl Framing {
         buffer: &mut Vec<u8>,
         key: u64,
         value: &(impl BorshSerialize + ?Sized),
-    ) -> io::Result<()> {
+    ) -> io::Result<Head> {
         let start = buffer.len();
         buffer.extend([0; Head::BYTES]);
         value.serialize(buffer)?;
@@ -122,7 +125,7 @@ impl Framing {
             payload.len().try_into().map_err(|_| io::Error::other("a frame is over 4 GiB"))?;
         let fields = Head { key, len, payload_checksum: checksum(0, payload) };
         head.copy_from_slice(&with_checksum(encode(&fields), self.0));
-        Ok(())
+        Ok(fields)
     }
 
     /// The head with which `bytes` start, if it is intact.

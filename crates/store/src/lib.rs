@@ -1,7 +1,18 @@
 //! Keyturn's files: the signing record, blocks, archives and snapshots.
+//!
+//! Every file starts with its kind, the format version and its network, and holds checksummed
+//! frames. Damage is reported as [`std::io::ErrorKind::InvalidData`].
 
+mod chain;
 mod durable;
 mod frame;
+mod frame_file;
+mod index;
+mod layout;
 mod record;
+mod shelf;
+mod snapshots;
 
+pub use chain::{ChainStore, Retention};
 pub use record::SigningRecord;
+pub use snapshots::{link_genesis_accounts, write_genesis_accounts};

@@ -104,7 +104,7 @@ impl SigningRecord {
     fn create(data: &Path, contents: &Recovered) -> io::Result<Self> {
         durable::create_dir(data)?;
         let path = Self::path(data);
-        let draft = path.with_extension("draft");
+        let draft = path.with_extension(durable::DRAFT);
         // Batches hold bytes that strangers chose. Checksums that start from a secret keep those
         // from passing as a frame.
         let preamble = Preamble::new(KIND, Hash(rand::random()));

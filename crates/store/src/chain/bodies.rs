@@ -1,0 +1,141 @@
+//! Bodies, in one file an epoch and in any order.
+
+use std::io;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use keyturn_chain::{Body, Epochs, Height};
+use keyturn_crypto::Hash;
+use parking_lot::{Mutex, RwLock};
+use rangemap::RangeSet;
+
+use crate::durable;
+use crate::frame::Preamble;
+use crate::layout::{BODIES, Folder};
+use crate::shelf::Shelf;
+
+#[derive(Debug)]
+pub(crate) struct Bodies {
+    epochs: Epochs,
+    shelf: Shelf,
+    held: RwLock<RangeSet<u64>>,
+    /// What was held at the last sync.
+    synced: Mutex<RangeSet<u64>>,
+    whole: Mutex<WholeEpochs>,
+}
+
+impl Bodies {
+    pub fn open(data: &Path, network: Hash, epochs: Epochs, tip: Height) -> io::Result<Self> {
+        let shelf = Shelf::open(Folder::new(data, network, BODIES))?;
+        let mut whole = WholeEpochs::open(data, network)?;
+        let (mut held, mut still_whole) = (RangeSet::new(), RangeSet::new());
+        for epoch in shelf.folder.numbers()? {
+            if whole.epochs.contains(&epoch) {
+                held.insert(epochs.first_header(epoch).0..epochs.start(epoch + 1).0);
+                still_whole.insert(epoch..epoch + 1);
+            } else {
+                held.extend(shelf.recover(epoch)?.into_iter().map(|height| height..height + 1));
+            }
+        }
+        whole.set(still_whole)?;
+        // A crash may have kept a body and lost its header.
+        held.remove(tip.next().0..u64::MAX);
+        let (synced, whole) = (Mutex::new(held.clone()), Mutex::new(whole));
+        Ok(Self { epochs, shelf, held: RwLock::new(held), synced, whole })
+    }
+
+    pub fn held(&self) -> RangeSet<u64> {
+        self.held.read().clone()
+    }
+
+    pub fn highest_run(&self) -> Range<Height> {
+        let run = self.held.read().last().cloned().unwrap_or(1..1);
+        Height(run.start)..Height(run.end)
+    }
+
+    fn holds(&self, height: Height) -> bool {
+        self.held.read().contains(&height.0)
+    }
+
+    pub fn bytes(&self, height: Height) -> io::Result<Option<Vec<u8>>> {
+        if !self.holds(height) {
+            return Ok(None);
+        }
+        match self.shelf.require(self.epochs.of(height), height.0) {
+            // It was pruned meanwhile.
+            Err(_) if !self.holds(height) => Ok(None),
+            place => place?.bytes().map(Some),
+        }
+    }
+
+    pub fn put(&self, height: Height, body: &Body) -> io::Result<()> {
+        if !self.holds(height) {
+            self.shelf.append(self.epochs.of(height), height.0, body)?;
+            self.held.write().insert(height.0..height.next().0);
+        }
+        Ok(())
+    }
+
+    pub fn is_synced(&self) -> bool {
+        self.shelf.is_synced()
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.shelf.sync()?;
+        let mut synced = self.synced.lock();
+        *synced = self.held();
+        Ok(())
+    }
+
+    /// Removes the epochs below `keep_from`, and notes which of the others are whole.
+    pub fn tidy(&self, keep_from: u64) -> io::Result<()> {
+        let mut whole = self.whole.lock();
+        let pruned = 0..self.epochs.first_header(keep_from).0;
+        let has_pruned = self.held.read().overlaps(&pruned);
+        let mut synced = self.synced.lock();
+        self.held.write().remove(pruned.clone());
+        synced.remove(pruned);
+        // Epoch 0 is whole without a body for genesis.
+        let first = |height: u64| if height == 1 { 0 } else { height.div_ceil(self.epochs.0) };
+        let ranges = synced.iter().map(|run| first(run.start)..run.end / self.epochs.0);
+        let ranges = ranges.filter(|epochs| !epochs.is_empty()).collect();
+        drop(synced);
+        whole.set(ranges)?;
+        if has_pruned {
+            let files = self.shelf.folder.numbers()?;
+            for epoch in files.into_iter().take_while(|&epoch| epoch < keep_from) {
+                self.shelf.remove(epoch)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The epochs whose files durably hold every body, so that a start need not look into them.
+#[derive(Debug)]
+struct WholeEpochs {
+    path: PathBuf,
+    preamble: Preamble,
+    epochs: RangeSet<u64>,
+}
+
+impl WholeEpochs {
+    fn open(data: &Path, network: Hash) -> io::Result<Self> {
+        let (path, preamble) = (data.join("bodies.cache"), Preamble::new(*b"whol", network));
+        let bytes = durable::if_present(fs_err::read(&path))?.unwrap_or_default();
+        let frame = preamble.starts(&path, &bytes)?.then(|| &bytes[Preamble::BYTES..]);
+        let frame = frame.and_then(|frame| preamble.framing().split(frame));
+        let ranges = frame.and_then(|(_, payload)| borsh::from_slice::<Vec<_>>(payload).ok());
+        Ok(Self { path, preamble, epochs: ranges.into_iter().flatten().collect() })
+    }
+
+    fn set(&mut self, epochs: RangeSet<u64>) -> io::Result<()> {
+        if epochs != self.epochs {
+            let mut bytes = self.preamble.to_bytes();
+            self.preamble.framing().push(&mut bytes, 0, &epochs.iter().collect::<Vec<_>>())?;
+            durable::replace(&self.path, &bytes)?;
+            self.epochs = epochs;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,61 @@
+//! The changes of committee, in one file.
+
+use std::io;
+use std::path::Path;
+
+use keyturn_chain::{Genesis, Handover, Height};
+use keyturn_crypto::Hash;
+use parking_lot::RwLock;
+
+use crate::layout::{Folder, HANDOVERS};
+use crate::shelf::Shelf;
+
+const ONLY_FILE: u64 = 0;
+
+#[derive(Debug)]
+pub(super) struct Handovers {
+    shelf: Shelf,
+    /// Each committee's first height and hash, by number.
+    committees: RwLock<Vec<(Height, Hash)>>,
+}
+
+impl Handovers {
+    pub fn open(data: &Path, genesis: &Genesis) -> io::Result<Self> {
+        let shelf = Shelf::open(Folder::new(data, genesis.hash(), HANDOVERS))?;
+        let mut committees = vec![(Height::GENESIS, genesis.committee().hash())];
+        let numbers = shelf.recover(ONLY_FILE)?;
+        if numbers.is_empty() {
+            // So a directory that holds no block yet still refuses another network's genesis.
+            shelf.append(ONLY_FILE, 0, &())?;
+        }
+        for number in numbers.into_iter().skip(1) {
+            let Handover { committee, .. } = shelf.require(ONLY_FILE, number)?.value()?;
+            committees.push((committee.first_height, committee.hash()));
+        }
+        shelf.sync()?;
+        Ok(Self { shelf, committees: RwLock::new(committees) })
+    }
+
+    pub fn get(&self, number: u32) -> io::Result<Option<Handover>> {
+        let is_held = (1..self.committees.read().len()).contains(&(number as usize));
+        is_held.then(|| self.shelf.require(ONLY_FILE, number.into())?.value()).transpose()
+    }
+
+    pub fn committee_hash(&self, height: Height) -> Hash {
+        let committees = self.committees.read();
+        committees[committees.partition_point(|&(first, _)| first <= height) - 1].1
+    }
+
+    pub fn append(&self, handover: &Handover) -> io::Result<()> {
+        let committee = &handover.committee;
+        assert_eq!(
+            committee.number as usize,
+            self.committees.read().len(),
+            "handovers have no gap"
+        );
+        self.shelf.append(ONLY_FILE, committee.number.into(), handover)?;
+        self.shelf.sync()?;
+        self.committees.write().push((committee.first_height, committee.hash()));
+        Ok(())
+    }
+}

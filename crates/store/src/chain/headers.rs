@@ -1,0 +1,278 @@
+//! Headers and certificates.
+//!
+//! The open epoch's headers are kept beside their certificates, in the epoch's certificate file.
+//! When the epoch ends they move to [`Sealed`], and that file may be pruned.
+
+use std::collections::VecDeque;
+use std::io;
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use keyturn_chain::{Certificate, EpochCursor, Epochs, Header, Height, StoredHeader};
+use keyturn_crypto::Hash;
+use keyturn_protocol::storage::{Append, EpochStart, damaged};
+use parking_lot::{Mutex, RwLock};
+
+use super::handovers::Handovers;
+use super::sealed::Sealed;
+use crate::layout::{CERTIFICATES, Folder};
+use crate::shelf::Shelf;
+
+/// In a certificate file, a height is the key of its certificate, and with this bit the key of the
+/// headers that were appended up to it.
+const HEADERS_BIT: u64 = 1 << 63;
+
+/// This many sealed epochs are kept with their headers hashed.
+const MAX_EXPANDED_EPOCHS: usize = 4;
+
+/// An epoch's whole headers so far.
+#[derive(Debug, Default)]
+struct Expanded {
+    epoch: u64,
+    headers: Vec<Header>,
+    /// The position after the last header, if there is one.
+    cursor: Option<EpochCursor>,
+}
+
+impl Expanded {
+    fn new(epoch: u64) -> Self {
+        Self { epoch, ..Self::default() }
+    }
+
+    fn header(&self, height: Height) -> Option<Header> {
+        let index = height.0.checked_sub(self.headers.first()?.height.0)?;
+        self.headers.get(usize::try_from(index).ok()?).cloned()
+    }
+
+    fn hashes(&self, network: Hash) -> Vec<Hash> {
+        let genesis = (self.epoch == 0).then_some(network);
+        let all_but_last = self.headers.iter().skip(1).map(|header| header.parent);
+        let last = self.cursor.as_ref().map(EpochCursor::parent);
+        genesis.into_iter().chain(all_but_last).chain(last).collect()
+    }
+
+    fn stored(&self) -> Vec<StoredHeader> {
+        self.headers.iter().map(Header::stored).collect()
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Headers {
+    network: Hash,
+    epochs: Epochs,
+    handovers: Arc<Handovers>,
+    sealed: Sealed,
+    certificates: Shelf,
+    /// The oldest epoch that may have a certificate file.
+    oldest_certified: AtomicU64,
+    /// The tip at the last sync.
+    synced: AtomicU64,
+    open: RwLock<Expanded>,
+    /// The most recently used is last.
+    expanded: Mutex<VecDeque<Arc<Expanded>>>,
+}
+
+impl Headers {
+    pub fn open(
+        data: &Path,
+        network: Hash,
+        epochs: Epochs,
+        handovers: Arc<Handovers>,
+    ) -> io::Result<Self> {
+        let sealed = Sealed::open(data, network, epochs)?;
+        let certificates = Shelf::open(Folder::new(data, network, CERTIFICATES))?;
+        let (epoch, files) = (sealed.count(), certificates.folder.numbers()?);
+        // A crash may have kept these and lost the seal before them.
+        for &later in files.iter().filter(|&&number| number > epoch) {
+            certificates.remove(later)?;
+        }
+        let headers = Self {
+            network,
+            epochs,
+            handovers,
+            sealed,
+            certificates,
+            oldest_certified: files.first().map_or(epoch, |&first| first.min(epoch)).into(),
+            synced: 0.into(),
+            open: RwLock::new(Expanded::new(epoch)),
+            expanded: Mutex::default(),
+        };
+        for key in headers.certificates.recover(epoch)?.into_iter().filter(|&key| key > HEADERS_BIT)
+        {
+            let (start, stored): (_, Vec<_>) = headers.certificates.require(epoch, key)?.value()?;
+            headers.extend(&mut headers.open.write(), start, &stored);
+            if headers.tip().0 != key - HEADERS_BIT {
+                return Err(damaged(format!("the headers of epoch {epoch} have a gap")));
+            }
+        }
+        Ok(headers)
+    }
+
+    fn extend(&self, expanded: &mut Expanded, start: EpochStart, stored: &[StoredHeader]) {
+        let Expanded { epoch, headers, cursor } = expanded;
+        let begin = || EpochCursor::new(self.epochs, *epoch, start.parent, start.earlier_epochs);
+        let cursor = cursor.get_or_insert_with(begin);
+        let committee = self.handovers.committee_hash(cursor.next_height());
+        for stored in stored {
+            let height = cursor.next_height();
+            let header =
+                cursor.expand(stored, committee, self.handovers.committee_hash(height + 1));
+            cursor.push(header.hash());
+            headers.push(header);
+        }
+    }
+
+    pub fn tip(&self) -> Height {
+        let open = self.open.read();
+        self.epochs.first_header(open.epoch).back(1) + open.headers.len() as u64
+    }
+
+    pub fn certificates_from(&self) -> Height {
+        self.epochs.first_header(self.oldest_certified.load(Ordering::Relaxed))
+    }
+
+    pub fn roots(&self) -> Vec<Hash> {
+        self.sealed.roots()
+    }
+
+    /// Looks at the open epoch, unless `epoch` is sealed. A later epoch is seen as empty.
+    fn unless_sealed<T>(&self, epoch: u64, look: impl FnOnce(&Expanded) -> T) -> Option<T> {
+        let open = self.open.read();
+        let later = Expanded::new(epoch);
+        (epoch >= open.epoch).then(|| look(if epoch == open.epoch { &open } else { &later }))
+    }
+
+    fn with_expanded<T>(&self, epoch: u64, look: impl Fn(&Expanded) -> T) -> io::Result<T> {
+        if let Some(seen) = self.unless_sealed(epoch, &look) {
+            return Ok(seen);
+        }
+        let cached = self.expanded.lock().iter().find(|cached| cached.epoch == epoch).cloned();
+        let expanded = cached.map_or_else(|| self.expand_sealed(epoch), Ok)?;
+        self.remember(Arc::clone(&expanded));
+        Ok(look(&expanded))
+    }
+
+    fn expand_sealed(&self, epoch: u64) -> io::Result<Arc<Expanded>> {
+        let (start, root) = self.sealed.start_and_root(epoch)?;
+        let mut expanded = Expanded::new(epoch);
+        self.extend(&mut expanded, start, &self.sealed.headers(epoch)?);
+        if expanded.cursor.as_ref().map(EpochCursor::root) != Some(root) {
+            return Err(damaged(format!("the headers of epoch {epoch} do not give its root")));
+        }
+        Ok(Arc::new(expanded))
+    }
+
+    fn remember(&self, expanded: Arc<Expanded>) {
+        let mut cache = self.expanded.lock();
+        cache.retain(|cached| cached.epoch != expanded.epoch);
+        if cache.len() == MAX_EXPANDED_EPOCHS {
+            cache.pop_front();
+        }
+        cache.push_back(expanded);
+    }
+
+    pub fn header(&self, height: Height) -> io::Result<Option<Header>> {
+        self.with_expanded(self.epochs.of(height), |expanded| expanded.header(height))
+    }
+
+    pub fn hashes(&self, epoch: u64) -> io::Result<Vec<Hash>> {
+        self.with_expanded(epoch, |expanded| expanded.hashes(self.network))
+    }
+
+    pub fn start(&self, epoch: u64) -> io::Result<Option<EpochStart>> {
+        let start = |first: &Header| EpochStart {
+            parent: first.parent,
+            earlier_epochs: first.earlier_epochs,
+        };
+        match self.unless_sealed(epoch, |open| open.headers.first().map(start)) {
+            Some(start) => Ok(start),
+            None => Ok(Some(self.sealed.start_and_root(epoch)?.0)),
+        }
+    }
+
+    pub fn stored(&self, heights: RangeInclusive<Height>) -> io::Result<Vec<StoredHeader>> {
+        let epoch = self.epochs.of(*heights.start());
+        let open = self.unless_sealed(epoch, Expanded::stored);
+        let mut stored = open.map_or_else(|| self.sealed.headers(epoch), Ok)?;
+        let first = self.epochs.first_header(epoch);
+        let (skip, end) = (heights.start().since(first), heights.end().next().since(first));
+        if skip > end || end > stored.len() as u64 {
+            return Err(damaged("headers are missing"));
+        }
+        stored.truncate(end as usize);
+        stored.drain(..skip as usize);
+        Ok(stored)
+    }
+
+    pub fn certificate(&self, height: Height) -> io::Result<Option<Certificate>> {
+        let epoch = self.epochs.of(height);
+        if height > self.tip() {
+            Ok(None)
+        } else if self.epochs.is_last(height) {
+            self.sealed.seal(epoch).map(Some)
+        } else {
+            self.certificates.get(epoch, height.0)
+        }
+    }
+
+    pub fn put_certificate(&self, certificate: &Certificate) -> io::Result<()> {
+        let height = certificate.statement.height;
+        assert!(height <= self.tip(), "a certificate comes after its header");
+        let epoch = self.epochs.of(height);
+        if self.epochs.is_last(height) || self.certificates.place(epoch, height.0)?.is_some() {
+            return Ok(());
+        }
+        self.certificates.append(epoch, height.0, certificate)?;
+        self.oldest_certified.fetch_min(epoch, Ordering::Relaxed);
+        Ok(())
+    }
+
+    pub fn append(&self, append: Append<'_>) -> io::Result<()> {
+        let Append { start, headers, last, certificate, epoch_root } = append;
+        assert_eq!(self.tip() + headers.len() as u64, last.height, "headers have no gap");
+        assert_eq!(epoch_root.is_some(), self.epochs.is_last(last.height));
+        let epoch = self.epochs.of(last.height);
+        let Some(root) = epoch_root else {
+            // In this order, headers never survive a crash without their certificate.
+            self.certificates.append(epoch, last.height.0, certificate)?;
+            self.certificates.append(epoch, HEADERS_BIT | last.height.0, &(start, headers))?;
+            let mut open = self.open.write();
+            self.extend(&mut open, start, headers);
+            assert_eq!(open.headers.last(), Some(last), "headers continue the stored ones");
+            return Ok(());
+        };
+        let mut all = self.open.read().stored();
+        all.extend(headers);
+        self.sealed.append(start, &all, certificate, root)?;
+        let mut ended = std::mem::replace(&mut *self.open.write(), Expanded::new(epoch + 1));
+        // An epoch that came whole, by sync, is hashed only if someone asks for it.
+        if !ended.headers.is_empty() {
+            self.extend(&mut ended, start, headers);
+            self.remember(Arc::new(ended));
+        }
+        Ok(())
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.sealed.sync()?;
+        self.certificates.sync()?;
+        self.synced.store(self.tip().0, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Removes the certificate files of the epochs before the previous one.
+    pub fn prune_certificates(&self) -> io::Result<()> {
+        // Until its seal is durable, an epoch's file holds the only copy of its headers.
+        let tip = Height(self.synced.load(Ordering::Relaxed));
+        let keep_from = self.epochs.of(tip).saturating_sub(1);
+        if self.oldest_certified.fetch_max(keep_from, Ordering::Relaxed) < keep_from {
+            let files = self.certificates.folder.numbers()?;
+            for epoch in files.into_iter().take_while(|&epoch| epoch < keep_from) {
+                self.certificates.remove(epoch)?;
+            }
+        }
+        Ok(())
+    }
+}

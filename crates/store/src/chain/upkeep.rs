@@ -1,0 +1,38 @@
+//! The work that is kept off the commit path: pruning and indexing.
+
+use std::io;
+
+use keyturn_chain::Height;
+
+use super::{ChainStore, Parts};
+
+/// What a node keeps. Headers, seals, committees and the genesis accounts are always kept.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Retention {
+    /// Keep every block's own certificate, not only those of the current and the previous epoch.
+    pub keep_certificates: bool,
+    /// Keep the bodies and indexes of at least this many recent blocks, or with `None` of all.
+    /// Those within the transfer window, or after a kept snapshot, stay in any case.
+    pub body_blocks: Option<u64>,
+}
+
+impl ChainStore {
+    /// Prunes, and indexes a bounded amount. Returns whether more indexing waits.
+    ///
+    /// One background thread calls it after each commit. It does little when there is little to do.
+    pub fn maintain(&self, retention: Retention) -> io::Result<bool> {
+        let Parts { epochs, window_blocks, headers, bodies, snapshots, index, .. } = &*self.0;
+        if !retention.keep_certificates {
+            headers.prune_certificates()?;
+        }
+        snapshots.prune()?;
+        let keep_from = retention.body_blocks.map_or(Height::GENESIS, |blocks| {
+            let recent = bodies.highest_run().end.back(blocks.max(*window_blocks) + 1);
+            recent.min(snapshots.oldest_kept())
+        });
+        let keep_from = epochs.of(keep_from);
+        bodies.tidy(keep_from)?;
+        index.prune(epochs.start(keep_from))?;
+        index.advance(bodies)
+    }
+}

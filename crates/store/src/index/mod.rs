@@ -1,0 +1,185 @@
+//! The index: which blocks may hold a transfer, a reference or an account's posting.
+//!
+//! All three are one table from a 64-bit key to heights. Keys can collide, so the body has the last
+//! word. The newest keys are in memory, and the others in immutable [runs](run). Everything here
+//! follows from the bodies, so whatever a crash or damage takes is built again.
+
+mod lookups;
+mod run;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use keyturn_chain::{Height, decode};
+use keyturn_crypto::Hash;
+use keyturn_protocol::storage::damaged;
+use parking_lot::RwLock;
+use rangemap::{RangeMap, RangeSet};
+
+use self::run::Run;
+use crate::chain::Bodies;
+use crate::durable;
+use crate::layout::{Folder, INDEX};
+
+/// The keys in memory are written out when they reach either limit.
+const RUN_KEYS: usize = 1 << 19;
+const RUN_BLOCKS: usize = 4096;
+
+/// The bytes of bodies that one step of indexing reads.
+const STEP_BYTES: usize = 16 << 20;
+/// The files of an earlier start that one step opens.
+const STEP_FILES: usize = 4096;
+
+#[derive(Debug, Default)]
+struct State {
+    /// The first height of the run that covers each height.
+    runs: RangeMap<u64, u64>,
+    /// The sorted keys of blocks that are in no run yet.
+    pending: BTreeMap<u64, Arc<[u64]>>,
+    /// The heights of both.
+    covered: RangeSet<u64>,
+    /// Files that an earlier start wrote and that are not in `runs` yet. The newest is last.
+    unopened: Vec<u64>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Index {
+    folder: Folder,
+    state: RwLock<State>,
+}
+
+/// Where the keys of a height are.
+enum Source {
+    Run(Range<u64>),
+    Pending(Arc<[u64]>),
+    Unindexed,
+}
+
+/// The sorted keys of a held body, and its size.
+fn block_keys(bodies: &Bodies, height: u64) -> io::Result<(Arc<[u64]>, usize)> {
+    let Some(bytes) = bodies.bytes(Height(height))? else { return Ok(Default::default()) };
+    let mut keys = lookups::keys(&decode(&bytes).map_err(damaged)?);
+    keys.sort_unstable();
+    keys.dedup();
+    Ok((keys.into(), bytes.len()))
+}
+
+impl Index {
+    pub fn open(data: &Path, network: Hash) -> io::Result<Self> {
+        let folder = Folder::new(data, network, INDEX);
+        folder.prepare()?;
+        let state = State { unopened: folder.numbers()?, ..State::default() };
+        Ok(Self { folder, state: RwLock::new(state) })
+    }
+
+    /// Takes in some files of an earlier start, so that the start itself does not wait for them.
+    /// Returns whether more are left.
+    fn open_runs(&self) -> io::Result<bool> {
+        for _ in 0..STEP_FILES {
+            let Some(first) = self.state.write().unopened.pop() else { return Ok(false) };
+            let run = self.unless_damaged(first, Run::open(&self.folder, first))?;
+            let mut state = self.state.write();
+            match run {
+                Some(Run { heights, .. }) if !state.covered.overlaps(&heights) => {
+                    state.covered.insert(heights.clone());
+                    state.runs.insert(heights, first);
+                }
+                _ => self.remove_file(first)?,
+            }
+        }
+        Ok(true)
+    }
+
+    /// Drops a run whose reading shows damage, so that it is built again.
+    fn unless_damaged<T>(&self, first: u64, result: io::Result<T>) -> io::Result<Option<T>> {
+        use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+        match result {
+            Err(error) if matches!(error.kind(), InvalidData | NotFound | UnexpectedEof) => {
+                tracing::warn!(%error, "dropping a file of the index");
+                self.forget_run(first).map(|()| None)
+            }
+            result => result.map(Some),
+        }
+    }
+
+    fn remove_file(&self, first: u64) -> io::Result<()> {
+        durable::if_present(fs_err::remove_file(self.folder.path(first))).map(drop)
+    }
+
+    fn forget_run(&self, first: u64) -> io::Result<()> {
+        self.remove_file(first)?;
+        let mut state = self.state.write();
+        let run = state.runs.get_key_value(&first).filter(|&(_, &file)| file == first);
+        if let Some(heights) = run.map(|(heights, _)| heights.clone()) {
+            state.runs.remove(heights.clone());
+            state.covered.remove(heights);
+        }
+        Ok(())
+    }
+
+    /// Removes the runs that lie wholly below `height`.
+    pub fn prune(&self, height: Height) -> io::Result<()> {
+        let oldest = || {
+            let state = self.state.read();
+            let (heights, &first) = state.runs.first_range_value()?;
+            (heights.end <= height.0).then_some(first)
+        };
+        while let Some(first) = oldest() {
+            self.forget_run(first)?;
+        }
+        Ok(())
+    }
+
+    /// Indexes some bodies, the newest first. Returns whether more are left.
+    pub fn advance(&self, bodies: &Bodies) -> io::Result<bool> {
+        if self.open_runs()? {
+            return Ok(true);
+        }
+        let mut waiting = bodies.held();
+        self.state.read().covered.iter().for_each(|covered| waiting.remove(covered.clone()));
+        let mut pending_keys =
+            self.state.read().pending.values().map(|keys| keys.len()).sum::<usize>();
+        let mut read_bytes = 0;
+        for height in waiting.into_iter().flatten().rev() {
+            if read_bytes >= STEP_BYTES {
+                return Ok(true);
+            }
+            let (keys, bytes) = block_keys(bodies, height)?;
+            read_bytes += bytes;
+            pending_keys += keys.len();
+            let mut state = self.state.write();
+            state.covered.insert(height..height + 1);
+            state.pending.insert(height, keys);
+            if pending_keys >= RUN_KEYS || state.pending.len() >= RUN_BLOCKS {
+                drop(state);
+                return self.write_runs().map(|()| true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn write_runs(&self) -> io::Result<()> {
+        let pending: Vec<_> = self.state.read().pending.clone().into_iter().collect();
+        for blocks in pending.chunk_by(|(earlier, _), (later, _)| earlier + 1 == *later) {
+            let heights = blocks[0].0..blocks[0].0 + blocks.len() as u64;
+            let keys: Vec<_> = blocks.iter().map(|(_, keys)| &keys[..]).collect();
+            run::write(&self.folder, heights.start, &keys)?;
+            let mut state = self.state.write();
+            state.pending.retain(|height, _| !heights.contains(height));
+            state.runs.insert(heights.clone(), heights.start);
+        }
+        Ok(())
+    }
+
+    fn source(&self, height: u64) -> Source {
+        let state = self.state.read();
+        match (state.runs.get_key_value(&height), state.pending.get(&height)) {
+            (Some((heights, _)), _) => Source::Run(heights.clone()),
+            (None, Some(keys)) => Source::Pending(Arc::clone(keys)),
+            (None, None) => Source::Unindexed,
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! The kinds of numbered files, and their names. A data directory and an archive share both.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use keyturn_crypto::Hash;
+
+use crate::durable;
+use crate::frame::{Kind, Preamble};
+
+/// A folder of files of one kind, each named by a number.
+#[derive(Debug, Clone)]
+pub(crate) struct Folder {
+    pub dir: PathBuf,
+    pub preamble: Preamble,
+    name: &'static str,
+}
+
+impl Folder {
+    pub fn new(root: &Path, network: Hash, (name, kind): (&'static str, Kind)) -> Self {
+        Self { dir: root.join(name), preamble: Preamble::new(kind, network), name }
+    }
+
+    pub fn path(&self, number: u64) -> PathBuf {
+        self.dir.join(format!("{number:012}.{}", self.name))
+    }
+
+    /// The numbers of its files, rising.
+    pub fn numbers(&self) -> io::Result<Vec<u64>> {
+        let mut numbers = Vec::new();
+        for entry in durable::if_present(fs_err::read_dir(&self.dir))?.into_iter().flatten() {
+            let name = entry?.file_name();
+            let parts = name.to_str().and_then(|name| name.split_once('.'));
+            let own = parts.filter(|&(_, extension)| extension == self.name);
+            numbers.extend(own.and_then(|(number, _)| number.parse::<u64>().ok()));
+        }
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+
+    /// Makes the folder, and clears it of files that a crash left unfinished.
+    pub fn prepare(&self) -> io::Result<()> {
+        durable::create_dir(&self.dir)?;
+        for entry in fs_err::read_dir(&self.dir)? {
+            let path = entry?.path();
+            if path.extension().is_some_and(|extension| extension == durable::DRAFT) {
+                fs_err::remove_file(path)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// One file an epoch, with a frame for each height.
+pub(crate) const BODIES: (&str, Kind) = ("bodies", *b"body");
+pub(crate) const CERTIFICATES: (&str, Kind) = ("certificates", *b"cert");
+/// One file a height, with a frame for each part.
+pub(crate) const SNAPSHOTS: (&str, Kind) = ("snapshots", *b"snap");
+/// Only in a data directory.
+pub(crate) const SEALED: (&str, Kind) = ("sealed", *b"seal");
+pub(crate) const HANDOVERS: (&str, Kind) = ("handovers", *b"hand");
+pub(crate) const INDEX: (&str, Kind) = ("index", *b"indx");

@@ -1,0 +1,139 @@
+//! A folder of frame files, with one writer and many readers.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+
+use crate::durable;
+use crate::frame::damaged;
+use crate::frame_file::{FrameFile, Place};
+use crate::layout::Folder;
+
+/// Idle files beyond this many are closed, and this many unsynced ones cause a sync.
+const MAX_OPEN_FILES: usize = 8;
+
+/// A file that is opened on first use. Each has its own lock, so that a reader who opens an old
+/// file never holds up the writer.
+#[derive(Debug)]
+struct Slot {
+    number: u64,
+    file: Mutex<Option<FrameFile>>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Shelf {
+    pub folder: Folder,
+    /// The most recently used is last.
+    slots: Mutex<VecDeque<Arc<Slot>>>,
+    unsynced: Mutex<Vec<Arc<Slot>>>,
+}
+
+impl Shelf {
+    pub fn open(folder: Folder) -> io::Result<Self> {
+        folder.prepare()?;
+        Ok(Self { folder, slots: Mutex::default(), unsynced: Mutex::default() })
+    }
+
+    fn slot(&self, number: u64) -> Arc<Slot> {
+        let mut slots = self.slots.lock();
+        let found = slots.iter().position(|slot| slot.number == number);
+        let slot = found.and_then(|index| slots.remove(index));
+        let slot = slot.unwrap_or_else(|| Arc::new(Slot { number, file: Mutex::default() }));
+        // A slot that is in use stays, or its file could be opened twice with two different ends.
+        while slots.len() >= MAX_OPEN_FILES
+            && let Some(idle) = slots.iter().position(|slot| Arc::strong_count(slot) == 1)
+        {
+            slots.remove(idle);
+        }
+        slots.push_back(Arc::clone(&slot));
+        slot
+    }
+
+    fn open_file(&self, number: u64, create: bool) -> io::Result<FrameFile> {
+        FrameFile::open(&self.folder.path(number), self.folder.preamble, create)
+    }
+
+    fn look<T>(&self, number: u64, look: impl FnOnce(&FrameFile) -> T) -> io::Result<Option<T>> {
+        let slot = self.slot(number);
+        let mut file = slot.file.lock();
+        if file.is_none() {
+            *file = durable::if_present(self.open_file(number, false))?;
+        }
+        Ok(file.as_ref().map(look))
+    }
+
+    pub fn place(&self, number: u64, key: u64) -> io::Result<Option<Place>> {
+        Ok(self.look(number, |file| file.place(key))?.flatten())
+    }
+
+    pub fn get<T: BorshDeserialize>(&self, number: u64, key: u64) -> io::Result<Option<T>> {
+        self.place(number, key)?.map(|place| place.value()).transpose()
+    }
+
+    /// The place of a frame that is known to have been written.
+    pub fn require(&self, number: u64, key: u64) -> io::Result<Place> {
+        let missing = || damaged(&self.folder.path(number), "a frame is missing or damaged");
+        self.place(number, key)?.ok_or_else(missing)
+    }
+
+    /// The keys of a file, rising. The next sync covers it, since a killed process may not have.
+    pub fn recover(&self, number: u64) -> io::Result<Vec<u64>> {
+        self.mark_unsynced(&self.slot(number))?;
+        Ok(self.look(number, FrameFile::keys)?.unwrap_or_default())
+    }
+
+    pub fn append(
+        &self,
+        number: u64,
+        key: u64,
+        value: &(impl BorshSerialize + ?Sized),
+    ) -> io::Result<()> {
+        let slot = self.slot(number);
+        self.mark_unsynced(&slot)?;
+        match &mut *slot.file.lock() {
+            Some(file) => file.append(key, value),
+            closed => closed.insert(self.open_file(number, true)?).append(key, value),
+        }
+    }
+
+    fn mark_unsynced(&self, slot: &Arc<Slot>) -> io::Result<()> {
+        if self.unsynced.lock().iter().any(|marked| Arc::ptr_eq(marked, slot)) {
+            return Ok(());
+        }
+        if self.unsynced.lock().len() >= MAX_OPEN_FILES {
+            self.sync()?;
+        }
+        self.unsynced.lock().push(Arc::clone(slot));
+        Ok(())
+    }
+
+    pub fn is_synced(&self) -> bool {
+        self.unsynced.lock().is_empty()
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        let unsynced = std::mem::take(&mut *self.unsynced.lock());
+        for slot in unsynced {
+            let sync = slot.file.lock().as_mut().map(FrameFile::start_sync);
+            sync.map_or(Ok(()), |sync| sync())?;
+        }
+        Ok(())
+    }
+
+    /// Runs `change` on the file's name, and lets later reads open it afresh. Reads that have
+    /// begun still finish.
+    pub fn replace(&self, number: u64, change: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        let slot = self.slot(number);
+        let mut file = slot.file.lock();
+        *file = None;
+        change()
+    }
+
+    pub fn remove(&self, number: u64) -> io::Result<()> {
+        let path = self.folder.path(number);
+        self.replace(number, || durable::if_present(fs_err::remove_file(path)).map(drop))
+    }
+}

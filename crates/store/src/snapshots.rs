@@ -1,0 +1,148 @@
+//! Snapshots: one file each, with a frame for each part.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use keyturn_chain::{Genesis, Height};
+use keyturn_crypto::Hash;
+use keyturn_protocol::storage::SnapshotDraft;
+use parking_lot::Mutex;
+
+use crate::durable;
+use crate::frame_file::FrameFile;
+use crate::layout::{Folder, SNAPSHOTS};
+use crate::shelf::Shelf;
+
+/// The newest snapshots are kept, so that a peer finds one that several nodes hold.
+const KEPT: usize = 2;
+/// This many older ones stay while they are being read. With no limit, a guest could fill the disk.
+const KEPT_WHILE_SERVED: usize = 2;
+const SERVED_FOR: Duration = Duration::from_secs(60);
+
+#[derive(Debug)]
+pub(crate) struct Snapshots {
+    shelf: Shelf,
+    /// With the time of the last read.
+    finished: Mutex<BTreeMap<Height, Option<Instant>>>,
+}
+
+impl Snapshots {
+    /// A snapshot above `tip` is ignored, since nothing proves it.
+    pub fn open(root: &Path, network: Hash, tip: Height) -> io::Result<Self> {
+        let shelf = Shelf::open(Folder::new(root, network, SNAPSHOTS))?;
+        let heights = shelf.folder.numbers()?.into_iter().map(Height);
+        let finished = heights.filter(|&height| height <= tip).map(|height| (height, None));
+        Ok(Self { finished: Mutex::new(finished.collect()), shelf })
+    }
+
+    pub fn heights(&self) -> Vec<Height> {
+        self.finished.lock().keys().copied().collect()
+    }
+
+    /// The height after which bodies are needed to bring any kept snapshot up to date.
+    pub fn oldest_kept(&self) -> Height {
+        self.heights().into_iter().find(|&height| height > Height::GENESIS).unwrap_or_default()
+    }
+
+    pub fn part(&self, height: Height, index: u32) -> io::Result<Option<Vec<u8>>> {
+        match self.finished.lock().get_mut(&height) {
+            Some(last_read) => *last_read = Some(Instant::now()),
+            None => return Ok(None),
+        }
+        self.shelf.get(height.0, index.into())
+    }
+
+    pub fn draft(self: &Arc<Self>, height: Height) -> io::Result<Draft> {
+        let Folder { dir, preamble, .. } = &self.shelf.folder;
+        // Two drafts of one height may exist at once: one taken, and one fetched.
+        let path = dir.join(format!("{height}-{:x}.{}", rand::random::<u64>(), durable::DRAFT));
+        let file = FrameFile::open(&path, *preamble, true)?;
+        Ok(Draft { snapshots: Arc::clone(self), height, path, file, parts: 0 })
+    }
+
+    pub fn remove(&self, height: Height) -> io::Result<()> {
+        self.finished.lock().remove(&height);
+        self.shelf.remove(height.0)
+    }
+
+    pub fn prune(&self) -> io::Result<()> {
+        let finished = self.finished.lock().clone();
+        let mut spared = 0;
+        for (&height, last_read) in finished.range(Height(1)..).rev().skip(KEPT) {
+            let is_served = last_read.is_some_and(|time| time.elapsed() < SERVED_FOR);
+            if is_served && spared < KEPT_WHILE_SERVED {
+                spared += 1;
+            } else {
+                self.remove(height)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Its file is synced every few megabytes as it grows. That paces the writer, and a vote's sync
+/// never waits behind more.
+pub(crate) struct Draft {
+    snapshots: Arc<Snapshots>,
+    height: Height,
+    path: PathBuf,
+    file: FrameFile,
+    parts: u64,
+}
+
+impl SnapshotDraft for Draft {
+    fn append(&mut self, part: &[u8]) -> io::Result<()> {
+        self.file.append(self.parts, part)?;
+        self.parts += 1;
+        Ok(())
+    }
+
+    fn finish(mut self: Box<Self>) -> io::Result<()> {
+        self.file.sync()?;
+        let (Snapshots { shelf, finished }, number) = (&*self.snapshots, self.height.0);
+        shelf.replace(number, || durable::publish(&self.path, &shelf.folder.path(number)))?;
+        finished.lock().insert(self.height, None);
+        Ok(())
+    }
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        // It is gone if it was finished, and the next start clears what cannot be removed now.
+        fs_err::remove_file(&self.path).ok();
+    }
+}
+
+/// Starts the snapshot of height 0 in a data directory or archive that is not in use.
+pub(crate) fn draft_genesis(root: &Path, network: Hash) -> io::Result<Box<dyn SnapshotDraft>> {
+    let snapshots = Arc::new(Snapshots::open(root, network, Height::GENESIS)?);
+    Ok(Box::new(snapshots.draft(Height::GENESIS)?))
+}
+
+/// Writes the parts of the snapshot of height 0 into the data directory of a node that is stopped.
+pub fn write_genesis_accounts(
+    data: &Path,
+    genesis: &Genesis,
+    parts: impl IntoIterator<Item = Vec<u8>>,
+) -> io::Result<()> {
+    let mut draft = draft_genesis(data, genesis.hash())?;
+    parts.into_iter().try_for_each(|part| draft.append(&part))?;
+    draft.finish()
+}
+
+/// Gives the data directory `to` the snapshot of height 0 from `from`, as a hard link if it can.
+pub fn link_genesis_accounts(from: &Path, to: &Path) -> io::Result<()> {
+    // No path depends on the network.
+    let [from, to] = [from, to].map(|data| Folder::new(data, Hash([0; 32]), SNAPSHOTS));
+    to.prepare()?;
+    let (from, to) = (from.path(0), to.path(0));
+    let draft = to.with_extension(durable::DRAFT);
+    if fs_err::hard_link(&from, &draft).is_err() {
+        fs_err::copy(&from, &draft)?;
+        fs_err::File::open(&draft)?.sync_data()?;
+    }
+    durable::publish(&draft, &to)
+}
