@@ -1,59 +1,367 @@
-//! Consensus for one node.
+//! Consensus for one node: it decides one height at a time, and does nothing slow itself.
 
+mod answer;
+mod blocks;
+mod check;
+mod cuts;
+mod early;
+mod effects;
 mod interface;
+mod lanes;
+mod pace;
+mod peers;
+mod pen;
+mod poll;
+mod receive;
+mod recovery;
+mod repair;
+mod rounds;
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+pub use answer::{Answer, Inquiry, Report};
+pub use check::{Check, Checked};
 pub use interface::{Event, Input, REOFFER_BLOCKS, Settings, Standing, Status};
-use keyturn_chain::{Genesis, Height, Round, ValidatorId};
+use keyturn_chain::{Genesis, Height, ValidatorId};
+use keyturn_crypto::{Keyring, MissingKey};
+use keyturn_ledger::Bundle;
 
-use crate::{Ready, Recovered};
+use self::check::Unchecked;
+use self::cuts::Cuts;
+use self::early::Early;
+use self::effects::{EVERYONE, Effects};
+use self::lanes::{Intake, Limits, Shelf};
+use self::pace::Pace;
+use self::peers::Peers;
+use self::pen::{Pen, Seat};
+use self::poll::Poll;
+use self::recovery::Recovery;
+use self::repair::Repair;
+use self::rounds::Rounds;
+use crate::{Consensus, Done, Peer, Ready, Record, Recovered, Task, Tip, To};
 
-#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
-pub struct Inquiry;
-#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
-pub struct Answer;
-#[derive(Debug)]
-pub struct Check;
-#[derive(Debug)]
-pub struct Checked;
+/// A voter asks one peer this often whether another process signs with its keys.
+const TWIN_PROBE_BLOCKS: u64 = 4;
+/// A node that a third of the weight has left this far behind is catching up again.
+const FAR_BEHIND_BLOCKS: u64 = 4;
 
-impl Check {
-    /// Verifies signatures, many at once.
-    pub fn run_all(_checks: Vec<Self>) -> Vec<Input> {
-        Vec::new()
-    }
+/// What outlasts a height and is shared by the replica's parts.
+struct Context {
+    me: Option<ValidatorId>,
+    fx: Effects,
+    pen: Pen,
+    pace: Pace,
+    peers: Peers,
+    shelf: Shelf,
+    intake: Intake,
+    limits: Limits,
+    /// How long before the open height's due time batches are sent.
+    lead: Duration,
 }
 
 /// Times are monotonic, from any fixed origin. It waits for the keeper's first `Done::Advanced`.
-pub struct Replica;
+pub struct Replica {
+    cx: Context,
+    max_block_bytes: u32,
+    keyring: Keyring,
+    recovery: Recovery,
+    /// The open height, and the votes of the one before.
+    rounds: Option<Rounds>,
+    previous: Option<Poll>,
+    repair: Repair,
+    cuts: Cuts,
+    early: Early,
+    /// The part of the signing record that is for heights that are not open yet.
+    recorded: Vec<Record>,
+    /// The keys to sign with at the open height, or why there are none.
+    seat: Result<Seat, Standing>,
+    /// Whether peers take this node for a validator, which needs no whole suite of keys.
+    has_lane: bool,
+    was_voting: bool,
+    stopping: bool,
+}
 
 impl Replica {
-    pub fn new(_genesis: &Genesis, _settings: Settings, _record: Recovered) -> Self {
-        Self
+    pub fn new(genesis: &Genesis, settings: Settings, record: Recovered) -> Self {
+        let Settings { validator: me, keyring, nonce } = settings;
+        let block = Duration::from_millis(genesis.block_ms.into());
+        let (mut pen, mut recorded) = (Pen::default(), Vec::new());
+        for entry in record.records {
+            match entry {
+                Record::Signed(vote) => pen.remember(vote),
+                other => recorded.push(other),
+            }
+        }
+        let cx = Context {
+            me,
+            fx: Effects::default(),
+            pen,
+            pace: Pace::new(block),
+            peers: Peers::default(),
+            shelf: Shelf::default(),
+            intake: Intake::default(),
+            limits: Limits::new(genesis.max_block_bytes, &genesis.committee()),
+            lead: Duration::ZERO,
+        };
+        Self {
+            cx,
+            max_block_bytes: genesis.max_block_bytes,
+            keyring,
+            recovery: Recovery::new(me, nonce, block, record.lost),
+            rounds: None,
+            previous: None,
+            repair: Repair::default(),
+            cuts: Cuts::Done,
+            early: Early::default(),
+            recorded,
+            seat: Err(Standing::CatchingUp),
+            has_lane: false,
+            was_voting: false,
+            stopping: false,
+        }
     }
 
-    pub fn handle(&mut self, _now: Duration, _input: Input) {}
+    pub fn handle(&mut self, now: Duration, input: Input) {
+        self.cx.fx.now = now;
+        match input {
+            Input::Message(from, message) => self.receive(from, message),
+            Input::Linked(peer, round_trip) => self.on_linked(peer, round_trip),
+            Input::Unlinked(peer) => {
+                self.cx.peers.unlink(peer);
+                self.cx.fx.task(Task::PeerGone(peer));
+            }
+            Input::Checked(checked) => self.on_checked(checked),
+            Input::Done(done) => self.on_done(done),
+            Input::Offer { bundle, again } => self.cx.intake.offer(bundle, again, self.cx.limits),
+            Input::Keys(keyring) => {
+                self.keyring = keyring;
+                self.take_seat();
+            }
+            Input::Resume => self.recovery.resume(),
+            Input::Goodbye => self.stopping = true,
+        }
+    }
 
-    /// Acts on all inputs so far. Call it after each group of inputs.
-    pub fn ready(&mut self, _now: Duration) -> Ready {
-        Ready::default()
+    /// Acts on all inputs so far. Call it after each group of inputs, and at [`Self::wake_at`].
+    pub fn ready(&mut self, now: Duration) -> Ready {
+        self.cx.fx.now = now;
+        self.cx.fx.wake_at = Duration::MAX;
+        if let Some(rounds) = &self.rounds {
+            self.recovery.act(&rounds.poll, &self.cx.peers, self.has_lane, &mut self.cx.fx);
+        }
+        let voting = self.standing() == Standing::Voting;
+        if std::mem::replace(&mut self.was_voting, voting) != voting {
+            self.on_standing_changed(voting);
+        }
+        self.act(voting);
+        std::mem::take(&mut self.cx.fx.ready)
     }
 
     /// When [`Self::ready`] is next due, if no input comes first.
     pub fn wake_at(&self) -> Duration {
-        Duration::MAX
+        self.cx.fx.wake_at
     }
 
     pub fn status(&self) -> Status {
-        let (open_height, round) = (Height(1), Round(0));
-        let standing = Standing::CatchingUp;
-        Status { standing, caught_up: false, record_lost: false, open_height, round }
+        let open_height = self.open_height();
+        let far_behind = self.rounds.as_ref().is_none_or(|rounds| {
+            let links = self.cx.peers.validators();
+            let ahead = links.filter(|(_, link)| link.claimed >= open_height + FAR_BEHIND_BLOCKS);
+            let weight = rounds.poll.committee.weight_of(ahead.map(|(id, _)| id));
+            !weight.is_under_a_third_of(rounds.poll.committee.total_weight())
+        });
+        Status {
+            standing: if far_behind { Standing::CatchingUp } else { self.standing() },
+            caught_up: self.recovery.caught_up && !far_behind,
+            record_lost: self.recovery.lost,
+            open_height,
+            round: self.rounds.as_ref().map(|rounds| rounds.round).unwrap_or_default(),
+        }
     }
 
     /// The validators whose votes this node has seen lately, itself included.
     pub fn voters(&self) -> Vec<ValidatorId> {
-        Vec::new()
+        let lately = self.open_height().back(2);
+        let links = self.cx.peers.validators();
+        let others = links.filter(|(_, link)| link.voting && link.heard >= lately);
+        let mut voters: Vec<_> = others.map(|(id, _)| id).collect();
+        voters.extend(self.cx.me.filter(|_| self.was_voting));
+        voters.sort();
+        voters
+    }
+
+    fn open_height(&self) -> Height {
+        self.rounds.as_ref().map_or(Height::GENESIS, |rounds| rounds.poll.height)
+    }
+
+    fn standing(&self) -> Standing {
+        match &self.seat {
+            _ if self.stopping => Standing::Stopping,
+            Err(reason) => reason.clone(),
+            Ok(_) => self.recovery.standing(self.open_height()),
+        }
+    }
+
+    fn act(&mut self, voting: bool) {
+        let open = self.open_height();
+        let cx = &mut self.cx;
+        let Some(rounds) = &mut self.rounds else {
+            return cx.peers.tell_keeper(open, Duration::ZERO, &mut cx.fx);
+        };
+        match cx.me.filter(|_| self.has_lane) {
+            Some(lane) => self.cuts.act(lane, rounds, cx),
+            None => cx.intake.hand_over(open, &cx.peers, cx.limits, &mut cx.fx),
+        }
+        rounds.act(self.seat.as_ref().ok().filter(|_| voting), cx);
+        if !rounds.blocks.is_committing() {
+            let takes_part = self.has_lane && self.recovery.caught_up;
+            let patience = if takes_part { cx.pace.commit_wait() } else { Duration::ZERO };
+            cx.peers.tell_keeper(open, patience, &mut cx.fx);
+        }
+        if self.repair.act(rounds, cx) {
+            self.announce(EVERYONE);
+            self.repeat_votes();
+        }
+    }
+
+    /// Says how far this node's chain goes, and whether it votes.
+    fn announce(&mut self, to: To) {
+        let presence = Consensus::Presence { height: self.open_height().back(1), voting: self.was_voting };
+        self.cx.fx.send(to, presence);
+    }
+
+    fn repeat_votes(&mut self) {
+        let Some(rounds) = self.rounds.as_mut().filter(|_| self.was_voting) else { return };
+        for vote in self.cx.pen.signed_at(rounds.poll.height).to_vec() {
+            rounds.enter(vote.statement.round, false, &self.cx);
+            rounds.publish(vote, &mut self.cx);
+        }
+    }
+
+    fn on_standing_changed(&mut self, voting: bool) {
+        self.announce(EVERYONE);
+        self.announce(To::Guests);
+        if let Some(rounds) = self.rounds.as_mut().filter(|_| voting) {
+            rounds.join(&self.cx);
+        }
+        self.repeat_votes();
+    }
+
+    fn on_linked(&mut self, peer: Peer, round_trip: Duration) {
+        if !self.cx.peers.link(peer, round_trip, self.cx.fx.now) {
+            return;
+        }
+        self.announce(To::One(peer));
+        let Peer::Validator(id) = peer else { return };
+        if !self.recovery.is_settled(self.open_height()) {
+            self.recovery.ask(id, &mut self.cx.fx);
+        }
+        let Some(rounds) = self.rounds.as_ref().filter(|_| self.was_voting) else { return };
+        for vote in self.cx.pen.signed_at(rounds.poll.height).to_vec() {
+            let message = rounds.message(vote, &self.cx);
+            self.cx.fx.send_after_sync(To::One(peer), message);
+        }
+    }
+
+    fn on_done(&mut self, done: Done) {
+        let voting = self.standing() == Standing::Voting;
+        let cx = &mut self.cx;
+        match (done, &mut self.rounds) {
+            (Done::Advanced(tip), _) => self.advance(tip),
+            (Done::Vetted(bundle), _) => cx.intake.offer(bundle, true, cx.limits),
+            (Done::Offer(control), _) => {
+                let bundle = Bundle { controls: vec![control], transfers: Vec::new() };
+                cx.intake.offer(bundle, true, cx.limits);
+            }
+            (Done::Built(block), Some(rounds)) => {
+                if let Some(seat) = self.seat.as_ref().ok().filter(|_| voting) {
+                    rounds.on_built(block, seat, cx);
+                }
+            }
+            (Done::Executed { block, valid, .. }, Some(rounds)) => {
+                rounds.blocks.on_executed(block, valid);
+            }
+            (Done::Built(_) | Done::Executed { .. }, None) => {}
+        }
+    }
+
+    /// Opens the height after `tip`.
+    fn advance(&mut self, tip: Arc<Tip>) {
+        let open = tip.height.next();
+        let blocks = open.since(self.open_height());
+        if blocks == 0 {
+            return;
+        }
+        let cx = &mut self.cx;
+        let closed = self.rounds.take().filter(|_| blocks == 1);
+        let committed = closed.as_ref().and_then(|closed| closed.blocks.get(&tip.hash));
+        cx.shelf.advance(open, committed.map(Arc::as_ref));
+        cx.intake.advance();
+        cx.limits = Limits::new(self.max_block_bytes, tip.schedule.committee_at(open));
+        cx.lead = cuts::lead(cx.peers.one_way(), cx.pace.block);
+        cx.pace.advance(cx.fx.now, blocks, cx.lead);
+        self.rounds = Some(Rounds::new(tip, cx));
+        self.previous = closed.map(|closed| closed.poll);
+        (self.repair, self.cuts) = (Repair::default(), Cuts::SpreadFar);
+        self.take_seat();
+        self.restore_record();
+        for (vote, proposed) in self.early.take(open) {
+            self.consider(vote, proposed);
+        }
+        for answer in self.recovery.advance(open, &mut self.cx.fx) {
+            let from = Peer::Validator(answer.report.signer);
+            self.check(Some(from), Unchecked::Answer(Box::new(answer)));
+        }
+        self.announce(To::Guests);
+        self.probe_for_twin(open);
+    }
+
+    fn probe_for_twin(&mut self, open: Height) {
+        let Some(me) = self.cx.me.filter(|_| self.was_voting) else { return };
+        // Validators probe at different heights and start at different peers.
+        let turn = open.0 + u64::from(me.0);
+        if turn.is_multiple_of(TWIN_PROBE_BLOCKS)
+            && let Some(peer) = self.cx.peers.in_turn(turn / TWIN_PROBE_BLOCKS + u64::from(me.0))
+        {
+            self.recovery.ask(peer, &mut self.cx.fx);
+        }
+    }
+
+    /// Takes up what an earlier life of this node stored for the open height.
+    fn restore_record(&mut self) {
+        let open = self.open_height();
+        let reached: Vec<_> = self.recorded.extract_if(.., |entry| entry.height() <= open).collect();
+        for entry in reached.into_iter().filter(|entry| entry.height() == open) {
+            match (entry, &mut self.rounds) {
+                (Record::Certificate(held), _) => self.check(None, Unchecked::Certificate(held)),
+                (Record::Batch(_, batch), _) => self.cx.shelf.restore(batch),
+                (Record::Block(block), Some(rounds)) => {
+                    rounds.blocks.add(block.header.hash(), block, open, self.cx.limits);
+                }
+                (Record::Block(_) | Record::Signed(_), _) => {}
+            }
+        }
+    }
+
+    /// Works out which keys this node can use at the open height.
+    fn take_seat(&mut self) {
+        let Some(Rounds { poll, .. }) = &self.rounds else { return };
+        let Some(member) = self.cx.me.and_then(|me| poll.committee.member(me)) else {
+            (self.seat, self.has_lane) = (Err(Standing::NotAMember), false);
+            return;
+        };
+        let signer = self.keyring.signer(&member.keys);
+        self.has_lane = signer.is_ok();
+        let mut schemes = poll.committee.suite.schemes().iter();
+        self.seat = match (schemes.find(|&&scheme| member.keys.get(scheme).is_none()), signer) {
+            (Some(&scheme), _) => Err(Standing::Unregistered(scheme)),
+            (None, Err(MissingKey::Private(key))) => Err(Standing::MissingKey(key.scheme)),
+            (None, Err(MissingKey::NoneRegistered)) => unreachable!("a suite has a scheme"),
+            (None, Ok(signer)) => {
+                let (network, committee) = (*poll.schedule.network(), poll.committee.hash());
+                Ok(Seat { id: member.id, network, committee, signer })
+            }
+        };
     }
 }

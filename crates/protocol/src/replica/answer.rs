@@ -1,0 +1,72 @@
+//! The question that a restarted node asks its peers, and their signed answers.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_chain::{Height, Rejection, Schedule, ValidatorId, Verified, Vote};
+use keyturn_crypto::{Domain, Hash, Signable, Signatures, Signer};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Inquiry {
+    /// Fresh at each start, so that no old answer can be replayed.
+    pub nonce: [u8; 16],
+    /// Counts the askings of one start, so that the asker knows how old an answer can be.
+    pub attempt: u64,
+    /// Whose statements to show.
+    pub about: Option<ValidatorId>,
+}
+
+/// The signed part of an [`Answer`].
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Report {
+    pub inquiry: Inquiry,
+    pub signer: ValidatorId,
+    pub open_height: Height,
+    /// The committee of the open height, under whose suite this is signed.
+    pub committee: Hash,
+    pub voting: bool,
+    pub record_lost: bool,
+    /// All that the signer holds of the asker's votes and proposals, from its last committed height.
+    pub shown: Vec<Vote>,
+}
+
+impl Signable for Report {
+    const DOMAIN: Domain = Domain::new("keyturn/1/answer");
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Answer {
+    pub report: Report,
+    pub signatures: Signatures,
+}
+
+/// A report whose signature is verified, and those of its shown statements that are valid.
+#[derive(Debug)]
+pub(super) struct Testimony {
+    pub report: Report,
+    pub shown: Vec<Verified<Vote>>,
+}
+
+impl Report {
+    /// Four statements a round, for more rounds than a height is likely to see.
+    pub const MAX_SHOWN: usize = 1024;
+
+    pub fn sign(self, network: &Hash, signer: &Signer) -> Answer {
+        Answer { signatures: signer.sign(network, &self), report: self }
+    }
+}
+
+impl Answer {
+    pub(super) fn verify(self, schedule: &Schedule) -> Result<Testimony, Rejection> {
+        let Self { mut report, signatures } = self;
+        let committee = schedule.committee_at(report.open_height);
+        if committee.hash() != report.committee {
+            return Err(Rejection::WrongCommittee(report.open_height));
+        }
+        let keys = &committee.signer(report.signer)?.keys;
+        keys.verify(schedule.network(), &report, &signatures)
+            .map_err(|error| Rejection::Signature(report.signer, error))?;
+        let mut shown = std::mem::take(&mut report.shown);
+        shown.retain(|vote| Some(vote.signer) == report.inquiry.about);
+        let shown = schedule.verify_votes(shown).into_iter().flatten().collect();
+        Ok(Testimony { report, shown })
+    }
+}

@@ -1,0 +1,178 @@
+//! The blocks of one height: pulling what is missing, and having the keeper execute and commit.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyturn_chain::{Height, ValidatorId};
+use keyturn_crypto::Hash;
+use keyturn_ledger::Batch;
+
+use super::Context;
+use super::effects::to;
+use super::lanes::Limits;
+use super::poll::{Certified, Poll};
+use crate::{BatchRef, Block, Consensus, Event, Record, Task, Want};
+
+/// How long a batch may trail its proposal, at the least, before it is pulled.
+const PULL_GRACE: Duration = Duration::from_millis(30);
+/// How long a pull may take, beyond the way there and back, before another peer is asked.
+const PULL_RETRY: Duration = Duration::from_millis(100);
+
+#[derive(Debug, Default)]
+struct Progress {
+    block: Option<Arc<Block>>,
+    /// When to pull next, once this node wants the block. `pulls` counts the attempts.
+    pull_at: Option<Duration>,
+    pulls: u32,
+    recorded: bool,
+    executing: bool,
+    valid: Option<bool>,
+}
+
+#[derive(Debug, Default)]
+pub struct Blocks {
+    known: BTreeMap<Hash, Progress>,
+    recorded_batches: BTreeSet<Hash>,
+    /// The lanes that this node pulled batches of.
+    pulled_lanes: BTreeSet<ValidatorId>,
+    committing: bool,
+}
+
+impl Blocks {
+    pub fn get(&self, hash: &Hash) -> Option<&Arc<Block>> {
+        self.known.get(hash)?.block.as_ref()
+    }
+
+    /// Keeps `block` if it is what `hash` names and is within the limits. Returns whether it is.
+    pub fn add(&mut self, hash: Hash, block: Arc<Block>, height: Height, limits: Limits) -> bool {
+        let bytes: u64 = block.batches.iter().map(|named| u64::from(named.bytes)).sum();
+        let fits = block.header.height == height
+            && block.batches.len() <= Limits::BATCHES
+            && bytes <= limits.block as u64
+            && block.header.hash() == hash
+            && block.is_whole();
+        if fits {
+            self.known.entry(hash).or_default().block = Some(block);
+        }
+        fits
+    }
+
+    /// Whether this node has asked for the block `hash`.
+    pub fn is_wanted(&self, hash: &Hash) -> bool {
+        self.known.get(hash).is_some_and(|progress| progress.block.is_none())
+    }
+
+    pub fn on_executed(&mut self, hash: Hash, valid: bool) {
+        self.known.entry(hash).and_modify(|progress| progress.valid = Some(valid));
+    }
+
+    pub fn is_committing(&self) -> bool {
+        self.committing
+    }
+
+    /// Whether a batch of `lane` that came from another peer tells against that lane. If a third of
+    /// the lanes had to be pulled, the fault is more likely this node's.
+    pub fn blames(&self, lane: ValidatorId, poll: &Poll) -> bool {
+        self.pulled_lanes.contains(&lane)
+            && 3 * (self.pulled_lanes.len() - 1) < poll.committee.members.len()
+    }
+
+    /// The block `hash` with its batches, if all are here. Otherwise it pulls what is missing.
+    pub fn gather(
+        &mut self,
+        hash: Hash,
+        proposer: Option<ValidatorId>,
+        poll: &Poll,
+        cx: &mut Context,
+    ) -> Option<(Arc<Block>, Vec<Arc<Batch>>)> {
+        let progress = self.known.entry(hash).or_default();
+        if let Some(block) = &progress.block
+            && let Some(batches) = cx.shelf.all_of(block)
+        {
+            return Some((block.clone(), batches));
+        }
+        let lacks = |named: &&BatchRef| cx.shelf.get(&named.hash).is_none();
+        let named = progress.block.iter().flat_map(|block| &block.batches);
+        let missing: Vec<_> = named.filter(lacks).copied().collect();
+        if let Some(block) = &progress.block {
+            cx.shelf.name(block);
+        }
+        // A batch from a lane that is linked is probably on its way.
+        let on_its_way = missing.iter().all(|named| cx.peers.validator(named.lane).is_some());
+        let grace = || PULL_GRACE.max(cx.pace.to_proposal.typical()) * u32::from(on_its_way);
+        let pull_at = *progress.pull_at.get_or_insert_with(|| cx.fx.now + grace());
+        if !cx.fx.reached(pull_at) {
+            return None;
+        }
+        let source = source(hash, proposer, progress.pulls, poll, cx);
+        let round_trip = source.and_then(|id| cx.peers.validator(id)).map(|link| link.round_trip);
+        progress.pulls += 1;
+        let retry = round_trip.unwrap_or_default() + PULL_RETRY * progress.pulls.min(10);
+        cx.fx.reached(*progress.pull_at.insert(cx.fx.now + retry));
+        let want = match progress.block {
+            None => Want::Block(hash),
+            Some(_) => Want::Batches(missing.iter().map(|named| named.hash).collect()),
+        };
+        cx.fx.send(to(source?), Consensus::Want(want));
+        cx.fx.event(Event::Pulled(missing.len()));
+        self.pulled_lanes.extend(missing.iter().map(|named| named.lane));
+        None
+    }
+
+    /// Has a justified proposal's block executed, and put on disk if this node `votes`. Returns
+    /// whether it is valid, once that is known.
+    pub fn execute(
+        &mut self,
+        hash: Hash,
+        proposer: ValidatorId,
+        votes: bool,
+        poll: &Poll,
+        cx: &mut Context,
+    ) -> Option<bool> {
+        let progress = self.known.entry(hash).or_default();
+        if progress.executing && (progress.recorded || !votes) {
+            return progress.valid;
+        }
+        let (block, batches) = self.gather(hash, Some(proposer), poll, cx)?;
+        let progress = self.known.entry(hash).or_default();
+        // The write runs beside the execution, and the prepare vote queues behind it.
+        if votes && !std::mem::replace(&mut progress.recorded, true) {
+            cx.fx.record(Record::Block(block.clone()));
+            for batch in batches.iter().filter(|batch| self.recorded_batches.insert(batch.hash())) {
+                cx.fx.record(Record::Batch(poll.height, batch.clone()));
+            }
+        }
+        if !std::mem::replace(&mut progress.executing, true) {
+            cx.fx.task(Task::Execute { block, batches });
+        }
+        progress.valid
+    }
+
+    pub fn commit(&mut self, hash: Hash, certificate: &Certified, poll: &Poll, cx: &mut Context) {
+        if !self.committing
+            && let Some((block, batches)) = self.gather(hash, None, poll, cx)
+        {
+            self.committing = true;
+            cx.fx.task(Task::Commit { block, batches, certificate: certificate.clone() });
+        }
+    }
+}
+
+/// Whom to pull from. Nodes start at different holders, so that they do not all fall on the leader.
+fn source(
+    block: Hash,
+    proposer: Option<ValidatorId>,
+    attempt: u32,
+    poll: &Poll,
+    cx: &Context,
+) -> Option<ValidatorId> {
+    let mut holders = poll.preparers(block);
+    holders.extend(proposer.filter(|proposer| !holders.contains(proposer)));
+    holders.retain(|holder| cx.peers.validator(*holder).is_some());
+    let turn = u64::from(cx.me.map_or(0, |me| me.0)) + u64::from(attempt);
+    match turn.checked_rem(holders.len() as u64) {
+        Some(index) => Some(holders[index as usize]),
+        None => cx.peers.in_turn(turn),
+    }
+}

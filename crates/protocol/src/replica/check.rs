@@ -1,0 +1,79 @@
+//! Signature checks, which run away from the replica's thread.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyturn_chain::{Certificate, Rejection, Schedule, Verified, Vote};
+
+use super::answer::{Answer, Testimony};
+use crate::{Block, Input, Peer};
+
+/// What comes with a proposal's signature.
+#[derive(Debug)]
+pub(super) struct Proposed {
+    pub block: Arc<Block>,
+    /// When the leader held the block to be due, by this node's clock.
+    pub due: Duration,
+    pub arrived: Duration,
+}
+
+#[derive(Debug)]
+pub(super) enum Unchecked {
+    Vote(Vote, Option<Proposed>),
+    Certificate(Arc<Certificate>),
+    Answer(Box<Answer>),
+}
+
+#[derive(Debug)]
+pub(super) enum Valid {
+    Vote(Verified<Vote>, Option<Proposed>),
+    Certificate(Verified<Certificate>),
+    Answer(Testimony),
+}
+
+/// A signed message that waits to be verified.
+#[derive(Debug)]
+pub struct Check {
+    pub(super) schedule: Arc<Schedule>,
+    /// `None` for what this node signed or stored itself.
+    pub(super) from: Option<Peer>,
+    pub(super) item: Unchecked,
+}
+
+/// The verdict on a [`Check`].
+#[derive(Debug)]
+pub struct Checked {
+    pub(super) from: Option<Peer>,
+    pub(super) verdict: Result<Valid, Rejection>,
+}
+
+impl Check {
+    /// Verifies all of `checks`, the votes among them together.
+    pub fn run_all(checks: Vec<Self>) -> Vec<Input> {
+        let mut checked = Vec::with_capacity(checks.len());
+        let (mut votes, mut senders) = (Vec::new(), Vec::new());
+        // A schedule only grows, so the longest gives each vote the verdict that its own would.
+        let schedules = checks.iter().map(|check| &check.schedule);
+        let Some(schedule) = schedules.max_by_key(|known| known.committees().len()).cloned() else {
+            return Vec::new();
+        };
+        for Self { from, item, .. } in checks {
+            let verdict = match item {
+                Unchecked::Vote(vote, proposed) => {
+                    votes.push(vote);
+                    senders.push((from, proposed));
+                    continue;
+                }
+                Unchecked::Certificate(certificate) => {
+                    schedule.verify(Arc::unwrap_or_clone(certificate)).map(Valid::Certificate)
+                }
+                Unchecked::Answer(answer) => answer.verify(&schedule).map(Valid::Answer),
+            };
+            checked.push(Checked { from, verdict });
+        }
+        for (verdict, (from, proposed)) in schedule.verify_votes(votes).into_iter().zip(senders) {
+            checked.push(Checked { from, verdict: verdict.map(|vote| Valid::Vote(vote, proposed)) });
+        }
+        checked.into_iter().map(Input::Checked).collect()
+    }
+}

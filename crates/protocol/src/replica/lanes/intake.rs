@@ -1,0 +1,179 @@
+//! This node's own lane: what waits for its next batch, and what it passes on to other lanes.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::BorshSerialize;
+use keyturn_chain::control::Control;
+use keyturn_chain::{Height, Transfer, ValidatorId};
+use keyturn_ledger::{Batch, Bundle};
+
+use super::{Limits, Shelf};
+use crate::replica::effects::{Effects, to};
+use crate::replica::peers::Peers;
+use crate::{Consensus, Peer};
+
+/// A lane spreads only what would cost it more than this to send to all of its peers.
+const CHEAP_EGRESS_BYTES: usize = 600_000;
+/// The least that is worth a message of its own to another lane.
+const MIN_PORTION_BYTES: usize = 2048;
+
+fn size(item: &impl BorshSerialize) -> usize {
+    borsh::object_length(item).expect("measuring writes nothing")
+}
+
+#[derive(Debug)]
+struct Queue<T> {
+    items: VecDeque<T>,
+    bytes: usize,
+}
+
+impl<T> Default for Queue<T> {
+    fn default() -> Self {
+        Self { items: VecDeque::new(), bytes: 0 }
+    }
+}
+
+impl<T: BorshSerialize> Queue<T> {
+    /// Adds items until it holds `cap` bytes. Whoever waits for the rest offers them again.
+    fn extend(&mut self, items: Vec<T>, cap: usize) {
+        for item in items {
+            if self.bytes < cap {
+                self.bytes += size(&item);
+                self.items.push_back(item);
+            }
+        }
+    }
+
+    /// Takes the oldest items until they have used up `room`.
+    fn take(&mut self, room: &mut usize) -> Vec<T> {
+        let mut taken = Vec::new();
+        while *room > 0
+            && let Some(item) = self.items.pop_front()
+        {
+            let bytes = size(&item);
+            self.bytes -= bytes;
+            *room = room.saturating_sub(bytes);
+            taken.push(item);
+        }
+        taken
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Intake {
+    controls: Queue<Control>,
+    /// From this node's clients. These may go to another lane.
+    fresh: Queue<Transfer>,
+    /// Offered again or forwarded by a peer. These stay, so that nothing circles.
+    staying: Queue<Transfer>,
+    /// The bytes that each peer has forwarded at this height. All guests share one entry.
+    forwarded: BTreeMap<Option<ValidatorId>, usize>,
+    turn: usize,
+}
+
+impl Intake {
+    pub fn offer(&mut self, bundle: Bundle, stays: bool, limits: Limits) {
+        self.controls.extend(bundle.controls, limits.block / 4);
+        let queue = if stays { &mut self.staying } else { &mut self.fresh };
+        queue.extend(bundle.transfers, limits.block / 4);
+    }
+
+    /// Whether a peer may still have this lane check and carry `bundle` at this height.
+    pub fn admits(&mut self, from: Peer, bundle: &Bundle, limits: Limits) -> bool {
+        let sender = match from {
+            Peer::Validator(id) => Some(id),
+            Peer::Guest(_) => None,
+        };
+        let used = self.forwarded.entry(sender).or_default();
+        let admits = *used < limits.share && size(bundle) <= limits.batch();
+        *used += size(bundle);
+        admits
+    }
+
+    pub fn advance(&mut self) {
+        self.forwarded.clear();
+    }
+
+    pub fn has_staying(&self) -> bool {
+        !self.staying.items.is_empty()
+    }
+
+    /// The next batch, if anything waits.
+    pub fn cut(&mut self, lane: ValidatorId, open: Height, limits: Limits) -> Option<Arc<Batch>> {
+        let controls = self.controls.take(&mut { limits.share });
+        // Half of the room is kept for this node's own clients, whatever peers forward.
+        let mut room = limits.share - self.fresh.bytes.min(limits.share / 2);
+        let kept = limits.share - room;
+        let mut transfers = self.staying.take(&mut room);
+        let ran_over = transfers.iter().map(size).sum::<usize>() > limits.share;
+        transfers.extend(self.fresh.take(&mut if ran_over { 0 } else { room + kept }));
+        let bundle = Bundle { controls, transfers };
+        (bundle != Bundle::default()).then(|| Arc::new(Batch::new(lane, open, bundle)))
+    }
+
+    /// Passes what this lane holds beyond a fair size to lanes with spare room, no further away
+    /// than `reach`. A batch goes to every peer, so one big batch would clog this node's link.
+    pub fn spread(
+        &mut self,
+        open: Height,
+        reach: Duration,
+        shelf: &Shelf,
+        peers: &Peers,
+        limits: Limits,
+        fx: &mut Effects,
+    ) {
+        let lanes = peers.validators().count().max(1);
+        let mean = shelf.last_block_bytes / (lanes + 1);
+        let fair = (mean * 3 / 2).max(CHEAP_EGRESS_BYTES / lanes).min(limits.share);
+        let excess = self.fresh.bytes.saturating_sub(fair);
+        if excess == 0 {
+            return;
+        }
+        let helpers: Vec<_> = live_lanes(peers, open)
+            .filter(|&(id, round_trip)| {
+                round_trip / 2 <= reach
+                    && shelf.recent_bytes(id) <= 2 * fair
+                    && !shelf.suspects.contains(id)
+            })
+            .map(|(id, _)| id)
+            .collect();
+        // It passes on more than the excess, to leave room for what comes in before the cut.
+        let mut left = excess + fair / 2;
+        let portion = (left / helpers.len().max(1) + 1).max(MIN_PORTION_BYTES).min(limits.share / 2);
+        for _ in 0..helpers.len() {
+            let transfers = self.fresh.take(&mut portion.min(left));
+            left = left.saturating_sub(transfers.iter().map(size).sum());
+            self.forward(&helpers, Bundle { controls: Vec::new(), transfers }, fx);
+        }
+    }
+
+    /// For a node with no lane: passes everything on to the validators in turn.
+    pub fn hand_over(&mut self, open: Height, peers: &Peers, limits: Limits, fx: &mut Effects) {
+        if self.fresh.bytes + self.staying.bytes + self.controls.bytes == 0 {
+            return;
+        }
+        let helpers: Vec<_> = live_lanes(peers, open).map(|(id, _)| id).collect();
+        for _ in 0..helpers.len() {
+            let controls = self.controls.take(&mut (limits.share / 4));
+            let mut room = limits.share / 4;
+            let mut transfers = self.staying.take(&mut room);
+            transfers.extend(self.fresh.take(&mut room));
+            self.forward(&helpers, Bundle { controls, transfers }, fx);
+        }
+    }
+
+    fn forward(&mut self, helpers: &[ValidatorId], bundle: Bundle, fx: &mut Effects) {
+        if bundle != Bundle::default() {
+            self.turn += 1;
+            fx.send(to(helpers[self.turn % helpers.len()]), Consensus::Forward(bundle));
+        }
+    }
+}
+
+/// The validators that voted a moment ago, with their round trips.
+fn live_lanes(peers: &Peers, open: Height) -> impl Iterator<Item = (ValidatorId, Duration)> {
+    let live = peers.validators().filter(move |(_, link)| link.voting && link.heard.next() >= open);
+    live.map(|(id, link)| (id, link.round_trip))
+}

@@ -1,0 +1,177 @@
+//! The batches that this node holds, and a leader's choice among them.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+
+use keyturn_chain::{Committee, Height, ValidatorId};
+use keyturn_crypto::Hash;
+use keyturn_ledger::Batch;
+
+use super::Limits;
+use super::suspects::Suspects;
+use crate::Block;
+
+/// A batch that no block has named this many heights after its own is dropped.
+const BATCH_LIFE: u64 = 2;
+/// A lane sends at most two batches a height, and a peer may be a little ahead.
+const MAX_WAITING: usize = 8;
+/// A lane that sent this many transfers for one block will almost surely send some for the next.
+const BUSY_TRANSFERS: usize = 5;
+
+/// Enough of a batch's hash to tell it from the others of a height.
+pub fn short(hash: Hash) -> u64 {
+    u64::from_le_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes"))
+}
+
+#[derive(Debug, Default)]
+struct Lane {
+    /// Batches that no committed block names, oldest first.
+    waiting: Vec<Arc<Batch>>,
+    /// The height of its latest batch, and the last height at which it was busy.
+    sent_at: Height,
+    busy_at: Option<Height>,
+    last_bytes: usize,
+}
+
+#[derive(Debug, Default)]
+pub struct Shelf {
+    open: Height,
+    /// Each batch with the last open height at which it is kept.
+    held: HashMap<Hash, (Arc<Batch>, Height)>,
+    /// The batches that justified proposals of the open height name. No cap applies to those.
+    named: BTreeSet<Hash>,
+    lanes: BTreeMap<ValidatorId, Lane>,
+    /// What peers say that they hold.
+    holders: BTreeMap<ValidatorId, BTreeSet<u64>>,
+    pub suspects: Suspects,
+    /// The bytes of the last committed block's batches.
+    pub last_block_bytes: usize,
+}
+
+impl Shelf {
+    pub fn get(&self, hash: &Hash) -> Option<&Arc<Batch>> {
+        self.held.get(hash).map(|(batch, _)| batch)
+    }
+
+    pub fn all_of(&self, block: &Block) -> Option<Vec<Arc<Batch>>> {
+        block.batches.iter().map(|named| self.get(&named.hash).cloned()).collect()
+    }
+
+    /// Takes a batch from its own lane, within the lane's caps. Returns whether it is new here.
+    pub fn push(&mut self, batch: &Arc<Batch>, limits: Limits) -> bool {
+        if self.held.contains_key(&batch.hash()) || batch.height() + BATCH_LIFE < self.open {
+            return false;
+        }
+        let lane = self.lanes.entry(batch.lane()).or_default();
+        lane.sent_at = batch.height();
+        lane.last_bytes = batch.bytes() as usize;
+        if batch.transfers.len() >= BUSY_TRANSFERS {
+            lane.busy_at = Some(batch.height());
+        }
+        let stored: usize = lane.waiting.iter().map(|held| held.bytes() as usize).sum();
+        if lane.waiting.len() >= MAX_WAITING
+            || lane.last_bytes > limits.batch()
+            || stored > 2 * limits.batch()
+            || batch.height() > self.open + BATCH_LIFE
+        {
+            return self.fill(batch);
+        }
+        lane.waiting.push(batch.clone());
+        let until = if self.named.contains(&batch.hash()) { self.open } else { Height::GENESIS };
+        self.held.insert(batch.hash(), (batch.clone(), until.max(batch.height() + BATCH_LIFE)));
+        true
+    }
+
+    /// Takes a batch from anyone, if a proposal names it. Returns whether it is new here.
+    pub fn fill(&mut self, batch: &Arc<Batch>) -> bool {
+        let wanted = self.named.contains(&batch.hash()) && !self.held.contains_key(&batch.hash());
+        if wanted {
+            self.restore(batch.clone());
+        }
+        wanted
+    }
+
+    /// Holds a batch until the open height commits.
+    pub fn restore(&mut self, batch: Arc<Batch>) {
+        self.held.entry(batch.hash()).or_insert((batch, self.open));
+    }
+
+    pub fn name(&mut self, block: &Block) {
+        self.named.extend(block.batches.iter().map(|named| named.hash));
+    }
+
+    /// Moves to the height `open`. `committed` is the block just below it, if this node has it.
+    pub fn advance(&mut self, open: Height, committed: Option<&Block>) {
+        self.open = open;
+        self.named.clear();
+        self.holders.clear();
+        self.suspects.advance(open);
+        let done: BTreeSet<_> =
+            committed.iter().flat_map(|block| &block.batches).map(|named| named.hash).collect();
+        // Peers that are a little behind may still pull these, and a late copy must not wait anew.
+        for hash in &done {
+            self.held.entry(*hash).and_modify(|(_, until)| *until = open.max(*until));
+        }
+        self.held.retain(|_, (_, until)| *until >= open);
+        // After a jump there is no telling which of the older batches the skipped blocks named.
+        let oldest = if committed.is_some() { open.back(BATCH_LIFE) } else { open };
+        for lane in self.lanes.values_mut() {
+            lane.waiting.retain(|batch| batch.height() >= oldest && !done.contains(&batch.hash()));
+        }
+        if let Some(block) = committed {
+            self.last_block_bytes = block.batches.iter().map(|named| named.bytes as usize).sum();
+        }
+    }
+
+    pub fn waiting(&self) -> impl Iterator<Item = &Arc<Batch>> {
+        self.lanes.values().flat_map(|lane| &lane.waiting)
+    }
+
+    /// The lanes that were busy a block ago and have sent nothing for this one.
+    pub fn awaited(&self) -> impl Iterator<Item = ValidatorId> {
+        let late = |lane: &Lane| lane.busy_at == Some(self.open.back(1)) && lane.sent_at < self.open;
+        let lanes = self.lanes.iter().filter(move |(_, lane)| late(lane)).map(|(id, _)| *id);
+        lanes.filter(|id| !self.suspects.contains(*id))
+    }
+
+    /// The size of the lane's batch for the last block or this one.
+    pub fn recent_bytes(&self, lane: ValidatorId) -> usize {
+        let recent = self.lanes.get(&lane).filter(|lane| lane.sent_at.next() >= self.open);
+        recent.map_or(0, |lane| lane.last_bytes)
+    }
+
+    pub fn note_holder(&mut self, holder: ValidatorId, batches: Vec<u64>) {
+        self.holders.insert(holder, batches.into_iter().take(2 * Limits::BATCHES).collect());
+    }
+
+    fn is_widely_held(&self, batch: &Batch, me: ValidatorId, committee: &Committee) -> bool {
+        let holders = self.holders.iter().filter(|(_, held)| held.contains(&short(batch.hash())));
+        let weight = committee.weight_of(holders.map(|(id, _)| *id).chain([me]));
+        2 * weight.0 > committee.total_weight().0
+    }
+
+    /// The batches for a new block. Every lane gets its oldest in before any gets a second. A suspect
+    /// lane's batches, or with `careful` all batches, must be known to be widely held.
+    pub fn choose(
+        &self,
+        me: ValidatorId,
+        committee: &Committee,
+        limits: Limits,
+        careful: bool,
+    ) -> Vec<Arc<Batch>> {
+        let mut candidates = Vec::new();
+        for (id, lane) in &self.lanes {
+            let trusted = !careful && !self.suspects.contains(*id);
+            let sure = |batch: &&Arc<Batch>| trusted || self.is_widely_held(batch, me, committee);
+            candidates.extend(lane.waiting.iter().filter(sure).enumerate());
+        }
+        // Starting after the leader's own lane, a full block leaves out different lanes each time.
+        candidates.sort_by_key(|(place, batch)| (*place, batch.lane().0.wrapping_sub(me.0)));
+        let mut room = limits.block;
+        let fits = |batch: &&Arc<Batch>| {
+            room.checked_sub(batch.bytes() as usize).map(|left| room = left).is_some()
+        };
+        let chosen = candidates.into_iter().map(|(_, batch)| batch).filter(fits);
+        chosen.take(Limits::BATCHES).cloned().collect()
+    }
+}

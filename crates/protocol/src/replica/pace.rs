@@ -1,0 +1,182 @@
+//! When blocks are due and when rounds time out, from monotonic time alone.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+/// A leader's disk and the queues on the way make its due time look this much later than it was.
+const UNSEEN_DELAY: Duration = ms(15);
+/// What a timeout allows on top of the multiple of recent delays.
+const PROPOSAL_SLACK: Duration = ms(170);
+const ROUND_SLACK: Duration = ms(500);
+/// Stands in for recent delays until some are measured.
+const FIRST_GUESS: Duration = ms(300);
+/// Each timeout makes the next half as long again, up to about a minute.
+const MAX_BACKOFF: u32 = 12;
+/// How much of that growth outlasts its height. It wears off by one step a height.
+const MAX_CARRIED_BACKOFF: u32 = 3;
+
+/// The last few measures of one delay.
+#[derive(Debug, Default)]
+pub struct Recent(VecDeque<Duration>);
+
+impl Recent {
+    pub fn push(&mut self, delay: Duration) {
+        if self.0.len() == 9 {
+            self.0.pop_front();
+        }
+        self.0.push_back(delay);
+    }
+
+    /// The median, which slow or lying leaders in the minority cannot move.
+    pub fn typical(&self) -> Duration {
+        let mut sorted = Vec::from(self.0.clone());
+        sorted.sort();
+        sorted.get(sorted.len() / 2).copied().unwrap_or(FIRST_GUESS)
+    }
+}
+
+#[derive(Debug)]
+pub struct Pace {
+    pub block: Duration,
+    /// When the open height's block is due.
+    pub due: Duration,
+    /// When the open height's leader held it to be due.
+    leader_due: Option<Duration>,
+    /// Whether `due` has been in step with the leaders since the last jump.
+    in_step: bool,
+    /// How much later than this node the last few leaders were.
+    lags: VecDeque<Duration>,
+    backoff: u32,
+    timed_out: bool,
+    /// From a round's start to its proposal, and to its prepare certificate.
+    pub to_proposal: Recent,
+    pub to_prepared: Recent,
+}
+
+impl Pace {
+    pub fn new(block: Duration) -> Self {
+        Self {
+            block,
+            due: Duration::ZERO,
+            leader_due: None,
+            in_step: false,
+            lags: VecDeque::new(),
+            backoff: 0,
+            timed_out: false,
+            to_proposal: Recent::default(),
+            to_prepared: Recent::default(),
+        }
+    }
+
+    pub fn observe_leader(&mut self, due: Duration) {
+        self.leader_due.get_or_insert(due);
+    }
+
+    /// Moves on by `blocks` heights. A block is never due less than `lead` from now, so a late
+    /// block delays the later ones and causes no burst.
+    pub fn advance(&mut self, now: Duration, blocks: u64, lead: Duration) {
+        if let Some(leader_due) = self.leader_due.take() {
+            self.follow(leader_due);
+        }
+        self.in_step &= blocks == 1;
+        self.due = if self.in_step { self.due + self.block } else { now + self.block };
+        self.due = self.due.clamp(now + lead, now + lead.max(self.block));
+        let worn = self.backoff.saturating_sub(u32::from(!self.timed_out));
+        self.backoff = worn.min(MAX_CARRIED_BACKOFF);
+        self.timed_out = false;
+    }
+
+    /// Delays only ever make a leader look late. So an early leader is believed at once, and late
+    /// ones only when several in a row agree; otherwise every block would slow the pace a little.
+    fn follow(&mut self, leader_due: Duration) {
+        if !std::mem::replace(&mut self.in_step, true) {
+            self.due = leader_due;
+            self.lags.clear();
+            return;
+        }
+        let most = self.block / 8;
+        self.lags.push_back(leader_due.saturating_sub(self.due + UNSEEN_DELAY));
+        if self.lags.len() > 3 {
+            self.lags.pop_front();
+            let lag = self.lags.iter().min().map_or(Duration::ZERO, |&least| least.min(most));
+            self.lags.iter_mut().for_each(|held| *held -= lag);
+            self.due += lag;
+        }
+        self.due -= (self.due.saturating_sub(leader_due) / 2).min(most);
+    }
+
+    pub fn time_out(&mut self) {
+        self.backoff = (self.backoff + 1).min(MAX_BACKOFF);
+        self.timed_out = true;
+    }
+
+    /// How long after a round's start its proposal may take.
+    pub fn proposal_timeout(&self) -> Duration {
+        self.backed_off(self.to_proposal.typical() * 2 + PROPOSAL_SLACK)
+    }
+
+    /// How long after its start a round may take in all.
+    pub fn round_timeout(&self) -> Duration {
+        self.backed_off(self.stall_after()).max(self.proposal_timeout())
+    }
+
+    /// How long after it was due a block may stay undecided before messages count as lost.
+    pub fn stall_after(&self) -> Duration {
+        self.to_prepared.typical() * 3 + ROUND_SLACK
+    }
+
+    /// How long the round after a prepare certificate waits for the commit that usually follows.
+    pub fn commit_wait(&self) -> Duration {
+        self.to_prepared.typical() + ms(100)
+    }
+
+    fn backed_off(&self, timeout: Duration) -> Duration {
+        (0..self.backoff).fold(timeout, |timeout, _| timeout + timeout / 2)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs `blocks` heights whose leaders look `late` by that much, and gives the time that passed.
+    fn run(pace: &mut Pace, blocks: u32, late: impl Fn(u32) -> Duration) -> Duration {
+        let start = pace.due;
+        for block in 0..blocks {
+            pace.observe_leader(start + pace.block * block + late(block));
+            pace.advance(pace.due + ms(160), 1, ms(50));
+        }
+        pace.due - start
+    }
+
+    fn in_step() -> Pace {
+        let mut pace = Pace::new(ms(500));
+        run(&mut pace, 1, |_| ms(0));
+        pace
+    }
+
+    #[test]
+    fn delayed_proposals_do_not_slow_the_pace() {
+        let late = |block| if block % 3 == 0 { ms(5) } else { ms(90) };
+        assert_eq!(run(&mut in_step(), 100, late), ms(50_000));
+    }
+
+    #[test]
+    fn a_node_that_runs_early_falls_back_in_step() {
+        assert_eq!(run(&mut in_step(), 20, |_| ms(200)), ms(10_200) - UNSEEN_DELAY);
+    }
+
+    #[test]
+    fn timeouts_grow_within_a_height_and_wear_off_after_it() {
+        let mut pace = in_step();
+        let first = pace.round_timeout();
+        (0..6).for_each(|_| pace.time_out());
+        assert!(pace.round_timeout() > first * 10);
+        run(&mut pace, 4, |_| ms(0));
+        assert_eq!(pace.round_timeout(), first);
+    }
+}

@@ -1,0 +1,135 @@
+//! What this node knows of its peers: their links, signs of life and claimed heights.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keyturn_chain::{Height, ValidatorId};
+
+use super::effects::Effects;
+use crate::{Peer, Task};
+
+/// The most of one peer's messages that may wait for a signature check.
+const MAX_CHECKS: u32 = 64;
+/// The least time between two costly answers of one kind to one peer.
+const ANSWER_GAP: Duration = Duration::from_millis(100);
+/// Keeps a wild measure from upsetting the pace.
+const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Default)]
+pub struct Link {
+    pub round_trip: Duration,
+    pub since: Duration,
+    /// False once it has said that it does not vote, until it says or shows otherwise.
+    pub voting: bool,
+    /// The last height at which it gave a sign of life.
+    pub heard: Height,
+    /// The highest height that it claims to have committed.
+    pub claimed: Height,
+    checks: u32,
+    next_answer: [Duration; 2],
+}
+
+/// The answers that cost enough to need a limit on their rate.
+#[derive(Clone, Copy)]
+pub enum Costly {
+    Inquiry,
+    Certificates,
+}
+
+#[derive(Debug, Default)]
+pub struct Peers {
+    links: BTreeMap<Peer, Link>,
+    /// Claims that the keeper has not heard yet, with the time at which each was made.
+    untold: BTreeMap<Peer, (Height, Duration)>,
+}
+
+impl Peers {
+    /// Returns whether the link is new.
+    pub fn link(&mut self, peer: Peer, round_trip: Duration, now: Duration) -> bool {
+        let is_new = !self.links.contains_key(&peer);
+        let fresh = || Link { since: now, voting: true, ..Link::default() };
+        self.links.entry(peer).or_insert_with(fresh).round_trip = round_trip.min(MAX_ROUND_TRIP);
+        is_new
+    }
+
+    pub fn unlink(&mut self, peer: Peer) {
+        self.links.remove(&peer);
+        self.untold.remove(&peer);
+    }
+
+    pub fn get(&self, peer: Peer) -> Option<&Link> {
+        self.links.get(&peer)
+    }
+
+    pub fn validator(&self, id: ValidatorId) -> Option<&Link> {
+        self.get(Peer::Validator(id))
+    }
+
+    pub fn validators(&self) -> impl Iterator<Item = (ValidatorId, &Link)> {
+        self.links.iter().filter_map(|(peer, link)| match peer {
+            Peer::Validator(id) => Some((*id, link)),
+            Peer::Guest(_) => None,
+        })
+    }
+
+    /// The linked validator whose turn it is, counting on from `turn`.
+    pub fn in_turn(&self, turn: u64) -> Option<ValidatorId> {
+        let count = self.validators().count() as u64;
+        self.validators().nth(turn.checked_rem(count)? as usize).map(|(id, _)| id)
+    }
+
+    /// The time that a message takes to reach most validators.
+    pub fn one_way(&self) -> Duration {
+        let mut all: Vec<_> = self.validators().map(|(_, link)| link.round_trip).collect();
+        all.sort();
+        all.get(all.len() * 2 / 3).map_or(Duration::ZERO, |round_trip| *round_trip / 2)
+    }
+
+    /// Notes a vote or proposal, which also implies that the height before it is committed.
+    pub fn saw_vote(&mut self, peer: Peer, height: Height, now: Duration) {
+        self.saw_presence(peer, height.back(1), true, now);
+    }
+
+    pub fn saw_presence(&mut self, peer: Peer, committed: Height, voting: bool, now: Duration) {
+        let Some(link) = self.links.get_mut(&peer) else { return };
+        link.voting = voting;
+        link.heard = link.heard.max(committed.next());
+        self.saw_claim(peer, committed, now);
+    }
+
+    pub fn saw_claim(&mut self, peer: Peer, committed: Height, now: Duration) {
+        if let Some(link) = self.links.get_mut(&peer).filter(|link| committed > link.claimed) {
+            link.claimed = committed;
+            self.untold.entry(peer).or_insert((committed, now)).0 = committed;
+        }
+    }
+
+    /// Passes on to the keeper the claims that reach the `open` height. One that goes no further
+    /// waits for `patience`, since this node is then usually about to commit by its own votes.
+    pub fn tell_keeper(&mut self, open: Height, patience: Duration, fx: &mut Effects) {
+        self.untold.retain(|&peer, &mut (height, since)| {
+            let tell = height > open || (height == open && fx.reached(since + patience));
+            if tell {
+                fx.task(Task::PeerAt(peer, height));
+            }
+            !tell && height == open
+        });
+    }
+
+    /// Takes one of the peer's places in the queue of checks, if it has one left.
+    pub fn start_check(&mut self, peer: Peer) -> bool {
+        let link = self.links.get_mut(&peer).filter(|link| link.checks < MAX_CHECKS);
+        link.map(|link| link.checks += 1).is_some()
+    }
+
+    pub fn end_check(&mut self, peer: Peer) {
+        if let Some(link) = self.links.get_mut(&peer) {
+            link.checks = link.checks.saturating_sub(1);
+        }
+    }
+
+    pub fn may_answer(&mut self, peer: Peer, kind: Costly, now: Duration) -> bool {
+        let next = self.links.get_mut(&peer).map(|link| &mut link.next_answer[kind as usize]);
+        next.filter(|next| now >= **next).map(|next| *next = now + ANSWER_GAP).is_some()
+    }
+}

@@ -1,0 +1,189 @@
+//! Takes each message from a peer, and each verdict on one, to where it belongs.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyturn_chain::{ValidatorId, Vote};
+use keyturn_ledger::Batch;
+
+use super::answer::{Answer, Inquiry, Report};
+use super::check::{Check, Checked, Proposed, Unchecked, Valid};
+use super::effects::to;
+use super::lanes::Limits;
+use super::peers::Costly;
+use super::{Replica, Standing};
+use crate::{Consensus, Event, Peer, Proposal, Task, To, Want};
+
+/// More than one signer's signatures take in any suite. It bounds what waits unverified.
+const MAX_SIGNATURE_BYTES: usize = 16 * 1024;
+/// A link that is younger than this may have missed a batch through no fault of its lane.
+const STEADY_LINK: Duration = Duration::from_secs(2);
+
+impl Replica {
+    pub(super) fn receive(&mut self, from: Peer, message: Consensus) {
+        let now = self.cx.fx.now;
+        match (from, message) {
+            (_, Consensus::Presence { height, voting }) => {
+                self.cx.peers.saw_presence(from, height, voting, now);
+                // The keeper also fetches old bodies, so it wants to know of peers that are not ahead.
+                if height <= self.open_height().back(1) {
+                    self.cx.fx.task(Task::PeerAt(from, height));
+                }
+            }
+            (_, Consensus::Inquiry(inquiry)) => self.answer(from, inquiry),
+            (_, Consensus::Forward(bundle)) => {
+                if self.has_lane && self.cx.intake.admits(from, &bundle, self.cx.limits) {
+                    self.cx.fx.task(Task::Vet(bundle));
+                }
+            }
+            (Peer::Validator(id), message) => self.receive_from_validator(id, message),
+            // A validator that this node cannot identify yet is a guest, and only sync helps then.
+            (Peer::Guest(_), Consensus::Vote(vote)) => {
+                self.cx.peers.saw_vote(from, vote.statement.height, now);
+            }
+            (Peer::Guest(_), _) => {}
+        }
+    }
+
+    fn receive_from_validator(&mut self, id: ValidatorId, message: Consensus) {
+        let (from, now, open) = (Peer::Validator(id), self.cx.fx.now, self.open_height());
+        match (message, &mut self.rounds) {
+            (Consensus::Vote(vote), _) => self.receive_vote(id, vote, None),
+            (Consensus::Proposal(Proposal { vote, block, late_us }), _) => {
+                let way = self.cx.peers.get(from).map_or(Duration::ZERO, |l| l.round_trip / 2);
+                let due = now.saturating_sub(way + Duration::from_micros(late_us.into()));
+                self.receive_vote(id, vote, Some(Proposed { block, due, arrived: now }));
+            }
+            (Consensus::Batch(batch), _) => self.receive_batch(id, batch),
+            (Consensus::Answer(answer), _) => self.receive_answer(id, answer),
+            (Consensus::Holding { height, batches }, _) if height == open => {
+                self.cx.shelf.note_holder(id, batches);
+            }
+            (Consensus::Want(Want::Certificates { height, .. }), _) if height < open => {
+                self.announce(to(id));
+            }
+            // The block has probably committed here, and sync will bring it.
+            (Consensus::Want(Want::Block(hash)), Some(rounds)) if rounds.blocks.get(&hash).is_none() => {
+                self.announce(to(id));
+            }
+            (Consensus::Want(want), Some(rounds)) => {
+                self.repair.answer(id, want, rounds, &mut self.cx);
+            }
+            (Consensus::Certificate(certificate), Some(rounds)) => {
+                if rounds.poll.lacks_certificate(&certificate.statement) {
+                    self.check(Some(from), Unchecked::Certificate(certificate));
+                }
+            }
+            (Consensus::Block(block), Some(rounds)) => {
+                let hash = block.header.hash();
+                if rounds.blocks.is_wanted(&hash) {
+                    rounds.blocks.add(hash, block, open, self.cx.limits);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn receive_vote(&mut self, id: ValidatorId, vote: Vote, proposed: Option<Proposed>) {
+        let from = Peer::Validator(id);
+        if vote.signer != id
+            || vote.signatures.0.len() > MAX_SIGNATURE_BYTES
+            || proposed.as_ref().is_some_and(|with| with.block.batches.len() > Limits::BATCHES)
+        {
+            return self.cx.fx.event(Event::Misbehaved(from, "an oversized or relayed vote"));
+        }
+        self.cx.peers.saw_vote(from, vote.statement.height, self.cx.fx.now);
+        self.consider(vote, proposed);
+    }
+
+    /// Has a vote verified if it is news for the open height, or holds it for a later one.
+    pub(super) fn consider(&mut self, vote: Vote, proposed: Option<Proposed>) {
+        let (height, open) = (vote.statement.height, self.open_height());
+        if height > open || self.rounds.is_none() {
+            self.early.hold(vote, proposed);
+        } else if self.rounds.as_ref().is_some_and(|rounds| {
+            height == open && !rounds.blocks.is_committing() && rounds.wants(&vote, proposed.is_some())
+        }) {
+            let from = (Some(vote.signer) != self.cx.me).then_some(Peer::Validator(vote.signer));
+            self.check(from, Unchecked::Vote(vote, proposed));
+        }
+    }
+
+    fn receive_batch(&mut self, from: ValidatorId, batch: Arc<Batch>) {
+        let (cx, Some(rounds)) = (&mut self.cx, &self.rounds) else { return };
+        let lane = batch.lane();
+        let is_pushed = from == lane && rounds.poll.committee.member(lane).is_some();
+        if !(if is_pushed { cx.shelf.push(&batch, cx.limits) } else { cx.shelf.fill(&batch) }) {
+            return;
+        }
+        let steady = cx.peers.validator(lane).is_some_and(|l| l.since + STEADY_LINK < cx.fx.now);
+        if !is_pushed && steady && rounds.blocks.blames(lane, &rounds.poll) {
+            cx.shelf.suspects.strike(lane, rounds.poll.height);
+        }
+        cx.fx.task(Task::Screen(batch));
+    }
+
+    fn receive_answer(&mut self, from: ValidatorId, answer: Box<Answer>) {
+        let peer = Peer::Validator(from);
+        if answer.report.signer != from || Some(from) == self.cx.me {
+            return;
+        }
+        self.cx.peers.saw_claim(peer, answer.report.open_height.back(1), self.cx.fx.now);
+        let open = self.rounds.as_ref().map(|rounds| rounds.poll.height).unwrap_or_default();
+        if let Some(answer) = self.recovery.receive(answer, open) {
+            self.check(Some(peer), Unchecked::Answer(answer));
+        }
+    }
+
+    /// Answers in every state, so long as this node can sign under the open height's suite.
+    fn answer(&mut self, to: Peer, inquiry: Inquiry) {
+        let (Some(rounds), Ok(seat)) = (&self.rounds, &self.seat) else { return };
+        if !self.cx.peers.may_answer(to, Costly::Inquiry, self.cx.fx.now) {
+            return;
+        }
+        let statements_of = |about| {
+            let polls = self.previous.iter().chain([&rounds.poll]);
+            let verified = polls.flat_map(move |poll| poll.statements_of(about));
+            verified.chain(self.early.statements_of(about))
+        };
+        let report = Report {
+            inquiry,
+            signer: seat.id,
+            open_height: rounds.poll.height,
+            committee: seat.committee,
+            voting: self.standing() == Standing::Voting,
+            record_lost: self.recovery.lost,
+            shown: inquiry.about.into_iter().flat_map(statements_of).take(Report::MAX_SHOWN).collect(),
+        };
+        let answer = Box::new(report.sign(&seat.network, &seat.signer));
+        self.cx.fx.send_after_sync(To::One(to), Consensus::Answer(answer));
+    }
+
+    pub(super) fn check(&mut self, from: Option<Peer>, item: Unchecked) {
+        let Some(rounds) = &self.rounds else { return };
+        if from.is_none_or(|peer| self.cx.peers.start_check(peer)) {
+            let schedule = rounds.tip.schedule.clone();
+            self.cx.fx.ready.checks.push(Check { schedule, from, item });
+        }
+    }
+
+    pub(super) fn on_checked(&mut self, Checked { from, verdict }: Checked) {
+        let (cx, Some(rounds)) = (&mut self.cx, &mut self.rounds) else { return };
+        from.into_iter().for_each(|peer| cx.peers.end_check(peer));
+        match verdict {
+            Ok(Valid::Vote(vote, proposed)) if vote.statement.height == rounds.poll.height => {
+                rounds.on_vote(vote, proposed, cx);
+            }
+            Ok(Valid::Vote(..)) => {}
+            Ok(Valid::Certificate(certificate)) => {
+                rounds.on_certificate(certificate, from.is_some(), cx);
+            }
+            Ok(Valid::Answer(testimony)) => self.recovery.hear(testimony, &mut cx.pen, &mut cx.fx),
+            Err(rejection) => {
+                tracing::debug!(?from, %rejection, "refused a signed message");
+                let blame = |peer| Event::Misbehaved(peer, "a signature that is not valid");
+                cx.fx.ready.events.extend(from.map(blame));
+            }
+        }
+    }
+}

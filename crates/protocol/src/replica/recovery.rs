@@ -1,0 +1,228 @@
+//! Decides when a node that has started may sign again.
+//!
+//! A restored backup looks like an intact disk, so every start takes this same path. If the chain
+//! moves, the node signs from a height that no earlier life of it can have reached. If the chain
+//! stalls, it resumes from its record, merged with the statements that its peers show.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keyturn_chain::{Height, Schedule, ValidatorId, Verified, Vote, Weight};
+
+use super::answer::{Answer, Inquiry, Report, Testimony};
+use super::effects::{Effects, to};
+use super::peers::Peers;
+use super::pen::Pen;
+use super::poll::Poll;
+use crate::{Consensus, Standing};
+
+/// The chain has stalled once no block commits for this long, plus two block times.
+const STALL: Duration = Duration::from_secs(2);
+const ASK_EVERY: Duration = Duration::from_millis(500);
+/// A node that already votes asks more rarely: it only wants to clear its mark and watch for twins.
+const ASK_WHILE_VOTING_EVERY: Duration = Duration::from_secs(3);
+
+#[derive(Debug)]
+pub struct Recovery {
+    inquiry: Inquiry,
+    stall: Duration,
+    /// Each peer's latest answer from a height that this node has not reached. Such a height is a
+    /// mere claim, so the answer waits until sync has proved it.
+    unproved: BTreeMap<ValidatorId, Box<Answer>>,
+    reports: BTreeMap<ValidatorId, Report>,
+    next_ask: Duration,
+    moved_at: Duration,
+    /// The first asking since the chain stalled. Only answers from then on show that it stalled for
+    /// the others too, and that this node is not just cut off.
+    stalled_since: Option<u64>,
+    /// No earlier life of this node can have signed at this height or above.
+    fresh_from: Option<Height>,
+    resumed: bool,
+    held_back: bool,
+    operator_resumes: bool,
+    twin: bool,
+    pub lost: bool,
+    /// Whether this node has reached the height that its peers were at when it started.
+    pub caught_up: bool,
+}
+
+impl Recovery {
+    pub fn new(about: Option<ValidatorId>, nonce: [u8; 16], block: Duration, lost: bool) -> Self {
+        Self {
+            inquiry: Inquiry { nonce, attempt: 0, about },
+            stall: STALL + 2 * block,
+            unproved: BTreeMap::new(),
+            reports: BTreeMap::new(),
+            next_ask: Duration::ZERO,
+            moved_at: Duration::ZERO,
+            stalled_since: None,
+            fresh_from: None,
+            resumed: false,
+            held_back: false,
+            operator_resumes: false,
+            twin: false,
+            lost,
+            caught_up: false,
+        }
+    }
+
+    /// What keeps a validator that holds its keys from signing at `open`, if anything.
+    pub fn standing(&self, open: Height) -> Standing {
+        match self.fresh_from {
+            _ if self.twin => Standing::Twin,
+            _ if self.resumed => Standing::Voting,
+            _ if self.held_back => Standing::HeldBack,
+            Some(from) if open >= from => Standing::Voting,
+            Some(from) => Standing::Waiting(from),
+            None => Standing::CatchingUp,
+        }
+    }
+
+    pub fn resume(&mut self) {
+        self.operator_resumes = self.held_back;
+    }
+
+    pub fn ask(&self, peer: ValidatorId, fx: &mut Effects) {
+        fx.send(to(peer), Consensus::Inquiry(self.inquiry));
+    }
+
+    pub fn is_settled(&self, open: Height) -> bool {
+        self.fresh_from.is_some_and(|from| open >= from)
+    }
+
+    /// Returns the answer if it can be verified now.
+    pub fn receive(&mut self, answer: Box<Answer>, open: Height) -> Option<Box<Answer>> {
+        let Report { inquiry, signer, open_height, ref shown, .. } = answer.report;
+        let asked = Inquiry { attempt: inquiry.attempt.min(self.inquiry.attempt), ..self.inquiry };
+        if inquiry != asked || shown.len() > Report::MAX_SHOWN {
+            return None;
+        }
+        if open_height <= open {
+            return Some(answer);
+        }
+        // The earliest answers give the earliest height to sign from.
+        if self.unproved.get(&signer).is_none_or(|held| !held.report.voting) {
+            self.unproved.insert(signer, answer);
+        }
+        None
+    }
+
+    /// Notes that the chain moved to `open`, and returns the answers that can be verified now.
+    pub fn advance(&mut self, open: Height, fx: &mut Effects) -> Vec<Answer> {
+        self.moved_at = fx.now;
+        (self.stalled_since, self.held_back, self.operator_resumes) = (None, false, false);
+        let proved = self.unproved.extract_if(.., |_, held| held.report.open_height <= open);
+        proved.map(|(_, answer)| *answer).collect()
+    }
+
+    pub fn hear(&mut self, testimony: Testimony, pen: &mut Pen, fx: &mut Effects) {
+        let Testimony { report, mut shown } = testimony;
+        shown.sort_by_key(|vote| vote.statement.height);
+        shown.into_iter().for_each(|vote| self.see_own(vote, pen, fx));
+        let is_older = |held: &Report| held.inquiry.attempt <= report.inquiry.attempt;
+        if self.reports.get(&report.signer).is_none_or(is_older) {
+            self.reports.insert(report.signer, report);
+        }
+    }
+
+    /// Holds a statement by this validator's key against the record. The record has forgotten those
+    /// below its newest height, so they prove nothing: any peer could replay them.
+    fn see_own(&mut self, vote: Verified<Vote>, pen: &mut Pen, fx: &mut Effects) {
+        let height = vote.statement.height;
+        if height < pen.newest_height() {
+            return;
+        }
+        let recorded = pen.find(&vote.statement);
+        if self.fresh_from.is_some_and(|from| height >= from) {
+            // This life signs a statement once, so even other signature bytes are another's.
+            self.twin |= recorded != Some(&vote);
+        } else if recorded.is_none() {
+            self.mark_lost(true, fx);
+            pen.adopt(vote.into_inner(), fx);
+        }
+    }
+
+    fn mark_lost(&mut self, lost: bool, fx: &mut Effects) {
+        if std::mem::replace(&mut self.lost, lost) != lost {
+            fx.gated().lost = Some(lost);
+        }
+    }
+
+    pub fn act(&mut self, poll: &Poll, peers: &Peers, has_lane: bool, fx: &mut Effects) {
+        let open = poll.height;
+        if self.fresh_from.is_none() {
+            self.fresh_from = self.fresh_height(&poll.schedule, open);
+        }
+        self.caught_up |= self.fresh_from.is_some();
+        if self.is_settled(open) {
+            self.mark_lost(false, fx);
+            return;
+        }
+        if !has_lane {
+            // A guest may be linked to only a few validators, so it goes by most of those.
+            self.caught_up |= 2 * self.reports.len() > peers.validators().count();
+            if self.caught_up {
+                return;
+            }
+        }
+        if !self.resumed && self.stalled_since.is_none() && fx.reached(self.moved_at + self.stall) {
+            self.stalled_since = Some(self.inquiry.attempt + 1);
+            self.next_ask = fx.now;
+        }
+        self.resume_in_stall(poll);
+        self.ask_again(poll, peers, fx);
+    }
+
+    /// If an earlier life signed at height X, a quorum had reached X - 1, and an honest member of it
+    /// is among any quorum of answers. Other restarted nodes may have forgotten, so only answers of
+    /// voters count.
+    fn fresh_height(&self, schedule: &Schedule, open: Height) -> Option<Height> {
+        let voting = || self.reports.values().filter(|report| report.voting);
+        let highest = voting().map(|report| report.open_height).max()?;
+        let committee = schedule.committee_at(highest);
+        let alike = voting().filter(|report| report.committee == committee.hash());
+        let weight = committee.weight_of(alike.map(|report| report.signer));
+        // The quorums meet only if the next height has the same committee. Otherwise ask again.
+        let stays = (open > highest || !schedule.epochs().is_last(highest))
+            && schedule.committee_at(highest.next()).hash() == committee.hash();
+        (stays && committee.is_quorum(weight)).then_some(highest + 2)
+    }
+
+    fn resume_in_stall(&mut self, poll: &Poll) {
+        let Some(since) = self.stalled_since.filter(|_| !self.resumed) else { return };
+        let stalled = |report: &&Report| report.inquiry.attempt >= since && report.open_height == poll.height;
+        let answers = self.reports.values().filter(stalled).map(|r| (r.signer, r.record_lost));
+        let all: Vec<_> = answers.chain(self.inquiry.about.map(|me| (me, self.lost))).collect();
+        let weigh = |only_lost: bool| -> Weight {
+            let counted = all.iter().filter(|(_, lost)| *lost || !only_lost);
+            poll.committee.weight_of(counted.map(|(id, _)| *id))
+        };
+        if poll.committee.is_quorum(weigh(false)) {
+            let few_lost = weigh(true).is_under_a_third_of(poll.committee.total_weight());
+            self.resumed = !self.lost || few_lost || self.operator_resumes;
+            self.held_back = !self.resumed;
+            self.caught_up = true;
+        }
+    }
+
+    fn ask_again(&mut self, poll: &Poll, peers: &Peers, fx: &mut Effects) {
+        let period = if self.resumed { ASK_WHILE_VOTING_EVERY } else { ASK_EVERY };
+        if !fx.every(&mut self.next_ask, period) {
+            return;
+        }
+        self.inquiry.attempt += 1;
+        let stalled = self.stalled_since.is_some() && !self.resumed;
+        let counts = |report: &Report| report.voting && report.committee == poll.committee.hash();
+        for (peer, _) in peers.validators() {
+            let answered = self.reports.get(&peer).is_some_and(counts)
+                || self.unproved.get(&peer).is_some_and(|held| held.report.voting);
+            if stalled || !(answered || self.fresh_from.is_some()) {
+                self.ask(peer, fx);
+            }
+        }
+        if stalled {
+            // The chain is not getting to the heights that these claim, so make room for new ones.
+            self.unproved.clear();
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! Makes up for lost messages: a stalled node repeats itself and asks, and its peers answer.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyturn_chain::{Ballot, Certificate, Height, Round, ValidatorId};
+use keyturn_crypto::Hash;
+
+use super::Context;
+use super::effects::to;
+use super::peers::Costly;
+use super::poll::Certified;
+use super::rounds::Rounds;
+use crate::{Consensus, To, Want};
+
+/// How often a stalled node repeats its votes, and how often it asks one peer for certificates.
+const REPEAT_EVERY: Duration = Duration::from_secs(1);
+const ASK_EVERY: Duration = Duration::from_millis(300);
+/// The votes behind a proposal's certificates usually arrive within this time.
+const BEHIND_GRACE: Duration = Duration::from_millis(60);
+/// Certificates are large, so an answer holds only the latest few that the asker lacks.
+const MAX_CERTIFICATES: usize = 4;
+
+#[derive(Debug, Default)]
+pub struct Repair {
+    next_repeat: Duration,
+    next_ask: Duration,
+    asked: u64,
+    behind_since: Option<Duration>,
+    /// Who has been sent each block or batch since the last repeat. Once is enough.
+    served: BTreeMap<Hash, BTreeSet<ValidatorId>>,
+}
+
+impl Repair {
+    /// Returns whether the node is stalled and should say again all that it has said.
+    pub fn act(&mut self, rounds: &Rounds, cx: &mut Context) -> bool {
+        if rounds.blocks.is_committing() {
+            return false;
+        }
+        let ahead = rounds.leader_ahead();
+        self.behind_since = ahead.map(|_| self.behind_since.unwrap_or(cx.fx.now));
+        let behind = self.behind_since.is_some_and(|since| cx.fx.reached(since + BEHIND_GRACE));
+        let stalled = cx.fx.reached(cx.pace.due + cx.pace.stall_after());
+        if (behind || stalled) && cx.fx.every(&mut self.next_ask, ASK_EVERY) {
+            self.ask(ahead, rounds, cx);
+        }
+        let repeats = stalled && cx.fx.every(&mut self.next_repeat, REPEAT_EVERY);
+        if repeats {
+            self.served.clear();
+        }
+        repeats
+    }
+
+    /// Asks in turn, every other time a peer that is known to hold a certificate that is lacking.
+    fn ask(&mut self, ahead: Option<ValidatorId>, rounds: &Rounds, cx: &mut Context) {
+        self.asked += 1;
+        let turn = self.asked / 2 + u64::from(cx.me.map_or(0, |me| me.0));
+        let mut likely = rounds.poll.signers_ahead(rounds.round);
+        likely.retain(|id| cx.peers.validator(*id).is_some());
+        let likely = ahead.or_else(|| likely.get(turn as usize % likely.len().max(1)).copied());
+        let peer = likely.filter(|_| self.asked % 2 == 1).or_else(|| cx.peers.in_turn(turn));
+        let want = Want::Certificates {
+            height: rounds.poll.height,
+            prepared: rounds.poll.prepared().map(|(round, _)| round).collect(),
+            skipped: rounds.poll.skipped().collect(),
+        };
+        if let Some(peer) = peer {
+            cx.fx.send(to(peer), Consensus::Want(want));
+        }
+    }
+
+    pub fn answer(&mut self, asker: ValidatorId, want: Want, rounds: &Rounds, cx: &mut Context) {
+        match want {
+            Want::Certificates { height, prepared, skipped } => {
+                send_certificates(asker, height, &prepared, &skipped, rounds, cx);
+            }
+            Want::Block(hash) => {
+                let block = rounds.blocks.get(&hash);
+                if let Some(block) = block.filter(|_| self.served.entry(hash).or_default().insert(asker)) {
+                    cx.fx.send(to(asker), Consensus::Block(block.clone()));
+                }
+            }
+            Want::Batches(hashes) => {
+                for hash in hashes.into_iter().take(super::lanes::Limits::BATCHES) {
+                    self.send_batch(asker, hash, rounds, cx);
+                }
+            }
+        }
+    }
+
+    fn send_batch(&mut self, asker: ValidatorId, hash: Hash, rounds: &Rounds, cx: &mut Context) {
+        let Some(batch) = cx.shelf.get(&hash).cloned() else { return };
+        let served = self.served.entry(hash).or_default();
+        if served.insert(asker) {
+            // More than a third cannot all be lying, so the lane did not send it to everyone.
+            let committee = &rounds.poll.committee;
+            let askers = committee.weight_of(served.iter().copied());
+            if !askers.is_under_a_third_of(committee.total_weight()) && Some(batch.lane()) != cx.me {
+                cx.shelf.suspects.convict(batch.lane(), rounds.poll.height);
+            }
+            cx.fx.send(to(asker), Consensus::Batch(batch));
+        }
+    }
+}
+
+fn send_certificates(
+    asker: ValidatorId,
+    height: Height,
+    prepared: &[Round],
+    skipped: &[Round],
+    rounds: &Rounds,
+    cx: &mut Context,
+) {
+    let peer = crate::Peer::Validator(asker);
+    if height != rounds.poll.height || !cx.peers.may_answer(peer, Costly::Certificates, cx.fx.now) {
+        return;
+    }
+    let lacks = |held: &&Certified| match held.statement.ballot {
+        Ballot::Skip => !skipped.contains(&held.statement.round),
+        _ => !prepared.contains(&held.statement.round),
+    };
+    let lacking = rounds.poll.certificates().into_iter().filter(lacks).take(MAX_CERTIFICATES);
+    let certificates: Vec<_> = match rounds.poll.committed() {
+        Some(committed) => vec![committed],
+        None => lacking.collect(),
+    };
+    for held in certificates {
+        cx.fx.send(To::One(peer), Consensus::Certificate(Arc::new(Certificate::clone(held))));
+    }
+}
