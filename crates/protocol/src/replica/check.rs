@@ -72,7 +72,8 @@ impl Check {
             checked.push(Checked { from, verdict });
         }
         for (verdict, (from, proposed)) in schedule.verify_votes(votes).into_iter().zip(senders) {
-            checked.push(Checked { from, verdict: verdict.map(|vote| Valid::Vote(vote, proposed)) });
+            checked
+                .push(Checked { from, verdict: verdict.map(|vote| Valid::Vote(vote, proposed)) });
         }
         checked.into_iter().map(Input::Checked).collect()
     }

@@ -227,7 +227,8 @@ impl Replica {
 
     /// Says how far this node's chain goes, and whether it votes.
     fn announce(&mut self, to: To) {
-        let presence = Consensus::Presence { height: self.open_height().back(1), voting: self.was_voting };
+        let presence =
+            Consensus::Presence { height: self.open_height().back(1), voting: self.was_voting };
         self.cx.fx.send(to, presence);
     }
 
@@ -331,7 +332,8 @@ impl Replica {
     /// Takes up what an earlier life of this node stored for the open height.
     fn restore_record(&mut self) {
         let open = self.open_height();
-        let reached: Vec<_> = self.recorded.extract_if(.., |entry| entry.height() <= open).collect();
+        let reached: Vec<_> =
+            self.recorded.extract_if(.., |entry| entry.height() <= open).collect();
         for entry in reached.into_iter().filter(|entry| entry.height() == open) {
             match (entry, &mut self.rounds) {
                 (Record::Certificate(held), _) => self.check(None, Unchecked::Certificate(held)),

@@ -61,7 +61,8 @@ impl Pen {
 
     /// Signs and records `statement`, unless it is signed already or conflicts with what is.
     pub fn sign(&mut self, seat: &Seat, statement: Statement, fx: &mut Effects) -> Option<Vote> {
-        let bars = |own: &Vote| own.statement == statement || own.statement.conflicts_with(&statement);
+        let bars =
+            |own: &Vote| own.statement == statement || own.statement.conflicts_with(&statement);
         if statement.height < self.height || self.signed.iter().any(bars) {
             return None;
         }

@@ -33,7 +33,9 @@ pub struct Counted {
 /// The block that a statement is about.
 pub fn block_of(statement: &Statement) -> Option<Hash> {
     match statement.ballot {
-        Ballot::Propose { block, .. } | Ballot::Prepare(block) | Ballot::Commit(block) => Some(block),
+        Ballot::Propose { block, .. } | Ballot::Prepare(block) | Ballot::Commit(block) => {
+            Some(block)
+        }
         Ballot::Skip => None,
     }
 }

@@ -63,7 +63,9 @@ impl Replica {
                 self.announce(to(id));
             }
             // The block has probably committed here, and sync will bring it.
-            (Consensus::Want(Want::Block(hash)), Some(rounds)) if rounds.blocks.get(&hash).is_none() => {
+            (Consensus::Want(Want::Block(hash)), Some(rounds))
+                if rounds.blocks.get(&hash).is_none() =>
+            {
                 self.announce(to(id));
             }
             (Consensus::Want(want), Some(rounds)) => {
@@ -102,7 +104,9 @@ impl Replica {
         if height > open || self.rounds.is_none() {
             self.early.hold(vote, proposed);
         } else if self.rounds.as_ref().is_some_and(|rounds| {
-            height == open && !rounds.blocks.is_committing() && rounds.wants(&vote, proposed.is_some())
+            height == open
+                && !rounds.blocks.is_committing()
+                && rounds.wants(&vote, proposed.is_some())
         }) {
             let from = (Some(vote.signer) != self.cx.me).then_some(Peer::Validator(vote.signer));
             self.check(from, Unchecked::Vote(vote, proposed));
@@ -153,7 +157,12 @@ impl Replica {
             committee: seat.committee,
             voting: self.standing() == Standing::Voting,
             record_lost: self.recovery.lost,
-            shown: inquiry.about.into_iter().flat_map(statements_of).take(Report::MAX_SHOWN).collect(),
+            shown: inquiry
+                .about
+                .into_iter()
+                .flat_map(statements_of)
+                .take(Report::MAX_SHOWN)
+                .collect(),
         };
         let answer = Box::new(report.sign(&seat.network, &seat.signer));
         self.cx.fx.send_after_sync(To::One(to), Consensus::Answer(answer));

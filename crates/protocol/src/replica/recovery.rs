@@ -190,7 +190,8 @@ impl Recovery {
 
     fn resume_in_stall(&mut self, poll: &Poll) {
         let Some(since) = self.stalled_since.filter(|_| !self.resumed) else { return };
-        let stalled = |report: &&Report| report.inquiry.attempt >= since && report.open_height == poll.height;
+        let stalled =
+            |report: &&Report| report.inquiry.attempt >= since && report.open_height == poll.height;
         let answers = self.reports.values().filter(stalled).map(|r| (r.signer, r.record_lost));
         let all: Vec<_> = answers.chain(self.inquiry.about.map(|me| (me, self.lost))).collect();
         let weigh = |only_lost: bool| -> Weight {

@@ -77,7 +77,9 @@ impl Repair {
             }
             Want::Block(hash) => {
                 let block = rounds.blocks.get(&hash);
-                if let Some(block) = block.filter(|_| self.served.entry(hash).or_default().insert(asker)) {
+                if let Some(block) =
+                    block.filter(|_| self.served.entry(hash).or_default().insert(asker))
+                {
                     cx.fx.send(to(asker), Consensus::Block(block.clone()));
                 }
             }
@@ -96,7 +98,8 @@ impl Repair {
             // More than a third cannot all be lying, so the lane did not send it to everyone.
             let committee = &rounds.poll.committee;
             let askers = committee.weight_of(served.iter().copied());
-            if !askers.is_under_a_third_of(committee.total_weight()) && Some(batch.lane()) != cx.me {
+            if !askers.is_under_a_third_of(committee.total_weight()) && Some(batch.lane()) != cx.me
+            {
                 cx.shelf.suspects.convict(batch.lane(), rounds.poll.height);
             }
             cx.fx.send(to(asker), Consensus::Batch(batch));

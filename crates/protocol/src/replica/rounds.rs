@@ -117,7 +117,12 @@ impl Rounds {
     }
 
     /// Takes a certificate. It is `unrecorded` unless it comes from this node's own record.
-    pub fn on_certificate(&mut self, held: Verified<Certificate>, unrecorded: bool, cx: &mut Context) {
+    pub fn on_certificate(
+        &mut self,
+        held: Verified<Certificate>,
+        unrecorded: bool,
+        cx: &mut Context,
+    ) {
         let Statement { height, round, ballot } = held.statement;
         if !self.poll.lacks_certificate(&held.statement) {
             return;
@@ -258,7 +263,13 @@ impl Rounds {
         }
     }
 
-    fn sign_proposal(&mut self, seat: &Seat, block: Arc<Block>, prepared: Option<Round>, cx: &mut Context) {
+    fn sign_proposal(
+        &mut self,
+        seat: &Seat,
+        block: Arc<Block>,
+        prepared: Option<Round>,
+        cx: &mut Context,
+    ) {
         let hash = block.header.hash();
         let fits = self.blocks.add(hash, block.clone(), self.poll.height, cx.limits);
         assert!(fits, "a leader builds its block within the limits");

@@ -141,7 +141,8 @@ impl Intake {
             .collect();
         // It passes on more than the excess, to leave room for what comes in before the cut.
         let mut left = excess + fair / 2;
-        let portion = (left / helpers.len().max(1) + 1).max(MIN_PORTION_BYTES).min(limits.share / 2);
+        let portion =
+            (left / helpers.len().max(1) + 1).max(MIN_PORTION_BYTES).min(limits.share / 2);
         for _ in 0..helpers.len() {
             let transfers = self.fresh.take(&mut portion.min(left));
             left = left.saturating_sub(transfers.iter().map(size).sum());

@@ -129,7 +129,8 @@ impl Shelf {
 
     /// The lanes that were busy a block ago and have sent nothing for this one.
     pub fn awaited(&self) -> impl Iterator<Item = ValidatorId> {
-        let late = |lane: &Lane| lane.busy_at == Some(self.open.back(1)) && lane.sent_at < self.open;
+        let late =
+            |lane: &Lane| lane.busy_at == Some(self.open.back(1)) && lane.sent_at < self.open;
         let lanes = self.lanes.iter().filter(move |(_, lane)| late(lane)).map(|(id, _)| *id);
         lanes.filter(|id| !self.suspects.contains(*id))
     }
