@@ -71,10 +71,10 @@ impl Replica {
             (Consensus::Want(want), Some(rounds)) => {
                 self.repair.answer(id, want, rounds, &mut self.cx);
             }
-            (Consensus::Certificate(certificate), Some(rounds)) => {
-                if rounds.poll.lacks_certificate(&certificate.statement) {
-                    self.check(Some(from), Unchecked::Certificate(certificate));
-                }
+            (Consensus::Certificate(certificate), Some(rounds))
+                if rounds.poll.lacks_certificate(&certificate.statement) =>
+            {
+                self.check(Some(from), Unchecked::Certificate(certificate));
             }
             (Consensus::Block(block), Some(rounds)) => {
                 let hash = block.header.hash();
