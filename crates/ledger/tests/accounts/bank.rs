@@ -1,0 +1,135 @@
+//! A chain with no consensus, whose every block is also replayed and audited.
+
+use std::sync::Arc;
+
+use keyturn_chain::{
+    AccountId, Action, Amount, Body, Founder, Genesis, Header, Height, History, Order, Outcome,
+    Reference, Rekeying, Round, Transfer, ValidatorId, Weight,
+};
+use keyturn_crypto::{Hash, Keys, SecretKey, Signer, Suite};
+use keyturn_ledger::{Batch, Bundle, Execution, Screened, State, allocation};
+
+pub const WINDOW: u64 = 10;
+pub const BALANCE: u64 = 100;
+
+pub fn signer_of(suite: Suite, seed: u32) -> Signer {
+    let seed = Hash::raw(&seed.to_le_bytes()).0;
+    Signer::new(suite.schemes().iter().map(|&scheme| SecretKey::from_seed(scheme, &seed))).unwrap()
+}
+
+/// The first keys of the account numbered `who`.
+pub fn signer(who: u32) -> Signer {
+    signer_of(Suite::CLASSICAL, who)
+}
+
+pub fn id(who: u32) -> AccountId {
+    AccountId::of(&signer(who).keys())
+}
+
+pub fn reference(number: u32) -> Reference {
+    Reference(u128::from(number).to_le_bytes())
+}
+
+pub fn pay(receiver: u32, amount: u64) -> Action {
+    Action::Pay { receiver: id(receiver), amount: Amount(amount) }
+}
+
+pub fn open(signer: &Signer, amount: u64) -> Action {
+    Action::Open { keys: signer.keys(), amount: Amount(amount) }
+}
+
+pub fn batch(transfers: &[Transfer]) -> Arc<Batch> {
+    let bundle = Bundle { controls: Vec::new(), transfers: transfers.to_vec() };
+    Arc::new(Batch::new(ValidatorId(0), Height(1), bundle))
+}
+
+pub fn genesis(accounts: &[(Keys, Amount)]) -> Genesis {
+    let founder = Founder::sign("test", "one".to_owned(), Weight(1), &signer(u32::MAX));
+    let accounts = allocation(accounts.iter().cloned()).unwrap();
+    let genesis = Genesis::new("test".to_owned(), 1_000, vec![founder], accounts);
+    Genesis { window_blocks: WINDOW, epoch_blocks: 10, ..genesis }
+}
+
+pub fn funded(count: u32) -> Vec<(Keys, Amount)> {
+    (0..count).map(|who| (signer(who).keys(), Amount(BALANCE))).collect()
+}
+
+#[derive(Clone)]
+pub struct Bank {
+    pub genesis: Genesis,
+    pub state: State,
+    pub blocks: Vec<(Header, Arc<Body>)>,
+    history: History,
+}
+
+impl Bank {
+    pub fn new(accounts: u32) -> Self {
+        Self::with(funded(accounts))
+    }
+
+    pub fn with(accounts: Vec<(Keys, Amount)>) -> Self {
+        let genesis = genesis(&accounts);
+        let state = State::genesis(&genesis, accounts).unwrap();
+        let history = History::new(genesis.epochs(), genesis.hash());
+        Self { genesis, state, blocks: Vec::new(), history }
+    }
+
+    /// An order that is valid for as long as a client that knows the tip can make it.
+    pub fn order(&self, sender: u32, number: u32, action: Action) -> Order {
+        let last_valid = self.state.height() + WINDOW;
+        Order { sender: id(sender), reference: reference(number), last_valid, action }
+    }
+
+    pub fn sign(&self, order: Order, signer: &Signer) -> Transfer {
+        order.sign(&self.genesis.hash(), signer)
+    }
+
+    /// Signed with the sender's first keys.
+    pub fn transfer(&self, sender: u32, number: u32, action: Action) -> Transfer {
+        self.sign(self.order(sender, number, action), &signer(sender))
+    }
+
+    /// The action that gives `account` the keys of `new`, under the reference `number`.
+    pub fn rekey(&self, account: u32, number: u32, new: &Signer) -> Action {
+        let keys = new.keys();
+        let rekeying = Rekeying { account: id(account), reference: reference(number), keys: &keys };
+        Action::Rekey { proof: new.sign(&self.genesis.hash(), &rekeying), keys }
+    }
+
+    pub fn execute(&self, batches: &[Screened]) -> (Header, Execution) {
+        let clock_ms = 1_000 + 500 * self.state.height().next().0;
+        let execution = self.state.execute(Round(0), clock_ms, Hash::default(), batches);
+        (execution.header(self.history.cursor()), execution)
+    }
+
+    /// Commits a block, and returns the outcomes of the transfers that it did not drop.
+    pub fn commit(&mut self, transfers: &[Transfer]) -> Vec<Outcome> {
+        self.commit_screened(&self.state.screen(&[batch(transfers)]))
+    }
+
+    pub fn commit_screened(&mut self, batches: &[Screened]) -> Vec<Outcome> {
+        let (header, execution) = self.execute(batches);
+        let body = execution.body.clone();
+        let unscreened: Vec<_> = batches.iter().map(|seen| seen.batch().clone().into()).collect();
+        assert_eq!(self.execute(&unscreened).0, header, "screening changes no result");
+        self.state.replay(&header, body.clone()).unwrap();
+        self.state.audit(&header, self.state.prepare_audit(body.clone()).verify()).unwrap();
+        self.state.apply(execution);
+        assert_eq!(self.state.root(), header.state);
+        self.history.push(header.hash());
+        self.blocks.push((header, body.clone()));
+        body.transfers.iter().map(|(_, outcome)| *outcome).collect()
+    }
+
+    pub fn idle(&mut self, blocks: u64) {
+        (0..blocks).for_each(|_| drop(self.commit(&[])));
+    }
+
+    pub fn tip(&self) -> Option<&Header> {
+        self.blocks.last().map(|(header, _)| header)
+    }
+
+    pub fn balance(&self, who: u32) -> u64 {
+        self.state.account(&id(who)).unwrap().posting.balance.0
+    }
+}

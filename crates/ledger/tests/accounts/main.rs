@@ -1,0 +1,9 @@
+//! Transfers, statements and snapshots, through the ledger's public interface.
+
+mod bank;
+mod genesis;
+mod model;
+mod replay;
+mod snapshots;
+mod statements;
+mod transfers;
