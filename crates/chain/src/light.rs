@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_crypto::Hash;
 
 use crate::{
-    Ancestry, Certificate, Checkpoint, Evidence, Genesis, Handover, Header, Height, Rejection,
-    Schedule, Verified,
+    Ancestry, Certificate, Checkpoint, Evidence, Genesis, Header, Height, Rejection, Schedule,
+    Verified,
 };
 
 /// How many of the newest trusted blocks are remembered, to notice a node that contradicts them.
@@ -100,21 +100,29 @@ impl Trust {
         Ok(())
     }
 
-    /// Appends the changes of committee that it lacks: all of them, or none.
+    /// Whether `committee` is the hash of a trusted committee, so that no handover is missing.
+    pub fn holds(&self, committee: Hash) -> bool {
+        let mut committees = self.schedule.committees().iter().rev();
+        committees.any(|known| known.hash() == committee)
+            && self.require_tied(&self.schedule).is_ok()
+    }
+
+    /// Takes a copy of its schedule to which handovers were added.
     ///
-    /// A forged change could be signed with broken keys, and would shut out the true one. So an
-    /// anchored client takes only a list that leads to the checkpoint's committee.
-    pub fn hand_over(&mut self, handovers: &[Handover]) -> Result<(), Distrust> {
-        let mut schedule = self.schedule.clone();
-        for handover in handovers {
-            match schedule.committees().get(handover.committee.number as usize) {
-                None => schedule.hand_over(handover)?,
-                Some(known) if known.hash() == handover.committee.hash() => {}
-                Some(_) => return Err(Rejection::Handover("another one is already trusted").into()),
-            }
+    /// A forged handover could be signed with broken keys, and would shut out the true one. So an
+    /// anchored client takes only a schedule that leads to the checkpoint's committee.
+    pub fn adopt(&mut self, schedule: Schedule) -> Result<(), Distrust> {
+        let mut pairs = self.schedule.committees().iter().zip(schedule.committees());
+        if schedule.network() != self.schedule.network() {
+            return Err(Distrust::OtherNetwork(*schedule.network()));
         }
-        self.require_tied(&schedule)?;
-        self.schedule = schedule;
+        if pairs.any(|(trusted, offered)| trusted.hash() != offered.hash()) {
+            return Err(Rejection::Handover("another one is already trusted").into());
+        }
+        if schedule.newest().number >= self.schedule.newest().number {
+            self.require_tied(&schedule)?;
+            self.schedule = schedule;
+        }
         Ok(())
     }
 
@@ -153,10 +161,10 @@ impl Trust {
                 return Err(Distrust::Conflict { trusted: Checkpoint { height, hash }, offered });
             }
         }
-        self.remembered.extend(implied);
-        while self.remembered.len() > REMEMBERED_BLOCKS {
+        while self.remembered.len() >= REMEMBERED_BLOCKS {
             self.remembered.pop_first();
         }
+        self.remembered.extend(implied);
         if self.newest.as_ref().is_none_or(|newest| newest.height < header.height) {
             self.newest = Some(Header::clone(header));
         }

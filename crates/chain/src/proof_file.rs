@@ -68,7 +68,11 @@ impl ProofFile {
             if let Some(own) = self.checkpoint_header.clone().filter(|_| lacks_header) {
                 trust.learn_checkpoint(own)?;
             }
-            trust.hand_over(&self.handovers)?;
+            let mut schedule = trust.schedule().clone();
+            for handover in self.handovers.iter().skip(schedule.newest().number as usize) {
+                schedule.hand_over(handover)?;
+            }
+            trust.adopt(schedule)?;
         }
         trust.verify(header, &self.support)
     }

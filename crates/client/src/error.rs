@@ -43,6 +43,18 @@ impl Error {
             || self.api_code().is_some_and(ErrorCode::is_transient)
     }
 
+    /// Of several nodes' failures, the user sees the one that says most.
+    pub(crate) fn gravity(&self) -> u8 {
+        match self {
+            Self::BadUrl(_) | Self::NoNodes => 0,
+            Self::Unreachable { .. } => 1,
+            Self::Api { error, .. } if error.code.status() >= 500 => 2,
+            Self::Api { error, .. } if error.code == ErrorCode::NotFound => 3,
+            Self::Api { .. } => 4,
+            Self::BadAnswer { .. } | Self::Distrust(_) => 5,
+        }
+    }
+
     /// A `snake_case` name of the cause, for scripts.
     pub fn code(&self) -> String {
         match self {

@@ -3,6 +3,7 @@
 pub mod commands;
 pub mod failure;
 pub mod files;
+pub mod load;
 pub mod network;
 pub mod output;
 pub mod table;

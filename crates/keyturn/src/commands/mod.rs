@@ -1,16 +1,23 @@
 //! One module for each group of commands.
 
+mod load;
+
 use crate::failure::Result;
 use crate::output::Report;
 
 /// A settlement network whose validators change signature scheme while the chain runs
 #[derive(Debug, clap::Parser)]
 #[command(name = "keyturn", version)]
-pub enum Command {}
+pub enum Command {
+    /// Send a test network open-loop load, and verify every receipt
+    Load(load::Args),
+}
 
 impl Command {
     pub fn run(self) -> Result<Report> {
-        match self {}
+        match self {
+            Self::Load(args) => args.run(),
+        }
     }
 }
 

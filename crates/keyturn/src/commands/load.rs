@@ -1,0 +1,132 @@
+//! `keyturn load`.
+
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Context;
+use keyturn_crypto::Suite;
+
+use super::block_on;
+use crate::failure::{BAD_INPUT, Result, failure};
+use crate::load::{Load, Plan, Progress, Row, nearest_rank};
+use crate::output::{Report, progress};
+use crate::timeout::seconds;
+
+const PROGRESS_PERIOD: Duration = Duration::from_secs(2);
+/// Accounts of another suite have to be opened first, so a run uses fewer by default.
+const DEFAULT_OPENED_ACCOUNTS: u64 = 10_000;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The test network's network.json
+    #[arg(long, value_name = "FILE")]
+    network: PathBuf,
+    /// Transfers a second
+    #[arg(long, requires = "seconds", required_unless_present = "trace", value_parser = rate)]
+    rate: Option<f64>,
+    /// For how long to send at that rate
+    #[arg(long, requires = "rate", value_parser = seconds)]
+    seconds: Option<Duration>,
+    /// Fixes the accounts, amounts and entry nodes [default: a random one]
+    #[arg(long, requires = "rate")]
+    seed: Option<u64>,
+    /// Send the rows of this CSV file: at_ms,from,to,amount,entry,resend_of
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["rate", "seconds", "seed"])]
+    trace: Option<PathBuf>,
+    /// Write one JSON line for each row to this file
+    #[arg(long, value_name = "FILE")]
+    history: Option<PathBuf>,
+    /// The accounts' suite. Accounts of any but the classical one are opened first
+    #[arg(long, default_value = "classical")]
+    suite: Suite,
+    /// Use only the first N test accounts [default: all, or 10,000 of another suite]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    accounts: Option<u64>,
+    /// Wait this long for receipts after the last row was due
+    #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = seconds)]
+    timeout: Duration,
+}
+
+fn rate(text: &str) -> Result<f64, &'static str> {
+    let rate = text.parse().ok().filter(|rate: &f64| rate.is_finite() && *rate > 0.0);
+    rate.ok_or("expected a number above 0")
+}
+
+impl Args {
+    pub fn run(self) -> Result<Report> {
+        let load = self.load()?;
+        // A path that cannot be written should fail before the run, not after it.
+        let history = self.history.as_ref().map(|path| {
+            File::create(path).with_context(|| format!("cannot write {}", path.display()))
+        });
+        let history = history.transpose()?;
+        let outcome = block_on(async {
+            let live = Progress::default();
+            tokio::spawn(show_progress(live.clone()));
+            load.run(&live).await
+        })?;
+        if let Some(file) = history {
+            write_history(file, &outcome.rows).context("cannot write the history")?;
+        }
+        if let Some(warning) = outcome.warning {
+            progress(format_args!("warning: {warning}"));
+        }
+        if let Some(cause) = &outcome.first_bad {
+            progress(format_args!("error: a receipt failed verification: {cause}"));
+        }
+        Ok(Report::new(&outcome.summary, &outcome.summary).ok_if(outcome.first_bad.is_none()))
+    }
+
+    fn load(&self) -> Result<Load> {
+        let plan = match self.rate.zip(self.seconds) {
+            Some((rate, seconds)) => {
+                let seed = self.seed.unwrap_or_else(rand::random);
+                Plan::Rate { rate, seconds: seconds.as_secs_f64(), seed }
+            }
+            None => Plan::Trace(self.trace.clone().expect("clap requires a rate or a trace")),
+        };
+        let mut load = Load::new(&self.network, plan)?;
+        let funded = load.accounts.count;
+        let default = if self.suite == Suite::CLASSICAL { funded } else { DEFAULT_OPENED_ACCOUNTS };
+        if self.accounts.is_some_and(|wanted| wanted > funded) {
+            return Err(failure(BAD_INPUT, format_args!("the network has {funded} test accounts")));
+        }
+        load.accounts.count = self.accounts.unwrap_or(default.min(funded));
+        Ok(Load {
+            suite: self.suite,
+            keep_rows: self.history.is_some(),
+            patience: self.timeout,
+            ..load
+        })
+    }
+}
+
+async fn show_progress(live: Progress) {
+    loop {
+        tokio::time::sleep(PROGRESS_PERIOD).await;
+        let Some(start) = live.start() else {
+            progress("waiting for the network");
+            continue;
+        };
+        let (counts, height, mut waits) = (live.counts(), live.height(), live.take_waits());
+        let [p50, p99] = [50, 99].map(|percent| {
+            nearest_rank(&mut waits, percent).map_or("-".to_owned(), |ms| format!("{ms:.0} ms"))
+        });
+        let (at, done) = (start.elapsed().as_secs(), counts.settled + counts.rejected);
+        let offered = counts.offered;
+        progress(format_args!(
+            "{at:4} s  height {height}  {done} of {offered} done  p50 {p50}  p99 {p99}"
+        ));
+    }
+}
+
+fn write_history(file: File, rows: &[Row]) -> std::io::Result<()> {
+    let mut file = BufWriter::new(file);
+    for row in rows {
+        serde_json::to_writer(&mut file, row)?;
+        file.write_all(b"\n")?;
+    }
+    file.flush()
+}

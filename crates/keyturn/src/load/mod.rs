@@ -1,0 +1,84 @@
+//! Open-loop load: each transfer is sent when it is due, and each receipt is verified.
+
+mod opening;
+mod plan;
+mod progress;
+mod record;
+mod run;
+mod signing;
+
+use std::path::Path;
+use std::time::Duration;
+
+use keyturn_chain::{Genesis, Height};
+use keyturn_client::{Client, Light};
+use keyturn_crypto::Suite;
+
+pub use self::plan::Plan;
+pub use self::progress::Progress;
+pub use self::record::{Fate, Row, Summary, nearest_rank};
+use self::signing::Signing;
+use crate::failure::Result;
+use crate::files;
+use crate::network::Network;
+use crate::test_accounts::TestAccounts;
+
+/// A load run that is ready to start.
+pub struct Load {
+    pub plan: Plan,
+    pub genesis: Genesis,
+    /// Base URLs. A row's `entry` is a place in this list.
+    pub nodes: Vec<String>,
+    /// Lower its `count` to use only the first accounts.
+    pub accounts: TestAccounts,
+    /// The accounts' suite. Accounts of any but the classical one are opened first.
+    pub suite: Suite,
+    /// Whether [`Outcome::rows`] is filled, at about 160 bytes a row.
+    pub keep_rows: bool,
+    /// How long after the last due time a receipt may still come.
+    pub patience: Duration,
+}
+
+/// What a run saw.
+#[derive(Debug, Clone)]
+pub struct Outcome {
+    pub summary: Summary,
+    /// The original rows, in order.
+    pub rows: Vec<Row>,
+    /// Each new height, and when it was verified, in milliseconds since the run began.
+    pub commits: Vec<(Height, f64)>,
+    /// Why the first bad receipt was bad, if there was one.
+    pub first_bad: Option<String>,
+    /// Why nodes first dropped a transfer, or why none could be reached at the end.
+    pub warning: Option<String>,
+}
+
+impl Load {
+    /// Reads `network_file`, its genesis, and the test accounts' seed beside it.
+    pub fn new(network_file: &Path, plan: Plan) -> Result<Self> {
+        let network = Network::read(network_file)?;
+        Ok(Self {
+            plan,
+            genesis: files::read_genesis(&network.genesis)?,
+            nodes: network.apis(),
+            accounts: TestAccounts::read(files::directory_of(network_file))?,
+            suite: Suite::CLASSICAL,
+            keep_rows: true,
+            patience: Duration::from_secs(30),
+        })
+    }
+
+    /// Runs to the end of the plan, or until `progress` is stopped.
+    pub async fn run(self, progress: &Progress) -> Result<Outcome> {
+        let rows = self.plan.rows(self.accounts.count, self.nodes.len())?;
+        let client = Client::start(Light::new(self.genesis, None, &self.nodes)?);
+        // A network that is down is a result, not an error: its rows are unanswered.
+        let _ = tokio::time::timeout(self.patience, client.height()).await;
+        if self.suite != Suite::CLASSICAL {
+            opening::open(&client, &self.accounts, self.suite, self.patience).await?;
+        }
+        let signing = Signing::new(self.accounts, self.suite, client.light().clone());
+        let run = run::Run::new(progress.clone(), self.keep_rows, signing.lead());
+        Ok(run.offer(&client, signing, rows, self.patience).await)
+    }
+}

@@ -1,0 +1,50 @@
+//! Opens test accounts of another suite, each funded by the classical one of its index.
+
+use std::time::Duration;
+
+use anyhow::bail;
+use keyturn_chain::{AccountId, Action, Amount, Order, Outcome, Reason, Reference};
+use keyturn_client::{Answer, Client};
+use keyturn_crypto::Suite;
+use rayon::prelude::*;
+
+use crate::failure::Result;
+use crate::test_accounts::TestAccounts;
+use crate::timeout::Timeout;
+
+/// Few enough that their keys fit in a block or two.
+const ACCOUNTS_AT_ONCE: u64 = 2000;
+
+pub(super) async fn open(
+    client: &Client,
+    accounts: &TestAccounts,
+    suite: Suite,
+    timeout: Duration,
+) -> Result<()> {
+    let (light, allocation) = (client.light(), client.light().genesis().accounts);
+    let amount = Amount(allocation.supply.0 / allocation.count.max(1) / 4);
+    for first in (0..accounts.count).step_by(ACCOUNTS_AT_ONCE as usize) {
+        let (network, last_valid) = (light.network(), light.last_valid(light.height()));
+        let sign = |index| {
+            let (funder, keys) =
+                (accounts.signer(index), accounts.signer_of_suite(index, suite).keys());
+            let (sender, reference) = (AccountId::of(&funder.keys()), Reference(rand::random()));
+            Order { sender, reference, last_valid, action: Action::Open { keys, amount } }
+                .sign(&network, &funder)
+        };
+        let indexes = first..accounts.count.min(first + ACCOUNTS_AT_ONCE);
+        let submit = |index| client.submit(sign(index), None);
+        for mut pending in indexes.into_par_iter().map(submit).collect::<Vec<_>>() {
+            let answer = async { Ok(pending.answer().await) };
+            match (Timeout { timeout }).wait_for("test accounts to open", answer).await? {
+                Answer::Committed(receipt) => match receipt.outcome {
+                    Outcome::Settled | Outcome::Rejected(Reason::AccountExists) => {}
+                    Outcome::Rejected(reason) => bail!("cannot open a test account: {reason}"),
+                },
+                Answer::Conflict(_) => bail!("cannot open a test account: its reference is taken"),
+                Answer::Refused(error) => return Err(error.into()),
+            }
+        }
+    }
+    Ok(())
+}

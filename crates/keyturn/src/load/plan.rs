@@ -1,0 +1,180 @@
+//! Which transfers a load run sends, and when.
+
+use std::collections::HashSet;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use keyturn_chain::Amount;
+use rand::distr::weighted::WeightedIndex;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use rand_distr::Zipf;
+
+use crate::failure::{BAD_INPUT, Result, failure};
+use crate::table;
+
+/// The most rows in a run. Each keeps its wait in memory.
+const MAX_ROWS: f64 = 1e9;
+const MAX_DUE_MS: f64 = 7.0 * 86_400_000.0;
+/// A prime above any number of accounts, so that multiplying by it permutes them.
+const SCATTER: u128 = (1 << 61) - 1;
+
+#[derive(Debug, Clone)]
+pub enum Plan {
+    /// Evenly spaced transfers, with skewed accounts and entry nodes.
+    Rate { rate: f64, seconds: f64, seed: u64 },
+    /// The rows of a CSV file.
+    Trace(PathBuf),
+}
+
+/// A payment between test accounts, by index.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Payment {
+    pub from: u64,
+    pub to: u64,
+    pub amount: Amount,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Planned {
+    pub row: u64,
+    pub due: Duration,
+    pub entry: Option<usize>,
+    pub payment: Payment,
+    /// If several rows send this signed transfer: the original one, which may be this row.
+    pub original: Option<u64>,
+}
+
+impl Planned {
+    pub fn is_original(&self) -> bool {
+        self.original.is_none_or(|original| original == self.row)
+    }
+}
+
+/// Rows in order of due time.
+pub(super) type Rows = Box<dyn Iterator<Item = Planned> + Send>;
+
+impl Plan {
+    pub(super) fn rows(&self, accounts: u64, nodes: usize) -> Result<Rows> {
+        match *self {
+            Self::Rate { rate, seconds, seed } => drawn(rate, seconds, seed, accounts, nodes),
+            Self::Trace(ref path) => Ok(Box::new(traced(path, accounts, nodes)?.into_iter())),
+        }
+    }
+}
+
+fn drawn(rate: f64, seconds: f64, seed: u64, accounts: u64, nodes: usize) -> Result<Rows> {
+    let count = (rate * seconds).round();
+    if !(rate > 0.0 && (1.0..=MAX_ROWS).contains(&count)) {
+        let message = "the rate times the seconds must be from 1 to 1,000,000,000 transfers";
+        return Err(failure(BAD_INPUT, message));
+    }
+    if accounts < 2 {
+        return Err(failure(BAD_INPUT, "a load needs at least two test accounts"));
+    }
+    let mut random = StdRng::seed_from_u64(seed);
+    let entries = WeightedIndex::new(entry_weights(nodes, &mut random))?;
+    let ranks = Zipf::new(accounts as f64, 1.0)?;
+    // Busy accounts that were neighbours in the state tree would flatter the ledger.
+    let account = move |rank: f64| ((rank as u128 - 1) * SCATTER % u128::from(accounts)) as u64;
+    Ok(Box::new((0..count as u64).map(move |row| {
+        let mut draws = std::iter::repeat_with(|| account(random.sample(ranks)));
+        let from = draws.next().expect("the draws never end");
+        let to = draws.find(|&to| to != from).expect("the draws never end");
+        let payment = Payment { from, to, amount: Amount(random.random_range(1..=10)) };
+        let due = Duration::from_secs_f64(row as f64 / rate);
+        Planned { row, due, entry: Some(random.sample(&entries)), payment, original: None }
+    })))
+}
+
+/// Shares fall with the square root of the rank, and the busiest node takes at least a fifth.
+fn entry_weights(nodes: usize, random: &mut StdRng) -> Vec<f64> {
+    let mut weights: Vec<_> = (1..=nodes).map(|rank| (rank as f64).sqrt().recip()).collect();
+    weights[0] = weights[0].max(weights[1..].iter().sum::<f64>() / 4.0);
+    weights.shuffle(random);
+    weights
+}
+
+fn traced(path: &Path, accounts: u64, nodes: usize) -> Result<Vec<Planned>> {
+    let mut rows: Vec<Planned> = Vec::new();
+    table::read(path, &["at_ms", "from", "to", "amount", "entry"], |line| {
+        let below = |column: &str, value: u64, limit: u64, things: &str| {
+            let cause =
+                format!("{column} is {value}, but there are {limit} {things}, counted from 0");
+            if value < limit { Ok(value) } else { Err(line.error(cause)) }
+        };
+        let at_ms: f64 = line.get("at_ms")?;
+        if !(0.0..=MAX_DUE_MS).contains(&at_ms) {
+            return Err(line.error("at_ms must be from 0 to a week"));
+        }
+        let entry = line.optional("entry")?.map(|n| below("entry", n, nodes as u64, "validators"));
+        let row = rows.len() as u64;
+        let (payment, original) = if let Some(earlier) = line.optional("resend_of")? {
+            let earlier = rows[below("resend_of", earlier, row, "data rows above it")? as usize];
+            (earlier.payment, Some(earlier.original.unwrap_or(earlier.row)))
+        } else {
+            let account = |column| below(column, line.get(column)?, accounts, "test accounts");
+            (
+                Payment { from: account("from")?, to: account("to")?, amount: line.get("amount")? },
+                None,
+            )
+        };
+        let (due, entry) = (Duration::from_micros((at_ms * 1e3) as u64), entry.transpose()?);
+        rows.push(Planned { row, due, entry: entry.map(|n| n as usize), payment, original });
+        Ok(())
+    })?;
+    if rows.is_empty() {
+        return Err(failure(BAD_INPUT, format_args!("{} has no data rows", path.display())));
+    }
+    for original in rows.iter().filter_map(|row| row.original).collect::<HashSet<_>>() {
+        rows[original as usize].original = Some(original);
+    }
+    rows.sort_by_key(|row| row.due);
+    Ok(rows)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn drawn_rows_are_skewed_as_documented() {
+        let rows: Vec<_> = drawn(1000.0, 100.0, 7, 1_000_000, 150).unwrap().collect();
+        let share = |count: usize| count as f64 / rows.len() as f64;
+        let through = |node| rows.iter().filter(|row| row.entry == Some(node)).count();
+        let busiest_entry = share((0..150).map(through).max().unwrap());
+        let first_account = share(rows.iter().filter(|row| row.payment.from == 0).count());
+        assert_eq!(rows.len(), 100_000);
+        assert!((0.19..0.21).contains(&busiest_entry), "{busiest_entry}");
+        // One over the millionth harmonic number.
+        assert!((first_account - 0.0695).abs() < 0.005, "{first_account}");
+        assert!(rows.iter().all(|row| row.payment.from != row.payment.to));
+    }
+
+    fn trace(rows: &str) -> Result<Vec<Planned>> {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, format!("at_ms,from,to,amount,entry,resend_of\n{rows}")).unwrap();
+        traced(file.path(), 10, 4)
+    }
+
+    #[test]
+    fn a_resend_of_a_resend_names_the_original() {
+        let rows = trace("5,1,2,3,0,\n0,1,2,3,0,\n7,1,2,3,1,0\n9,,,,2,2\n").unwrap();
+        let links: Vec<_> = rows.iter().map(|row| (row.row, row.original)).collect();
+        assert_eq!(links, [(1, None), (0, Some(0)), (2, Some(0)), (3, Some(0))]);
+    }
+
+    #[test]
+    fn a_row_outside_the_network_is_refused() {
+        for (row, cause) in [
+            ("0,10,2,3,0,", "from is 10, but there are 10 test accounts"),
+            ("0,1,2,3,4,", "entry is 4, but there are 4 validators"),
+            ("0,1,2,3,0,0", "resend_of is 0, but there are 0 data rows above it"),
+            ("NaN,1,2,3,0,", "at_ms must be"),
+        ] {
+            let message = format!("{:#}", trace(row).unwrap_err());
+            assert!(message.contains(cause), "{message}");
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! What a load run records, and the figures that follow from it.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use keyturn_chain::{AccountId, Amount, Height, TransferId};
+use serde::{Deserialize, Serialize};
+
+const WINDOW_MS: f64 = 10_000.0;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Fate {
+    Settled,
+    Rejected,
+    /// No receipt came, and "busy" was the only answer.
+    Busy,
+    Unanswered,
+}
+
+/// One line of the history. Times are milliseconds since the run began.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Row {
+    pub row: u64,
+    pub id: TransferId,
+    pub from: AccountId,
+    pub to: AccountId,
+    pub amount: Amount,
+    pub due_ms: f64,
+    /// When the receipt was verified.
+    pub done_ms: Option<f64>,
+    pub outcome: Fate,
+    pub height: Option<Height>,
+}
+
+/// A run's figures. A wait of `None` is endless.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Summary {
+    pub offered: u64,
+    pub settled: u64,
+    pub rejected: u64,
+    pub busy: u64,
+    pub unanswered: u64,
+    pub p50_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
+    pub max_ms: Option<f64>,
+    pub worst_10s_p99_ms: Option<f64>,
+    pub max_commit_gap_ms: Option<f64>,
+    /// How often failover sent a transfer again.
+    pub resent: u64,
+    /// Receipts and certificates that failed verification.
+    pub bad_receipts: u64,
+    /// The longest that a transfer left after it was due: this tool's own share of the waits.
+    pub max_send_lag_ms: f64,
+    /// When the run began, in milliseconds since 1970, to line up several runs.
+    pub started_ms: u64,
+}
+
+/// Counts rows as they end.
+#[derive(Debug, Default)]
+pub(super) struct Tally {
+    pub summary: Summary,
+    /// The waits by window of due time. An endless one is infinite.
+    windows: BTreeMap<u64, Vec<f64>>,
+    /// The waits that ended since they were last taken.
+    pub recent: Vec<f64>,
+}
+
+impl Tally {
+    pub fn add(&mut self, row: &Row) {
+        *match row.outcome {
+            Fate::Settled => &mut self.summary.settled,
+            Fate::Rejected => &mut self.summary.rejected,
+            Fate::Busy => &mut self.summary.busy,
+            Fate::Unanswered => &mut self.summary.unanswered,
+        } += 1;
+        let wait = row.done_ms.map_or(f64::INFINITY, |done| done - row.due_ms);
+        self.windows.entry((row.due_ms / WINDOW_MS) as u64).or_default().push(wait);
+        self.recent.push(wait);
+    }
+
+    /// The counts so far, with the percentiles of all waits.
+    pub fn summarize(&mut self) -> Summary {
+        let windows = self.windows.values_mut().map(|waits| nearest_rank(waits, 99));
+        let worst =
+            windows.collect::<Option<Vec<_>>>().and_then(|each| each.into_iter().reduce(f64::max));
+        let mut waits: Vec<_> = self.windows.values().flatten().copied().collect();
+        Summary {
+            p50_ms: nearest_rank(&mut waits, 50),
+            p99_ms: nearest_rank(&mut waits, 99),
+            max_ms: nearest_rank(&mut waits, 100),
+            worst_10s_p99_ms: worst,
+            ..self.summary.clone()
+        }
+    }
+}
+
+/// The percentile of `waits` to the microsecond, or `None` if it is infinite or there are none.
+pub fn nearest_rank(waits: &mut [f64], percent: usize) -> Option<f64> {
+    let index = (waits.len() * percent).div_ceil(100).checked_sub(1)?;
+    let wait = *waits.select_nth_unstable_by(index, f64::total_cmp).1;
+    wait.is_finite().then(|| (wait * 1e3).round() / 1e3)
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { offered, settled, rejected, busy, unanswered, resent, .. } = self;
+        let show =
+            |wait: Option<f64>| wait.map_or("endless".to_owned(), |ms| format!("{ms:.0} ms"));
+        let [p50, p99, max, worst, gap] =
+            [self.p50_ms, self.p99_ms, self.max_ms, self.worst_10s_p99_ms, self.max_commit_gap_ms]
+                .map(show);
+        write!(f, "{offered} offered: {settled} settled, {rejected} rejected, ")?;
+        writeln!(f, "{busy} busy, {unanswered} unanswered; {resent} resends")?;
+        writeln!(f, "wait: p50 {p50}, p99 {p99}, longest {max}; worst ten-second p99 {worst}")?;
+        write!(f, "longest gap between commits: {gap}")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn summary(rows: impl Iterator<Item = (f64, Option<f64>)>) -> Summary {
+        let mut tally = Tally::default();
+        for (due_ms, wait) in rows {
+            let (id, from, to, amount) = Default::default();
+            let outcome = if wait.is_some() { Fate::Settled } else { Fate::Unanswered };
+            let done_ms = wait.map(|wait| due_ms + wait);
+            tally.add(&Row {
+                row: 0,
+                id,
+                from,
+                to,
+                amount,
+                due_ms,
+                done_ms,
+                outcome,
+                height: None,
+            });
+        }
+        tally.summarize()
+    }
+
+    #[test]
+    fn percentiles_are_by_nearest_rank_and_windows_by_due_time() {
+        let summary = summary((0..200).map(|n| (f64::from(n) * 100.0, Some(f64::from(n + 1)))));
+        let Summary { p50_ms, p99_ms, max_ms, worst_10s_p99_ms, .. } = summary;
+        assert_eq!(
+            [p50_ms, p99_ms, max_ms, worst_10s_p99_ms],
+            [100.0, 198.0, 200.0, 199.0].map(Some)
+        );
+    }
+
+    #[test]
+    fn a_row_with_no_receipt_is_an_endless_wait() {
+        let summary = summary((0..200).map(|n| (f64::from(n) * 100.0, (n > 1).then_some(5.0))));
+        assert_eq!((summary.settled, summary.unanswered), (198, 2));
+        assert_eq!(
+            [summary.p99_ms, summary.max_ms, summary.worst_10s_p99_ms],
+            [Some(5.0), None, None]
+        );
+    }
+}

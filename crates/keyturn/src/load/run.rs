@@ -1,0 +1,168 @@
+//! Sends signed rows on time, and records how each ends.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use keyturn_chain::{Height, Order, Outcome as Verdict};
+use keyturn_client::{Answer, Client, Pending};
+use tokio::sync::{mpsc, watch};
+use tokio::time::{sleep_until, timeout_at};
+
+use super::plan::{Planned, Rows};
+use super::signing::{Chunk, Signing};
+use super::{Fate, Outcome, Progress, Row, Summary};
+
+/// Signed chunks that may wait for their time. The lead holds fewer.
+const MAX_CHUNKS: usize = 64;
+
+pub(super) struct Run {
+    progress: Progress,
+    keep_rows: bool,
+    start: Instant,
+}
+
+impl Run {
+    /// A run whose first row is due after `lead`.
+    pub fn new(progress: Progress, keep_rows: bool, lead: Duration) -> Arc<Self> {
+        let start = *progress.0.start.get_or_init(|| Instant::now() + lead);
+        let since_1970 = (SystemTime::now() + lead).duration_since(SystemTime::UNIX_EPOCH);
+        progress.0.log.lock().tally.summary.started_ms =
+            since_1970.unwrap_or_default().as_millis() as u64;
+        Arc::new(Self { progress, keep_rows, start })
+    }
+
+    pub async fn offer(
+        self: Arc<Self>,
+        client: &Client,
+        signing: Signing,
+        rows: Rows,
+        patience: Duration,
+    ) -> Outcome {
+        let (sender, chunks) = mpsc::channel(MAX_CHUNKS);
+        let start = self.start;
+        std::thread::spawn(move || signing.run(rows, start, sender));
+        // Each open row holds a receiver, so the channel closes when the last row ends.
+        let give_up = watch::Sender::new(());
+        let work = async {
+            let mut last_due = Duration::ZERO;
+            tokio::select! {
+                () = self.send_on_time(client, chunks, &give_up, &mut last_due) => {}
+                () = self.progress.stopped() => {}
+            }
+            if timeout_at((start + last_due + patience).into(), give_up.closed()).await.is_err() {
+                give_up.send_replace(());
+                give_up.closed().await;
+            }
+        };
+        tokio::select! {
+            () = work => {}
+            () = self.record_commits(client.light().heights()) => {}
+        }
+        self.outcome(client)
+    }
+
+    async fn send_on_time(
+        self: &Arc<Self>,
+        client: &Client,
+        mut chunks: mpsc::Receiver<Chunk>,
+        give_up: &watch::Sender<()>,
+        last_due: &mut Duration,
+    ) {
+        while let Some(chunk) = chunks.recv().await {
+            for (planned, transfer) in chunk {
+                let due = self.start + planned.due;
+                if Instant::now() < due {
+                    sleep_until(due.into()).await;
+                }
+                *last_due = planned.due;
+                let order = transfer.order.clone();
+                let pending = client.submit(transfer, planned.entry);
+                {
+                    let summary = &mut self.progress.0.log.lock().tally.summary;
+                    summary.offered += u64::from(planned.is_original());
+                    summary.max_send_lag_ms = summary.max_send_lag_ms.max(millis(due.elapsed()));
+                }
+                tokio::spawn(self.clone().await_row(planned, order, pending, give_up.subscribe()));
+            }
+        }
+    }
+
+    async fn await_row(
+        self: Arc<Self>,
+        planned: Planned,
+        order: Order,
+        mut pending: Pending,
+        mut give_up: watch::Receiver<()>,
+    ) {
+        let answer = tokio::select! {
+            biased;
+            answer = pending.answer() => Some(answer),
+            _ = give_up.changed() => None,
+        };
+        let (done_ms, id, (_, to, amount)) =
+            (millis(self.start.elapsed()), order.id(), order.effect());
+        let mut log = self.progress.0.log.lock();
+        let (outcome, height) = match answer {
+            Some(Answer::Committed(receipt)) => {
+                let settled = receipt.outcome == Verdict::Settled;
+                (if settled { Fate::Settled } else { Fate::Rejected }, Some(receipt.header.height))
+            }
+            Some(Answer::Conflict(_)) => {
+                log.note_bad(format_args!("another payment holds the fresh reference of {id}"));
+                (Fate::Unanswered, None)
+            }
+            Some(Answer::Refused(error)) => {
+                log.first_refusal.get_or_insert_with(|| error.to_string());
+                (Fate::Unanswered, None)
+            }
+            None => (if pending.only_busy() { Fate::Busy } else { Fate::Unanswered }, None),
+        };
+        if let Some((original, height)) = planned.original.zip(height)
+            && log.shared.insert(original, height).is_some_and(|other| other != height)
+        {
+            log.note_bad(format_args!("{id} has receipts from two blocks"));
+        }
+        if planned.is_original() {
+            let (due_ms, done_ms) = (millis(planned.due), height.map(|_| done_ms));
+            let (row, from) = (planned.row, order.sender);
+            let row = Row { row, id, from, to, amount, due_ms, done_ms, outcome, height };
+            log.tally.add(&row);
+            log.rows.extend(self.keep_rows.then_some(row));
+        }
+    }
+
+    async fn record_commits(&self, mut heights: watch::Receiver<Height>) {
+        let mut known = Height::GENESIS;
+        while let Ok(height) = heights.wait_for(|&height| height > known).await.map(|h| *h) {
+            known = height;
+            self.progress.0.log.lock().commits.push((height, millis(self.start.elapsed())));
+        }
+    }
+
+    fn outcome(&self, client: &Client) -> Outcome {
+        let (statistics, mut log) = (client.statistics(), self.progress.0.log.lock());
+        // The time since the last commit counts too, or a halt at the end would not show.
+        let times = log.commits.iter().map(|&(_, at)| at).chain([millis(self.start.elapsed())]);
+        let times: Vec<_> = times.collect();
+        let gaps = times.windows(2).map(|pair| ((pair[1] - pair[0]) * 1e3).round() / 1e3);
+        let summary = Summary {
+            max_commit_gap_ms: gaps.reduce(f64::max),
+            resent: statistics.resent,
+            bad_receipts: log.tally.summary.bad_receipts + statistics.lies,
+            ..log.tally.summarize()
+        };
+        log.rows.sort_unstable_by_key(|row| row.row);
+        let outage = client.outage().filter(|_| summary.unanswered > 0);
+        Outcome {
+            summary,
+            rows: std::mem::take(&mut log.rows),
+            commits: log.commits.clone(),
+            first_bad: log.first_bad.take().or(statistics.first_lie.map(|lie| lie.to_string())),
+            warning: log.first_refusal.take().or(outage.map(|error| error.to_string())),
+        }
+    }
+}
+
+fn millis(time: Duration) -> f64 {
+    time.as_micros() as f64 / 1e3
+}
