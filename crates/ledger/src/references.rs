@@ -108,6 +108,10 @@ impl References {
         self.span
     }
 
+    pub fn count(&self) -> u32 {
+        self.runs.front().map_or(0, |(first, _)| self.next_serial.wrapping_sub(*first))
+    }
+
     pub fn runs(&self) -> impl Iterator<Item = &Run> {
         self.runs.iter().map(|(_, run)| run)
     }

@@ -5,7 +5,7 @@ use keyturn_chain::{FORMAT_VERSION, encode};
 use super::Manifest;
 use crate::State;
 use crate::accounts::Pages;
-use crate::references::Run;
+use crate::references::{Held, Run};
 
 /// A state as it was at one height. It shares its memory with the live state, which copies each page
 /// that it changes meanwhile, so turn it into chunks soon.
@@ -17,6 +17,13 @@ pub struct Frozen {
 }
 
 impl State {
+    /// About how long its snapshot is, if the accounts have Ed25519 keys.
+    pub fn approximate_bytes(&self) -> u64 {
+        const ACCOUNT_BYTES: u64 = 121;
+        let references = u64::from(self.references.count()) * size_of::<Held>() as u64;
+        u64::from(self.accounts.records.len()) * ACCOUNT_BYTES + references
+    }
+
     /// Copies no account and no reference.
     pub fn freeze(&self) -> Frozen {
         let (accounts, count) = (&self.accounts, self.accounts.records.len());
@@ -40,6 +47,11 @@ impl State {
 impl Frozen {
     pub fn manifest(&self) -> Manifest {
         self.manifest.clone()
+    }
+
+    /// The snapshot as it is stored and sent: the manifest, and then the chunks.
+    pub fn into_parts(self) -> impl Iterator<Item = Vec<u8>> + Send {
+        std::iter::once(encode(&self.manifest)).chain(self.into_chunks())
     }
 
     /// The chunks in order, each of about 1 MiB at most. Each is encoded when it is asked for.

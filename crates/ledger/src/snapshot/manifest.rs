@@ -4,13 +4,13 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{
-    FORMAT_VERSION, Genesis, Header, Height, Rejection, StateSummary, Tree, merkle,
+    FORMAT_VERSION, Genesis, Header, Height, Rejection, StateSummary, Tree, decode, merkle,
 };
 use keyturn_crypto::Hash;
 
 use super::SnapshotError;
 use crate::Governance;
-use crate::accounts::{KeyWidths, STRETCH_ACCOUNTS, Subtree, allocation_root};
+use crate::accounts::{KeyWidths, Record, STRETCH_ACCOUNTS, Subtree, allocation_root};
 use crate::clock::Clock;
 use crate::references::{MAX_RUN, RunDigest, Span};
 
@@ -60,11 +60,7 @@ impl Manifest {
     }
 
     /// Checks it against the state that `header` commits to, or with none against that of genesis.
-    pub(super) fn check(
-        &self,
-        genesis: &Genesis,
-        header: Option<&Header>,
-    ) -> Result<(), SnapshotError> {
+    pub fn check(&self, genesis: &Genesis, header: Option<&Header>) -> Result<(), SnapshotError> {
         if self.format != FORMAT_VERSION {
             return Err(Rejection::UnknownFormat(self.format).into());
         }
@@ -74,6 +70,13 @@ impl Manifest {
             None => is_of_genesis(&summary, genesis),
         };
         if is_right { Ok(()) } else { Err(SnapshotError::Manifest) }
+    }
+
+    /// Checks a chunk of accounts, for a caller that only passes it on.
+    pub fn check_accounts(&self, index: u32, chunk: &[u8]) -> Result<(), SnapshotError> {
+        let root = self.subtrees.get(index as usize).ok_or(SnapshotError::NoSuchChunk(index))?;
+        let is_right = Tree::of(&decode::<Vec<Record>>(chunk)?).root == *root;
+        if is_right { Ok(()) } else { Err(SnapshotError::Chunk(index)) }
     }
 
     fn summary(&self) -> Option<StateSummary> {

@@ -1,1 +1,199 @@
 //! Owns the ledger and the chain: executes proposals, commits blocks and catches up.
+//!
+//! Consensus waits for its answers, so it does all else in slices: each call to [`Keeper::handle`]
+//! takes the inputs first, and then does one slice of screening or sync.
+
+mod books;
+mod chain;
+mod executor;
+mod interface;
+mod snapshots;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+pub(crate) use books::Books;
+pub(crate) use chain::Chain;
+use executor::Executor;
+pub(crate) use interface::Failure;
+pub use interface::{Applied, Committed, Input, Now, Output, Settings, Shared, Stop};
+use keyturn_chain::{Certificate, Genesis, Height, Verified};
+use keyturn_crypto::ProtocolVersion;
+use keyturn_ledger::{Batch, Bundle, Mismatch, Reporter};
+pub(crate) use snapshots::BLOCK_WORK;
+pub use snapshots::Job;
+
+use crate::storage::ChainWriter;
+use crate::sync::Client;
+use crate::{Block, Done, Task, Tip};
+
+pub struct Keeper {
+    settings: Settings,
+    chain: Chain,
+    books: Books,
+    executor: Executor,
+    client: Client,
+    reporter: Reporter,
+    is_loaded: bool,
+    /// The tip that the replica was last told of.
+    announced: Option<Height>,
+    /// The unknown version, and its height, that the operator was last warned of.
+    warned: Option<(ProtocolVersion, Height)>,
+}
+
+impl Keeper {
+    /// Opens the chain. The state is loaded by the first call to [`Self::handle`].
+    pub fn new(
+        genesis: &Genesis,
+        settings: Settings,
+        storage: impl ChainWriter + Send + 'static,
+    ) -> Result<Self, Stop> {
+        let chain = Chain::open(genesis, Box::new(storage), settings.newest_version)?;
+        Ok(Self {
+            books: Books::new(genesis, &chain, settings.snapshot_work),
+            executor: Executor::new(genesis),
+            client: Client::new(genesis, &settings),
+            reporter: Reporter::default(),
+            is_loaded: false,
+            announced: None,
+            warned: None,
+            chain,
+            settings,
+        })
+    }
+
+    /// The state, for other threads to read.
+    pub fn ledger(&self) -> Shared {
+        self.books.shared().clone()
+    }
+
+    /// When [`Self::handle`] is next due, if no input comes first. It may be in the past.
+    pub fn wake_at(&self) -> Duration {
+        let is_busy = !self.is_loaded || self.executor.has_work();
+        if is_busy { Duration::ZERO } else { self.client.wake_at() }
+    }
+
+    /// Takes all inputs that have queued up, and calls `out` with each result as soon as it exists.
+    pub fn handle(
+        &mut self,
+        now: Now,
+        inputs: Vec<Input>,
+        out: &mut dyn FnMut(Output),
+    ) -> Result<(), Stop> {
+        if !std::mem::replace(&mut self.is_loaded, true) {
+            self.books.load(&mut self.chain)?;
+        }
+        self.client.begin(now);
+        let mut responses = Vec::new();
+        for input in inputs {
+            match input {
+                Input::Task(task) => self.perform(now, task, out)?,
+                Input::Response(peer, response) => responses.push((peer, response)),
+                Input::Keys(keyring) => self.settings.keyring = keyring,
+            }
+        }
+        for (peer, response) in responses {
+            self.client.on_response(&mut self.chain, &self.books, peer, response)?;
+        }
+        self.client.step(&mut self.chain, &mut self.books, out)?;
+        self.announce(&[], out)?;
+        if let Some(state) = self.books.state().filter(|_| self.executor.has_work()) {
+            self.executor.screen_some(&state);
+        }
+        Ok(())
+    }
+
+    fn perform(&mut self, now: Now, task: Task, out: &mut dyn FnMut(Output)) -> Result<(), Stop> {
+        match task {
+            Task::Screen(batch) if self.books.height().is_some() => self.executor.hint(batch),
+            Task::Screen(_) => {}
+            Task::Vet(bundle) => {
+                let vetted = self.books.state().map(|state| executor::vet(&state, bundle));
+                if let Some(bundle) = vetted.filter(|bundle| *bundle != Bundle::default()) {
+                    out(Output::Done(Done::Vetted(bundle)));
+                }
+            }
+            Task::Build { height, round, batches } => {
+                if let Some((state, cursor)) = self.books.open(height) {
+                    let block = self.executor.build((&state, cursor), round, now.wall_ms, &batches);
+                    out(Output::Done(Done::Built(Arc::new(block))));
+                }
+            }
+            Task::Execute { block, batches } => {
+                let height = block.header.height;
+                if let Some((state, cursor)) = self.books.open(height) {
+                    let valid = self.executor.execute((&state, cursor), &block, &batches);
+                    out(Output::Done(Done::Executed { height, block: block.header.hash(), valid }));
+                }
+            }
+            Task::Commit { block, batches, certificate } => {
+                self.commit(&block, &batches, certificate)?;
+                self.announce(&block.batches, out)?;
+            }
+            Task::PeerAt(peer, height) => self.client.peer_at(peer, height),
+            Task::PeerGone(peer) => self.client.peer_gone(peer),
+        }
+        Ok(())
+    }
+
+    fn commit(
+        &mut self,
+        block: &Block,
+        batches: &[Arc<Batch>],
+        certificate: Arc<Verified<Certificate>>,
+    ) -> Result<(), Stop> {
+        let (header, height) = (&block.header, block.header.height);
+        let Some((state, cursor)) = self.books.open(height) else { return Ok(()) };
+        let execution = self.executor.take((&state, cursor), block, batches);
+        let execution = execution.ok_or(Stop::Diverged(height, Mismatch::Header("hash")))?;
+        drop(state);
+        let stored = self.chain.commit(header, &certificate, execution.next_committee());
+        if let Some(conflict) = Failure::lie(stored)? {
+            return Err(Stop::Conflict(height, conflict.to_string()));
+        }
+        self.books.commit(&mut self.chain, header.clone(), execution, Some(certificate)).map(drop)
+    }
+
+    /// Tells of a new tip, once it is durable. `named` are the batches that it has used up.
+    fn announce(
+        &mut self,
+        named: &[crate::BatchRef],
+        out: &mut dyn FnMut(Output),
+    ) -> Result<(), Stop> {
+        // A start announces nothing until it has replayed what it has on disk.
+        let is_starting = self.announced.is_none() && self.books.next_stored().is_some();
+        if self.books.height() == self.announced || is_starting {
+            return Ok(());
+        }
+        self.announced = self.books.height();
+        self.books.settle(&mut self.chain, out)?;
+        if let Some(Applied { state, height, hash, schedule, .. }) = &*self.ledger().read() {
+            let (height, hash, schedule) = (*height, *hash, schedule.clone());
+            let tip = Tip { height, hash, schedule, leaders: state.leaders() };
+            out(Output::Done(Done::Advanced(Arc::new(tip))));
+            self.executor.advance(height, named);
+            if height == self.chain.height() {
+                self.look_ahead(state.governance(), out);
+            }
+        }
+        self.books.snapshots.next_job(&mut self.chain)?.map(Output::Job).into_iter().for_each(out);
+        Ok(())
+    }
+
+    /// Reports ready for a coming change, or warns that this build cannot run it.
+    fn look_ahead(&mut self, governance: &keyturn_ledger::Governance, out: &mut dyn FnMut(Output)) {
+        let Settings { validator, keyring, newest_version, .. } = &self.settings;
+        let unknown = governance.proposed_version().filter(|(version, _)| version > newest_version);
+        if let Some((version, height)) = unknown.filter(|_| unknown != self.warned) {
+            tracing::warn!(
+                "protocol version {version} is proposed for height {height}, and this build knows \
+                 only up to {newest_version}: upgrade the node, or it stops there"
+            );
+        }
+        self.warned = unknown;
+        let report = |id| self.reporter.report(governance, id, keyring, *newest_version);
+        if let Some(control) = validator.and_then(report) {
+            out(Output::Done(Done::Offer(control)));
+        }
+    }
+}

@@ -1,13 +1,17 @@
 //! Fetches history from peers, and serves it to them.
+//!
+//! The client believes only evidence. A peer's claims decide whom it asks, and never what it waits
+//! for: whatever is overdue is asked of someone else.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+mod backfill;
+mod bodies;
+mod client;
+mod headers;
+mod peers;
+mod server;
+mod snapshot;
+mod wire;
 
-#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
-pub enum Request {
-    Status,
-}
-
-#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
-pub enum Response {
-    Unavailable,
-}
+pub(crate) use client::Client;
+pub use server::serve;
+pub use wire::{Ask, Holdings, Piece, Reply, Request, Response, Stretch};

@@ -1,0 +1,157 @@
+//! Screens batches and executes proposals, each only once.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use keyturn_chain::control::Ruling;
+use keyturn_chain::{EpochCursor, Genesis, Header, Height, Round};
+use keyturn_crypto::Hash;
+use keyturn_ledger::{Admission, Batch, Bundle, Execution, Screened, State};
+
+use crate::{BatchRef, Block};
+
+/// The batches that are remembered, in blocks' worth of bytes, and in number.
+const MAX_BLOCKS_OF_BATCHES: u64 = 2;
+const MAX_BATCHES: usize = 16_384;
+/// A batch that no block has named this many heights after its own probably never will be.
+const BATCH_LIFE_BLOCKS: u64 = 4;
+/// How long a proposal may have to wait behind screening, in transfers.
+const SCREEN_SLICE: usize = 512;
+/// Rounds of one height seldom have more different blocks.
+const MAX_EXECUTIONS: usize = 3;
+
+pub(super) struct Executor {
+    max_bytes: u64,
+    /// Of all batches in `screened` and `waiting`.
+    bytes: u64,
+    screened: BTreeMap<Hash, Screened>,
+    waiting: BTreeMap<Hash, Arc<Batch>>,
+    /// Of the open height, by block hash.
+    executions: VecDeque<(Hash, Execution)>,
+}
+
+impl Executor {
+    pub fn new(genesis: &Genesis) -> Self {
+        Self {
+            max_bytes: MAX_BLOCKS_OF_BATCHES * u64::from(genesis.max_block_bytes),
+            bytes: 0,
+            screened: BTreeMap::new(),
+            waiting: BTreeMap::new(),
+            executions: VecDeque::new(),
+        }
+    }
+
+    /// Queues a batch for [`Self::screen_some`], if there is room.
+    pub fn hint(&mut self, batch: Arc<Batch>) {
+        let (hash, bytes) = (batch.hash(), self.bytes + u64::from(batch.bytes()));
+        let is_new = !self.screened.contains_key(&hash) && !self.waiting.contains_key(&hash);
+        let fits =
+            bytes <= self.max_bytes && self.screened.len() + self.waiting.len() < MAX_BATCHES;
+        if is_new && fits && !batch.transfers.is_empty() {
+            self.bytes = bytes;
+            self.waiting.insert(hash, batch);
+        }
+    }
+
+    pub fn has_work(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    pub fn screen_some(&mut self, state: &State) {
+        let (mut batches, mut transfers) = (Vec::new(), 0);
+        while transfers < SCREEN_SLICE
+            && let Some((_, batch)) = self.waiting.pop_first()
+        {
+            transfers += batch.transfers.len();
+            batches.push(batch);
+        }
+        let screened = state.screen(&batches).into_iter();
+        self.screened.extend(screened.map(|screened| (screened.batch().hash(), screened)));
+    }
+
+    pub fn build(
+        &mut self,
+        (state, cursor): (&State, &EpochCursor),
+        round: Round,
+        clock_ms: u64,
+        batches: &[Arc<Batch>],
+    ) -> Block {
+        let execution = self.run(state, round, clock_ms, batches);
+        let (header, contents) = (execution.header(cursor), execution.contents);
+        self.keep(&header, execution);
+        Block { header, contents, batches: BatchRef::list(batches) }
+    }
+
+    /// Whether `batches` give exactly the block's header.
+    pub fn execute(
+        &mut self,
+        open: (&State, &EpochCursor),
+        block: &Block,
+        batches: &[Arc<Batch>],
+    ) -> bool {
+        self.take(open, block, batches).map(|done| self.keep(&block.header, done)).is_some()
+    }
+
+    /// The block's execution, if it gives exactly its header.
+    pub fn take(
+        &mut self,
+        (state, cursor): (&State, &EpochCursor),
+        block: &Block,
+        batches: &[Arc<Batch>],
+    ) -> Option<Execution> {
+        let hash = block.header.hash();
+        if let Some(kept) = self.executions.iter().position(|(block, _)| *block == hash) {
+            return self.executions.remove(kept).map(|(_, execution)| execution);
+        }
+        let execution = self.run(state, block.header.round, block.contents.clock_ms, batches);
+        (execution.header(cursor) == block.header).then_some(execution)
+    }
+
+    fn run(&mut self, state: &State, round: Round, clock_ms: u64, all: &[Arc<Batch>]) -> Execution {
+        let is_unscreened = |batch: &&Arc<Batch>| !self.screened.contains_key(&batch.hash());
+        let late: Vec<_> = all.iter().filter(is_unscreened).cloned().collect();
+        late.iter().for_each(|batch| self.hint(batch.clone()));
+        let mut fresh = state.screen(&late).into_iter();
+        let screened = |batch: &Arc<Batch>| match self.screened.get(&batch.hash()) {
+            Some(screened) => screened.clone(),
+            None => fresh.next().expect("each late batch was screened"),
+        };
+        let screened: Vec<_> = all.iter().map(screened).collect();
+        for batch in &screened {
+            if let Some((hash, _)) = self.waiting.remove_entry(&batch.batch().hash()) {
+                self.screened.insert(hash, batch.clone());
+            }
+        }
+        state.execute(round, clock_ms, BatchRef::hash_all(&BatchRef::list(all)), &screened)
+    }
+
+    fn keep(&mut self, header: &Header, execution: Execution) {
+        self.executions.truncate(MAX_EXECUTIONS - 1);
+        self.executions.push_front((header.hash(), execution));
+    }
+
+    /// Forgets what is of no use once `height` has committed, with the batches `named` in it.
+    pub fn advance(&mut self, height: Height, named: &[BatchRef]) {
+        self.executions.clear();
+        for batch in named {
+            self.screened.remove(&batch.hash);
+            self.waiting.remove(&batch.hash);
+        }
+        let is_live = |batch: &Batch| batch.height().0.abs_diff(height.0) < BATCH_LIFE_BLOCKS;
+        self.screened.retain(|_, screened| is_live(screened.batch()));
+        self.waiting.retain(|_, batch| is_live(batch));
+        let batches = self.screened.values().map(Screened::batch).chain(self.waiting.values());
+        self.bytes = batches.map(|batch| u64::from(batch.bytes())).sum();
+    }
+}
+
+/// Drops from `bundle` all that the open height would drop or refuse.
+pub(super) fn vet(state: &State, mut bundle: Bundle) -> Bundle {
+    let mut admissions = state.admit_many(&bundle.transfers).verify(&bundle.transfers).into_iter();
+    bundle.transfers.retain(|_| admissions.next() == Some(Admission::Fit));
+    let governance = state.governance();
+    bundle.controls.retain(|control| {
+        matches!(governance.dry_run(control), Ok(Ruling::Applied | Ruling::Unchanged))
+    });
+    bundle
+}

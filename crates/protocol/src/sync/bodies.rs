@@ -1,0 +1,157 @@
+//! Fetches the bodies of stored headers, and holds them until their turn comes.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use keyturn_chain::{Certificate, Genesis, Height, Rejection};
+
+use super::peers::{Peers, Worth};
+use super::wire::{MAX_ITEMS, PIECE_BYTES};
+use super::{Ask, Piece};
+use crate::Peer;
+
+/// Small requests spread over more peers, whose links each start slowly.
+const REQUEST_BYTES: usize = 512 << 10;
+/// While this much waits, only the body that is needed next is asked for.
+const MAX_WAITING_BYTES: usize = 32 << 20;
+/// How far beyond the body that is needed next others are asked for.
+const MAX_AHEAD: usize = 1024;
+
+/// A whole body as a peer sent it. Nothing about it is verified.
+#[derive(Debug)]
+pub(super) struct Fetched {
+    pub peer: Peer,
+    pub bytes: Vec<u8>,
+    pub certificate: Option<Certificate>,
+}
+
+#[derive(Debug)]
+pub(super) struct Bodies {
+    certificates: bool,
+    max_body_bytes: usize,
+    usual_bytes: usize,
+    whole: BTreeMap<Height, Fetched>,
+    /// Pieces cannot be checked one by one, so a body comes from one peer, who can be blamed.
+    begun: BTreeMap<(Height, Peer), Vec<u8>>,
+}
+
+impl Bodies {
+    pub fn new(genesis: &Genesis, certificates: bool) -> Self {
+        Self {
+            certificates,
+            // A transfer's outcome and two postings are never twice as long as the transfer.
+            max_body_bytes: 3 * genesis.max_block_bytes as usize,
+            usual_bytes: REQUEST_BYTES / 2,
+            whole: BTreeMap::new(),
+            begun: BTreeMap::new(),
+        }
+    }
+
+    /// The size of recently fetched bodies.
+    pub fn usual_bytes(&self) -> usize {
+        self.usual_bytes
+    }
+
+    /// Asks for `heights`, which are next to each other and in the order in which they are needed,
+    /// until `window` requests are pending.
+    pub fn plan(&self, peers: &mut Peers, heights: impl Iterator<Item = Height>, window: usize) {
+        let waiting = self.whole.values().map(|body| &body.bytes).chain(self.begun.values());
+        let room = MAX_WAITING_BYTES.saturating_sub(waiting.map(Vec::len).sum());
+        let ahead = (self.whole.len() + room / self.usual_bytes).clamp(1, MAX_AHEAD);
+        let most = (REQUEST_BYTES / self.usual_bytes).clamp(1, MAX_ITEMS);
+        let asked: Vec<_> = peers.pending().filter_map(Ask::bodies).collect();
+        let is_wanted = |height: &Height| {
+            !self.whole.contains_key(height) && !asked.iter().any(|asked| asked.contains(height))
+        };
+        let ahead = if room == 0 { 1 } else { ahead };
+        let mut wanted = heights.take(ahead).filter(is_wanted).peekable();
+        for _ in asked.len()..window {
+            let Some(mut first) = wanted.next() else { return };
+            if self.resume(peers, first) {
+                continue;
+            }
+            let (mut end, certificates) = (first.next(), self.certificates);
+            while end.since(first) < most as u64
+                && let Some(next) = wanted.next_if(|&next| next == end || next.next() == first)
+            {
+                (first, end) = (first.min(next), end.max(next.next()));
+            }
+            let count = end.since(first) as u8;
+            if !peers.ask(Ask::Bodies { first, count, offset: 0, certificates }, first) {
+                return;
+            }
+        }
+    }
+
+    /// Asks for the next piece of a body, and says whether a trusted peer has begun it.
+    fn resume(&self, peers: &mut Peers, first: Height) -> bool {
+        let mut begun = self.begun.iter();
+        let begun = begun.find(|((height, peer), _)| *height == first && peers.is_trusted(*peer));
+        let Some((&(_, sender), bytes)) = begun else { return false };
+        let (offset, certificates) = (bytes.len() as u32, self.certificates);
+        let ask = Ask::Bodies { first, count: 1, offset, certificates };
+        peers.ask_among(ask, first, |peer| peer == sender);
+        true
+    }
+
+    /// Takes the pieces of the heights that were `asked`, the first from the byte `offset` on.
+    pub fn on_pieces(
+        &mut self,
+        peer: Peer,
+        asked: Range<Height>,
+        mut offset: usize,
+        pieces: Vec<Piece>,
+        is_wanted: impl Fn(Height) -> bool,
+    ) -> Result<Worth, Rejection> {
+        let mut worth = if pieces.is_empty() { Worth::Empty } else { Worth::Stale };
+        let malformed = || Rejection::Malformed("a body's pieces have wrong lengths".to_owned());
+        if pieces.iter().map(|piece| piece.bytes.len()).sum::<usize>() > 2 * PIECE_BYTES {
+            return Err(malformed());
+        }
+        for (height, piece) in (asked.start.0..asked.end.0).map(Height).zip(pieces) {
+            let (offset, length) = (std::mem::take(&mut offset), piece.bytes.len());
+            if (!piece.is_last && length != PIECE_BYTES) || offset + length > self.max_body_bytes {
+                return Err(malformed());
+            }
+            let held = self.begun.get(&(height, peer)).map_or(0, Vec::len);
+            if held == offset && is_wanted(height) && !self.whole.contains_key(&height) {
+                self.add(peer, height, piece);
+                worth = Worth::Useful;
+            }
+        }
+        Ok(worth)
+    }
+
+    fn add(&mut self, peer: Peer, height: Height, piece: Piece) {
+        let bytes = match self.begun.remove(&(height, peer)) {
+            Some(begun) => [begun, piece.bytes].concat(),
+            None => piece.bytes,
+        };
+        // Of those who began this body, only the two furthest on are worth the memory.
+        let rivals = self.begun.iter().filter(|((begun, _), _)| *begun == height);
+        let furthest = rivals.max_by_key(|(_, bytes)| bytes.len()).map(|(key, _)| *key);
+        self.begun.retain(|key, _| key.0 != height || (!piece.is_last && Some(*key) == furthest));
+        if piece.is_last {
+            self.usual_bytes = (3 * self.usual_bytes + bytes.len()).div_ceil(4);
+            self.whole.insert(height, Fetched { peer, bytes, certificate: piece.certificate });
+        } else {
+            self.begun.insert((height, peer), bytes);
+        }
+    }
+
+    pub fn take(&mut self, height: Height) -> Option<Fetched> {
+        self.whole.remove(&height)
+    }
+
+    pub fn retain(&mut self, is_wanted: impl Fn(Height) -> bool) {
+        self.whole.retain(|&height, _| is_wanted(height));
+        self.begun.retain(|&(height, _), _| is_wanted(height));
+    }
+
+    /// Bans a peer that lied, and drops all that it sent.
+    pub fn disown(&mut self, peers: &mut Peers, liar: Peer, lie: impl std::fmt::Display) {
+        peers.ban(liar, lie);
+        self.whole.retain(|_, body| body.peer != liar);
+        self.begun.retain(|&(_, peer), _| peer != liar);
+    }
+}

@@ -1,0 +1,241 @@
+//! Decides what to fetch next, and passes each answer to the part that asked.
+
+use std::time::Duration;
+
+use keyturn_chain::{Genesis, Height, Rejection, decode};
+
+use super::backfill::Backfill;
+use super::bodies::Bodies;
+use super::headers::Headers;
+use super::peers::{Flight, Peers, Worth};
+use super::snapshot::Snapshot;
+use super::{Ask, Piece, Reply, Response};
+use crate::Peer;
+use crate::keeper::{BLOCK_WORK, Books, Chain, Failure, Now, Output, Settings, Stop};
+
+/// The work that is replayed between two looks at the keeper's inputs.
+const SLICE_WORK: u64 = 10_000;
+/// Up to this many bodies come with their headers. More are better fetched from several peers.
+const BODIES_WITH_HEADERS: u8 = 4;
+/// A snapshot is quicker than replaying this many intervals between snapshots.
+const FAR_INTERVALS: u64 = 4;
+/// About what a transfer adds to a body.
+const BODY_BYTES_A_WORK: u64 = 256;
+/// When no peer has given the next body for this long, a snapshot may lead past it.
+const STUCK: Duration = Duration::from_secs(2);
+
+pub(crate) struct Client {
+    archive: bool,
+    salt: u64,
+    peers: Peers,
+    headers: Headers,
+    bodies: Bodies,
+    snapshot: Snapshot,
+    backfill: Backfill,
+    /// The height whose body is needed next, and since when.
+    waiting: Option<(Height, Duration)>,
+}
+
+impl Client {
+    pub fn new(genesis: &Genesis, settings: &Settings) -> Self {
+        Self {
+            archive: settings.archive,
+            salt: settings.validator.map_or(0, |id| u64::from(id.0) << 20),
+            peers: Peers::default(),
+            headers: Headers::default(),
+            bodies: Bodies::new(genesis, settings.archive),
+            snapshot: Snapshot::IDLE,
+            backfill: Backfill::new(settings.body_blocks),
+            waiting: None,
+        }
+    }
+
+    pub fn begin(&mut self, now: Now) {
+        self.peers.begin(now.monotonic, now.wall_ms ^ self.salt);
+    }
+
+    pub fn peer_at(&mut self, peer: Peer, height: Height) {
+        self.peers.claim(peer, height);
+    }
+
+    pub fn peer_gone(&mut self, peer: Peer) {
+        self.peers.remove(peer);
+    }
+
+    pub fn wake_at(&self) -> Duration {
+        self.peers.wake_at()
+    }
+
+    pub fn on_response(
+        &mut self,
+        chain: &mut Chain,
+        books: &Books,
+        peer: Peer,
+        response: Response,
+    ) -> Result<(), Stop> {
+        let Response { id, holdings, reply } = response;
+        let Some(flight) = self.peers.land(peer, id, holdings) else { return Ok(()) };
+        let worth = self.on_reply(chain, books, &flight, reply);
+        if let Some(lie) = Failure::lie(worth.map(|worth| self.peers.judge(&flight, worth)))? {
+            self.bodies.disown(&mut self.peers, peer, lie);
+        }
+        Ok(())
+    }
+
+    fn on_reply(
+        &mut self,
+        chain: &mut Chain,
+        books: &Books,
+        flight: &Flight,
+        reply: Reply,
+    ) -> Result<Worth, Failure> {
+        let (peer, now) = (flight.peer, self.peers.now());
+        match (flight.ask, reply) {
+            (Ask::Holdings, _) => Ok(Worth::Stale),
+            (_, Reply::Nothing) => Ok(Worth::Empty),
+            (Ask::Next { after, bodies, .. }, Reply::Next { stretches, pieces }) => {
+                let worth = Headers::on_stretches(chain, after, stretches)?;
+                self.on_pieces((chain, books), peer, (after.next(), bodies, 0), pieces)?;
+                Ok(worth)
+            }
+            (Ask::Handovers { .. }, Reply::Handovers { handovers, tip }) => {
+                self.headers.on_handovers(chain, &handovers, tip.as_deref())
+            }
+            (Ask::Runs { first, count }, Reply::Runs(runs)) => {
+                self.headers.on_runs(chain, peer, first..first + u64::from(count), runs)
+            }
+            (Ask::Bodies { first, count, offset, .. }, Reply::Bodies(pieces)) => {
+                Ok(self.on_pieces((chain, books), peer, (first, count, offset), pieces)?)
+            }
+            (Ask::Part { height: Height::GENESIS, index }, Reply::Part(part))
+                if books.height().is_some() =>
+            {
+                self.backfill.on_part((chain, books), now, index, &part)
+            }
+            (Ask::Part { height, index }, Reply::Part(part)) => {
+                self.snapshot.on_part((chain, books), now, (height, index), &part)
+            }
+            _ => Err(Rejection::Malformed("it answers another question".to_owned()).into()),
+        }
+    }
+
+    fn on_pieces(
+        &mut self,
+        (chain, books): (&Chain, &Books),
+        peer: Peer,
+        (first, count, offset): (Height, u8, u32),
+        pieces: Vec<Piece>,
+    ) -> Result<Worth, Rejection> {
+        let is_wanted = |height| is_ahead(chain, books, height) || self.backfill.wants(height);
+        self.bodies.on_pieces(peer, first..first + count.into(), offset as usize, pieces, is_wanted)
+    }
+
+    /// Does one slice of work, and asks for what is lacking.
+    pub fn step(
+        &mut self,
+        chain: &mut Chain,
+        books: &mut Books,
+        out: &mut dyn FnMut(Output),
+    ) -> Result<(), Stop> {
+        self.peers.expire();
+        // Peers work on these while this thread does.
+        self.plan(chain, books, out);
+        let before = (chain.height(), books.height());
+        self.headers.work(chain, &mut self.peers)?;
+        if let Some(state) = self.snapshot.finish(self.peers.now()) {
+            tracing::info!(height = %state.height(), "restored the state from a snapshot");
+            books.install(chain, state)?;
+            self.backfill.reset();
+        }
+        let is_unfinished = self.replay(chain, books)?;
+        if is_unfinished || self.headers.has_work(chain) {
+            self.peers.wake_by(Duration::ZERO);
+        }
+        if books.height() == Some(chain.height()) {
+            self.backfill.step((chain, books), &mut self.peers, &mut self.bodies, out)?;
+        }
+        if before != (chain.height(), books.height()) {
+            self.plan(chain, books, out);
+        }
+        self.send(out);
+        Ok(())
+    }
+
+    fn plan(&mut self, chain: &Chain, books: &Books, out: &mut dyn FnMut(Output)) {
+        let with_headers = match books.height() == Some(chain.height()) {
+            true if self.archive => 1,
+            true => BODIES_WITH_HEADERS,
+            false => 0,
+        };
+        self.headers.plan(chain, &mut self.peers, with_headers);
+        self.bodies.retain(|height| is_ahead(chain, books, height) || self.backfill.wants(height));
+        if books.next_stored().is_none() {
+            let is_far = self.is_far(chain, books);
+            let is_wanted = (self.is_stuck(chain, books) || is_far) && !self.headers.are_far(chain);
+            self.snapshot.plan(chain, books, &mut self.peers, is_wanted);
+            if let Some(height) =
+                books.height().filter(|_| !is_far || !self.snapshot.is_restoring())
+            {
+                let heights = (height.next().0..=chain.height().0).map(Height);
+                self.bodies.plan(&mut self.peers, heights, usize::MAX);
+            }
+        }
+        self.send(out);
+    }
+
+    /// Whether a snapshot would bring the state to the last header sooner than bodies.
+    fn is_far(&self, chain: &Chain, books: &Books) -> bool {
+        let block_work = BLOCK_WORK + self.bodies.usual_bytes() as u64 / BODY_BYTES_A_WORK;
+        books.state().is_none_or(|state| {
+            let work = chain.height().since(state.height()).saturating_mul(block_work);
+            work / FAR_INTERVALS > books.snapshots.interval(&state)
+        })
+    }
+
+    fn is_stuck(&mut self, chain: &Chain, books: &Books) -> bool {
+        let now = self.peers.now();
+        let needed = books.height().map(Height::next).filter(|next| *next <= chain.height());
+        let same = self.waiting.filter(|(height, _)| Some(*height) == needed);
+        self.waiting = same.or(needed.map(|height| (height, now)));
+        let Some((_, since)) = self.waiting else { return false };
+        if now < since + STUCK {
+            self.peers.wake_by(since + STUCK);
+        }
+        now >= since + STUCK
+    }
+
+    /// Applies the bodies that are at hand, and says whether it left some for the next slice.
+    fn replay(&mut self, chain: &mut Chain, books: &mut Books) -> Result<bool, Stop> {
+        let mut work = 0;
+        while work < SLICE_WORK {
+            let Some(height) = books.height().map(Height::next) else { return Ok(false) };
+            if let Some(fetched) = self.bodies.take(height) {
+                let replayed = decode(&fetched.bytes).map_err(Failure::from).and_then(|body| {
+                    books.replay_fetched(chain, height, body, fetched.certificate)
+                });
+                if let Some(lie) = Failure::lie(replayed.map(|done| work += done))? {
+                    self.bodies.disown(&mut self.peers, fetched.peer, lie);
+                }
+            } else if books.next_stored().is_some() {
+                work += books.replay_stored(chain, height)?;
+                if books.next_stored().is_none() {
+                    return Ok(true);
+                }
+            } else {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn send(&mut self, out: &mut dyn FnMut(Output)) {
+        for (peer, request) in self.peers.take_requests() {
+            out(Output::Send(peer, request));
+        }
+    }
+}
+
+/// Whether `height` has a stored header, and lies ahead of the state.
+fn is_ahead(chain: &Chain, books: &Books, height: Height) -> bool {
+    books.height().is_some_and(|state| state < height) && height <= chain.height()
+}

@@ -1,0 +1,293 @@
+//! Whom to ask, and what has been asked.
+//!
+//! Nothing else remembers a request. Each part of the client asks for whatever it lacks and is not
+//! [pending](Peers::pending), so a request that is lost, late or half answered is asked again.
+
+use std::collections::BTreeMap;
+use std::mem::{Discriminant, discriminant};
+use std::time::Duration;
+
+use keyturn_chain::Height;
+
+use super::wire::MAX_ITEMS;
+use super::{Ask, Holdings, Request};
+use crate::Peer;
+
+/// Pending requests: of one peer, and of all while answers come in time or do not.
+const PEER_WINDOW: usize = 4;
+const MAX_WINDOW: usize = 32;
+const MIN_WINDOW: usize = 2;
+/// The delay that a kind of request is taken to have until one is answered.
+const FIRST_DELAY: Duration = Duration::from_millis(100);
+const MAX_PATIENCE: Duration = Duration::from_secs(5);
+/// For how long an answer to an overdue request is still taken.
+const LIFETIME: Duration = Duration::from_secs(30);
+/// For how long a peer that failed is asked only as a last resort, and one that lied not at all.
+const DOUBT: Duration = Duration::from_secs(10);
+const BAN: Duration = Duration::from_secs(60);
+/// The pause after a useless answer, which doubles with each further one.
+const FIRST_PAUSE: Duration = Duration::from_millis(50);
+const MAX_PAUSE: Duration = Duration::from_secs(2);
+/// For how long a peer is believed to lack what it said that it lacks.
+const MEMORY: Duration = Duration::from_secs(20);
+
+/// What an answer was worth.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Worth {
+    Useful,
+    /// Someone else was faster, or it is no longer wanted.
+    Stale,
+    Empty,
+}
+
+/// What is known of one peer. None of it is proved.
+#[derive(Debug, Default)]
+pub(super) struct Source {
+    pub claim: Height,
+    holdings: Option<(Holdings, Duration)>,
+    doubted_until: Duration,
+    paused_until: Duration,
+    pause: Duration,
+    asked_at: Option<Duration>,
+}
+
+#[derive(Debug)]
+pub(super) struct Flight {
+    pub peer: Peer,
+    pub ask: Ask,
+    claim: Height,
+    sent_at: Duration,
+    /// `None` once it is overdue.
+    due_at: Option<Duration>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Peers {
+    now: Duration,
+    /// Differs between nodes and starts, so that they spread over peers and reuse no request id.
+    salt: u64,
+    sent: u64,
+    sources: BTreeMap<Peer, Source>,
+    banned: BTreeMap<Peer, Duration>,
+    flights: BTreeMap<u64, Flight>,
+    delays: Vec<(Discriminant<Ask>, Duration)>,
+    /// How far below [`MAX_WINDOW`] the window is, since too much in flight makes all of it late.
+    backoff: usize,
+    retry_at: Option<Duration>,
+    outbox: Vec<(Peer, Request)>,
+}
+
+impl Source {
+    /// The snapshots that it has lately said it holds.
+    pub fn snapshots(&self) -> &[Height] {
+        self.holdings.as_ref().map_or(&[], |(holdings, _)| &holdings.snapshots)
+    }
+
+    /// Whether it may hold what `ask` is for, given that `height` is needed for that.
+    fn suits(&self, ask: &Ask, height: Height) -> bool {
+        let lacks = self.holdings.as_ref().is_some_and(|(holdings, _)| match ask {
+            Ask::Bodies { first, .. } => *first < holdings.extent.bodies_from,
+            Ask::Part { height, .. } => !holdings.snapshots.contains(height),
+            _ => false,
+        });
+        self.claim >= height && !lacks
+    }
+}
+
+impl Peers {
+    pub fn now(&self) -> Duration {
+        self.now
+    }
+
+    /// Moves the clock. Only the first `salt` counts.
+    pub fn begin(&mut self, now: Duration, salt: u64) {
+        (self.now, self.retry_at) = (now, None);
+        if self.sent == 0 {
+            self.salt = salt;
+        }
+    }
+
+    pub fn claim(&mut self, peer: Peer, height: Height) {
+        self.sources.entry(peer).or_default().claim = height;
+    }
+
+    pub fn remove(&mut self, peer: Peer) {
+        self.sources.remove(&peer);
+        self.flights.retain(|_, flight| flight.peer != peer);
+    }
+
+    pub fn ban(&mut self, peer: Peer, why: impl std::fmt::Display) {
+        tracing::warn!(?peer, "a peer sent bad history, and is not asked for a while: {why}");
+        self.banned.insert(peer, self.now + BAN);
+        // What it was asked is due from someone else now.
+        self.wake_by(self.now);
+        self.flights.retain(|_, flight| flight.peer != peer);
+    }
+
+    /// Makes a last resort of every peer that `failed`.
+    pub fn doubt(&mut self, failed: impl Fn(&Source) -> bool) {
+        for source in self.sources.values_mut().filter(|source| failed(source)) {
+            source.doubted_until = self.now + DOUBT;
+        }
+    }
+
+    /// Whether `peer` is linked, and has neither failed nor lied lately.
+    pub fn is_trusted(&self, peer: Peer) -> bool {
+        let source = self.sources.get(&peer).filter(|_| !self.banned.contains_key(&peer));
+        source.is_some_and(|source| source.doubted_until <= self.now)
+    }
+
+    /// The peers that have not lied lately.
+    pub fn sources(&self) -> impl Iterator<Item = (Peer, &Source)> + Clone {
+        let sources = self.sources.iter().filter(|(peer, _)| !self.banned.contains_key(peer));
+        sources.map(|(peer, source)| (*peer, source))
+    }
+
+    /// Whether anyone may hold what `ask` is for.
+    pub fn anyone_suits(&self, ask: &Ask, height: Height) -> bool {
+        self.sources().any(|(_, source)| source.suits(ask, height))
+    }
+
+    /// The requests whose answers are still expected in time.
+    pub fn pending(&self) -> impl Iterator<Item = &Ask> {
+        self.flights.values().filter(|flight| flight.due_at.is_some()).map(|flight| &flight.ask)
+    }
+
+    /// Asks the best peer that claims `height`, and says whether there was one.
+    pub fn ask(&mut self, ask: Ask, height: Height) -> bool {
+        self.ask_among(ask, height, |_| true).is_some()
+    }
+
+    pub fn ask_among(
+        &mut self,
+        ask: Ask,
+        height: Height,
+        among: impl Fn(Peer) -> bool,
+    ) -> Option<Peer> {
+        let is_bulk = matches!(ask, Ask::Runs { .. } | Ask::Bodies { .. } | Ask::Part { .. });
+        if is_bulk && self.pending().count() + self.backoff >= MAX_WINDOW {
+            return None;
+        }
+        let suitable = self.sources().filter(|&(peer, it)| among(peer) && it.suits(&ask, height));
+        let last_resort = !suitable.clone().any(|(peer, _)| self.is_trusted(peer));
+        let candidates = suitable.filter(|&(peer, _)| last_resort || self.is_trusted(peer));
+        let ranked = candidates.filter_map(|(peer, source)| self.rank(peer, source, &ask, is_bulk));
+        match ranked.min() {
+            Some((free_at, .., peer)) if free_at <= self.now => {
+                self.send(peer, ask);
+                return Some(peer);
+            }
+            Some((free_at, ..)) => self.wake_by(free_at),
+            None => {}
+        }
+        None
+    }
+
+    /// When `peer` may be asked, and then how much it is preferred. Lower is better.
+    fn rank(&self, peer: Peer, source: &Source, ask: &Ask, is_bulk: bool) -> Option<Rank> {
+        let flights = self.flights.values().filter(|flight| flight.peer == peer);
+        let pending = flights.clone().filter(|flight| flight.due_at.is_some()).count();
+        let mut free_at = source.paused_until.max(self.now);
+        if !self.is_trusted(peer) {
+            // Each unanswered request spaces the next one further.
+            let spacing = self.patience(ask) * flights.count() as u32;
+            free_at = free_at.max(source.asked_at.unwrap_or_default() + spacing);
+        }
+        let (is_guest, number) = match peer {
+            Peer::Validator(id) => (false, id.0.into()),
+            Peer::Guest(link) => (true, link),
+        };
+        let shuffled = (number ^ self.salt).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let rank = (free_at, is_guest, pending, source.asked_at, shuffled, peer);
+        (pending < PEER_WINDOW || !is_bulk).then_some(rank)
+    }
+
+    fn send(&mut self, peer: Peer, ask: Ask) {
+        let due_at = Some(self.now + self.patience(&ask));
+        let source = self.sources.entry(peer).or_default();
+        source.asked_at = Some(self.now);
+        let id = (self.salt << 24).wrapping_add(self.sent);
+        self.sent += 1;
+        let flight = Flight { peer, ask, claim: source.claim, sent_at: self.now, due_at };
+        self.flights.insert(id, flight);
+        self.outbox.push((peer, Request { id, ask }));
+    }
+
+    fn patience(&self, ask: &Ask) -> Duration {
+        let known = self.delays.iter().find(|(kind, _)| *kind == discriminant(ask));
+        (3 * known.map_or(FIRST_DELAY, |(_, delay)| *delay) + FIRST_DELAY).min(MAX_PATIENCE)
+    }
+
+    /// The request that a response answers, if `peer` was asked it.
+    pub fn land(&mut self, peer: Peer, id: u64, mut holdings: Holdings) -> Option<Flight> {
+        self.flights.get(&id).filter(|flight| flight.peer == peer)?;
+        let (flight, source) = (self.flights.remove(&id)?, self.sources.get_mut(&peer)?);
+        // A claim that overtook the response is the newer of the two.
+        let newer = if source.claim == flight.claim { Height::GENESIS } else { source.claim };
+        source.claim = holdings.extent.headers.max(newer);
+        holdings.snapshots.truncate(MAX_ITEMS);
+        holdings.snapshots.shrink_to_fit();
+        source.holdings = Some((holdings, self.now));
+        Some(flight)
+    }
+
+    pub fn judge(&mut self, flight: &Flight, worth: Worth) {
+        let sample = (self.now - flight.sent_at).min(2 * self.patience(&flight.ask));
+        let Some(source) = self.sources.get_mut(&flight.peer) else { return };
+        match worth {
+            Worth::Stale => {}
+            Worth::Useful => {
+                (source.doubted_until, source.pause) = (Duration::ZERO, Duration::ZERO);
+                self.backoff = self.backoff.saturating_sub(flight.due_at.is_some().into());
+                let kind = discriminant(&flight.ask);
+                match self.delays.iter_mut().find(|(known, _)| *known == kind) {
+                    Some((_, delay)) => *delay = (3 * *delay + sample) / 4,
+                    None => self.delays.push((kind, (FIRST_DELAY + sample) / 2)),
+                }
+            }
+            // Its holdings now explain the answer, so it will not be asked that again.
+            Worth::Empty if source.claim < flight.claim => {}
+            Worth::Empty if !source.suits(&flight.ask, Height::GENESIS) => {}
+            Worth::Empty => {
+                source.pause = (2 * source.pause).clamp(FIRST_PAUSE, MAX_PAUSE);
+                source.paused_until = self.now + source.pause;
+                source.doubted_until = self.now + DOUBT;
+            }
+        }
+    }
+
+    /// Gives up waiting for what is overdue, and forgets what is old.
+    pub fn expire(&mut self) {
+        let now = self.now;
+        self.banned.retain(|_, until| *until > now);
+        self.flights.retain(|_, flight| flight.sent_at + LIFETIME > now);
+        for flight in self.flights.values_mut() {
+            if flight.due_at.take_if(|due_at| *due_at <= now).is_some() {
+                self.backoff = (self.backoff + 1).min(MAX_WINDOW - MIN_WINDOW);
+                self.sources.entry(flight.peer).or_default().doubted_until = now + DOUBT;
+            }
+        }
+        for source in self.sources.values_mut() {
+            source.holdings.take_if(|(_, heard_at)| *heard_at + MEMORY <= now);
+        }
+        if let Some(until) = self.banned.values().min() {
+            self.wake_by(*until);
+        }
+    }
+
+    /// Asks for a call at `time` or before, until the next [`Self::begin`].
+    pub fn wake_by(&mut self, time: Duration) {
+        self.retry_at = Some(self.retry_at.map_or(time, |earlier| earlier.min(time)));
+    }
+
+    pub fn wake_at(&self) -> Duration {
+        let due = self.flights.values().filter_map(|flight| flight.due_at);
+        due.chain(self.retry_at).min().unwrap_or(Duration::MAX)
+    }
+
+    pub fn take_requests(&mut self) -> Vec<(Peer, Request)> {
+        std::mem::take(&mut self.outbox)
+    }
+}
+
+type Rank = (Duration, bool, usize, Option<Duration>, u64, Peer);

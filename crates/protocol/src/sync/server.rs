@@ -1,0 +1,129 @@
+//! Answers sync requests from the stored chain.
+
+use std::io;
+
+use borsh::BorshSerialize;
+use keyturn_chain::{Committee, Height};
+
+use super::wire::{MAX_ITEMS, PIECE_BYTES, REPLY_BYTES};
+use super::{Ask, Holdings, Piece, Reply, Request, Response, Stretch};
+use crate::storage::{ChainReader, Proofs};
+
+/// Answers any request, however wild, with a bounded amount of reading.
+pub fn serve<R: ChainReader + ?Sized>(chain: &R, request: Request) -> io::Result<Response> {
+    let holdings = holdings(chain);
+    let mut reading = Reading { chain, tip: holdings.extent.headers, bytes: 0 };
+    let reply = match request.ask {
+        Ask::Holdings => Reply::Nothing,
+        Ask::Next { after, committees, bodies } => reading.next(after, committees, bodies)?,
+        Ask::Handovers { first } => reading.handovers(first)?,
+        Ask::Runs { first, count } => reading.runs(first, count)?,
+        Ask::Bodies { first, count, offset, certificates } => {
+            Reply::Bodies(reading.pieces(first, count.into(), offset, certificates)?)
+        }
+        Ask::Part { height, index } => {
+            chain.snapshot_part(height, index)?.map_or(Reply::Nothing, Reply::Part)
+        }
+    };
+    Ok(Response { id: request.id, holdings, reply })
+}
+
+fn holdings<R: ChainReader + ?Sized>(chain: &R) -> Holdings {
+    let mut snapshots = chain.snapshots();
+    if snapshots.len() > MAX_ITEMS {
+        // The first is the genesis accounts, which are always worth naming.
+        snapshots.drain(1..=snapshots.len() - MAX_ITEMS);
+    }
+    Holdings { extent: chain.extent(), snapshots }
+}
+
+/// One reply in the making.
+struct Reading<'a, R: ?Sized> {
+    chain: &'a R,
+    tip: Height,
+    bytes: usize,
+}
+
+impl<R: ChainReader + ?Sized> Reading<'_, R> {
+    fn has_room<T>(&self, items: &[T]) -> bool {
+        self.bytes < REPLY_BYTES && items.len() < MAX_ITEMS
+    }
+
+    fn add<T: BorshSerialize>(&mut self, items: &mut Vec<T>, item: T) -> io::Result<()> {
+        self.bytes += borsh::object_length(&item)?;
+        items.push(item);
+        Ok(())
+    }
+
+    fn next(&mut self, after: Height, committees: u32, bodies: u8) -> io::Result<Reply> {
+        let (epochs, mut sent, mut stretches) = (self.chain.epochs(), after, Vec::new());
+        while sent < self.tip && self.has_room(&stretches) {
+            let last = epochs.last(epochs.of(sent.next())).min(self.tip);
+            let Some(certificate) = self.chain.certificate(last)? else { break };
+            let next_committee = self.chain.committee_hash(last.next());
+            let changes = next_committee != self.chain.committee_hash(last);
+            let known = stretches.iter().filter_map(|sent: &Stretch| sent.committee.as_ref());
+            let number = committees.saturating_add(known.count() as u32);
+            let committee = if changes { self.committee(number, last.next())? } else { None };
+            let headers = self.chain.stored_headers(sent.next()..=last)?;
+            self.add(&mut stretches, Stretch { headers, next_committee, committee, certificate })?;
+            sent = last;
+        }
+        let count = Some(sent.since(after)).filter(|&count| count <= bodies.into());
+        let pieces = self.pieces(after.next(), count.unwrap_or(0), 0, false)?;
+        Ok(Reply::Next { stretches, pieces })
+    }
+
+    /// The committee with this number, if it starts at `first_height`.
+    fn committee(&self, number: u32, first_height: Height) -> io::Result<Option<Committee>> {
+        let committee = self.chain.handover(number)?.map(|handover| handover.committee);
+        Ok(committee.filter(|committee| committee.first_height == first_height))
+    }
+
+    fn handovers(&mut self, first: u32) -> io::Result<Reply> {
+        let mut handovers = Vec::new();
+        for handover in self.chain.handovers(first) {
+            self.add(&mut handovers, handover?)?;
+            if !self.has_room(&handovers) {
+                return Ok(Reply::Handovers { handovers, tip: None });
+            }
+        }
+        let tip = self.chain.header(self.tip)?.zip(self.chain.certificate(self.tip)?);
+        Ok(Reply::Handovers { handovers, tip: tip.map(Box::new) })
+    }
+
+    fn runs(&mut self, first: u64, count: u8) -> io::Result<Reply> {
+        let sealed = self.chain.epochs().of(self.tip.next());
+        let (mut wanted, mut runs) = ((first..sealed).take(count.into()), Vec::new());
+        while self.has_room(&runs)
+            && let Some(epoch) = wanted.next()
+            && let Some(run) = self.chain.header_run(epoch)?
+        {
+            self.add(&mut runs, run)?;
+        }
+        Ok(Reply::Runs(runs))
+    }
+
+    fn pieces(
+        &mut self,
+        first: Height,
+        count: u64,
+        offset: u32,
+        certificates: bool,
+    ) -> io::Result<Vec<Piece>> {
+        let (mut offset, mut pieces) = (offset as usize, Vec::new());
+        for height in (0..count).map(|ahead| first + ahead) {
+            if height > self.tip || !self.has_room(&pieces) {
+                break;
+            }
+            let Some(mut bytes) = self.chain.body_bytes(height)? else { break };
+            bytes.drain(..std::mem::take(&mut offset).min(bytes.len()));
+            let is_last = bytes.len() <= PIECE_BYTES;
+            bytes.truncate(PIECE_BYTES);
+            let certificate =
+                if certificates && is_last { self.chain.certificate(height)? } else { None };
+            self.add(&mut pieces, Piece { bytes, is_last, certificate })?;
+        }
+        Ok(pieces)
+    }
+}

@@ -1,0 +1,150 @@
+//! Chooses a snapshot that peers hold, and builds a state from it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use keyturn_chain::{Height, decode};
+use keyturn_ledger::{Restore, State};
+
+use super::Ask;
+use super::peers::{Peers, Worth};
+use crate::keeper::{Books, Chain, Failure};
+
+/// How many peers are asked which snapshots they hold.
+const SURVEYED: usize = 12;
+/// The wait after a survey that found nothing.
+const REST: Duration = Duration::from_secs(1);
+/// A snapshot of which nothing has come for this long is given up.
+const STALL: Duration = Duration::from_secs(6);
+
+#[derive(Debug)]
+pub(super) enum Snapshot {
+    Resting { until: Duration },
+    Surveying,
+    Fetching(Box<Fetching>),
+}
+
+#[derive(Debug)]
+pub(super) struct Fetching {
+    height: Height,
+    /// `None` until the manifest is in.
+    restore: Option<Restore>,
+    progress_at: Duration,
+}
+
+impl Snapshot {
+    pub const IDLE: Self = Self::Resting { until: Duration::ZERO };
+
+    /// Whether a manifest has been verified, and its chunks are coming.
+    pub fn is_restoring(&self) -> bool {
+        matches!(self, Self::Fetching(fetching) if fetching.restore.is_some())
+    }
+
+    /// Works toward a snapshot above the state, if one `is_wanted` or already under way.
+    pub fn plan(&mut self, chain: &Chain, books: &Books, peers: &mut Peers, is_wanted: bool) {
+        let (now, lowest) = (peers.now(), books.height().map_or(Height::GENESIS, Height::next));
+        match self {
+            Self::Resting { .. } if !is_wanted => {}
+            Self::Resting { until } if now < *until => peers.wake_by(*until),
+            Self::Resting { .. } => {
+                let mut asked = BTreeSet::new();
+                while asked.len() < SURVEYED
+                    && let Some(peer) =
+                        peers.ask_among(Ask::Holdings, lowest, |peer| !asked.contains(&peer))
+                {
+                    asked.insert(peer);
+                    *self = Self::Surveying;
+                }
+            }
+            Self::Surveying if peers.pending().any(|ask| *ask == Ask::Holdings) => {}
+            Self::Surveying => {
+                let chosen = choose(peers, lowest).filter(|_| is_wanted);
+                *self = chosen.map_or(Self::Resting { until: now + REST }, |height| {
+                    Self::Fetching(Box::new(Fetching { height, restore: None, progress_at: now }))
+                });
+                self.plan(chain, books, peers, is_wanted);
+            }
+            Self::Fetching(fetching) => {
+                if fetching.height < lowest || !fetching.plan(chain, peers) {
+                    *self = Self::IDLE;
+                    self.plan(chain, books, peers, is_wanted);
+                }
+            }
+        }
+    }
+
+    pub fn on_part(
+        &mut self,
+        (chain, books): (&Chain, &Books),
+        now: Duration,
+        (height, index): (Height, u32),
+        part: &[u8],
+    ) -> Result<Worth, Failure> {
+        let Self::Fetching(fetching) = self else { return Ok(Worth::Stale) };
+        match (&mut fetching.restore, index.checked_sub(1)) {
+            _ if fetching.height != height => return Ok(Worth::Stale),
+            (None, None) => {
+                let header = chain.header_of_state(height)?;
+                let restore = Restore::new(&books.genesis, decode(part)?, header.as_ref())?;
+                tracing::info!(%height, chunks = restore.manifest().chunks(), "taking a snapshot");
+                fetching.restore = Some(restore);
+            }
+            (Some(restore), Some(chunk)) if restore.missing().any(|missing| missing == chunk) => {
+                restore.add(chunk, part)?;
+            }
+            _ => return Ok(Worth::Stale),
+        }
+        fetching.progress_at = now;
+        Ok(Worth::Useful)
+    }
+
+    /// The state, once every part is in.
+    pub fn finish(&mut self, now: Duration) -> Option<State> {
+        let Self::Fetching(fetching) = self else { return None };
+        let restore = fetching.restore.take_if(|restore| restore.is_complete())?;
+        *self = Self::Resting { until: now + REST };
+        let refused = |error: &_| tracing::error!("a verified snapshot is not usable: {error}");
+        restore.finish().inspect_err(refused).ok()
+    }
+}
+
+impl Fetching {
+    /// Asks for the missing parts, and says whether there is still hope of them.
+    fn plan(&self, chain: &Chain, peers: &mut Peers) -> bool {
+        let height = self.height;
+        if peers.now() >= self.progress_at + STALL {
+            peers.doubt(|source| source.snapshots().contains(&height));
+            return false;
+        }
+        peers.wake_by(self.progress_at + STALL);
+        let parts: Vec<_> = match &self.restore {
+            Some(restore) => restore.missing().map(|chunk| chunk + 1).collect(),
+            None if height <= chain.height() => vec![0],
+            None => Vec::new(),
+        };
+        for ask in parts.into_iter().map(|index| Ask::Part { height, index }) {
+            if !peers.pending().any(|pending| *pending == ask) && !peers.ask(ask, height) {
+                break;
+            }
+        }
+        peers.anyone_suits(&Ask::Part { height, index: 0 }, height)
+    }
+}
+
+/// The newest snapshot from `lowest` on that is about as widely held as any. So a few peers cannot
+/// lead the node to one that only they offer.
+fn choose(peers: &Peers, lowest: Height) -> Option<Height> {
+    let among = |only_trusted: bool| {
+        let mut holders = BTreeMap::<Height, usize>::new();
+        let sources = peers.sources().filter(|(peer, _)| !only_trusted || peers.is_trusted(*peer));
+        for (_, source) in sources {
+            let offered: BTreeSet<_> = source.snapshots().iter().collect();
+            for &&height in offered.iter().filter(|&&&at| (lowest..=source.claim).contains(&at)) {
+                *holders.entry(height).or_default() += 1;
+            }
+        }
+        let most = *holders.values().max()?;
+        holders.into_iter().rfind(|(_, count)| 2 * count > most).map(|(height, _)| height)
+    };
+    among(true).or_else(|| among(false))
+}

@@ -1,0 +1,97 @@
+//! The requests and responses of sync.
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_chain::{Certificate, Committee, Handover, Header, HeaderRun, Height, StoredHeader};
+use keyturn_crypto::Hash;
+
+use crate::storage::Extent;
+
+/// A reply takes no further epoch, handover or body once it is this long.
+pub(super) const REPLY_BYTES: usize = 1 << 20;
+/// A longer body is sent in pieces of this length.
+pub(super) const PIECE_BYTES: usize = 2 << 20;
+/// The most epochs, handovers or bodies in one reply, and snapshots in [`Holdings`].
+pub(super) const MAX_ITEMS: usize = 64;
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Request {
+    pub id: u64,
+    pub ask: Ask,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Ask {
+    /// Only the [`Holdings`].
+    Holdings,
+    /// The headers after `after`, for a node that knows `committees` committees. If they are at
+    /// most `bodies`, their bodies too, so that a short way takes one round trip.
+    Next { after: Height, committees: u32, bodies: u8 },
+    /// The handovers from the one to committee `first` on, and then proof of the last header.
+    Handovers { first: u32 },
+    /// Whole epochs.
+    Runs { first: u64, count: u8 },
+    /// Bodies, the first of them from the byte `offset` on.
+    Bodies { first: Height, count: u8, offset: u32, certificates: bool },
+    /// One part of a snapshot.
+    Part { height: Height, index: u32 },
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Response {
+    pub id: u64,
+    pub holdings: Holdings,
+    pub reply: Reply,
+}
+
+/// What a node claims to hold.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Holdings {
+    pub extent: Extent,
+    pub snapshots: Vec<Height>,
+}
+
+/// A list holds the first items that were asked for, as many as fit.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Reply {
+    Nothing,
+    Next { stretches: Vec<Stretch>, pieces: Vec<Piece> },
+    Handovers { handovers: Vec<Handover>, tip: Option<Box<(Header, Certificate)>> },
+    Runs(Vec<HeaderRun>),
+    Bodies(Vec<Piece>),
+    Part(Vec<u8>),
+}
+
+/// Headers up to the end of their epoch, or to the sender's last.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Stretch {
+    pub headers: Vec<StoredHeader>,
+    /// As the last header names it.
+    pub next_committee: Hash,
+    /// That committee, if it is new to the asker.
+    pub committee: Option<Committee>,
+    /// The commit certificate of the last header.
+    pub certificate: Certificate,
+}
+
+/// A body's encoding, or [`PIECE_BYTES`] of it.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Piece {
+    pub bytes: Vec<u8>,
+    pub is_last: bool,
+    /// With a last piece, the block's own certificate, if it was asked for and is held.
+    pub certificate: Option<Certificate>,
+}
+
+impl Ask {
+    pub(super) fn bodies(&self) -> Option<Range<Height>> {
+        let Self::Bodies { first, count, .. } = *self else { return None };
+        Some(first..first + count.into())
+    }
+
+    pub(super) fn epochs(&self) -> Option<Range<u64>> {
+        let Self::Runs { first, count } = *self else { return None };
+        Some(first..first.saturating_add(count.into()))
+    }
+}
