@@ -5,5 +5,6 @@ mod genesis;
 mod model;
 mod replay;
 mod snapshots;
+mod specification;
 mod statements;
 mod transfers;
