@@ -17,7 +17,6 @@ pub struct AccountRecord {
     pub id: AccountId,
     #[schema(value_type = String)]
     pub balance: Amount,
-    #[schema(value_type = u64)]
     pub height: Height,
     /// The suite of its current keys.
     #[schema(value_type = String)]
@@ -36,10 +35,8 @@ pub struct AccountRecord {
 #[into_params(parameter_in = Query)]
 pub struct StatementQuery {
     /// The first height of the range. The default is 0.
-    #[param(value_type = Option<u64>)]
     pub from: Option<Height>,
     /// The last height of the range. The default is the node's last committed one.
-    #[param(value_type = Option<u64>)]
     pub to: Option<Height>,
     /// The page ends with the block in which it reaches this many entries. At most 1,000.
     pub limit: Option<u32>,
@@ -48,12 +45,9 @@ pub struct StatementQuery {
 /// All of an account's entries from the height `from` through the height `through`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct StatementRecord {
-    #[schema(value_type = u64)]
     pub from: Height,
-    #[schema(value_type = u64)]
     pub through: Height,
     /// The `from` of the next page, or null if this page ends the range.
-    #[schema(value_type = Option<u64>)]
     pub next: Option<Height>,
     #[schema(value_type = String)]
     pub opening_balance: Amount,
@@ -68,14 +62,11 @@ pub struct StatementRecord {
 /// What one transfer did to one account.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct EntryRecord {
-    #[schema(value_type = u64)]
     pub height: Height,
     #[schema(value_type = String)]
     pub transfer: TransferId,
     #[schema(value_type = String)]
     pub reference: Reference,
-    /// `payer`, `opener`, `rekeyer` or `receiver`.
-    #[schema(value_type = String)]
     pub role: Role,
     #[schema(value_type = String)]
     pub counterparty: AccountId,
@@ -83,7 +74,6 @@ pub struct EntryRecord {
     #[schema(value_type = String)]
     pub amount: Amount,
     pub outcome: OutcomeKind,
-    #[schema(value_type = Option<String>)]
     pub reason: Option<Reason>,
     /// The balance after this entry.
     #[schema(value_type = String)]
@@ -101,7 +91,6 @@ impl From<&Entry> for EntryRecord {
 /// All money, by the suite of the keys that hold it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Supply {
-    #[schema(value_type = u64)]
     pub height: Height,
     #[schema(value_type = String)]
     pub total: Amount,

@@ -11,7 +11,6 @@ use crate::{Encoded, TransferSummary};
 /// A committed block.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct BlockRecord {
-    #[schema(value_type = u64)]
     pub height: Height,
     #[schema(value_type = String)]
     pub hash: Hash,
@@ -27,10 +26,8 @@ pub struct BlockRecord {
 /// The proof that a block is committed.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct EvidenceRecord {
-    #[schema(value_type = u64)]
     pub height: Height,
     /// The height that the certificate is on: this block's, or a later one of its epoch.
-    #[schema(value_type = u64)]
     pub certified_height: Height,
     pub signers: usize,
     #[schema(value_type = String)]
@@ -42,7 +39,6 @@ pub struct EvidenceRecord {
 #[into_params(parameter_in = Query)]
 pub struct AncestryQuery {
     /// The later height, such as a checkpoint's.
-    #[param(value_type = u64)]
     pub to: Height,
 }
 
@@ -80,7 +76,6 @@ pub struct Handovers {
 #[into_params(parameter_in = Query)]
 pub struct CommitQuery {
     /// The first height to send. The default is the node's last committed one.
-    #[param(value_type = Option<u64>)]
     pub from: Option<Height>,
     /// Whether to send each block's evidence. The default is true.
     pub certificates: Option<bool>,

@@ -30,7 +30,7 @@ pub enum ErrorCode {
     BeyondWindow,
     /// The sender has no account.
     UnknownSender,
-    /// The ledger would drop this control message.
+    /// The ledger would drop or refuse this control message.
     Refused,
     /// There is no such route, block, account, transfer or validator.
     NotFound,

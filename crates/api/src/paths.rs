@@ -15,7 +15,8 @@ pub const TRANSFER: &str = "/v1/transfers/{id}";
 
 /// [`AccountRecord`](crate::AccountRecord).
 pub const ACCOUNT: &str = "/v1/accounts/{id}";
-/// [`TransferRecord`](crate::TransferRecord) of the transfer that holds the sender's reference.
+/// [`TransferRecord`](crate::TransferRecord) of the sender's newest transfer with this
+/// reference. It takes a [`ReferenceQuery`](crate::ReferenceQuery).
 pub const REFERENCE: &str = "/v1/accounts/{id}/references/{reference}";
 /// [`StatementQuery`](crate::StatementQuery) gives a [`StatementRecord`](crate::StatementRecord).
 pub const STATEMENT: &str = "/v1/accounts/{id}/statement";
@@ -41,8 +42,6 @@ pub const SCHEDULE: &str = "/v1/schedule";
 pub const CONTROLS: &str = "/v1/controls";
 /// [`Validators`](crate::Validators).
 pub const VALIDATORS: &str = "/v1/validators";
-/// [`ValidatorRecord`](crate::ValidatorRecord).
-pub const VALIDATOR: &str = "/v1/validators/{id}";
 /// [`Equivocations`](crate::Equivocations).
 pub const EQUIVOCATIONS: &str = "/v1/equivocations";
 

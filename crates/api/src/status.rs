@@ -11,7 +11,6 @@ pub struct Status {
     /// The genesis hash.
     #[schema(value_type = String)]
     pub network: Hash,
-    #[schema(value_type = u64)]
     pub height: Height,
     #[schema(value_type = String)]
     pub hash: Hash,
@@ -28,10 +27,8 @@ pub struct Status {
     /// Until it is, most routes answer 503.
     pub caught_up: bool,
     /// Null for a node that only follows.
-    #[schema(value_type = Option<u32>)]
     pub validator: Option<ValidatorId>,
     /// The round of the open height.
-    #[schema(value_type = u32)]
     pub round: Round,
     /// Whether its signing record is marked as lost.
     pub record_lost: bool,
@@ -42,13 +39,9 @@ pub struct Status {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Earliest {
     /// Each block's own certificate.
-    #[schema(value_type = u64)]
     pub certificates: Height,
-    #[schema(value_type = u64)]
+    /// Bodies, with the index behind lookups of transfers and statements.
     pub bodies: Height,
-    /// The indexes behind lookups of transfers and statements.
-    #[schema(value_type = u64)]
-    pub indexes: Height,
 }
 
 /// The answer of a probe that passes.

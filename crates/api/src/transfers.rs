@@ -7,7 +7,7 @@ use keyturn_chain::{
 };
 use keyturn_crypto::Hash;
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::{ApiError, Encoded};
 
@@ -36,11 +36,23 @@ pub enum TransferResult {
     Committed(Box<TransferRecord>),
 }
 
-/// The answer to a submission of many transfers.
+/// The answer to a [`Submission`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct TransferResults {
-    /// In the order of the request.
-    pub results: Vec<TransferResult>,
+#[serde(untagged)]
+pub enum SubmissionAnswer {
+    Many {
+        /// In the order of the request.
+        results: Vec<TransferResult>,
+    },
+    One(TransferResult),
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ReferenceQuery {
+    /// The first height to search. The default is 0.
+    pub from: Option<Height>,
 }
 
 /// A committed transfer with its receipt.
@@ -48,7 +60,6 @@ pub struct TransferResults {
 pub struct TransferRecord {
     #[serde(flatten)]
     pub summary: TransferSummary,
-    #[schema(value_type = u64)]
     pub height: Height,
     /// The block's evidence completes this proof.
     #[schema(value_type = String)]
@@ -72,7 +83,6 @@ pub struct TransferSummary {
     pub amount: Option<Amount>,
     pub outcome: OutcomeKind,
     /// Why it was rejected, such as `insufficient_funds`.
-    #[schema(value_type = Option<String>)]
     pub reason: Option<Reason>,
 }
 

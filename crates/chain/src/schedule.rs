@@ -6,6 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_crypto::{Checks, Hash, Signatures, Suite};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::vote::Bound;
 use crate::{
@@ -47,9 +48,10 @@ pub struct Handover {
 }
 
 /// A run of one suite.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Era {
     pub from_height: Height,
+    #[schema(value_type = String)]
     pub suite: Suite,
 }
 

@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_crypto::{Domain, Hash, Keys, Signable, Signatures, Signer, hex_bytes};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::{Amount, Height};
 
@@ -137,6 +138,7 @@ pub enum Outcome {
     BorshDeserialize,
     Serialize,
     Deserialize,
+    ToSchema,
 )]
 #[serde(rename_all = "snake_case")]
 pub enum Reason {

@@ -6,6 +6,7 @@ use std::{fmt, iter, str::FromStr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 macro_rules! unit {
     ($(#[$attribute:meta])* $name:ident($inner:ty)) => {
@@ -32,22 +33,22 @@ macro_rules! unit {
 
 unit! {
     /// A block's place in the chain. Genesis is 0.
-    #[derive(Debug, Serialize, Deserialize)]
+    #[derive(Debug, Serialize, Deserialize, ToSchema)]
     Height(u64)
 }
 unit! {
     /// One attempt to decide a height, from 0.
-    #[derive(Debug, Serialize, Deserialize)]
+    #[derive(Debug, Serialize, Deserialize, ToSchema)]
     Round(u32)
 }
 unit! {
     /// Voting weight.
-    #[derive(Debug, Serialize, Deserialize)]
+    #[derive(Debug, Serialize, Deserialize, ToSchema)]
     Weight(u64)
 }
 unit! {
     /// Names a validator, and is never reused.
-    #[derive(Debug, Serialize, Deserialize)]
+    #[derive(Debug, Serialize, Deserialize, ToSchema)]
     ValidatorId(u32)
 }
 unit! {

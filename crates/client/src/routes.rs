@@ -4,12 +4,11 @@ use keyturn_api::paths::{self, fill};
 use keyturn_api::{
     AccountRecord, AncestryQuery, AncestryRecord, BlockRecord, Commit, CommitQuery, ControlRecord,
     ControlSubmission, Encoded, HandoverQuery, Handovers, Health, Progress, ScheduleReport, Status,
-    Supply, TransferRecord, ValidatorRecord, Validators,
+    Supply, TransferRecord, Validators,
 };
 use keyturn_chain::control::Control;
 use keyturn_chain::{
-    AccountId, Evidence, Genesis, Handover, Height, Reference, Transfer, TransferId, ValidatorId,
-    encode,
+    AccountId, Evidence, Genesis, Handover, Height, Reference, Transfer, TransferId, encode,
 };
 
 use crate::{Frames, Node, Result};
@@ -86,10 +85,6 @@ impl Node {
 
     pub async fn validators(&self) -> Result<Validators> {
         self.get(paths::VALIDATORS, &()).await
-    }
-
-    pub async fn validator(&self, id: ValidatorId) -> Result<ValidatorRecord> {
-        self.get(&fill(paths::VALIDATOR, id), &()).await
     }
 
     /// Submits a control message and waits for its commit.

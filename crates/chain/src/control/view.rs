@@ -5,19 +5,23 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_crypto::{Hash, Keyring, ProtocolVersion, Scheme, SecretKey, Suite};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use super::{Change, ProposalId, Refusal, Share};
 use crate::{Height, ValidatorId, Weight};
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct GovernanceView {
     /// The genesis hash.
+    #[schema(value_type = String)]
     pub network: Hash,
     /// The last committed block. The other fields hold for the block after it.
     pub height: Height,
     pub epoch_blocks: u64,
+    #[schema(value_type = u16)]
     pub version: ProtocolVersion,
     /// The suite under which a control message must now be signed.
+    #[schema(value_type = String)]
     pub suite: Suite,
     pub total_weight: Weight,
     pub next_cut_off: Height,
@@ -40,17 +44,21 @@ impl GovernanceView {
     }
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ProposalView {
+    #[schema(value_type = String)]
     pub proposal: ProposalId,
     pub proposer: ValidatorId,
     /// The change, in words.
     pub action: String,
     /// The suite and the protocol version after the change.
+    #[schema(value_type = String)]
     pub suite: Suite,
+    #[schema(value_type = u16)]
     pub version: ProtocolVersion,
     /// It moves when the proposal is postponed.
     pub activation_height: Height,
+    #[schema(value_type = f64)]
     pub min_ready: Share,
     pub deadline: Height,
     pub approvals: Vec<ValidatorId>,
@@ -59,7 +67,7 @@ pub struct ProposalView {
     pub cancelled_weight: Weight,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PendingView {
     #[serde(flatten)]
     pub terms: ProposalView,
@@ -80,7 +88,7 @@ pub struct PendingView {
     pub postponed_because: Option<String>,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Stage {
     Approved,
@@ -88,7 +96,7 @@ pub enum Stage {
     Locked,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct NotReady {
     pub validator: ValidatorId,
     pub operator: String,
@@ -107,8 +115,9 @@ pub enum Delay {
     Refused(Refusal),
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PastProposal {
+    #[schema(value_type = String)]
     pub proposal: ProposalId,
     pub proposer: ValidatorId,
     pub action: String,
@@ -118,7 +127,16 @@ pub struct PastProposal {
 }
 
 #[derive(
-    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
 )]
 #[serde(rename_all = "snake_case")]
 pub enum Ending {
@@ -131,7 +149,7 @@ pub enum Ending {
     Replaced,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ValidatorView {
     pub validator: ValidatorId,
     pub operator: String,
@@ -151,9 +169,11 @@ pub struct ValidatorView {
     pub ready: bool,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct KeyView {
+    #[schema(value_type = String)]
     pub scheme: Scheme,
+    #[schema(value_type = String)]
     pub fingerprint: Hash,
     pub state: KeyState,
 }
@@ -164,7 +184,7 @@ impl KeyView {
     }
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum KeyState {
     /// In the committee: it signs votes and control messages.
@@ -179,7 +199,7 @@ pub enum KeyState {
 
 /// The sums over one operator's validators. Approval, registration and readiness are about the
 /// pending proposal.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct OperatorView {
     pub operator: String,
     pub weight: Weight,
