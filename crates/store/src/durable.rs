@@ -1,5 +1,6 @@
 //! File operations that survive a power cut.
 
+use std::fs::TryLockError;
 use std::io::{self, Write};
 use std::path::Path;
 
@@ -53,3 +54,18 @@ pub(crate) fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
     }
     publish(&draft, path)
 }
+
+/// Keeps other processes out of `dir` for as long as the result is open.
+pub(crate) fn lock(dir: &Path) -> io::Result<std::fs::File> {
+    create_dir(dir)?;
+    let (file, _) = File::open(dir)?.into_parts();
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::Error(error)) => Err(error),
+        Err(TryLockError::WouldBlock) => {
+            let cause = format!("{} is in use by another process", dir.display());
+            Err(io::Error::new(io::ErrorKind::ResourceBusy, cause))
+        }
+    }
+}
+

@@ -107,12 +107,16 @@ impl FrameFile {
         self.places.keys().copied().collect()
     }
 
-    pub fn append(&mut self, key: u64, value: &(impl BorshSerialize + ?Sized)) -> io::Result<()> {
-        if self.has_torn_tail {
+    pub fn drop_torn_tail(&mut self) -> io::Result<()> {
+        if std::mem::take(&mut self.has_torn_tail) {
             self.file.set_len(self.end)?;
-            self.has_torn_tail = false;
             self.sync()?;
         }
+        Ok(())
+    }
+
+    pub fn append(&mut self, key: u64, value: &(impl BorshSerialize + ?Sized)) -> io::Result<()> {
+        self.drop_torn_tail()?;
         if self.unsynced.unwrap_or(self.end) >= MAX_UNSYNCED_BYTES {
             self.sync()?;
         }

@@ -56,7 +56,10 @@ pub(crate) const BODIES: (&str, Kind) = ("bodies", *b"body");
 pub(crate) const CERTIFICATES: (&str, Kind) = ("certificates", *b"cert");
 /// One file a height, with a frame for each part.
 pub(crate) const SNAPSHOTS: (&str, Kind) = ("snapshots", *b"snap");
+/// A data directory has one file, and an archive one for each epoch that starts a committee.
+pub(crate) const HANDOVERS: (&str, Kind) = ("handovers", *b"hand");
+/// Only in an archive.
+pub(crate) const HEADERS: (&str, Kind) = ("headers", *b"head");
 /// Only in a data directory.
 pub(crate) const SEALED: (&str, Kind) = ("sealed", *b"seal");
-pub(crate) const HANDOVERS: (&str, Kind) = ("handovers", *b"hand");
 pub(crate) const INDEX: (&str, Kind) = ("index", *b"indx");

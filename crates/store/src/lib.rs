@@ -3,6 +3,7 @@
 //! Every file starts with its kind, the format version and its network, and holds checksummed
 //! frames. Damage is reported as [`std::io::ErrorKind::InvalidData`].
 
+mod archive;
 mod chain;
 mod durable;
 mod frame;
@@ -13,6 +14,7 @@ mod record;
 mod shelf;
 mod snapshots;
 
+pub use archive::{Archive, ArchiveWriter, EpochWriter, Items};
 pub use chain::{ChainStore, Retention};
 pub use record::SigningRecord;
 pub use snapshots::{link_genesis_accounts, write_genesis_accounts};

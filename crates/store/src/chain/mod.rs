@@ -6,7 +6,6 @@ mod headers;
 mod sealed;
 mod upkeep;
 
-use std::fs::TryLockError;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
@@ -46,7 +45,7 @@ impl ChainStore {
     /// Locks the data directory, which may be empty or missing, and recovers from any crash.
     pub fn open(data: &Path, genesis: &Genesis) -> io::Result<Self> {
         let (network, epochs) = (genesis.hash(), genesis.epochs());
-        let _lock = lock(data)?;
+        let _lock = durable::lock(data)?;
         let handovers = Arc::new(Handovers::open(data, genesis)?);
         let headers = Headers::open(data, network, epochs, Arc::clone(&handovers))?;
         let mut store = Self(Arc::new(Parts {
@@ -61,20 +60,6 @@ impl ChainStore {
         }));
         store.sync()?;
         Ok(store)
-    }
-}
-
-/// Keeps other processes out of `dir` for as long as the file is open.
-pub(crate) fn lock(dir: &Path) -> io::Result<std::fs::File> {
-    durable::create_dir(dir)?;
-    let (file, _) = fs_err::File::create(dir.join("lock"))?.into_parts();
-    match file.try_lock() {
-        Ok(()) => Ok(file),
-        Err(TryLockError::Error(error)) => Err(error),
-        Err(TryLockError::WouldBlock) => {
-            let cause = format!("{} is in use by another process", dir.display());
-            Err(io::Error::new(io::ErrorKind::ResourceBusy, cause))
-        }
     }
 }
 

@@ -1,0 +1,81 @@
+//! The checks of one epoch that need no other epoch, and so run in parallel.
+
+use keyturn_chain::{CheckedRun, Header, Height, Schedule};
+use keyturn_crypto::Hash;
+use rayon::iter::{ParallelBridge, ParallelIterator};
+
+use crate::{Depth, Failure, Fault, Meter, Options, Source, Stream};
+
+/// An epoch whose headers its last certificate covers.
+pub(crate) struct Epoch {
+    pub run: CheckedRun,
+    /// Its whole headers, if the depth or the checkpoint needs them.
+    pub headers: Vec<Header>,
+    /// At depth `certificates`, the first block whose own certificate does not commit it.
+    pub uncertified: Option<Failure>,
+}
+
+impl Epoch {
+    pub fn check(
+        source: &dyn Source,
+        schedule: &Schedule,
+        options: Options,
+        meter: &Meter<'_>,
+        epoch: u64,
+    ) -> Result<Self, Fault> {
+        let unchecked = source.run(epoch).map_err(|fault| fault.of(format_args!("epoch {epoch}")))?;
+        let run = unchecked.verify(schedule).map_err(|rejection| {
+            Fault::from(rejection).of(format_args!("the headers and seal of epoch {epoch}"))
+        })?;
+        let epochs = schedule.epochs();
+        let has_checkpoint = options.checkpoint.is_some_and(|at| epochs.of(at.height) == epoch);
+        let mut headers = Vec::new();
+        if has_checkpoint || options.depth != Depth::Seals {
+            unchecked.expand(epochs, run.last().committee, |header, _| headers.push(header));
+        }
+        let mut uncertified = None;
+        match options.depth {
+            Depth::Seals => meter.count(unchecked.headers.len() as u64),
+            Depth::Certificates => uncertified = first_uncertified(source, schedule, meter, &headers),
+            Depth::Transfers => {}
+        }
+        Ok(Self { run, headers, uncertified })
+    }
+
+    pub fn hash_at(&self, height: Height) -> Option<Hash> {
+        self.headers.iter().find(|header| header.height == height).map(Header::hash)
+    }
+}
+
+/// Pairs each header with the stream's next value, and ends with the first that it lacks.
+pub(crate) fn paired<'a, T>(
+    headers: &'a [Header],
+    mut stream: Stream<'a, T>,
+) -> impl Iterator<Item = (&'a Header, Result<T, Fault>)> + Send {
+    let mut has_ended = false;
+    headers.iter().map_while(move |header| {
+        let next = || stream.next().unwrap_or_else(|| Err(Fault::missing("the source lacks it")));
+        let value = (!has_ended).then(next)?;
+        has_ended = value.is_err();
+        Some((header, value))
+    })
+}
+
+fn first_uncertified(
+    source: &dyn Source,
+    schedule: &Schedule,
+    meter: &Meter<'_>,
+    headers: &[Header],
+) -> Option<Failure> {
+    // The run's certificate is the last block's own.
+    meter.count(1);
+    let (_, others) = headers.split_last()?;
+    let certificates = source.certificates(others.first()?.height..=others.last()?.height);
+    let failures = paired(others, certificates).par_bridge().filter_map(|(header, certificate)| {
+        let verdict = certificate.and_then(|own| Ok(schedule.verify_commit(header, &own)?));
+        meter.count(1);
+        let what = format_args!("the certificate of block {}", header.height);
+        Some(verdict.err()?.of(what).at(header.height))
+    });
+    failures.min_by_key(|failure| failure.first_bad_height)
+}

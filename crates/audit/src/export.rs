@@ -1,0 +1,119 @@
+//! Copies a node's history into an archive. It verifies nothing: an audit of the archive does.
+
+use std::io;
+use std::iter::Sum;
+use std::ops::RangeInclusive;
+
+use borsh::BorshSerialize;
+use keyturn_chain::Height;
+use keyturn_store::{ArchiveWriter, EpochWriter};
+use rayon::iter::{IntoParallelIterator, ParallelIterator};
+use serde::Serialize;
+
+use crate::{Fault, Meter, NodeSource, Progress, Source, Stream};
+
+/// Epochs are written this many at a time, so that a stopped export leaves few gaps.
+const WINDOW_EPOCHS: u64 = 4;
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Selection {
+    /// Widened to whole epochs, since one seal covers an epoch.
+    pub heights: RangeInclusive<Height>,
+    pub certificates: bool,
+    pub bodies: bool,
+}
+
+/// What an archive holds of the selected epochs after an export, whether or not that wrote it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
+pub struct Exported {
+    pub headers: u64,
+    /// Blocks that have their own certificate. A seal is its block's own.
+    pub certificates: u64,
+    pub bodies: u64,
+}
+
+impl Sum for Exported {
+    fn sum<I: Iterator<Item = Self>>(each: I) -> Self {
+        each.fold(Self::default(), |sum, next| Self {
+            headers: sum.headers + next.headers,
+            certificates: sum.certificates + next.certificates,
+            bodies: sum.bodies + next.bodies,
+        })
+    }
+}
+
+/// Adds what the node holds of the selection, and the archive lacks. It can be stopped at any time
+/// and run again.
+pub fn export(
+    node: &NodeSource,
+    archive: &ArchiveWriter,
+    selection: &Selection,
+    progress: &(dyn Fn(Progress) + Sync),
+) -> io::Result<Exported> {
+    let (epochs, end) = (archive.epochs(), node.head().min(*selection.heights.end()));
+    let (first, last) = (epochs.of(*selection.heights.start()), epochs.of(end));
+    if selection.bodies
+        && first == 0
+        && let Some(mut draft) = archive.draft_genesis_accounts()?
+    {
+        node.genesis_accounts().try_for_each(|part| draft.append(&part.map_err(io::Error::other)?))?;
+        draft.finish()?;
+    }
+    if end == Height::GENESIS {
+        return Ok(Exported::default());
+    }
+    for (_, handover) in node.handovers() {
+        let handover = handover.map_err(io::Error::other)?;
+        if (first..=last).contains(&epochs.of(handover.committee.first_height)) {
+            archive.put_handover(&handover)?;
+        }
+    }
+    let meter = Meter::new(end.since(epochs.start(first)), progress);
+    let export_window = |start: u64| {
+        let window = start..(start + WINDOW_EPOCHS).min(last + 1);
+        let each = window.into_par_iter().map(|epoch| export_epoch(node, archive, selection, epoch));
+        let exported = each.sum::<io::Result<Exported>>()?;
+        meter.count(exported.headers);
+        Ok(exported)
+    };
+    (first..=last).step_by(WINDOW_EPOCHS as usize).map(export_window).sum()
+}
+
+fn export_epoch(
+    node: &NodeSource,
+    archive: &ArchiveWriter,
+    selection: &Selection,
+    epoch: u64,
+) -> io::Result<Exported> {
+    let epochs = archive.epochs();
+    if archive.next_header(epoch)? <= epochs.last(epoch) {
+        let of_epoch = |fault: Fault| io::Error::other(fault.of(format_args!("epoch {epoch}")));
+        archive.put_run(node.run(epoch).map_err(of_epoch)?)?;
+    }
+    let (first, last) = (epochs.first_header(epoch), archive.next_header(epoch)?.back(1));
+    // The last block's certificate is with the headers.
+    let certificates = copy(archive.certificates(epoch)?, last.back(1), |heights| {
+        selection.certificates.then(|| node.certificates(heights))
+    })?;
+    let bodies = copy(archive.bodies(epoch)?, last, |heights| {
+        selection.bodies.then(|| node.bodies(heights))
+    })?;
+    Ok(Exported {
+        headers: last.next().since(first),
+        certificates: certificates.since(first) + 1,
+        bodies: bodies.since(first),
+    })
+}
+
+/// Extends a file toward `last`, and returns the first height that it still lacks.
+fn copy<'a, T: BorshSerialize>(
+    mut writer: EpochWriter<T>,
+    last: Height,
+    fetch: impl FnOnce(RangeInclusive<Height>) -> Option<Stream<'a, T>>,
+) -> io::Result<Height> {
+    for value in fetch(writer.next_height()..=last).into_iter().flatten() {
+        writer.append(&value.map_err(io::Error::other)?)?;
+    }
+    let next = writer.next_height();
+    writer.finish().map(|()| next)
+}

@@ -1,0 +1,190 @@
+//! A running node as a source of history.
+
+use std::iter;
+use std::ops::RangeInclusive;
+use std::time::{Duration, Instant};
+
+use borsh::BorshDeserialize;
+use keyturn_api::{ErrorCode, Span, Status, paths};
+use keyturn_chain::{Body, Certificate, Genesis, Handover, HeaderRun, Height};
+use keyturn_client::{Error, Node};
+use keyturn_crypto::Hash;
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::Semaphore;
+
+use crate::{Fault, Source, Stream};
+
+/// The certificates or bodies that one request asks for. An answer is read whole, since a stream
+/// that is left waiting would hold up the others on its connection.
+const SPAN_BLOCKS: u64 = 8;
+/// Requests in flight. The node may be voting on the same core that answers them.
+const MAX_REQUESTS: usize = 4;
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+
+#[derive(Debug)]
+pub struct NodeSource {
+    client: Client,
+    status: Status,
+}
+
+#[derive(Debug)]
+struct Client {
+    node: Node,
+    timeout: Duration,
+    requests: Semaphore,
+    runtime: Runtime,
+}
+
+impl Client {
+    /// Repeats a request that may yet succeed, until the timeout.
+    fn ask<T>(&self, request: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
+        self.runtime.block_on(async {
+            let _permit = self.requests.acquire().await;
+            let deadline = Instant::now() + self.timeout;
+            loop {
+                match self.until(deadline, request()).await {
+                    Err(error) if error.is_transient() && Instant::now() + RETRY_AFTER < deadline => {
+                        tokio::time::sleep(RETRY_AFTER).await;
+                    }
+                    result => return result,
+                }
+            }
+        })
+    }
+
+    async fn until<T>(
+        &self,
+        deadline: Instant,
+        request: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        tokio::time::timeout_at(deadline.into(), request).await.unwrap_or_else(|_| {
+            let cause = format!("no answer within {} s", self.timeout.as_secs_f64());
+            Err(Error::Unreachable { node: self.node.url().to_owned(), cause })
+        })
+    }
+
+    fn once<T>(&self, request: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+        self.runtime.block_on(self.until(Instant::now() + self.timeout, request))
+    }
+
+    /// As much of the span as the node holds, from its start.
+    fn span<T: BorshDeserialize>(&self, path: &str, span: Span) -> Result<Vec<T>, Error> {
+        let answer = self.ask(async || {
+            let (mut frames, mut items) = (self.node.get_frames(path, &span).await?, Vec::new());
+            while items.len() as u64 <= span.to - span.from
+                && let Some(item) = frames.next().await?
+            {
+                items.push(item);
+            }
+            Ok(items)
+        });
+        match answer {
+            Err(error) if matches!(error.api_code(), Some(ErrorCode::NotFound | ErrorCode::Pruned)) => {
+                Ok(Vec::new())
+            }
+            answer => answer,
+        }
+    }
+}
+
+impl NodeSource {
+    /// Asks the node at `url` for its status, and fails at once if it cannot be reached. After that,
+    /// each request is repeated for up to `timeout` while the node is busy, catching up or away.
+    pub fn connect(url: &str, timeout: Duration) -> Result<Self, Error> {
+        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build();
+        let unreachable = |error: std::io::Error| Error::Unreachable { node: url.to_owned(), cause: error.to_string() };
+        let (node, requests) = (Node::new(url)?, Semaphore::new(MAX_REQUESTS));
+        let client = Client { node, timeout, requests, runtime: runtime.map_err(unreachable)? };
+        let mut status = client.once(client.node.status())?;
+        if !status.caught_up {
+            // Its height says nothing yet. This route answers once it does.
+            client.ask(async || client.node.handovers(u32::MAX).await)?;
+            status = client.ask(async || client.node.status().await)?;
+        }
+        Ok(Self { client, status })
+    }
+
+    /// The genesis that the node claims.
+    pub fn genesis(&self) -> Result<Genesis, Error> {
+        self.client.ask(async || self.client.node.genesis().await)
+    }
+
+    fn stream<T: BorshDeserialize + Send + 'static>(
+        &self,
+        path: &'static str,
+        heights: RangeInclusive<Height>,
+    ) -> Stream<'_, T> {
+        let (mut from, last) = (heights.start().0, heights.end().0);
+        let spans = iter::from_fn(move || {
+            let span = (from <= last).then(|| Span { from, to: last.min(from + SPAN_BLOCKS - 1) })?;
+            let items: Vec<_> = match self.span_at_tip(path, span) {
+                Ok(items) => items.into_iter().map(Ok).collect(),
+                Err(error) => vec![Err(error.into())],
+            };
+            from += items.len() as u64;
+            (!items.is_empty()).then_some(items)
+        });
+        Box::new(spans.flatten())
+    }
+
+    /// A header that is newer than the node's status may be stored a moment before its body.
+    fn span_at_tip<T: BorshDeserialize>(&self, path: &str, span: Span) -> Result<Vec<T>, Error> {
+        let items = self.client.span(path, span)?;
+        if !items.is_empty() || span.from <= self.status.height.0 {
+            return Ok(items);
+        }
+        std::thread::sleep(RETRY_AFTER);
+        self.client.span(path, span)
+    }
+}
+
+impl Source for NodeSource {
+    fn network(&self) -> Hash {
+        self.status.network
+    }
+
+    fn head(&self) -> Height {
+        self.status.height
+    }
+
+    fn handovers(&self) -> Box<dyn Iterator<Item = (Option<Height>, Result<Handover, Fault>)> + '_> {
+        let mut after = Some(0);
+        let pages = iter::from_fn(move || {
+            let number = after.take()?;
+            Some(match self.client.ask(async || self.client.node.handovers(number).await) {
+                Ok((page, more)) => {
+                    after = number.checked_add(page.len() as u32).filter(|_| more);
+                    page.into_iter().map(|handover| (None, Ok(handover))).collect()
+                }
+                Err(error) => vec![(None, Err(error.into()))],
+            })
+        });
+        Box::new(pages.flatten())
+    }
+
+    fn run(&self, epoch: u64) -> Result<HeaderRun, Fault> {
+        match self.client.span::<HeaderRun>(paths::RUNS, Span { from: epoch, to: epoch })?.pop() {
+            Some(run) if run.epoch == epoch => Ok(run),
+            Some(run) => Err(Fault::bad(format_args!("the node sent epoch {}", run.epoch))),
+            None => Err(Fault::missing("the node does not hold it")),
+        }
+    }
+
+    fn certificates(&self, heights: RangeInclusive<Height>) -> Stream<'_, Certificate> {
+        self.stream(paths::CERTIFICATES, heights)
+    }
+
+    fn bodies(&self, heights: RangeInclusive<Height>) -> Stream<'_, Body> {
+        self.stream(paths::BODIES, heights)
+    }
+
+    fn genesis_accounts(&self) -> Stream<'_, Vec<u8>> {
+        let Client { node, .. } = &self.client;
+        match self.client.ask(async || node.get_frames(paths::GENESIS_SNAPSHOT, &()).await) {
+            Ok(mut frames) => Box::new(iter::from_fn(move || {
+                self.client.once(frames.next()).map_err(Fault::from).transpose()
+            })),
+            Err(error) => Box::new(iter::once(Err(error.into()))),
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! Depth `transfers`: executes every block again, from the genesis accounts.
+//!
+//! Execution is serial, but signatures are most of the work. So while one group of blocks executes,
+//! the next has its signatures verified and the one after that is read.
+
+use keyturn_chain::{Body, Genesis, Header, decode};
+use keyturn_ledger::{Audited, Restore, State, Unaudited};
+use rayon::iter::{IntoParallelIterator, ParallelIterator};
+
+use crate::epoch::{Epoch, paired};
+use crate::{Failure, Fault, Meter, Source};
+
+/// A group ends at either limit. Three groups are in memory at once.
+const GROUP_BYTES: usize = 32 << 20;
+const GROUP_BLOCKS: usize = 1024;
+
+type Group<'a, T> = Vec<(&'a Header, Result<T, Fault>)>;
+
+pub(crate) struct Replay {
+    state: State,
+    pub transfers: u64,
+}
+
+impl Replay {
+    pub fn from_genesis(source: &dyn Source, genesis: &Genesis) -> Result<Self, Fault> {
+        let mut parts = source.genesis_accounts();
+        let mut next = || parts.next().unwrap_or_else(|| Err(Fault::missing("a part is lacking")));
+        let mut restore = Restore::new(genesis, decode(&next()?)?, None).map_err(Fault::bad)?;
+        for index in 0..restore.manifest().chunks() {
+            restore.add(index, &next()?).map_err(Fault::bad)?;
+        }
+        Ok(Self { state: restore.finish().map_err(Fault::bad)?, transfers: 0 })
+    }
+
+    /// Executes the epochs that come next.
+    pub fn execute(
+        &mut self,
+        source: &dyn Source,
+        meter: &Meter<'_>,
+        epochs: &[Epoch],
+    ) -> Result<(), Failure> {
+        let mut bodies = epochs.iter().flat_map(|Epoch { run, headers, .. }| {
+            paired(headers, source.bodies(run.first_height()..=run.last().height))
+        });
+        let (mut read, mut verified) = (next_group(&mut bodies), Vec::new());
+        while !read.is_empty() || !verified.is_empty() {
+            let prepared = map(read, |body| self.state.prepare_audit(body));
+            let (executed, later) = rayon::join(
+                || self.execute_group(meter, verified),
+                || rayon::join(|| next_group(&mut bodies), || map(prepared, Unaudited::verify)),
+            );
+            executed?;
+            (read, verified) = later;
+        }
+        Ok(())
+    }
+
+    fn execute_group(&mut self, meter: &Meter<'_>, group: Group<'_, Audited>) -> Result<(), Failure> {
+        for (header, audited) in group {
+            let execution = audited.and_then(|body| self.state.audit(header, body).map_err(Fault::bad));
+            let execution = execution.map_err(|fault| {
+                fault.of(format_args!("the body of block {}", header.height)).at(header.height)
+            })?;
+            self.transfers += execution.body.transfers.len() as u64;
+            self.state.apply(execution);
+            meter.count(1);
+        }
+        Ok(())
+    }
+}
+
+fn next_group<'a>(
+    bodies: &mut impl Iterator<Item = (&'a Header, Result<Body, Fault>)>,
+) -> Group<'a, Body> {
+    let (mut group, mut bytes) = (Vec::new(), 0);
+    while bytes < GROUP_BYTES
+        && group.len() < GROUP_BLOCKS
+        && let Some((header, body)) = bodies.next()
+    {
+        bytes += body.as_ref().map_or(GROUP_BYTES, |body| borsh::object_length(body).unwrap_or(0));
+        group.push((header, body));
+    }
+    group
+}
+
+fn map<T: Send, U: Send>(group: Group<'_, T>, step: impl Fn(T) -> U + Sync) -> Group<'_, U> {
+    group.into_par_iter().map(|(header, value)| (header, value.map(&step))).collect()
+}
