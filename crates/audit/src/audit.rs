@@ -85,8 +85,9 @@ struct BadHandover {
 impl Audit<'_> {
     fn run(&mut self) -> Result<(), Failure> {
         let mut schedule = Schedule::new(self.genesis).map_err(|bad| Fault::from(bad).at(FIRST))?;
-        if self.source.network() != *schedule.network() {
-            let cause = format!("the source is of another network, {}", self.source.network());
+        let network = self.source.network().map_err(|fault| fault.at(FIRST))?;
+        if network != *schedule.network() {
+            let cause = format!("the source is of another network, {network}");
             return Err(Fault::bad(cause).at(FIRST));
         }
         let bad_handover = follow_handovers(self.source, &mut schedule);
@@ -118,7 +119,8 @@ impl Audit<'_> {
         }
         // At depth `seals` an epoch leaves only a few hashes behind, so a window can be long.
         let per_thread = if options.depth == Depth::Seals { 16 } else { 2 };
-        let (window, last) = (per_thread * rayon::current_num_threads(), schedule.epochs().of(source.head()));
+        let (window, last) =
+            (per_thread * rayon::current_num_threads(), schedule.epochs().of(source.head()));
         for first in (0..=last).step_by(window) {
             let check = |epoch| Epoch::check(source, schedule, options, &self.meter, epoch);
             let epochs = first..last.min(first + window as u64 - 1) + 1;
@@ -146,7 +148,8 @@ impl Audit<'_> {
             return Err(Fault::missing("the headers stop before the end of the epoch").at(next));
         }
         let is_scheduled = self.next_committee == schedule.committee_at(next).hash();
-        let is_to_blame = |bad: &&BadHandover| bad.first_height.map_or(!is_scheduled, |at| at <= next);
+        let is_to_blame =
+            |bad: &&BadHandover| bad.first_height.map_or(!is_scheduled, |at| at <= next);
         match bad_handover.filter(is_to_blame) {
             Some(BadHandover { fault, .. }) => Err(fault.clone().at(next)),
             None if is_scheduled => Ok(()),
@@ -154,7 +157,11 @@ impl Audit<'_> {
         }
     }
 
-    fn join(&mut self, epoch: Result<Epoch, Fault>, joined: &mut Vec<Epoch>) -> Result<(), Failure> {
+    fn join(
+        &mut self,
+        epoch: Result<Epoch, Fault>,
+        joined: &mut Vec<Epoch>,
+    ) -> Result<(), Failure> {
         let next = self.history.cursor().next_height();
         let epoch = epoch.map_err(|fault| fault.at(next))?;
         self.history.extend(&epoch.run).map_err(|rejection| Fault::from(rejection).at(next))?;

@@ -23,7 +23,8 @@ impl Epoch {
         meter: &Meter<'_>,
         epoch: u64,
     ) -> Result<Self, Fault> {
-        let unchecked = source.run(epoch).map_err(|fault| fault.of(format_args!("epoch {epoch}")))?;
+        let unchecked =
+            source.run(epoch).map_err(|fault| fault.of(format_args!("epoch {epoch}")))?;
         let run = unchecked.verify(schedule).map_err(|rejection| {
             Fault::from(rejection).of(format_args!("the headers and seal of epoch {epoch}"))
         })?;
@@ -36,7 +37,9 @@ impl Epoch {
         let mut uncertified = None;
         match options.depth {
             Depth::Seals => meter.count(unchecked.headers.len() as u64),
-            Depth::Certificates => uncertified = first_uncertified(source, schedule, meter, &headers),
+            Depth::Certificates => {
+                uncertified = first_uncertified(source, schedule, meter, &headers)
+            }
             Depth::Transfers => {}
         }
         Ok(Self { run, headers, uncertified })

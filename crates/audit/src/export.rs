@@ -56,7 +56,8 @@ pub fn export(
         && first == 0
         && let Some(mut draft) = archive.draft_genesis_accounts()?
     {
-        node.genesis_accounts().try_for_each(|part| draft.append(&part.map_err(io::Error::other)?))?;
+        node.genesis_accounts()
+            .try_for_each(|part| draft.append(&part.map_err(io::Error::other)?))?;
         draft.finish()?;
     }
     if end == Height::GENESIS {
@@ -71,7 +72,8 @@ pub fn export(
     let meter = Meter::new(end.since(epochs.start(first)), progress);
     let export_window = |start: u64| {
         let window = start..(start + WINDOW_EPOCHS).min(last + 1);
-        let each = window.into_par_iter().map(|epoch| export_epoch(node, archive, selection, epoch));
+        let each =
+            window.into_par_iter().map(|epoch| export_epoch(node, archive, selection, epoch));
         let exported = each.sum::<io::Result<Exported>>()?;
         meter.count(exported.headers);
         Ok(exported)

@@ -43,7 +43,9 @@ impl Client {
             let deadline = Instant::now() + self.timeout;
             loop {
                 match self.until(deadline, request()).await {
-                    Err(error) if error.is_transient() && Instant::now() + RETRY_AFTER < deadline => {
+                    Err(error)
+                        if error.is_transient() && Instant::now() + RETRY_AFTER < deadline =>
+                    {
                         tokio::time::sleep(RETRY_AFTER).await;
                     }
                     result => return result,
@@ -79,7 +81,9 @@ impl Client {
             Ok(items)
         });
         match answer {
-            Err(error) if matches!(error.api_code(), Some(ErrorCode::NotFound | ErrorCode::Pruned)) => {
+            Err(error)
+                if matches!(error.api_code(), Some(ErrorCode::NotFound | ErrorCode::Pruned)) =>
+            {
                 Ok(Vec::new())
             }
             answer => answer,
@@ -92,7 +96,10 @@ impl NodeSource {
     /// each request is repeated for up to `timeout` while the node is busy, catching up or away.
     pub fn connect(url: &str, timeout: Duration) -> Result<Self, Error> {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build();
-        let unreachable = |error: std::io::Error| Error::Unreachable { node: url.to_owned(), cause: error.to_string() };
+        let unreachable = |error: std::io::Error| Error::Unreachable {
+            node: url.to_owned(),
+            cause: error.to_string(),
+        };
         let (node, requests) = (Node::new(url)?, Semaphore::new(MAX_REQUESTS));
         let client = Client { node, timeout, requests, runtime: runtime.map_err(unreachable)? };
         let mut status = client.once(client.node.status())?;
@@ -116,7 +123,8 @@ impl NodeSource {
     ) -> Stream<'_, T> {
         let (mut from, last) = (heights.start().0, heights.end().0);
         let spans = iter::from_fn(move || {
-            let span = (from <= last).then(|| Span { from, to: last.min(from + SPAN_BLOCKS - 1) })?;
+            let span =
+                (from <= last).then(|| Span { from, to: last.min(from + SPAN_BLOCKS - 1) })?;
             let items: Vec<_> = match self.span_at_tip(path, span) {
                 Ok(items) => items.into_iter().map(Ok).collect(),
                 Err(error) => vec![Err(error.into())],
@@ -139,15 +147,17 @@ impl NodeSource {
 }
 
 impl Source for NodeSource {
-    fn network(&self) -> Hash {
-        self.status.network
+    fn network(&self) -> Result<Hash, Fault> {
+        Ok(self.status.network)
     }
 
     fn head(&self) -> Height {
         self.status.height
     }
 
-    fn handovers(&self) -> Box<dyn Iterator<Item = (Option<Height>, Result<Handover, Fault>)> + '_> {
+    fn handovers(
+        &self,
+    ) -> Box<dyn Iterator<Item = (Option<Height>, Result<Handover, Fault>)> + '_> {
         let mut after = Some(0);
         let pages = iter::from_fn(move || {
             let number = after.take()?;

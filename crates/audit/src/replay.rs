@@ -55,9 +55,14 @@ impl Replay {
         Ok(())
     }
 
-    fn execute_group(&mut self, meter: &Meter<'_>, group: Group<'_, Audited>) -> Result<(), Failure> {
+    fn execute_group(
+        &mut self,
+        meter: &Meter<'_>,
+        group: Group<'_, Audited>,
+    ) -> Result<(), Failure> {
         for (header, audited) in group {
-            let execution = audited.and_then(|body| self.state.audit(header, body).map_err(Fault::bad));
+            let execution =
+                audited.and_then(|body| self.state.audit(header, body).map_err(Fault::bad));
             let execution = execution.map_err(|fault| {
                 fault.of(format_args!("the body of block {}", header.height)).at(header.height)
             })?;

@@ -1,6 +1,7 @@
 //! Where an audit gets its data. It trusts none of it.
 
-use std::io;
+use std::fs::File;
+use std::io::{self, BufReader};
 use std::iter;
 use std::ops::RangeInclusive;
 use std::path::Path;
@@ -16,13 +17,14 @@ pub type Stream<'a, T> = Box<dyn Iterator<Item = Result<T, Fault>> + Send + 'a>;
 
 pub trait Source: Sync {
     /// The genesis hash that it claims.
-    fn network(&self) -> Hash;
+    fn network(&self) -> Result<Hash, Fault>;
 
     /// A height in the last epoch that it claims, or 0 if it claims no block.
     fn head(&self) -> Height;
 
     /// The changes of committee. A fault comes with the first height that it touches, if known.
-    fn handovers(&self) -> Box<dyn Iterator<Item = (Option<Height>, Result<Handover, Fault>)> + '_>;
+    fn handovers(&self)
+    -> Box<dyn Iterator<Item = (Option<Height>, Result<Handover, Fault>)> + '_>;
 
     fn run(&self, epoch: u64) -> Result<HeaderRun, Fault>;
 
@@ -39,7 +41,7 @@ pub trait Source: Sync {
 #[derive(Debug)]
 pub struct ArchiveSource {
     archive: Archive,
-    network: Hash,
+    network: Result<Hash, Fault>,
     epochs: Epochs,
     last_epoch: u64,
     handover_epochs: Vec<u64>,
@@ -51,12 +53,25 @@ impl ArchiveSource {
             let cause = format!("{} is not a directory", dir.display());
             return Err(io::Error::new(io::ErrorKind::NotFound, cause));
         }
-        let (network, epochs) = (genesis.hash(), genesis.epochs());
-        let archive = Archive::new(dir, network);
+        let (archive, epochs) = (Archive::new(dir, genesis.hash()), genesis.epochs());
+        let path = Archive::genesis_path(dir);
+        let network = if path.exists() { network_of(&path) } else { Ok(genesis.hash()) };
+        let network = network.map_err(|fault| fault.of(path.display()));
         // An empty archive claims epoch 0, so that it is reported as missing and does not pass.
         let last_epoch = archive.last_epoch()?.unwrap_or(0);
-        Ok(Self { handover_epochs: archive.handover_epochs()?, archive, network, epochs, last_epoch })
+        Ok(Self {
+            handover_epochs: archive.handover_epochs()?,
+            archive,
+            network,
+            epochs,
+            last_epoch,
+        })
     }
+}
+
+fn network_of(genesis: &Path) -> Result<Hash, Fault> {
+    let genesis = serde_json::from_reader::<_, Genesis>(BufReader::new(File::open(genesis)?));
+    Ok(genesis.map_err(Fault::bad)?.hash())
 }
 
 fn stream<'a, T: Send + 'a>(
@@ -69,17 +84,22 @@ fn stream<'a, T: Send + 'a>(
 }
 
 impl Source for ArchiveSource {
-    fn network(&self) -> Hash {
-        self.network
+    fn network(&self) -> Result<Hash, Fault> {
+        self.network.clone()
     }
 
     fn head(&self) -> Height {
         self.epochs.last(self.last_epoch)
     }
 
-    fn handovers(&self) -> Box<dyn Iterator<Item = (Option<Height>, Result<Handover, Fault>)> + '_> {
+    fn handovers(
+        &self,
+    ) -> Box<dyn Iterator<Item = (Option<Height>, Result<Handover, Fault>)> + '_> {
         Box::new(self.handover_epochs.iter().map(|&epoch| {
-            (Some(self.epochs.first_header(epoch)), self.archive.handover(epoch).map_err(Fault::from))
+            (
+                Some(self.epochs.first_header(epoch)),
+                self.archive.handover(epoch).map_err(Fault::from),
+            )
         }))
     }
 

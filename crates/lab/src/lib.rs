@@ -1,5 +1,6 @@
 //! Keyturn's simulator, fault runs, history generator and benchmarks.
 
+pub mod history;
 pub mod sim;
 
 use clap::Parser;
@@ -12,11 +13,14 @@ use keyturn::output::Report;
 pub enum Command {
     /// Runs whole networks under faults in simulated time, and checks every promise.
     Sim(sim::Args),
+    /// Writes a long history in three eras, with real signatures on every seal.
+    History(history::Args),
 }
 
 impl Command {
     pub fn run(self) -> Result<Report> {
         match self {
+            Self::History(args) => args.run(),
             Self::Sim(args) => args.run(),
         }
     }

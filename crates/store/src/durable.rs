@@ -68,4 +68,3 @@ pub(crate) fn lock(dir: &Path) -> io::Result<std::fs::File> {
         }
     }
 }
-

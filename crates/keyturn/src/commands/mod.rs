@@ -1,5 +1,6 @@
 //! One module for each group of commands.
 
+mod audit;
 mod load;
 
 use crate::failure::Result;
@@ -11,11 +12,17 @@ use crate::output::Report;
 pub enum Command {
     /// Send a test network open-loop load, and verify every receipt
     Load(load::Args),
+    /// Verify history from genesis, read from a node or an archive
+    Audit(audit::AuditArgs),
+    /// Copy a node's history into an archive, which `audit` reads with no node
+    Export(audit::ExportArgs),
 }
 
 impl Command {
     pub fn run(self) -> Result<Report> {
         match self {
+            Self::Audit(args) => args.run(),
+            Self::Export(args) => args.run(),
             Self::Load(args) => args.run(),
         }
     }

@@ -33,7 +33,11 @@ impl<T> Items<T> {
             item: PhantomData,
         };
         items.fill(Preamble::BYTES)?;
-        if folder.preamble.starts(&path, &items.buffer)? { Ok(items) } else { Err(items.damaged(0)) }
+        if folder.preamble.starts(&path, &items.buffer)? {
+            Ok(items)
+        } else {
+            Err(items.damaged(0))
+        }
     }
 
     fn cut_short(&self) -> io::Error {

@@ -8,7 +8,7 @@ mod items;
 mod writer;
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use keyturn_chain::{Body, Certificate, Handover, HeaderRun};
 use keyturn_crypto::Hash;
@@ -36,6 +36,11 @@ impl Archive {
             [HEADERS, HANDOVERS, CERTIFICATES, BODIES, SNAPSHOTS]
                 .map(|kind| Folder::new(dir, network, kind));
         Self { headers, handovers, certificates, bodies, snapshots }
+    }
+
+    /// A copy of the genesis file, for convenience. An auditor brings its own.
+    pub fn genesis_path(dir: &Path) -> PathBuf {
+        dir.join("genesis.json")
     }
 
     /// The highest epoch that any file shows to have blocks.

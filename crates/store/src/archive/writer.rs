@@ -32,12 +32,9 @@ impl ArchiveWriter {
         self.epochs
     }
 
-    pub fn archive(&self) -> &Archive {
-        &self.archive
-    }
-
     fn epoch_writer<T>(&self, folder: &Folder, epoch: u64) -> io::Result<EpochWriter<T>> {
-        let file = durable::if_present(FrameFile::open(&folder.path(epoch), folder.preamble, false))?;
+        let file =
+            durable::if_present(FrameFile::open(&folder.path(epoch), folder.preamble, false))?;
         let last = file.as_ref().and_then(|file| file.keys().pop());
         let next = last.map_or(self.epochs.first_header(epoch), |last| Height(last).next());
         Ok(EpochWriter { folder: folder.clone(), epoch, file, next, item: PhantomData })

@@ -1,0 +1,115 @@
+//! `keyturn audit` and `keyturn export`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use keyturn_audit::{ArchiveSource, Depth, Exported, NodeSource, Options, Selection, Source};
+use keyturn_chain::{Checkpoint, Height};
+use keyturn_store::{Archive, ArchiveWriter};
+
+use crate::failure::{BAD_INPUT, Result, USAGE, WithCode, failure};
+use crate::output::{Report, progress};
+use crate::{files, timeout};
+
+#[derive(Debug, Clone, Copy, clap::Args)]
+struct Patience {
+    /// Give up when the node has not answered a request for this many seconds
+    #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = timeout::seconds)]
+    timeout: Duration,
+}
+
+#[derive(Debug, clap::Args)]
+#[command(group = clap::ArgGroup::new("source").required(true))]
+pub struct AuditArgs {
+    /// The network's genesis file, from a source that you trust
+    #[arg(long, value_name = "FILE")]
+    genesis: PathBuf,
+    /// Read the history from this node
+    #[arg(long, value_name = "URL", group = "source")]
+    node: Option<String>,
+    /// Read the history from this archive
+    #[arg(long, value_name = "DIR", group = "source")]
+    archive: Option<PathBuf>,
+    /// seals: every header and each epoch's seal. certificates: also every block's own certificate.
+    /// transfers: seals, and every transfer executed again
+    #[arg(long, default_value_t)]
+    depth: Depth,
+    /// A block that the history must include
+    #[arg(long, value_name = "HEIGHT:HASH")]
+    checkpoint: Option<Checkpoint>,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+impl AuditArgs {
+    pub fn run(self) -> Result<Report> {
+        let genesis = files::read_genesis(&self.genesis)?;
+        let source: Box<dyn Source> = match (self.node, self.archive) {
+            (Some(url), _) => Box::new(NodeSource::connect(&url, self.patience.timeout)?),
+            (None, dir) => {
+                let dir = dir.expect("the command line names a source");
+                Box::new(ArchiveSource::open(&dir, &genesis).code(BAD_INPUT)?)
+            }
+        };
+        let options = Options { depth: self.depth, checkpoint: self.checkpoint };
+        let report = keyturn_audit::audit(&genesis, &*source, options, &progress);
+        Ok(Report::new(&report, &report).ok_if(report.ok))
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub struct ExportArgs {
+    /// The node to copy from
+    #[arg(long, value_name = "URL")]
+    node: String,
+    /// The archive to make or extend. Run the command again to resume
+    #[arg(long, value_name = "DIR")]
+    archive: PathBuf,
+    /// Start with the epoch of this height
+    #[arg(long, value_name = "HEIGHT", default_value = "0")]
+    from: Height,
+    /// End with the epoch of this height [default: the node's last block]
+    #[arg(long, value_name = "HEIGHT")]
+    to: Option<Height>,
+    /// Leave out the blocks' own certificates, which only depth `certificates` needs
+    #[arg(long)]
+    no_certificates: bool,
+    /// Leave out the bodies and genesis accounts, which only depth `transfers` needs
+    #[arg(long)]
+    no_bodies: bool,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+impl ExportArgs {
+    pub fn run(self) -> Result<Report> {
+        let heights = self.from..=self.to.unwrap_or(Height(u64::MAX));
+        if heights.is_empty() {
+            return Err(failure(USAGE, "--from is above --to"));
+        }
+        let node = NodeSource::connect(&self.node, self.patience.timeout)?;
+        if self.from > node.head() {
+            let cause = format_args!("--from is above the node's last block, {}", node.head());
+            return Err(failure(BAD_INPUT, cause));
+        }
+        let (genesis, path) = (node.genesis()?, Archive::genesis_path(&self.archive));
+        genesis.check()?;
+        let archive = ArchiveWriter::open(&self.archive, &genesis)?;
+        if !path.exists() {
+            files::write_json(&path, &genesis)?;
+        } else if files::read_genesis(&path)? != genesis {
+            let cause = format_args!("{} is of another network", self.archive.display());
+            return Err(failure(BAD_INPUT, cause));
+        }
+        let selection =
+            Selection { heights, certificates: !self.no_certificates, bodies: !self.no_bodies };
+        let exported = keyturn_audit::export(&node, &archive, &selection, &progress)?;
+        let Exported { headers, certificates, bodies } = exported;
+        let text = format!(
+            "Of the chosen epochs, {} now holds {headers} headers, {certificates} certificates and \
+             {bodies} bodies.",
+            self.archive.display()
+        );
+        Ok(Report::new(&exported, text))
+    }
+}
