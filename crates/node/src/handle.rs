@@ -5,7 +5,9 @@ use std::sync::atomic::AtomicU64;
 
 use keyturn_chain::{Genesis, ValidatorId};
 use keyturn_ledger::Bundle;
+use keyturn_protocol::keeper::{Committed, Shared};
 use keyturn_protocol::{Event, Status};
+use keyturn_store::ChainStore;
 use tokio::sync::{broadcast, watch};
 
 use crate::Config;
@@ -48,10 +50,14 @@ pub enum Command {
 pub struct Handle {
     pub genesis: Arc<Genesis>,
     pub config: Arc<Config>,
+    pub ledger: Shared,
+    pub store: ChainStore,
     pub view: watch::Receiver<View>,
     pub counters: Arc<Counters>,
     /// Subscribe to hear the replica's events. A receiver that lags loses the oldest.
     pub events: broadcast::Sender<Event>,
+    /// Likewise for blocks, once they are durable.
+    pub commits: broadcast::Sender<Arc<Committed>>,
     /// Never blocks. The caller bounds how much it has on offer.
     pub commands: Arc<dyn Fn(Command) + Send + Sync>,
 }

@@ -138,7 +138,6 @@ impl Books {
             body: execution.body.clone(),
             contents: execution.contents,
             levels: execution.paths.clone(),
-            ids: execution.ids.clone(),
             certificate,
         }));
         Ok(self.apply(chain, header, execution))

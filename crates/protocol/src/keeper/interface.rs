@@ -6,8 +6,7 @@ use std::time::Duration;
 
 use keyturn_chain::merkle::Levels;
 use keyturn_chain::{
-    Body, Certificate, Contents, Header, Height, Rejection, Schedule, TransferId, ValidatorId,
-    Verified,
+    Body, Certificate, Contents, Header, Height, Rejection, Schedule, ValidatorId, Verified,
 };
 use keyturn_crypto::{Hash, Keyring, ProtocolVersion};
 use keyturn_ledger::{Mismatch, State};
@@ -79,8 +78,6 @@ pub struct Committed {
     pub contents: Contents,
     /// The tree from which receipts take their paths.
     pub levels: Arc<Levels>,
-    /// The ids of the body's transfers.
-    pub ids: Arc<[TransferId]>,
     /// The block's own certificate. A block that was synced may have none.
     pub certificate: Option<Arc<Verified<Certificate>>>,
 }

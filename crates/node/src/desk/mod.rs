@@ -1,0 +1,158 @@
+//! The desk takes clients' transfers, offers them to the replica until they have an outcome, and
+//! answers with receipts.
+
+mod lookup;
+mod waiting;
+mod window;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use keyturn_api::limits::COMMIT_TIMEOUT;
+use keyturn_api::{ApiError, ErrorCode, Progress};
+use keyturn_chain::Transfer;
+use keyturn_ledger::{Admission, Bundle, Refusal};
+use keyturn_protocol::keeper::Committed;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use self::lookup::Lookups;
+use self::waiting::{Request, Ticket, Waiting};
+use self::window::{Load, Window};
+use crate::Handle;
+use crate::reader::Reader;
+
+/// The most signatures in one check, which is how long the first of them waits to be offered.
+const CHECKED_AT_ONCE: usize = 512;
+
+pub struct Desk {
+    handle: Handle,
+    reader: Reader,
+    waiting: Mutex<Waiting>,
+    has_unchecked: Notify,
+}
+
+impl Desk {
+    pub fn new(handle: Handle, reader: Reader) -> Self {
+        let window = Window::new(Duration::from_millis(handle.genesis.block_ms.into()));
+        let waiting = Mutex::new(Waiting::new(window));
+        Self { handle, reader, waiting, has_unchecked: Notify::new() }
+    }
+
+    /// The transfers that are outstanding, and how many may be.
+    pub fn occupancy(&self) -> (usize, usize) {
+        let window = &self.waiting.lock().window;
+        (window.outstanding(), window.size())
+    }
+
+    pub fn require_room(&self) -> Result<(), ApiError> {
+        let busy = "the node is busy and has taken nothing of this request; send it again later";
+        let has_room = self.waiting.lock().window.has_room();
+        if has_room { Ok(()) } else { Err(ErrorCode::Busy.because(busy)) }
+    }
+
+    /// Takes all of `transfers` or none. `reply` gets one result for each, and is then dropped.
+    pub fn submit(
+        &self,
+        transfers: Vec<(u32, Transfer)>,
+        reply: impl Fn(Progress) + Send + Sync + 'static,
+    ) -> Result<(), ApiError> {
+        self.require_room()?;
+        let request = Request { deadline: Instant::now() + COMMIT_TIMEOUT, reply: Box::new(reply) };
+        self.waiting.lock().register(request, transfers);
+        self.has_unchecked.notify_one();
+        Ok(())
+    }
+
+    /// Takes in the next block, with the time from when it was due to its commit, if that is known.
+    pub fn commit(&self, block: &Committed, delay: Option<Duration>) {
+        let mut waiting = self.waiting.lock();
+        let transfers = waiting.commit(block);
+        if let Some(delay) = delay {
+            let signatures = block.body.transfers.iter().map(|(sent, _)| sent.signatures.0.len());
+            let load = Load { transfers: signatures.len(), signature_bytes: signatures.sum() };
+            waiting.window.adapt(load, delay);
+        }
+        self.offer(transfers, true);
+        self.has_unchecked.notify_one();
+    }
+
+    pub fn time_out(&self) {
+        let now = Instant::now();
+        self.waiting.lock().give_up(|request| request.deadline <= now, "no commit came in time");
+    }
+
+    /// Sends every waiting client on its way, since another node will answer sooner.
+    pub fn close(&self, cause: &str) {
+        self.waiting.lock().give_up(|_| true, cause);
+    }
+
+    /// Judges new transfers for ever. It uses one thread at most, and all that arrives during one
+    /// check shares the next, so checks get cheaper as the load grows.
+    pub async fn admit(self: Arc<Self>) {
+        loop {
+            let (tickets, transfers) = self.waiting.lock().take_unchecked(CHECKED_AT_ONCE);
+            if tickets.is_empty() {
+                self.has_unchecked.notified().await;
+                continue;
+            }
+            let reader = self.reader.clone();
+            let check = tokio::task::spawn_blocking(move || {
+                let admitting = reader.ledger(|ledger| ledger.state.admit_many(&transfers))?;
+                Ok::<_, ApiError>((admitting.verify(&transfers), transfers))
+            });
+            match check.await.expect("checking a transfer does not panic") {
+                Ok((verdicts, transfers)) => self.act(tickets, transfers, verdicts),
+                Err(error) => self.refuse(&tickets, &error),
+            }
+        }
+    }
+
+    fn act(
+        self: &Arc<Self>,
+        tickets: Vec<Ticket>,
+        transfers: Vec<Transfer>,
+        verdicts: Vec<Admission>,
+    ) {
+        let (mut fit, mut refused, mut lookups) = (Vec::new(), Vec::new(), Lookups::default());
+        let mut waiting = self.waiting.lock();
+        for ((ticket, transfer), verdict) in tickets.into_iter().zip(transfers).zip(verdicts) {
+            match verdict {
+                Admission::Fit => fit.extend(waiting.admit(ticket).then_some(transfer)),
+                Admission::Repeat(place) => lookups.repeat(ticket, place.height, place.position),
+                Admission::Refused(refusal) => match explain(&refusal) {
+                    error if error.code == ErrorCode::Expired => {
+                        lookups.expired(ticket, transfer.order.id(), error);
+                    }
+                    error => refused.push((ticket, error)),
+                },
+            }
+        }
+        self.offer(fit, false);
+        waiting.refuse(refused);
+        if !lookups.is_empty() {
+            tokio::spawn(lookups.run(self.clone()));
+        }
+    }
+
+    fn refuse(&self, tickets: &[Ticket], error: &ApiError) {
+        self.waiting.lock().refuse(tickets.iter().map(|&ticket| (ticket, error.clone())));
+    }
+
+    fn offer(&self, transfers: Vec<Transfer>, again: bool) {
+        if !transfers.is_empty() {
+            self.handle.offer(Bundle { controls: Vec::new(), transfers }, again);
+        }
+    }
+}
+
+fn explain(refusal: &Refusal) -> ApiError {
+    let code = match refusal {
+        Refusal::TooLarge => ErrorCode::TooLarge,
+        Refusal::UnknownSender => ErrorCode::UnknownSender,
+        Refusal::Expired { .. } => ErrorCode::Expired,
+        Refusal::TooFarAhead { .. } => ErrorCode::BeyondWindow,
+        Refusal::Signature(_) => ErrorCode::Forged,
+    };
+    code.because(refusal)
+}

@@ -1,0 +1,211 @@
+//! Bounds on what clients can make a node hold: connections, and the bytes in flight on them.
+//!
+//! When a bound is reached, the connection that is most to blame is closed. Refusing newcomers
+//! instead would let one stalled client lock all others out.
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use bytes::Bytes;
+use keyturn_api::limits::IDLE_TIMEOUT;
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until};
+
+use crate::reader::Turn;
+
+const MAX_CONNECTIONS: usize = 2048;
+/// Requests that are being read or served, and answers that have not been written yet.
+const MAX_HELD_BYTES: usize = 96 << 20;
+
+#[derive(Default)]
+pub struct Connections {
+    open: Mutex<HashMap<u64, Arc<Connection>>>,
+    held: AtomicUsize,
+    pub accepted: Counter,
+    pub evicted: Counter,
+}
+
+pub struct Connection {
+    id: u64,
+    all: Arc<Connections>,
+    held: AtomicUsize,
+    active_at: Mutex<Instant>,
+    evict: Notify,
+    /// Held during a slow read, so that connections take turns however many requests each has.
+    pub turn: Turn,
+}
+
+/// Bytes that count against a connection until this is dropped.
+pub struct Charge {
+    connection: Arc<Connection>,
+    bytes: usize,
+}
+
+struct Charged {
+    bytes: Bytes,
+    _charge: Charge,
+}
+
+impl Connections {
+    pub fn accept(self: &Arc<Self>) -> Arc<Connection> {
+        let mut open = self.open.lock();
+        if open.len() >= MAX_CONNECTIONS {
+            self.evict(&mut open, |connection| Reverse(*connection.active_at.lock()));
+        }
+        let connection = Arc::new(Connection {
+            id: self.accepted.inc(),
+            all: self.clone(),
+            held: AtomicUsize::new(0),
+            active_at: Mutex::new(Instant::now()),
+            evict: Notify::new(),
+            turn: Turn::default(),
+        });
+        open.insert(connection.id, connection.clone());
+        connection
+    }
+
+    pub fn count(&self) -> usize {
+        self.open.lock().len()
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.held.load(Relaxed)
+    }
+
+    /// Closes the connection that has been quiet for longest.
+    pub fn evict_quietest(&self) {
+        self.evict(&mut self.open.lock(), |connection| Reverse(*connection.active_at.lock()));
+    }
+
+    fn make_room(&self) {
+        // The total still counts connections that are closing, so it only tells when to look.
+        if self.held_bytes() <= MAX_HELD_BYTES {
+            return;
+        }
+        let mut open = self.open.lock();
+        let held = |connection: &Arc<Connection>| connection.held.load(Relaxed);
+        while open.values().map(held).sum::<usize>() > MAX_HELD_BYTES {
+            self.evict(&mut open, held);
+        }
+    }
+
+    fn evict<Blame: Ord>(
+        &self,
+        open: &mut HashMap<u64, Arc<Connection>>,
+        blame: impl Fn(&Arc<Connection>) -> Blame,
+    ) {
+        if let Some(worst) = open.values().max_by_key(|connection| blame(connection)).cloned() {
+            open.remove(&worst.id);
+            worst.evict.notify_one();
+            self.evicted.inc();
+        }
+    }
+}
+
+impl Connection {
+    pub fn charge(self: &Arc<Self>, bytes: usize) -> Charge {
+        let mut charge = Charge { connection: self.clone(), bytes: 0 };
+        charge.add(bytes);
+        charge
+    }
+
+    /// The same bytes, which count against this connection until they have been written.
+    pub fn hold(self: &Arc<Self>, bytes: Bytes) -> Bytes {
+        Bytes::from_owner(Charged { _charge: self.charge(bytes.len()), bytes })
+    }
+
+    /// Runs `serve` until it ends, or the connection is evicted or has been idle for too long.
+    pub async fn supervise(&self, serve: impl Future) {
+        let idle = async {
+            let deadline = || *self.active_at.lock() + IDLE_TIMEOUT;
+            while Instant::now() < deadline() {
+                sleep_until(deadline()).await;
+            }
+        };
+        tokio::select! {
+            _ = serve => {}
+            () = self.evict.notified() => {}
+            () = idle => {}
+        }
+        self.all.open.lock().remove(&self.id);
+    }
+}
+
+impl Charge {
+    pub fn add(&mut self, bytes: usize) {
+        let Connection { all, held, active_at, .. } = &*self.connection;
+        // Room is made first, so that one answer above the bound can still be sent.
+        all.make_room();
+        self.bytes += bytes;
+        held.fetch_add(bytes, Relaxed);
+        all.held.fetch_add(bytes, Relaxed);
+        *active_at.lock() = Instant::now();
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.connection.held.fetch_sub(self.bytes, Relaxed);
+        self.connection.all.held.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+impl AsRef<[u8]> for Charged {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    fn is_closed(connection: &Connection) -> bool {
+        connection.supervise(pending::<()>()).now_or_never().is_some()
+    }
+
+    #[tokio::test]
+    async fn the_connection_that_holds_most_is_closed_and_no_other() {
+        let all = Arc::new(Connections::default());
+        let (stalled, honest) = (all.accept(), all.accept());
+        let _small = honest.charge(1000);
+        let unread = stalled.charge(MAX_HELD_BYTES);
+        assert!(!is_closed(&stalled));
+        let _more = (honest.charge(1000), honest.charge(1000));
+        assert!(is_closed(&stalled) && !is_closed(&honest));
+        drop(unread);
+        assert_eq!(all.held_bytes(), 3000);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_newcomer_takes_the_place_of_the_quietest_connection() {
+        let all = Arc::new(Connections::default());
+        let (oldest, quietest) = (all.accept(), all.accept());
+        tokio::time::advance(IDLE_TIMEOUT / 2).await;
+        oldest.charge(1);
+        let others: Vec<_> = (1..MAX_CONNECTIONS).map(|_| all.accept()).collect();
+        assert!(is_closed(&quietest) && !is_closed(&oldest));
+        assert!(!others.iter().any(|connection| is_closed(connection)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn traffic_puts_off_the_idle_timeout() {
+        let connection = Arc::new(Connections::default()).accept();
+        let start = Instant::now();
+        let one_request = async {
+            tokio::time::sleep(IDLE_TIMEOUT / 2).await;
+            connection.charge(1);
+            pending::<()>().await;
+        };
+        connection.supervise(one_request).await;
+        assert_eq!(start.elapsed(), IDLE_TIMEOUT / 2 + IDLE_TIMEOUT);
+    }
+}

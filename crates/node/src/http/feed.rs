@@ -1,0 +1,67 @@
+//! Carries blocks and the replica's events to the desk, the streams and the metrics.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use keyturn_chain::{Height, ValidatorId, Vote};
+use keyturn_protocol::Event;
+use keyturn_protocol::keeper::Committed;
+
+use super::App;
+
+/// How closely the desk keeps its deadlines.
+const TIME_OUT_EVERY: Duration = Duration::from_secs(2);
+
+/// What the API remembers of the feed.
+#[derive(Default)]
+pub struct Seen {
+    pub last_commit: Option<Instant>,
+    /// The first of each validator, which bounds the list and is all the proof that anyone needs.
+    pub equivocations: BTreeMap<ValidatorId, [Vote; 2]>,
+    decided: Option<(Height, Duration)>,
+}
+
+/// Runs until the node stops. A block that it is too slow for shows as a gap, which the desk notices.
+pub async fn follow(app: &App) {
+    let (mut blocks, mut events) = (app.handle.commits.subscribe(), app.handle.events.subscribe());
+    let mut view = app.handle.view.clone();
+    let mut clock = tokio::time::interval(TIME_OUT_EVERY);
+    loop {
+        // Biased, since a block's delay must be known by the time that the block is.
+        tokio::select! {
+            biased;
+            event = events.recv() => event.into_iter().for_each(|event| note(app, event)),
+            block = blocks.recv() => block.into_iter().for_each(|block| commit(app, block)),
+            changed = view.changed() => match changed.map(|()| app.require_caught_up()) {
+                Ok(Ok(())) => {}
+                Ok(Err(error)) => app.desk.close(&error.message),
+                Err(_) => return,
+            },
+            _ = clock.tick() => app.desk.time_out(),
+        }
+    }
+}
+
+fn note(app: &App, event: Event) {
+    app.metrics.count_event(&event);
+    let mut seen = app.seen.lock();
+    match event {
+        Event::Decided { height, delay, .. } => seen.decided = Some((height, delay)),
+        Event::Equivocation(votes) => {
+            seen.equivocations.entry(votes[0].signer).or_insert(*votes);
+        }
+        _ => {}
+    }
+}
+
+fn commit(app: &App, block: Arc<Committed>) {
+    let mut seen = app.seen.lock();
+    seen.last_commit = Some(Instant::now());
+    // A keeper that runs behind consensus gets the newest delay, which is the one that matters.
+    let decided = seen.decided.filter(|(height, _)| *height >= block.header.height);
+    drop(seen);
+    app.desk.commit(&block, decided.map(|(_, delay)| delay));
+    app.metrics.count_block(&block);
+    app.reader.push(block);
+}

@@ -1,0 +1,225 @@
+//! Prometheus metrics. Events are counted as they happen, and all else is read at a scrape.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use axum::http::StatusCode;
+use keyturn_chain::Weight;
+use keyturn_chain::control::view::{GovernanceView, Stage};
+use keyturn_crypto::ProtocolVersion;
+use keyturn_ledger::Governance;
+use keyturn_protocol::keeper::Committed;
+use keyturn_protocol::{Event, Standing};
+use prometheus_client::encoding::prometheus_text;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::histogram::Histogram;
+use prometheus_client::registry::{Metric, Registry};
+
+use super::App;
+use crate::Counters;
+
+const DELAY_BUCKETS_S: [f64; 12] =
+    [0.025, 0.05, 0.1, 0.15, 0.2, 0.25, 0.3, 0.4, 0.5, 1.0, 2.0, 5.0];
+
+type Labelled<Value, M> = Family<[(&'static str, Value); 1], M>;
+
+pub struct Metrics {
+    pub equivocations: Counter,
+    blocks: Counter,
+    transfers: Counter,
+    commit_delay: Histogram,
+    skips: Labelled<&'static str, Counter>,
+    pulled_batches: Counter,
+    misbehaviours: Counter,
+    answers: Labelled<u16, Counter>,
+}
+
+struct Scrape(Registry);
+
+impl Default for Metrics {
+    fn default() -> Self {
+        let metrics = Self {
+            equivocations: Counter::default(),
+            blocks: Counter::default(),
+            transfers: Counter::default(),
+            commit_delay: Histogram::new(DELAY_BUCKETS_S),
+            skips: Family::default(),
+            pulled_batches: Counter::default(),
+            misbehaviours: Counter::default(),
+            answers: Family::default(),
+        };
+        // A series that starts at its first event hides that event from `rate`.
+        for timed_out in [false, true] {
+            metrics.count_skips(timed_out, 0);
+        }
+        for status in [200, 429, 500, 503] {
+            drop(metrics.answers.get_or_create(&[("status", status)]));
+        }
+        metrics
+    }
+}
+
+impl Metrics {
+    pub fn count_event(&self, event: &Event) {
+        match event {
+            Event::Decided { delay, .. } => self.commit_delay.observe(delay.as_secs_f64()),
+            Event::Skipped { timed_out, .. } => self.count_skips(*timed_out, 1),
+            Event::Equivocation(_) => _ = self.equivocations.inc(),
+            Event::Pulled(batches) => _ = self.pulled_batches.inc_by(*batches as u64),
+            Event::Misbehaved(..) => _ = self.misbehaviours.inc(),
+        }
+    }
+
+    pub fn count_block(&self, block: &Committed) {
+        self.blocks.inc();
+        self.transfers.inc_by(block.body.transfers.len() as u64);
+    }
+
+    pub fn count_answer(&self, status: StatusCode) {
+        self.answers.get_or_create(&[("status", status.as_u16())]).inc();
+    }
+
+    fn count_skips(&self, timed_out: bool, count: u64) {
+        let cause = if timed_out { "timeout" } else { "leader_gone" };
+        self.skips.get_or_create(&[("cause", cause)]).inc_by(count);
+    }
+
+    pub fn render(&self, app: &App) -> String {
+        let mut scrape = Scrape(Registry::with_prefix("keyturn"));
+        scrape.events(self);
+        scrape.node(app);
+        scrape.mesh(&app.handle.counters);
+        scrape.api(app);
+        if let Ok(governance) = app.reader.ledger(|ledger| ledger.state.governance().clone()) {
+            scrape.committee(app, &governance);
+            scrape.proposal(app, &governance.view());
+        }
+        let mut text = String::new();
+        prometheus_text::encode(&mut text, &scrape.0).expect("a string takes every write");
+        text
+    }
+}
+
+impl Scrape {
+    fn add(&mut self, name: &str, help: &str, metric: &(impl Metric + Clone)) {
+        self.0.register(name, help, metric.clone());
+    }
+
+    fn gauge(&mut self, name: &str, help: &str, value: impl Into<u64>) {
+        self.0.register(name, help, ConstGauge::new(value.into()));
+    }
+
+    fn seconds(&mut self, name: &str, help: &str, value: f64) {
+        self.0.register(name, help, ConstGauge::new(value));
+    }
+
+    fn counter(&mut self, name: &str, help: &str, value: &AtomicU64) {
+        self.0.register(name, help, ConstCounter::new(value.load(Relaxed)));
+    }
+
+    /// A series of value 1, whose label is the information.
+    fn state(&mut self, name: &'static str, help: &str, value: impl ToString) {
+        let family = Labelled::<String, Gauge>::default();
+        family.get_or_create(&[(name, value.to_string())]).set(1);
+        self.add(name, help, &family);
+    }
+
+    fn events(&mut self, seen: &Metrics) {
+        self.add("blocks", "Blocks committed since the start", &seen.blocks);
+        self.add("transfers", "Transfers in those blocks", &seen.transfers);
+        self.add(
+            "commit_delay_seconds",
+            "From a block's due time to its commit",
+            &seen.commit_delay,
+        );
+        self.add("rounds_skipped", "Rounds that this node gave up on", &seen.skips);
+        self.add("batches_pulled", "Batches that had to be asked for", &seen.pulled_batches);
+        self.add("equivocations", "Pairs of conflicting statements", &seen.equivocations);
+        self.add("peer_misbehaviours", "Messages that no honest node sends", &seen.misbehaviours);
+        self.add("http_responses", "HTTP answers by status", &seen.answers);
+    }
+
+    fn node(&mut self, app: &App) {
+        let status = app.status();
+        let standing = match app.handle.view.borrow().status.standing {
+            Standing::Voting => "voting",
+            Standing::CatchingUp => "catching_up",
+            Standing::Waiting(_) => "waiting",
+            Standing::HeldBack => "held_back",
+            Standing::Twin => "twin",
+            Standing::Unregistered(_) => "unregistered",
+            Standing::MissingKey(_) => "missing_key",
+            Standing::NotAMember => "not_a_member",
+            Standing::Stopping => "stopping",
+        };
+        self.gauge("height", "The last committed height", status.height.0);
+        self.gauge("round", "The round of the open height", status.round.0);
+        self.state("suite", "The suite of the last committed block", status.suite);
+        self.state("standing", "Whether this node votes, and if not, why", standing);
+        self.gauge("voting", "1 if this node votes", status.voting);
+        self.gauge("caught_up", "1 if this node serves clients", status.caught_up);
+        self.gauge("record_lost", "1 if its signing record is marked as lost", status.record_lost);
+        let quiet = app.seen.lock().last_commit.unwrap_or(app.started).elapsed().as_secs_f64();
+        self.seconds("last_commit_age_seconds", "Since the last commit, or the start", quiet);
+    }
+
+    fn committee(&mut self, app: &App, governance: &Governance) {
+        let committee = governance.committee();
+        let voting = committee.weight_of(app.handle.view.borrow().voters.iter().copied());
+        let keyed: Weight = committee.keyed().map(|member| member.weight).sum();
+        self.gauge("total_weight", "The committee's weight", committee.total_weight().0);
+        self.gauge("keyed_weight", "The weight with keys of the whole suite", keyed.0);
+        self.gauge("voting_weight", "The weight whose votes were seen lately", voting.0);
+        let proposed = governance.proposed_version();
+        let is_too_old = proposed.is_some_and(|(version, _)| version > ProtocolVersion::newest());
+        self.gauge(
+            "upgrade_needed",
+            "1 if a proposal names a version this build lacks",
+            is_too_old,
+        );
+    }
+
+    /// Each is 0 while no proposal is pending.
+    fn proposal(&mut self, app: &App, view: &GovernanceView) {
+        let own = app.handle.config.validator.and_then(|id| view.validator(id));
+        let pending = view.pending.as_ref();
+        let (activation, ready, needed) = pending.map_or((0, 0, 0), |pending| {
+            (pending.terms.activation_height.0, pending.ready_weight.0, pending.needed_weight.0)
+        });
+        let is_postponed = pending.is_some_and(|pending| pending.state == Stage::Postponed);
+        let lacks_key = pending.is_some() && own.is_some_and(|own| !own.registered);
+        self.gauge("pending_activation_height", "When the approved proposal is due", activation);
+        self.gauge("pending_ready_weight", "The weight that is ready for it", ready);
+        self.gauge("pending_needed_weight", "The ready weight that locks it in", needed);
+        self.gauge("pending_postponed", "1 if it has been postponed", is_postponed);
+        self.gauge("pending_unregistered", "1 if this validator lacks a key for it", lacks_key);
+    }
+
+    fn mesh(&mut self, mesh: &Counters) {
+        self.counter("p2p_sent_bytes", "Bytes sent to peers, TLS included", &mesh.sent_bytes);
+        self.counter("p2p_received_bytes", "Bytes read from peers", &mesh.received_bytes);
+        self.counter("p2p_sent_messages", "Messages sent to peers", &mesh.sent_messages);
+        self.counter("p2p_received_messages", "Messages from peers", &mesh.received_messages);
+        self.counter(
+            "p2p_dropped_messages",
+            "Messages lost to full queues",
+            &mesh.dropped_messages,
+        );
+        self.counter("p2p_refused_links", "Links closed for a broken rule", &mesh.refused_links);
+        self.gauge("p2p_validators", "Linked validators", mesh.linked_validators.load(Relaxed));
+        self.gauge("p2p_guests", "Linked guests", mesh.linked_guests.load(Relaxed));
+        self.counter("log_syncs", "Syncs of the signing record", &mesh.log_syncs);
+        let seconds = ConstCounter::new(mesh.log_sync_micros.load(Relaxed) as f64 / 1e6);
+        self.0.register("log_sync_seconds", "The time that those syncs took", seconds);
+    }
+
+    fn api(&mut self, app: &App) {
+        let (connections, (outstanding, window)) = (&app.connections, app.desk.occupancy());
+        self.gauge("outstanding_transfers", "Transfers that clients wait for", outstanding as u64);
+        self.gauge("admission_window", "How many may be outstanding", window as u64);
+        self.gauge("http_connections", "Open HTTP connections", connections.count() as u64);
+        self.gauge("http_held_bytes", "Bytes held for them", connections.held_bytes() as u64);
+        self.add("http_evictions", "Connections closed to make room", &connections.evicted);
+    }
+}

@@ -1,0 +1,49 @@
+//! Balances.
+
+use axum::Json;
+use keyturn_api::{AccountRecord, ApiError, Encoded, ErrorCode, Holding, Supply, paths};
+use keyturn_chain::{AccountId, AccountProof, Amount, Header};
+
+use crate::http::extract::{Answer, Path};
+use crate::reader::Reader;
+
+/// An account's balance, with its proof.
+#[utoipa::path(
+    get, path = paths::ACCOUNT, tag = "accounts",
+    params(("id" = String, Path, description = "The account's id.")),
+    responses((status = OK, body = AccountRecord)),
+)]
+pub async fn account(Path(id): Path<AccountId>, reader: Reader) -> Answer<Json<AccountRecord>> {
+    let (proof, header) = prove(&reader, &id)?;
+    Ok(Json(AccountRecord {
+        id,
+        balance: proof.account.posting.balance,
+        height: proof.state.height,
+        suite: proof.account.keys.suite().expect("every account has keys"),
+        entries: proof.account.posting.entries,
+        proof: Encoded(proof),
+        header: header.map(Encoded),
+    }))
+}
+
+/// The account at the tip, and the tip's header unless that is genesis.
+pub fn prove(reader: &Reader, id: &AccountId) -> Result<(AccountProof, Option<Header>), ApiError> {
+    reader.ledger(|ledger| match ledger.state.prove_account(id) {
+        Some(proof) => Ok((proof, ledger.header.clone())),
+        None => Err(ErrorCode::NotFound.because(format!("no account {id} at {}", ledger.height))),
+    })?
+}
+
+/// All money, by the suite of the keys that hold it.
+#[utoipa::path(get, path = paths::SUPPLY, tag = "accounts", responses((status = OK, body = Supply)))]
+pub async fn supply(reader: Reader) -> Answer<Json<Supply>> {
+    let (height, holdings) = reader.ledger(|at| (at.height, at.state.holdings().clone()))?;
+    let suites: Vec<_> = (holdings.into_iter())
+        .map(|(suite, held)| Holding { suite, accounts: held.accounts, balance: held.money })
+        .collect();
+    let sum = |counts: fn(&&Holding) -> bool| {
+        Amount(suites.iter().filter(counts).map(|holding| holding.balance.0).sum())
+    };
+    let (total, classical) = (sum(|_| true), sum(|holding| holding.suite.strength() == 0));
+    Ok(Json(Supply { height, total, classical, suites }))
+}

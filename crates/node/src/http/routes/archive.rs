@@ -1,0 +1,105 @@
+//! History in bulk, for audits and exports.
+
+use std::io;
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::State;
+use futures_util::{StreamExt, stream};
+use keyturn_api::{ApiError, BINARY, ErrorCode, Span, frames, paths};
+use keyturn_chain::{Height, encode};
+use keyturn_protocol::storage::{ChainReader, Proofs};
+use keyturn_store::ChainStore;
+
+use crate::http::App;
+use crate::http::extract::{Answer, Query, malformed, typed};
+use crate::reader::{Reader, lacks};
+
+/// Small items are read until they fill this, so that each does not cost a turn and a write.
+const CHUNK_BYTES: usize = 256 << 10;
+
+/// Gives the encoding of the item with this number, if it is held.
+type Read = fn(&ChainStore, u64) -> io::Result<Option<Vec<u8>>>;
+
+/// Each epoch's headers under one certificate. The span counts epochs.
+#[utoipa::path(get, path = paths::RUNS, tag = "archive", params(Span), responses(
+    (status = OK, content_type = "application/octet-stream"),
+))]
+pub async fn runs(Query(span): Query<Span>, State(app): State<Arc<App>>, reader: Reader) -> Answer {
+    let (epochs, tip) = (app.handle.genesis.epochs(), reader.tip()?);
+    let first = epochs.first_header(span.from);
+    reader.require_committed("header", first)?;
+    let read: Read = |store, epoch| Ok(store.header_run(epoch)?.as_ref().map(encode));
+    stream_of(reader, clip(span, epochs.of(tip))?, read, lacks("header", first)).await
+}
+
+/// Each block's own commit certificate.
+#[utoipa::path(get, path = paths::CERTIFICATES, tag = "archive", params(Span), responses(
+    (status = OK, content_type = "application/octet-stream"),
+))]
+pub async fn certificates(Query(span): Query<Span>, reader: Reader) -> Answer {
+    let read: Read = |store, height| Ok(store.certificate(Height(height))?.as_ref().map(encode));
+    by_height(reader, span, "own certificate", read).await
+}
+
+/// Each block's body.
+#[utoipa::path(get, path = paths::BODIES, tag = "archive", params(Span), responses(
+    (status = OK, content_type = "application/octet-stream"),
+))]
+pub async fn bodies(Query(span): Query<Span>, reader: Reader) -> Answer {
+    by_height(reader, span, "body", |store, height| store.body_bytes(Height(height))).await
+}
+
+/// The parts of the snapshot at height 0, which holds the first accounts.
+#[utoipa::path(get, path = paths::GENESIS_SNAPSHOT, tag = "archive", responses(
+    (status = OK, content_type = "application/octet-stream"),
+))]
+pub async fn genesis_snapshot(reader: Reader) -> Answer {
+    let read: Read =
+        |store, index| Ok(store.snapshot_part(Height::GENESIS, index as u32)?.as_ref().map(encode));
+    let missing = ErrorCode::Pruned.because("this node does not hold the first accounts yet");
+    stream_of(reader, Span { from: 0, to: u32::MAX.into() }, read, missing).await
+}
+
+async fn by_height(reader: Reader, span: Span, what: &str, read: Read) -> Answer {
+    let first = Height(span.from);
+    reader.require_committed(what, first)?;
+    let span = clip(span, reader.tip()?.0)?;
+    stream_of(reader, span, read, lacks(what, first)).await
+}
+
+fn clip(Span { from, to }: Span, last: u64) -> Answer<Span> {
+    if to < from {
+        return Err(malformed(format!("`to` is {to}, which is below `from`")));
+    }
+    Ok(Span { from, to: to.min(last) })
+}
+
+async fn stream_of(reader: Reader, span: Span, read: Read, missing: ApiError) -> Answer {
+    let (first, rest) = reader.slowly(move |store| chunk(store, span, read)).await?;
+    if first.is_empty() {
+        return Err(missing.into());
+    }
+    let later = stream::try_unfold(rest, move |rest| {
+        let reader = reader.clone();
+        async move {
+            let Some(span) = rest else { return Ok(None) };
+            reader.slowly(move |store| chunk(store, span, read)).await.map(Some)
+        }
+    });
+    Ok(typed(BINARY, Body::from_stream(stream::iter([Ok(first)]).chain(later))))
+}
+
+/// The frames of the first items of `span`, and what is left to send.
+fn chunk(store: &ChainStore, span: Span, read: Read) -> io::Result<(Vec<u8>, Option<Span>)> {
+    let mut bytes = Vec::new();
+    for number in span.from..=span.to {
+        if bytes.len() >= CHUNK_BYTES {
+            return Ok((bytes, Some(Span { from: number, ..span })));
+        }
+        let Some(item) = read(store, number)? else { break };
+        bytes.extend(frames::prefix(item.len()));
+        bytes.extend(item);
+    }
+    Ok((bytes, None))
+}

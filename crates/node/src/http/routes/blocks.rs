@@ -1,0 +1,125 @@
+//! Blocks and their proofs.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use axum::response::IntoResponse;
+use bytes::Bytes;
+use keyturn_api::limits::MAX_HANDOVERS;
+use keyturn_api::{
+    AncestryQuery, AncestryRecord, ApiError, BINARY, BlockRecord, Encoded, EvidenceRecord,
+    HandoverQuery, Handovers, paths,
+};
+use keyturn_chain::{Evidence, Header, Height, decode, encode};
+use keyturn_protocol::storage::Proofs;
+use keyturn_store::ChainStore;
+
+use crate::http::App;
+use crate::http::extract::{Answer, Form, Path, Query, malformed, typed};
+use crate::reader::Reader;
+
+/// A committed block.
+#[utoipa::path(
+    get, path = paths::BLOCK, tag = "blocks",
+    params(("height" = u64, Path)),
+    responses((status = OK, body = BlockRecord)),
+)]
+pub async fn block(
+    Path(height): Path<Height>,
+    State(app): State<Arc<App>>,
+    reader: Reader,
+) -> Answer<Json<BlockRecord>> {
+    if height == Height::GENESIS {
+        let (suite, time) = (app.handle.genesis.suite, app.handle.genesis.time_ms);
+        return Ok(Json(BlockRecord { height, hash: app.network, suite, time, header: None }));
+    }
+    Ok(Json(block_record(&reader, reader.header(height).await?)?))
+}
+
+pub fn block_record(reader: &Reader, header: Header) -> Result<BlockRecord, ApiError> {
+    let (height, hash, time) = (header.height, header.hash(), header.time_ms);
+    let suite = reader.ledger(|ledger| ledger.schedule.committee_at(height).suite)?;
+    Ok(BlockRecord { height, hash, suite, time, header: Some(Encoded(header)) })
+}
+
+/// The proof that a block is committed. It completes every receipt of that block.
+#[utoipa::path(
+    get, path = paths::EVIDENCE, tag = "blocks",
+    params(("height" = u64, Path)),
+    responses((status = OK, content(
+        (EvidenceRecord = "application/json"), ("application/octet-stream"),
+    ))),
+)]
+pub async fn evidence(
+    Path(height): Path<Height>,
+    State(app): State<Arc<App>>,
+    form: Form,
+    reader: Reader,
+) -> Answer {
+    // The client may hold a receipt from a node that committed a moment sooner.
+    if height == reader.tip()?.next() {
+        let block_time = Duration::from_millis(app.handle.genesis.block_ms.into());
+        let _ = tokio::time::timeout(block_time, reader.wait_for(height)).await;
+    }
+    let bytes = reader.evidence(height).await?;
+    if form == Form::Binary {
+        return Ok(typed(BINARY, bytes));
+    }
+    let describe = move |_: &ChainStore| {
+        let evidence = decode_evidence(&bytes)?;
+        let certificate = &evidence.certificate;
+        let (certified_height, signers) = (certificate.statement.height, certificate.signers.len());
+        let evidence = Encoded(evidence);
+        Ok(Json(EvidenceRecord { height, certified_height, signers, evidence }).into_response())
+    };
+    Ok(reader.slowly(describe).await?)
+}
+
+pub fn decode_evidence(bytes: &Bytes) -> io::Result<Evidence> {
+    decode(bytes).map_err(io::Error::other)
+}
+
+/// The hash path from a block to a later one, such as a checkpoint.
+#[utoipa::path(
+    get, path = paths::ANCESTRY, tag = "blocks",
+    params(("height" = u64, Path), AncestryQuery),
+    responses((status = OK, body = AncestryRecord)),
+)]
+pub async fn ancestry(
+    Path(height): Path<Height>,
+    Query(AncestryQuery { to }): Query<AncestryQuery>,
+    reader: Reader,
+) -> Answer<Json<AncestryRecord>> {
+    if to <= height {
+        return Err(malformed(format!("`to` must be above the block's height, {height}")));
+    }
+    let header = Encoded(reader.header(height).await?);
+    let path = reader.held("header", to, move |store| store.ancestry(height, to)).await?;
+    Ok(Json(AncestryRecord { header, ancestry: Encoded(path) }))
+}
+
+/// Changes of committee: all that a light client needs to follow the chain.
+#[utoipa::path(
+    get, path = paths::HANDOVERS, tag = "blocks",
+    params(HandoverQuery),
+    responses((status = OK, content(
+        (Handovers = "application/json"), ("application/octet-stream"),
+    ))),
+)]
+pub async fn handovers(Query(query): Query<HandoverQuery>, form: Form, reader: Reader) -> Answer {
+    let newest = reader.ledger(|ledger| ledger.schedule.newest().number)?;
+    let count = MAX_HANDOVERS.min(newest.saturating_sub(query.after) as usize);
+    let read = move |store: &ChainStore| {
+        let handovers = store.handovers(query.after.saturating_add(1)).take(count);
+        let handovers = handovers.map(|next| next.map(Encoded)).collect::<io::Result<_>>()?;
+        let answer = Handovers { newest, handovers };
+        Ok(match form {
+            Form::Binary => typed(BINARY, encode(&answer)),
+            Form::Json => Json(answer).into_response(),
+        })
+    };
+    Ok(reader.slowly(read).await?)
+}

@@ -1,0 +1,146 @@
+//! The schedule, validators and their control messages.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use keyturn_api::limits::COMMIT_TIMEOUT;
+use keyturn_api::{
+    ApiError, ControlRecord, ControlSubmission, Encoded, Equivocation, Equivocations, ErrorCode,
+    ScheduleReport, ValidatorSummary, Validators, paths,
+};
+use keyturn_chain::control::{Control, Dropped, Refusal, Ruling};
+use keyturn_chain::{Height, Member, Statement, Vote};
+use keyturn_ledger::Bundle;
+use keyturn_protocol::REOFFER_BLOCKS;
+
+use crate::http::App;
+use crate::http::extract::{Answer, Payload};
+use crate::reader::Reader;
+
+/// The eras, the pending proposal with whom to chase, and all other proposals.
+#[utoipa::path(get, path = paths::SCHEDULE, tag = "governance", responses(
+    (status = OK, body = ScheduleReport),
+))]
+pub async fn schedule(reader: Reader) -> Answer<Json<ScheduleReport>> {
+    let (eras, governance) =
+        reader.ledger(|at| (at.schedule.eras(at.height), at.state.governance().clone()))?;
+    // The view hashes every validator's keys.
+    let governance = reader.slowly(move |_| Ok(governance.view())).await?;
+    Ok(Json(ScheduleReport { eras, governance }))
+}
+
+/// Submits a control message, and answers after the commit with its ruling.
+#[utoipa::path(
+    post, path = paths::CONTROLS, tag = "governance",
+    request_body = ControlSubmission,
+    responses((status = OK, body = ControlRecord)),
+)]
+pub async fn control(
+    State(app): State<Arc<App>>,
+    reader: Reader,
+    payload: Payload,
+) -> Answer<Json<ControlRecord>> {
+    let ControlSubmission { control: Encoded(control) } = payload.json()?;
+    let ruling = tokio::time::timeout(COMMIT_TIMEOUT, await_ruling(&app, &reader, control)).await;
+    let undecided = "no commit came in time; the message may still commit";
+    Ok(Json(ruling.map_err(|_| ErrorCode::Undecided.because(undecided))??))
+}
+
+/// Offers the message until a block holds it, or the ledger would drop it.
+async fn await_ruling(
+    app: &App,
+    reader: &Reader,
+    control: Control,
+) -> Result<ControlRecord, ApiError> {
+    let (id, mut again) = (control.id(), false);
+    let mut searched = reader.tip()?;
+    // The proposal may have come through a node that committed a moment sooner.
+    if dry_run(reader, &control).await?.1 == Ok(Ruling::Refused(Refusal::UnknownProposal)) {
+        reader.wait_for(searched.next()).await;
+    }
+    loop {
+        let (tip, verdict) = match dry_run(reader, &control).await? {
+            // Once it has been offered, only a block can tell its ruling.
+            (tip, Ok(Ruling::Refused(why))) if !again => {
+                (tip, Err(ErrorCode::Refused.because(why)))
+            }
+            (tip, verdict) => (tip, verdict.map(drop).map_err(explain)),
+        };
+        if verdict.is_ok() {
+            let bundle = Bundle { controls: vec![control.clone()], transfers: Vec::new() };
+            app.handle.offer(bundle, std::mem::replace(&mut again, true));
+        }
+        // A message that has just committed is out of sequence too, so look before refusing.
+        let until = if verdict.is_ok() { tip + REOFFER_BLOCKS } else { tip };
+        while searched < until {
+            searched = searched.next();
+            reader.wait_for(searched).await;
+            let body = reader.body(searched).await?;
+            let mut own = body.controls.iter().filter(|(c, _)| c.validator == control.validator);
+            if let Some(&(_, ruling)) = own.find(|(committed, _)| committed.id() == id) {
+                return Ok(ControlRecord { height: searched, ruling });
+            }
+        }
+        verdict?;
+        app.require_caught_up()?;
+    }
+}
+
+/// The tip, and what the block after it would do with `control`.
+async fn dry_run(
+    reader: &Reader,
+    control: &Control,
+) -> Result<(Height, Result<Ruling, Dropped>), ApiError> {
+    let governance = reader.ledger(|ledger| ledger.state.governance().clone())?;
+    let control = control.clone();
+    reader.slowly(move |_| Ok((governance.height(), governance.dry_run(&control)))).await
+}
+
+fn explain(dropped: Dropped) -> ApiError {
+    let code = match dropped {
+        Dropped::Oversized => ErrorCode::TooLarge,
+        Dropped::OutOfSequence(_) | Dropped::StaleSuite => ErrorCode::Stale,
+        Dropped::BadSignature => ErrorCode::Forged,
+        Dropped::UnknownValidator | Dropped::Unkeyed => ErrorCode::Refused,
+    };
+    code.because(dropped)
+}
+
+/// The committee of the open height, and whose votes this node has seen lately.
+#[utoipa::path(get, path = paths::VALIDATORS, tag = "governance", responses(
+    (status = OK, body = Validators),
+))]
+pub async fn validators(State(app): State<Arc<App>>, reader: Reader) -> Answer<Json<Validators>> {
+    let (height, committee) =
+        reader.ledger(|at| (at.height, at.schedule.committee_at(at.height.next()).clone()))?;
+    let voters = app.handle.view.borrow().voters.clone();
+    let summary = |member: &Member| ValidatorSummary {
+        validator: member.id,
+        operator: member.operator.clone(),
+        weight: member.weight,
+        keyed: committee.is_keyed(member),
+        voting: voters.contains(&member.id),
+    };
+    Ok(Json(Validators {
+        height,
+        committee: committee.number,
+        suite: committee.suite,
+        total_weight: committee.total_weight(),
+        validators: committee.members.iter().map(summary).collect(),
+        voting_weight: committee.weight_of(voters),
+    }))
+}
+
+/// Conflicting statements that validators have signed, as this node has seen them since it started.
+#[utoipa::path(get, path = paths::EQUIVOCATIONS, tag = "governance", responses(
+    (status = OK, body = Equivocations),
+))]
+pub async fn equivocations(State(app): State<Arc<App>>) -> Json<Equivocations> {
+    let describe = |votes: &[Vote; 2]| {
+        let (validator, Statement { height, round, .. }) = (votes[0].signer, votes[0].statement);
+        Equivocation { validator, height, round, votes: votes.clone().map(Encoded) }
+    };
+    let equivocations = app.seen.lock().equivocations.values().map(describe).collect();
+    Json(Equivocations { count: app.metrics.equivocations.get(), equivocations })
+}

@@ -1,0 +1,102 @@
+//! The routes. One list gives both the router and its OpenAPI description, so they cannot differ.
+
+mod accounts;
+mod archive;
+mod blocks;
+mod commits;
+mod governance;
+mod node;
+mod statement;
+mod transfers;
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::{Method, Uri};
+use axum::response::Response;
+use axum::{Extension, Router, middleware};
+use keyturn_api::{ErrorBody, ErrorCode};
+use utoipa::OpenApi;
+use utoipa::openapi::{Content, Ref, ResponseBuilder};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::App;
+use super::extract::Failure;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "Keyturn",
+        description = "A node's API. Hashes and ids are lower-case hex, and amounts are decimal \
+                       strings. Signed and hashed objects are the hex of their canonical encoding; \
+                       only those can be verified."
+    ),
+    components(schemas(ErrorBody))
+)]
+struct Description;
+
+pub fn router(app: Arc<App>) -> Router {
+    let (router, description) = OpenApiRouter::with_openapi(Description::openapi())
+        .routes(routes!(node::status))
+        .routes(routes!(node::genesis))
+        .routes(routes!(node::health))
+        .routes(routes!(node::ready))
+        .routes(routes!(node::metrics))
+        .routes(routes!(node::openapi))
+        .routes(routes!(node::page))
+        .routes(routes!(transfers::submit))
+        .routes(routes!(transfers::transfer))
+        .routes(routes!(transfers::reference))
+        .routes(routes!(accounts::account))
+        .routes(routes!(accounts::supply))
+        .routes(routes!(statement::statement))
+        .routes(routes!(blocks::block))
+        .routes(routes!(blocks::evidence))
+        .routes(routes!(blocks::ancestry))
+        .routes(routes!(blocks::handovers))
+        .routes(routes!(commits::commits))
+        .routes(routes!(governance::schedule))
+        .routes(routes!(governance::control))
+        .routes(routes!(governance::validators))
+        .routes(routes!(governance::equivocations))
+        .routes(routes!(archive::runs))
+        .routes(routes!(archive::certificates))
+        .routes(routes!(archive::bodies))
+        .routes(routes!(archive::genesis_snapshot))
+        .split_for_parts();
+    router
+        .fallback(unknown_route)
+        .method_not_allowed_fallback(wrong_method)
+        .layer(Extension(Arc::new(with_errors(description))))
+        .layer(middleware::map_response_with_state(app.clone(), count))
+        .with_state(app)
+}
+
+/// Any route can fail, and all fail in the same way.
+fn with_errors(mut description: utoipa::openapi::OpenApi) -> utoipa::openapi::OpenApi {
+    let error = ResponseBuilder::new()
+        .description("An error. Its code fixes the status.")
+        .content("application/json", Content::new(Some(Ref::from_schema_name("ErrorBody"))))
+        .build();
+    for item in description.paths.paths.values_mut() {
+        for operation in item.get.iter_mut().chain(&mut item.post) {
+            operation.responses.responses.insert("default".to_owned(), error.clone().into());
+        }
+    }
+    description
+}
+
+async fn unknown_route(uri: Uri) -> Failure {
+    let message = format!("there is no route {}; /openapi.json lists them all", uri.path());
+    ErrorCode::NotFound.because(message).into()
+}
+
+async fn wrong_method(method: Method, uri: Uri) -> Failure {
+    ErrorCode::MethodNotAllowed.because(format!("{} does not take {method}", uri.path())).into()
+}
+
+async fn count(State(app): State<Arc<App>>, response: Response) -> Response {
+    app.metrics.count_answer(response.status());
+    response
+}

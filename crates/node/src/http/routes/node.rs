@@ -1,0 +1,121 @@
+//! Routes about the node itself. They answer in every state.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::header::{CONTENT_SECURITY_POLICY, X_CONTENT_TYPE_OPTIONS};
+use axum::response::{Html, IntoResponse, Response};
+use axum::{Extension, Json};
+use keyturn_api::{Earliest, ErrorCode, Health, Status, paths};
+use keyturn_chain::{Genesis, Height};
+use keyturn_protocol::Standing;
+use keyturn_protocol::keeper::Applied;
+use keyturn_protocol::storage::ChainReader;
+use utoipa::openapi::OpenApi;
+
+use crate::http::App;
+use crate::http::extract::{Answer, typed};
+
+/// A node is stuck once it has seen no commit for this many block times, and at least this long.
+const STUCK_AFTER_BLOCKS: u32 = 10;
+const STUCK_AFTER: Duration = Duration::from_secs(5);
+
+/// The last committed block, and whether this node votes.
+#[utoipa::path(get, path = paths::STATUS, tag = "node", responses((status = OK, body = Status)))]
+pub async fn status(State(app): State<Arc<App>>) -> Json<Status> {
+    Json(app.status())
+}
+
+/// The network's genesis. Take it from a source that you trust, or compare its hash.
+#[utoipa::path(get, path = paths::GENESIS, tag = "node", responses((status = OK, body = Object)))]
+pub async fn genesis(State(app): State<Arc<App>>) -> Json<Arc<Genesis>> {
+    Json(app.handle.genesis.clone())
+}
+
+/// Passes while the process is alive.
+#[utoipa::path(get, path = paths::HEALTH, tag = "node", responses((status = OK, body = Health)))]
+pub async fn health() -> Json<Health> {
+    Json(Health { ok: true })
+}
+
+/// Passes while the node is caught up and sees commits.
+#[utoipa::path(get, path = paths::READY, tag = "node", responses((status = OK, body = Health)))]
+pub async fn ready(State(app): State<Arc<App>>) -> Answer<Json<Health>> {
+    app.require_caught_up()?;
+    let block_time = Duration::from_millis(app.handle.genesis.block_ms.into());
+    let cause = match app.seen.lock().last_commit.map(|at| at.elapsed()) {
+        None => "the node has seen no commit since it started".to_owned(),
+        Some(quiet) if quiet > STUCK_AFTER.max(STUCK_AFTER_BLOCKS * block_time) => {
+            format!("the node has seen no commit for {} s", quiet.as_secs())
+        }
+        Some(_) => return Ok(Json(Health { ok: true })),
+    };
+    Err(ErrorCode::Stalled.because(cause).into())
+}
+
+/// Metrics in Prometheus's text format.
+#[utoipa::path(get, path = paths::METRICS, tag = "node", responses((status = OK, body = String)))]
+pub async fn metrics(State(app): State<Arc<App>>) -> Response {
+    typed("text/plain; version=0.0.4; charset=utf-8", app.metrics.render(&app))
+}
+
+/// This description.
+#[utoipa::path(get, path = paths::OPENAPI, tag = "node", responses((status = OK, body = Object)))]
+pub async fn openapi(Extension(description): Extension<Arc<OpenApi>>) -> Json<Arc<OpenApi>> {
+    Json(description)
+}
+
+/// The migration page.
+#[utoipa::path(get, path = paths::PAGE, tag = "node", responses(
+    (status = OK, body = String, content_type = "text/html"),
+))]
+pub async fn page() -> Response {
+    const PAGE: &str = concat!(
+        include_str!("../page/index.html"),
+        "<style>\n",
+        include_str!("../page/style.css"),
+        "</style>\n<script>\n",
+        include_str!("../page/script.js"),
+        "</script>\n",
+    );
+    const POLICY: &str = "default-src 'none'; connect-src 'self'; img-src data:; \
+        style-src 'unsafe-inline'; script-src 'unsafe-inline'; require-trusted-types-for 'script'";
+    ([(CONTENT_SECURITY_POLICY, POLICY), (X_CONTENT_TYPE_OPTIONS, "nosniff")], Html(PAGE))
+        .into_response()
+}
+
+impl App {
+    pub fn status(&self) -> Status {
+        let (genesis, store) = (&self.handle.genesis, &self.handle.store);
+        let replica = self.handle.view.borrow().status.clone();
+        let voting = replica.standing == Standing::Voting;
+        let extent = store.extent();
+        let mut status = Status {
+            network: self.network,
+            height: Height::GENESIS,
+            hash: self.network,
+            suite: genesis.suite,
+            time: genesis.time_ms,
+            committee: 0,
+            voting,
+            reason: (!voting).then(|| replica.standing.to_string()),
+            caught_up: replica.caught_up,
+            validator: self.handle.config.validator,
+            round: replica.round,
+            record_lost: replica.record_lost,
+            earliest: Earliest {
+                certificates: extent.certificates_from,
+                bodies: extent.bodies_from,
+            },
+        };
+        // Until the ledger is loaded, genesis is all that the node can vouch for.
+        if let Some(Applied { height, hash, header, schedule, .. }) = &*self.handle.ledger.read() {
+            (status.height, status.hash) = (*height, *hash);
+            status.suite = schedule.committee_at(*height).suite;
+            status.committee = schedule.committee_at(height.next()).number;
+            status.time = header.as_ref().map_or(genesis.time_ms, |header| header.time_ms);
+        }
+        status
+    }
+}

@@ -1,0 +1,114 @@
+//! Pages of an account's statement.
+
+use std::io;
+
+use axum::Json;
+use keyturn_api::limits::MAX_STATEMENT_ENTRIES;
+use keyturn_api::{Encoded, ErrorCode, StatementQuery, StatementRecord, paths};
+use keyturn_chain::{AccountId, AccountProof, Anchor, Entry, Header, Height, StatementPage};
+use keyturn_crypto::Hash;
+use keyturn_protocol::storage::{ChainReader, Proofs, damaged};
+use keyturn_store::ChainStore;
+
+use super::accounts::prove;
+use crate::http::extract::{Answer, Path, Query, malformed};
+use crate::reader::Reader;
+
+/// A page ends early once its blocks hold this many transfers, which bounds the work of a request.
+const MAX_TRANSFERS_READ: usize = 200_000;
+
+#[derive(Clone, Copy)]
+struct Wanted {
+    account: AccountId,
+    from: Height,
+    to: Height,
+    limit: usize,
+}
+
+/// An account's entries in a range of heights, with the proof that none is left out.
+#[utoipa::path(
+    get, path = paths::STATEMENT, tag = "accounts",
+    params(("id" = String, Path, description = "The account's id."), StatementQuery),
+    responses((status = OK, body = StatementRecord)),
+)]
+pub async fn statement(
+    Path(account): Path<AccountId>,
+    Query(query): Query<StatementQuery>,
+    reader: Reader,
+) -> Answer<Json<StatementRecord>> {
+    let (from, limit) = (query.from.unwrap_or_default(), query.limit);
+    if query.to.is_some_and(|to| to < from) {
+        return Err(malformed("`to` is below `from`"));
+    }
+    if limit.is_some_and(|limit| !(1..=MAX_STATEMENT_ENTRIES).contains(&limit)) {
+        return Err(malformed(format!("`limit` must be from 1 to {MAX_STATEMENT_ENTRIES}")));
+    }
+    reader.require_committed("statement", from.max(Height(1)))?;
+    let (proof, tip) = prove(&reader, &account)?;
+    let tip = tip.expect("a block has committed");
+    let to = query.to.map_or(tip.height, |to| to.min(tip.height));
+    let wanted =
+        Wanted { account, from, to, limit: limit.unwrap_or(MAX_STATEMENT_ENTRIES) as usize };
+    let record = reader.slowly(move |store| Ok(wanted.record(wanted.page(store, proof, tip)?)));
+    let lacking = "this node does not hold all the bodies that the statement needs; ask another";
+    Ok(Json(record.await?.ok_or_else(|| ErrorCode::Pruned.because(lacking))?))
+}
+
+impl Wanted {
+    /// The page that the held bodies give. It is whole only if none that it needs is missing.
+    fn page(
+        self,
+        store: &ChainStore,
+        proof: AccountProof,
+        tip: Header,
+    ) -> io::Result<StatementPage> {
+        let (hash_before, mut entries) = self.lead_in(store)?;
+        let heights = store.account_heights(&self.account, self.from..=tip.height, self.limit)?;
+        let (most_entries, mut transfers_read) = (entries.len() + self.limit, 0);
+        for (count, height) in (1..).zip(heights) {
+            let body = store.body(height)?.unwrap_or_default();
+            entries.extend(Entry::of_account(&self.account, height, &body));
+            transfers_read += body.transfers.len();
+            let is_full = entries.len() >= most_entries
+                || count == self.limit
+                || transfers_read >= MAX_TRANSFERS_READ;
+            if (is_full || height >= self.to)
+                && let Some(anchor) = Anchor::in_body(&self.account, &body)
+            {
+                let header = store.header(height)?.ok_or_else(|| damaged("a header is missing"))?;
+                return Ok(StatementPage { hash_before, entries, anchor, header });
+            }
+        }
+        Ok(StatementPage { hash_before, entries, anchor: Anchor::State(proof), header: tip })
+    }
+
+    /// The account's last entry before the range, if it has one, and the running hash before that.
+    fn lead_in(self, store: &ChainStore) -> io::Result<(Hash, Vec<Entry>)> {
+        let last_before = |height: Height| {
+            let found = store.last_account_height(&self.account, Height(0)..=height.back(1))?;
+            found.map(|found| Ok((found, store.body(found)?.unwrap_or_default()))).transpose()
+        };
+        let Some((height, body)): Option<_> = last_before(self.from)? else {
+            return Ok(Default::default());
+        };
+        let earlier: io::Result<_> = last_before(height);
+        let hash = earlier?.and_then(|(_, body)| Some(body.posting(&self.account)?.1.entries_hash));
+        let mut entries = Entry::of_account(&self.account, height, &body);
+        let folded = entries.drain(..entries.len().saturating_sub(1));
+        Ok((folded.fold(hash.unwrap_or_default(), |hash, next| next.hash_after(&hash)), entries))
+    }
+
+    /// Checks the page as a client will, so that a missing body never passes for a quiet account.
+    fn record(self, page: StatementPage) -> Option<StatementRecord> {
+        let proved = page.check(&self.account, self.from, self.to).ok()?;
+        Some(StatementRecord {
+            from: self.from,
+            through: proved.through,
+            next: (proved.through < self.to).then(|| proved.through.next()),
+            opening_balance: proved.opening_balance,
+            closing_balance: proved.closing_balance,
+            entries: proved.entries.iter().map(Into::into).collect(),
+            page: Encoded(page),
+        })
+    }
+}

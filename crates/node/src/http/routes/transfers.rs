@@ -1,0 +1,173 @@
+//! Submitting transfers and looking them up.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use axum::response::IntoResponse;
+use borsh::BorshDeserialize;
+use futures_util::stream;
+use keyturn_api::frames::frame;
+use keyturn_api::limits::MAX_TRANSFERS;
+use keyturn_api::{
+    ApiError, BINARY, ErrorCode, Progress, Receipts, ReferenceQuery, Submission, SubmissionAnswer,
+    TransferRecord, TransferResult, paths,
+};
+use keyturn_chain::{AccountId, Height, Receipt, Reference, Transfer, TransferId, decode};
+use keyturn_protocol::storage::receipt_at;
+use tokio::sync::mpsc::unbounded_channel;
+
+use crate::http::App;
+use crate::http::extract::{Answer, Form, Path, Payload, Query, failed, malformed, typed};
+use crate::reader::Reader;
+
+/// Submits one or many signed transfers, and answers after the commit with a result for each.
+///
+/// A resend gets the first receipt. In binary, the body is a list of transfers; the status comes as
+/// soon as the node has taken them, and frames of results follow.
+#[utoipa::path(
+    post, path = paths::TRANSFERS, tag = "transfers",
+    request_body(content((Submission = "application/json"), ("application/octet-stream"))),
+    responses((status = OK, content(
+        (SubmissionAnswer = "application/json"), ("application/octet-stream"),
+    ))),
+)]
+pub async fn submit(State(app): State<Arc<App>>, payload: Payload) -> Answer {
+    app.require_caught_up()?;
+    // The desk checks again, but by then the body has been decoded.
+    app.desk.require_room()?;
+    match payload.form {
+        Form::Binary => submit_binary(&app, payload),
+        Form::Json => submit_json(&app, payload).await,
+    }
+}
+
+fn submit_binary(app: &App, Payload { bytes, connection, .. }: Payload) -> Answer {
+    require_count(u32::deserialize(&mut &*bytes).map_or(0, |count| count as usize))?;
+    let transfers: Vec<Transfer> = decode(&bytes).map_err(malformed)?;
+    // No more than one frame a transfer goes in, and the connection is charged for each.
+    let (frames, mut unsent) = unbounded_channel();
+    let reply = move |progress| drop(frames.send(connection.hold(frame(&progress).into())));
+    app.desk.submit((0..).zip(transfers).collect(), reply)?;
+    let frames = stream::poll_fn(move |context| {
+        unsent.poll_recv(context).map(|frame| frame.map(Ok::<_, Infallible>))
+    });
+    Ok(typed(BINARY, Body::from_stream(frames)))
+}
+
+async fn submit_json(app: &App, payload: Payload) -> Answer {
+    match payload.json()? {
+        Submission { transfer: Some(one), transfers: None } => {
+            let result = settle(app, &payload, &[one]).await?.pop().expect("one result for each");
+            Ok(match &result {
+                TransferResult::Failed { error, .. } => failed(error.code, &result),
+                TransferResult::Committed(_) => Json(SubmissionAnswer::One(result)).into_response(),
+            })
+        }
+        Submission { transfer: None, transfers: Some(many) } => {
+            let results = settle(app, &payload, &many).await?;
+            Ok(Json(SubmissionAnswer::Many { results }).into_response())
+        }
+        _ => Err(malformed("the body needs exactly one of `transfer` and `transfers`")),
+    }
+}
+
+async fn settle(app: &App, payload: &Payload, texts: &[String]) -> Answer<Vec<TransferResult>> {
+    require_count(texts.len())?;
+    let parsed: Vec<_> = texts.iter().map(|text| parse(text)).collect();
+    let transfers = (0..).zip(&parsed).filter_map(|(at, one)| Some((at, one.clone().ok()?)));
+    let (sender, mut progress) = unbounded_channel();
+    app.desk.submit(transfers.collect(), move |next| drop(sender.send(next)))?;
+    let failure = |error| TransferResult::Failed { error, first: None };
+    let mut results: Vec<_> = parsed.iter().map(|one| one.clone().err().map(failure)).collect();
+    let mut charge = payload.connection.charge(0);
+    while let Some(next) = progress.recv().await {
+        charge.add(borsh::object_length(&next).expect("counting takes every write"));
+        match next {
+            Progress::Failed(errors) => {
+                errors.into_iter().for_each(|(at, why)| results[at as usize] = Some(failure(why)));
+            }
+            Progress::Committed(receipts) => {
+                let Receipts { header, contents, inclusions } = *receipts;
+                for (at, inclusion) in inclusions {
+                    let sent = parsed[at as usize].as_ref().expect("only those were submitted");
+                    let receipt = inclusion.receipt(sent, &header, &contents);
+                    results[at as usize] = Some(judge(sent, receipt));
+                }
+            }
+        }
+    }
+    Ok(results.into_iter().map(|result| result.expect("the desk answers each")).collect())
+}
+
+fn require_count(transfers: usize) -> Result<(), ApiError> {
+    if transfers <= MAX_TRANSFERS {
+        return Ok(());
+    }
+    let message = format!("a request has at most {MAX_TRANSFERS} transfers, not {transfers}");
+    Err(ErrorCode::TooLarge.because(message))
+}
+
+fn parse(text: &str) -> Result<Transfer, ApiError> {
+    let malformed = |cause| ErrorCode::Malformed.because(format!("not a transfer: {cause}"));
+    let bytes = hex::decode(text).map_err(|error| malformed(format!("bad hex: {error}")))?;
+    decode(&bytes).map_err(|error| malformed(error.to_string()))
+}
+
+fn judge(sent: &Transfer, receipt: Receipt) -> TransferResult {
+    let is_resend = sent.order.is_same_payment(&receipt.transfer.order);
+    let record = Box::new(TransferRecord::from(receipt));
+    if is_resend {
+        return TransferResult::Committed(record);
+    }
+    let message = format!("another payment, at height {}, holds this reference", record.height);
+    TransferResult::Failed { error: ErrorCode::Conflict.because(message), first: Some(record) }
+}
+
+/// A committed transfer, with its receipt.
+#[utoipa::path(
+    get, path = paths::TRANSFER, tag = "transfers",
+    params(("id" = String, Path, description = "The transfer's id.")),
+    responses((status = OK, body = TransferRecord)),
+)]
+pub async fn transfer(Path(id): Path<TransferId>, reader: Reader) -> Answer<Json<TransferRecord>> {
+    let (height, position) = reader.find_transfer(id).await?;
+    record(&reader, height, position).await
+}
+
+/// The sender's newest transfer with this reference, and its receipt.
+#[utoipa::path(
+    get, path = paths::REFERENCE, tag = "transfers",
+    params(
+        ("id" = String, Path, description = "The sender's account."),
+        ("reference" = String, Path, description = "The reference that the sender chose."),
+        ReferenceQuery,
+    ),
+    responses((status = OK, body = TransferRecord)),
+)]
+pub async fn reference(
+    Path((sender, reference)): Path<(AccountId, Reference)>,
+    Query(query): Query<ReferenceQuery>,
+    reader: Reader,
+) -> Answer<Json<TransferRecord>> {
+    let from = query.from.unwrap_or_default();
+    let (tip, held) = reader.ledger(|at| (at.height, at.state.find(&sender, &reference)))?;
+    let (height, position) = match held.filter(|place| place.height >= from) {
+        Some(place) => (place.height, place.position),
+        None => {
+            reader
+                .search(from, move |store| store.find_reference(&sender, &reference, from..=tip))
+                .await?
+        }
+    };
+    record(&reader, height, position).await
+}
+
+async fn record(reader: &Reader, height: Height, position: u32) -> Answer<Json<TransferRecord>> {
+    let block = reader.block(height).await?;
+    let receipt = receipt_at(&block.header, &block.body, &block.contents, &block.levels, position);
+    let damaged = || ErrorCode::Internal.because("the node's index points outside a block");
+    Ok(Json(receipt.ok_or_else(damaged)?.into()))
+}

@@ -1,0 +1,84 @@
+//! Accepts connections and speaks HTTP/1.1 and h2c on them.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::Body;
+use axum::extract::Request;
+use axum::response::Response;
+use futures_util::TryFutureExt;
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::server::conn::auto::Builder;
+use hyper_util::service::TowerToHyperService;
+use keyturn_api::limits::MAX_REQUEST_BYTES;
+use tokio::net::TcpListener;
+
+use super::connections::{Connection, Connections};
+
+const MAX_HEAD_BYTES: u32 = 16 << 10;
+const MAX_STREAMS: u32 = 8192;
+/// About what a request costs in tasks and buffers, whatever its size.
+const REQUEST_OVERHEAD_BYTES: usize = 4 << 10;
+const ACCEPT_RETRY: Duration = Duration::from_millis(10);
+
+pub async fn run(listener: TcpListener, router: Router, connections: Arc<Connections>) {
+    let builder = Arc::new(builder());
+    let router = TowerToHyperService::new(router);
+    loop {
+        let socket = match listener.accept().await {
+            Ok((socket, _)) => socket,
+            Err(error) => {
+                // The usual cause is the limit on open files, which the stores need room under.
+                tracing::warn!(%error, "cannot accept an HTTP connection");
+                connections.evict_quietest();
+                tokio::time::sleep(ACCEPT_RETRY).await;
+                continue;
+            }
+        };
+        if socket.set_nodelay(true).is_err() {
+            continue;
+        }
+        let (builder, router, connection) = (builder.clone(), router.clone(), connections.accept());
+        tokio::spawn(async move {
+            let service = service_fn(|request| answer(&router, connection.clone(), request));
+            connection.supervise(builder.serve_connection(TokioIo::new(socket), service)).await;
+        });
+    }
+}
+
+fn builder() -> Builder<TokioExecutor> {
+    let mut builder = Builder::new(TokioExecutor::new());
+    builder.http1().max_buf_size(MAX_HEAD_BYTES as usize);
+    // The largest request arrives with no round trip for flow control.
+    let window = MAX_REQUEST_BYTES as u32;
+    builder
+        .http2()
+        .max_header_list_size(MAX_HEAD_BYTES)
+        .max_concurrent_streams(MAX_STREAMS)
+        .initial_stream_window_size(window)
+        .initial_connection_window_size(window);
+    builder
+}
+
+/// Routes a request, and charges its connection for it and for each unwritten part of the answer.
+fn answer(
+    router: &TowerToHyperService<Router>,
+    connection: Arc<Connection>,
+    mut request: Request<Incoming>,
+) -> impl Future<Output = Result<Response, Infallible>> + use<> {
+    let overhead = connection.charge(REQUEST_OVERHEAD_BYTES);
+    request.extensions_mut().insert(connection.clone());
+    router.call(request).map_ok(|response| {
+        response.map(|body| {
+            Body::new(body.map_frame(move |frame| {
+                let _until_the_answer_ends = &overhead;
+                frame.map_data(|bytes| connection.hold(bytes))
+            }))
+        })
+    })
+}

@@ -1,0 +1,236 @@
+//! How the API reads the ledger and the chain without getting in the way of consensus.
+//!
+//! The newest blocks are in memory. All else is read on a few threads of low priority, on which
+//! clients take turns.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use keyturn_api::{ApiError, ErrorCode};
+use keyturn_chain::{Body, Evidence, Header, Height, TransferId, encode};
+use keyturn_protocol::keeper::{Applied, Committed};
+use keyturn_protocol::storage::{ChainReader, Proofs};
+use keyturn_store::ChainStore;
+use parking_lot::Mutex;
+use tokio::runtime::{self, Runtime};
+use tokio::sync::{Semaphore, watch};
+
+use crate::Handle;
+
+const RECENT_BLOCKS: usize = 4;
+const READ_THREADS: usize = 2;
+/// Against a thread of consensus, a read gets a quarter of a busy core.
+const READ_NICENESS: i32 = 5;
+
+/// One client's way in. Its clones share one turn at the read threads.
+#[derive(Clone)]
+pub struct Reader {
+    shared: Arc<Shared>,
+    turn: Turn,
+}
+
+pub type Turn = Arc<tokio::sync::Mutex<()>>;
+
+struct Shared {
+    handle: Handle,
+    recent: Mutex<VecDeque<Arc<Recent>>>,
+    committed: watch::Sender<()>,
+    /// Only its blocking pool is used.
+    threads: runtime::Handle,
+    free_threads: Arc<Semaphore>,
+}
+
+/// A new block. Many clients want its evidence at the same moment, so that is encoded once.
+struct Recent {
+    block: Arc<Committed>,
+    evidence: OnceLock<Option<Bytes>>,
+}
+
+/// The threads for [`Reader::new`].
+pub fn read_threads() -> io::Result<Runtime> {
+    let lower_priority = || {
+        // On Linux, niceness belongs to a thread. Elsewhere it would slow the whole node.
+        #[cfg(target_os = "linux")]
+        if let Err(error) = rustix::process::nice(READ_NICENESS) {
+            tracing::debug!(%error, "cannot lower the priority of a read thread");
+        }
+    };
+    runtime::Builder::new_current_thread()
+        .max_blocking_threads(READ_THREADS)
+        .thread_name("api-read")
+        .on_thread_start(lower_priority)
+        .build()
+}
+
+impl Reader {
+    pub fn new(handle: Handle, threads: &Runtime) -> Self {
+        let shared = Shared {
+            handle,
+            recent: Mutex::default(),
+            committed: watch::Sender::new(()),
+            threads: threads.handle().clone(),
+            free_threads: Arc::new(Semaphore::new(READ_THREADS)),
+        };
+        Self { shared: Arc::new(shared), turn: Turn::default() }
+    }
+
+    pub fn taking(&self, turn: Turn) -> Self {
+        Self { shared: self.shared.clone(), turn }
+    }
+
+    pub fn push(&self, block: Arc<Committed>) {
+        let mut recent = self.shared.recent.lock();
+        recent.truncate(RECENT_BLOCKS - 1);
+        recent.push_front(Arc::new(Recent { block, evidence: OnceLock::new() }));
+        self.shared.committed.send_replace(());
+    }
+
+    /// Looks at the ledger. The keeper cannot commit meanwhile, so `look` must be quick.
+    pub fn ledger<T>(&self, look: impl FnOnce(&Applied) -> T) -> Result<T, ApiError> {
+        let loading = || ErrorCode::CatchingUp.because("catching up: the ledger is not loaded yet");
+        self.shared.handle.ledger.read().as_ref().map(look).ok_or_else(loading)
+    }
+
+    pub fn tip(&self) -> Result<Height, ApiError> {
+        self.ledger(|ledger| ledger.height)
+    }
+
+    pub async fn wait_for(&self, height: Height) {
+        let mut committed = self.shared.committed.subscribe();
+        while !self.tip().is_ok_and(|tip| tip >= height) {
+            committed.changed().await.expect("the sender lives as long as the reader");
+        }
+    }
+
+    /// Runs slow work, such as a read from disk.
+    pub async fn slowly<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&ChainStore) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let _turn = self.turn.lock().await;
+        // The permit goes with the work, so that clients who hang up leave no queue behind.
+        let permit = self.shared.free_threads.clone().acquire_owned().await;
+        let shared = self.shared.clone();
+        let result = self.shared.threads.spawn_blocking(move || {
+            let _permit = permit;
+            work(&shared.handle.store)
+        });
+        result.await.map_err(io::Error::other).flatten().map_err(|error| {
+            if error.kind() == io::ErrorKind::WouldBlock {
+                return ErrorCode::CatchingUp.because(error);
+            }
+            tracing::error!(%error, "a read for the API failed");
+            ErrorCode::Internal.because(format!("the node cannot read its chain: {error}"))
+        })
+    }
+
+    pub fn require_committed(&self, what: &str, height: Height) -> Result<(), ApiError> {
+        let tip = self.tip()?;
+        if height > tip {
+            return Err(
+                ErrorCode::NotFound.because(format!("no block {height}: the last is {tip}"))
+            );
+        }
+        if height == Height::GENESIS {
+            return Err(ErrorCode::NotFound.because(format!("genesis has no {what}")));
+        }
+        Ok(())
+    }
+
+    /// Reads what the store has of the committed block at `height`, or says why it has nothing.
+    pub async fn held<T: Send + 'static>(
+        &self,
+        what: &'static str,
+        height: Height,
+        read: impl FnOnce(&ChainStore) -> io::Result<Option<T>> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        self.require_committed(what, height)?;
+        self.slowly(read).await?.ok_or_else(|| lacks(what, height))
+    }
+
+    pub async fn header(&self, height: Height) -> Result<Header, ApiError> {
+        match self.recent(height) {
+            Some(recent) => Ok(recent.block.header.clone()),
+            None => self.held("header", height, move |store| store.header(height)).await,
+        }
+    }
+
+    pub async fn body(&self, height: Height) -> Result<Arc<Body>, ApiError> {
+        match self.recent(height) {
+            Some(recent) => Ok(recent.block.body.clone()),
+            None => self.held("body", height, move |store| store.body(height)).await.map(Arc::new),
+        }
+    }
+
+    /// A block with the tree from which receipts take their paths.
+    pub async fn block(&self, height: Height) -> Result<Arc<Committed>, ApiError> {
+        if let Some(recent) = self.recent(height) {
+            return Ok(recent.block.clone());
+        }
+        let load = move |store: &ChainStore| {
+            Ok(store.header(height)?.zip(store.body(height)?).map(|(header, body)| {
+                let (contents, levels) = body.contents_and_paths();
+                let (body, levels) = (body.into(), levels.into());
+                Arc::new(Committed { header, body, contents, levels, certificate: None })
+            }))
+        };
+        self.held("body", height, load).await
+    }
+
+    /// The encoding of the block's [`Evidence`].
+    pub async fn evidence(&self, height: Height) -> Result<Bytes, ApiError> {
+        if let Some(evidence) = self.recent(height).and_then(|recent| recent.evidence()) {
+            return Ok(evidence);
+        }
+        let load =
+            move |store: &ChainStore| Ok(store.evidence(height)?.map(|found| encode(&found)));
+        self.held("evidence", height, load).await.map(Bytes::from)
+    }
+
+    /// The height and position of a committed transfer.
+    pub async fn find_transfer(&self, id: TransferId) -> Result<(Height, u32), ApiError> {
+        let earliest = id.last_valid().back(self.shared.handle.genesis.window_blocks);
+        self.search(earliest, move |store| store.find_transfer(&id)).await
+    }
+
+    /// Looks for a transfer in the blocks from `earliest` on. Only a node that holds them all says
+    /// "not found", since a client may take that to mean that it must pay again.
+    pub async fn search(
+        &self,
+        earliest: Height,
+        find: impl FnOnce(&ChainStore) -> io::Result<Option<(Height, u32)>> + Send + 'static,
+    ) -> Result<(Height, u32), ApiError> {
+        let (earliest, tip) = (earliest.max(Height(1)), self.tip()?);
+        // Pruning and backfill both move this bound, so it must hold before and after.
+        let held_from = |store: &ChainStore| store.extent().bodies_from;
+        let find = move |store: &_| Ok((held_from(store), find(store)?, held_from(store)));
+        match self.slowly(find).await? {
+            (_, Some(place), _) => Ok(place),
+            (before, None, after) if before.max(after) > earliest => Err(lacks("body", earliest)),
+            _ => Err(ErrorCode::NotFound.because(format!("no such transfer up to height {tip}"))),
+        }
+    }
+
+    fn recent(&self, height: Height) -> Option<Arc<Recent>> {
+        let recent = self.shared.recent.lock();
+        recent.iter().find(|recent| recent.block.header.height == height).cloned()
+    }
+}
+
+impl Recent {
+    fn evidence(&self) -> Option<Bytes> {
+        let encoded = || {
+            let certificate = self.block.certificate.as_deref()?.clone().into_inner();
+            let header = self.block.header.clone();
+            Some(encode(&Evidence { header, via: None, certificate }).into())
+        };
+        self.evidence.get_or_init(encoded).clone()
+    }
+}
+
+pub fn lacks(what: &str, height: Height) -> ApiError {
+    let message = format!("this node does not hold the {what} of block {height}; ask another");
+    ErrorCode::Pruned.because(message)
+}
