@@ -5,6 +5,7 @@ pub mod failure;
 pub mod files;
 pub mod load;
 pub mod network;
+pub mod operator;
 pub mod output;
 pub mod table;
 pub mod test_accounts;

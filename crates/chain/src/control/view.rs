@@ -3,7 +3,7 @@
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_crypto::{Hash, Keyring, ProtocolVersion, Scheme, SecretKey, Suite};
+use keyturn_crypto::{Hash, Keyring, ProtocolVersion, PublicKey, Scheme, SecretKey, Suite};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -41,6 +41,16 @@ pub struct GovernanceView {
 impl GovernanceView {
     pub fn validator(&self, id: ValidatorId) -> Option<&ValidatorView> {
         self.validators.iter().find(|validator| validator.validator == id)
+    }
+
+    /// The proposal `id`, if it is open or pending.
+    pub fn live(&self, id: ProposalId) -> Option<&ProposalView> {
+        let pending = self.pending.iter().map(|pending| &pending.terms);
+        pending.chain(&self.open).find(|live| live.proposal == id)
+    }
+
+    pub fn closed(&self, id: ProposalId) -> Option<&PastProposal> {
+        self.past.iter().find(|past| past.proposal == id)
     }
 }
 
@@ -169,6 +179,14 @@ pub struct ValidatorView {
     pub ready: bool,
 }
 
+impl ValidatorView {
+    /// `None` if the chain has no use for `key`.
+    pub fn state_of(&self, key: &PublicKey) -> Option<KeyState> {
+        let fingerprint = key.fingerprint();
+        self.keys.iter().find(|own| own.fingerprint == fingerprint).map(|own| own.state)
+    }
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct KeyView {
     #[schema(value_type = String)]
@@ -259,3 +277,16 @@ impl fmt::Display for Summary {
         }
     }
 }
+
+/// Shows each of these one-word states as JSON spells it.
+macro_rules! display_as_json {
+    ($($name:ty),*) => {$(
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                Serialize::serialize(self, f)
+            }
+        }
+    )*};
+}
+
+display_as_json!(Stage, Ending, KeyState);

@@ -1,7 +1,10 @@
 //! One module for each group of commands.
 
 mod audit;
+mod homes;
+mod key;
 mod load;
+mod schedule;
 
 use crate::failure::Result;
 use crate::output::Report;
@@ -16,6 +19,12 @@ pub enum Command {
     Audit(audit::AuditArgs),
     /// Copy a node's history into an archive, which `audit` reads with no node
     Export(audit::ExportArgs),
+    /// Register, rotate, list and erase a validator's keys
+    #[command(subcommand)]
+    Key(key::Key),
+    /// Propose, approve and follow changes of suite, validators and protocol version
+    #[command(subcommand)]
+    Schedule(schedule::Schedule),
 }
 
 impl Command {
@@ -24,6 +33,8 @@ impl Command {
             Self::Audit(args) => args.run(),
             Self::Export(args) => args.run(),
             Self::Load(args) => args.run(),
+            Self::Key(command) => command.run(),
+            Self::Schedule(command) => command.run(),
         }
     }
 }

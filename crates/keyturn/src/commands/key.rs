@@ -1,0 +1,173 @@
+//! `keyturn key`: a validator's keys.
+
+use std::path::PathBuf;
+
+use keyturn_chain::control::view::KeyState;
+use keyturn_crypto::{Hash, Scheme};
+use keyturn_node::Home;
+use keyturn_node::home::KeyFile;
+use serde::Serialize;
+use serde_json::json;
+
+use super::block_on;
+use super::homes::{Homes, Via};
+use crate::failure::{BAD_INPUT, Result, WithCode};
+use crate::operator::{Descriptor, Link, Outcome, Steward};
+use crate::output::{Report, progress};
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Key {
+    /// Make a key of a scheme if there is none, and register it with its proof of possession
+    Register(Enrol),
+    /// Register a new key, which replaces the present one once the running node has shown it
+    Rotate(Enrol),
+    /// Show a home's keys, and what the chain needs each for
+    List {
+        #[arg(long, value_name = "DIR")]
+        home: PathBuf,
+        #[command(flatten)]
+        via: Via,
+    },
+    /// Make new keys in place of lost or stolen ones, and a request for others to propose
+    Replace {
+        #[arg(long, value_name = "DIR")]
+        home: PathBuf,
+        /// Where to write the request, which is public
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+        #[command(flatten)]
+        via: Via,
+    },
+    /// Erase the keys of a scheme that the chain no longer needs
+    Retire {
+        #[command(flatten)]
+        homes: Homes,
+        #[arg(long)]
+        scheme: Scheme,
+        /// Erase only the file SCHEME.N.key
+        #[arg(long, value_name = "N")]
+        number: Option<u32>,
+    },
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Enrol {
+    #[command(flatten)]
+    homes: Homes,
+    /// Such as ml-dsa-65
+    #[arg(long)]
+    scheme: Scheme,
+    /// Also wait until the key is in the committee
+    #[arg(long)]
+    wait: bool,
+}
+
+#[derive(Serialize)]
+struct Listed {
+    scheme: Scheme,
+    fingerprint: Hash,
+    file: String,
+}
+
+impl Listed {
+    fn new(file: &KeyFile) -> Self {
+        let key = file.secret.public();
+        let file = file.path.display().to_string();
+        Self { scheme: key.scheme, fingerprint: key.fingerprint(), file }
+    }
+}
+
+#[derive(Serialize)]
+struct With<T> {
+    #[serde(flatten)]
+    key: Listed,
+    #[serde(flatten)]
+    more: T,
+}
+
+impl Key {
+    pub fn run(self) -> Result<Report> {
+        match self {
+            Self::Register(enrol) => enrol.run(Steward::register),
+            Self::Rotate(enrol) => enrol.run(Steward::rotate),
+            Self::List { home, via } => list(&Home::new(home), &via),
+            Self::Replace { home, out, via } => {
+                let steward = Steward::open(&home, via.node.as_deref())?;
+                let new = block_on(via.timeout.wait_for("the node", steward.replacement()))?;
+                let (validator, keys) = (new.validator, new.keys.fingerprint());
+                Descriptor::Replacement(new).write(&out)?;
+                let text = format!(
+                    "made the keys {keys} for validator {validator}\nanother validator proposes them \
+                     with: keyturn schedule propose --replace-keys {}",
+                    out.display()
+                );
+                Ok(Report::new(&json!({"validator": validator, "fingerprint": keys}), text))
+            }
+            Self::Retire { homes, scheme, number } => {
+                let erased = homes.each("the node", async |s| s.retire(scheme, number).await)?;
+                let erased: Vec<_> = erased.iter().flatten().map(Listed::new).collect();
+                let lines = erased.iter().map(|key| format!("erased {}\n", key.file));
+                let text = lines.reduce(|all, line| all + &line);
+                let text = text.unwrap_or_else(|| format!("no such {scheme} key is left"));
+                Ok(Report::new(&json!({"erased": erased}), text))
+            }
+        }
+    }
+}
+
+impl Enrol {
+    fn run(
+        self,
+        step: impl AsyncFn(&Steward, Scheme) -> Result<(KeyFile, Outcome)>,
+    ) -> Result<Report> {
+        let awaited = if self.wait { "the key to enter the committee" } else { "the commit" };
+        let keys = self.homes.each(awaited, async |steward| {
+            let (file, outcome) = step(steward, self.scheme).await?;
+            if self.wait {
+                steward.until_active(&file).await?;
+            }
+            Ok(With { key: Listed::new(&file), more: outcome })
+        })?;
+        let lines =
+            keys.iter().map(|With { key, more: Outcome { validator, height, changed } }| {
+                let when =
+                    if *changed { format!("at height {height}") } else { "before".to_owned() };
+                format!("validator {validator}: {} was registered {when}\n", key.file)
+            });
+        Ok(Report::new(&json!({"keys": keys}), lines.collect::<String>()))
+    }
+}
+
+fn list(home: &Home, via: &Via) -> Result<Report> {
+    let config = home.config().code(BAD_INPUT)?;
+    let files = home.keys().and_then(|keys| keys.list()).code(BAD_INPUT)?;
+    let link = Link::new(via.node.as_deref().unwrap_or(&config.api_url()))?;
+    // The files are worth listing most of all when the node is down.
+    let view = async { Ok(link.node().schedule().await?.governance) };
+    let view = block_on(via.timeout.wait_for("the node", view))
+        .inspect_err(|error| progress(format_args!("the keys' states are unknown: {error:#}")))
+        .ok();
+    let standing = view.as_ref().zip(config.validator).and_then(|(view, id)| view.validator(id));
+    let state = |file: &KeyFile| match standing.and_then(|own| own.state_of(file.secret.public())) {
+        Some(state) => state.to_string(),
+        None => view.as_ref().map_or("unknown", |_| "unused").to_owned(),
+    };
+    let keys = files
+        .iter()
+        .map(|file| With { key: Listed::new(file), more: json!({"state": state(file)}) });
+    let is_held = |print| files.iter().any(|file| file.secret.public().fingerprint() == print);
+    let missing = standing.into_iter().flat_map(|own| &own.keys);
+    let missing: Vec<_> = missing.filter(|key| !is_held(key.fingerprint)).collect();
+
+    let line = |state: &str, print: Hash, what: &str| format!("{state:<10}  {print:.16}  {what}\n");
+    let held = files.iter().map(|file| {
+        line(&state(file), file.secret.public().fingerprint(), &file.path.display().to_string())
+    });
+    let absent = missing.iter().map(|key| {
+        let cost = if key.state == KeyState::Active { ", so the node cannot vote" } else { "" };
+        let what = format!("no file holds this {} key{cost}", key.scheme);
+        line(&key.state.to_string(), key.fingerprint, &what)
+    });
+    let fields = json!({"keys": keys.collect::<Vec<_>>(), "missing": missing});
+    Ok(Report::new(&fields, held.chain(absent).collect::<String>()))
+}

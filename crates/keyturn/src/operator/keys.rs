@@ -1,0 +1,103 @@
+//! The life of a validator's keys: registration, rotation, replacement and erasure.
+
+use keyturn_chain::control::view::{GovernanceView, KeyState};
+use keyturn_chain::control::{Refusal, Replacement};
+use keyturn_crypto::{Scheme, SecretKey, Signer};
+use keyturn_node::home::KeyFile;
+
+use super::{Outcome, REFUSED, Steward};
+use crate::failure::{BAD_INPUT, Result, WithCode, code_of, failure};
+
+impl Steward {
+    /// Registers a key of `scheme`, unless one that this home holds is registered.
+    pub async fn register(&self, scheme: Scheme) -> Result<(KeyFile, Outcome)> {
+        let view = self.view().await?;
+        let mut files = self.files(scheme)?;
+        if let Some(file) = files.iter().rfind(|file| self.state(&view, file).is_some()) {
+            return Ok((file.clone(), self.unchanged(&view)));
+        }
+        if let Some(file) = files.pop() {
+            let registered = self.submit(view, |author| author.register(&file.secret)).await;
+            // The key of a scheme that was once dropped never counts again.
+            let spent = Refusal::DuplicateKey.to_string();
+            if !registered.as_ref().is_err_and(|error| error.to_string().contains(&spent)) {
+                return Ok((file, registered?));
+            }
+        }
+        self.rotate(scheme).await
+    }
+
+    /// Registers a new key of `scheme`. It replaces the present one once the node reports ready.
+    pub async fn rotate(&self, scheme: Scheme) -> Result<(KeyFile, Outcome)> {
+        let view = self.view().await?;
+        self.author(&view)?;
+        // On disk first: the chain must never hold a key that a crash could have lost.
+        let file = self.keys.add(SecretKey::generate(scheme))?;
+        let registered = self.submit(view, |author| author.register(&file.secret)).await;
+        if registered.as_ref().is_err_and(|error| code_of(error) == REFUSED)
+            && self.state(&self.view().await?, &file).is_none()
+        {
+            self.keys.erase(&file)?;
+        }
+        Ok((file, registered?))
+    }
+
+    /// Waits until the committee holds `file`'s key.
+    pub async fn until_active(&self, file: &KeyFile) -> Result<()> {
+        let is_active = |view: &GovernanceView| match self.state(view, file) {
+            Some(state) => Ok((state == KeyState::Active).then_some(())),
+            None => Err(failure(REFUSED, "the key is no longer registered")),
+        };
+        self.link.watch(is_active).await
+    }
+
+    /// Makes a whole set of new keys, for another validator to propose.
+    pub async fn replacement(&self) -> Result<Replacement> {
+        let view = self.view().await?;
+        self.standing(&view)?;
+        let make = |&scheme| Ok(self.keys.add(SecretKey::generate(scheme))?.secret);
+        let secrets = view.suite.schemes().iter().map(make).collect::<Result<Vec<_>>>()?;
+        Ok(Replacement::sign(&self.network, self.validator, &Signer::new(secrets)?))
+    }
+
+    /// Erases the key of `scheme` with this `number`, or else all that have had their day.
+    pub async fn retire(&self, scheme: Scheme, number: Option<u32>) -> Result<Vec<KeyFile>> {
+        let view = self.view().await?;
+        // A node that is cut off would speak of a schedule that has since moved on.
+        self.link.node().ready().await?;
+        let mut files = self.files(scheme)?;
+        let needed = files.iter().filter_map(|file| Some((file, self.state(&view, file)?)));
+        let needed: Vec<_> = needed.map(|(file, state)| (file.number, state)).collect();
+        let obstacle = |file: &KeyFile| match needed.iter().find(|(n, _)| *n == file.number) {
+            Some((_, state)) => Some(format!("is still needed: it is {state}")),
+            // It may be on its way into a registration or a proposal.
+            None if number.is_none()
+                && view.suite.contains(scheme)
+                && view.validator(self.validator).is_some()
+                && needed.iter().all(|(n, _)| *n < file.number) =>
+            {
+                Some("is newer than any in use; to erase it, name it with --number".to_owned())
+            }
+            None => None,
+        };
+        files.retain(|file| number.is_none_or(|number| number == file.number));
+        let (spent, kept): (Vec<_>, Vec<_>) =
+            files.into_iter().partition(|f| obstacle(f).is_none());
+        if let (true, Some(file)) = (spent.is_empty(), kept.first()) {
+            let why = obstacle(file).unwrap_or_default();
+            return Err(failure(REFUSED, format_args!("{} {why}", file.path.display())));
+        }
+        spent.iter().try_for_each(|file| self.keys.erase(file))?;
+        Ok(spent)
+    }
+
+    fn files(&self, scheme: Scheme) -> Result<Vec<KeyFile>> {
+        let mut files = self.keys.list().code(BAD_INPUT)?;
+        files.retain(|file| file.secret.public().scheme == scheme);
+        Ok(files)
+    }
+
+    fn state(&self, view: &GovernanceView, file: &KeyFile) -> Option<KeyState> {
+        view.validator(self.validator)?.state_of(file.secret.public())
+    }
+}

@@ -1,0 +1,135 @@
+//! Reading the schedule from a node, and sending it control messages.
+
+use std::time::Duration;
+
+use keyturn_api::ErrorCode;
+use keyturn_chain::Height;
+use keyturn_chain::control::view::{Ending, GovernanceView, Stage};
+use keyturn_chain::control::{Control, ProposalId, Ruling};
+use keyturn_client::{Error, Node};
+use tokio::time::{Instant, sleep};
+
+use super::REFUSED;
+use crate::failure::{Result, failure};
+use crate::output::progress;
+
+const PAUSE: Duration = Duration::from_millis(100);
+/// Enough for a node that has just been started to open its port.
+const UNREACHABLE_PATIENCE: Duration = Duration::from_secs(5);
+/// How far one node may be behind the one that told the operator of a proposal.
+const LAG_BLOCKS: u64 = 3;
+
+/// A node, and any others that may stand in while it fails.
+#[derive(Debug, Clone)]
+pub struct Link {
+    nodes: Vec<Node>,
+}
+
+impl Link {
+    pub fn new(url: &str) -> Result<Self> {
+        Ok(Self { nodes: vec![Node::new(url)?] })
+    }
+
+    pub fn node(&self) -> &Node {
+        &self.nodes[0]
+    }
+
+    pub(super) fn with_stand_ins(&self, others: &[Node]) -> Self {
+        Self { nodes: self.nodes.iter().chain(others).cloned().collect() }
+    }
+
+    pub async fn view(&self) -> Result<GovernanceView> {
+        Ok(self.persist(|node| async move { node.schedule().await }).await?.governance)
+    }
+
+    /// Asks until `find` gives a value or an error.
+    pub async fn watch<T>(
+        &self,
+        mut find: impl FnMut(&GovernanceView) -> Result<Option<T>>,
+    ) -> Result<T> {
+        loop {
+            if let Some(found) = find(&self.view().await?)? {
+                return Ok(found);
+            }
+            sleep(2 * PAUSE).await;
+        }
+    }
+
+    /// A view that holds `proposal`, which another node may have committed a moment before this one.
+    pub async fn view_of(&self, proposal: ProposalId) -> Result<GovernanceView> {
+        let mut first = None;
+        self.watch(|view| {
+            if view.live(proposal).is_some() || view.closed(proposal).is_some() {
+                Ok(Some(view.clone()))
+            } else if view.height.since(*first.get_or_insert(view.height)) < LAG_BLOCKS {
+                Ok(None)
+            } else {
+                Err(failure(REFUSED, format_args!("no proposal {proposal} is known")))
+            }
+        })
+        .await
+    }
+
+    /// Waits for the first block under `proposal`, and returns its height.
+    pub async fn activation(&self, proposal: ProposalId) -> Result<Height> {
+        self.view_of(proposal).await?;
+        let mut told = None;
+        self.watch(|view| {
+            if let Some(pending) = view.pending.as_ref().filter(|p| p.terms.proposal == proposal)
+                && let (Stage::Postponed, Some(why)) = (pending.state, &pending.postponed_because)
+                && told.replace(pending.postponements) != Some(pending.postponements)
+            {
+                let height = pending.terms.activation_height;
+                progress(format_args!("postponed to height {height}: {why}"));
+            }
+            match view.closed(proposal) {
+                Some(past) if past.ending != Ending::Activated => {
+                    let (ending, height) = (past.ending, past.height);
+                    Err(failure(
+                        REFUSED,
+                        format_args!("the proposal closed at height {height}: {ending}"),
+                    ))
+                }
+                past => Ok(past.map(|past| past.height)),
+            }
+        })
+        .await
+    }
+
+    /// The height and the ruling of `control`'s commit, or `None` if it must be signed again.
+    pub(super) async fn send(&self, control: &Control) -> Result<Option<(Height, Ruling)>> {
+        let send = |node: Node| async move { node.control(control.clone()).await };
+        match self.persist(send).await {
+            Ok(record) => Ok(Some((record.height, record.ruling))),
+            Err(error) if error.api_code() == Some(ErrorCode::Stale) => {
+                sleep(PAUSE).await;
+                Ok(None)
+            }
+            Err(Error::Api { error, .. }) if error.code == ErrorCode::Refused => {
+                Err(failure(REFUSED, error))
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    async fn persist<T, F>(&self, request: impl Fn(Node) -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let mut reached = Instant::now();
+        loop {
+            for (place, node) in (1..).zip(&self.nodes) {
+                match request(node.clone()).await {
+                    Err(Error::Unreachable { .. })
+                        if place < self.nodes.len() || reached.elapsed() < UNREACHABLE_PATIENCE => {
+                    }
+                    Err(error) if error.api_code().is_some_and(ErrorCode::is_transient) => {
+                        reached = Instant::now();
+                    }
+                    result => return result,
+                }
+            }
+            sleep(PAUSE).await;
+        }
+    }
+}
