@@ -65,6 +65,10 @@ impl Snapshot {
                 self.plan(chain, books, peers, is_wanted);
             }
             Self::Fetching(fetching) => {
+                // Until a manifest is in, later peers may show that the choice was a poor one.
+                if fetching.restore.is_none() {
+                    fetching.height = choose(peers, lowest).unwrap_or(fetching.height);
+                }
                 if fetching.height < lowest || !fetching.plan(chain, peers) {
                     *self = Self::IDLE;
                     self.plan(chain, books, peers, is_wanted);

@@ -1,0 +1,9 @@
+//! The keeper and sync, on stores in memory and links with an 80 ms round trip.
+
+mod bad_peers;
+mod catch_up;
+mod keeper;
+mod network;
+mod node;
+mod restarts;
+mod serving;

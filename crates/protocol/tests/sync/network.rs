@@ -1,0 +1,175 @@
+//! A chain with no consensus: one keeper builds each block, and the harness signs its certificate.
+
+use std::sync::{Arc, LazyLock};
+
+use keyturn_chain::control::{Author, Change, Control, Proposal, Request};
+use keyturn_chain::{
+    AccountId, Action, Amount, Ballot, Certificate, Founder, Genesis, Height, Order, Reference,
+    Round, Statement, Transfer, ValidatorId, Verified, Vote, Weight,
+};
+use keyturn_crypto::{Hash, Keyring, ProtocolVersion, Scheme, SecretKey, Signer, Suite};
+use keyturn_ledger::{Batch, Bundle, Reporter, State, allocation};
+use keyturn_protocol::keeper::Settings;
+use keyturn_protocol::storage::MemoryChain;
+use keyturn_protocol::{Block, Done, Task};
+
+use crate::node::Node;
+
+const VALIDATORS: u32 = 4;
+const ACCOUNTS: u32 = 8;
+
+/// 205 blocks in three eras, with a snapshot about every 20.
+pub static LONG: LazyLock<(Genesis, MemoryChain)> = LazyLock::new(|| {
+    let mut network = Network::new();
+    network.migrate();
+    network.grow_to(205);
+    (network.genesis, network.node.disk)
+});
+
+pub fn settings() -> Settings {
+    Settings { snapshot_work: 1000, ..Settings::default() }
+}
+
+fn secret(scheme: Scheme, name: &str, number: u32) -> SecretKey {
+    SecretKey::from_seed(scheme, &Hash::raw(format!("{name} {number}").as_bytes()).0)
+}
+
+fn account(number: u32) -> Signer {
+    secret(Scheme::ED25519, "account", number % ACCOUNTS).into()
+}
+
+pub struct Network {
+    pub genesis: Genesis,
+    pub node: Node,
+    pub keyrings: Vec<Keyring>,
+    reporters: Vec<Reporter>,
+    references: u128,
+}
+
+impl Network {
+    pub fn new() -> Self {
+        let schemes = [Scheme::ED25519, Scheme::ML_DSA_65];
+        let keyring = |id| Keyring(schemes.map(|scheme| secret(scheme, "validator", id)).into());
+        let keyrings: Vec<_> = (0..VALIDATORS).map(keyring).collect();
+        let founder = |keys: &Keyring| {
+            Founder::sign("test", "operator".to_owned(), Weight(1), &keys.0[0].clone().into())
+        };
+        let accounts = || (0..ACCOUNTS).map(|number| (account(number).keys(), Amount(1 << 30)));
+        let (founders, funds) = (keyrings.iter().map(founder).collect(), allocation(accounts()));
+        let genesis = Genesis::new("test".to_owned(), 0, founders, funds.unwrap());
+        let genesis = Genesis { epoch_blocks: 10, window_blocks: 10, ..genesis };
+        let disk = MemoryChain::new(&genesis);
+        let state = State::genesis(&genesis, accounts()).unwrap();
+        disk.put_snapshot(Height::GENESIS, state.freeze().into_parts());
+        let node = Node::start(&genesis, disk, settings());
+        let reporters = vec![Reporter::default(); keyrings.len()];
+        Self { genesis, node, keyrings, reporters, references: 0 }
+    }
+
+    pub fn height(&self) -> Height {
+        self.node.height().unwrap()
+    }
+
+    pub fn transfer(&mut self) -> Transfer {
+        self.references += 1;
+        let sender = self.references as u32;
+        let receiver = AccountId::of(&account(sender + 1).keys());
+        let order = Order {
+            sender: AccountId::of(&account(sender).keys()),
+            reference: Reference(self.references.to_le_bytes()),
+            last_valid: self.height() + 5,
+            action: Action::Pay { receiver, amount: Amount(1) },
+        };
+        order.sign(&self.genesis.hash(), &account(sender))
+    }
+
+    pub fn batch(&mut self, controls: Vec<Control>, transfers: usize) -> Arc<Batch> {
+        let transfers = (0..transfers).map(|_| self.transfer()).collect();
+        Arc::new(Batch::new(ValidatorId(0), self.height().next(), Bundle { controls, transfers }))
+    }
+
+    pub fn build(&mut self, batches: &[Arc<Batch>]) -> Arc<Block> {
+        let (height, batches) = (self.height().next(), batches.to_vec());
+        match self.node.perform(Task::Build { height, round: Round(0), batches }).as_slice() {
+            [Done::Built(block)] => block.clone(),
+            other => panic!("a build gave {other:?}"),
+        }
+    }
+
+    /// The commit votes of the first three validators on a block of the open height.
+    pub fn certify(&self, block: &Block) -> Arc<Verified<Certificate>> {
+        let (schedule, height) = (self.node.tip().schedule.clone(), block.header.height);
+        let ballot = Ballot::Commit(block.header.hash());
+        let statement = Statement { height, round: Round(0), ballot };
+        let committee = schedule.committee_at(height).hash();
+        let sign = |id| {
+            let Author { network, validator, signer, .. } = self.author(id);
+            (validator, Vote::sign(&network, committee, statement, validator, &signer).signatures)
+        };
+        let signers = (0..3).map(sign).collect();
+        Arc::new(schedule.verify(Certificate { statement, signers }).unwrap())
+    }
+
+    /// The task that commits a new block of `batch`.
+    pub fn decide(&mut self, batch: Arc<Batch>) -> Task {
+        let batches = vec![batch];
+        let block = self.build(&batches);
+        Task::Commit { certificate: self.certify(&block), block, batches }
+    }
+
+    /// Commits a block, with the readiness statements that are due if it has no other controls.
+    pub fn commit(&mut self, mut controls: Vec<Control>, transfers: usize) -> Task {
+        if controls.is_empty() {
+            let governance = self.node.with_state(|state| state.governance().clone());
+            let reports = (0..).zip(&mut self.reporters).zip(&self.keyrings);
+            controls.extend(reports.filter_map(|((id, reporter), keyring)| {
+                reporter.report(&governance, ValidatorId(id), keyring, ProtocolVersion::newest())
+            }));
+        }
+        let batch = self.batch(controls, transfers);
+        let task = self.decide(batch);
+        self.node.perform(task.clone());
+        task
+    }
+
+    pub fn grow_to(&mut self, height: u64) {
+        while self.height() < Height(height) {
+            self.commit(Vec::new(), 2);
+        }
+    }
+
+    fn author(&self, id: u32) -> Author {
+        let validator = ValidatorId(id);
+        self.node.with_state(|state| {
+            let (committee, sequence) = (state.committee(), state.governance().sequence(validator));
+            let keys = &committee.signer(validator).unwrap().keys;
+            let signer = self.keyrings[id as usize].signer(keys).unwrap();
+            let network = self.genesis.hash();
+            Author { network, validator, sequence, suite: committee.suite, signer }
+        })
+    }
+
+    pub fn register_lattice_keys(&mut self) {
+        let register = |id: u32| self.author(id).register(&self.keyrings[id as usize].0[1]);
+        self.commit((0..VALIDATORS).map(register).collect(), 0);
+    }
+
+    pub fn approve(&mut self, change: Change, activation: u64) {
+        let proposal = Proposal::new(change, Height(activation), self.genesis.epochs());
+        let proposed = self.author(0).sign(Request::Propose(proposal));
+        let id = proposed.proposal().unwrap();
+        self.commit(vec![proposed], 0);
+        let approve = |approver| self.author(approver).sign(Request::Approve(id));
+        self.commit((1..VALIDATORS).map(approve).collect(), 0);
+    }
+
+    /// Hybrid from height 20, and lattice from height 40.
+    pub fn migrate(&mut self) {
+        self.register_lattice_keys();
+        for (suite, activation) in [(Suite::HYBRID, 20), (Suite::LATTICE, 40)] {
+            self.approve(Change::Suite(suite), activation);
+            self.grow_to(activation);
+            assert_eq!(self.node.with_state(|state| state.committee().suite), suite);
+        }
+    }
+}

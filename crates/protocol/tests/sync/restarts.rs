@@ -1,0 +1,73 @@
+//! Starting from a disk that is intact, torn or damaged.
+
+use keyturn_chain::Height;
+use keyturn_protocol::storage::{ChainReader, ChainWriter, MemoryChain, Proofs};
+
+use crate::network::{LONG, settings};
+use crate::node::Node;
+
+#[test]
+fn a_start_replays_what_is_stored_and_announces_only_the_end() {
+    let (genesis, source) = &*LONG;
+    let node = Node::start(genesis, source.backup(), settings());
+    assert_eq!(node.tips.len(), 1);
+    assert_eq!(node.tip().hash, source.header(Height(205)).unwrap().unwrap().hash());
+    assert!(node.committed.is_empty());
+}
+
+#[test]
+fn an_unusable_snapshot_is_removed_and_an_older_one_used() {
+    let (genesis, source) = &*LONG;
+    let (disk, heights) = (source.backup(), source.snapshots());
+    let [.., older, newest] = heights[..] else { panic!("there are several snapshots") };
+    let parts = |height| (0..).map_while(move |index| source.snapshot_part(height, index).unwrap());
+    disk.put_snapshot(newest, parts(older));
+    disk.put_snapshot(older, parts(older).take(2));
+
+    let node = Node::start(genesis, disk, settings());
+    assert_eq!(node.height(), Some(Height(205)));
+    assert!(!node.disk.snapshots().contains(&older));
+    assert_eq!(node.disk.snapshot_part(newest, 0).unwrap(), parts(newest).next());
+}
+
+#[test]
+fn without_any_snapshot_the_state_comes_from_peers() {
+    let (genesis, source) = &*LONG;
+    let mut disk = source.backup();
+    source.snapshots().into_iter().for_each(|height| disk.remove_snapshot(height).unwrap());
+
+    let mut node = Node::start(genesis, disk, settings());
+    assert_eq!(node.height(), None);
+    node.link(source);
+    node.catch_up_with(source);
+    node.fill_in_from(source);
+}
+
+#[test]
+fn a_stored_body_that_is_wrong_is_fetched_again() {
+    let (genesis, source) = &*LONG;
+    let mut disk = source.backup();
+    disk.put_body(Height(204), &source.body(Height(203)).unwrap().unwrap()).unwrap();
+
+    let mut node = Node::start(genesis, disk, settings());
+    assert_eq!(node.height(), Some(Height(203)));
+    node.link(source);
+    node.catch_up_with(source);
+}
+
+#[test]
+fn a_crash_at_any_point_of_sync_leaves_a_disk_that_catches_up() {
+    let (genesis, source) = &*LONG;
+    for (steps, survivors) in (0..16).flat_map(|steps| [0, 1, 3, 50].map(|kept| (steps, kept))) {
+        let mut node = Node::start(genesis, MemoryChain::new(genesis), settings());
+        node.link(source);
+        node.take_steps(steps);
+        node.disk.crash(survivors);
+
+        let mut restarted = Node::start(genesis, node.disk.clone(), settings());
+        assert!(restarted.height() >= node.height(), "what was announced is durable");
+        restarted.link(source);
+        restarted.catch_up_with(source);
+        restarted.fill_in_from(source);
+    }
+}

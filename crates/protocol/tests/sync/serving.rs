@@ -1,0 +1,36 @@
+//! The sync server.
+
+use keyturn_chain::{Height, encode};
+use keyturn_protocol::storage::MemoryChain;
+use keyturn_protocol::sync::{Ask, Reply, Request, serve};
+
+use crate::network::LONG;
+
+#[test]
+fn any_request_gets_a_bounded_answer() {
+    let (genesis, source) = &*LONG;
+    for disk in [source.clone(), MemoryChain::new(genesis)] {
+        for number in [0, 1, 9, 10, 204, 205, 206, u32::MAX.into(), u64::MAX - 1, u64::MAX] {
+            let (height, small) = (Height(number), number as u32);
+            for ask in [
+                Ask::Next { after: height, committees: small, bodies: u8::MAX },
+                Ask::Handovers { first: small },
+                Ask::Runs { first: number, count: u8::MAX },
+                Ask::Bodies { first: height, count: u8::MAX, offset: small, certificates: true },
+                Ask::Part { height, index: small },
+            ] {
+                let response = serve(&disk, Request { id: number, ask }).unwrap();
+                assert!(response.id == number && encode(&response).len() < 2 << 20, "{ask:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_node_that_pruned_certificates_still_serves_every_epoch() {
+    let disk = LONG.1.backup();
+    disk.prune();
+    let ask = Ask::Runs { first: 0, count: 30 };
+    let Reply::Runs(runs) = serve(&disk, Request { id: 0, ask }).unwrap().reply else { panic!() };
+    assert_eq!(runs.iter().map(|run| run.headers.len()).sum::<usize>(), 199);
+}
