@@ -1,5 +1,6 @@
 //! Keyturn's simulator, fault runs, history generator and benchmarks.
 
+pub mod bench;
 pub mod history;
 pub mod sim;
 
@@ -13,6 +14,9 @@ use keyturn::output::Report;
 pub enum Command {
     /// Runs whole networks under faults in simulated time, and checks every promise.
     Sim(sim::Args),
+    /// Measures the product on this machine.
+    #[command(subcommand)]
+    Bench(bench::Command),
     /// Writes a long history in three eras, with real signatures on every seal.
     History(history::Args),
 }
@@ -22,6 +26,7 @@ impl Command {
         match self {
             Self::History(args) => args.run(),
             Self::Sim(args) => args.run(),
+            Self::Bench(command) => command.run(),
         }
     }
 }

@@ -1,0 +1,197 @@
+//! `bench ledger`: what a transfer costs a validator, from its signature to the state root.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use keyturn::failure::Result;
+use keyturn::output::{Report, progress};
+use keyturn::test_accounts::TestAccounts;
+use keyturn_chain::{
+    AccountId, Action, Amount, Founder, Genesis, Header, Height, History, Order, Reference, Round,
+    ValidatorId, Weight,
+};
+use keyturn_crypto::{Hash, Suite};
+use keyturn_ledger::{Batch, Bundle, Restore, State, allocation};
+use rand::prelude::*;
+use rand_distr::Zipf;
+use rayon::prelude::*;
+use serde::Serialize;
+
+const LANES: usize = 150;
+const BALANCE: Amount = Amount(1_000_000_000);
+/// How many accounts' keys are made at a time, so that they never all lie in memory twice.
+const KEYS_AT_A_TIME: usize = 1 << 16;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[arg(long, default_value_t = 1_000_000, value_parser = clap::value_parser!(u32).range(1..))]
+    accounts: u32,
+    /// The suite of every account.
+    #[arg(long, default_value = "classical")]
+    suite: Suite,
+    /// Transfers a block.
+    #[arg(long, default_value_t = 15_000, value_parser = clap::value_parser!(u32).range(1..=200_000))]
+    transfers: u32,
+    /// From block 1,200 on, as many references are released as are taken.
+    #[arg(long, default_value_t = 40, value_parser = clap::value_parser!(u32).range(1..))]
+    blocks: u32,
+    /// Transfers with a bad signature in each block, all in one lane.
+    #[arg(long, default_value_t = 0)]
+    forged: usize,
+    /// Threads for the timed steps. Making keys and signing use every core.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    threads: u16,
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+}
+
+/// Microseconds a transfer are medians over the blocks.
+#[derive(Debug, Serialize)]
+struct Figures {
+    screen_us: f64,
+    execute_us: f64,
+    apply_us: f64,
+    /// In place of screening and execution, for a node that catches up.
+    replay_us: f64,
+    transfers_per_s: f64,
+    slowest_apply_ms: f64,
+    /// The whole process, before the snapshot. Only Linux tells.
+    rss_mb: Option<u64>,
+    snapshot_mb: u64,
+    freeze_ms: f64,
+    chunks_ms: f64,
+    restore_ms: f64,
+}
+
+struct Bench {
+    args: Args,
+    accounts: TestAccounts,
+    genesis: Genesis,
+    pool: rayon::ThreadPool,
+}
+
+impl Args {
+    pub fn run(self) -> Result<Report> {
+        progress(format_args!("making {} accounts", self.accounts));
+        let accounts = TestAccounts::new([0; 32], self.accounts.into());
+        let funded = || {
+            let keys = |index: u64| (accounts.signer_of_suite(index, self.suite).keys(), BALANCE);
+            (0..accounts.count).step_by(KEYS_AT_A_TIME).flat_map(move |first| {
+                let end = (first + KEYS_AT_A_TIME as u64).min(self.accounts.into());
+                (first..end).into_par_iter().map(keys).collect::<Vec<_>>()
+            })
+        };
+        let founder = Founder::sign("bench", "bench".to_owned(), Weight(1), &accounts.signer(0));
+        let genesis = Genesis::new("bench".to_owned(), 0, vec![founder], allocation(funded())?);
+        let state = State::genesis(&genesis, funded())?;
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(self.threads.into()).build()?;
+        let figures = Bench { args: self, accounts, genesis, pool }.measure(state)?;
+        let fields = serde_json::to_value(&figures)?;
+        let lines = fields.as_object().into_iter().flatten();
+        let text: Vec<_> = lines.map(|(name, value)| format!("{name:<18}{value}")).collect();
+        Ok(Report::new(&figures, text.join("\n")))
+    }
+}
+
+impl Bench {
+    fn measure(&self, mut state: State) -> Result<Figures> {
+        progress(format_args!("running {} blocks", self.args.blocks));
+        let mut history = History::new(self.genesis.epochs(), self.genesis.hash());
+        let mut rng = StdRng::seed_from_u64(self.args.seed);
+        let (mut steps, mut tip) = ([const { Vec::new() }; 4], None);
+        for _ in 0..self.args.blocks {
+            let batches = self.batches(state.height(), &mut rng)?;
+            let (screened, screen) = self.time(|| state.screen(&batches));
+            let (block, execute) =
+                self.time(|| state.execute(Round(0), 0, Hash::default(), &screened));
+            let header = block.header(history.cursor());
+            let (replayed, replay) = self.time(|| state.replay(&header, block.body.clone()));
+            let replayed = replayed?;
+            let ((), apply) = self.time(|| state.apply(replayed));
+            steps
+                .iter_mut()
+                .zip([screen, execute, apply, replay])
+                .for_each(|(all, ms)| all.push(ms));
+            history.push(header.hash());
+            tip = Some(header);
+        }
+        steps.iter_mut().for_each(|step| step.sort_by(f64::total_cmp));
+        let each_us = |step: &Vec<f64>| step[step.len() / 2] * 1e3 / f64::from(self.args.transfers);
+        let [screen_us, execute_us, apply_us, replay_us] = steps.each_ref().map(each_us);
+        let rss_mb = rss_mb();
+        let (snapshot_mb, [freeze_ms, chunks_ms, restore_ms]) =
+            self.snapshot(state, tip.as_ref())?;
+        let round = |value: f64| (value * 100.0).round() / 100.0;
+        Ok(Figures {
+            screen_us: round(screen_us),
+            execute_us: round(execute_us),
+            apply_us: round(apply_us),
+            replay_us: round(replay_us),
+            transfers_per_s: (1e6 / (screen_us + execute_us + apply_us)).round(),
+            slowest_apply_ms: round(steps[2].last().copied().unwrap_or_default()),
+            rss_mb,
+            snapshot_mb,
+            freeze_ms: round(freeze_ms),
+            chunks_ms: round(chunks_ms),
+            restore_ms: round(restore_ms),
+        })
+    }
+
+    /// The snapshot's megabytes, and the time of each step from `state` to a copy of it.
+    fn snapshot(&self, state: State, tip: Option<&Header>) -> Result<(u64, [f64; 3])> {
+        let (frozen, freeze_ms) = self.time(|| state.freeze());
+        let manifest = frozen.manifest();
+        let (chunks, chunks_ms) = self.time(|| frozen.into_chunks().collect::<Vec<_>>());
+        drop(state);
+        let (restored, restore_ms) = self.time(|| {
+            let mut restore = Restore::new(&self.genesis, manifest, tip)?;
+            (0..).zip(&chunks).try_for_each(|(index, chunk)| restore.add(index, chunk))?;
+            restore.finish()
+        });
+        restored?;
+        let bytes: usize = chunks.iter().map(Vec::len).sum();
+        Ok((bytes as u64 / 1_000_000, [freeze_ms, chunks_ms, restore_ms]))
+    }
+
+    /// The result of `step`, and its milliseconds.
+    fn time<T: Send>(&self, step: impl FnOnce() -> T + Send) -> (T, f64) {
+        self.pool.install(|| {
+            let start = Instant::now();
+            (step(), start.elapsed().as_secs_f64() * 1e3)
+        })
+    }
+
+    /// One block's batches. The busy accounts are scattered, since neighbours share their hashing.
+    fn batches(&self, tip: Height, rng: &mut StdRng) -> Result<Vec<Arc<Batch>>> {
+        const LARGE_PRIME: u64 = 4_294_967_291;
+        let ranks = Zipf::new(self.args.accounts.into(), 1.0_f64)?;
+        let draw = |rng: &mut StdRng| ranks.sample(rng) as u64 * LARGE_PRIME % self.accounts.count;
+        let drawn: Vec<_> =
+            (0..self.args.transfers).map(|_| (draw(rng), draw(rng), rng.random())).collect();
+        let network = self.genesis.hash();
+        let transfer = |(sender, receiver, reference)| {
+            let signer = |index| self.accounts.signer_of_suite(index, self.args.suite);
+            let (signer, receiver) = (signer(sender), AccountId::of(&signer(receiver).keys()));
+            let order = Order {
+                sender: AccountId::of(&signer.keys()),
+                reference: Reference(reference),
+                last_valid: tip + 100,
+                action: Action::Pay { receiver, amount: Amount(1) },
+            };
+            order.sign(&network, &signer)
+        };
+        let mut transfers: Vec<_> = drawn.into_par_iter().map(transfer).collect();
+        transfers.iter_mut().take(self.args.forged).for_each(|sent| sent.signatures.0[32] ^= 1);
+        let batch = |(lane, transfers): (u32, &[_])| {
+            let bundle = Bundle { controls: Vec::new(), transfers: transfers.to_vec() };
+            Arc::new(Batch::new(ValidatorId(lane), tip.next(), bundle))
+        };
+        Ok((0..).zip(transfers.chunks(transfers.len().div_ceil(LANES))).map(batch).collect())
+    }
+}
+
+fn rss_mb() -> Option<u64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
+    Some(line.split_whitespace().next()?.parse::<u64>().ok()? * 1024 / 1_000_000)
+}
