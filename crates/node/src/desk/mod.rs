@@ -2,6 +2,8 @@
 //! answers with receipts.
 
 mod lookup;
+#[cfg(test)]
+mod tests;
 mod waiting;
 mod window;
 

@@ -90,3 +90,61 @@ impl Window {
         self.peak = self.outstanding;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BLOCK_TIME: Duration = Duration::from_millis(500);
+    const NODES: usize = 150;
+    /// The transfers of a block that takes exactly one block time to commit.
+    const CAPACITY: usize = 30_000;
+
+    /// Runs a block in which each of many like nodes is offered `offered`. Returns its transfers.
+    fn block(window: &mut Window, offered: usize) -> usize {
+        let mut taken = 0;
+        while taken < offered && window.has_room() {
+            window.take(100);
+            taken += 1;
+        }
+        (0..taken).for_each(|_| window.release(100));
+        let transfers = taken * NODES;
+        let delay = BLOCK_TIME.mul_f64(0.3 + 0.7 * transfers as f64 / CAPACITY as f64);
+        window.adapt(Load { transfers, signature_bytes: 0 }, delay);
+        transfers
+    }
+
+    #[test]
+    fn under_overload_blocks_settle_near_what_the_network_can_commit() {
+        let mut window = Window::new(BLOCK_TIME);
+        let blocks: Vec<_> = (0..100).map(|_| block(&mut window, 4 * CAPACITY / NODES)).collect();
+        let settled = &blocks[10..];
+        assert!(settled.iter().all(|&transfers| transfers <= CAPACITY), "{blocks:?}");
+        assert!(settled.iter().sum::<usize>() / settled.len() > CAPACITY * 6 / 10, "{blocks:?}");
+    }
+
+    #[test]
+    fn the_window_reopens_within_twenty_blocks_of_an_overload() {
+        let mut window = Window::new(BLOCK_TIME);
+        (0..50).for_each(|_| _ = block(&mut window, CAPACITY));
+        assert!(window.size() < RESTING / 10);
+        (0..20).for_each(|_| _ = block(&mut window, 10));
+        assert_eq!(window.size(), RESTING);
+    }
+
+    #[test]
+    fn neither_small_late_blocks_nor_one_large_one_shrink_it() {
+        let mut window = Window::new(BLOCK_TIME);
+        for transfers in [1500, 1500, 1500, 9000, 1500] {
+            window.adapt(Load { transfers, signature_bytes: 64 * transfers }, 3 * BLOCK_TIME);
+            assert_eq!(window.size(), RESTING);
+        }
+    }
+
+    #[test]
+    fn large_transfers_fill_it_by_their_bytes() {
+        let mut window = Window::new(BLOCK_TIME);
+        (0..512).for_each(|_| window.take(32 << 10));
+        assert!(!window.has_room());
+    }
+}

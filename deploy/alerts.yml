@@ -1,0 +1,110 @@
+# Prometheus alert rules for Keyturn nodes. They expect the scrape job to be named `keyturn`, and
+# their times suit the default block of 500 ms.
+groups:
+  - name: keyturn-node
+    rules:
+      - alert: KeyturnNodeDown
+        expr: up{job="keyturn"} == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          description: Read the end of its log. A failed write or an unknown protocol version stops a node.
+      - alert: KeyturnNoCommits
+        expr: keyturn_last_commit_age_seconds > 15 and keyturn_caught_up == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has seen no commit for {{ $value | humanizeDuration }}"
+          description: If other nodes commit, check this one's links. If none does, the quorum is lost.
+      - alert: KeyturnNotCaughtUp
+        expr: keyturn_caught_up == 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is catching up, and turns clients away"
+          description: Check that its height rises, and that it reaches its peers.
+      - alert: KeyturnNeedsOperator
+        expr: keyturn_standing{standing=~"twin|held_back"} == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has stopped signing: {{ $labels.standing }}"
+          description: It will not resume by itself. /v1/status gives the reason.
+      - alert: KeyturnNotVoting
+        expr: keyturn_standing{standing=~"waiting|unregistered|missing_key"} == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} casts no votes: {{ $labels.standing }}"
+          description: /v1/status gives the reason, and names any missing key.
+      - alert: KeyturnSlowDisk
+        expr: rate(keyturn_log_sync_seconds_total[5m]) / rate(keyturn_log_syncs_total[5m]) > 0.05
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A sync takes {{ $value | humanizeDuration }} on {{ $labels.instance }}"
+          description: Every vote waits for one.
+      - alert: KeyturnBusy
+        expr: rate(keyturn_http_responses_total{status="429"}[2m]) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} keeps telling clients that it is busy"
+          description: A small admission window means that the network is saturated. A full one at its usual size means that this node gets too much of the traffic.
+      - alert: KeyturnReadErrors
+        expr: increase(keyturn_http_responses_total{status="500"}[10m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} failed to read its chain"
+          description: Its log names the cause.
+
+  - name: keyturn-network
+    rules:
+      - alert: KeyturnQuorumAtRisk
+        expr: keyturn_voting_weight / keyturn_total_weight < 0.75 and keyturn_caught_up == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Only {{ $value | humanizePercentage }} of the weight is voting"
+          description: The chain halts at two thirds. Put off restarts; the page at / shows who is silent.
+      - alert: KeyturnEquivocation
+        expr: increase(keyturn_equivocations_total[1h]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: A validator signed two conflicting statements
+          description: Save /v1/equivocations from {{ $labels.instance }}, which holds both until it restarts.
+      - alert: KeyturnSlowCommits
+        expr: histogram_quantile(0.9, rate(keyturn_commit_delay_seconds_bucket[5m])) > 0.5
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "One commit in ten takes over {{ $value | humanizeDuration }}"
+          description: Look for overload, slow links or slow disks.
+      - alert: KeyturnRoundsTimeOut
+        expr: rate(keyturn_rounds_skipped_total{cause="timeout"}[10m]) > 0.05
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Rounds keep timing out on {{ $labels.instance }}"
+          description: Some leaders are up but too slow, or this node hears them late.
+
+  - name: keyturn-migration
+    rules:
+      - alert: KeyturnKeyNotRegistered
+        expr: keyturn_pending_unregistered == 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} lacks a key for the approved proposal"
+          description: Run `keyturn key register`, or it stops voting at the activation.
+      - alert: KeyturnUpgradeNeeded
+        expr: keyturn_upgrade_needed == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} runs a build that lacks a proposed protocol version"
+          description: Upgrade it, or it stops at the activation.
+      - alert: KeyturnActivationPostponed
+        expr: keyturn_pending_postponed == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: The approved proposal has been postponed
+          description: "`keyturn schedule show` says why, and whom to chase."
