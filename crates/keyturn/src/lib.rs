@@ -4,6 +4,7 @@ pub mod commands;
 pub mod failure;
 pub mod files;
 pub mod load;
+pub mod localnet;
 pub mod network;
 pub mod operator;
 pub mod output;

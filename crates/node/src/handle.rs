@@ -6,11 +6,12 @@ use std::sync::atomic::AtomicU64;
 use keyturn_chain::{Genesis, ValidatorId};
 use keyturn_ledger::Bundle;
 use keyturn_protocol::keeper::{Committed, Shared};
-use keyturn_protocol::{Event, Status};
+use keyturn_protocol::{Event, Input, Status};
 use keyturn_store::ChainStore;
 use tokio::sync::{broadcast, watch};
 
 use crate::Config;
+use crate::runtime::{Command, Inbox};
 
 /// The replica as of its last change of standing, height or round.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -40,12 +41,6 @@ pub struct Counters {
     pub log_sync_micros: AtomicU64,
 }
 
-/// A request to the thread that runs the replica.
-#[derive(Debug)]
-pub enum Command {
-    Offer { bundle: Bundle, again: bool },
-}
-
 #[derive(Clone)]
 pub struct Handle {
     pub genesis: Arc<Genesis>,
@@ -58,14 +53,13 @@ pub struct Handle {
     pub events: broadcast::Sender<Event>,
     /// Likewise for blocks, once they are durable.
     pub commits: broadcast::Sender<Arc<Committed>>,
-    /// Never blocks. The caller bounds how much it has on offer.
-    pub commands: Arc<dyn Fn(Command) + Send + Sync>,
+    pub(crate) inbox: Inbox,
 }
 
 impl Handle {
     /// Hands transfers and control messages to the replica's lane. Each call may wake its thread,
-    /// so offer many at once.
+    /// so offer many at once. It never blocks: the caller bounds how much it has on offer.
     pub fn offer(&self, bundle: Bundle, again: bool) {
-        (self.commands)(Command::Offer { bundle, again });
+        self.inbox.push(Command::Input(Input::Offer { bundle, again }));
     }
 }

@@ -6,6 +6,9 @@ pub mod home;
 pub mod http;
 pub mod mesh;
 mod reader;
+mod runtime;
 
-pub use handle::{Command, Counters, Handle, View};
+pub use handle::{Counters, Handle, View};
 pub use home::{Config, Home, HomeError};
+pub use keyturn_protocol::Standing;
+pub use runtime::run;

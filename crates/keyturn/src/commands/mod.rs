@@ -1,9 +1,12 @@
 //! One module for each group of commands.
 
 mod audit;
+mod demo;
 mod homes;
 mod key;
 mod load;
+mod localnet;
+mod node;
 mod schedule;
 
 use crate::failure::Result;
@@ -13,6 +16,15 @@ use crate::output::Report;
 #[derive(Debug, clap::Parser)]
 #[command(name = "keyturn", version)]
 pub enum Command {
+    /// Start a network, settle transfers through both migrations, audit it, and clean up
+    Demo(demo::Args),
+    /// Run a test network on this machine
+    #[command(subcommand)]
+    Localnet(localnet::Command),
+    /// Run one node in the foreground
+    Node(node::Run),
+    /// Let a node vote that is held back after a third of the weight lost its signing record
+    Resume(node::Resume),
     /// Send a test network open-loop load, and verify every receipt
     Load(load::Args),
     /// Verify history from genesis, read from a node or an archive
@@ -30,6 +42,10 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> Result<Report> {
         match self {
+            Self::Demo(args) => args.run(),
+            Self::Localnet(command) => command.run(),
+            Self::Node(args) => args.run(),
+            Self::Resume(args) => args.run(),
             Self::Audit(args) => args.run(),
             Self::Export(args) => args.run(),
             Self::Load(args) => args.run(),

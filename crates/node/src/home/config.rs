@@ -1,7 +1,7 @@
 //! `config.toml`: a node's local settings. Nothing in it affects validity.
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::{fmt, str::FromStr};
 
 use keyturn_chain::ValidatorId;
@@ -20,6 +20,8 @@ pub struct Config {
     pub peers: Vec<PeerAddress>,
     /// The threads that verify and hash transfers.
     pub workers: NonZeroUsize,
+    /// The most that it sends to peers that are catching up, all together.
+    pub sync_mbit_s: NonZeroU32,
     pub retention: Retention,
 }
 
@@ -41,6 +43,7 @@ impl Default for Config {
             api: (Ipv4Addr::LOCALHOST, 7601).into(),
             peers: Vec::new(),
             workers: NonZeroUsize::MIN,
+            sync_mbit_s: const { NonZeroU32::new(400).unwrap() },
             retention: Retention::default(),
         }
     }

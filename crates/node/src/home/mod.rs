@@ -2,6 +2,7 @@
 
 mod config;
 mod keys;
+mod running;
 
 use std::io::Write;
 use std::os::unix::fs::PermissionsExt;

@@ -66,6 +66,11 @@ impl Channel {
         Ok(count)
     }
 
+    /// The memory that only this link holds. Broadcasts are shared, and so not counted.
+    pub fn held_bytes(&self) -> usize {
+        self.deframer.unfinished_bytes() + self.outbox.bulk_bytes()
+    }
+
     pub fn is_flushed(&self) -> bool {
         !self.tls.wants_write() && self.outbox.is_empty()
     }

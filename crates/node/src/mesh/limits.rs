@@ -16,11 +16,11 @@ pub const HANDSHAKE_TICKS: u32 = 80;
 pub const QUIET_TICKS: u32 = 20;
 pub const DEAD_TICKS: u32 = 50;
 pub const MAX_PING_GAP_TICKS: u32 = 320;
+/// A peer that talks but does not read is closed when a ping has waited this long.
+pub const PONG_PATIENCE: Duration = Duration::from_secs(20);
 pub const MAX_REDIAL_TICKS: u32 = 20;
 /// How long an identity outlives the keys that proved it.
 pub const GRACE_TICKS: u32 = 300;
-/// Signing and verifying proofs is spread out, so that an activation's first block does not wait.
-pub const PROOFS_A_TICK: usize = 12;
 /// The committees whose keys still earn a guest a slot of its own.
 pub const RECENT_COMMITTEES: usize = 16;
 
@@ -31,7 +31,8 @@ pub const MAX_INSTANCES: usize = 3;
 pub const MAX_HANDSHAKES: usize = 512;
 /// A flood of connections can use these up, but not the links that this node dials.
 pub const ACCEPTS_A_TICK: usize = 20;
-pub const HANDSHAKE_STEPS_A_TURN: usize = 4;
+/// Handshakes and proofs are dear, so votes are handled between every few.
+pub const DEAR_STEPS_A_TURN: usize = 4;
 
 pub const READ_BYTES: usize = 128 << 10;
 /// The most that one link writes before the others get a turn.
@@ -58,21 +59,21 @@ impl Allowance {
     /// For a link that has not said hello.
     pub const STRANGER: Self = Self { message_bytes: MAX_SIGNAL_BYTES, ..Self::GUEST };
     pub const GUEST: Self =
-        Self { message_bytes: 4 << 20, queue_bytes: 2 << 20, bytes_a_second: 4 << 20 };
+        Self { message_bytes: 4 << 20, queue_bytes: 4 << 20, bytes_a_second: 4 << 20 };
 
-    /// For validators and configured peers. The longest message is a full block's body, whose
-    /// postings and outcomes can double it, beside a few certificates and a committee.
+    /// For validators and configured peers. The longest message is a batch that fills a block, a
+    /// height's certificates, or a snapshot's manifest with every validator's keys and proposal.
     pub fn known(genesis: &Genesis, committee: &Committee) -> Self {
         let algorithms = Scheme::known().map(|entry| entry.algorithm);
         let entry_bytes = 8 + algorithms.map(|each| each.signature_len()).sum::<usize>();
-        let certificates_bytes = 16 * committee.members.len() * entry_bytes;
-        let blocks_bytes = 3 * genesis.max_block_bytes as usize;
-        let message_bytes = Self::GUEST.message_bytes + blocks_bytes + certificates_bytes;
+        let members_bytes = 16 * entry_bytes * committee.members.len();
+        let message_bytes =
+            Self::GUEST.message_bytes + genesis.max_block_bytes as usize + members_bytes;
         Self { message_bytes, queue_bytes: 16 << 20, bytes_a_second: 64 << 20 }
     }
 
-    /// The most that all links together may hold of unfinished messages.
-    pub fn unfinished_bytes(&self) -> usize {
-        self.message_bytes + (32 << 20)
+    /// The most that all links together may hold of messages half read and bulk ones unsent.
+    pub fn held_bytes(&self) -> usize {
+        self.message_bytes + (64 << 20)
     }
 }

@@ -128,23 +128,31 @@ impl Link {
         Ok(())
     }
 
-    /// Proves this node's keys again if they changed, or else verifies the peer's new proof.
-    /// Says whether there was any such work.
+    pub fn has_proof_work(&self, credentials: &Credentials, prover: Option<&Prover>) -> bool {
+        self.session.as_ref().is_some_and(|session| {
+            session.owed_proof(prover).is_some() || session.identity.has_untried_proof(credentials)
+        })
+    }
+
+    /// Proves this node's keys again if they changed, and tries the peer's kept proof.
     pub fn refresh_proofs(
         &mut self,
-        prover: Option<&Prover>,
         credentials: &Credentials,
-    ) -> Result<bool, Fault> {
-        let Some(session) = &mut self.session else { return Ok(false) };
-        if let Some(prover) = prover.filter(|prover| session.own_keys != Some(prover.keys)) {
+        prover: Option<&Prover>,
+    ) -> Result<(), Fault> {
+        let Some(session) = &mut self.session else { return Ok(()) };
+        session.identity.try_proof(credentials, session.own_end.opposite())?;
+        if let Some(prover) = session.owed_proof(prover) {
             session.own_keys = Some(prover.keys);
             let proof = prover.prove(session.own_end);
             self.signal(&Signal::Proof(proof));
-        } else if session.identity.has_untried_proof(credentials) {
-            session.identity.try_proof(credentials, session.own_end.opposite())?;
-        } else {
-            return Ok(false);
         }
-        Ok(true)
+        Ok(())
+    }
+}
+
+impl Session {
+    fn owed_proof<'a>(&self, prover: Option<&'a Prover>) -> Option<&'a Prover> {
+        prover.filter(|prover| self.own_keys != Some(prover.keys))
     }
 }

@@ -35,7 +35,7 @@ use keyturn_chain::{Genesis, Schedule};
 use keyturn_crypto::Keyring;
 use keyturn_protocol::{Message, Peer, To};
 pub use limits::Allowance;
-use limits::{HANDSHAKE_STEPS_A_TURN, READ_BYTES};
+use limits::{DEAR_STEPS_A_TURN, READ_BYTES};
 use link::{Link, LinkId};
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token, Waker};
@@ -77,6 +77,7 @@ pub struct Mesh {
     routes: BTreeMap<Peer, Vec<LinkId>>,
     to_read: BTreeSet<LinkId>,
     to_write: Vec<LinkId>,
+    to_prove: Vec<LinkId>,
     has_callers: bool,
     accepts_left: usize,
     next_tick: Instant,
@@ -117,6 +118,7 @@ impl Mesh {
             routes: BTreeMap::new(),
             to_read: BTreeSet::new(),
             to_write: Vec::new(),
+            to_prove: Vec::new(),
             has_callers: false,
             accepts_left: limits::MAX_HANDSHAKES,
             next_tick: Instant::now(),
@@ -137,6 +139,7 @@ impl Mesh {
             self.credentials.schedule = schedule.clone();
             self.prover = self.credentials.prover();
             self.reroute();
+            self.queue_proofs();
         }
     }
 
@@ -211,7 +214,8 @@ impl Mesh {
     /// Flushes, waits at most `patience` for anything to happen, and gives each socket one turn.
     pub fn poll(&mut self, patience: Duration, news: &mut Vec<News>) -> io::Result<()> {
         self.flush();
-        let is_idle = self.to_read.is_empty() && self.to_write.is_empty() && self.news.is_empty();
+        let is_idle = self.to_read.len() + self.to_write.len() + self.to_prove.len() == 0
+            && self.news.is_empty();
         let to_tick = self.next_tick.saturating_duration_since(Instant::now());
         let timeout = if is_idle { patience.min(to_tick) } else { Duration::ZERO };
         match self.poll.poll(&mut self.events, Some(timeout)) {
@@ -220,6 +224,7 @@ impl Mesh {
         }
         self.accept();
         self.read();
+        self.prove();
         if Instant::now() >= self.next_tick {
             self.tick();
         }
@@ -255,10 +260,9 @@ impl Mesh {
         let mut handshake_steps = 0;
         for id in mem::take(&mut self.to_read) {
             let Some(link) = self.links.get(&id) else { continue };
-            // Handshakes are dear, so votes are handled between every few.
             let is_handshake = link.peer().is_none();
             handshake_steps += usize::from(is_handshake);
-            if is_handshake && handshake_steps > HANDSHAKE_STEPS_A_TURN {
+            if is_handshake && handshake_steps > DEAR_STEPS_A_TURN {
                 self.to_read.insert(id);
             } else {
                 self.step(id, Self::receive);

@@ -42,6 +42,10 @@ impl Outbox {
         self.urgent.items.is_empty() && self.bulk.items.is_empty()
     }
 
+    pub fn bulk_bytes(&self) -> usize {
+        self.bulk.bytes
+    }
+
     /// Hands the next group of frames to `sink`, which must take all that it is given.
     pub fn write_next(&mut self, sink: &mut impl Write) -> io::Result<()> {
         if !self.urgent.items.is_empty() {

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use super::fault::Fault;
-use super::limits::{DEAD_TICKS, MAX_PING_GAP_TICKS, QUIET_TICKS, TICKS_A_SECOND};
+use super::limits::{DEAD_TICKS, MAX_PING_GAP_TICKS, PONG_PATIENCE, QUIET_TICKS, TICKS_A_SECOND};
 
 pub struct Pulse {
     /// The newest samples. Queues and busy processors only ever add to one, so the least counts.
@@ -46,7 +46,8 @@ impl Pulse {
     pub fn tick(&mut self) -> Result<bool, Fault> {
         self.quiet_ticks += 1;
         self.ticks_to_ping = self.ticks_to_ping.saturating_sub(1);
-        if self.quiet_ticks > DEAD_TICKS {
+        let is_deaf = self.pinged_at.is_some_and(|at| at.elapsed() > PONG_PATIENCE);
+        if self.quiet_ticks > DEAD_TICKS || is_deaf {
             return Err(Fault::Silent);
         }
         let is_due = self.ticks_to_ping == 0 || self.quiet_ticks >= QUIET_TICKS;

@@ -7,8 +7,9 @@ use std::time::Instant;
 use super::Mesh;
 use super::fault::Fault;
 use super::frame::Signal;
-use super::limits::{ACCEPTS_A_TICK, Allowance, MAX_HANDSHAKES, PROOFS_A_TICK, TICK};
-use super::link::LinkId;
+use super::identity::{Credentials, Prover};
+use super::limits::{ACCEPTS_A_TICK, Allowance, DEAR_STEPS_A_TURN, MAX_HANDSHAKES, TICK};
+use super::link::{Link, LinkId};
 
 impl Mesh {
     pub(super) fn accept(&mut self) {
@@ -31,27 +32,47 @@ impl Mesh {
         self.next_tick = Instant::now() + TICK;
         self.accepts_left = (self.accepts_left + ACCEPTS_A_TICK).min(MAX_HANDSHAKES);
         let routed: HashSet<_> = self.routes.values().flatten().copied().collect();
-        let (mut proofs, mut has_changed) = (0, false);
         for id in self.links.keys().copied().collect::<Vec<_>>() {
-            self.step(id, |mesh, id| {
-                let link = mesh.links.get_mut(&id).ok_or(Fault::Closed)?;
-                let before = link.peer();
-                link.tick(&mesh.credentials)?;
-                if proofs < PROOFS_A_TICK {
-                    let worked = link.refresh_proofs(mesh.prover.as_ref(), &mesh.credentials)?;
-                    proofs += usize::from(worked);
-                }
-                has_changed |= link.peer() != before;
-                if has_changed || routed.contains(&id) { Ok(()) } else { mesh.retire(id) }
-            });
+            self.review(id, |link, credentials, _| link.tick(credentials));
+            if !routed.contains(&id) {
+                self.step(id, Self::retire);
+            }
         }
-        if has_changed {
-            self.reroute();
-        }
+        self.queue_proofs();
         self.shed_handshakes();
-        self.shed_unfinished();
+        self.shed_memory();
         let linked = self.guest_numbers();
         self.dialer.tick(self.poll.registry(), |instance| linked.contains_key(&instance));
+    }
+
+    /// A peer's new proof waits for this, so that it costs one verification a tick at most.
+    pub(super) fn queue_proofs(&mut self) {
+        let (credentials, prover) = (&self.credentials, self.prover.as_ref());
+        let due = self.links.iter().filter(|(_, link)| link.has_proof_work(credentials, prover));
+        self.to_prove = due.map(|(id, _)| *id).collect();
+    }
+
+    pub(super) fn prove(&mut self) {
+        for id in self.to_prove.split_off(self.to_prove.len().saturating_sub(DEAR_STEPS_A_TURN)) {
+            self.review(id, Link::refresh_proofs);
+        }
+    }
+
+    /// Takes a step that may change who the peer is.
+    fn review(
+        &mut self,
+        id: LinkId,
+        act: impl FnOnce(&mut Link, &Credentials, Option<&Prover>) -> Result<(), Fault>,
+    ) {
+        self.step(id, |mesh, id| {
+            let link = mesh.links.get_mut(&id).ok_or(Fault::Closed)?;
+            let before = link.peer();
+            act(link, &mesh.credentials, mesh.prover.as_ref())?;
+            if link.peer() != before {
+                mesh.reroute();
+            }
+            Ok(())
+        });
     }
 
     /// Winds down a link that another link to the same process has replaced.
@@ -87,15 +108,15 @@ impl Mesh {
         oldest.into_iter().for_each(|id| self.close(id, Fault::Full("handshake")));
     }
 
-    fn shed_unfinished(&mut self) {
+    fn shed_memory(&mut self) {
         let known = Allowance::known(&self.genesis, self.credentials.schedule.newest());
         loop {
             let held = self.links.iter();
-            let held = held.map(|(id, link)| (link.channel.deframer.unfinished_bytes(), *id));
+            let held = held.map(|(id, link)| (link.channel.held_bytes(), *id));
             let total: usize = held.clone().map(|(bytes, _)| bytes).sum();
             match held.max() {
-                Some((_, id)) if total > known.unfinished_bytes() => {
-                    self.close(id, Fault::Full("unfinished message"));
+                Some((_, id)) if total > known.held_bytes() => {
+                    self.close(id, Fault::Full("large message"));
                 }
                 _ => return,
             }

@@ -1,0 +1,186 @@
+//! Writes a test network: its genesis, its funded accounts and a home for each validator.
+
+use std::fs;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use anyhow::Context;
+use keyturn_chain::{Amount, Founder, Genesis, ValidatorId};
+use keyturn_crypto::{Keys, Scheme, SecretKey};
+use keyturn_ledger::State;
+use keyturn_node::home::Retention;
+use keyturn_node::{Config, Home};
+use keyturn_store::SigningRecord;
+use rayon::prelude::*;
+
+use super::seats::{Seat, seats};
+use super::{Localnet, home_in};
+use crate::failure::{BAD_INPUT, Result, USAGE, WithCode, failure};
+use crate::files;
+use crate::network::{GENESIS_FILE, NETWORK_FILE, Network, Validator};
+use crate::test_accounts::{SEED_FILE, TestAccounts};
+
+const NAME: &str = "localnet";
+const MAX_ACCOUNTS: u64 = 100_000_000;
+
+/// What a new test network is like. Every field has a default.
+#[derive(Debug, Clone, Default, clap::Args)]
+pub struct Init {
+    /// The number of validators [default: 4, or as many as --weights or --hosts list]
+    #[arg(long, value_name = "N")]
+    pub validators: Option<usize>,
+    /// The number of operators that share them [default: one each]
+    #[arg(long, value_name = "K")]
+    pub operators: Option<usize>,
+    /// A CSV file with the columns validator, operator and weight
+    #[arg(long, value_name = "FILE")]
+    pub weights: Option<PathBuf>,
+    /// The blocks in an epoch [default: 20]
+    #[arg(long, value_name = "E")]
+    pub epoch_blocks: Option<u64>,
+    /// The time between blocks [default: 500]
+    #[arg(long, value_name = "MS")]
+    pub block_ms: Option<u32>,
+    /// How many blocks ahead a transfer may expire [default: 1200]
+    #[arg(long, value_name = "W")]
+    pub window_blocks: Option<u64>,
+    /// The number of funded test accounts [default: 10000]
+    #[arg(long, value_name = "A")]
+    pub accounts: Option<u64>,
+    /// Each account's first balance [default: 1000000000]
+    #[arg(long, value_name = "B")]
+    pub balance: Option<Amount>,
+    /// Validator i listens on P+2i for peers and P+2i+1 for HTTP [default: free ports, or 7600
+    /// with --hosts]
+    #[arg(long, value_name = "P")]
+    pub base_port: Option<u16>,
+    /// A file with one host a validator, for homes that will run on separate machines and listen
+    /// on all interfaces
+    #[arg(long, value_name = "FILE")]
+    pub hosts: Option<PathBuf>,
+    /// Keep every block's own certificate
+    #[arg(long)]
+    pub keep_certificates: bool,
+    /// Keep only this many of the newest bodies [default: all]
+    #[arg(long, value_name = "BLOCKS")]
+    pub body_blocks: Option<u64>,
+    /// Each node's threads for verifying and hashing transfers [default: 1]
+    #[arg(long, value_name = "THREADS")]
+    pub workers: Option<NonZeroUsize>,
+}
+
+impl Init {
+    /// Refuses options that an existing network does not have, rather than ignore them.
+    pub(super) fn check_fits(&self, localnet: &Localnet) -> Result<()> {
+        let genesis = localnet.genesis()?;
+        for (option, asked, actual) in [
+            ("--validators", self.validators.map(|n| n as u64), genesis.validators.len() as u64),
+            ("--epoch-blocks", self.epoch_blocks, genesis.epoch_blocks),
+            ("--block-ms", self.block_ms.map(u64::from), genesis.block_ms.into()),
+            ("--window-blocks", self.window_blocks, genesis.window_blocks),
+            ("--accounts", self.accounts, genesis.accounts.count),
+        ] {
+            if asked.is_some_and(|asked| asked != actual) {
+                let dir = localnet.dir.display();
+                return Err(failure(
+                    BAD_INPUT,
+                    format!("{dir} has a network with {option} {actual}"),
+                ));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// `network.json` comes last, so a directory that has it is complete.
+pub(super) fn write(dir: &Path, init: &Init) -> Result<Network> {
+    let seats = seats(init)?;
+    let ours = [NETWORK_FILE, GENESIS_FILE, SEED_FILE].map(|name| dir.join(name));
+    let homes: Vec<_> = (0..seats.len()).map(|index| home_in(dir, index)).collect();
+    let mut paths = ours.iter().map(PathBuf::as_path).chain(homes.iter().map(Home::dir));
+    if let Some(path) = paths.find(|path| path.exists()) {
+        let cause = format!("{} exists: remove it, or choose another directory", path.display());
+        return Err(failure("exists", cause));
+    }
+    let count = init.accounts.unwrap_or(10_000);
+    if !(1..=MAX_ACCOUNTS).contains(&count) {
+        return Err(failure(USAGE, format_args!("--accounts must be from 1 to {MAX_ACCOUNTS}")));
+    }
+
+    let secrets: Vec<_> = seats.iter().map(|_| SecretKey::generate(Scheme::ED25519)).collect();
+    let mut genesis = draft_genesis(init, &seats, &secrets)?;
+    let (accounts, balance) = (TestAccounts::generate(count), init.balance);
+    let keys = (0..count as usize).into_par_iter().map(|i| accounts.signer(i as u64).keys());
+    let funded: Vec<(Keys, Amount)> =
+        keys.map(|keys| (keys, balance.unwrap_or(Amount(1_000_000_000)))).collect();
+    genesis.accounts = keyturn_ledger::allocation(funded.iter().cloned()).code(BAD_INPUT)?;
+    let frozen = State::genesis(&genesis, funded)?.freeze();
+
+    fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+    keyturn_store::write_genesis_accounts(&homes[0].data_dir(), &genesis, frozen.into_parts())?;
+    let peers = seats.iter().map(Seat::p2p_address).collect::<Result<Vec<_>>>()?;
+    homes.par_iter().zip(secrets).enumerate().try_for_each(|(index, (home, secret))| {
+        let mut peers = peers.clone();
+        peers.remove(index);
+        home.write_config(&Config { peers, ..config(init, index, &seats[index]) })?;
+        home.write_genesis(&genesis)?;
+        home.keys()?.add(secret)?;
+        SigningRecord::init(&home.data_dir())?;
+        if index > 0 {
+            keyturn_store::link_genesis_accounts(&homes[0].data_dir(), &home.data_dir())?;
+        }
+        anyhow::Ok(())
+    })?;
+    accounts.write(dir)?;
+    files::write_json(&dir.join(GENESIS_FILE), &genesis)?;
+    let network = describe(dir, &seats)?;
+    network.write(dir)?;
+    Ok(network)
+}
+
+/// The genesis but for its accounts, checked before the long work on those.
+fn draft_genesis(init: &Init, seats: &[Seat], secrets: &[SecretKey]) -> Result<Genesis> {
+    let founder = |(seat, secret): (&Seat, &SecretKey)| {
+        Founder::sign(NAME, seat.operator.clone(), seat.weight, &secret.clone().into())
+    };
+    let founders = seats.iter().zip(secrets).map(founder).collect();
+    let time_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+    let usual = Genesis::new(NAME.to_owned(), time_ms, founders, keyturn_ledger::allocation([])?);
+    let genesis = Genesis {
+        epoch_blocks: init.epoch_blocks.unwrap_or(20),
+        block_ms: init.block_ms.unwrap_or(usual.block_ms),
+        window_blocks: init.window_blocks.unwrap_or(usual.window_blocks),
+        ..usual
+    };
+    genesis.check().code(BAD_INPUT)?;
+    Ok(genesis)
+}
+
+fn config(init: &Init, index: usize, seat: &Seat) -> Config {
+    let Init { keep_certificates, body_blocks, .. } = *init;
+    let usual = Config::default();
+    Config {
+        validator: Some(ValidatorId(index as u32)),
+        p2p: seat.p2p,
+        api: seat.api,
+        workers: init.workers.unwrap_or(usual.workers),
+        retention: Retention { keep_certificates, body_blocks },
+        ..usual
+    }
+}
+
+fn describe(dir: &Path, seats: &[Seat]) -> Result<Network> {
+    let validator = |(index, seat): (usize, &Seat)| {
+        Ok(Validator {
+            index,
+            operator: seat.operator.clone(),
+            weight: seat.weight,
+            home: home_in(dir, index).dir().to_owned(),
+            api: seat.api_url(),
+            p2p: seat.p2p_address()?.to_string(),
+        })
+    };
+    let validators = seats.iter().enumerate().map(validator).collect::<Result<_>>()?;
+    Ok(Network { genesis: dir.join(GENESIS_FILE), validators })
+}

@@ -1,0 +1,242 @@
+//! A test network whose keys are all in one directory, with one process a validator.
+
+mod init;
+mod process;
+mod seats;
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+pub use init::Init;
+use keyturn_chain::{Genesis, Height};
+use keyturn_client::Node;
+use keyturn_crypto::Suite;
+use keyturn_node::Home;
+pub use process::Process;
+use rustix::process::Signal;
+pub use seats::free_ports;
+
+use crate::failure::{BAD_INPUT, Result, TIMEOUT, failure};
+use crate::files;
+use crate::network::{GENESIS_FILE, NETWORK_FILE, Network};
+use crate::operator::{self, Steward, Terms};
+
+#[derive(Debug, Clone)]
+pub struct Localnet {
+    /// Absolute.
+    pub dir: PathBuf,
+    pub network: Network,
+    /// The program that its nodes run. By default, the `keyturn` beside the running one.
+    pub binary: PathBuf,
+    /// How long each method waits.
+    pub timeout: Duration,
+}
+
+/// Homes are found by the directory, never by a stored path, so a copy of a network does not act
+/// on the original's nodes.
+fn home_in(dir: &Path, index: usize) -> Home {
+    Home::new(dir.join(format!("node{index}")))
+}
+
+impl Localnet {
+    /// Writes a new network into `dir`.
+    pub fn init(dir: &Path, init: &Init) -> Result<Self> {
+        init::write(&std::path::absolute(dir)?, init)?;
+        Self::open(dir)
+    }
+
+    pub fn open(dir: &Path) -> Result<Self> {
+        let dir = std::path::absolute(dir)?;
+        let mut network = Network::read(&dir.join(NETWORK_FILE))?;
+        network.genesis = dir.join(GENESIS_FILE);
+        for (index, validator) in network.validators.iter_mut().enumerate() {
+            validator.home = home_in(&dir, index).dir().to_owned();
+        }
+        let binary = std::env::current_exe()?.with_file_name("keyturn");
+        Ok(Self { dir, network, binary, timeout: Duration::from_secs(120) })
+    }
+
+    /// Opens the network in `dir`, which must fit `init`, or writes one if there is none.
+    pub fn open_or_init(dir: &Path, init: &Init) -> Result<Self> {
+        if !dir.join(NETWORK_FILE).exists() {
+            return Self::init(dir, init);
+        }
+        let localnet = Self::open(dir)?;
+        init.check_fits(&localnet)?;
+        // The directory may have moved.
+        localnet.network.write(&localnet.dir)?;
+        Ok(localnet)
+    }
+
+    pub fn with_binary(self, binary: impl Into<PathBuf>) -> Self {
+        Self { binary: binary.into(), ..self }
+    }
+
+    pub fn network_file(&self) -> PathBuf {
+        self.dir.join(NETWORK_FILE)
+    }
+
+    pub fn genesis(&self) -> Result<Genesis> {
+        files::read_genesis(&self.network.genesis)
+    }
+
+    /// Every validator's index.
+    pub fn all(&self) -> Vec<usize> {
+        (0..self.network.validators.len()).collect()
+    }
+
+    pub fn home(&self, index: usize) -> Home {
+        home_in(&self.dir, index)
+    }
+
+    /// Its log is outside its home, and so outlives a wiped disk.
+    pub fn process(&self, index: usize) -> Process {
+        Process { home: self.home(index), log: self.dir.join(format!("logs/node{index}.log")) }
+    }
+
+    pub fn node(&self, index: usize) -> Result<Node> {
+        self.check(&[index])?;
+        Ok(Node::new(&self.network.validators[index].api)?)
+    }
+
+    /// Starts those that are not running, and returns them. It does not wait for them to catch up.
+    pub fn start(&self, indexes: &[usize]) -> Result<Vec<usize>> {
+        self.check(indexes)?;
+        let (mut started, mut children) = (Vec::new(), Vec::new());
+        for &index in indexes {
+            if !started.contains(&index) && !self.process(index).is_running()? {
+                children.push(self.process(index).spawn(&self.binary));
+                started.push(index);
+            }
+        }
+        let deadline = Instant::now() + self.timeout;
+        let settle = |(&index, child): (&usize, Result<_>)| {
+            self.process(index).await_start(child?, deadline)
+        };
+        // Every child is seen to, also after one has failed.
+        let results: Vec<_> = started.iter().zip(children).map(settle).collect();
+        results.into_iter().collect::<Result<()>>().map(|()| started)
+    }
+
+    /// Starts all and waits until all vote. If that fails, it stops those that it started.
+    pub async fn up(&self) -> Result<()> {
+        let mut stopped = Vec::new();
+        for index in self.all() {
+            stopped.extend((!self.process(index).is_running()?).then_some(index));
+        }
+        let result = async {
+            self.start(&stopped)?;
+            self.wait_until_voting(&self.all()).await
+        };
+        result.await.or_else(|error| self.kill(&stopped).and(Err(error)))
+    }
+
+    pub async fn wait_until_voting(&self, indexes: &[usize]) -> Result<()> {
+        const POLL: Duration = Duration::from_millis(50);
+        const ANSWER: Duration = Duration::from_secs(5);
+        let (deadline, network) = (Instant::now() + self.timeout, self.genesis()?.hash());
+        for &index in indexes {
+            let node = self.node(index)?;
+            loop {
+                let reason = match tokio::time::timeout(ANSWER, node.status()).await {
+                    Ok(Ok(status)) if status.network != network => {
+                        "another node has its port".into()
+                    }
+                    Ok(Ok(status)) if status.voting => break,
+                    Ok(Ok(status)) => status.reason.unwrap_or_default(),
+                    Ok(Err(error)) => error.to_string(),
+                    Err(_) => "it does not answer".into(),
+                };
+                for process in indexes.iter().map(|&index| self.process(index)) {
+                    process.is_running()?.then_some(()).ok_or_else(|| process.exited())?;
+                }
+                if Instant::now() > deadline {
+                    return Err(failure(
+                        TIMEOUT,
+                        format!("validator {index} is not voting: {reason}"),
+                    ));
+                }
+                tokio::time::sleep(POLL).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Stops them cleanly, also if paused, and waits for their exits. Returns those that ran.
+    pub fn stop(&self, indexes: &[usize]) -> Result<Vec<usize>> {
+        let running = self.signal(indexes, Signal::TERM)?;
+        self.resume(&running)?;
+        self.await_exits(running)
+    }
+
+    /// Kills them and waits for their exits. Returns those that ran.
+    pub fn kill(&self, indexes: &[usize]) -> Result<Vec<usize>> {
+        self.await_exits(self.signal(indexes, Signal::KILL)?)
+    }
+
+    pub fn pause(&self, indexes: &[usize]) -> Result<Vec<usize>> {
+        self.signal(indexes, Signal::STOP)
+    }
+
+    pub fn resume(&self, indexes: &[usize]) -> Result<Vec<usize>> {
+        self.signal(indexes, Signal::CONT)
+    }
+
+    /// Stops all, and kills those that do not stop. Returns those that ran.
+    pub fn down(&self) -> Result<Vec<usize>> {
+        let impatient = Self { timeout: self.timeout.min(Duration::from_secs(10)), ..self.clone() };
+        impatient.stop(&self.all()).or_else(|_| self.kill(&self.all()))
+    }
+
+    /// Takes every operator's steps to `suite`, and returns the height at which it activated.
+    pub async fn migrate(&self, suite: Suite, terms: Terms) -> Result<Height> {
+        let validators = self.network.validators.iter();
+        let stewards = validators.map(|each| Steward::open(&each.home, Some(&each.api)));
+        let stewards = stewards.collect::<Result<Vec<_>>>()?;
+        let timeout = crate::timeout::Timeout { timeout: self.timeout };
+        timeout.wait_for("the activation", operator::migrate(&stewards, suite, terms)).await
+    }
+
+    fn signal(&self, indexes: &[usize], signal: Signal) -> Result<Vec<usize>> {
+        self.check(indexes)?;
+        let mut running = Vec::new();
+        for &index in indexes {
+            running.extend(self.process(index).signal(signal)?.then_some(index));
+        }
+        Ok(running)
+    }
+
+    fn await_exits(&self, indexes: Vec<usize>) -> Result<Vec<usize>> {
+        let deadline = Instant::now() + self.timeout;
+        indexes.iter().try_for_each(|&index| self.process(index).await_exit(deadline))?;
+        Ok(indexes)
+    }
+
+    fn check(&self, indexes: &[usize]) -> Result<()> {
+        let count = self.network.validators.len();
+        let Some(index) = indexes.iter().find(|&&index| index >= count) else { return Ok(()) };
+        let range = format!("there is no validator {index}: indexes go from 0 to {}", count - 1);
+        Err(failure(BAD_INPUT, range)).with_context(|| self.dir.display().to_string())
+    }
+}
+
+/// A network that is killed when this is dropped, so that no failure leaves processes behind.
+#[derive(Debug)]
+pub struct Owned(pub Localnet);
+
+impl std::ops::Deref for Owned {
+    type Target = Localnet;
+
+    fn deref(&self) -> &Localnet {
+        &self.0
+    }
+}
+
+impl Drop for Owned {
+    fn drop(&mut self) {
+        if let Err(error) = self.kill(&self.all()) {
+            crate::output::progress(format_args!("warning: {error:#}"));
+        }
+    }
+}

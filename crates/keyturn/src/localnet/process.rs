@@ -1,0 +1,98 @@
+//! One detached node process.
+
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use anyhow::Context;
+use keyturn_node::Home;
+use rustix::io::Errno;
+use rustix::process::{Signal, kill_process};
+
+use crate::failure::{Result, TIMEOUT, failure};
+
+const POLL: Duration = Duration::from_millis(10);
+
+/// The node of a home, whether or not it runs.
+#[derive(Debug, Clone)]
+pub struct Process {
+    pub home: Home,
+    /// Where its output goes.
+    pub log: PathBuf,
+}
+
+impl Process {
+    pub fn is_running(&self) -> Result<bool> {
+        Ok(self.home.running_node()?.is_some())
+    }
+
+    /// Signals the node, and says whether it was running.
+    pub fn signal(&self, signal: Signal) -> Result<bool> {
+        let Some(pid) = self.home.running_node()? else { return Ok(false) };
+        match kill_process(pid, signal) {
+            Ok(()) => Ok(true),
+            Err(Errno::SRCH) => Ok(false),
+            Err(error) => Err(error).with_context(|| format!("cannot signal {}", self.name())),
+        }
+    }
+
+    /// Starts it in a process group of its own, so that it outlives its starter's terminal.
+    pub fn spawn(&self, binary: &Path) -> Result<Child> {
+        let spawn = || {
+            fs::create_dir_all(crate::files::directory_of(&self.log))?;
+            let log = fs::OpenOptions::new().create(true).append(true).open(&self.log)?;
+            let mut command = Command::new(binary);
+            command.arg("node").arg("--home").arg(self.home.dir()).process_group(0);
+            command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()
+        };
+        spawn().with_context(|| format!("cannot run {} for {}", binary.display(), self.name()))
+    }
+
+    /// Waits until `child` holds its home, from when on it can be found and signalled.
+    pub fn await_start(&self, mut child: Child, deadline: Instant) -> Result<()> {
+        let started = self.wait("start", deadline, || match child.try_wait()? {
+            Some(_) => Err(self.exited()),
+            None => self.is_running(),
+        });
+        if started.is_err() {
+            child.kill()?;
+        }
+        // A starter that lives long must not collect zombies.
+        thread::Builder::new().stack_size(64 << 10).spawn(move || child.wait())?;
+        started
+    }
+
+    pub fn await_exit(&self, deadline: Instant) -> Result<()> {
+        self.wait("exit", deadline, || Ok(!self.is_running()?))
+    }
+
+    /// The error for a node that should be running, with its last words.
+    pub fn exited(&self) -> anyhow::Error {
+        let log = fs::read_to_string(&self.log).unwrap_or_default();
+        let words = log.rsplit_once("error: ").map(|(_, error)| error).or(log.lines().last());
+        let words = words.and_then(|words| words.lines().next()).unwrap_or("it left no message");
+        let (name, log) = (self.name(), self.log.display());
+        failure("exited", format_args!("{name} has exited: {words} (see {log})"))
+    }
+
+    fn name(&self) -> String {
+        format!("the node of {}", self.home.dir().display())
+    }
+
+    fn wait(
+        &self,
+        what: &str,
+        deadline: Instant,
+        mut is_done: impl FnMut() -> Result<bool>,
+    ) -> Result<()> {
+        while !is_done()? {
+            if Instant::now() > deadline {
+                return Err(failure(TIMEOUT, format!("{} did not {what} in time", self.name())));
+            }
+            thread::sleep(POLL);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,90 @@
+//! Runs a node: the threads around the replica and the keeper.
+
+mod inbox;
+mod net;
+mod process;
+mod serve;
+mod watch;
+mod workers;
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+pub(crate) use inbox::{Command, Inbox};
+use keyturn_chain::Schedule;
+use keyturn_protocol::keeper::{self, Keeper};
+use keyturn_protocol::{Replica, Settings};
+use keyturn_store::{ChainStore, SigningRecord};
+use net::Net;
+use process::Priority;
+use tokio::sync::broadcast;
+use watch::Watch;
+use workers::{Parts, Workers};
+
+use crate::mesh::{Credentials, Mesh};
+use crate::{Counters, Handle, Home, View, http};
+
+/// How far the API's thread may fall behind before it misses some.
+const FEED_BLOCKS: usize = 8;
+const FEED_EVENTS: usize = 1024;
+
+/// Runs the node of `home` until SIGTERM or SIGINT, or until a thread fails.
+///
+/// It takes over the process: its signals, its panics and its limits. The caller should exit next.
+pub fn run(home: &Home) -> Result<()> {
+    let (config, genesis) = (Arc::new(home.config()?), Arc::new(home.genesis()?));
+    let schedule = Arc::new(Schedule::new(&genesis)?);
+    process::prepare(config.workers.get())?;
+    let watch = Watch::new(home)?;
+    let _lock = home.lock()?;
+    let p2p = process::listen(config.p2p, "peers")?;
+    let api = process::listen(config.api, "HTTP")?;
+
+    let store = ChainStore::open(&home.data_dir(), &genesis).context("cannot open the chain")?;
+    let (record, recovered) =
+        SigningRecord::open(&home.data_dir()).context("cannot open the signing record")?;
+    let (validator, keyring) = (config.validator, watch.keyring());
+    let settings = keeper::Settings {
+        validator,
+        keyring: keyring.clone(),
+        archive: config.retention.keep_certificates,
+        body_blocks: config.retention.body_blocks,
+        ..keeper::Settings::default()
+    };
+    let keeper = Keeper::new(&genesis, settings, store.clone())?;
+    let settings = Settings { validator, keyring: keyring.clone(), nonce: rand::random() };
+    let replica = Replica::new(&genesis, settings, recovered);
+
+    let (counters, origin) = (Arc::<Counters>::default(), Instant::now());
+    let credentials = Credentials { validator, schedule, keyring };
+    let mesh = Mesh::new(p2p, &config.peers, genesis.clone(), credentials, counters.clone())?;
+    let inbox = Inbox::new(mesh.waker());
+    let view = tokio::sync::watch::Sender::new(View { status: replica.status(), voters: vec![] });
+    let (events, commits) =
+        (broadcast::Sender::new(FEED_EVENTS), broadcast::Sender::new(FEED_BLOCKS));
+    let handle = Handle {
+        genesis: genesis.clone(),
+        config: config.clone(),
+        ledger: keeper.ledger(),
+        store: store.clone(),
+        view: view.subscribe(),
+        counters: counters.clone(),
+        commits: commits.clone(),
+        events: events.clone(),
+        inbox: inbox.clone(),
+    };
+    tracing::info!(
+        validator = validator.map(|id| id.0),
+        genesis = %genesis.hash(),
+        p2p = %config.p2p,
+        api = %config.api,
+        "starting"
+    );
+    process::spawn("api", Priority::Normal, &inbox, |_| http::serve(handle, api))?;
+    process::spawn("watch", Priority::Normal, &inbox, |inbox| watch.run(inbox))?;
+    let parts = Parts { keeper, store, record, commits, counters: counters.clone(), origin };
+    let workers = Workers::start(parts, &config, &inbox)?;
+    Net { mesh, replica, inbox, workers, view, events, counters, origin, stopping_since: None }
+        .run()
+}

@@ -1,0 +1,144 @@
+//! The thread that owns the sockets, the timers and the replica.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use keyturn_protocol::{Done, Event, Input, Message, Ready, Replica, Standing, keeper};
+use tokio::sync::{broadcast, watch};
+
+use super::inbox::{Command, Inbox};
+use super::workers::Workers;
+use crate::mesh::{Encoded, Mesh, News};
+use crate::{Counters, View};
+
+/// After a goodbye, votes that are on their way to the disk get this long to leave.
+const LINGER: Duration = Duration::from_millis(50);
+/// The longest that a peer which does not read can hold up a clean stop.
+const MAX_FAREWELL: Duration = Duration::from_millis(500);
+
+pub struct Net {
+    pub mesh: Mesh,
+    pub replica: Replica,
+    pub inbox: Inbox,
+    pub workers: Workers,
+    pub view: watch::Sender<View>,
+    pub events: broadcast::Sender<Event>,
+    pub counters: Arc<Counters>,
+    pub origin: Instant,
+    pub stopping_since: Option<Instant>,
+}
+
+impl Net {
+    /// Returns after a clean stop, or with the first failure of any thread.
+    pub fn run(mut self) -> Result<()> {
+        let mut news = Vec::new();
+        loop {
+            let mut patience = self.replica.wake_at().saturating_sub(self.origin.elapsed());
+            if let Some(since) = self.stopping_since.map(|since| since.elapsed()) {
+                if since > MAX_FAREWELL || (since > LINGER && self.mesh.is_flushed()) {
+                    return Ok(());
+                }
+                patience = patience.min(LINGER / 5);
+            }
+            self.mesh.poll(patience, &mut news)?;
+            let now = self.origin.elapsed();
+            news.drain(..).for_each(|news| self.hear(now, news));
+            self.inbox.take().into_iter().try_for_each(|command| self.obey(now, command))?;
+            // What the disk has released does not wait for the replica's next thought.
+            self.mesh.flush();
+            let ready = self.replica.ready(self.origin.elapsed());
+            self.dispatch(ready);
+            self.publish();
+        }
+    }
+
+    fn hear(&mut self, now: Duration, news: News) {
+        let input = match news {
+            News::Linked(peer, round_trip) => Input::Linked(peer, round_trip),
+            News::Unlinked(peer) => Input::Unlinked(peer),
+            News::Message(peer, Message::Consensus(message), _) => Input::Message(peer, message),
+            News::Message(peer, Message::Request(request), _) => {
+                return self.workers.serve(peer, request);
+            }
+            News::Message(peer, Message::Response(response), bytes) => {
+                let is_taken = self.workers.offer(keeper::Input::Response(peer, response), bytes);
+                self.counters.dropped_messages.fetch_add((!is_taken).into(), Relaxed);
+                return;
+            }
+        };
+        self.replica.handle(now, input);
+    }
+
+    fn obey(&mut self, now: Duration, command: Command) -> Result<()> {
+        match command {
+            Command::Input(input) => {
+                match &input {
+                    Input::Done(Done::Advanced(tip)) => self.mesh.set_schedule(&tip.schedule),
+                    Input::Keys(keyring) => {
+                        self.mesh.set_keyring(keyring.clone());
+                        self.workers.keep(keeper::Input::Keys(keyring.clone()));
+                    }
+                    _ => {}
+                }
+                self.replica.handle(now, input);
+            }
+            Command::Send(to, message) => self.mesh.send(to, &message),
+            Command::Stop => {
+                self.stopping_since.get_or_insert_with(Instant::now);
+                self.replica.handle(now, Input::Goodbye);
+            }
+            Command::Fail(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    fn dispatch(&mut self, ready: Ready) {
+        let Ready { gated, outbox, checks, tasks, events } = ready;
+        for outgoing in outbox {
+            self.mesh.send(outgoing.to, &Encoded::new(&outgoing.message));
+        }
+        self.mesh.flush();
+        self.workers.dispatch(gated, checks, tasks);
+        for event in events {
+            log(&event);
+            if let Event::Misbehaved(peer, cause) = event {
+                self.mesh.disconnect(peer, cause);
+            }
+            // Nobody need be listening.
+            let _ = self.events.send(event);
+        }
+    }
+
+    fn publish(&mut self) {
+        let status = self.replica.status();
+        self.view.send_if_modified(|view| {
+            if view.status == status {
+                return false;
+            }
+            let (standing, height) = (&status.standing, status.open_height.0);
+            match standing {
+                _ if *standing == view.status.standing => {}
+                Standing::HeldBack
+                | Standing::Twin
+                | Standing::Unregistered(_)
+                | Standing::MissingKey(_) => tracing::warn!(height, "{standing}"),
+                _ => tracing::info!(height, "{standing}"),
+            }
+            *view = View { status, voters: self.replica.voters() };
+            true
+        });
+    }
+}
+
+fn log(event: &Event) {
+    match event {
+        Event::Equivocation(votes) => {
+            let (validator, [first, second]) = (votes[0].signer.0, votes.as_ref());
+            let (first, second) = (first.statement, second.statement);
+            tracing::warn!(validator, ?first, ?second, "a validator signed conflicting votes");
+        }
+        _ => tracing::debug!(?event),
+    }
+}

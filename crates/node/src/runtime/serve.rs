@@ -1,0 +1,130 @@
+//! The thread that answers peers' sync requests, in turn and at a limited rate.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::num::NonZeroU32;
+use std::sync::mpsc::Receiver;
+use std::time::{Duration, Instant};
+
+use keyturn_protocol::{Message, Peer, To, sync};
+use keyturn_store::ChainStore;
+
+use super::inbox::{Command, Inbox};
+use super::workers::take_all;
+use crate::mesh::Encoded;
+
+const MAX_WAITING_A_PEER: usize = 32;
+/// How much unused time may be made up for.
+const BURST: Duration = Duration::from_millis(50);
+
+pub fn run(
+    store: &ChainStore,
+    mbit_s: NonZeroU32,
+    requests: &Receiver<(Peer, sync::Request)>,
+    inbox: &Inbox,
+) {
+    let (mut turns, mut has_warned) = (Turns::new(mbit_s, Instant::now()), false);
+    while let Some(requests) = take_all(requests, turns.patience(Instant::now())) {
+        let now = Instant::now();
+        requests.into_iter().for_each(|(peer, request)| turns.push(now, peer, request));
+        let Some((peer, request)) = turns.pop(now) else { continue };
+        let bytes = match sync::serve(store, request) {
+            Ok(response) => {
+                let message = Encoded::new(&Message::Response(response));
+                let bytes = message.bytes();
+                inbox.push(Command::Send(To::One(peer), message));
+                bytes
+            }
+            // The asker turns to another peer, and old damage is no reason to stop voting.
+            Err(error) if std::mem::replace(&mut has_warned, true) => {
+                tracing::debug!(%error, "cannot serve a peer");
+                0
+            }
+            Err(error) => {
+                tracing::error!(%error, "cannot serve a peer");
+                0
+            }
+        };
+        turns.charge(now, peer, bytes, now.elapsed());
+    }
+}
+
+/// A fair queue: the peer that has had least lately goes first.
+struct Turns<T> {
+    mbit_s: NonZeroU32,
+    /// When the rate of all peers together allows the next answer.
+    free_at: Instant,
+    peers: BTreeMap<Peer, Waiting<T>>,
+}
+
+struct Waiting<T> {
+    free_at: Instant,
+    requests: VecDeque<T>,
+}
+
+impl<T> Turns<T> {
+    fn new(mbit_s: NonZeroU32, now: Instant) -> Self {
+        Self { mbit_s, free_at: now, peers: BTreeMap::new() }
+    }
+
+    fn push(&mut self, now: Instant, peer: Peer, request: T) {
+        let fresh = || Waiting { free_at: now, requests: VecDeque::new() };
+        let waiting = self.peers.entry(peer).or_insert_with(fresh);
+        if waiting.requests.len() < MAX_WAITING_A_PEER {
+            waiting.requests.push_back(request);
+        }
+    }
+
+    fn next(&self) -> Option<(Instant, Peer)> {
+        let waiting = self.peers.iter().filter(|(_, waiting)| !waiting.requests.is_empty());
+        let (free_at, peer) = waiting.map(|(peer, waiting)| (waiting.free_at, *peer)).min()?;
+        Some((free_at.max(self.free_at), peer))
+    }
+
+    fn patience(&self, now: Instant) -> Duration {
+        self.next().map_or(Duration::MAX, |(due, _)| due.saturating_duration_since(now + BURST))
+    }
+
+    fn pop(&mut self, now: Instant) -> Option<(Peer, T)> {
+        self.peers.retain(|_, waiting| !waiting.requests.is_empty() || waiting.free_at > now);
+        let (_, peer) = self.next().filter(|(due, _)| *due <= now + BURST)?;
+        Some((peer, self.peers.get_mut(&peer)?.requests.pop_front()?))
+    }
+
+    /// A peer pays for its bytes or for the work, whichever is more. A guest pays fourfold.
+    fn charge(&mut self, now: Instant, peer: Peer, bytes: usize, work: Duration) {
+        let sending = Duration::from_micros(8 * bytes as u64) / self.mbit_s.get();
+        self.free_at = self.free_at.max(now) + sending;
+        let times = if matches!(peer, Peer::Guest(_)) { 4 } else { 1 };
+        if let Some(waiting) = self.peers.get_mut(&peer) {
+            waiting.free_at = waiting.free_at.max(now) + times * sending.max(work);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keyturn_chain::ValidatorId;
+
+    use super::*;
+
+    #[test]
+    fn greedy_peers_share_the_rate_and_a_guest_gets_less() {
+        const MEGABYTE: usize = 1_000_000;
+        let (validator, guest) = (Peer::Validator(ValidatorId(1)), Peer::Guest(7));
+        let start = Instant::now();
+        let (mut turns, mut now) = (Turns::new(NonZeroU32::new(80).unwrap(), start), start);
+        let mut served = BTreeMap::new();
+        while now < start + Duration::from_secs(10) {
+            for peer in [validator, guest, guest, guest] {
+                turns.push(now, peer, ());
+            }
+            now += turns.patience(now);
+            let (peer, ()) = turns.pop(now).unwrap();
+            turns.charge(now, peer, MEGABYTE, Duration::ZERO);
+            *served.entry(peer).or_insert(0) += 1;
+        }
+        assert!((100..=102).contains(&(served[&validator] + served[&guest])), "{served:?}");
+        assert!((15..=26).contains(&served[&guest]), "{served:?}");
+        assert!(turns.peers[&guest].requests.len() <= MAX_WAITING_A_PEER);
+    }
+}

@@ -1,0 +1,110 @@
+//! The thread that notices what the operator does: signals, new key files, a request to resume.
+
+use std::collections::BTreeMap;
+use std::io::{ErrorKind, Read};
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::Result;
+use keyturn_crypto::{Keyring, SecretKey};
+use keyturn_protocol::Input;
+use signal_hook::consts::{SIGINT, SIGTERM};
+
+use super::inbox::{Command, Inbox};
+use crate::home::KeyDir;
+use crate::{Home, HomeError};
+
+/// Listing a small directory this often costs microseconds, and unlike change notifications it
+/// works on every file system, and when the directory itself is replaced.
+const PERIOD: Duration = Duration::from_millis(200);
+
+pub struct Watch {
+    home: Home,
+    signals: UnixStream,
+    keys: KeyDir,
+    files: BTreeMap<PathBuf, Seen>,
+}
+
+/// A key file as it was last read.
+struct Seen {
+    stamp: Stamp,
+    secret: Option<SecretKey>,
+}
+
+/// Changes with a file's contents or mode.
+type Stamp = Option<(u64, u64, i64, i64)>;
+
+fn stamp(path: &Path) -> Stamp {
+    path.metadata().ok().map(|file| (file.ino(), file.len(), file.ctime(), file.ctime_nsec()))
+}
+
+impl Watch {
+    /// Catches signals from now on, and reads the keys. At a start, a bad key file is an error.
+    pub fn new(home: &Home) -> Result<Self> {
+        let (signals, handler) = UnixStream::pair()?;
+        signals.set_read_timeout(Some(PERIOD))?;
+        signal_hook::low_level::pipe::register(SIGINT, handler.try_clone()?)?;
+        signal_hook::low_level::pipe::register(SIGTERM, handler)?;
+        // A request that an earlier life left behind was about another situation.
+        home.take_resume_request();
+        let mut watch = Self { home: home.clone(), signals, keys: home.keys()?, files: [].into() };
+        watch.scan().1.into_iter().next().map_or(Ok(watch), |error| Err(error.into()))
+    }
+
+    pub fn keyring(&self) -> Keyring {
+        Keyring(self.files.values().filter_map(|seen| seen.secret.clone()).collect())
+    }
+
+    pub fn run(mut self, inbox: &Inbox) -> Result<()> {
+        let mut last_error = None;
+        loop {
+            match self.signals.read(&mut [0]) {
+                Ok(_) => inbox.push(Command::Stop),
+                Err(error)
+                    if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {}
+                Err(error) => return Err(error.into()),
+            }
+            if self.home.take_resume_request() {
+                tracing::warn!("the operator asks to resume");
+                inbox.push(Command::Input(Input::Resume));
+            }
+            let (has_changed, errors) = self.scan();
+            for error in errors.iter().map(|error| Some(error.to_string())) {
+                if error != last_error {
+                    tracing::warn!(error, "ignoring a key file");
+                    last_error = error;
+                }
+            }
+            if has_changed {
+                let keyring = self.keyring();
+                tracing::info!(keys = keyring.0.len(), "the key files changed");
+                inbox.push(Command::Input(Input::Keys(keyring)));
+            }
+        }
+    }
+
+    /// Reads the files that are new or changed, and says whether any was, or is gone.
+    fn scan(&mut self) -> (bool, Vec<HomeError>) {
+        let paths = match self.keys.paths() {
+            Ok(paths) => paths,
+            Err(error) => return (false, vec![error]),
+        };
+        let before = self.files.len();
+        self.files.retain(|path, _| paths.contains(path));
+        let (mut has_changed, mut errors) = (self.files.len() < before, Vec::new());
+        for path in paths {
+            let stamp = stamp(&path);
+            if self.files.get(&path).is_some_and(|seen| seen.stamp == stamp) {
+                continue;
+            }
+            let read = self.keys.read(&path).map_err(|error| errors.push(error));
+            // A key in use outlives damage to its file, and goes only when the file does.
+            let old = self.files.remove(&path).and_then(|seen| seen.secret);
+            has_changed |= read.is_ok();
+            self.files.insert(path, Seen { stamp, secret: read.ok().map(|it| it.secret).or(old) });
+        }
+        (has_changed, errors)
+    }
+}

@@ -1,0 +1,207 @@
+//! The threads that do the replica's slow work. Each takes all that has queued up at once.
+
+use std::iter;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result};
+use keyturn_protocol::keeper::{self, Committed, Job, Keeper, Now, Output};
+use keyturn_protocol::{Check, Gated, Input, Message, Peer, Task, To, sync};
+use keyturn_store::{ChainStore, Retention, SigningRecord};
+use tokio::sync::broadcast;
+
+use super::inbox::{Command, Inbox};
+use super::process::{self, Priority};
+use super::serve;
+use crate::mesh::Encoded;
+use crate::{Config, Counters};
+
+/// The most that waits for the keeper of what peers can send at will.
+const MAX_BACKLOG_BYTES: usize = 64 << 20;
+
+/// What the threads work on.
+pub struct Parts {
+    pub keeper: Keeper,
+    pub store: ChainStore,
+    pub record: SigningRecord,
+    pub commits: broadcast::Sender<Arc<Committed>>,
+    pub counters: Arc<Counters>,
+    pub origin: Instant,
+}
+
+/// A send fails only if its thread has ended, and then the inbox holds the reason.
+pub struct Workers {
+    log: Sender<Gated>,
+    checks: Sender<Vec<Check>>,
+    keeper: Sender<(keeper::Input, usize)>,
+    backlog_bytes: Arc<AtomicUsize>,
+    serve: Sender<(Peer, sync::Request)>,
+}
+
+impl Workers {
+    pub fn start(parts: Parts, config: &Config, inbox: &Inbox) -> Result<Self> {
+        let Parts { keeper, store, record, commits, counters, origin } = parts;
+        let retention = Retention {
+            keep_certificates: config.retention.keep_certificates,
+            body_blocks: config.retention.body_blocks,
+        };
+        let (reader, rate) = (store.clone(), config.sync_mbit_s);
+        let upkeep = worker("upkeep", Priority::Low, inbox, move |jobs, _| {
+            run_upkeep(&store, retention, &jobs)
+        })?;
+        let backlog_bytes = Arc::<AtomicUsize>::default();
+        let shell = KeeperShell { upkeep, commits, backlog_bytes: backlog_bytes.clone(), origin };
+        Ok(Self {
+            log: worker("log", Priority::Normal, inbox, move |requests, inbox| {
+                run_log(record, &counters, &requests, inbox)
+            })?,
+            checks: worker("checks", Priority::Normal, inbox, run_checks)?,
+            keeper: worker("keeper", Priority::Normal, inbox, move |inputs, inbox| {
+                shell.run(keeper, &inputs, inbox)
+            })?,
+            backlog_bytes,
+            serve: worker("serve", Priority::Low, inbox, move |requests, inbox| {
+                serve::run(&reader, rate, &requests, inbox);
+                Ok(())
+            })?,
+        })
+    }
+
+    pub fn dispatch(&self, gated: Option<Gated>, checks: Vec<Check>, tasks: Vec<Task>) {
+        if let Some(gated) = gated {
+            let _ = self.log.send(gated);
+        }
+        if !checks.is_empty() {
+            let _ = self.checks.send(checks);
+        }
+        tasks.into_iter().for_each(|task| self.keep(keeper::Input::Task(task)));
+    }
+
+    pub fn keep(&self, input: keeper::Input) {
+        let _ = self.keeper.send((input, 0));
+    }
+
+    /// Queues an input of `bytes` for the keeper, unless too many bytes wait for it.
+    pub fn offer(&self, input: keeper::Input, bytes: usize) -> bool {
+        let has_room = self.backlog_bytes.load(Relaxed) < MAX_BACKLOG_BYTES;
+        if has_room {
+            let bytes = bytes + size_of::<keeper::Input>();
+            self.backlog_bytes.fetch_add(bytes, Relaxed);
+            let _ = self.keeper.send((input, bytes));
+        }
+        has_room
+    }
+
+    pub fn serve(&self, peer: Peer, request: sync::Request) {
+        let _ = self.serve.send((peer, request));
+    }
+}
+
+fn worker<T: Send + 'static>(
+    name: &str,
+    priority: Priority,
+    inbox: &Inbox,
+    work: impl FnOnce(Receiver<T>, &Inbox) -> Result<()> + Send + 'static,
+) -> Result<Sender<T>> {
+    let (sender, receiver) = mpsc::channel();
+    process::spawn(name, priority, inbox, |inbox| work(receiver, inbox))?;
+    Ok(sender)
+}
+
+/// Waits at most `patience` for an item, and takes all that are there. `None` ends the thread.
+pub fn take_all<T>(queue: &Receiver<T>, patience: Duration) -> Option<Vec<T>> {
+    match queue.recv_timeout(patience) {
+        Ok(first) => Some(iter::once(first).chain(queue.try_iter()).collect()),
+        Err(RecvTimeoutError::Timeout) => Some(Vec::new()),
+        Err(RecvTimeoutError::Disconnected) => None,
+    }
+}
+
+fn run_log(
+    mut record: SigningRecord,
+    counters: &Counters,
+    requests: &Receiver<Gated>,
+    inbox: &Inbox,
+) -> Result<()> {
+    while let Ok(mut gated) = requests.recv() {
+        requests.try_iter().for_each(|later| gated.merge(later));
+        let started = Instant::now();
+        let released = gated.persist(&mut record).context("cannot write the signing record")?;
+        counters.log_syncs.fetch_add(1, Relaxed);
+        counters.log_sync_micros.fetch_add(started.elapsed().as_micros() as u64, Relaxed);
+        let sends =
+            released.outbox.iter().map(|it| Command::Send(it.to, Encoded::new(&it.message)));
+        let commands: Vec<_> =
+            sends.chain(released.inputs.into_iter().map(Command::Input)).collect();
+        inbox.extend(commands);
+    }
+    Ok(())
+}
+
+fn run_checks(requests: Receiver<Vec<Check>>, inbox: &Inbox) -> Result<()> {
+    while let Some(groups) = take_all(&requests, Duration::MAX) {
+        let inputs = Check::run_all(groups.into_iter().flatten().collect());
+        inbox.extend(inputs.into_iter().map(Command::Input));
+    }
+    Ok(())
+}
+
+/// Writes snapshots, and after each commit (`None`) indexes and prunes.
+fn run_upkeep(
+    store: &ChainStore,
+    retention: Retention,
+    jobs: &Receiver<Option<Job>>,
+) -> Result<()> {
+    let mut patience = Duration::ZERO;
+    while let Some(jobs) = take_all(jobs, patience) {
+        jobs.into_iter().flatten().try_for_each(Job::run).context("cannot write a snapshot")?;
+        let has_more = store.maintain(retention).context("cannot index or prune the chain")?;
+        patience = if has_more { Duration::ZERO } else { Duration::MAX };
+    }
+    Ok(())
+}
+
+struct KeeperShell {
+    upkeep: Sender<Option<Job>>,
+    commits: broadcast::Sender<Arc<Committed>>,
+    backlog_bytes: Arc<AtomicUsize>,
+    origin: Instant,
+}
+
+impl KeeperShell {
+    fn run(
+        &self,
+        mut keeper: Keeper,
+        queue: &Receiver<(keeper::Input, usize)>,
+        inbox: &Inbox,
+    ) -> Result<()> {
+        let mut patience = Duration::ZERO;
+        while let Some(queued) = take_all(queue, patience) {
+            let bytes = queued.iter().map(|(_, bytes)| bytes).sum();
+            let inputs = queued.into_iter().map(|(input, _)| input).collect();
+            let wall_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+            let now = Now { monotonic: self.origin.elapsed(), wall_ms };
+            keeper.handle(now, inputs, &mut |output| self.route(output, inbox))?;
+            self.backlog_bytes.fetch_sub(bytes, Relaxed);
+            patience = keeper.wake_at().saturating_sub(self.origin.elapsed());
+        }
+        Ok(())
+    }
+
+    fn route(&self, output: Output, inbox: &Inbox) {
+        match output {
+            Output::Done(done) => inbox.push(Command::Input(Input::Done(done))),
+            Output::Send(peer, request) => {
+                inbox.push(Command::Send(To::One(peer), Encoded::new(&Message::Request(request))));
+            }
+            Output::Committed(committed) => {
+                let _ = self.commits.send(committed);
+                let _ = self.upkeep.send(None);
+            }
+            Output::Job(job) => drop(self.upkeep.send(Some(job))),
+        }
+    }
+}
