@@ -16,6 +16,8 @@ const SURVEYED: usize = 12;
 const REST: Duration = Duration::from_secs(1);
 /// A snapshot of which nothing has come for this long is given up.
 const STALL: Duration = Duration::from_secs(6);
+/// And one whose header has not come for this long.
+const UNPROVEN: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(super) enum Snapshot {
@@ -116,11 +118,12 @@ impl Fetching {
     /// Asks for the missing parts, and says whether there is still hope of them.
     fn plan(&self, chain: &Chain, peers: &mut Peers) -> bool {
         let height = self.height;
-        if peers.now() >= self.progress_at + STALL {
+        let deadline = self.progress_at + if height > chain.height() { UNPROVEN } else { STALL };
+        if peers.now() >= deadline {
             peers.doubt(|source| source.snapshots().contains(&height));
             return false;
         }
-        peers.wake_by(self.progress_at + STALL);
+        peers.wake_by(deadline);
         let parts: Vec<_> = match &self.restore {
             Some(restore) => restore.missing().map(|chunk| chunk + 1).collect(),
             None if height <= chain.height() => vec![0],
