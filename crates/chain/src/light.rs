@@ -43,6 +43,8 @@ pub enum Distrust {
     Unanchored(Checkpoint),
     #[error("the proof leads to {0}, which is not the checkpoint")]
     OtherCheckpoint(Checkpoint),
+    #[error("the chain has another block at height {0}")]
+    OtherBlock(Height),
     #[error("the checkpoint's header is needed to tie the committees to it")]
     CheckpointHeaderMissing,
     #[error("the committees are not those that the checkpoint names: this is another history")]

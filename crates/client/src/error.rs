@@ -1,7 +1,7 @@
 //! Why a request failed.
 
 use keyturn_api::{ApiError, ErrorCode};
-use keyturn_chain::{Distrust, Rejection};
+use keyturn_chain::{Checkpoint, Distrust, Rejection};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -18,6 +18,8 @@ pub enum Error {
     Api { node: String, error: ApiError },
     #[error("{node} gave a wrong answer: {cause}")]
     BadAnswer { node: String, cause: String },
+    #[error("two certified histories disagree: {node} has {block}, which contradicts {rival}")]
+    Disagreement { node: String, block: Checkpoint, rival: String },
     #[error(transparent)]
     Distrust(#[from] Distrust),
 }
@@ -43,6 +45,14 @@ impl Error {
             || self.api_code().is_some_and(ErrorCode::is_transient)
     }
 
+    /// Whether the node will soon be able to answer.
+    pub(crate) fn is_passing(&self) -> bool {
+        matches!(
+            self.api_code(),
+            Some(ErrorCode::Busy | ErrorCode::CatchingUp | ErrorCode::Stalled)
+        )
+    }
+
     /// Of several nodes' failures, the user sees the one that says most.
     pub(crate) fn gravity(&self) -> u8 {
         match self {
@@ -52,6 +62,7 @@ impl Error {
             Self::Api { error, .. } if error.code == ErrorCode::NotFound => 3,
             Self::Api { .. } => 4,
             Self::BadAnswer { .. } | Self::Distrust(_) => 5,
+            Self::Disagreement { .. } => 6,
         }
     }
 
@@ -61,7 +72,9 @@ impl Error {
             Self::BadUrl(_) | Self::NoNodes => "bad_input",
             Self::Unreachable { .. } => "unreachable",
             Self::BadAnswer { .. } => "bad_answer",
-            Self::Distrust(Distrust::Conflict { .. }) => "nodes_disagree",
+            Self::Disagreement { .. } | Self::Distrust(Distrust::Conflict { .. }) => {
+                "nodes_disagree"
+            }
             Self::Distrust(_) => "invalid",
             Self::Api { error, .. } => {
                 return serde_json::json!(error.code).as_str().unwrap_or_default().to_owned();

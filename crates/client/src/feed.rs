@@ -70,13 +70,8 @@ async fn follow(light: &Light, member: &Member) -> Result<()> {
             _ = timeout(silence, lagging) => None,
         };
         let Some(commit) = commit else { return Ok(()) };
-        let evidence = commit.evidence.ok_or_else(|| node.unreachable("it sent no evidence"))?;
-        let (header, support) = evidence.into_support();
+        let (header, _) = light.accept_commit(&node, commit).await?;
         brought = header.height;
-        if light.checkpoint().is_some_and(|checkpoint| header.height <= checkpoint.height) {
-            continue;
-        }
-        light.accept(&node, &header, &support).await?;
         if header.next_committee != header.committee {
             // Fetched now, the new committee is there before its first block. If this fails, that
             // block asks again.

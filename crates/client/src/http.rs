@@ -7,7 +7,7 @@ use std::time::Duration;
 use borsh::BorshDeserialize;
 use keyturn_api::frames::FrameReader;
 use keyturn_api::limits::MAX_FRAME_BYTES;
-use keyturn_api::{BINARY, ErrorBody};
+use keyturn_api::{BINARY, ErrorBody, ErrorCode};
 use keyturn_chain::decode;
 use reqwest::header::{ACCEPT, CONTENT_TYPE};
 use reqwest::{RequestBuilder, Response, Url};
@@ -86,6 +86,11 @@ impl Node {
 
     pub(crate) fn bad_answer(&self, cause: impl ToString) -> Error {
         Error::BadAnswer { node: self.url.to_string(), cause: cause.to_string() }
+    }
+
+    /// An error as the node itself might have given it.
+    pub(crate) fn lacks(&self, code: ErrorCode, cause: impl ToString) -> Error {
+        Error::Api { node: self.url.to_string(), error: code.because(cause) }
     }
 
     pub(crate) fn unreachable(&self, cause: &str) -> Error {

@@ -9,11 +9,13 @@ mod feed;
 mod http;
 mod light;
 mod member;
+mod pay;
 mod pool;
 mod routes;
 mod submit;
 
 pub use error::{Error, Result};
 pub use http::{Frames, Node};
-pub use light::Light;
+pub use light::{Commits, Light, Lookup, Statement, Survey};
+pub use pay::{Paid, Payer, Payment, Record};
 pub use submit::{Answer, Client, Pending, Statistics};

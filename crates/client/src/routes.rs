@@ -3,8 +3,8 @@
 use keyturn_api::paths::{self, fill};
 use keyturn_api::{
     AccountRecord, AncestryQuery, AncestryRecord, BlockRecord, Commit, CommitQuery, ControlRecord,
-    ControlSubmission, Encoded, HandoverQuery, Handovers, Health, Progress, ScheduleReport, Status,
-    Supply, TransferRecord, Validators,
+    ControlSubmission, Encoded, HandoverQuery, Handovers, Health, Progress, ScheduleReport,
+    StatementQuery, StatementRecord, Status, Supply, TransferRecord, Validators,
 };
 use keyturn_chain::control::Control;
 use keyturn_chain::{
@@ -73,6 +73,14 @@ impl Node {
 
     pub async fn account(&self, id: AccountId) -> Result<AccountRecord> {
         self.get(&fill(paths::ACCOUNT, id), &()).await
+    }
+
+    pub async fn statement(
+        &self,
+        id: AccountId,
+        query: &StatementQuery,
+    ) -> Result<StatementRecord> {
+        self.get(&fill(paths::STATEMENT, id), query).await
     }
 
     pub async fn supply(&self) -> Result<Supply> {

@@ -6,29 +6,38 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
-use keyturn_chain::Genesis;
+use keyturn_chain::{FORMAT_VERSION, Genesis, ProofFile, Rejection};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::failure::{BAD_INPUT, Result, WithCode};
 
-/// The longest text file that a command reads.
-pub const MAX_TEXT_BYTES: u64 = 1 << 30;
+/// The longest file that a command reads whole.
+const MAX_BYTES: u64 = 1 << 30;
+
+fn read(path: &Path) -> Result<Vec<u8>> {
+    let read = || -> Result<Vec<u8>> {
+        let (file, mut bytes) = (File::open(path)?, Vec::new());
+        // A pipe or a device has no length until it is read.
+        let fits = file.metadata()?.len() <= MAX_BYTES
+            && file.take(MAX_BYTES + 1).read_to_end(&mut bytes)? as u64 <= MAX_BYTES;
+        ensure!(fits, "it is longer than 1 GiB");
+        Ok(bytes)
+    };
+    read().with_context(|| format!("cannot read {}", path.display())).code(BAD_INPUT)
+}
 
 /// A UTF-8 file's text, without a byte order mark.
 pub fn read_text(path: &Path) -> Result<String> {
-    let read = || -> Result<String> {
-        let (file, mut bytes) = (File::open(path)?, Vec::new());
-        let too_long = "it is longer than 1 GiB";
-        ensure!(file.metadata()?.len() <= MAX_TEXT_BYTES, too_long);
-        ensure!(
-            file.take(MAX_TEXT_BYTES + 1).read_to_end(&mut bytes)? as u64 <= MAX_TEXT_BYTES,
-            too_long
-        );
-        let text = String::from_utf8(bytes).context("it is not UTF-8 text; save it as UTF-8")?;
-        Ok(text.strip_prefix('\u{feff}').map(str::to_owned).unwrap_or(text))
-    };
-    read().with_context(|| format!("cannot read {}", path.display())).code(BAD_INPUT)
+    let not_text = || format!("{} is not UTF-8 text; save it as UTF-8", path.display());
+    let text = String::from_utf8(read(path)?).with_context(not_text).code(BAD_INPUT)?;
+    Ok(text.strip_prefix('\u{feff}').map(str::to_owned).unwrap_or(text))
+}
+
+/// Reads a receipt or another proof. It is not verified yet.
+pub fn read_proof(path: &Path) -> Result<ProofFile> {
+    let proof = ProofFile::from_bytes(&read(path)?);
+    proof.with_context(|| path.display().to_string()).code(BAD_INPUT)
 }
 
 /// Reads a JSON file. `kind` completes "FILE is not ...", as in "a genesis file".
@@ -42,6 +51,12 @@ pub fn read_genesis(path: &Path) -> Result<Genesis> {
     let genesis: Genesis = read_json(path, "a genesis file")?;
     genesis.check().with_context(|| path.display().to_string()).code(BAD_INPUT)?;
     Ok(genesis)
+}
+
+/// Refuses the file `path` unless this build reads its `format`.
+pub fn check_format(path: &Path, format: u16) -> Result<()> {
+    let known = (format == FORMAT_VERSION).then_some(()).ok_or(Rejection::UnknownFormat(format));
+    known.with_context(|| path.display().to_string()).code(BAD_INPUT)
 }
 
 pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {

@@ -8,6 +8,8 @@ pub mod localnet;
 pub mod network;
 pub mod operator;
 pub mod output;
+mod source;
 pub mod table;
 pub mod test_accounts;
 pub mod timeout;
+mod wallet;

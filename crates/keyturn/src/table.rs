@@ -1,6 +1,6 @@
-//! The one reader of CSV files, as people and spreadsheets save them.
+//! The one reader of CSV files, as people and spreadsheets save them, and the one writer.
 //!
-//! It takes commas, semicolons or tabs, any line ending, columns in any order and letter case,
+//! The reader takes commas, semicolons or tabs, any line ending, columns in any order and letter case,
 //! extra columns, empty rows, and title rows above the header.
 
 use std::fmt::Display;
@@ -9,6 +9,7 @@ use std::str::FromStr;
 
 use anyhow::Context;
 use csv::{ReaderBuilder, StringRecord, Trim};
+use serde_json::Value;
 
 use crate::failure::{BAD_INPUT, Result, failure};
 use crate::files;
@@ -32,6 +33,24 @@ pub fn read<T>(
     parse: impl FnMut(&Row) -> Result<T>,
 ) -> Result<Vec<T>> {
     from_text(&files::read_text(path)?, required, parse).with_context(|| path.display().to_string())
+}
+
+/// Writes the fields `columns` of each of `rows` as CSV.
+pub fn write(path: &Path, columns: &[&str], rows: impl Iterator<Item = Value>) -> Result<()> {
+    let mut writer = csv::Writer::from_writer(Vec::new());
+    writer.write_record(columns)?;
+    for row in rows {
+        writer.write_record(columns.iter().map(|&column| match &row[column] {
+            Value::Null => String::new(),
+            // A spreadsheet would run such text as a formula.
+            Value::String(text) if text.starts_with(['=', '+', '-', '@', '\t', '\r']) => {
+                format!("'{text}")
+            }
+            Value::String(text) => text.clone(),
+            other => other.to_string(),
+        }))?;
+    }
+    files::replace(path, &writer.into_inner()?)
 }
 
 fn from_text<T>(

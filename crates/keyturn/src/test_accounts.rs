@@ -2,12 +2,11 @@
 
 use std::path::Path;
 
-use anyhow::Context;
-use keyturn_chain::{AccountId, FORMAT_VERSION, Rejection};
+use keyturn_chain::{AccountId, FORMAT_VERSION};
 use keyturn_crypto::{Domain, Hash, Scheme, SecretKey, Signer, Suite};
 use serde::{Deserialize, Serialize};
 
-use crate::failure::{BAD_INPUT, Result, WithCode};
+use crate::failure::Result;
 use crate::files;
 
 /// The seed file's name, beside `network.json`.
@@ -35,10 +34,7 @@ impl TestAccounts {
     pub fn read(directory: &Path) -> Result<Self> {
         let path = directory.join(SEED_FILE);
         let accounts: Self = files::read_json(&path, "a seed file of test accounts")?;
-        if accounts.format != FORMAT_VERSION {
-            let unknown = Err(Rejection::UnknownFormat(accounts.format));
-            return unknown.with_context(|| path.display().to_string()).code(BAD_INPUT);
-        }
+        files::check_format(&path, accounts.format)?;
         Ok(accounts)
     }
 

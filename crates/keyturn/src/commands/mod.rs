@@ -1,13 +1,19 @@
 //! One module for each group of commands.
 
+mod account;
 mod audit;
+mod checkpoint;
 mod demo;
 mod homes;
 mod key;
+mod light;
 mod load;
 mod localnet;
 mod node;
+mod pay;
+mod receipt;
 mod schedule;
+mod transfer;
 
 use crate::failure::Result;
 use crate::output::Report;
@@ -25,6 +31,21 @@ pub enum Command {
     Node(node::Run),
     /// Let a node vote that is held back after a third of the weight lost its signing record
     Resume(node::Resume),
+    /// Pay an account, and wait for the verified receipt
+    Transfer(transfer::Args),
+    /// Pay a CSV file of transfers. It is safe to run again
+    Pay(pay::Args),
+    /// Make, open and rekey accounts, and prove balances and statements
+    #[command(subcommand)]
+    Account(account::Command),
+    /// Look up receipts, and check them offline
+    #[command(subcommand)]
+    Receipt(receipt::Command),
+    /// Verify the newest block from genesis by committee changes alone, and compare nodes
+    Light(light::Args),
+    /// Take checkpoints, and prove old blocks and transfers against them
+    #[command(subcommand)]
+    Checkpoint(checkpoint::Command),
     /// Send a test network open-loop load, and verify every receipt
     Load(load::Args),
     /// Verify history from genesis, read from a node or an archive
@@ -48,6 +69,12 @@ impl Command {
             Self::Resume(args) => args.run(),
             Self::Audit(args) => args.run(),
             Self::Export(args) => args.run(),
+            Self::Transfer(args) => args.run(),
+            Self::Pay(args) => args.run(),
+            Self::Account(command) => command.run(),
+            Self::Receipt(command) => command.run(),
+            Self::Light(args) => args.run(),
+            Self::Checkpoint(command) => command.run(),
             Self::Load(args) => args.run(),
             Self::Key(command) => command.run(),
             Self::Schedule(command) => command.run(),

@@ -1,20 +1,28 @@
 //! The light client: it asks any node, and believes only what it can verify.
 
+mod commits;
+mod reads;
+mod survey;
+
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use keyturn_api::ErrorCode;
+use keyturn_api::{Commit, ErrorCode};
 use keyturn_chain::{
-    Checkpoint, Distrust, Genesis, Handover, Header, Height, Schedule, Support, Trust, Verified,
+    Body, Checkpoint, Distrust, Genesis, Handover, Header, Height, Schedule, Support, Trust,
+    Verified,
 };
 use keyturn_crypto::Hash;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Mutex as Turn, watch};
 use tokio::time::timeout;
 
+pub use self::commits::Commits;
+pub use self::reads::{Lookup, Statement};
+pub use self::survey::Survey;
 use crate::pool::Pool;
-use crate::{Error, Node, Result};
+use crate::{Node, Result};
 
 /// Verifies headers, receipts, balances and statements from nodes that it need not trust.
 ///
@@ -107,15 +115,9 @@ impl Light {
         Duration::from_millis(self.0.genesis.block_ms.into())
     }
 
-    /// The changes of committee up to `height`.
-    pub(crate) fn handovers(&self, height: Height) -> Vec<Handover> {
-        let handovers = self.0.handovers.lock();
-        handovers.iter().take_while(|next| next.header.height < height).cloned().collect()
-    }
-
     /// The committed header at `height`, with what proves it.
     pub async fn block(&self, height: Height) -> Result<(Header, Support)> {
-        self.pool().ask(async |node| self.block_from(&node, height).await).await
+        self.read(async |node| self.block_from(&node, height).await).await
     }
 
     /// As [`Self::block`], from one node.
@@ -125,7 +127,10 @@ impl Light {
         height: Height,
     ) -> Result<(Header, Support)> {
         let (header, support) = self.unverified_block(node, height).await?;
-        self.verify(node, &header, &support).await?;
+        if matches!(support, Support::Certificate { .. }) {
+            self.follow_committees(node, &header).await?;
+        }
+        self.verify(header.clone(), support.clone(), node).await?;
         Ok((header, support))
     }
 
@@ -167,20 +172,25 @@ impl Light {
         self.no_conflict()
     }
 
-    /// Checks `support`, which `node` gave, unless `header` is trusted already.
-    pub(crate) async fn accept(
+    /// Checks a frame of `node`'s commit stream, unless its header is trusted already. The body is
+    /// left unchecked.
+    pub(crate) async fn accept_commit(
         &self,
         node: &Node,
-        header: &Header,
-        support: &Support,
-    ) -> Result<()> {
-        self.follow_committees(node, header).await?;
-        let _turn = self.0.verifying.lock().await;
-        if self.knows(header) {
-            self.no_conflict()
-        } else {
-            self.verify(node, header, support).await
+        commit: Commit,
+    ) -> Result<(Header, Option<Body>)> {
+        let Commit { header, evidence, body } = commit;
+        match evidence.filter(|_| !self.0.trust.read().needs_path(header.height)) {
+            Some(evidence) if !self.knows(&header) => {
+                self.follow_committees(node, &header).await?;
+                let _turn = self.0.verifying.lock().await;
+                if !self.knows(&header) {
+                    self.verify(header.clone(), evidence.into_support().1, node).await?;
+                }
+            }
+            _ => self.confirm(node, &header, Duration::ZERO).await?,
         }
+        Ok((header, body))
     }
 
     fn knows(&self, header: &Header) -> bool {
@@ -203,15 +213,14 @@ impl Light {
             turn
         };
         let _turn = turn.lock().await;
-        if self.knows(header) { Ok(()) } else { self.block(header.height).await.map(drop) }
+        if self.knows(header) {
+            return Ok(());
+        }
+        self.pool().ask(async |node| self.block_from(&node, header.height).await).await.map(drop)
     }
 
-    async fn verify(&self, node: &Node, header: &Header, support: &Support) -> Result<()> {
-        if matches!(support, Support::Certificate { .. }) {
-            self.follow_committees(node, header).await?;
-        }
-        let (trust, header, support) =
-            (self.0.trust.read().clone(), header.clone(), support.clone());
+    async fn verify(&self, header: Header, support: Support, node: &Node) -> Result<()> {
+        let trust = self.0.trust.read().clone();
         let verified = off_thread(move || trust.verify(&header, &support)).await;
         self.remember(&verified.map_err(|distrust| node.bad_answer(distrust))?)
     }
@@ -255,8 +264,7 @@ impl Light {
         if holds(header.committee) {
             return Ok(());
         }
-        let error = ErrorCode::NotFound.because("no change of committee leads to its block");
-        Err(Error::Api { node: node.url().to_owned(), error })
+        Err(node.lacks(ErrorCode::NotFound, "no change of committee leads to its block"))
     }
 
     /// Takes the changes of committee that `node` has beyond those trusted.

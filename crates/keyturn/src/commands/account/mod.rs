@@ -1,0 +1,142 @@
+//! `keyturn account`.
+
+mod statement;
+
+use std::fmt::Write;
+use std::path::PathBuf;
+
+use keyturn_chain::{Action, Amount, Rekeying};
+use keyturn_crypto::Suite;
+use serde_json::json;
+
+use super::transfer::Sending;
+use crate::failure::Result;
+use crate::output::Report;
+use crate::source::{Source, verified_report};
+use crate::wallet::{AccountFile, Party, Wallet};
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Make a wallet with new keys. It asks no node
+    New {
+        /// The directory to make
+        wallet: PathBuf,
+        /// The suite of its keys: classical, hybrid, lattice, or schemes joined by +
+        #[arg(long, default_value = "hybrid")]
+        suite: Suite,
+    },
+    /// Open a new account on the chain, with a first payment from an existing one
+    Open(Open),
+    /// Show an account's balance and keys, with their proof checked
+    Show {
+        /// An account id, a wallet, an account file, or test:N
+        account: Party,
+        #[command(flatten)]
+        source: Source,
+    },
+    /// Replace an account's keys with new ones of any suite. Its id stays
+    Rekey(Rekey),
+    /// List an account's entries in a range of heights, proved complete
+    Statement(statement::Args),
+    /// Report how much money rests on each suite of keys
+    Supply(Source),
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Open {
+    /// The new wallet, or a copy of its account.json
+    account: PathBuf,
+    /// The account that pays: a wallet, or test:N
+    #[arg(long, value_name = "WALLET")]
+    from: Party,
+    /// The first balance
+    #[arg(long)]
+    amount: Amount,
+    #[command(flatten)]
+    sending: Sending,
+    #[command(flatten)]
+    source: Source,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Rekey {
+    /// The account's wallet, which gets the new keys
+    wallet: PathBuf,
+    /// The suite of the new keys
+    #[arg(long)]
+    suite: Suite,
+    #[command(flatten)]
+    source: Source,
+}
+
+impl Command {
+    pub fn run(self) -> Result<Report> {
+        match self {
+            Self::New { wallet, suite } => {
+                let (id, file) = Wallet::create(&wallet, suite)?;
+                let file = file.to_string_lossy();
+                let next = format!(
+                    "A funded account opens it with `keyturn account open`, from the public file {file}"
+                );
+                let text = format!("account {id}, with {suite} keys\n{next}");
+                Ok(Report::new(&json!({"id": id, "suite": suite, "file": file}), text))
+            }
+            Self::Open(open) => open.run(),
+            Self::Show { account, source } => show(&account, &source),
+            Self::Rekey(rekey) => rekey.run(),
+            Self::Statement(args) => args.run(),
+            Self::Supply(source) => supply(&source),
+        }
+    }
+}
+
+impl Open {
+    fn run(self) -> Result<Report> {
+        let action =
+            Action::Open { keys: AccountFile::read(&self.account)?.keys, amount: self.amount };
+        self.sending.run(&self.source, async |light, _| {
+            Ok((self.from.payer(&self.source.roots, light).await?, action))
+        })
+    }
+}
+
+impl Rekey {
+    fn run(self) -> Result<Report> {
+        let wallet = Wallet::open(&self.wallet)?;
+        Sending::default().run(&self.source, async |light, reference| {
+            let payer = wallet.payer(light).await?;
+            let signer = wallet.new_keys(self.suite)?;
+            let keys = signer.keys();
+            let rekeying = Rekeying { account: wallet.id, reference, keys: &keys };
+            let proof = signer.sign(&light.network(), &rekeying);
+            Ok((payer, Action::Rekey { keys, proof }))
+        })
+    }
+}
+
+fn show(account: &Party, source: &Source) -> Result<Report> {
+    let id = account.id(&source.roots)?;
+    source.run("the account", async |light| {
+        let (account, height) = light.account(id).await?;
+        let (balance, entries) = (account.posting.balance, account.posting.entries);
+        let suite = account.keys.suite().expect("the ledger gives every account keys");
+        let fields = json!({"id": id, "balance": balance, "height": height, "suite": suite, "entries": entries});
+        let text = format!("account  {id}\nbalance  {balance}\nkeys     {suite}\nentries  {entries}\nproved at height {height}");
+        Ok(verified_report(light.checkpoint(), fields, text))
+    })
+}
+
+fn supply(source: &Source) -> Result<Report> {
+    let supply = source.run("the supply", async |light| Ok(light.supply().await?))?;
+    let mut text = format!("{:<28} {:>12} {:>22}\n", "keys", "accounts", "balance");
+    for holding in &supply.suites {
+        writeln!(text, "{:<28} {:>12} {:>22}", holding.suite, holding.accounts, holding.balance)?;
+    }
+    let (classical, total, height) = (supply.classical, supply.total, supply.height);
+    let percent = 100.0 * classical.0 as f64 / total.0.max(1) as f64;
+    writeln!(
+        text,
+        "{classical} of {total} ({percent:.1}%) rests on classical keys at height {height}"
+    )?;
+    Ok(Report::new(&supply, text + "This is one node's word, with no proof."))
+}

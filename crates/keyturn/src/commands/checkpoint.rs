@@ -1,0 +1,148 @@
+//! `keyturn checkpoint`.
+
+use std::path::PathBuf;
+
+use keyturn_chain::{Checkpoint, Height, ProofFile, Subject, Support, TransferId};
+use keyturn_client::{Error, Light, Survey};
+use serde_json::json;
+
+use super::light::describe_nodes;
+use super::receipt::{Verify, report_subject};
+use crate::failure::{BAD_INPUT, Result, failure};
+use crate::files;
+use crate::output::{Report, progress};
+use crate::source::Source;
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Take a checkpoint from several nodes that must agree
+    Take(Take),
+    /// Prove an old block or transfer against a checkpoint, by hashes alone
+    Prove(Prove),
+    /// Check such a proof offline
+    Verify(Verify),
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Take {
+    /// How many nodes must answer [default: more than half, and at least 2]
+    #[arg(long, value_name = "N")]
+    min_nodes: Option<usize>,
+    /// Write the checkpoint, with its header, to this file
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+    #[command(flatten)]
+    source: Source,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Prove {
+    #[command(flatten)]
+    wanted: Wanted,
+    /// Write the proof to this file
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    #[command(flatten)]
+    source: Source,
+}
+
+#[derive(Debug, clap::Args)]
+#[group(required = true, multiple = false)]
+struct Wanted {
+    /// The block at this height
+    #[arg(long, value_name = "HEIGHT")]
+    block: Option<Height>,
+    /// The transfer with this id
+    #[arg(long, value_name = "ID")]
+    transfer: Option<TransferId>,
+    /// The transfer of this receipt file. No node needs to hold its block's body
+    #[arg(long, value_name = "FILE")]
+    receipt: Option<PathBuf>,
+}
+
+impl Command {
+    pub fn run(self) -> Result<Report> {
+        match self {
+            Self::Take(take) => take.source.run("the nodes", async |light| take.take(&light).await),
+            Self::Prove(prove) => prove.run(),
+            Self::Verify(verify) => verify.roots.require_checkpoint().and_then(|_| verify.run()),
+        }
+    }
+}
+
+impl Take {
+    async fn take(&self, light: &Light) -> Result<Report> {
+        let survey = light.survey().await?;
+        let (nodes, agreement) = describe_nodes(&survey);
+        self.require_agreement(&survey)?;
+        // The lowest tip is the newest block that every one of the nodes holds.
+        let tips = survey.tips.into_iter().filter_map(|(_, tip)| tip.ok());
+        let header = tips.min_by_key(|tip| tip.height).expect("a survey has a verified tip");
+        let (checkpoint, suite) =
+            (Checkpoint::of(&header), light.schedule().committee_at(header.height).suite);
+        let post_quantum = suite.strength() > 0;
+        if !post_quantum {
+            progress(
+                "warning: this block is classical; take another checkpoint after the migration",
+            );
+        }
+        if let Some(path) = &self.out {
+            let file = ProofFile {
+                network: light.network(),
+                subject: Subject::Block(header.into()),
+                support: Support::Checkpoint(None),
+                handovers: Vec::new(),
+                checkpoint_header: None,
+            };
+            files::replace(path, &file.to_bytes())?;
+        }
+        let fields = json!({
+            "checkpoint": checkpoint, "height": checkpoint.height, "hash": checkpoint.hash,
+            "suite": suite, "post_quantum": post_quantum, "nodes": nodes,
+        });
+        progress(agreement);
+        Ok(Report::new(&fields, checkpoint))
+    }
+
+    fn require_agreement(&self, survey: &Survey) -> Result<()> {
+        let errors: Vec<_> = survey.tips.iter().filter_map(|(_, tip)| tip.as_ref().err()).collect();
+        if let Some(&lie) = errors.iter().find(|error| matches!(error, Error::BadAnswer { .. })) {
+            return Err(lie.clone().into());
+        }
+        let (asked, agreeing) = (survey.tips.len(), survey.tips.len() - errors.len());
+        let needed = self.min_nodes.unwrap_or((asked / 2 + 1).max(2));
+        if agreeing < needed {
+            let message =
+                format!("{agreeing} of {asked} nodes answered, and --min-nodes is {needed}");
+            return Err(failure("too_few_nodes", message));
+        }
+        Ok(())
+    }
+}
+
+impl Prove {
+    fn run(self) -> Result<Report> {
+        let checkpoint = self.source.roots.require_checkpoint()?;
+        let require_covered = |height: Height| {
+            let rule =
+                format!("the checkpoint proves blocks 1 to {}, not {height}", checkpoint.height);
+            if (Height(1)..=checkpoint.height).contains(&height) {
+                Ok(())
+            } else {
+                Err(failure(BAD_INPUT, rule))
+            }
+        };
+        self.source.run("the proof", async |light| {
+            let subject = if let Some(height) = self.wanted.block {
+                require_covered(height)?;
+                Subject::Block(light.block(height).await?.0.into())
+            } else if let Some(id) = self.wanted.transfer {
+                Subject::Transfer(light.receipt(id).await?.into())
+            } else {
+                files::read_proof(self.wanted.receipt.as_ref().expect("clap requires one"))?.subject
+            };
+            require_covered(subject.header().height)?;
+            report_subject(&light, subject, Some(&self.out)).await
+        })
+    }
+}

@@ -1,0 +1,155 @@
+//! `keyturn receipt`.
+
+use std::path::{Path, PathBuf};
+
+use keyturn_api::TransferSummary;
+use keyturn_chain::{
+    Action, Checkpoint, Height, Outcome, Receipt, Reference, Subject, Support, TransferId,
+};
+use keyturn_client::{Light, Lookup};
+use serde_json::{Value, json};
+
+use super::transfer::explain_pruned;
+use crate::failure::{Result, failure};
+use crate::files;
+use crate::output::Report;
+use crate::source::{Roots, Source, verified_report};
+use crate::wallet::{self, Party};
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Look up a transfer by its id, or by sender and reference
+    Get(Get),
+    /// Check a receipt file offline
+    Verify(Verify),
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Get {
+    /// The transfer's id
+    #[arg(required_unless_present = "from", conflicts_with_all = ["from", "reference"])]
+    id: Option<TransferId>,
+    /// The sender
+    #[arg(long, value_name = "ACCOUNT", requires = "reference")]
+    from: Option<Party>,
+    /// The sender's reference
+    #[arg(long, value_name = "TEXT", requires = "from", value_parser = wallet::reference)]
+    reference: Option<Reference>,
+    /// Search the sender's statement from this height on
+    #[arg(long, value_name = "HEIGHT", default_value = "0", requires = "reference")]
+    since: Height,
+    /// Write the receipt to this file
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+    #[command(flatten)]
+    source: Source,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Verify {
+    /// A file from `transfer --receipt`, `receipt get` or `checkpoint prove`
+    file: PathBuf,
+    #[command(flatten)]
+    pub roots: Roots,
+}
+
+impl Command {
+    pub fn run(self) -> Result<Report> {
+        match self {
+            Self::Get(get) => get.run(),
+            Self::Verify(verify) => verify.run(),
+        }
+    }
+}
+
+impl Get {
+    fn run(self) -> Result<Report> {
+        self.source.run("the receipt", async |light| {
+            let receipt = match self.from.as_ref().zip(self.reference) {
+                None => light.receipt(self.id.expect("clap requires an id or a sender")).await?,
+                Some((sender, reference)) => {
+                    let lookup =
+                        light.lookup(sender.id(&self.source.roots)?, reference, self.since);
+                    match lookup.await.map_err(explain_pruned)? {
+                        Lookup::Found(receipt) => *receipt,
+                        Lookup::Absent { through } => {
+                            let range = format!("from height {} through {through}", self.since);
+                            let proved = format!(
+                                "the statement proves that no transfer had this reference {range}"
+                            );
+                            return Err(failure("absent", proved));
+                        }
+                    }
+                }
+            };
+            report_receipt(&light, receipt, self.out.as_deref()).await
+        })
+    }
+}
+
+impl Verify {
+    pub fn run(self) -> Result<Report> {
+        let (mut trust, proof) = (self.roots.trust()?, files::read_proof(&self.file)?);
+        let header = proof.verify(&mut trust)?;
+        let (mut fields, text) = describe(&proof.subject);
+        let (proved_by, how) = match proof.support {
+            Support::Checkpoint(_) => ("hashes", "by hashes alone".to_owned()),
+            Support::Certificate { .. } => {
+                let suite = trust.schedule().committee_at(header.height).suite;
+                fields["suite"] = json!(suite);
+                ("certificate", format!("by a certificate under {suite}"))
+            }
+        };
+        (fields["ok"], fields["proved_by"]) = (json!(true), json!(proved_by));
+        Ok(verified_report(trust.checkpoint(), fields, format_args!("{text}\nverified {how}")))
+    }
+}
+
+/// Reports a verified receipt, and writes it to `out` with its proof.
+pub async fn report_receipt(light: &Light, receipt: Receipt, out: Option<&Path>) -> Result<Report> {
+    report_subject(light, Subject::Transfer(receipt.into()), out).await
+}
+
+/// As [`report_receipt`], for a block too.
+pub async fn report_subject(light: &Light, subject: Subject, out: Option<&Path>) -> Result<Report> {
+    let (mut fields, mut text) = describe(&subject);
+    if let Some(path) = out {
+        let bytes = light.prove(subject).await?.to_bytes();
+        files::replace(path, &bytes)?;
+        text += &format!("\nwrote {} ({} bytes)", path.display(), bytes.len());
+        (fields["file"], fields["bytes"]) = (json!(path.to_string_lossy()), json!(bytes.len()));
+    }
+    Ok(verified_report(light.checkpoint(), fields, text))
+}
+
+fn describe(subject: &Subject) -> (Value, String) {
+    let Checkpoint { height, hash } = Checkpoint::of(subject.header());
+    let Subject::Transfer(receipt) = subject else {
+        return (json!({"height": height, "hash": hash}), format!("block {height}: {hash}"));
+    };
+    let order = &receipt.transfer.order;
+    let mut fields = json!(TransferSummary::new(&receipt.transfer, receipt.outcome));
+    (fields["height"], fields["hash"]) = (json!(height), json!(hash));
+    let outcome = match receipt.outcome {
+        Outcome::Settled => format!("settled in block {height}"),
+        Outcome::Rejected(reason) => format!("rejected in block {height}: {reason}"),
+    };
+    let (_, other, amount) = order.effect();
+    let action = match &order.action {
+        Action::Pay { .. } => format!("to         {other}\namount     {amount}"),
+        Action::Open { .. } => format!("opens      {other}\namount     {amount}"),
+        Action::Rekey { keys, .. } => {
+            format!(
+                "new keys   {}",
+                keys.suite().map_or("none".to_owned(), |suite| suite.to_string())
+            )
+        }
+    };
+    let (id, sender, reference) = (order.id(), order.sender, order.reference);
+    (
+        fields,
+        format!(
+            "{outcome}\nid         {id}\nfrom       {sender}\n{action}\nreference  {reference}"
+        ),
+    )
+}

@@ -1,0 +1,109 @@
+//! `keyturn transfer`, and the sending of any single order.
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use keyturn_chain::{Action, Amount, Height, Outcome, Reference};
+use keyturn_client::{Client, Light, Paid, Payer, Payment};
+
+use super::receipt::report_receipt;
+use crate::failure::{Result, failure};
+use crate::output::{Report, progress};
+use crate::source::Source;
+use crate::wallet::{self, Party};
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The sender: a wallet, or test:N
+    #[arg(long, value_name = "WALLET")]
+    from: Party,
+    /// The receiver: an account id, a wallet, an account file, or test:N
+    #[arg(long, value_name = "ACCOUNT")]
+    to: Party,
+    /// A whole number of the smallest unit
+    #[arg(long)]
+    amount: Amount,
+    #[command(flatten)]
+    sending: Sending,
+    #[command(flatten)]
+    source: Source,
+}
+
+#[derive(Debug, Default, clap::Args)]
+pub struct Sending {
+    /// Names this payment, so that running the command again never pays twice [default: random]
+    #[arg(long, value_name = "TEXT", value_parser = wallet::reference)]
+    reference: Option<Reference>,
+    /// Look for an earlier attempt from this height on. It must not be after the first attempt
+    #[arg(long, value_name = "HEIGHT", default_value = "0", requires = "reference")]
+    since: Height,
+    /// Write the receipt to this file, for `receipt verify`
+    #[arg(long, value_name = "FILE")]
+    receipt: Option<PathBuf>,
+}
+
+impl Args {
+    pub fn run(self) -> Result<Report> {
+        let roots = &self.source.roots;
+        let action = Action::Pay { receiver: self.to.id(roots)?, amount: self.amount };
+        self.sending
+            .run(&self.source, async |light, _| Ok((self.from.payer(roots, light).await?, action)))
+    }
+}
+
+impl Sending {
+    /// Sends the order that `prepare` makes for the reference, and reports its receipt.
+    pub fn run(
+        &self,
+        source: &Source,
+        prepare: impl AsyncFnOnce(&Light, Reference) -> Result<(Payer, Action)>,
+    ) -> Result<Report> {
+        let reference = self.reference.unwrap_or_else(|| Reference(rand::random()));
+        let awaited =
+            format!("a receipt; it may still commit, so retry only with --reference {reference}");
+        source.run(&awaited, async |light| {
+            let (payer, action) = prepare(&light, reference).await?;
+            if self.reference.is_none() {
+                progress(format_args!(
+                    "sending with --reference {reference} --since {}",
+                    light.height()
+                ));
+            }
+            let (client, since) =
+                (Client::start(light.clone()), self.reference.map(|_| self.since));
+            let paid = client.pay(&payer, &[Payment { reference, action }], since, |_| ()).await;
+            let record = match paid.map_err(explain_pruned)?.remove(0) {
+                Paid::Now(record) => record,
+                Paid::Before(record) => {
+                    progress("this payment was made before, and is not sent again");
+                    record
+                }
+                Paid::Conflict(other) => {
+                    let (id, height) = (other.id, other.height);
+                    let message =
+                        format!("another payment has this reference: {id} at height {height}");
+                    return Err(failure("conflict", message));
+                }
+                Paid::Refused(error) => return Err(error.into()),
+            };
+            let report = async {
+                report_receipt(&light, light.receipt(record.id).await?, self.receipt.as_deref())
+                    .await
+            };
+            let committed = || {
+                format!("the transfer {} is committed, but its receipt is not at hand", record.id)
+            };
+            Ok(report.await.with_context(committed)?.ok_if(record.outcome == Outcome::Settled))
+        })
+    }
+}
+
+/// Says what to do when no node has the old part of a statement.
+pub fn explain_pruned(error: keyturn_client::Error) -> anyhow::Error {
+    if error.api_code() != Some(keyturn_api::ErrorCode::Pruned) {
+        return error.into();
+    }
+    let advice =
+        "cannot search the statement; give a later --since, or a node that keeps all bodies";
+    anyhow::Error::from(error).context(advice)
+}
