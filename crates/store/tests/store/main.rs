@@ -1,3 +1,9 @@
 //! The files, held against crashes and damage.
 
+mod archive;
+mod chain;
+mod crashes;
+mod index;
 mod record;
+mod retention;
+mod support;

@@ -1,0 +1,5 @@
+//! Audits of archives whose blocks a real ledger executed.
+
+mod damage;
+mod depths;
+mod support;

@@ -1,0 +1,134 @@
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use keyturn_audit::{ArchiveSource, Depth, Options, Problem, Report, audit};
+use keyturn_chain::{
+    AccountId, Action, Amount, Ballot, Body, Certificate, Founder, Genesis, Header, HeaderRun,
+    Height, History, Order, Reference, Round, Statement, ValidatorId, Vote, Weight,
+};
+use keyturn_crypto::{Hash, Scheme, SecretKey, Signer};
+use keyturn_ledger::{Batch, Bundle, State, allocation};
+use keyturn_store::ArchiveWriter;
+use tempfile::{TempDir, tempdir};
+
+pub const EPOCH_BLOCKS: u64 = 10;
+
+fn signer(seed: u8) -> Signer {
+    SecretKey::from_seed(Scheme::ED25519, &[seed; 32]).into()
+}
+
+pub struct Block {
+    pub header: Header,
+    pub body: Body,
+    pub certificate: Certificate,
+}
+
+/// The history of one validator, with a transfer in every block.
+pub struct Network {
+    pub genesis: Genesis,
+    pub blocks: Vec<Block>,
+    accounts: Vec<Vec<u8>>,
+}
+
+impl Network {
+    pub fn new(blocks: u64) -> Self {
+        Self::with(blocks, |_, _| ())
+    }
+
+    /// `change` may alter each body after its execution, as a quorum that cheats could.
+    pub fn with(blocks: u64, change: impl Fn(Height, &mut Body)) -> Self {
+        let (validator, payer) = (signer(0), signer(1));
+        let accounts = [1, 2].map(|seed| (signer(seed).keys(), Amount(1000)));
+        let founder = Founder::sign("test", "one".to_owned(), Weight(1), &validator);
+        let allocation = allocation(accounts.clone()).unwrap();
+        let genesis = Genesis::new("test".to_owned(), 0, vec![founder], allocation);
+        let genesis = Genesis { epoch_blocks: EPOCH_BLOCKS, ..genesis };
+        let [sender, receiver] = accounts.each_ref().map(|(keys, _)| AccountId::of(keys));
+        let (network, mut state) = (genesis.hash(), State::genesis(&genesis, accounts).unwrap());
+        let accounts = state.freeze().into_parts().collect();
+        let mut history = History::new(genesis.epochs(), network);
+        let block = |height: Height| {
+            let reference = Reference(u128::from(height.0).to_le_bytes());
+            let action = Action::Pay { receiver, amount: Amount(1) };
+            let order = Order { sender, reference, last_valid: height, action };
+            let bundle =
+                Bundle { transfers: vec![order.sign(&network, &payer)], controls: Vec::new() };
+            let batch = Arc::new(Batch::new(ValidatorId(0), height, bundle));
+            let execution = state.execute(Round(0), height.0, Hash::default(), &[batch.into()]);
+            let mut body = Body::clone(&execution.body);
+            change(height, &mut body);
+            let header =
+                Header { contents: body.contents().hash(), ..execution.header(history.cursor()) };
+            state.apply(execution);
+            history.push(header.hash());
+            let statement =
+                Statement { height, round: Round(0), ballot: Ballot::Commit(header.hash()) };
+            let vote =
+                Vote::sign(&network, header.committee, statement, ValidatorId(0), &validator);
+            let certificate =
+                Certificate { statement, signers: vec![(vote.signer, vote.signatures)] };
+            Block { header, body, certificate }
+        };
+        let blocks = (1..=blocks).map(Height).map(block).collect();
+        Self { genesis, blocks, accounts }
+    }
+
+    pub fn block(&mut self, height: usize) -> &mut Block {
+        &mut self.blocks[height - 1]
+    }
+
+    pub fn export(&self) -> Exported {
+        let (dir, epochs) = (tempdir().unwrap(), self.genesis.epochs());
+        let writer = ArchiveWriter::open(dir.path(), &self.genesis).unwrap();
+        let mut draft = writer.draft_genesis_accounts().unwrap().unwrap();
+        self.accounts.iter().for_each(|part| draft.append(part).unwrap());
+        draft.finish().unwrap();
+        for (epoch, blocks) in
+            (0..).zip(self.blocks.chunk_by(|_, next| !epochs.is_start(next.header.height)))
+        {
+            let (first, (last, others)) = (&blocks[0].header, blocks.split_last().unwrap());
+            let run = HeaderRun {
+                epoch,
+                parent: first.parent,
+                earlier_epochs: first.earlier_epochs,
+                headers: blocks.iter().map(|block| block.header.stored()).collect(),
+                next_committee: last.header.next_committee,
+                certificate: last.certificate.clone(),
+            };
+            writer.put_run(run).unwrap();
+            let (mut certificates, mut bodies) =
+                (writer.certificates(epoch).unwrap(), writer.bodies(epoch).unwrap());
+            others.iter().for_each(|block| certificates.append(&block.certificate).unwrap());
+            blocks.iter().for_each(|block| bodies.append(&block.body).unwrap());
+        }
+        Exported { dir, genesis: self.genesis.clone() }
+    }
+}
+
+pub struct Exported {
+    pub dir: TempDir,
+    pub genesis: Genesis,
+}
+
+impl Exported {
+    pub fn path(&self, kind: &str, number: u64) -> PathBuf {
+        self.dir.path().join(format!("{kind}/{number:012}.{kind}"))
+    }
+
+    pub fn report(&self, options: Options) -> Report {
+        let source = ArchiveSource::open(self.dir.path(), &self.genesis).unwrap();
+        audit(&self.genesis, &source, options, &drop)
+    }
+
+    pub fn verdict(&self, depth: Depth) -> Option<(Problem, u64)> {
+        verdict(&self.report(Options { depth, checkpoint: None }))
+    }
+}
+
+/// The problem and the first bad height, if the audit failed.
+pub fn verdict(report: &Report) -> Option<(Problem, u64)> {
+    assert_eq!(report.ok, report.failure.is_none());
+    let failure = report.failure.as_ref()?;
+    assert_eq!(report.blocks.next(), failure.first_bad_height);
+    Some((failure.problem, failure.first_bad_height.0))
+}

@@ -1,0 +1,127 @@
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use keyturn_chain::{Body, Height};
+use keyturn_protocol::storage::{ChainReader, ChainWriter, Proofs};
+use keyturn_store::Retention;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tempfile::tempdir;
+
+use crate::support::{Chain, body, files, flip, maintain};
+
+type Files = BTreeMap<PathBuf, Vec<u8>>;
+
+/// The files with `synced` blocks, and with `written`.
+fn before_and_after(chain: &Chain, data: &Path, synced: u64, written: u64) -> (Files, Files) {
+    let mut store = chain.open(data);
+    chain.commit(&mut store, synced);
+    let before = files(data);
+    chain.commit(&mut store, written);
+    (before, files(data))
+}
+
+/// Opens `crashed`, checks that the synced blocks are there, and goes on to the chain's end.
+fn recover(chain: &Chain, data: &Path, crashed: &Files, synced: u64, end: u64) {
+    let mut now = files(data);
+    for (path, bytes) in crashed {
+        if now.remove(path).as_ref() != Some(bytes) {
+            fs::write(path, bytes).unwrap();
+        }
+    }
+    now.keys().for_each(|path| fs::remove_file(path).unwrap());
+    let mut store = chain.open(data);
+    let extent = store.extent();
+    assert!(extent.headers.0 >= synced && extent.bodies_end <= extent.headers.next());
+    assert_eq!(
+        store.certificate(extent.headers).unwrap(),
+        Some(chain.certificate(extent.headers.0))
+    );
+    assert_eq!(store.body(Height(synced)).unwrap(), Some(body(synced)));
+    for height in synced + 1..=extent.headers.0 {
+        store.put_body(Height(height), &body(height)).unwrap();
+    }
+    chain.commit(&mut store, end);
+    drop(store);
+    let store = chain.open(data);
+    for height in 1..=end {
+        assert_eq!(store.header(Height(height)).unwrap().as_ref(), Some(chain.header(height)));
+        assert_eq!(store.body(Height(height)).unwrap(), Some(body(height)));
+    }
+}
+
+fn cut_at_every_byte(height: u64) {
+    let (data, chain) = (tempdir().unwrap(), Chain::new(height));
+    let (before, after) = before_and_after(&chain, data.path(), height - 1, height);
+    for (path, bytes) in &after {
+        for cut in before.get(path).map_or(0, Vec::len)..bytes.len() {
+            let mut crashed = after.clone();
+            crashed.insert(path.clone(), bytes[..cut].to_vec());
+            recover(&chain, data.path(), &crashed, height - 1, height);
+        }
+    }
+}
+
+#[test]
+fn a_seal_that_is_cut_at_any_byte_loses_no_earlier_block() {
+    cut_at_every_byte(9);
+}
+
+#[test]
+fn the_first_commit_of_an_epoch_that_is_cut_at_any_byte_loses_no_earlier_block() {
+    cut_at_every_byte(10);
+}
+
+#[test]
+fn unsynced_writes_may_be_lost_or_spoilt_in_any_file() {
+    let (data, chain) = (tempdir().unwrap(), Chain::new(45));
+    let (before, after) = before_and_after(&chain, data.path(), 15, 43);
+    for seed in 0..40 {
+        let (mut random, mut crashed) = (StdRng::seed_from_u64(seed), after.clone());
+        for (path, bytes) in &mut crashed {
+            // A handover is synced before its header is written.
+            let synced = before.get(path).map_or(0, Vec::len);
+            if synced < bytes.len() && path.extension().unwrap() != "handovers" {
+                let at = random.random_range(synced..bytes.len());
+                match random.random_range(0..3) {
+                    0 => bytes.truncate(at),
+                    1 => bytes[at..].iter_mut().take(64).for_each(|byte| *byte = 0),
+                    _ => {}
+                }
+            }
+        }
+        crashed.retain(|path, _| before.contains_key(path) || random.random_ratio(4, 5));
+        recover(&chain, data.path(), &crashed, 15, 45);
+    }
+}
+
+#[test]
+fn damage_far_from_the_tail_is_an_error_and_never_a_wrong_answer() {
+    let (data, chain) = (tempdir().unwrap(), Chain::new(3));
+    let mut store = chain.open(data.path());
+    chain.append(&mut store, 3);
+    let large = Body { postings: vec![body(1).postings[0]; 40_000], ..body(1) };
+    (1..=3).for_each(|height| store.put_body(Height(height), &large).unwrap());
+    drop(store);
+    flip(&data.path().join("bodies/000000000000.bodies"), 1000);
+    let store = chain.open(data.path());
+    assert_eq!(store.body(Height(1)).unwrap_err().kind(), ErrorKind::InvalidData);
+    assert_eq!(store.body(Height(2)).unwrap(), Some(large));
+}
+
+#[test]
+fn the_caches_may_be_damaged_or_missing() {
+    let (data, chain) = (tempdir().unwrap(), Chain::new(45));
+    let mut store = chain.open(data.path());
+    chain.commit(&mut store, 45);
+    maintain(&store, Retention::default());
+    let expected = (store.extent(), store.epoch_roots().unwrap());
+    drop(store);
+    for spoil in [|path: &Path| flip(path, 75), |path: &Path| fs::remove_file(path).unwrap()] {
+        ["roots.cache", "bodies.cache"].iter().for_each(|name| spoil(&data.path().join(name)));
+        let store = chain.open(data.path());
+        assert_eq!((store.extent(), store.epoch_roots().unwrap()), expected);
+    }
+}

@@ -1,0 +1,94 @@
+use keyturn_chain::Height;
+use keyturn_protocol::storage::{ChainReader, ChainWriter, Proofs};
+use keyturn_store::{ChainStore, Retention, link_genesis_accounts, write_genesis_accounts};
+use tempfile::tempdir;
+
+use crate::support::{Chain, body, files, maintain};
+
+pub fn snapshot(store: &mut ChainStore, height: u64) {
+    let mut draft = store.draft_snapshot(Height(height)).unwrap();
+    draft.append(&height.to_le_bytes()).unwrap();
+    draft.finish().unwrap();
+}
+
+#[test]
+fn old_certificates_go_and_the_seal_proves_their_blocks() {
+    let (data, chain) = (tempdir().unwrap(), Chain::new(55));
+    let mut store = chain.open(data.path());
+    chain.commit(&mut store, 55);
+    maintain(&store, Retention { keep_certificates: true, body_blocks: None });
+    assert_eq!(store.evidence(Height(12)).unwrap().unwrap().certificate, chain.certificate(12));
+    maintain(&store, Retention::default());
+    assert_eq!(files(&data.path().join("certificates")).len(), 2);
+    drop(store);
+    let store = chain.open(data.path());
+    assert_eq!(
+        (store.extent().certificates_from, store.extent().bodies_from),
+        (Height(40), Height(1))
+    );
+    assert_eq!(store.certificate(Height(40)).unwrap(), Some(chain.certificate(40)));
+    let evidence = store.evidence(Height(12)).unwrap().unwrap();
+    assert_eq!(evidence.certificate, chain.certificate(19));
+    evidence.via.unwrap().check(store.epochs(), chain.header(12)).unwrap();
+}
+
+#[test]
+fn bodies_go_only_below_the_window_and_every_kept_snapshot() {
+    let (data, chain) = (tempdir().unwrap(), Chain::new(95));
+    let mut store = chain.open(data.path());
+    chain.commit(&mut store, 95);
+    let bodies_from = |store: &ChainStore| {
+        maintain(store, Retention { keep_certificates: false, body_blocks: Some(0) });
+        store.extent().bodies_from.0
+    };
+    assert_eq!(bodies_from(&store), 1);
+    [35, 60].into_iter().for_each(|height| snapshot(&mut store, height));
+    assert_eq!(bodies_from(&store), 30);
+    [94, 95].into_iter().for_each(|height| snapshot(&mut store, height));
+    assert_eq!(bodies_from(&store), 80);
+    assert_eq!(files(&data.path().join("bodies")).len(), 2);
+    drop(store);
+    let store = chain.open(data.path());
+    assert_eq!(store.body(Height(79)).unwrap(), None);
+    assert_eq!(store.body(Height(80)).unwrap(), Some(body(80)));
+}
+
+#[test]
+fn old_snapshots_go_but_for_genesis_and_a_few_that_are_being_read() {
+    let (data, chain) = (tempdir().unwrap(), Chain::new(9));
+    let mut store = chain.open(data.path());
+    chain.commit(&mut store, 9);
+    (0..=7).for_each(|height| snapshot(&mut store, height));
+    for height in [1, 2, 3] {
+        let part = store.snapshot_part(Height(height), 0).unwrap();
+        assert_eq!(part, Some(height.to_le_bytes().to_vec()));
+    }
+    maintain(&store, Retention::default());
+    assert_eq!(store.snapshots(), [0, 2, 3, 6, 7].map(Height));
+    assert_eq!(store.snapshot_part(Height(1), 0).unwrap(), None);
+}
+
+#[test]
+fn an_unfinished_snapshot_leaves_nothing() {
+    let (data, chain) = (tempdir().unwrap(), Chain::new(1));
+    let mut store = chain.open(data.path());
+    let mut draft = store.draft_snapshot(Height(0)).unwrap();
+    draft.append(b"part").unwrap();
+    assert_eq!(store.snapshots(), []);
+    let at_crash = files(&data.path().join("snapshots"));
+    drop((draft, store));
+    assert!(files(&data.path().join("snapshots")).is_empty());
+    at_crash.iter().for_each(|(path, bytes)| std::fs::write(path, bytes).unwrap());
+    assert_eq!(chain.open(data.path()).snapshots(), []);
+    assert!(files(&data.path().join("snapshots")).is_empty());
+}
+
+#[test]
+fn nodes_can_share_the_genesis_accounts() {
+    let (first, second, chain) = (tempdir().unwrap(), tempdir().unwrap(), Chain::new(1));
+    write_genesis_accounts(first.path(), &chain.genesis, [b"a".to_vec(), b"b".to_vec()]).unwrap();
+    link_genesis_accounts(first.path(), second.path()).unwrap();
+    let store = chain.open(second.path());
+    assert_eq!(store.snapshot_part(Height(0), 1).unwrap(), Some(b"b".to_vec()));
+    assert_eq!(store.snapshot_part(Height(0), 2).unwrap(), None);
+}
