@@ -7,10 +7,14 @@ use std::str::FromStr;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::schemes::{ed25519, ml_dsa_65};
-use crate::{Seed, SuiteError};
+use crate::{Seed, SuiteError, schemes};
 
-const REGISTRY: &[Entry] = &[ed25519::ENTRY, ml_dsa_65::ENTRY];
+const REGISTRY: &[Entry] = &[
+    schemes::ed25519::ENTRY,
+    schemes::ml_dsa_65::ENTRY,
+    #[cfg(feature = "protocol-2")]
+    schemes::ml_dsa_87::ENTRY,
+];
 
 /// A scheme's permanent id. Any id decodes, so that every binary refuses an unknown one alike.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -93,8 +97,8 @@ impl ProtocolVersion {
 }
 
 impl Scheme {
-    pub const ED25519: Self = ed25519::ENTRY.scheme;
-    pub const ML_DSA_65: Self = ml_dsa_65::ENTRY.scheme;
+    pub const ED25519: Self = schemes::ed25519::ENTRY.scheme;
+    pub const ML_DSA_65: Self = schemes::ml_dsa_65::ENTRY.scheme;
 
     pub fn known() -> impl Iterator<Item = &'static Entry> {
         REGISTRY.iter()
