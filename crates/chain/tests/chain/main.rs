@@ -1,0 +1,8 @@
+//! Certificates on every path that takes one, handovers, genesis and Merkle trees.
+
+mod certificates;
+mod handovers;
+mod merkle;
+#[path = "../../../crypto/tests/crypto/vectors.rs"]
+mod vectors;
+mod world;

@@ -1,0 +1,6 @@
+//! The schemes against public vectors, and what signatures and key files guarantee.
+
+mod key_files;
+mod schemes;
+mod signatures;
+mod vectors;

@@ -1,0 +1,10 @@
+//! The schedule's rules and the leader rotation, on a chain with no network or transfers.
+
+mod activation;
+mod chain;
+mod keys;
+mod leaders;
+mod membership;
+mod messages;
+mod proposals;
+mod random;
