@@ -18,6 +18,8 @@ pub struct Status {
     pub suite: Suite,
     /// The block's time, in milliseconds since 1970.
     pub time: u64,
+    /// The height of its last verified header, which is ahead while it catches up.
+    pub headers: Height,
     /// The number of the next height's committee.
     pub committee: u32,
     pub voting: bool,

@@ -86,10 +86,7 @@ impl Args {
         let state = State::genesis(&genesis, funded())?;
         let pool = rayon::ThreadPoolBuilder::new().num_threads(self.threads.into()).build()?;
         let figures = Bench { args: self, accounts, genesis, pool }.measure(state)?;
-        let fields = serde_json::to_value(&figures)?;
-        let lines = fields.as_object().into_iter().flatten();
-        let text: Vec<_> = lines.map(|(name, value)| format!("{name:<18}{value}")).collect();
-        Ok(Report::new(&figures, text.join("\n")))
+        super::table(&figures)
     }
 }
 
@@ -118,7 +115,7 @@ impl Bench {
         steps.iter_mut().for_each(|step| step.sort_by(f64::total_cmp));
         let each_us = |step: &Vec<f64>| step[step.len() / 2] * 1e3 / f64::from(self.args.transfers);
         let [screen_us, execute_us, apply_us, replay_us] = steps.each_ref().map(each_us);
-        let rss_mb = rss_mb();
+        let rss_mb = super::probe::own_rss_mb();
         let (snapshot_mb, [freeze_ms, chunks_ms, restore_ms]) =
             self.snapshot(state, tip.as_ref())?;
         let round = |value: f64| (value * 100.0).round() / 100.0;
@@ -188,10 +185,4 @@ impl Bench {
         };
         Ok((0..).zip(transfers.chunks(transfers.len().div_ceil(LANES))).map(batch).collect())
     }
-}
-
-fn rss_mb() -> Option<u64> {
-    let status = std::fs::read_to_string("/proc/self/status").ok()?;
-    let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
-    Some(line.split_whitespace().next()?.parse::<u64>().ok()? * 1024 / 1_000_000)
 }

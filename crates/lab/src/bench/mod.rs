@@ -1,6 +1,11 @@
 //! Benchmarks.
 
 mod ledger;
+mod probe;
+mod rejoin;
+mod sync;
+
+use std::path::Path;
 
 use keyturn::failure::Result;
 use keyturn::output::Report;
@@ -9,12 +14,32 @@ use keyturn::output::Report;
 pub enum Command {
     /// Times each step of the ledger on Zipf traffic, with no network and no disk.
     Ledger(ledger::Args),
+    /// Times a killed or wiped validator from its start to its first vote, under load.
+    Rejoin(rejoin::Args),
+    /// Times a fresh node that checks a long history's headers, which it fetches over sockets.
+    Sync(sync::Args),
 }
 
 impl Command {
     pub fn run(self) -> Result<Report> {
         match self {
             Self::Ledger(args) => args.run(),
+            Self::Rejoin(args) => args.run(),
+            Self::Sync(args) => args.run(),
         }
     }
+}
+
+/// A report with one line a figure.
+fn table(figures: &impl serde::Serialize) -> Result<Report> {
+    let fields = serde_json::to_value(figures)?;
+    let lines = fields.as_object().into_iter().flatten();
+    let text: Vec<_> = lines.map(|(name, value)| format!("{name:<20}{value}")).collect();
+    Ok(Report::new(figures, text.join("\n")))
+}
+
+/// A directory that is removed when it is dropped.
+fn scratch(parent: Option<&Path>) -> Result<tempfile::TempDir> {
+    let parent = parent.map_or_else(std::env::temp_dir, Path::to_owned);
+    Ok(tempfile::TempDir::with_prefix_in("keyturn-bench-", parent)?)
 }

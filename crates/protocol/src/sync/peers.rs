@@ -108,7 +108,10 @@ impl Peers {
     }
 
     pub fn claim(&mut self, peer: Peer, height: Height) {
-        self.sources.entry(peer).or_default().claim = height;
+        let source = self.sources.entry(peer).or_default();
+        // A peer that is catching up holds more headers than it has executed.
+        let headers = source.holdings.as_ref().map(|(holdings, _)| holdings.extent.headers);
+        source.claim = height.max(headers.unwrap_or_default());
     }
 
     pub fn remove(&mut self, peer: Peer) {

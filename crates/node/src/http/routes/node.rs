@@ -97,6 +97,7 @@ impl App {
             hash: self.network,
             suite: genesis.suite,
             time: genesis.time_ms,
+            headers: extent.headers,
             committee: 0,
             voting,
             reason: (!voting).then(|| replica.standing.to_string()),

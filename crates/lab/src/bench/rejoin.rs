@@ -1,0 +1,135 @@
+//! `bench rejoin`: how soon a killed validator votes again, under load, with its disk or without.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use keyturn::commands::block_on;
+use keyturn::failure::Result;
+use keyturn::load::{Load, Plan, Progress, Summary};
+use keyturn::localnet::{Init, Localnet, Owned};
+use keyturn::operator::Terms;
+use keyturn::output::{Report, progress};
+use keyturn_api::Status;
+use keyturn_chain::Height;
+use keyturn_crypto::Suite;
+use serde::Serialize;
+use tokio::time::sleep;
+
+use super::probe::{await_status, peak_rss_mb};
+use super::{scratch, table};
+
+/// Longer than any run, which ends the load itself.
+const LOAD_SECONDS: f64 = 7200.0;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// Remove the validator's data directory while it is down
+    #[arg(long)]
+    wipe: bool,
+    /// The load between the second activation and the kill
+    #[arg(long, value_name = "S", default_value_t = 10)]
+    warm_seconds: u64,
+    #[arg(long, value_name = "S", default_value_t = 40)]
+    down_seconds: u64,
+    /// Also wait until it holds every old body again
+    #[arg(long)]
+    backfill: bool,
+    /// Transfers a second
+    #[arg(long, value_name = "R", default_value_t = 3000)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=100_000))]
+    rate: u32,
+    #[arg(long, value_name = "K", default_value_t = 0)]
+    seed: u64,
+    /// Where to make the temporary directory [default: the system's]
+    #[arg(long, value_name = "DIR")]
+    dir: Option<PathBuf>,
+    #[command(flatten)]
+    network: Init,
+}
+
+/// Seconds count from the start of the validator's new process.
+#[derive(Debug, Serialize)]
+struct Rejoining {
+    killed_at_height: Height,
+    votes_at_height: Height,
+    /// Until it has a state past genesis: a snapshot, or the first block replayed.
+    state_seconds: f64,
+    voting_seconds: f64,
+    backfill_seconds: Option<f64>,
+    peak_rss_mb: Option<u64>,
+    /// The most of any validator that stayed up.
+    others_peak_rss_mb: Option<u64>,
+}
+
+#[derive(Debug, Serialize)]
+struct Figures {
+    #[serde(flatten)]
+    rejoining: Rejoining,
+    #[serde(flatten)]
+    load: Summary,
+}
+
+impl Args {
+    pub fn run(self) -> Result<Report> {
+        let dir = scratch(self.dir.as_deref())?;
+        progress("making the network");
+        let localnet = Localnet::init(dir.path(), &self.network)?;
+        let localnet = Owned(Localnet { timeout: Duration::from_secs(600), ..localnet });
+        block_on(async {
+            localnet.up().await?;
+            let plan =
+                Plan::Rate { rate: self.rate.into(), seconds: LOAD_SECONDS, seed: self.seed };
+            let load = Load { keep_rows: false, ..Load::new(&localnet.network_file(), plan)? };
+            let running = Progress::default();
+            let watched = running.clone();
+            // Signalling and starting processes blocks, which the load must not feel.
+            let load = std::thread::spawn(move || block_on(load.run(&watched)));
+            let rejoining = self.rejoin(&localnet).await;
+            running.stop();
+            let load = load.join().expect("the load does not panic")?.summary;
+            table(&Figures { rejoining: rejoining?, load })
+        })
+    }
+
+    async fn rejoin(&self, localnet: &Localnet) -> Result<Rejoining> {
+        for suite in [Suite::HYBRID, Suite::LATTICE] {
+            let height = localnet.migrate(suite, Terms::default()).await?;
+            progress(format_args!("{suite} from height {height}"));
+        }
+        sleep(Duration::from_secs(self.warm_seconds)).await;
+        let mut others = localnet.all();
+        let index = others.pop().expect("a network has validators");
+        let (node, home) = (localnet.node(index)?, localnet.home(index));
+        let killed_at_height = node.status().await?.height;
+        localnet.kill(&[index])?;
+        if self.wipe {
+            fs::remove_dir_all(home.data_dir())?;
+        }
+        progress(format_args!("validator {index} is down, at height {killed_at_height}"));
+        sleep(Duration::from_secs(self.down_seconds)).await;
+
+        let start = Instant::now();
+        localnet.start(&[index])?;
+        let wait = async |what, is_done: fn(&Status) -> bool| {
+            let status = await_status(localnet, index, what, is_done).await?;
+            Result::<_>::Ok((status.height, start.elapsed().as_secs_f64()))
+        };
+        let (_, state_seconds) = wait("got a state", |now| now.height > Height::GENESIS).await?;
+        let (votes_at_height, voting_seconds) = wait("voted", |now| now.voting).await?;
+        let backfill_seconds = match self.backfill {
+            true => Some(wait("filled in", |now| now.earliest.bodies <= Height(1)).await?.1),
+            false => None,
+        };
+        let peak = |&index: &usize| peak_rss_mb(&localnet.home(index));
+        Ok(Rejoining {
+            killed_at_height,
+            votes_at_height,
+            state_seconds,
+            voting_seconds,
+            backfill_seconds,
+            peak_rss_mb: peak(&index),
+            others_peak_rss_mb: others.iter().filter_map(peak).max(),
+        })
+    }
+}

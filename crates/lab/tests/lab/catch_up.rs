@@ -1,0 +1,27 @@
+//! Real processes that catch up, by the benchmarks at a small size.
+
+use crate::lab;
+
+const SMALL: &str = "bench rejoin --rate 200 --block-ms 100 --accounts 20000 --warm-seconds 0";
+
+fn assert_rejoined(options: &str) {
+    let figures = lab(&format!("{SMALL} --down-seconds 3 --backfill {options}"));
+    assert!(figures["votes_at_height"].as_u64() > figures["killed_at_height"].as_u64());
+    assert_eq!(figures["settled"], figures["offered"], "{figures}");
+}
+
+#[test]
+fn a_killed_validator_votes_again_under_load() {
+    assert_rejoined("");
+}
+
+#[test]
+fn a_wiped_validator_votes_again_and_gets_its_history_back() {
+    assert_rejoined("--wipe");
+}
+
+#[test]
+fn a_fresh_node_syncs_three_eras_of_headers_over_sockets() {
+    let figures = lab("bench sync --blocks 60000 --validators 4 --epoch-blocks 1000 --peers 2");
+    assert_eq!(figures["blocks"], 60_000);
+}
