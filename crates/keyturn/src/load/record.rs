@@ -56,6 +56,22 @@ pub struct Summary {
     pub started_ms: u64,
 }
 
+impl Row {
+    /// Infinite if no receipt came.
+    pub fn wait_ms(&self) -> f64 {
+        self.done_ms.map_or(f64::INFINITY, |done| done - self.due_ms)
+    }
+}
+
+impl Summary {
+    /// The counts and waits of `rows`.
+    pub fn of(rows: &[Row]) -> Self {
+        let mut tally = Tally::default();
+        rows.iter().for_each(|row| tally.add(row));
+        Self { offered: rows.len() as u64, ..tally.summarize() }
+    }
+}
+
 /// Counts rows as they end.
 #[derive(Debug, Default)]
 pub(super) struct Tally {
@@ -74,7 +90,7 @@ impl Tally {
             Fate::Busy => &mut self.summary.busy,
             Fate::Unanswered => &mut self.summary.unanswered,
         } += 1;
-        let wait = row.done_ms.map_or(f64::INFINITY, |done| done - row.due_ms);
+        let wait = row.wait_ms();
         self.windows.entry((row.due_ms / WINDOW_MS) as u64).or_default().push(wait);
         self.recent.push(wait);
     }

@@ -6,12 +6,18 @@ mod rejoin;
 mod sync;
 
 use std::path::Path;
+mod migration;
 
 use keyturn::failure::Result;
 use keyturn::output::Report;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
+    /// Runs load through both migrations on this machine, while waves of operators restart.
+    Migration(migration::Args),
+    /// The steps of the same run on separate machines.
+    #[command(subcommand)]
+    Apart(migration::apart::Command),
     /// Times each step of the ledger on Zipf traffic, with no network and no disk.
     Ledger(ledger::Args),
     /// Times a killed or wiped validator from its start to its first vote, under load.
@@ -23,6 +29,8 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> Result<Report> {
         match self {
+            Self::Migration(args) => args.run(),
+            Self::Apart(command) => command.run(),
             Self::Ledger(args) => args.run(),
             Self::Rejoin(args) => args.run(),
             Self::Sync(args) => args.run(),

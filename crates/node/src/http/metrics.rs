@@ -91,6 +91,7 @@ impl Metrics {
         scrape.node(app);
         scrape.mesh(&app.handle.counters);
         scrape.api(app);
+        scrape.process();
         if let Ok(governance) = app.reader.ledger(|ledger| ledger.state.governance().clone()) {
             scrape.committee(app, &governance);
             scrape.proposal(app, &governance.view());
@@ -212,6 +213,23 @@ impl Scrape {
         self.counter("log_syncs", "Syncs of the signing record", &mesh.log_syncs);
         let seconds = ConstCounter::new(mesh.log_sync_micros.load(Relaxed) as f64 / 1e6);
         self.0.register("log_sync_seconds", "The time that those syncs took", seconds);
+    }
+
+    fn process(&mut self) {
+        let cpu = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+        let seconds = ConstCounter::new(cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9);
+        self.0.register("cpu_seconds", "Processor time used by all threads", seconds);
+        // Only Linux has this file.
+        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+        for (field, name, help) in [
+            ("VmRSS:", "resident_bytes", "Memory in use"),
+            ("VmHWM:", "peak_resident_bytes", "The most memory in use since the start"),
+        ] {
+            let line = status.lines().find_map(|line| line.strip_prefix(field)?.strip_suffix("kB"));
+            if let Some(kibibytes) = line.and_then(|line| line.trim().parse::<u64>().ok()) {
+                self.gauge(name, help, kibibytes * 1024);
+            }
+        }
     }
 
     fn api(&mut self, app: &App) {

@@ -1,0 +1,132 @@
+//! The steps of a migration run on separate machines, which something else starts and stops.
+
+use std::fs::File;
+use std::io::BufReader;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::Context;
+use keyturn::commands::block_on;
+use keyturn::failure::Result;
+use keyturn::files;
+use keyturn::load::{Row, Summary};
+use keyturn::localnet::Localnet;
+use keyturn::output::Report;
+use keyturn::timeout::seconds;
+
+use super::cast::Cast;
+use super::operators::Timetable;
+use super::verdict::Verdict;
+use super::waves::Wave;
+use super::{meter, plot, report};
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Writes operators, weights, regions and waves, for `localnet init --weights`.
+    Cast {
+        #[arg(long, value_name = "N", default_value_t = 150)]
+        validators: usize,
+        #[arg(long, value_name = "K")]
+        seed: u64,
+        #[arg(long, value_name = "FILE")]
+        weights: PathBuf,
+    },
+    /// Measures what a running network's validators spend, and takes the operators' steps.
+    Operate {
+        /// A copy of the network's directory
+        #[arg(long, value_name = "D")]
+        dir: PathBuf,
+        /// For how long to measure
+        #[arg(long, value_parser = seconds)]
+        seconds: Duration,
+        /// Activate hybrid and lattice about this many seconds from now
+        #[arg(long, num_args = 2, value_names = ["HYBRID", "LATTICE"], value_parser = seconds)]
+        migrate_at: Option<Vec<Duration>>,
+        /// Validators that take no step
+        #[arg(long, value_name = "INDEX", value_delimiter = ',')]
+        absent: Vec<usize>,
+    },
+    /// Merges the records of several `load` runs, holds them against the chain, and audits it.
+    Judge {
+        #[arg(long, value_name = "FILE")]
+        genesis: PathBuf,
+        #[arg(long, value_name = "URL")]
+        node: String,
+        /// What one `load --json` printed, and its `--history`
+        #[arg(long, num_args = 2, value_names = ["SUMMARY", "HISTORY"], required = true)]
+        load: Vec<PathBuf>,
+        /// Draw the wait over the run into this SVG file
+        #[arg(long, value_name = "FILE")]
+        plot: Option<PathBuf>,
+        /// A JSON list of the waves to mark on it, as `bench migration` prints them
+        #[arg(long, value_name = "FILE", requires = "plot")]
+        waves: Option<PathBuf>,
+    },
+}
+
+impl Command {
+    pub fn run(self) -> Result<Report> {
+        match self {
+            Self::Cast { validators, seed, weights } => {
+                let cast = Cast::draw(validators, seed)?;
+                cast.write(&weights)?;
+                report(&serde_json::json!({ "wave_shares": cast.shares() }))
+            }
+            Self::Operate { dir, seconds, migrate_at, absent } => {
+                let localnet = Localnet::open(&dir)?;
+                let migrate = async {
+                    let Some(times) = migrate_at else { return Ok(()) };
+                    let timetable = Timetable::new(&localnet, [times[0], times[1]]).await?;
+                    tokio::time::timeout(seconds, timetable.migrate(&localnet, &absent)).await?
+                };
+                let measure = async { Ok(meter::measure(&localnet.network.apis(), seconds).await) };
+                report(&block_on(async { tokio::try_join!(measure, migrate) })?.0)
+            }
+            Self::Judge { genesis, node, load, plot, waves } => {
+                let (rows, summary) = merge(&load)?;
+                let verdict =
+                    Verdict::reach(&files::read_genesis(&genesis)?, &node, &rows, summary)?;
+                if let Some(path) = plot {
+                    let waves = waves.map(|file| files::read_json::<Vec<Wave>>(&file, "waves"));
+                    plot::draw(
+                        &path,
+                        &rows,
+                        &verdict.audit.eras,
+                        &waves.transpose()?.unwrap_or_default(),
+                    )?;
+                }
+                Ok(report(&verdict)?.ok_if(verdict.is_ok()))
+            }
+        }
+    }
+}
+
+/// All rows on the clock of the run that began first. `paths` are pairs of summary and history.
+fn merge(paths: &[PathBuf]) -> Result<(Vec<Row>, Summary)> {
+    let read = |pair: &[PathBuf]| files::read_json::<Summary>(&pair[0], "a load's summary");
+    let runs = paths.chunks(2).map(read).collect::<Result<Vec<_>>>()?;
+    let started_ms = runs.iter().map(|run| run.started_ms).min().unwrap_or_default();
+    let mut rows = Vec::new();
+    for (run, pair) in runs.iter().zip(paths.chunks(2)) {
+        let shift = (run.started_ms - started_ms) as f64;
+        for row in history(&pair[1])? {
+            let row = row.with_context(|| format!("cannot read {}", pair[1].display()))?;
+            let done_ms = row.done_ms.map(|done| done + shift);
+            rows.push(Row { due_ms: row.due_ms + shift, done_ms, ..row });
+        }
+    }
+    let summary = Summary {
+        max_commit_gap_ms: runs.iter().filter_map(|run| run.max_commit_gap_ms).reduce(f64::max),
+        max_send_lag_ms: runs.iter().map(|run| run.max_send_lag_ms).fold(0.0, f64::max),
+        resent: runs.iter().map(|run| run.resent).sum(),
+        bad_receipts: runs.iter().map(|run| run.bad_receipts).sum(),
+        started_ms,
+        ..Summary::of(&rows)
+    };
+    Ok((rows, summary))
+}
+
+fn history(path: &Path) -> Result<impl Iterator<Item = serde_json::Result<Row>>> {
+    let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+    Ok(serde_json::Deserializer::from_reader(BufReader::new(file)).into_iter())
+}

@@ -1,0 +1,63 @@
+//! The rolling restart of a migration run on one machine.
+
+use std::time::Duration;
+
+use keyturn::failure::Result;
+use keyturn::localnet::Localnet;
+use keyturn::output::progress;
+use serde::{Deserialize, Serialize};
+use tokio::task::block_in_place;
+use tokio::time::{Instant, sleep_until};
+
+use super::cast::{Cast, WAVES};
+use super::operators::Timetable;
+
+/// A wave stays down for an activation that is due within this time, and for a moment after it.
+const ACTIVATION_AHEAD: Duration = Duration::from_secs(8);
+const ACTIVATION_PAST: Duration = Duration::from_millis(1500);
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Wave {
+    pub kind: String,
+    /// Seconds since the load began.
+    pub down_s: f64,
+    pub started_s: f64,
+    /// When the last of its validators voted again.
+    pub voting_s: f64,
+}
+
+/// Takes waves down in turn from a sixth of `length` to five sixths, each for a fifteenth of it.
+pub async fn roll(
+    localnet: &Localnet,
+    cast: &Cast,
+    timetable: &Timetable,
+    (start, length): (Instant, Duration),
+) -> Result<Vec<Wave>> {
+    sleep_until(start + length / 6).await;
+    let (mut waves, now) = (Vec::new(), || start.elapsed().as_secs_f64());
+    while start.elapsed() < length * 5 / 6 {
+        let (members, down_s) = (cast.wave(waves.len() % WAVES), now());
+        let mut until = Instant::now() + length / 15;
+        // Shifting by one each time round gives each wave every kind of failure.
+        let kind = block_in_place(|| match (waves.len() + waves.len() / WAVES) % 3 {
+            0 => localnet.stop(&members).map(|_| "clean stop"),
+            1 => localnet.kill(&members).map(|_| "kill"),
+            // Frozen processes keep their connections open and say nothing.
+            _ => localnet.pause(&members).map(|_| "silent power loss"),
+        })?;
+        progress(format_args!("{down_s:4.0} s  {} validators go down by {kind}", members.len()));
+        for (_, height) in timetable.activations {
+            let due = timetable.time_of(height);
+            if due < until + ACTIVATION_AHEAD {
+                until = until.max(due + ACTIVATION_PAST);
+            }
+        }
+        sleep_until(until).await;
+        block_in_place(|| localnet.kill(&members))?;
+        let started_s = now();
+        block_in_place(|| localnet.start(&members))?;
+        localnet.wait_until_voting(&members).await?;
+        waves.push(Wave { kind: kind.to_owned(), down_s, started_s, voting_s: now() });
+    }
+    Ok(waves)
+}
