@@ -1,15 +1,66 @@
 //! `keyturn-lab sim`.
 
 use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Instant;
 
 use keyturn::failure::Result;
-use keyturn::output::Report;
+use keyturn::output::{Report, progress};
+use rayon::prelude::*;
+use serde::Serialize;
+
+use super::{Finding, Promise, Schemes, Seed, Simulation, Trace};
+
+/// The most violations that a report lists.
+const MAX_LISTED: usize = 20;
+const PROGRESS_EVERY: u64 = 1000;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    /// The seeds to run, as A..B with B excluded.
+    /// The seeds to run, as A..B with B excluded
     #[arg(long, value_parser = parse_seeds)]
     seeds: Range<u64>,
+    /// What to tell on standard error. Seeds then run one at a time
+    #[arg(long, value_enum, default_value = "nothing")]
+    trace: Trace,
+    /// How many seeds run at once [default: the number of cores]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1024))]
+    threads: Option<u16>,
+}
+
+/// What one seed came to. The same seed always comes to the same.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Run {
+    pub finding: Option<Finding>,
+    pub blocks: u64,
+    pub handovers: u64,
+    pub acknowledged: u64,
+    pub simulated_seconds: u64,
+    pub has_real_schemes: bool,
+    /// Depends on the time and order of every event, and on the chain.
+    pub fingerprint: u64,
+}
+
+#[derive(Debug, Default, Serialize)]
+pub struct Summary {
+    pub runs: u64,
+    pub violations: u64,
+    /// Runs that ended early, since their faults came to a third of the weight.
+    pub beyond_fault_bound: u64,
+    pub with_real_schemes: u64,
+    pub blocks: u64,
+    pub handovers: u64,
+    pub acknowledged: u64,
+    pub simulated_seconds: u64,
+    pub fingerprint: String,
+    pub failures: Vec<Failure>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Failure {
+    pub seed: u64,
+    pub violation: String,
+    pub replay: String,
 }
 
 fn parse_seeds(text: &str) -> Result<Range<u64>> {
@@ -21,6 +72,92 @@ fn parse_seeds(text: &str) -> Result<Range<u64>> {
 
 impl Args {
     pub fn run(self) -> Result<Report> {
-        anyhow::bail!("seeds {:?} need the protocol, which is not linked yet", self.seeds)
+        let threads = if self.trace == Trace::Nothing { self.threads.unwrap_or(0) } else { 1 };
+        let started = Instant::now();
+        let summary = Summary::of(self.seeds, self.trace, threads.into())?;
+        let text = format!("{summary}It took {:.1} s.", started.elapsed().as_secs_f64());
+        Ok(Report::new(&summary, text).ok_if(summary.violations == 0))
+    }
+}
+
+impl Run {
+    pub fn of(seed: Seed, trace: Trace) -> Self {
+        let mut world = Simulation::draw(seed, trace);
+        let verdict = catch_unwind(AssertUnwindSafe(|| world.play())).unwrap_or_else(|panic| {
+            let words = panic.downcast_ref::<String>().map(String::as_str);
+            let words = words.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default();
+            Err(Finding::Violation(Promise::Soundness, format!("a panic: {words}")))
+        });
+        let tip = world.judge.hashes().last().and_then(|hash| hash.0.first_chunk().copied());
+        Self {
+            finding: verdict.err(),
+            blocks: world.judge.height().0,
+            handovers: world.judge.committee().number.into(),
+            acknowledged: world.clients.acknowledged.len() as u64,
+            simulated_seconds: world.now.as_secs(),
+            has_real_schemes: world.setup.schemes == Schemes::Real,
+            fingerprint: world.fingerprint ^ tip.map_or(0, u64::from_le_bytes),
+        }
+    }
+}
+
+impl Summary {
+    /// Runs `seeds` on this many threads, or with 0 on one for each core.
+    pub fn of(seeds: Range<u64>, trace: Trace, threads: usize) -> Result<Self> {
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build()?;
+        let (mut summary, mut fingerprint) = (Self::default(), 0_u64);
+        for first in seeds.clone().step_by(PROGRESS_EVERY as usize) {
+            let part = first..seeds.end.min(first.saturating_add(PROGRESS_EVERY));
+            let run = |seed| (seed, Run::of(Seed(seed), trace));
+            let mut runs: Vec<_> = pool.install(|| part.clone().par_bridge().map(run).collect());
+            runs.sort_by_key(|(seed, _)| *seed);
+            for (seed, run) in runs {
+                fingerprint = fingerprint.rotate_left(1) ^ run.fingerprint;
+                summary.add(seed, run);
+            }
+            if part.end < seeds.end {
+                progress(format_args!("{} runs, {} violations", summary.runs, summary.violations));
+            }
+        }
+        Ok(Self { fingerprint: format!("{fingerprint:016x}"), ..summary })
+    }
+
+    fn add(&mut self, seed: u64, run: Run) {
+        self.runs += 1;
+        self.with_real_schemes += u64::from(run.has_real_schemes);
+        self.blocks += run.blocks;
+        self.handovers += run.handovers;
+        self.acknowledged += run.acknowledged;
+        self.simulated_seconds += run.simulated_seconds;
+        match run.finding {
+            None => {}
+            Some(Finding::BeyondBound(_)) => self.beyond_fault_bound += 1,
+            Some(violation) => {
+                self.violations += 1;
+                let replay = format!("keyturn-lab sim --seeds {seed}..{} --trace story", seed + 1);
+                let failure = Failure { seed, violation: violation.to_string(), replay };
+                self.failures.extend((self.failures.len() < MAX_LISTED).then_some(failure));
+            }
+        }
+    }
+}
+
+impl std::fmt::Display for Summary {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        for Failure { seed, violation, replay } in &self.failures {
+            writeln!(f, "Seed {seed} breaks {violation}\n    replay: {replay}")?;
+        }
+        let Self { runs, violations, with_real_schemes, beyond_fault_bound, .. } = self;
+        writeln!(f, "{runs} runs, {violations} violations.")?;
+        writeln!(
+            f,
+            "{with_real_schemes} used the real schemes, and {beyond_fault_bound} ended early, beyond the fault bound."
+        )?;
+        let Self { blocks, handovers, acknowledged, simulated_seconds, fingerprint, .. } = self;
+        writeln!(
+            f,
+            "{blocks} blocks, {handovers} handovers and {acknowledged} acknowledgements in {simulated_seconds} simulated seconds."
+        )?;
+        writeln!(f, "Fingerprint {fingerprint}.")
     }
 }

@@ -1,5 +1,31 @@
 //! The deterministic simulator.
+//!
+//! A [`Simulation`] is the shell around real replicas, keepers and ledgers: it stands in for their
+//! threads, disks, clocks and links. A seed draws a whole [`Run`] from it, or a test scripts one.
 
+mod clients;
 mod command;
+mod describe;
+mod dice;
+mod disk;
+mod group;
+mod judge;
+mod liar;
+mod machine;
+mod network;
+mod operators;
+mod scenario;
+mod schemes;
+mod setup;
+mod storm;
+mod world;
 
-pub use command::Args;
+pub use command::{Args, Run, Summary};
+pub use dice::Seed;
+pub use group::Group;
+pub use judge::{Finding, Promise};
+pub use liar::Tactic;
+pub use network::{Effect, Kind, Rule, RuleId};
+pub use schemes::Schemes;
+pub use setup::{Setup, Trace};
+pub use world::Simulation;

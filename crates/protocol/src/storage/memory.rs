@@ -9,7 +9,7 @@ use keyturn_chain::{
     Body, Certificate, EpochCursor, Epochs, Genesis, Handover, Header, Height, StoredHeader, encode,
 };
 use keyturn_crypto::Hash;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::{Append, ChainReader, ChainWriter, EpochStart, Extent, SnapshotDraft};
 
@@ -32,6 +32,8 @@ struct Disk {
     bodies: BTreeMap<Height, Arc<[u8]>>,
     snapshots: BTreeMap<Height, Arc<[Vec<u8>]>>,
     unsynced: Vec<Write>,
+    /// How many more writes succeed, if the disk is about to fail.
+    writes_left: Option<usize>,
 }
 
 /// A write that a crash can undo.
@@ -57,6 +59,7 @@ impl MemoryChain {
             bodies: BTreeMap::new(),
             snapshots: BTreeMap::new(),
             unsynced: Vec::new(),
+            writes_left: None,
         })))
     }
 
@@ -75,6 +78,7 @@ impl MemoryChain {
     /// Drops the writes that are not synced, but for the first `survivors`.
     pub fn crash(&self, survivors: usize) {
         let disk = &mut *self.0.lock();
+        disk.writes_left = None;
         for write in std::mem::take(&mut disk.unsynced).into_iter().skip(survivors) {
             match write {
                 Write::HeadersAfter(height) => {
@@ -87,6 +91,34 @@ impl MemoryChain {
                 Write::Certificate(height) => drop(disk.certificates.remove(&height)),
             }
         }
+    }
+
+    /// Lets this many more writes and syncs succeed, and fails all after them until a crash.
+    pub fn fail_after(&self, writes: usize) {
+        self.0.lock().writes_left = Some(writes);
+    }
+
+    pub fn is_failing(&self) -> bool {
+        self.0.lock().writes_left == Some(0)
+    }
+
+    /// Whether the header of `height`, and its body if that is held, would outlast a crash.
+    pub fn is_synced(&self, height: Height) -> bool {
+        let disk = self.0.lock();
+        let is_at_risk = |write: &Write| match *write {
+            Write::HeadersAfter(last) => last < height,
+            Write::Body(of) => of == height,
+            Write::Certificate(_) => false,
+        };
+        height <= disk.tip() && !disk.unsynced.iter().any(is_at_risk)
+    }
+
+    fn writable(&self) -> io::Result<MutexGuard<'_, Disk>> {
+        let mut disk = self.0.lock();
+        if let Some(left) = &mut disk.writes_left {
+            *left = left.checked_sub(1).ok_or(io::ErrorKind::StorageFull)?;
+        }
+        Ok(disk)
     }
 
     /// Applies a node's default retention: blocks' own certificates for the current and the
@@ -203,14 +235,14 @@ impl ChainReader for MemoryChain {
 
 impl ChainWriter for MemoryChain {
     fn append_handover(&mut self, handover: &Handover) -> io::Result<()> {
-        let mut disk = self.0.lock();
+        let mut disk = self.writable()?;
         assert_eq!(handover.committee.number as usize, disk.handovers.len() + 1);
         disk.handovers.push(Arc::new(handover.clone()));
         Ok(())
     }
 
     fn append_headers(&mut self, append: Append<'_>) -> io::Result<()> {
-        let disk = &mut *self.0.lock();
+        let disk = &mut *self.writable()?;
         let (epoch, start) = (disk.epochs.of(append.last.height), append.start);
         disk.unsynced.push(Write::HeadersAfter(disk.tip()));
         let mut cursor = EpochCursor::new(disk.epochs, epoch, start.parent, start.earlier_epochs);
@@ -230,7 +262,7 @@ impl ChainWriter for MemoryChain {
     }
 
     fn put_body(&mut self, height: Height, body: &Body) -> io::Result<()> {
-        let mut disk = self.0.lock();
+        let mut disk = self.writable()?;
         assert!(height <= disk.tip(), "a body comes after its header");
         if disk.bodies.insert(height, encode(body).into()).is_none() {
             disk.unsynced.push(Write::Body(height));
@@ -239,7 +271,7 @@ impl ChainWriter for MemoryChain {
     }
 
     fn put_certificate(&mut self, certificate: &Certificate) -> io::Result<()> {
-        let (mut disk, height) = (self.0.lock(), certificate.statement.height);
+        let (mut disk, height) = (self.writable()?, certificate.statement.height);
         assert!(height <= disk.tip(), "a certificate comes after its header");
         if disk.certificates.insert(height, Arc::new(certificate.clone())).is_none() {
             disk.unsynced.push(Write::Certificate(height));
@@ -248,7 +280,7 @@ impl ChainWriter for MemoryChain {
     }
 
     fn sync(&mut self) -> io::Result<()> {
-        self.0.lock().unsynced.clear();
+        self.writable()?.unsynced.clear();
         Ok(())
     }
 

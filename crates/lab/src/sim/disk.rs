@@ -1,0 +1,96 @@
+//! A simulated machine's disk.
+
+use std::io;
+
+use keyturn_chain::{Ballot, Genesis, Height, Statement, Vote};
+use keyturn_protocol::storage::MemoryChain;
+use keyturn_protocol::{Log, Record, Recovered};
+
+pub struct Disk {
+    pub log: MemoryLog,
+    pub chain: MemoryChain,
+}
+
+/// A signing record. All that it holds is durable.
+#[derive(Debug, Clone, Default)]
+pub struct MemoryLog {
+    pub held: Recovered,
+    pub discarded_below: Height,
+    /// The next append fails, once it has written at most this many records.
+    pub tear_after: Option<usize>,
+    /// The signatures that were written since the judge last looked.
+    pub fresh: Vec<Vote>,
+}
+
+impl Disk {
+    /// A disk with nothing on it, so a start finds its signing record lost.
+    pub fn empty(genesis: &Genesis) -> Self {
+        Self { log: MemoryLog::lost(), chain: MemoryChain::new(genesis) }
+    }
+
+    pub fn backup(&self) -> Self {
+        let log = MemoryLog { held: self.log.held.clone(), ..MemoryLog::default() };
+        Self { log, chain: self.chain.backup() }
+    }
+}
+
+impl MemoryLog {
+    pub fn lost() -> Self {
+        Self { held: Recovered { records: Vec::new(), lost: true }, ..MemoryLog::default() }
+    }
+
+    /// Newest first.
+    pub fn signed(&self) -> impl Iterator<Item = &Vote> {
+        self.held.records.iter().rev().filter_map(|record| match record {
+            Record::Signed(vote) => Some(vote),
+            _ => None,
+        })
+    }
+
+    pub fn holds(&self, statement: &Statement) -> bool {
+        self.signed().any(|vote| vote.statement == *statement)
+    }
+
+    /// Whether it holds the prepare certificate behind a commit, or all the data behind a prepare.
+    pub fn backs(&self, statement: &Statement) -> bool {
+        let records = || self.held.records.iter().rev();
+        let holds_batch = |hash| {
+            records().any(|record| matches!(record, Record::Batch(_, held) if held.hash() == hash))
+        };
+        records().any(|record| match (statement.ballot, record) {
+            (Ballot::Skip | Ballot::Propose { .. }, _) => true,
+            (Ballot::Commit(block), Record::Certificate(held)) => {
+                held.statement == Statement { ballot: Ballot::Prepare(block), ..*statement }
+            }
+            (Ballot::Prepare(block), Record::Block(held)) => {
+                held.header.hash() == block && held.batches.iter().all(|it| holds_batch(it.hash))
+            }
+            _ => false,
+        })
+    }
+}
+
+impl Log for MemoryLog {
+    fn append_and_sync(&mut self, records: &[Record]) -> io::Result<()> {
+        let torn = self.tear_after.take();
+        for record in records.iter().take(torn.unwrap_or(records.len())) {
+            if let Record::Signed(vote) = record {
+                self.fresh.push(vote.clone());
+            }
+            self.held.records.push(record.clone());
+        }
+        torn.map_or(Ok(()), |_| Err(io::ErrorKind::StorageFull.into()))
+    }
+
+    fn set_lost(&mut self, lost: bool) -> io::Result<()> {
+        self.held.lost = lost;
+        Ok(())
+    }
+
+    /// It discards at once, which is the least that a real record keeps.
+    fn discard_below(&mut self, height: Height) -> io::Result<()> {
+        self.discarded_below = self.discarded_below.max(height);
+        self.held.records.retain(|record| record.height() >= height);
+        Ok(())
+    }
+}

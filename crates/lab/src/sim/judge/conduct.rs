@@ -1,0 +1,155 @@
+//! The rules of voting, held against every statement that anyone has signed.
+//!
+//! A fork takes several slips at one height. These checks catch the first.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use keyturn_chain::{Ballot, Height, Round, Statement, ValidatorId, Vote};
+use keyturn_crypto::Hash;
+use keyturn_protocol::{Consensus, Message};
+
+use super::{Finding, Judge, Verdict, is_quorum, is_under_a_third, require};
+use crate::sim::describe::describe_statement;
+use crate::sim::disk::MemoryLog;
+
+#[derive(Default)]
+pub struct Conduct {
+    signed: BTreeMap<Height, Vec<Vote>>,
+    liars: BTreeSet<ValidatorId>,
+    /// The highest height at which a validator signed something that its disk has since lost.
+    forgotten: BTreeMap<ValidatorId, Height>,
+    /// Those that signed anew at a height where they had forgotten statements.
+    forgetful: BTreeMap<Height, BTreeSet<ValidatorId>>,
+}
+
+fn contradicts(a: &Statement, b: &Statement) -> bool {
+    a.round == b.round
+        && match (a.ballot, b.ballot) {
+            (Ballot::Commit(_), Ballot::Skip) | (Ballot::Skip, Ballot::Commit(_)) => true,
+            (a, b) => std::mem::discriminant(&a) == std::mem::discriminant(&b) && a != b,
+        }
+}
+
+impl Judge {
+    /// Every validly signed statement of `height`.
+    pub fn votes_at(&self, height: Height) -> &[Vote] {
+        self.conduct.signed.get(&height).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn count_as_liar(&mut self, validator: ValidatorId) {
+        self.conduct.liars.insert(validator);
+    }
+
+    /// Whether `validator` has forgotten statements that the chain has not yet passed.
+    pub fn has_forgotten(&self, validator: ValidatorId) -> bool {
+        self.conduct.forgotten.get(&validator).is_some_and(|&height| height >= self.height())
+    }
+
+    pub fn disk_replaced(&mut self, validator: ValidatorId, log: &MemoryLog) {
+        let mut newest_first = self.conduct.signed.values().rev().flatten();
+        let lost =
+            newest_first.find(|vote| vote.signer == validator && !log.holds(&vote.statement));
+        if let Some(vote) = lost {
+            self.conduct.forgotten.insert(validator, vote.statement.height);
+        }
+    }
+
+    pub fn signed_by_liar(&mut self, vote: &Vote) {
+        if !self.is_signed(vote) {
+            self.conduct.signed.entry(vote.statement.height).or_default().push(vote.clone());
+        }
+    }
+
+    fn is_signed(&self, vote: &Vote) -> bool {
+        let mut votes = self.votes_at(vote.statement.height).iter();
+        votes.any(|known| known.signer == vote.signer && known.statement == vote.statement)
+    }
+
+    /// An honest node has written `vote` to its record.
+    pub fn signed(&mut self, vote: &Vote, resumed_in_stall: bool) -> Verdict {
+        let Vote { signer, statement, .. } = vote;
+        let height = statement.height;
+        if self.is_signed(vote) {
+            return Ok(());
+        }
+        let words = || format!("validator {signer} signs {}", describe_statement(statement));
+        require!(height <= self.height().next(), Voting, "{} before its parent commits", words())?;
+        if self.conduct.forgotten.get(signer).is_some_and(|&forgotten| height <= forgotten) {
+            require!(
+                resumed_in_stall,
+                Restarts,
+                "{} with no stall, though it has forgotten statements of that height or later",
+                words()
+            )?;
+            self.count_as_forgetful(*signer, height)?;
+        } else {
+            let mut own = self.votes_at(height).iter().filter(|known| known.signer == *signer);
+            let clash = own.find(|known| contradicts(&known.statement, statement));
+            let clash = clash.map(|known| describe_statement(&known.statement));
+            require!(clash.is_none(), Voting, "{} after {}", words(), clash.unwrap_or_default())?;
+        }
+        require!(self.is_justified(statement), Voting, "{} with no justification", words())?;
+        self.conduct.signed.entry(height).or_default().push(vote.clone());
+        Ok(())
+    }
+
+    fn count_as_forgetful(&mut self, validator: ValidatorId, height: Height) -> Verdict {
+        let committee = self.committee_at(height).clone();
+        let forgetful = self.conduct.forgetful.entry(height).or_default();
+        forgetful.insert(validator);
+        let is_faulty = |id| forgetful.contains(&id) || self.conduct.liars.contains(&id);
+        let faulty = committee.members.iter().filter(|member| is_faulty(member.id));
+        let weight = faulty.map(|member| member.weight.0).sum();
+        if is_under_a_third(weight, &committee) {
+            Ok(())
+        } else {
+            Err(Finding::BeyondBound(height))
+        }
+    }
+
+    /// Whether the certificates that `statement` must rest on can exist.
+    fn is_justified(&self, &Statement { height, round, ballot }: &Statement) -> bool {
+        match ballot {
+            Ballot::Skip => true,
+            Ballot::Commit(block) => self.has_quorum(height, round, Ballot::Prepare(block)),
+            Ballot::Prepare(block) | Ballot::Propose { block, .. } => {
+                self.may_be_proposed(height, round, block)
+            }
+        }
+    }
+
+    /// Going back from `round`, every round was skipped until one that prepared `block`, if any.
+    fn may_be_proposed(&self, height: Height, round: Round, block: Hash) -> bool {
+        let is_prepared = |round| self.has_quorum(height, round, Ballot::Prepare(block));
+        let mut earlier = (0..round.0).rev().map(Round);
+        let stop =
+            earlier.find(|&at| is_prepared(at) || !self.has_quorum(height, at, Ballot::Skip));
+        stop.is_none_or(is_prepared)
+    }
+
+    fn has_quorum(&self, height: Height, round: Round, ballot: Ballot) -> bool {
+        let (committee, statement) =
+            (self.committee_at(height), Statement { height, round, ballot });
+        let votes = self.votes_at(height).iter().filter(|vote| vote.statement == statement);
+        let weight = votes.filter_map(|vote| Some(committee.member(vote.signer)?.weight.0)).sum();
+        is_quorum(weight, committee)
+    }
+
+    /// An honest node sends `message`: its own vote must be on its disk, with what it rests on.
+    pub fn sent(&self, validator: ValidatorId, log: &MemoryLog, message: &Message) -> Verdict {
+        let vote = match message {
+            Message::Consensus(Consensus::Vote(vote)) => vote,
+            Message::Consensus(Consensus::Proposal(proposal)) => &proposal.vote,
+            _ => return Ok(()),
+        };
+        let statement = &vote.statement;
+        if vote.signer != validator || statement.height < log.discarded_below {
+            return Ok(());
+        }
+        let words = || format!("validator {validator} sends {}", describe_statement(statement));
+        require!(log.holds(statement), Voting, "{} before it is on disk", words())?;
+        let has_forgotten = self.conduct.forgotten.get(&validator) >= Some(&statement.height);
+        let is_backed = has_forgotten || log.backs(statement);
+        require!(is_backed, Voting, "{} before what it rests on is on disk", words())
+    }
+}

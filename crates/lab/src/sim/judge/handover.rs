@@ -1,0 +1,163 @@
+//! The check of P4: a committee changes only as the committed control messages allow, and on time.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use keyturn_chain::control::view::Stage;
+use keyturn_chain::control::{Change, Proposal, ProposalId, Readiness, Request, Ruling};
+use keyturn_chain::{Body, Committee, Header, Height, Member, ValidatorId};
+use keyturn_crypto::{ProtocolVersion, Scheme, Suite};
+use keyturn_ledger::Governance;
+
+use super::{Verdict, is_quorum, require, total_weight};
+
+/// What the control messages in blocks have asked for.
+pub struct Mandates {
+    epoch_blocks: u64,
+    proposals: BTreeMap<ProposalId, (Proposal, BTreeSet<ValidatorId>)>,
+    reports: Vec<(Height, ValidatorId, Readiness)>,
+    /// The rules that the chain has announced as locked in, and their first height.
+    locked: Option<(Height, ProtocolVersion, Suite)>,
+}
+
+impl Mandates {
+    pub fn new(epoch_blocks: u64) -> Self {
+        Self { epoch_blocks, proposals: BTreeMap::new(), reports: Vec::new(), locked: None }
+    }
+
+    /// `old` signs this block and `new` the next one.
+    pub fn enter(
+        &mut self,
+        header: &Header,
+        body: &Body,
+        old: &Committee,
+        new: &Committee,
+        governance: &Governance,
+    ) -> Verdict {
+        let (height, next) = (header.height, header.height.next());
+        let is_named = header.committee == old.hash() && header.next_committee == new.hash();
+        require!(is_named, Activation, "block {height} names another committee")?;
+        self.note_controls(height, body, old)?;
+        if height.0 % self.epoch_blocks == self.epoch_blocks / 2 {
+            let pending = governance.view().pending.filter(|it| it.state == Stage::Locked);
+            let terms = pending.map(|pending| pending.terms);
+            self.locked = terms.map(|terms| (terms.activation_height, terms.version, terms.suite));
+        }
+        let locked = self.locked.take_if(|(activation, ..)| *activation <= next);
+        let due = locked.unwrap_or((next, old.version, old.suite));
+        require!(
+            due == (next, new.version, new.suite),
+            Activation,
+            "height {next} has version {} and {}, and the chain had announced {due:?}",
+            new.version,
+            new.suite
+        )?;
+        if old == new { Ok(()) } else { self.check_change(next, old, new) }
+    }
+
+    fn note_controls(&mut self, height: Height, body: &Body, committee: &Committee) -> Verdict {
+        for (control, ruling) in &body.controls {
+            let (id, suite) = (control.validator, control.suite);
+            require!(suite == committee.suite, Replay, "block {height} takes {suite} from {id}")?;
+            match (&control.request, control.proposal(), ruling) {
+                (_, _, Ruling::Refused(_)) => {}
+                (Request::Propose(proposal), Some(name), _) => {
+                    self.proposals.insert(name, (proposal.clone(), [id].into()));
+                }
+                (Request::Approve(name), ..) => {
+                    self.proposals.entry(*name).and_modify(|(_, approvals)| approvals.extend([id]));
+                }
+                (Request::Ready(report), ..) => self.reports.push((height, id, report.clone())),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn check_change(&mut self, first: Height, old: &Committee, new: &Committee) -> Verdict {
+        let is_aligned = first.0.is_multiple_of(self.epoch_blocks) && new.first_height == first;
+        require!(is_aligned, Activation, "the committee changes at height {first}")?;
+        let keyed = weight_of(new, |member| member.keys.suite() == Some(new.suite));
+        require!(is_quorum(keyed, new), Activation, "only weight {keyed} has keys at {first}")?;
+        require!(
+            follows_ratchet(old.suite, new.suite),
+            Activation,
+            "the suite steps from {} to {}",
+            old.suite,
+            new.suite
+        )?;
+        for (before, member) in old.members.iter().filter_map(|it| Some((it, new.member(it.id)?))) {
+            let mut rotated = member
+                .keys
+                .iter()
+                .filter(|&key| before.keys.get(key.scheme).is_some_and(|working| working != key));
+            let is_shown = rotated.all(|key| {
+                self.reports_for(first).any(|(_, report)| report.keys.contains(&key.fingerprint()))
+            });
+            let is_safe = is_shown || self.mandate(first, old, new).is_some_and(|change| {
+                matches!(change, Change::Keys(replacement) if replacement.validator == member.id)
+            });
+            require!(
+                is_safe,
+                Activation,
+                "validator {} gets a key that it never showed",
+                member.id
+            )?;
+        }
+        let terms = |committee: &Committee| {
+            let weights = committee.members.iter().map(|member| (member.id, member.weight));
+            (committee.version, committee.suite, weights.collect::<Vec<_>>())
+        };
+        if terms(old) != terms(new) {
+            let has_mandate = self.mandate(first, old, new).is_some();
+            require!(
+                has_mandate,
+                Activation,
+                "height {first} activates without approval and readiness"
+            )?;
+            self.proposals.clear();
+        }
+        Ok(())
+    }
+
+    /// The reports for `activation` in the epoch's worth of blocks that end at its cut-off.
+    fn reports_for(&self, activation: Height) -> impl Iterator<Item = (ValidatorId, &Readiness)> {
+        let cut_off = activation.0 + self.epoch_blocks / 2 - self.epoch_blocks;
+        self.reports.iter().filter_map(move |(height, validator, report)| {
+            let is_timely = height.0 <= cut_off && cut_off < height.0 + self.epoch_blocks;
+            (is_timely && report.activation == activation).then_some((*validator, report))
+        })
+    }
+
+    /// The change that enough of `old` approved, and enough of `new` is ready for.
+    fn mandate(&self, first: Height, old: &Committee, new: &Committee) -> Option<&Change> {
+        self.proposals.iter().find_map(|(id, (proposal, approvals))| {
+            let approved = weight_of(old, |member| approvals.contains(&member.id));
+            let ready = weight_of(new, |member| {
+                let mut reports = self.reports_for(first);
+                reports.any(|(by, report)| by == member.id && report.proposal == Some(*id))
+            });
+            let asks_for_it = match proposal.change {
+                Change::Suite(suite) => (old.version, suite) == (new.version, new.suite),
+                Change::Version(version) => (version, old.suite) == (new.version, new.suite),
+                _ => (old.version, old.suite) == (new.version, new.suite),
+            };
+            let holds = asks_for_it
+                && (proposal.activation..=proposal.deadline).contains(&first)
+                && is_quorum(approved, old)
+                && is_quorum(ready, new)
+                && ready * 10_000 >= total_weight(new) * u64::from(proposal.min_ready.0);
+            holds.then_some(&proposal.change)
+        })
+    }
+}
+
+fn weight_of(committee: &Committee, counts: impl Fn(&Member) -> bool) -> u64 {
+    committee.members.iter().filter(|member| counts(member)).map(|member| member.weight.0).sum()
+}
+
+/// Schemes were given their ids in order of strength.
+fn follows_ratchet(old: Suite, new: Suite) -> bool {
+    let set = |suite: Suite| suite.schemes().iter().copied().collect::<BTreeSet<Scheme>>();
+    let (old, new) = (set(old), set(new));
+    old.symmetric_difference(&new).count() <= 1 && new.last() >= old.last()
+}

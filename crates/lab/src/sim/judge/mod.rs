@@ -1,0 +1,251 @@
+//! Holds all that nodes sign, send, commit and store against the promises.
+//!
+//! It counts weights, splits signatures and keeps balances by itself, so that a bug in the product
+//! cannot excuse itself.
+
+mod certificate;
+mod conduct;
+mod handover;
+mod money;
+
+use std::sync::Arc;
+
+use keyturn_chain::{Body, Certificate, Committee, Header, Height, Schedule};
+use keyturn_crypto::Hash;
+use keyturn_ledger::State;
+use keyturn_protocol::storage::{ChainReader, MemoryChain, Proofs};
+use keyturn_protocol::{Event, Tip};
+
+use self::conduct::Conduct;
+use self::handover::Mandates;
+pub use self::money::Books;
+use super::setup::Founding;
+
+/// What ends a run early.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Finding {
+    #[error("{0}: {1}")]
+    Violation(Promise, String),
+    /// Liars, and nodes that resumed in a stall with statements forgotten, weigh a third or more.
+    #[error("the faulty weight at height {0} is a third or more, so nothing more is promised")]
+    BeyondBound(Height),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Promise {
+    #[error("P1")]
+    Agreement,
+    #[error("P2")]
+    Durability,
+    #[error("P3")]
+    Replay,
+    #[error("P4")]
+    Activation,
+    #[error("P5")]
+    Progress,
+    #[error("exactly once")]
+    ExactlyOnce,
+    #[error("money")]
+    Money,
+    #[error("voting rules")]
+    Voting,
+    #[error("restarts")]
+    Restarts,
+    /// No node panics, spins, stops without cause or accuses an honest peer.
+    #[error("soundness")]
+    Soundness,
+}
+
+pub type Verdict = Result<(), Finding>;
+
+/// A violation of the promise, unless the condition holds.
+macro_rules! require {
+    ($holds:expr, $promise:ident, $($words:tt)*) => {
+        if $holds {
+            Ok(())
+        } else {
+            let promise = $crate::sim::Promise::$promise;
+            Err($crate::sim::Finding::Violation(promise, format!($($words)*)))
+        }
+    };
+}
+pub(super) use require;
+
+fn total_weight(committee: &Committee) -> u64 {
+    committee.members.iter().map(|member| member.weight.0).sum()
+}
+
+pub fn is_quorum(weight: u64, committee: &Committee) -> bool {
+    weight > 2 * total_weight(committee) / 3
+}
+
+pub fn is_under_a_third(weight: u64, committee: &Committee) -> bool {
+    weight < total_weight(committee).div_ceil(3)
+}
+
+/// What replicas have reported, summed over all of them.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Counts {
+    pub equivocations: u64,
+    pub timeouts: u64,
+    pub pulled_batches: u64,
+}
+
+pub struct Judge {
+    first_schedule: Schedule,
+    /// The block of height `h` is at `h - 1`.
+    blocks: Vec<(Header, Arc<Body>)>,
+    /// The hash of height `h` is at `h`.
+    hashes: Vec<Hash>,
+    committees: Vec<Arc<Committee>>,
+    /// A ledger that has only ever replayed committed blocks, with all their signatures checked.
+    pub state: State,
+    pub books: Books,
+    pub counts: Counts,
+    mandates: Mandates,
+    conduct: Conduct,
+}
+
+impl Counts {
+    pub fn note(&mut self, event: &Event) {
+        match event {
+            Event::Equivocation(_) => self.equivocations += 1,
+            Event::Skipped { timed_out: true, .. } => self.timeouts += 1,
+            Event::Pulled(batches) => self.pulled_batches += *batches as u64,
+            _ => {}
+        }
+    }
+}
+
+impl Judge {
+    pub fn new(founding: &Founding) -> Self {
+        let Founding { genesis, state, .. } = founding;
+        Self {
+            first_schedule: Schedule::new(genesis).expect("the setup makes a valid genesis"),
+            blocks: Vec::new(),
+            hashes: vec![genesis.hash()],
+            committees: vec![Arc::new(genesis.committee())],
+            state: state.clone(),
+            books: Books::new(founding),
+            counts: Counts::default(),
+            mandates: Mandates::new(genesis.epoch_blocks),
+            conduct: Conduct::default(),
+        }
+    }
+
+    pub fn first_schedule(&self) -> &Schedule {
+        &self.first_schedule
+    }
+
+    /// The highest height that any node has committed.
+    pub fn height(&self) -> Height {
+        Height(self.blocks.len() as u64)
+    }
+
+    /// The hash of each height from genesis on.
+    pub fn hashes(&self) -> &[Hash] {
+        &self.hashes
+    }
+
+    pub fn block(&self, height: Height) -> Option<&(Header, Arc<Body>)> {
+        self.blocks.get(height.0.checked_sub(1)? as usize)
+    }
+
+    /// The committee of the open height.
+    pub fn committee(&self) -> &Arc<Committee> {
+        self.committee_at(self.height().next())
+    }
+
+    pub fn committee_at(&self, height: Height) -> &Arc<Committee> {
+        let begun = self.committees.iter().rfind(|committee| committee.first_height <= height);
+        begun.expect("the first committee begins at genesis")
+    }
+
+    /// A node takes this block as committed.
+    pub fn committed(
+        &mut self,
+        header: &Header,
+        body: &Arc<Body>,
+        certificate: Option<&Certificate>,
+    ) -> Verdict {
+        let (height, hash) = (header.height, header.hash());
+        if let Some(certificate) = certificate {
+            self.check_certificate(certificate, height, hash)?;
+        }
+        if let Some((_, known)) = self.block(height) {
+            self.agrees(height, hash)?;
+            return require!(known == body, Replay, "block {height} has two bodies");
+        }
+        let follows = height == self.height().next() && self.hashes.last() == Some(&header.parent);
+        require!(follows, Agreement, "block {height} does not follow the committed chain")?;
+        require!(certificate.is_some(), Agreement, "block {height} has no certificate")?;
+        self.blocks.push((header.clone(), body.clone()));
+        self.hashes.push(hash);
+        self.books.enter(height, body)?;
+        self.replay(header, body)
+    }
+
+    fn replay(&mut self, header: &Header, body: &Arc<Body>) -> Verdict {
+        let audited = self.state.prepare_audit(body.clone()).verify();
+        let execution = self.state.audit(header, audited).map_err(|mismatch| {
+            let what = format!("a replay refuses block {}: {mismatch}", header.height);
+            Finding::Violation(Promise::Replay, what)
+        })?;
+        self.state.apply(execution);
+        let (old, new) = (self.committee_at(header.height).clone(), self.state.committee().clone());
+        self.mandates.enter(header, body, &old, &new, self.state.governance())?;
+        if old != new {
+            self.committees.push(new);
+        }
+        self.books.agree_with(&self.state)
+    }
+
+    fn agrees(&self, height: Height, hash: Hash) -> Verdict {
+        let known = self.hashes.get(height.0 as usize);
+        require!(known == Some(&hash), Agreement, "height {height} is both {hash} and {known:?}")
+    }
+
+    /// A node opens the height after `tip`.
+    pub fn advanced(&self, tip: &Tip) -> Verdict {
+        self.agrees(tip.height, tip.hash)?;
+        let open = tip.height.next();
+        let (its, right) = (tip.schedule.committee_at(open), self.committee_at(open));
+        require!(its == right, Activation, "a node has committee {} at height {open}", its.number)
+    }
+
+    /// A disk holds this chain. It may end in blocks that its process did not live to announce.
+    pub fn stored(&mut self, chain: &MemoryChain) -> Verdict {
+        for height in (self.height().0 + 1..=chain.extent().headers.0).map(Height) {
+            let held = (chain.header(height), chain.body(height), chain.certificate(height));
+            let (Ok(Some(header)), Ok(Some(body)), Ok(certificate)) = held else { break };
+            self.committed(&header, &Arc::new(body), certificate.as_ref())?;
+        }
+        Ok(())
+    }
+
+    /// Audits a disk from genesis, as a newcomer would: it must prove the one chain, and hold every
+    /// body from `bodies_from` on.
+    pub fn audit(&self, chain: &MemoryChain, bodies_from: Height) -> Verdict {
+        let refused = |error: String| Finding::Violation(Promise::Replay, error);
+        let mut schedule = self.first_schedule.clone();
+        for handover in chain.handovers(1) {
+            let handover = handover.map_err(|error| refused(error.to_string()))?;
+            schedule.hand_over(&handover).map_err(|error| refused(error.to_string()))?;
+        }
+        let tip = chain.extent().headers.min(self.height());
+        for epoch in 0..=schedule.epochs().of(tip) {
+            let run = chain.header_run(epoch).ok().flatten();
+            let run = run.ok_or_else(|| refused(format!("a disk lacks epoch {epoch}")))?;
+            let checked = run.verify(&schedule).map_err(|error| refused(error.to_string()))?;
+            self.agrees(checked.last().height, checked.last().hash())?;
+            self.check_certificate(&run.certificate, checked.last().height, checked.last().hash())?;
+        }
+        (1..=tip.0).map(Height).try_for_each(|height| {
+            let (held, right) = (chain.body(height).ok().flatten(), self.block(height));
+            let is_right = held.map_or(height < bodies_from, |held| {
+                right.is_some_and(|(_, right)| held == **right)
+            });
+            require!(is_right, Durability, "a disk lacks the body of block {height}")
+        })
+    }
+}

@@ -1,0 +1,347 @@
+//! Byzantine validators. Each runs a real node, and an adversary that sees every vote edits what
+//! that node sends.
+
+use std::sync::Arc;
+
+use keyturn_chain::{
+    Action, Amount, Ballot, Certificate, Height, Order, Reference, Round, Statement, Transfer,
+    Vote, decode, encode,
+};
+use keyturn_crypto::{Hash, Signatures, Signer};
+use keyturn_ledger::{Batch, Bundle};
+use keyturn_protocol::{Answer, BatchRef, Block, Consensus, Message, Proposal};
+
+use super::world::trace;
+use super::{Group, Simulation};
+
+/// How many old messages a liar keeps for replay.
+const MEMORY: usize = 64;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Tactic {
+    /// Sends nothing at all, for heights on end.
+    Silence,
+    /// Sends votes and proposals to one side only.
+    WithholdVotes,
+    /// Sends batches to one side only.
+    WithholdBatches,
+    /// Talks only to the other side. A twin does this, while the first process withholds.
+    OtherSide,
+    /// As a leader, gives each side its own block, justified or not, and valid or not.
+    Equivocate,
+    /// Prepares and commits every block for one side, and skips its round for the other.
+    DoubleVote,
+    /// Signs with half of the suite, with a scheme too many, or with one half spoiled.
+    WrongSuite,
+    /// Builds certificates from all votes, whether or not they suffice, and shows them to one node.
+    Certify,
+    Replay,
+    /// Claims old heights, lost records, and old statements of the asker.
+    LieInRecovery,
+    /// Claims a huge height, and spoils what it serves.
+    LieInSync,
+    /// Fills its batches with forged and repeated transfers.
+    ForgeTransfers,
+}
+
+#[derive(Default)]
+pub struct Liar {
+    pub tactics: Vec<Tactic>,
+    memory: Vec<Message>,
+}
+
+impl Tactic {
+    /// Those that any liar may draw.
+    pub const ALL: [Self; 11] = [
+        Self::Silence,
+        Self::WithholdVotes,
+        Self::WithholdBatches,
+        Self::Equivocate,
+        Self::DoubleVote,
+        Self::WrongSuite,
+        Self::Certify,
+        Self::Replay,
+        Self::LieInRecovery,
+        Self::LieInSync,
+        Self::ForgeTransfers,
+    ];
+}
+
+impl Simulation {
+    /// Makes `machine` Byzantine for the rest of the run, or changes its tactics.
+    pub fn corrupt(&mut self, machine: usize, tactics: impl Into<Vec<Tactic>>) {
+        let tactics = tactics.into();
+        trace!(self, Story, "m{machine} is Byzantine: {tactics:?}");
+        self.machines[machine].liar.get_or_insert_default().tactics = tactics;
+        self.judge.count_as_liar(self.machines[machine].validator);
+    }
+
+    /// Adds a second machine with the same keys and a copy of the disk. Both count as Byzantine.
+    pub fn add_twin(&mut self, machine: usize) -> usize {
+        let first = &self.machines[machine];
+        let (disk, tactics) =
+            (first.disk.backup(), first.liar.as_ref().map(|it| it.tactics.clone()));
+        let twin = self.add_machine(first.validator, first.keyring.clone());
+        self.machines[twin].disk = disk;
+        self.corrupt(machine, tactics.unwrap_or_default());
+        self.corrupt(twin, []);
+        twin
+    }
+
+    /// Has the Byzantine `machine` sign anything, if it holds the keys of that height.
+    pub fn sign_as(&mut self, machine: usize, statement: Statement) -> Option<Vote> {
+        assert!(!self.machines[machine].is_honest(), "only a liar signs on demand");
+        let signer = self.machines[machine].signer_in(self.judge.committee_at(statement.height))?;
+        let vote = self.vote_by(machine, statement, &signer);
+        self.judge.signed_by_liar(&vote);
+        Some(vote)
+    }
+
+    fn vote_by(&self, machine: usize, statement: Statement, signer: &Signer) -> Vote {
+        let committee = self.judge.committee_at(statement.height).hash();
+        let validator = self.machines[machine].validator;
+        Vote::sign(&self.judge.hashes()[0], committee, statement, validator, signer)
+    }
+
+    fn uses(&self, machine: usize, tactic: Tactic) -> bool {
+        self.machines[machine].liar.as_ref().is_some_and(|liar| liar.tactics.contains(&tactic))
+    }
+
+    fn tries(&mut self, machine: usize, tactic: Tactic, chance: u64) -> bool {
+        self.uses(machine, tactic) && self.dice.percent(chance)
+    }
+
+    /// The side that all liars favour at the open height.
+    fn side(&self) -> Group {
+        let Hash(bits) = self.judge.hashes()[self.judge.height().0 as usize];
+        self.everyone().filter(|&machine| bits[machine] % 2 == 0).collect()
+    }
+
+    pub(super) fn send_as_liar(&mut self, from: usize, mut to: Group, message: Message) {
+        if self.uses(from, Tactic::Silence) && self.judge.height().0 % 16 >= 6 {
+            return;
+        }
+        let withholds = match &message {
+            Message::Consensus(Consensus::Batch(_)) => Tactic::WithholdBatches,
+            Message::Consensus(Consensus::Vote(_) | Consensus::Proposal(_)) => {
+                Tactic::WithholdVotes
+            }
+            _ => Tactic::Silence,
+        };
+        if self.uses(from, Tactic::OtherSide) {
+            to = to - self.side();
+        } else if self.uses(from, withholds) {
+            to = to & self.side();
+        }
+        if let Message::Consensus(Consensus::Proposal(proposal)) = &message
+            && self.tries(from, Tactic::Equivocate, 80)
+        {
+            to = to & self.side();
+            self.equivocate(from, proposal);
+        }
+        if self.tries(from, Tactic::Replay, 20) {
+            let memory = self.machines[from].liar.iter().flat_map(|liar| &liar.memory);
+            if let Some(old) = self.dice.choose(memory).cloned() {
+                self.transmit(from, to, &old);
+            }
+        }
+        let message = self.falsify(from, &message).unwrap_or(message);
+        self.remember(from, &message);
+        self.transmit(from, to, &message);
+    }
+
+    pub(super) fn hear_as_liar(&mut self, machine: usize, message: &Message) {
+        let Message::Consensus(consensus) = message else { return };
+        match consensus {
+            Consensus::Proposal(Proposal { vote, block, .. }) => {
+                if self.tries(machine, Tactic::DoubleVote, 70) {
+                    let (statement, side) =
+                        (vote.statement, self.dice.some_of(self.everyone(), 40));
+                    self.back(machine, statement, block.header.hash(), side);
+                    self.vote_to(machine, Statement { ballot: Ballot::Skip, ..statement }, !side);
+                }
+            }
+            Consensus::Vote(vote) if self.tries(machine, Tactic::Certify, 10) => {
+                self.certify(machine, vote.statement);
+            }
+            _ => {}
+        }
+        self.remember(machine, message);
+    }
+
+    fn remember(&mut self, machine: usize, message: &Message) {
+        if self.tries(machine, Tactic::Replay, 10)
+            && let Some(Liar { memory, .. }) = &mut self.machines[machine].liar
+        {
+            if memory.len() == MEMORY {
+                memory.swap_remove(self.dice.index(MEMORY));
+            }
+            memory.push(message.clone());
+        }
+    }
+
+    fn vote_to(&mut self, machine: usize, statement: Statement, to: Group) {
+        if statement.height <= self.judge.height().next()
+            && let Some(vote) = self.sign_as(machine, statement)
+        {
+            self.transmit(
+                machine,
+                to & self.everyone(),
+                &Message::Consensus(Consensus::Vote(vote)),
+            );
+        }
+    }
+
+    fn back(&mut self, machine: usize, round_of: Statement, block: Hash, side: Group) {
+        for ballot in [Ballot::Prepare(block), Ballot::Commit(block)] {
+            self.vote_to(machine, Statement { ballot, ..round_of }, side);
+        }
+    }
+
+    /// Proposes a rival block to the other side, and has all liars back each side's block.
+    fn equivocate(&mut self, leader: usize, Proposal { vote, block, late_us }: &Proposal) {
+        let statement = vote.statement;
+        if statement.height != self.judge.height().next() {
+            return;
+        }
+        let rival = Arc::new(self.rival_of(block, statement.round));
+        let (hash, side) = (rival.header.hash(), self.side());
+        let prepared = self.dice.percent(20).then(|| Round(statement.round.0.saturating_sub(1)));
+        let ballot = Ballot::Propose { block: hash, prepared };
+        let Some(vote) = self.sign_as(leader, Statement { ballot, ..statement }) else { return };
+        let proposal = Proposal { vote, block: rival, late_us: *late_us };
+        self.transmit(
+            leader,
+            self.everyone() - side,
+            &Message::Consensus(Consensus::Proposal(proposal)),
+        );
+        for liar in self.machines_that(|machine| !machine.is_honest()) {
+            self.back(liar, statement, block.header.hash(), side);
+            self.back(liar, statement, hash, !side);
+        }
+    }
+
+    /// An empty block in place of `block`, and now and then an invalid one.
+    fn rival_of(&mut self, block: &Block, round: Round) -> Block {
+        let clock_ms = self.dice.number(0..=2 * self.genesis.time_ms);
+        let execution = self.judge.state.execute(round, clock_ms, BatchRef::hash_all(&[]), &[]);
+        let mut header = keyturn_chain::Header {
+            round,
+            time_ms: execution.time_ms(),
+            next_committee: execution.next_committee().hash(),
+            contents: execution.contents.hash(),
+            state: execution.state_root(),
+            ..block.header.clone()
+        };
+        match self.dice.index(12) {
+            0 => header.state = block.header.parent,
+            1 => header.next_committee = self.judge.committee_at(Height::GENESIS).hash(),
+            2 => header.round = round.next(),
+            _ => {}
+        }
+        Block { header, contents: execution.contents, batches: Vec::new() }
+    }
+
+    /// Adds the liars' votes to all honest ones on `statement`, and shows one node the result.
+    fn certify(&mut self, machine: usize, statement: Statement) {
+        if statement.height != self.judge.height().next() {
+            return;
+        }
+        for liar in self.machines_that(|machine| !machine.is_honest()) {
+            self.sign_as(liar, statement);
+        }
+        let votes = self.judge.votes_at(statement.height).iter();
+        let votes = votes.filter(|vote| vote.statement == statement);
+        let mut signers: Vec<_> =
+            votes.map(|vote| (vote.signer, vote.signatures.clone())).collect();
+        if self.dice.percent(30) {
+            signers.extend_from_within(..);
+        }
+        signers.sort_by_key(|(signer, _)| *signer);
+        let certificate = Consensus::Certificate(Arc::new(Certificate { statement, signers }));
+        let to = self.dice.index(self.machines.len());
+        self.transmit(machine, to, &Message::Consensus(certificate));
+    }
+
+    /// What a liar sends in place of `message`, if anything.
+    fn falsify(&mut self, from: usize, message: &Message) -> Option<Message> {
+        let lie = match message {
+            Message::Response(_) if self.tries(from, Tactic::LieInSync, 60) => {
+                let mut bytes = encode(message);
+                let at = self.dice.index(bytes.len());
+                bytes[at] ^= 1 << self.dice.index(8);
+                return decode(&bytes).ok();
+            }
+            Message::Request(_) | Message::Response(_) => return None,
+            Message::Consensus(consensus) => match consensus {
+                Consensus::Vote(vote) if self.tries(from, Tactic::WrongSuite, 40) => {
+                    Consensus::Vote(self.under_wrong_suite(from, vote)?)
+                }
+                Consensus::Answer(answer) if self.tries(from, Tactic::LieInRecovery, 80) => {
+                    Consensus::Answer(Box::new(self.false_answer(from, answer)?))
+                }
+                Consensus::Presence { height, .. } if self.tries(from, Tactic::LieInSync, 50) => {
+                    let height = *height + self.dice.one_of([1, 5, 1_000, u64::MAX]);
+                    Consensus::Presence { height, voting: true }
+                }
+                Consensus::Batch(batch) if self.tries(from, Tactic::ForgeTransfers, 50) => {
+                    Consensus::Batch(Arc::new(self.forged_batch(batch)))
+                }
+                _ => return None,
+            },
+        };
+        Some(Message::Consensus(lie))
+    }
+
+    fn under_wrong_suite(&mut self, machine: usize, vote: &Vote) -> Option<Vote> {
+        if self.dice.percent(50) {
+            let mut spoiled = vote.clone();
+            let at = self.dice.one_of([0, spoiled.signatures.0.len() - 1]);
+            spoiled.signatures.0[at] ^= 1;
+            return Some(spoiled);
+        }
+        let mut keys = self.machines[machine].keyring.0.clone();
+        keys.retain(|_| self.dice.percent(60));
+        let signer = Signer::new(keys).ok()?;
+        let committee = self.judge.committee_at(vote.statement.height);
+        (signer.suite() != committee.suite).then(|| self.vote_by(machine, vote.statement, &signer))
+    }
+
+    fn false_answer(&mut self, machine: usize, answer: &Answer) -> Option<Answer> {
+        let mut report = answer.report.clone();
+        let true_height = report.open_height.0;
+        let near = true_height.saturating_sub(self.dice.number(0..=3)) + self.dice.number(0..=1);
+        let far = self.dice.number(1..=true_height);
+        report.open_height = Height(self.dice.one_of([true_height, near.max(1), far]));
+        (report.voting, report.record_lost) = (self.dice.percent(90), self.dice.percent(30));
+        let shown_at = Height(self.dice.one_of([true_height, near, far]));
+        let votes = self.judge.votes_at(shown_at).iter();
+        report.shown =
+            votes.filter(|vote| Some(vote.signer) == report.inquiry.about).cloned().collect();
+        report.shown.retain(|_| self.dice.percent(60));
+        let committee = self.judge.committee_at(report.open_height);
+        report.committee = committee.hash();
+        Some(report.sign(&self.judge.hashes()[0], &self.machines[machine].signer_in(committee)?))
+    }
+
+    fn forged_batch(&mut self, batch: &Batch) -> Batch {
+        let mut bundle = Bundle::clone(batch);
+        let earlier = Height(self.dice.number(0..=self.judge.height().0));
+        if let Some((_, body)) = self.judge.block(earlier) {
+            bundle.transfers.extend(body.transfers.iter().map(|(transfer, _)| transfer.clone()));
+            bundle.controls.extend(body.controls.iter().map(|(control, _)| control.clone()));
+        }
+        let account = self.clients.any_account();
+        let order = Order {
+            sender: account,
+            reference: Reference(self.dice.bytes()),
+            last_valid: batch.height() + 5,
+            action: Action::Pay { receiver: account, amount: Amount(1) },
+        };
+        let stolen = bundle.transfers.first().map(|transfer| transfer.signatures.clone());
+        bundle
+            .transfers
+            .push(Transfer { order, signatures: stolen.unwrap_or(Signatures(vec![0])) });
+        Batch::new(batch.lane(), batch.height(), bundle)
+    }
+}

@@ -1,0 +1,131 @@
+//! A simulated machine, and the node process that it runs.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyturn_chain::{Committee, Height, ValidatorId};
+use keyturn_crypto::{Keyring, ProtocolVersion, Signer};
+use keyturn_protocol::keeper::{self, Job, Keeper};
+use keyturn_protocol::{Check, Gated, Input, Peer, Replica, Status, Tip, sync};
+
+use super::disk::Disk;
+use super::liar::Liar;
+use super::operators::Operator;
+
+/// All that outlives a process.
+pub struct Machine {
+    pub validator: ValidatorId,
+    /// The key files.
+    pub keyring: Keyring,
+    /// The newest protocol version that the installed binary knows.
+    pub binary: ProtocolVersion,
+    /// The operator's choice of how many bodies to keep.
+    pub body_blocks: Option<u64>,
+    pub disk: Disk,
+    pub backup: Option<Disk>,
+    pub clock: Clock,
+    /// A thread that now takes up to this long for each step.
+    pub slow: Option<(Thread, Duration)>,
+    pub operator: Operator,
+    pub liar: Option<Liar>,
+    pub process: Option<Process>,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct Clock {
+    /// The microseconds that it counts in a true second.
+    pub rate: u64,
+    pub wall_offset_ms: i64,
+}
+
+/// The node's threads. Each works off its own queue, after a delay of its own.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Thread {
+    Net,
+    Checks,
+    Log,
+    Keeper,
+    Serve,
+    Background,
+}
+
+/// One life of a node.
+pub struct Process {
+    /// No two lives share a number.
+    pub life: u64,
+    pub started: Duration,
+    pub paused: bool,
+    pub replica: Replica,
+    pub keeper: Keeper,
+    pub queues: Queues,
+    /// When each thread next runs.
+    pub due: [Option<Duration>; Thread::ALL.len()],
+    pub status: Status,
+    pub tip: Option<Arc<Tip>>,
+    pub advanced_at: Duration,
+    /// Whether it began to sign while its chain stood still, which no earlier life can vouch for.
+    pub resumed_in_stall: bool,
+    /// The turns in a row that the replica asked for with no wait and no input.
+    pub idle_turns: u32,
+}
+
+#[derive(Default)]
+pub struct Queues {
+    pub net: Vec<Input>,
+    pub checks: Vec<Check>,
+    pub log: Option<Gated>,
+    pub keeper: Vec<keeper::Input>,
+    pub serve: Vec<(Peer, sync::Request)>,
+    pub background: Vec<Job>,
+}
+
+impl Machine {
+    pub fn is_honest(&self) -> bool {
+        self.liar.is_none()
+    }
+
+    /// Its process, unless that is paused.
+    pub fn running(&self) -> Option<&Process> {
+        self.process.as_ref().filter(|process| !process.paused)
+    }
+
+    /// The signer with which its key files let it vote in `committee`.
+    pub fn signer_in(&self, committee: &Committee) -> Option<Signer> {
+        self.keyring.signer(&committee.signer(self.validator).ok()?.keys).ok()
+    }
+}
+
+impl Clock {
+    pub const TRUE: Self = Self { rate: 1_000_000, wall_offset_ms: 0 };
+
+    /// What it counts in a true span of time.
+    pub fn measure(self, span: Duration) -> Duration {
+        Duration::from_micros(span.as_micros() as u64 * self.rate / Self::TRUE.rate)
+    }
+
+    /// The true span in which it counts at least `measured`, if a run can last that long.
+    pub fn span_of(self, measured: Duration) -> Option<Duration> {
+        let micros = u64::try_from(measured.as_nanos().div_ceil(1000)).ok()?;
+        Some(Duration::from_micros(micros.checked_mul(Self::TRUE.rate)?.div_ceil(self.rate)))
+    }
+}
+
+impl Thread {
+    pub const ALL: [Self; 6] =
+        [Self::Net, Self::Checks, Self::Log, Self::Keeper, Self::Serve, Self::Background];
+
+    pub fn usual_delay(self) -> Duration {
+        Duration::from_micros(match self {
+            Self::Net => 500,
+            Self::Checks => 3_000,
+            Self::Log | Self::Keeper | Self::Serve => 8_000,
+            Self::Background => 400_000,
+        })
+    }
+}
+
+impl Process {
+    pub fn height(&self) -> Height {
+        self.tip.as_ref().map_or(Height::GENESIS, |tip| tip.height)
+    }
+}

@@ -1,0 +1,85 @@
+//! What a simulated network is like at genesis.
+
+use std::time::Duration;
+
+use keyturn_chain::{Amount, Founder, Genesis, Weight};
+use keyturn_crypto::{Keys, Scheme, SecretKey, Signer};
+use keyturn_ledger::{State, allocation};
+
+use super::Schemes;
+use super::dice::Dice;
+
+pub const ACCOUNTS: usize = 5;
+pub const BALANCE: Amount = Amount(1_000);
+const NAME: &str = "simulation";
+const GENESIS_TIME_MS: u64 = 1_800_000_000_000;
+
+#[derive(Debug, Clone)]
+pub struct Setup {
+    /// One for each founder.
+    pub weights: Vec<u64>,
+    /// Founders are dealt to this many operators in turn.
+    pub operators: usize,
+    pub epoch_blocks: u64,
+    pub window_blocks: u64,
+    pub schemes: Schemes,
+    /// The longest that a message takes over a sound link, but for rare outliers.
+    pub latency: Duration,
+    pub trace: Trace,
+}
+
+/// How much a run tells on standard error.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
+pub enum Trace {
+    Nothing,
+    /// Faults, blocks, control messages, and why nodes do not vote.
+    Story,
+    /// Also every signature, link and node's height.
+    Votes,
+    /// Also every message.
+    Messages,
+}
+
+/// A genesis, with the secrets and the state behind it.
+pub struct Founding {
+    pub genesis: Genesis,
+    pub state: State,
+    pub validators: Vec<SecretKey>,
+    pub accounts: Vec<Signer>,
+}
+
+impl Setup {
+    /// Validators of equal weight, each with its own operator.
+    pub fn new(validators: usize) -> Self {
+        Self {
+            weights: vec![1; validators],
+            operators: validators,
+            epoch_blocks: 10,
+            window_blocks: 30,
+            schemes: Schemes::StandIn,
+            latency: Duration::from_millis(40),
+            trace: Trace::Nothing,
+        }
+    }
+
+    pub(super) fn found(&self, dice: &mut Dice) -> Founding {
+        let mut key = || SecretKey::from_seed(Scheme::ED25519, &dice.bytes());
+        let validators: Vec<_> = self.weights.iter().map(|_| key()).collect();
+        let accounts: Vec<Signer> = (0..ACCOUNTS).map(|_| key().into()).collect();
+        let founder = |(index, (key, &weight)): (usize, (&SecretKey, _))| {
+            let operator = format!("operator-{}", index % self.operators);
+            Founder::sign(NAME, operator, Weight(weight), &key.clone().into())
+        };
+        let founders = validators.iter().zip(&self.weights).enumerate().map(founder).collect();
+        let funds: Vec<(Keys, _)> = accounts.iter().map(|owner| (owner.keys(), BALANCE)).collect();
+        let allocation = allocation(funds.clone()).expect("the accounts are distinct");
+        let genesis = Genesis {
+            epoch_blocks: self.epoch_blocks,
+            window_blocks: self.window_blocks,
+            max_block_bytes: 1 << 20,
+            ..Genesis::new(NAME.to_owned(), GENESIS_TIME_MS, founders, allocation)
+        };
+        let state = State::genesis(&genesis, funds).expect("these are the genesis accounts");
+        Founding { genesis, state, validators, accounts }
+    }
+}

@@ -1,0 +1,176 @@
+//! What can be done to machines and to the network between them.
+
+use std::fmt::Display;
+use std::time::Duration;
+
+use keyturn_protocol::keeper::{self, Keeper};
+use keyturn_protocol::{Input, Replica, Settings};
+
+use super::{Simulation, trace};
+use crate::sim::disk::{Disk, MemoryLog};
+use crate::sim::machine::{Process, Queues, Thread};
+use crate::sim::{Group, Rule, RuleId};
+
+/// How long a clean stop waits for its goodbye to leave.
+const GOODBYE: Duration = Duration::from_millis(50);
+/// A snapshot about every six blocks, so that short runs use them.
+const SNAPSHOT_WORK: u64 = 300;
+
+impl Simulation {
+    /// Starts a process on each of these machines that has none.
+    pub fn start(&mut self, group: impl Into<Group>) {
+        for machine in group.into() & self.machines_that(|machine| machine.process.is_none()) {
+            trace!(self, Story, "m{machine} starts");
+            self.start_process(machine);
+        }
+    }
+
+    fn start_process(&mut self, machine: usize) {
+        let host = &mut self.machines[machine];
+        let (validator, keyring) = (Some(host.validator), host.keyring.clone());
+        let settings = keeper::Settings {
+            validator,
+            keyring: keyring.clone(),
+            newest_version: host.binary,
+            archive: false,
+            snapshot_work: SNAPSHOT_WORK,
+            body_blocks: host.body_blocks,
+        };
+        let keeper = match Keeper::new(&self.genesis, settings, host.disk.chain.clone()) {
+            Ok(keeper) => keeper,
+            Err(stop) => return self.keeper_stopped(machine, &stop),
+        };
+        let settings = Settings { validator, keyring, nonce: self.dice.bytes() };
+        let replica = Replica::new(&self.genesis, settings, host.disk.log.held.clone());
+        host.process = Some(Process {
+            life: self.timeline.planned,
+            started: self.now,
+            paused: false,
+            status: replica.status(),
+            replica,
+            keeper,
+            queues: Queues::default(),
+            due: Default::default(),
+            tip: None,
+            advanced_at: self.now,
+            resumed_in_stall: false,
+            idle_turns: 0,
+        });
+        self.wake(machine, Thread::Keeper, self.now);
+        self.wake(machine, Thread::Net, self.now);
+    }
+
+    /// Says goodbye, and then ends the processes.
+    pub fn stop(&mut self, group: impl Into<Group>) {
+        for machine in group.into() {
+            let Some(life) = self.process(machine).map(|process| process.life) else { continue };
+            self.tell_replica(machine, Input::Goodbye);
+            self.after(GOODBYE, move |world| {
+                if world.process(machine).is_some_and(|process| process.life == life) {
+                    world.kill(machine);
+                }
+            });
+        }
+    }
+
+    /// Ends the processes at once. Their links close.
+    pub fn kill(&mut self, group: impl Into<Group>) {
+        group.into().for_each(|machine| self.crash(machine, false));
+    }
+
+    /// Ends the processes at once, with no word to their peers.
+    pub fn cut_power(&mut self, group: impl Into<Group>) {
+        group.into().for_each(|machine| self.crash(machine, true));
+    }
+
+    /// A process ends by its own decision.
+    pub(super) fn stop_for(&mut self, machine: usize, reason: impl Display) {
+        trace!(self, Story, "m{machine} exits: {reason}");
+        self.kill(machine);
+    }
+
+    /// Of what was being written, a prefix survives.
+    fn crash(&mut self, machine: usize, silently: bool) {
+        if let Some(process) = &mut self.machines[machine].process {
+            if let Some(gated) = process.queues.log.take().filter(|_| self.dice.percent(50)) {
+                self.machines[machine].disk.log.tear_after = Some(self.dice.index(4));
+                self.persist(machine, gated);
+            }
+            trace!(self, Story, "m{machine} {}", if silently { "loses power" } else { "ends" });
+        }
+        let host = &mut self.machines[machine];
+        host.process = None;
+        host.disk.log.tear_after = None;
+        host.disk.chain.crash(self.dice.index(4));
+        self.drop_links(machine, silently);
+        self.learn_from_disk(machine);
+    }
+
+    pub fn pause(&mut self, group: impl Into<Group>) {
+        self.set_paused(group.into(), true);
+    }
+
+    pub fn resume(&mut self, group: impl Into<Group>) {
+        self.set_paused(group.into(), false);
+    }
+
+    fn set_paused(&mut self, group: Group, paused: bool) {
+        trace!(self, Story, "{group:?} {}", if paused { "pause" } else { "resume" });
+        for machine in group {
+            let Some(process) = &mut self.machines[machine].process else { continue };
+            (process.paused, process.due) = (paused, Default::default());
+            Thread::ALL.into_iter().for_each(|thread| self.wake(machine, thread, self.now));
+        }
+    }
+
+    pub fn back_up(&mut self, machine: usize) {
+        trace!(self, Votes, "m{machine} is backed up");
+        self.machines[machine].backup = Some(self.machines[machine].disk.backup());
+    }
+
+    /// Kills the process, and puts the last backup in place of the disk. With none, it is wiped.
+    pub fn restore(&mut self, machine: usize) {
+        self.damage(machine, "is restored from its backup", |world| {
+            let backup = world.machines[machine].backup.as_ref().map(Disk::backup);
+            world.machines[machine].disk = backup.unwrap_or_else(|| Disk::empty(&world.genesis));
+        });
+    }
+
+    /// Kills the process and empties the disk.
+    pub fn wipe(&mut self, machine: usize) {
+        self.damage(machine, "is wiped", |world| {
+            world.machines[machine].disk = Disk::empty(&world.genesis);
+        });
+    }
+
+    /// Kills the process and loses its signing record, but not its chain.
+    pub fn lose_record(&mut self, machine: usize) {
+        self.damage(machine, "loses its signing record", |world| {
+            world.machines[machine].disk.log = MemoryLog::lost();
+        });
+    }
+
+    fn damage(&mut self, machine: usize, what: &str, change: impl FnOnce(&mut Self)) {
+        self.kill(machine);
+        trace!(self, Story, "m{machine} {what}");
+        change(self);
+        let host = &self.machines[machine];
+        self.judge.disk_replaced(host.validator, &host.disk.log);
+    }
+
+    pub fn impose(&mut self, rule: Rule) -> RuleId {
+        trace!(self, Story, "the network: {rule}");
+        self.rules.impose(rule)
+    }
+
+    pub fn lift(&mut self, id: RuleId) {
+        if let Some(rule) = self.rules.lift(id) {
+            trace!(self, Story, "the network no longer: {rule}");
+        }
+    }
+
+    /// Lifts every rule.
+    pub fn heal(&mut self) {
+        self.rules.ids().into_iter().for_each(|id| self.lift(id));
+    }
+}

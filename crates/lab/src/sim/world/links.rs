@@ -1,0 +1,209 @@
+//! Links between processes, and the messages on them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keyturn_chain::{Schedule, decode, encode};
+use keyturn_crypto::Keys;
+use keyturn_protocol::{Input, Message, Outgoing, Peer, To, keeper};
+
+use super::{Event, Simulation, trace};
+use crate::sim::describe::describe;
+use crate::sim::machine::Thread;
+use crate::sim::network::Kind;
+use crate::sim::{Group, Schemes};
+
+/// As in the node's mesh: a silent link is closed, and an identity outlives its keys for a while.
+const DEAD_AFTER: Duration = Duration::from_secs(5);
+const GRACE: Duration = Duration::from_secs(30);
+
+/// Each link's two ends, by (the machine at this end, the machine at the far end).
+#[derive(Default)]
+pub struct Mesh {
+    ends: BTreeMap<(usize, usize), End>,
+    opened: u64,
+}
+
+#[derive(Debug, Clone, Copy)]
+struct End {
+    link: u64,
+    far_life: u64,
+    /// Who the far end is, to this one.
+    peer: Peer,
+    heard_at: Duration,
+    proved_at: Option<Duration>,
+}
+
+impl Mesh {
+    fn ends_at(&self, machine: usize) -> impl Iterator<Item = (usize, &End)> {
+        self.ends.range((machine, 0)..(machine + 1, 0)).map(|(&(_, far), end)| (far, end))
+    }
+}
+
+impl Simulation {
+    pub(super) fn tend_links(&mut self) {
+        let running = self.machines_that(|machine| machine.running().is_some());
+        let proofs: Vec<_> = self.everyone().map(|machine| self.proof(machine)).collect();
+        for near in running {
+            for far in self.everyone() - near.into() {
+                let is_open = running.contains(far) && !self.rules.severs(near, far);
+                let is_proved =
+                    proofs[far].as_ref().is_some_and(|keys| self.accepts(near, far, keys));
+                if self.mesh.ends.contains_key(&(near, far)) {
+                    self.tend_end(near, far, is_open, is_proved);
+                } else if is_open && self.dice.percent(25) {
+                    let proof = proofs[near].as_ref();
+                    let is_proved_back = proof.is_some_and(|keys| self.accepts(far, near, keys));
+                    self.close_end(far, near);
+                    self.mesh.opened += 1;
+                    self.open_end(near, far, is_proved);
+                    self.open_end(far, near, is_proved_back);
+                }
+            }
+        }
+    }
+
+    fn schedule_of(&self, machine: usize) -> &Schedule {
+        let tip = self.process(machine).and_then(|process| process.tip.as_ref());
+        tip.map_or(self.judge.first_schedule(), |tip| &tip.schedule)
+    }
+
+    /// A node proves its keys of the newest committee for which it holds them all.
+    fn proof(&self, machine: usize) -> Option<Keys> {
+        let (committees, machine) =
+            (self.schedule_of(machine).committees(), &self.machines[machine]);
+        let members = committees.iter().rev().filter_map(|each| each.member(machine.validator));
+        let is_held = |keys: &&Keys| machine.keyring.signer(keys).is_ok();
+        members.map(|member| &member.keys).find(is_held).cloned()
+    }
+
+    fn accepts(&self, near: usize, far: usize, keys: &Keys) -> bool {
+        let member = self.schedule_of(near).newest().member(self.machines[far].validator);
+        member.is_some_and(|member| member.keys == *keys)
+    }
+
+    fn open_end(&mut self, near: usize, far: usize, is_proved: bool) {
+        let link = self.mesh.opened;
+        let end = End {
+            link,
+            far_life: self.process(far).expect("links open between processes").life,
+            peer: self.peer(far, link, is_proved),
+            heard_at: self.now,
+            proved_at: is_proved.then_some(self.now),
+        };
+        self.add_end(near, far, end);
+    }
+
+    fn peer(&self, far: usize, link: u64, is_proved: bool) -> Peer {
+        if is_proved { Peer::Validator(self.machines[far].validator) } else { Peer::Guest(link) }
+    }
+
+    fn tend_end(&mut self, near: usize, far: usize, is_open: bool, is_proved: bool) {
+        let mut end = self.mesh.ends[&(near, far)];
+        let is_sound = is_open && self.process(far).is_some_and(|far| far.life == end.far_life);
+        let far_link = self.mesh.ends.get(&(far, near)).map(|end| end.link);
+        if (is_open && far_link != Some(end.link)) || self.now > end.heard_at + DEAD_AFTER {
+            return self.close_end(near, far);
+        }
+        if is_sound {
+            end.heard_at = self.now;
+            end.proved_at = if is_proved { Some(self.now) } else { end.proved_at };
+        }
+        let peer = self.peer(far, end.link, end.proved_at.is_some_and(|at| self.now < at + GRACE));
+        if peer == end.peer {
+            self.mesh.ends.insert((near, far), end);
+        } else {
+            self.close_end(near, far);
+            self.add_end(near, far, End { peer, ..end });
+        }
+    }
+
+    fn add_end(&mut self, near: usize, far: usize, end: End) {
+        trace!(self, Votes, "m{near} links to m{far} as {:?}", end.peer);
+        self.mesh.ends.insert((near, far), end);
+        self.tell_replica(near, Input::Linked(end.peer, self.setup.latency * 3 / 2));
+    }
+
+    fn close_end(&mut self, near: usize, far: usize) {
+        let Some(End { peer, .. }) = self.mesh.ends.remove(&(near, far)) else { return };
+        trace!(self, Votes, "m{near} loses its link to m{far}");
+        if self.mesh.ends_at(near).all(|(_, end)| end.peer != peer) {
+            self.tell_replica(near, Input::Unlinked(peer));
+        }
+    }
+
+    /// Forgets a dead process's links. Unless it went `silently`, its peers soon see them close.
+    pub(super) fn drop_links(&mut self, machine: usize, silently: bool) {
+        for far in self.everyone() {
+            let Some(End { link, .. }) = self.mesh.ends.remove(&(machine, far)) else { continue };
+            if !silently && !self.rules.severs(machine, far) {
+                let delay = self.setup.latency + self.dice.up_to(self.setup.latency);
+                self.after(delay, move |world| {
+                    if world.mesh.ends.get(&(far, machine)).is_some_and(|end| end.link == link) {
+                        world.close_end(far, machine);
+                    }
+                });
+            }
+        }
+    }
+
+    /// The machines that `to` names, over the links of `from`.
+    pub(in crate::sim) fn receivers(&self, from: usize, to: To) -> Group {
+        let is_named = |peer| match to {
+            To::One(named) => peer == named,
+            To::Validators { .. } => matches!(peer, Peer::Validator(_)),
+            To::Guests => matches!(peer, Peer::Guest(_)),
+        };
+        self.mesh.ends_at(from).filter(|(_, end)| is_named(end.peer)).map(|(far, _)| far).collect()
+    }
+
+    /// Sends what a process asks to send.
+    pub(super) fn send(&mut self, from: usize, Outgoing { to, message }: Outgoing) {
+        let receivers = self.receivers(from, to);
+        if self.machines[from].is_honest() {
+            *self.sent.entry(Kind::of(&message)).or_default() += receivers.count() as u64;
+            let machine = &self.machines[from];
+            self.check(self.judge.sent(machine.validator, &machine.disk.log, &message));
+            self.transmit(from, receivers, &message);
+        } else {
+            self.send_as_liar(from, receivers, message);
+        }
+    }
+
+    /// Puts `message` on the links from `from` to `receivers`.
+    pub fn transmit(&mut self, from: usize, receivers: impl Into<Group>, message: &Message) {
+        for to in receivers.into() {
+            let Some(&End { link, .. }) = self.mesh.ends.get(&(from, to)) else { continue };
+            let fate = self.rules.fate((from, to), message, &mut self.dice);
+            if fate[0].is_none() {
+                trace!(self, Messages, "m{from} -> m{to} is lost: {}", describe(message));
+            }
+            for extra in fate.into_iter().flatten() {
+                let half = self.setup.latency / 2;
+                let outlier = if self.dice.percent(1) { self.dice.up_to(6 * half) } else { extra };
+                let arrival = self.now + half + self.dice.up_to(half) + extra.max(outlier);
+                let message = match self.setup.schemes {
+                    Schemes::StandIn => message.clone(),
+                    Schemes::Real => decode(&encode(message)).expect("a message decodes"),
+                };
+                self.timeline.plan(arrival, Event::Deliver { from, to, link, message });
+            }
+        }
+    }
+
+    pub(super) fn deliver(&mut self, from: usize, to: usize, link: u64, message: Message) {
+        let end = self.mesh.ends.get(&(to, from)).filter(|end| end.link == link);
+        let Some(&End { peer, .. }) = end else { return };
+        trace!(self, Messages, "m{from} -> m{to}: {}", describe(&message));
+        self.hear_as_liar(to, &message);
+        match message {
+            Message::Consensus(message) => self.tell_replica(to, Input::Message(peer, message)),
+            Message::Request(request) => {
+                self.queue(to, Thread::Serve, |queues| queues.serve.push((peer, request)));
+            }
+            Message::Response(response) => {
+                self.tell_keeper(to, keeper::Input::Response(peer, response));
+            }
+        }
+    }
+}

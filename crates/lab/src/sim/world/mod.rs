@@ -1,0 +1,234 @@
+//! The simulated world: its state and its clock.
+
+mod controls;
+mod links;
+mod progress;
+mod threads;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::fmt;
+use std::time::Duration;
+
+use keyturn_chain::{Committee, Genesis, Height, ValidatorId};
+use keyturn_crypto::{Keyring, ProtocolVersion};
+use keyturn_protocol::Message;
+
+use self::links::Mesh;
+use self::progress::Watch;
+use super::clients::Clients;
+use super::dice::Dice;
+use super::disk::{Disk, MemoryLog};
+use super::judge::{Finding, Judge};
+use super::machine::{Clock, Machine, Process, Thread};
+use super::network::{Kind, Rules};
+use super::operators::{Agenda, Operator};
+use super::{Group, Seed, Setup, Trace};
+
+/// The period of all that polls: links, clients, operators and the watch on progress.
+const TICK: Duration = Duration::from_millis(100);
+
+/// Writes a line of the trace, if the run tells that much.
+macro_rules! trace {
+    ($world:expr, $level:ident, $($words:tt)*) => {
+        if $world.setup.trace >= $crate::sim::Trace::$level {
+            $world.tell(format_args!($($words)*));
+        }
+    };
+}
+pub(super) use trace;
+
+/// A network of real replicas, keepers and ledgers, on simulated machines in simulated time.
+///
+/// It must stay on the thread that made it, which it has given its signature schemes.
+pub struct Simulation {
+    pub(super) setup: Setup,
+    pub(super) genesis: Genesis,
+    pub(super) dice: Dice,
+    pub(super) now: Duration,
+    pub(super) machines: Vec<Machine>,
+    pub(super) rules: Rules,
+    pub(super) judge: Judge,
+    pub(super) clients: Clients,
+    pub(super) agenda: Agenda,
+    /// The first finding ends the run.
+    pub(super) finding: Option<Finding>,
+    /// The messages that honest machines sent, one for each receiver.
+    pub(super) sent: BTreeMap<Kind, u64>,
+    /// The actions that wait for their time.
+    pub(super) pending_calls: usize,
+    mesh: Mesh,
+    watch: Watch,
+    timeline: Timeline,
+    /// Depends on the order and time of every event so far.
+    pub(super) fingerprint: u64,
+}
+
+enum Event {
+    Tick,
+    Run { machine: usize, life: u64, thread: Thread },
+    Deliver { from: usize, to: usize, link: u64, message: Message },
+    Call(Box<dyn FnOnce(&mut Simulation)>),
+}
+
+/// Events by time, and then in the order in which they were planned.
+#[derive(Default)]
+struct Timeline {
+    order: BinaryHeap<Reverse<(Duration, u64, usize)>>,
+    slots: Vec<Option<Event>>,
+    free: Vec<usize>,
+    planned: u64,
+}
+
+impl Timeline {
+    fn plan(&mut self, time: Duration, event: Event) {
+        let slot = self.free.pop().unwrap_or_else(|| {
+            self.slots.push(None);
+            self.slots.len() - 1
+        });
+        self.slots[slot] = Some(event);
+        self.planned += 1;
+        self.order.push(Reverse((time, self.planned, slot)));
+    }
+
+    fn pop(&mut self) -> (Duration, Event) {
+        let Reverse((time, _, slot)) = self.order.pop().expect("a tick is always planned");
+        self.free.push(slot);
+        (time, self.slots[slot].take().expect("a planned slot is filled"))
+    }
+}
+
+impl Simulation {
+    /// The network at genesis, with no process started.
+    pub fn found(seed: Seed, setup: Setup) -> Self {
+        setup.schemes.use_on_this_thread();
+        let mut dice = Dice::new(seed);
+        let founding = setup.found(&mut dice);
+        let mut world = Self {
+            judge: Judge::new(&founding),
+            clients: Clients::new(&founding),
+            genesis: founding.genesis.clone(),
+            setup,
+            dice,
+            now: Duration::ZERO,
+            machines: Vec::new(),
+            rules: Rules::default(),
+            agenda: Agenda::default(),
+            finding: None,
+            sent: BTreeMap::new(),
+            pending_calls: 0,
+            mesh: Mesh::default(),
+            watch: Watch::default(),
+            timeline: Timeline::default(),
+            fingerprint: 0,
+        };
+        for (id, key) in (0..).zip(founding.validators) {
+            let machine = world.add_machine(ValidatorId(id), Keyring(vec![key]));
+            let disk = &mut world.machines[machine].disk;
+            disk.log = MemoryLog::default();
+            disk.chain.put_snapshot(Height::GENESIS, founding.state.freeze().into_parts());
+        }
+        world.timeline.plan(TICK, Event::Tick);
+        world
+    }
+
+    /// Adds a machine with an empty disk, and no process started.
+    pub(super) fn add_machine(&mut self, validator: ValidatorId, keyring: Keyring) -> usize {
+        self.machines.push(Machine {
+            validator,
+            operator: Operator::new(keyring.clone()),
+            keyring,
+            binary: ProtocolVersion::newest(),
+            body_blocks: None,
+            disk: Disk::empty(&self.genesis),
+            backup: None,
+            clock: Clock::TRUE,
+            slow: None,
+            liar: None,
+            process: None,
+        });
+        self.machines.len() - 1
+    }
+
+    /// Does `action` once `delay` has passed.
+    pub fn after(&mut self, delay: Duration, action: impl FnOnce(&mut Self) + 'static) {
+        self.pending_calls += 1;
+        self.timeline.plan(self.now + delay, Event::Call(Box::new(action)));
+    }
+
+    /// Runs until `is_done`, for at most `limit`, and says whether it got there.
+    pub(super) fn advance(
+        &mut self,
+        limit: Duration,
+        mut is_done: impl FnMut(&Self) -> bool,
+    ) -> Result<bool, Finding> {
+        let end = self.now + limit;
+        loop {
+            if let Some(finding) = &self.finding {
+                return Err(finding.clone());
+            } else if is_done(self) {
+                return Ok(true);
+            } else if self.now >= end {
+                return Ok(false);
+            }
+            self.step();
+        }
+    }
+
+    fn step(&mut self) {
+        let event;
+        (self.now, event) = self.timeline.pop();
+        let moment = self.now.as_micros() as u64 ^ self.timeline.planned;
+        self.fingerprint = self.fingerprint.rotate_left(7) ^ moment;
+        match event {
+            Event::Run { machine, life, thread } => self.run_thread(machine, life, thread),
+            Event::Deliver { from, to, link, message } => self.deliver(from, to, link, message),
+            Event::Call(action) => {
+                self.pending_calls -= 1;
+                action(self);
+            }
+            Event::Tick => {
+                self.tend_links();
+                self.tend_clients();
+                self.tend_operators();
+                self.watch_progress();
+                self.timeline.plan(self.now + TICK, Event::Tick);
+            }
+        }
+    }
+
+    pub(super) fn check(&mut self, verdict: Result<(), Finding>) {
+        if let (Err(finding), None) = (verdict, &self.finding) {
+            trace!(self, Story, "{finding}");
+            self.finding = Some(finding);
+        }
+    }
+
+    pub(super) fn tell(&self, line: fmt::Arguments<'_>) {
+        keyturn::output::progress(format_args!("{:10.4} {line}", self.now.as_secs_f64()));
+    }
+
+    /// Tells of more, or less, from now on.
+    pub fn set_trace(&mut self, trace: Trace) {
+        self.setup.trace = trace;
+    }
+
+    pub(super) fn machines_that(&self, is_so: impl Fn(&Machine) -> bool) -> Group {
+        (0..self.machines.len()).filter(|&machine| is_so(&self.machines[machine])).collect()
+    }
+
+    pub(super) fn everyone(&self) -> Group {
+        (0..self.machines.len()).into()
+    }
+
+    pub(super) fn process(&self, machine: usize) -> Option<&Process> {
+        self.machines[machine].process.as_ref()
+    }
+
+    /// The weight in `committee` of the validators that `group` runs. Twins count once.
+    pub(super) fn weight_of(&self, group: Group, committee: &Committee) -> u64 {
+        let runs = |id| group.into_iter().any(|machine| self.machines[machine].validator == id);
+        let members = committee.members.iter().filter(|member| runs(member.id));
+        members.map(|member| member.weight.0).sum()
+    }
+}

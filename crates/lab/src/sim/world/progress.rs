@@ -1,0 +1,95 @@
+//! The check of P5: blocks keep committing while a quorum is up, connected and holds its keys.
+
+use std::time::Duration;
+
+use keyturn_chain::{Committee, Height};
+use keyturn_protocol::{Input, Standing};
+
+use super::{Simulation, trace};
+use crate::sim::Group;
+use crate::sim::judge::{is_quorum, is_under_a_third, require};
+use crate::sim::machine::Machine;
+
+/// The longest that a fit quorum may go without a new block. It covers new links, catching up, a
+/// restart's wait for the stall, and a timeout for each lying leader in a row.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub struct Watch {
+    /// The machines that have been fit all the time since `since`, when the chain was at `height`.
+    steady: Group,
+    since: Duration,
+    height: Height,
+}
+
+impl Simulation {
+    /// The honest machines that are up and hold their keys of `committee`, with nothing between
+    /// any two of them.
+    pub(in crate::sim) fn fit_in(&self, committee: &Committee) -> Group {
+        let is_fit = |machine: &Machine| {
+            machine.is_honest()
+                && machine.running().is_some()
+                && machine.slow.is_none()
+                && machine.binary >= committee.version
+                && machine.signer_in(committee).is_some()
+        };
+        self.rules.iter().fold(self.machines_that(is_fit), |fit, rule| {
+            let sides = [fit - rule.from, fit - rule.to].into_iter();
+            sides.max_by_key(|&side| self.weight_of(side, committee)).unwrap_or_default()
+        })
+    }
+
+    pub(super) fn watch_progress(&mut self) {
+        let (height, committee) = (self.judge.height(), self.judge.committee().clone());
+        let fit = self.fit_in(&committee);
+        let mut steady = self.watch.steady & fit;
+        // The block that only others hold may have to be decided again, by its own committee.
+        let best = steady.filter_map(|machine| Some(self.process(machine)?.height())).max();
+        let earlier = self.judge.committee_at(best.unwrap_or(height).next()).clone();
+        steady = steady & self.fit_in(&earlier);
+        let is_promised = [committee, earlier]
+            .iter()
+            .all(|committee| is_quorum(self.weight_of(steady, committee), committee));
+        if height > self.watch.height || !is_promised || self.operators_resume() {
+            self.watch = Watch { steady: fit, since: self.now, height };
+            return;
+        }
+        self.watch.steady = steady;
+        let verdict = require!(
+            self.now < self.watch.since + PATIENCE,
+            Progress,
+            "{steady:?} were fit for {PATIENCE:?} and committed nothing after height {height}: {}",
+            self.standings()
+        );
+        self.check(verdict);
+    }
+
+    /// Operators resume nodes that are held back, if those have a reason to be: liars may claim to
+    /// have lost their records too.
+    fn operators_resume(&mut self) -> bool {
+        let held = self.machines_that(|machine| {
+            machine.running().is_some_and(|process| process.status.standing == Standing::HeldBack)
+        });
+        let doubtful = self.machines_that(|it| !it.is_honest() || it.disk.log.held.lost);
+        let has_reason = |machine: &usize| {
+            let open = self.process(*machine).map(|process| process.status.open_height);
+            let committee = self.judge.committee_at(open.unwrap_or_default());
+            !is_under_a_third(self.weight_of(doubtful, committee), committee)
+        };
+        let held: Group = held.filter(has_reason).collect();
+        if self.agenda.resumes && !held.is_empty() && self.dice.percent(2) {
+            trace!(self, Story, "operators resume {held:?}");
+            held.for_each(|machine| self.tell_replica(machine, Input::Resume));
+        }
+        !held.is_empty()
+    }
+
+    /// Where each machine stands, for the report of a violation.
+    pub(in crate::sim) fn standings(&self) -> String {
+        let standing = |machine| match self.process(machine).map(|process| &process.status) {
+            None => format!("m{machine} down"),
+            Some(at) => format!("m{machine} {}/{} {:?}", at.open_height, at.round, at.standing),
+        };
+        self.everyone().map(standing).collect::<Vec<_>>().join(", ")
+    }
+}

@@ -1,0 +1,300 @@
+//! The node's shell: what each thread does with its queue.
+
+use std::mem::take;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyturn_protocol::keeper::{self, Committed, Now, Output};
+use keyturn_protocol::{
+    Check, Done, Event as Report, Gated, Input, Message, Outgoing, Ready, Standing, Tip, To, sync,
+};
+
+use super::{Event, Simulation, trace};
+use crate::sim::describe::{describe_block, describe_statement};
+use crate::sim::judge::{Finding, Promise, require};
+use crate::sim::machine::{Process, Queues, Thread};
+
+/// A chain that stands still for this long has stalled. A node waits longer before it resumes.
+const STALL: Duration = Duration::from_millis(1500);
+const MAX_IDLE_TURNS: u32 = 100;
+
+impl Simulation {
+    pub(in crate::sim) fn tell_replica(&mut self, machine: usize, input: Input) {
+        self.queue(machine, Thread::Net, |queues| queues.net.push(input));
+    }
+
+    pub(in crate::sim) fn tell_keeper(&mut self, machine: usize, input: keeper::Input) {
+        self.queue(machine, Thread::Keeper, |queues| queues.keeper.push(input));
+    }
+
+    pub(super) fn queue(&mut self, machine: usize, thread: Thread, add: impl FnOnce(&mut Queues)) {
+        let Some(process) = &mut self.machines[machine].process else { return };
+        add(&mut process.queues);
+        self.wake(machine, thread, self.now);
+    }
+
+    /// Has `thread` run soon after `time`, unless it is to run before.
+    pub(super) fn wake(&mut self, machine: usize, thread: Thread, time: Duration) {
+        let slow = self.machines[machine].slow.filter(|(slow, _)| *slow == thread);
+        let Some(process) = &mut self.machines[machine].process else { return };
+        let most = slow.map_or(thread.usual_delay(), |(_, delay)| delay);
+        let due = &mut process.due[thread as usize];
+        if due.is_none_or(|due| due > time + most) {
+            let delay = if slow.is_some() { self.dice.up_to(most) } else { self.dice.lag(most) };
+            let time = *due.insert(due.unwrap_or(Duration::MAX).min(time + delay));
+            self.timeline.plan(time, Event::Run { machine, life: process.life, thread });
+        }
+    }
+
+    /// Has `thread` run when the process's own clock shows `reading`.
+    fn set_timer(&mut self, machine: usize, thread: Thread, reading: Duration) {
+        if let Some(span) = self.machines[machine].clock.span_of(reading) {
+            let time = self.live(machine).started + span;
+            self.wake(machine, thread, time.max(self.now));
+        }
+    }
+
+    fn live(&mut self, machine: usize) -> &mut Process {
+        self.machines[machine].process.as_mut().expect("a thread runs in a process")
+    }
+
+    fn monotonic(&mut self, machine: usize) -> Duration {
+        let span = self.now - self.live(machine).started;
+        self.machines[machine].clock.measure(span)
+    }
+
+    pub(super) fn run_thread(&mut self, machine: usize, life: u64, thread: Thread) {
+        let now = self.now;
+        let is_due = |process: &Process| process.due[thread as usize] == Some(now);
+        if !self.machines[machine].running().is_some_and(|it| it.life == life && is_due(it)) {
+            return;
+        }
+        self.live(machine).due[thread as usize] = None;
+        match thread {
+            Thread::Net => self.run_replica(machine),
+            Thread::Checks => {
+                for input in Check::run_all(take(&mut self.live(machine).queues.checks)) {
+                    self.tell_replica(machine, input);
+                }
+            }
+            Thread::Log => self.run_log(machine),
+            Thread::Keeper => self.run_keeper(machine),
+            Thread::Serve => self.run_server(machine),
+            Thread::Background => self.run_jobs(machine),
+        }
+    }
+
+    fn run_replica(&mut self, machine: usize) {
+        let now = self.monotonic(machine);
+        let process = self.live(machine);
+        let is_idle = process.queues.net.is_empty();
+        process.queues.net.drain(..).for_each(|input| process.replica.handle(now, input));
+        let Ready { gated, outbox, checks, tasks, events } = process.replica.ready(now);
+        let wake_at = process.replica.wake_at();
+        process.idle_turns = if is_idle && wake_at <= now { process.idle_turns + 1 } else { 0 };
+        let rests = process.idle_turns < MAX_IDLE_TURNS;
+        self.check(require!(rests, Soundness, "m{machine}'s replica spins without waiting"));
+        self.set_timer(machine, Thread::Net, wake_at);
+        self.note_status(machine);
+        if let Some(gated) = gated {
+            self.queue(machine, Thread::Log, |queues| {
+                queues.log.get_or_insert_default().merge(gated)
+            });
+        }
+        if !checks.is_empty() {
+            self.queue(machine, Thread::Checks, |queues| queues.checks.extend(checks));
+        }
+        tasks.into_iter().for_each(|task| self.tell_keeper(machine, keeper::Input::Task(task)));
+        outbox.into_iter().for_each(|outgoing| self.send(machine, outgoing));
+        events.into_iter().for_each(|event| self.note_event(machine, &event));
+    }
+
+    fn note_status(&mut self, machine: usize) {
+        let now = self.now;
+        let process = self.live(machine);
+        let status = process.replica.status();
+        let before = std::mem::replace(&mut process.status, status.clone());
+        if before.standing == status.standing {
+            return;
+        }
+        if matches!(
+            before.standing,
+            Standing::CatchingUp | Standing::Waiting(_) | Standing::HeldBack
+        ) {
+            process.resumed_in_stall |= !matches!(status.standing, Standing::Waiting(_))
+                && now >= process.advanced_at + STALL;
+        }
+        trace!(self, Story, "m{machine} at height {}: {}", status.open_height, status.standing);
+        let is_wrong = status.standing == Standing::Twin && self.machines[machine].is_honest();
+        self.check(require!(!is_wrong, Restarts, "m{machine} stopped for a twin that it lacks"));
+    }
+
+    fn note_event(&mut self, machine: usize, event: &Report) {
+        if let Report::Misbehaved(peer, what) = *event {
+            let accused = self.receivers(machine, To::One(peer));
+            let is_fair =
+                accused.is_empty() || accused.meets(self.machines_that(|it| !it.is_honest()));
+            self.check(require!(is_fair, Soundness, "m{machine} accuses honest {peer:?}: {what}"));
+        }
+        if !matches!(event, Report::Equivocation(_)) {
+            trace!(self, Votes, "m{machine} {event:?}");
+        }
+        self.judge.counts.note(event);
+    }
+
+    fn run_log(&mut self, machine: usize) {
+        let Some(gated) = self.live(machine).queues.log.take() else { return };
+        let Some(released) = self.persist(machine, gated) else {
+            return self.stop_for(machine, "its signing record cannot be written");
+        };
+        released.outbox.into_iter().for_each(|outgoing| self.send(machine, outgoing));
+        released.inputs.into_iter().for_each(|input| self.tell_replica(machine, input));
+    }
+
+    /// Writes to the log, and shows the judge what is newly signed there.
+    pub(super) fn persist(
+        &mut self,
+        machine: usize,
+        gated: Gated,
+    ) -> Option<keyturn_protocol::Released> {
+        let released = gated.persist(&mut self.machines[machine].disk.log).ok();
+        for vote in take(&mut self.machines[machine].disk.log.fresh) {
+            trace!(self, Votes, "m{machine} signs {}", describe_statement(&vote.statement));
+            let verdict = if self.machines[machine].is_honest() {
+                let in_stall = self.live(machine).resumed_in_stall;
+                self.judge.signed(&vote, in_stall)
+            } else {
+                Ok(self.judge.signed_by_liar(&vote))
+            };
+            self.check(verdict);
+        }
+        released
+    }
+
+    fn run_keeper(&mut self, machine: usize) {
+        let offset_ms = self.now.as_millis() as i64 + self.machines[machine].clock.wall_offset_ms;
+        let wall_ms = self.genesis.time_ms.saturating_add_signed(offset_ms);
+        let now = Now { monotonic: self.monotonic(machine), wall_ms };
+        let chain = self.machines[machine].disk.chain.clone();
+        let process = self.live(machine);
+        let mut outputs = Vec::new();
+        let result = process.keeper.handle(now, take(&mut process.queues.keeper), &mut |output| {
+            let is_durable = match &output {
+                Output::Done(Done::Advanced(tip)) => chain.is_synced(tip.height),
+                Output::Committed(block) => chain.is_synced(block.header.height),
+                _ => true,
+            };
+            outputs.push((output, is_durable));
+        });
+        let wake_at = process.keeper.wake_at();
+        for (output, is_durable) in outputs {
+            self.check(require!(
+                is_durable,
+                Durability,
+                "m{machine} announces a block that is not synced"
+            ));
+            match output {
+                Output::Done(done) => {
+                    if let Done::Advanced(tip) = &done {
+                        self.note_tip(machine, tip);
+                    }
+                    self.tell_replica(machine, Input::Done(done));
+                }
+                Output::Send(peer, request) => {
+                    self.send(
+                        machine,
+                        Outgoing { to: To::One(peer), message: Message::Request(request) },
+                    );
+                }
+                Output::Committed(block) => self.note_commit(machine, &block),
+                Output::Job(job) => {
+                    self.queue(machine, Thread::Background, |queues| queues.background.push(job));
+                }
+            }
+        }
+        match result {
+            Ok(()) => self.set_timer(machine, Thread::Keeper, wake_at),
+            Err(stop) => self.keeper_stopped(machine, &stop),
+        }
+    }
+
+    pub(super) fn keeper_stopped(&mut self, machine: usize, stop: &keeper::Stop) {
+        self.learn_from_disk(machine);
+        let host = &self.machines[machine];
+        let has_cause = host.disk.chain.is_failing()
+            || host.binary < self.judge.state.governance().upcoming().version;
+        self.check(require!(has_cause, Soundness, "m{machine} stops with no cause: {stop}"));
+        self.stop_for(machine, stop);
+    }
+
+    fn note_commit(&mut self, machine: usize, block: &Arc<Committed>) {
+        let is_new = block.header.height > self.judge.height();
+        let certificate = block.certificate.as_ref().map(|certificate| &***certificate);
+        let verdict = self.judge.committed(&block.header, &block.body, certificate);
+        if is_new {
+            trace!(
+                self,
+                Story,
+                "m{machine} commits {}",
+                describe_block(&block.header, &block.body)
+            );
+        }
+        self.check(verdict);
+        self.acknowledge(machine, block);
+    }
+
+    /// Shows the judge a block that a process made durable and died before it could announce.
+    pub(super) fn learn_from_disk(&mut self, machine: usize) {
+        let verdict = self.judge.stored(&self.machines[machine].disk.chain.backup());
+        self.check(verdict);
+    }
+
+    fn note_tip(&mut self, machine: usize, tip: &Arc<Tip>) {
+        trace!(self, Votes, "m{machine} advances to {}", tip.height);
+        if tip.height > self.judge.height() {
+            self.learn_from_disk(machine);
+        }
+        let now = self.now;
+        let process = self.live(machine);
+        let before = process.height();
+        if tip.height > before {
+            process.advanced_at = now;
+        }
+        process.tip = Some(tip.clone());
+        self.check(require!(tip.height >= before, Agreement, "m{machine} goes back from {before}"));
+        self.check(self.judge.advanced(tip));
+    }
+
+    fn run_server(&mut self, machine: usize) {
+        for (peer, request) in take(&mut self.live(machine).queues.serve) {
+            match sync::serve(&self.machines[machine].disk.chain, request) {
+                Ok(response) => {
+                    self.send(
+                        machine,
+                        Outgoing { to: To::One(peer), message: Message::Response(response) },
+                    );
+                }
+                Err(error) => {
+                    let what = format!("m{machine} cannot serve a request: {error}");
+                    self.check(Err(Finding::Violation(Promise::Soundness, what)));
+                }
+            }
+        }
+    }
+
+    fn run_jobs(&mut self, machine: usize) {
+        for job in take(&mut self.live(machine).queues.background) {
+            if let Err(error) = job.run() {
+                return self.stop_for(machine, error);
+            }
+        }
+        let height = self.live(machine).height();
+        let host = &self.machines[machine];
+        host.disk.chain.prune();
+        if let Some(kept) = host.body_blocks {
+            let snapshots = keyturn_protocol::storage::ChainReader::snapshots(&host.disk.chain);
+            let oldest = snapshots.get(1).copied().unwrap_or_default();
+            host.disk.chain.prune_bodies(height.back(kept).min(oldest));
+        }
+    }
+}
