@@ -1,9 +1,9 @@
 //! How the ends of a link prove which validators they are.
 
-use std::sync::Arc;
+use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_chain::{Schedule, ValidatorId};
+use keyturn_chain::{Committee, Genesis, ValidatorId};
 use keyturn_crypto::{Domain, Hash, Keyring, Keys, Signable, Signatures, Signer};
 
 use super::fault::Fault;
@@ -46,9 +46,12 @@ pub struct Proof {
 
 /// What this node proves itself with, and judges others by.
 pub struct Credentials {
-    pub validator: Option<ValidatorId>,
-    pub schedule: Arc<Schedule>,
-    pub keyring: Keyring,
+    validator: Option<ValidatorId>,
+    pub(super) keyring: Keyring,
+    pub(super) network: Hash,
+    /// The recent ones, newest first. They may be ahead of the ledger, so that a node which is
+    /// still loading or fetching its state already knows its peers and is known by them.
+    committees: VecDeque<Committee>,
 }
 
 /// This validator's keys of the newest committee for which it has all their private halves.
@@ -60,17 +63,31 @@ pub struct Prover {
 }
 
 impl Credentials {
-    pub fn prover(&self) -> Option<Prover> {
+    pub fn new(genesis: &Genesis, validator: Option<ValidatorId>, keyring: Keyring) -> Self {
+        let committees = [genesis.committee()].into();
+        Self { validator, keyring, network: genesis.hash(), committees }
+    }
+
+    /// Adds the next committee of the schedule.
+    pub fn push(&mut self, committee: Committee) {
+        self.committees.push_front(committee);
+        self.committees.truncate(RECENT_COMMITTEES);
+    }
+
+    pub fn newest(&self) -> &Committee {
+        &self.committees[0]
+    }
+
+    pub(super) fn prover(&self) -> Option<Prover> {
         let validator = self.validator?;
         let signer = self.recent_keys(validator).find_map(|keys| self.keyring.signer(keys).ok())?;
-        let (network, keys) = (*self.schedule.network(), signer.keys().fingerprint());
+        let (network, keys) = (self.network, signer.keys().fingerprint());
         Some(Prover { validator, network, signer, keys })
     }
 
     /// Newest first.
     fn recent_keys(&self, validator: ValidatorId) -> impl Iterator<Item = &Keys> {
-        let committees = self.schedule.committees().iter().rev().take(RECENT_COMMITTEES);
-        committees.filter_map(move |committee| Some(&committee.member(validator)?.keys))
+        self.committees.iter().filter_map(move |committee| Some(&committee.member(validator)?.keys))
     }
 }
 
@@ -87,8 +104,8 @@ pub struct Identity {
     proved: Option<(ValidatorId, Keys)>,
     /// A proof by keys that this node's schedule does not hold yet.
     kept: Option<Proof>,
-    /// The number of committees that the schedule had when the kept proof was last tried.
-    tried_with: usize,
+    /// The number of the newest committee when the kept proof was last tried.
+    tried_with: Option<u32>,
     /// While this is above zero, the peer counts as the validator that it proved to be.
     grace_ticks: u32,
 }
@@ -103,21 +120,26 @@ impl Identity {
         self.proved.as_ref().map(|(validator, _)| *validator)
     }
 
+    #[cfg(test)]
+    pub fn proved_keys(&self) -> Option<&Keys> {
+        self.proved.as_ref().map(|(_, keys)| keys)
+    }
+
     pub fn keep(&mut self, proof: Proof) {
-        (self.kept, self.tried_with) = (Some(proof), 0);
+        (self.kept, self.tried_with) = (Some(proof), None);
     }
 
     pub fn has_untried_proof(&self, credentials: &Credentials) -> bool {
-        self.kept.is_some() && self.tried_with < credentials.schedule.committees().len()
+        self.kept.is_some() && self.tried_with < Some(credentials.newest().number)
     }
 
     /// Verifies the kept proof, which `end` signed, if the schedule has its keys by now.
     pub fn try_proof(&mut self, credentials: &Credentials, end: End) -> Result<(), Fault> {
-        self.tried_with = credentials.schedule.committees().len();
+        self.tried_with = Some(credentials.newest().number);
         let Some(Proof { validator, keys, signatures }) = &self.kept else { return Ok(()) };
         let mut recent = credentials.recent_keys(*validator);
         let Some(keys) = recent.find(|recent| recent.fingerprint() == *keys) else { return Ok(()) };
-        keys.verify(credentials.schedule.network(), &Claim(end, *validator), signatures)
+        keys.verify(&credentials.network, &Claim(end, *validator), signatures)
             .map_err(|error| Fault::BadProof(*validator, error))?;
         if self.recent_validator() != Some(*validator) {
             self.grace_ticks = 0;
@@ -128,6 +150,19 @@ impl Identity {
         Ok(())
     }
 
+    /// The validator that it counts as, and for how many more ticks if it proves nothing new.
+    pub fn standing(&self) -> Option<(ValidatorId, u32)> {
+        Some((self.validator()?, self.grace_ticks))
+    }
+
+    /// Takes over the standing of the same process on another link, so that a link which comes up
+    /// across a change of keys does not make it a guest as well.
+    pub fn inherit(&mut self, (validator, grace_ticks): (ValidatorId, u32)) {
+        if self.recent_validator() == Some(validator) {
+            self.grace_ticks = self.grace_ticks.max(grace_ticks);
+        }
+    }
+
     pub fn tick(&mut self, credentials: &Credentials) {
         self.grace_ticks = self.grace_ticks.saturating_sub(1);
         self.renew(credentials);
@@ -135,7 +170,7 @@ impl Identity {
 
     fn renew(&mut self, credentials: &Credentials) {
         let Some((validator, keys)) = &self.proved else { return };
-        let member = credentials.schedule.newest().member(*validator);
+        let member = credentials.newest().member(*validator);
         if member.is_some_and(|member| member.keys == *keys) {
             self.grace_ticks = GRACE_TICKS;
         }

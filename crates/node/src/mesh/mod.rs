@@ -14,6 +14,8 @@ mod outbox;
 mod pulse;
 mod routes;
 mod session;
+#[cfg(test)]
+mod tests;
 mod tls;
 mod upkeep;
 
@@ -31,7 +33,7 @@ pub use frame::Encoded;
 use frame::Incoming;
 pub use identity::Credentials;
 use identity::Prover;
-use keyturn_chain::{Genesis, Schedule};
+use keyturn_chain::{Committee, Genesis};
 use keyturn_crypto::Keyring;
 use keyturn_protocol::{Message, Peer, To};
 pub use limits::Allowance;
@@ -134,13 +136,12 @@ impl Mesh {
         self.waker.clone()
     }
 
-    pub fn set_schedule(&mut self, schedule: &Arc<Schedule>) {
-        if schedule.committees().len() != self.credentials.schedule.committees().len() {
-            self.credentials.schedule = schedule.clone();
-            self.prover = self.credentials.prover();
-            self.reroute();
-            self.queue_proofs();
-        }
+    /// Takes the next committees of the schedule, and proves this node's keys again if they changed.
+    pub fn extend_schedule(&mut self, committees: impl IntoIterator<Item = Committee>) {
+        committees.into_iter().for_each(|committee| self.credentials.push(committee));
+        self.prover = self.credentials.prover();
+        self.reroute();
+        self.queue_proofs();
     }
 
     pub fn set_keyring(&mut self, keyring: Keyring) {

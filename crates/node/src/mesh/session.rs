@@ -56,7 +56,7 @@ impl Mesh {
         });
         link.signal(&Signal::Hello(Hello {
             format: Format(FORMAT_VERSION),
-            network: *self.credentials.schedule.network(),
+            network: self.credentials.network,
             port: self.port,
             proof: self.prover.as_ref().map(|prover| prover.prove(own_end)),
         }));
@@ -99,15 +99,20 @@ impl Mesh {
     }
 
     fn greet(&mut self, id: LinkId, hello: Hello) -> Result<(), Fault> {
-        if hello.network != *self.credentials.schedule.network() {
+        if hello.network != self.credentials.network {
             return Err(Fault::OtherGenesis(hello.network));
         }
         let known = self.guest_numbers();
+        let instance = self.link(id)?.session.as_ref().map(|session| session.instance);
+        let sessions = self.links.values().flat_map(|link| &link.session);
+        let same_process = sessions.filter(|session| Some(session.instance) == instance);
+        let standing = same_process.filter_map(|session| session.identity.standing()).max();
         let link = self.links.get_mut(&id).ok_or(Fault::Closed)?;
         let session = link.session.as_mut().ok_or(Fault::OutOfTurn)?;
         if let Some(proof) = hello.proof {
             session.identity.keep(proof);
             session.identity.try_proof(&self.credentials, session.own_end.opposite())?;
+            standing.into_iter().for_each(|standing| session.identity.inherit(standing));
         }
         if let Some(index) = link.dialed {
             self.dialer.found(index, session.instance);

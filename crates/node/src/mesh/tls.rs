@@ -8,7 +8,9 @@ use std::sync::Arc;
 use keyturn_crypto::Hash;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
-use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs as provider};
+use rustls::crypto::{
+    CryptoProvider, SupportedKxGroup, WebPkiSupportedAlgorithms, aws_lc_rs as provider,
+};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
@@ -32,8 +34,12 @@ pub struct Tls {
 
 impl Tls {
     pub fn new() -> Result<Self, Error> {
+        Self::with_key_exchange(vec![provider::kx_group::X25519MLKEM768])
+    }
+
+    pub fn with_key_exchange(kx_groups: Vec<&'static dyn SupportedKxGroup>) -> Result<Self, Error> {
         let provider = Arc::new(CryptoProvider {
-            kx_groups: vec![provider::kx_group::X25519MLKEM768],
+            kx_groups,
             cipher_suites: vec![provider::cipher_suite::TLS13_AES_256_GCM_SHA384],
             ..provider::default_provider()
         });

@@ -3,6 +3,7 @@
 use std::mem;
 use std::sync::Arc;
 
+use keyturn_chain::Committee;
 use keyturn_protocol::{Input, To};
 use mio::Waker;
 use parking_lot::Mutex;
@@ -13,6 +14,8 @@ use crate::mesh::Encoded;
 pub enum Command {
     Input(Input),
     Send(To, Encoded),
+    /// The store has the handovers to these next committees.
+    Committees(Vec<Committee>),
     /// Say goodbye and end.
     Stop,
     /// Another thread cannot go on.

@@ -12,8 +12,8 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 pub(crate) use inbox::{Command, Inbox};
-use keyturn_chain::Schedule;
 use keyturn_protocol::keeper::{self, Keeper};
+use keyturn_protocol::storage::Proofs;
 use keyturn_protocol::{Replica, Settings};
 use keyturn_store::{ChainStore, SigningRecord};
 use net::Net;
@@ -34,7 +34,6 @@ const FEED_EVENTS: usize = 1024;
 /// It takes over the process: its signals, its panics and its limits. The caller should exit next.
 pub fn run(home: &Home) -> Result<()> {
     let (config, genesis) = (Arc::new(home.config()?), Arc::new(home.genesis()?));
-    let schedule = Arc::new(Schedule::new(&genesis)?);
     process::prepare(config.workers.get())?;
     let watch = Watch::new(home)?;
     let _lock = home.lock()?;
@@ -57,7 +56,11 @@ pub fn run(home: &Home) -> Result<()> {
     let replica = Replica::new(&genesis, settings, recovered);
 
     let (counters, origin) = (Arc::<Counters>::default(), Instant::now());
-    let credentials = Credentials { validator, schedule, keyring };
+    let mut credentials = Credentials::new(&genesis, validator, keyring);
+    for handover in store.handovers(1) {
+        credentials.push(handover.context("cannot read the schedule")?.committee);
+    }
+    let committee = credentials.newest().number;
     let mesh = Mesh::new(p2p, &config.peers, genesis.clone(), credentials, counters.clone())?;
     let inbox = Inbox::new(mesh.waker());
     let view = tokio::sync::watch::Sender::new(View { status: replica.status(), voters: vec![] });
@@ -83,7 +86,8 @@ pub fn run(home: &Home) -> Result<()> {
     );
     process::spawn("api", Priority::Normal, &inbox, |_| http::serve(handle, api))?;
     process::spawn("watch", Priority::Normal, &inbox, |inbox| watch.run(inbox))?;
-    let parts = Parts { keeper, store, record, commits, counters: counters.clone(), origin };
+    let parts =
+        Parts { keeper, committee, store, record, commits, counters: counters.clone(), origin };
     let workers = Workers::start(parts, &config, &inbox)?;
     Net { mesh, replica, inbox, workers, view, events, counters, origin, stopping_since: None }
         .run()

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use keyturn_protocol::{Done, Event, Input, Message, Ready, Replica, Standing, keeper};
+use keyturn_protocol::{Event, Input, Message, Ready, Replica, Standing, keeper};
 use tokio::sync::{broadcast, watch};
 
 use super::inbox::{Command, Inbox};
@@ -74,17 +74,14 @@ impl Net {
     fn obey(&mut self, now: Duration, command: Command) -> Result<()> {
         match command {
             Command::Input(input) => {
-                match &input {
-                    Input::Done(Done::Advanced(tip)) => self.mesh.set_schedule(&tip.schedule),
-                    Input::Keys(keyring) => {
-                        self.mesh.set_keyring(keyring.clone());
-                        self.workers.keep(keeper::Input::Keys(keyring.clone()));
-                    }
-                    _ => {}
+                if let Input::Keys(keyring) = &input {
+                    self.mesh.set_keyring(keyring.clone());
+                    self.workers.keep(keeper::Input::Keys(keyring.clone()));
                 }
                 self.replica.handle(now, input);
             }
             Command::Send(to, message) => self.mesh.send(to, &message),
+            Command::Committees(committees) => self.mesh.extend_schedule(committees),
             Command::Stop => {
                 self.stopping_since.get_or_insert_with(Instant::now);
                 self.replica.handle(now, Input::Goodbye);

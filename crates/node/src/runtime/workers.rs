@@ -1,14 +1,15 @@
 //! The threads that do the replica's slow work. Each takes all that has queued up at once.
 
-use std::iter;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant, SystemTime};
+use std::{io, iter};
 
 use anyhow::{Context, Result};
 use keyturn_protocol::keeper::{self, Committed, Job, Keeper, Now, Output};
+use keyturn_protocol::storage::Proofs;
 use keyturn_protocol::{Check, Gated, Input, Message, Peer, Task, To, sync};
 use keyturn_store::{ChainStore, Retention, SigningRecord};
 use tokio::sync::broadcast;
@@ -25,6 +26,8 @@ const MAX_BACKLOG_BYTES: usize = 64 << 20;
 /// What the threads work on.
 pub struct Parts {
     pub keeper: Keeper,
+    /// The number of the newest committee that the mesh has.
+    pub committee: u32,
     pub store: ChainStore,
     pub record: SigningRecord,
     pub commits: broadcast::Sender<Arc<Committed>>,
@@ -43,17 +46,24 @@ pub struct Workers {
 
 impl Workers {
     pub fn start(parts: Parts, config: &Config, inbox: &Inbox) -> Result<Self> {
-        let Parts { keeper, store, record, commits, counters, origin } = parts;
+        let Parts { keeper, committee, store, record, commits, counters, origin } = parts;
         let retention = Retention {
             keep_certificates: config.retention.keep_certificates,
             body_blocks: config.retention.body_blocks,
         };
-        let (reader, rate) = (store.clone(), config.sync_mbit_s);
+        let (reader, tended, rate) = (store.clone(), store.clone(), config.sync_mbit_s);
         let upkeep = worker("upkeep", Priority::Low, inbox, move |jobs, _| {
-            run_upkeep(&store, retention, &jobs)
+            run_upkeep(&tended, retention, &jobs)
         })?;
         let backlog_bytes = Arc::<AtomicUsize>::default();
-        let shell = KeeperShell { upkeep, commits, backlog_bytes: backlog_bytes.clone(), origin };
+        let shell = KeeperShell {
+            store,
+            committee,
+            upkeep,
+            commits,
+            backlog_bytes: backlog_bytes.clone(),
+            origin,
+        };
         Ok(Self {
             log: worker("log", Priority::Normal, inbox, move |requests, inbox| {
                 run_log(record, &counters, &requests, inbox)
@@ -165,6 +175,8 @@ fn run_upkeep(
 }
 
 struct KeeperShell {
+    store: ChainStore,
+    committee: u32,
     upkeep: Sender<Option<Job>>,
     commits: broadcast::Sender<Arc<Committed>>,
     backlog_bytes: Arc<AtomicUsize>,
@@ -173,7 +185,7 @@ struct KeeperShell {
 
 impl KeeperShell {
     fn run(
-        &self,
+        mut self,
         mut keeper: Keeper,
         queue: &Receiver<(keeper::Input, usize)>,
         inbox: &Inbox,
@@ -186,7 +198,19 @@ impl KeeperShell {
             let now = Now { monotonic: self.origin.elapsed(), wall_ms };
             keeper.handle(now, inputs, &mut |output| self.route(output, inbox))?;
             self.backlog_bytes.fetch_sub(bytes, Relaxed);
+            self.tell_committees(inbox)?;
             patience = keeper.wake_at().saturating_sub(self.origin.elapsed());
+        }
+        Ok(())
+    }
+
+    fn tell_committees(&mut self, inbox: &Inbox) -> Result<()> {
+        let handovers = self.store.handovers(self.committee + 1);
+        let committees: io::Result<Vec<_>> = handovers.map(|next| Ok(next?.committee)).collect();
+        let committees = committees.context("cannot read the schedule")?;
+        if let Some(newest) = committees.last() {
+            self.committee = newest.number;
+            inbox.push(Command::Committees(committees));
         }
         Ok(())
     }

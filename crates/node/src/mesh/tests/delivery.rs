@@ -1,0 +1,108 @@
+use super::*;
+
+#[test]
+fn links_dialled_from_both_ends_become_one_and_lose_no_message() {
+    let (mut nodes, mut sent) = (unlinked_mesh(&[0, 1]), [0, 0]);
+    let mut most_links = 0;
+    run_until(&mut nodes, |nodes| {
+        for (node, sent) in nodes.iter_mut().zip(&mut sent).filter(|(it, _)| !it.peers.is_empty()) {
+            node.mesh.send(EVERYONE, &Encoded::new(&numbered(*sent)));
+            *sent += 1;
+        }
+        let greeted = nodes[0].mesh.links.values().filter(|link| link.peer().is_some());
+        most_links = greeted.count().max(most_links);
+        most_links == 2 && nodes.iter().all(|node| node.mesh.links.len() == 1)
+    });
+    run_until(&mut nodes, |nodes| (0..2).all(|i| nodes[i].heard.len() as u64 == sent[1 - i]));
+    assert_eq!(nodes[0].unlinks + nodes[1].unlinks, 0);
+}
+
+#[test]
+fn a_broadcast_reaches_every_validator_in_order_and_no_guest() {
+    let mut nodes = full_mesh(&[0, 1, 2]);
+    nodes.push(TestNode::dialing(None, &[nodes[0].address]));
+    run_until(&mut nodes, |nodes| nodes[0].peers.len() == 3 && nodes[0].mesh.links.len() == 3);
+    for number in 0..200 {
+        let to = To::Validators { first: Some(ValidatorId(2)) };
+        nodes[0].mesh.send(to, &Encoded::new(&numbered(number)));
+    }
+    nodes[0].mesh.send(To::Guests, &Encoded::new(&numbered(999)));
+    run_until(&mut nodes, |nodes| nodes.iter().map(|node| node.heard.len()).sum::<usize>() == 401);
+    let in_order: Vec<_> = (0..200).map(Some).collect();
+    assert_eq!([&nodes[1].heard, &nodes[2].heard], [&in_order; 2]);
+    assert_eq!(nodes[3].heard, [Some(999)]);
+}
+
+#[test]
+fn a_vote_overtakes_a_bulk_message_that_has_begun() {
+    let mut nodes = full_mesh(&[0, 1]);
+    run_until(&mut nodes, |nodes| nodes.iter().all(|node| node.mesh.links.len() == 1));
+    nodes[0].mesh.send(EVERYONE, &Encoded::of(&large(8 << 20), true));
+    nodes[0].mesh.flush();
+    nodes[0].mesh.send(EVERYONE, &Encoded::new(&numbered(1)));
+    run_until(&mut nodes, |nodes| nodes[1].heard.len() == 2);
+    assert_eq!(nodes[1].heard, [Some(1), None]);
+}
+
+#[test]
+fn a_batch_that_fills_a_block_and_the_largest_certificate_arrive() {
+    let mut nodes = full_mesh(&[0, 1]);
+    let batch = decoding::batch(genesis("test").max_block_bytes as usize);
+    let widest = Suite::new(Scheme::known().map(|entry| entry.scheme).take(Suite::MAX_SCHEMES));
+    let certificate = decoding::certificate(150, widest.unwrap());
+    for message in [Consensus::Batch(batch.into()), Consensus::Certificate(certificate.into())] {
+        nodes[0].mesh.send(EVERYONE, &Encoded::new(&Message::Consensus(message)));
+    }
+    run_until(&mut nodes, |nodes| nodes[1].heard.len() == 2);
+    assert_eq!(nodes[1].refused(), 0);
+}
+
+#[test]
+fn a_frozen_peer_loses_only_its_own_messages_and_is_dropped() {
+    let mut nodes = full_mesh(&[0, 1, 2]);
+    nodes[2].is_frozen = true;
+    let message = Encoded::new(&large(1 << 20));
+    for count in 1..=40 {
+        nodes[0].mesh.send(EVERYONE, &message);
+        run_until(&mut nodes, |nodes| nodes[1].heard.len() == count);
+    }
+    run_until(&mut nodes, |nodes| !nodes[0].peers.contains(&validator(2)));
+    assert_eq!(nodes[0].peers, [validator(1)].into());
+    nodes[2].is_frozen = false;
+    run_until(&mut nodes, |nodes| nodes[0].peers.len() == 2);
+    assert!(nodes[2].heard.len() < 40, "its queue had no bound");
+}
+
+#[test]
+fn a_restarted_peer_is_heard_while_its_old_link_still_seems_alive() {
+    let mut nodes = full_mesh(&[0, 1]);
+    nodes[1].is_frozen = true;
+    nodes.push(TestNode::dialing(Some(1), &[nodes[0].address]));
+    run_until(&mut nodes, |nodes| !nodes[2].peers.is_empty());
+    run_until(&mut nodes, |nodes| {
+        nodes[0].mesh.send(To::One(validator(1)), &Encoded::new(&numbered(1)));
+        !nodes[2].heard.is_empty()
+    });
+    run_until(&mut nodes, |nodes| routed(&nodes[0]) == 1);
+    assert_eq!(nodes[0].unlinks, 0);
+}
+
+#[test]
+fn twins_both_keep_a_link() {
+    let mut nodes = full_mesh(&[0, 1, 1]);
+    run_until(&mut nodes, |nodes| nodes.iter().all(|node| node.mesh.links.len() == 2));
+    nodes[0].mesh.send(EVERYONE, &Encoded::new(&numbered(5)));
+    run_until(&mut nodes, |nodes| nodes[1..].iter().all(|twin| twin.heard == [Some(5)]));
+    assert_eq!(nodes[0].peers, [validator(1)].into());
+}
+
+#[test]
+fn a_peer_is_dialled_by_name() {
+    let mut nodes = vec![TestNode::dialing(Some(0), &[]), TestNode::dialing(Some(1), &[])];
+    let name = format!("localhost:{}", nodes[0].address.port()).parse().unwrap();
+    let (genesis, counters) = (genesis("test"), Arc::default());
+    let credentials = credentials(&genesis, Some(1));
+    nodes[1].mesh = Mesh::new(listener(), &[name], genesis.into(), credentials, counters).unwrap();
+    run_until(&mut nodes, |nodes| !nodes[1].peers.is_empty());
+    assert_eq!(nodes[1].peers, [validator(0)].into());
+}

@@ -1,0 +1,71 @@
+use std::io::Write;
+use std::net::TcpStream;
+
+use super::limits::MAX_GUESTS_A_HOST;
+use super::*;
+
+#[test]
+fn another_genesis_is_refused_at_both_ends() {
+    let mut nodes = vec![TestNode::dialing(Some(0), &[])];
+    nodes.push(TestNode::new(genesis("other"), Some(1), listener(), &[nodes[0].address]));
+    run_until(&mut nodes, |nodes| nodes.iter().all(|node| node.refused() > 0));
+    assert!(nodes.iter().all(|node| node.peers.is_empty() && node.unlinks == 0));
+}
+
+#[test]
+fn a_classical_key_exchange_is_refused() {
+    let mut nodes = vec![TestNode::dialing(Some(0), &[])];
+    let kx_groups = vec![rustls::crypto::aws_lc_rs::kx_group::X25519];
+    nodes.push(TestNode::dialing(Some(1), &[nodes[0].address]));
+    nodes[1].mesh.tls = Tls::with_key_exchange(kx_groups).unwrap();
+    run_until(&mut nodes, |nodes| nodes[0].refused() > 0);
+    assert!(nodes[0].peers.is_empty() && nodes[0].unlinks == 0);
+}
+
+#[test]
+fn bytes_that_are_not_tls_are_refused() {
+    let mut nodes = vec![TestNode::dialing(Some(0), &[])];
+    let mut caller = TcpStream::connect(nodes[0].address).unwrap();
+    caller.write_all(b"GET /v1/status HTTP/1.1\r\n\r\n").unwrap();
+    run_until(&mut nodes, |nodes| nodes[0].refused() == 1);
+    assert!(nodes[0].mesh.links.is_empty());
+}
+
+#[test]
+fn guests_are_limited_but_a_validator_that_is_behind_has_a_slot() {
+    let mut nodes = vec![TestNode::dialing(Some(0), &[])];
+    let host = [nodes[0].address];
+    nodes[0].mesh.extend_schedule([committee(1, Suite::HYBRID)]);
+    nodes.extend((0..MAX_GUESTS_A_HOST + 2).map(|_| TestNode::dialing(None, &host)));
+    run_until(&mut nodes, |nodes| nodes[0].refused() >= 2);
+    assert_eq!(nodes[0].peers.len(), MAX_GUESTS_A_HOST);
+    nodes.push(TestNode::dialing(Some(1), &host));
+    run_until(&mut nodes, |nodes| nodes[0].peers.len() == MAX_GUESTS_A_HOST + 1);
+}
+
+#[test]
+fn a_guest_that_sends_too_long_or_malformed_a_message_is_closed() {
+    let too_long = large(Allowance::GUEST.message_bytes + (1 << 20));
+    for message in [Encoded::new(&too_long), Encoded::of(&too_long, true), Encoded::of(&9u8, false)]
+    {
+        let mut nodes = vec![TestNode::dialing(Some(0), &[])];
+        nodes.push(TestNode::dialing(None, &[nodes[0].address]));
+        run_until(&mut nodes, |nodes| !nodes[1].peers.is_empty());
+        nodes[1].mesh.send(EVERYONE, &message);
+        run_until(&mut nodes, |nodes| nodes[0].refused() == 1);
+        assert_eq!(nodes[0].heard, []);
+    }
+}
+
+#[test]
+fn a_flooding_guest_is_read_no_faster_than_its_rate() {
+    let mut nodes = vec![TestNode::dialing(Some(0), &[])];
+    nodes.push(TestNode::dialing(None, &[nodes[0].address]));
+    let started = Instant::now();
+    run_until(&mut nodes, |nodes| {
+        nodes[1].mesh.send(EVERYONE, &Encoded::new(&large(1 << 20)));
+        nodes[0].heard.len() >= 9
+    });
+    // A second's worth is the burst, and the other five megabytes take over a second.
+    assert!(started.elapsed() > Duration::from_secs(1));
+}
