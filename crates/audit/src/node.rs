@@ -36,16 +36,17 @@ struct Client {
 }
 
 impl Client {
-    /// Repeats a request that may yet succeed, until the timeout.
+    /// Repeats a request that may yet succeed, until the timeout. That includes "not found": only
+    /// heights that the node has shown are asked for, and it shows a header a moment before the rest.
     fn ask<T>(&self, request: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
+        let may_pass =
+            |error: &Error| error.is_transient() || error.api_code() == Some(ErrorCode::NotFound);
         self.runtime.block_on(async {
             let _permit = self.requests.acquire().await;
             let deadline = Instant::now() + self.timeout;
             loop {
                 match self.until(deadline, request()).await {
-                    Err(error)
-                        if error.is_transient() && Instant::now() + RETRY_AFTER < deadline =>
-                    {
+                    Err(error) if may_pass(&error) && Instant::now() + RETRY_AFTER < deadline => {
                         tokio::time::sleep(RETRY_AFTER).await;
                     }
                     result => return result,
@@ -81,11 +82,7 @@ impl Client {
             Ok(items)
         });
         match answer {
-            Err(error)
-                if matches!(error.api_code(), Some(ErrorCode::NotFound | ErrorCode::Pruned)) =>
-            {
-                Ok(Vec::new())
-            }
+            Err(error) if error.api_code() == Some(ErrorCode::Pruned) => Ok(Vec::new()),
             answer => answer,
         }
     }
@@ -125,7 +122,7 @@ impl NodeSource {
         let spans = iter::from_fn(move || {
             let span =
                 (from <= last).then(|| Span { from, to: last.min(from + SPAN_BLOCKS - 1) })?;
-            let items: Vec<_> = match self.span_at_tip(path, span) {
+            let items: Vec<_> = match self.client.span(path, span) {
                 Ok(items) => items.into_iter().map(Ok).collect(),
                 Err(error) => vec![Err(error.into())],
             };
@@ -133,16 +130,6 @@ impl NodeSource {
             (!items.is_empty()).then_some(items)
         });
         Box::new(spans.flatten())
-    }
-
-    /// A header that is newer than the node's status may be stored a moment before its body.
-    fn span_at_tip<T: BorshDeserialize>(&self, path: &str, span: Span) -> Result<Vec<T>, Error> {
-        let items = self.client.span(path, span)?;
-        if !items.is_empty() || span.from <= self.status.height.0 {
-            return Ok(items);
-        }
-        std::thread::sleep(RETRY_AFTER);
-        self.client.span(path, span)
     }
 }
 
