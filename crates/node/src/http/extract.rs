@@ -10,12 +10,13 @@ use axum::http::header::{ACCEPT, CONTENT_TYPE, RETRY_AFTER};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
-use futures_util::StreamExt;
+use futures_util::{StreamExt, TryStreamExt};
 use hyper::body::Body as _;
 use keyturn_api::limits::{MAX_REQUEST_BYTES, REQUEST_TIMEOUT};
 use keyturn_api::{ApiError, BINARY, ErrorBody, ErrorCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::time::{Instant, timeout_at};
 
 use super::App;
 use super::connections::{Charge, Connection};
@@ -141,28 +142,27 @@ impl<S: Sync> FromRequest<S> for Payload {
         let (parts, body) = request.into_parts();
         let connection = connection(&parts).clone();
         let (mut bytes, mut charge) = (Vec::new(), connection.charge(0));
-        let read = async {
-            require_fits(body.size_hint().lower())?;
-            let mut chunks = body.into_data_stream();
-            while let Some(chunk) = chunks.next().await {
-                let chunk = chunk.map_err(|error| malformed(format!("broken body: {error}")))?;
-                require_fits((bytes.len() + chunk.len()) as u64)?;
-                charge.add(chunk.len());
-                bytes.extend_from_slice(&chunk);
-            }
-            Answer::Ok(())
-        };
-        tokio::time::timeout(REQUEST_TIMEOUT, read).await.map_err(|_| {
+        let (declared, mut chunks) = (body.size_hint().lower(), body.into_data_stream());
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
+        let late = |_| {
             ErrorCode::Timeout.because(format!("the body took over {REQUEST_TIMEOUT:?} to arrive"))
-        })??;
+        };
+        loop {
+            if declared.max(bytes.len() as u64) > MAX_REQUEST_BYTES as u64 {
+                // Many clients read no answer until they have sent all, and closing would lose it.
+                let discard = chunks.try_for_each(async |_| Ok(()));
+                tokio::spawn(timeout_at(deadline, discard));
+                let message = format!("a request has at most {MAX_REQUEST_BYTES} bytes");
+                return Err(ErrorCode::TooLarge.because(message).into());
+            }
+            let Some(chunk) = timeout_at(deadline, chunks.next()).await.map_err(late)? else {
+                break;
+            };
+            let chunk = chunk.map_err(|error| malformed(format!("broken body: {error}")))?;
+            charge.add(chunk.len());
+            bytes.extend_from_slice(&chunk);
+        }
         let form = Form::named_in(&parts.headers, CONTENT_TYPE);
         Ok(Self { form, bytes, connection, _charge: charge })
     }
-}
-
-fn require_fits(bytes: u64) -> Result<(), ApiError> {
-    if bytes <= MAX_REQUEST_BYTES as u64 {
-        return Ok(());
-    }
-    Err(ErrorCode::TooLarge.because(format!("a request has at most {MAX_REQUEST_BYTES} bytes")))
 }

@@ -1,0 +1,95 @@
+//! Clients that flood or stall.
+
+use futures_util::future::join_all;
+use keyturn_api::limits::{MAX_REQUEST_BYTES, MAX_TRANSFERS};
+use keyturn_api::{ErrorCode, Progress, paths};
+use keyturn_chain::Transfer;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::harness::{BALANCE, Net, PATIENCE, settings, until};
+
+const MIB: usize = 1 << 20;
+/// The node's bound on what it holds for clients, with room for the one chunk that crosses it.
+const MOST_HELD: usize = 112 * MIB;
+
+async fn connect(net: &Net, head: &str) -> TcpStream {
+    let mut socket =
+        TcpStream::connect(net.url(0, "").trim_start_matches("http://")).await.unwrap();
+    socket.write_all(head.as_bytes()).await.unwrap();
+    socket
+}
+
+fn upload_head(length: usize) -> String {
+    format!("POST {} HTTP/1.1\r\nhost: node\r\ncontent-length: {length}\r\n\r\n", paths::TRANSFERS)
+}
+
+async fn assert_still_serving(net: &Net) {
+    let held = async || net.metric(0, "keyturn_http_held_bytes").await as usize;
+    until("evicted connections to close", async || (held().await <= MOST_HELD).then_some(())).await;
+    assert_eq!(net.submit(0, &net.pay(10, 11, 1, 1)).await.ok()["outcome"], "settled");
+}
+
+#[tokio::test]
+async fn a_body_that_never_comes_times_out_and_one_that_is_too_long_is_not_awaited() {
+    let net = Net::up(&settings(1)).await;
+    for (length, expected) in [(MAX_REQUEST_BYTES + 1, "HTTP/1.1 413"), (100, "HTTP/1.1 408")] {
+        let mut line = [0; 12];
+        connect(&net, &upload_head(length)).await.read_exact(&mut line).await.unwrap();
+        assert_eq!(String::from_utf8_lossy(&line), expected);
+    }
+}
+
+#[tokio::test]
+async fn uploads_that_stall_just_short_of_their_end_are_evicted() {
+    let net = Net::up(&settings(1)).await;
+    let almost = vec![b' '; MAX_REQUEST_BYTES - 1];
+    let stall = async |_| {
+        let mut socket = connect(&net, &upload_head(MAX_REQUEST_BYTES)).await;
+        // It fails for those that are evicted meanwhile.
+        let _ = socket.write_all(&almost).await;
+        socket
+    };
+    let _sockets = join_all((0..200).map(stall)).await;
+    assert!(net.metric(0, "keyturn_http_evictions_total").await > 0.0);
+    assert_still_serving(&net).await;
+}
+
+#[tokio::test]
+async fn streams_that_are_never_read_are_evicted() {
+    let net = Net::up(&settings(1)).await;
+    let transfers: Vec<_> = (0..4096).map(|reference| net.pay(0, 1, 1, reference)).collect();
+    join_all(transfers.chunks(MAX_TRANSFERS).map(|request| net.settle(0, request))).await;
+    let client = reqwest::Client::builder().no_proxy().http2_prior_knowledge();
+    let client = client.http2_initial_stream_window_size(1).build().unwrap();
+    let url = net.url(0, paths::BODIES) + "?from=1&to=1000";
+    let _unread = join_all((0..1000).map(|_| client.get(&url).send())).await;
+    let evictions = async || net.metric(0, "keyturn_http_evictions_total").await;
+    until("an eviction", async || (evictions().await > 0.0).then_some(())).await;
+    assert_still_serving(&net).await;
+}
+
+#[tokio::test]
+async fn a_flood_of_forgeries_stops_no_commits_and_leaves_nothing_behind() {
+    let net = Net::up(&settings(1)).await;
+    let forge = |reference| net.sign(5, net.order(0, 1, 1, reference));
+    let forgeries: Vec<Transfer> = (0..16 * MAX_TRANSFERS as u128).map(forge).collect();
+    let (node, end) = (net.node(0), net.height(0).await + 20);
+    let flood = async |request: &[Transfer]| {
+        while net.height(0).await < end {
+            match node.submit(&request.iter().collect::<Vec<_>>()).await {
+                Ok(mut frames) => {
+                    while let Some(progress) = frames.next().await.unwrap() {
+                        assert!(matches!(progress, Progress::Failed(_)));
+                    }
+                }
+                Err(error) => assert_eq!(error.api_code(), Some(ErrorCode::Busy)),
+            }
+        }
+    };
+    let floods = join_all(forgeries.chunks(MAX_TRANSFERS).map(flood));
+    tokio::time::timeout(PATIENCE, floods).await.expect("blocks keep committing");
+    assert_eq!(net.metric(0, "keyturn_outstanding_transfers").await, 0.0);
+    assert_eq!(net.balance(0, 0).await, BALANCE);
+    assert_still_serving(&net).await;
+}

@@ -1,0 +1,9 @@
+//! The HTTP API, on real processes. Every JSON answer is held against the node's own OpenAPI.
+
+mod abuse;
+mod harness;
+mod monitoring;
+mod page;
+mod reading;
+mod statements;
+mod submitting;

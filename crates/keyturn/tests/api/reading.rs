@@ -1,0 +1,195 @@
+//! The routes that read, and the errors of all.
+
+use keyturn::operator::Terms;
+use keyturn_api::limits::{MAX_REQUEST_BYTES, MAX_TRANSFERS};
+use keyturn_api::paths::{self, fill};
+use keyturn_api::{BINARY, CommitQuery, CommitRecord, JSON_LINES, Span};
+use keyturn_chain::{Body, Certificate, HeaderRun, Height, History, encode};
+use keyturn_client::Frames;
+use keyturn_crypto::Suite;
+use serde_json::json;
+
+use crate::harness::{ACCOUNTS, BALANCE, Net, fits, settings, until};
+
+async fn all<T: borsh::BorshDeserialize>(net: &Net, path: &str, from: u64, to: u64) -> Vec<T> {
+    let mut frames: Frames<T> = net.node(0).get_frames(path, &Span { from, to }).await.unwrap();
+    let mut items = Vec::new();
+    while let Some(item) = frames.next().await.unwrap() {
+        items.push(item);
+    }
+    items
+}
+
+#[tokio::test]
+async fn every_described_route_answers_as_described() {
+    let net = Net::up(&settings(1)).await;
+    let transfer = net.pay(0, 1, 5, 1);
+    net.submit(0, &transfer).await.ok();
+    let activation = net.localnet.migrate(Suite::HYBRID, Terms::default()).await.unwrap();
+    let (sender, tip) = (transfer.order.sender, net.height(0).await);
+    let in_json = [
+        fill(paths::TRANSFER, transfer.order.id()),
+        fill(paths::ACCOUNT, sender),
+        fill(&fill(paths::REFERENCE, sender), transfer.order.reference),
+        fill(paths::STATEMENT, sender),
+        fill(paths::BLOCK, 0),
+        fill(paths::BLOCK, 1),
+        fill(paths::EVIDENCE, 1),
+        fill(paths::ANCESTRY, 1) + "?to=2",
+    ];
+    let plain = [paths::STATUS, paths::GENESIS, paths::SUPPLY, paths::HANDOVERS, paths::SCHEDULE];
+    let more =
+        [paths::VALIDATORS, paths::EQUIVOCATIONS, paths::HEALTH, paths::READY, paths::OPENAPI];
+    let mut visited: Vec<_> =
+        plain.into_iter().chain(more).map(String::from).chain(in_json).collect();
+    for path in &visited {
+        net.get(0, path).await.ok();
+    }
+    let spans = [(paths::RUNS, 0), (paths::CERTIFICATES, tip.0), (paths::BODIES, 1)];
+    let spans = spans.map(|(path, from)| format!("{path}?from={from}&to={from}"));
+    let others = [paths::GENESIS_SNAPSHOT, paths::COMMITS, paths::METRICS, paths::PAGE];
+    for path in others.map(String::from).into_iter().chain(spans) {
+        let response = net.http.get(net.url(0, &path)).send().await.unwrap();
+        let media_type = response.headers()["content-type"].to_str().unwrap().split(';').next();
+        let described = &net.description().await["paths"][response.url().path()]["get"];
+        let content = described["responses"]["200"]["content"].as_object().unwrap();
+        assert!(content.contains_key(media_type.unwrap()), "{path} gives {media_type:?}");
+        visited.push(path);
+    }
+    for (route, methods) in net.description().await["paths"].as_object().unwrap() {
+        let is_visited = visited.iter().any(|path| fits(route, path.split('?').next().unwrap()));
+        assert!(is_visited || methods.get("get").is_none(), "no test visits {route}");
+    }
+
+    let suite_at = async |height| net.node(0).block(height).await.unwrap().suite;
+    assert_eq!(suite_at(activation.back(1)).await, Suite::CLASSICAL);
+    assert_eq!(suite_at(activation).await, Suite::HYBRID);
+    assert_eq!(net.node(0).schedule().await.unwrap().eras, net.schedule().await.eras(activation));
+    let supply = net.node(0).supply().await.unwrap();
+    assert_eq!((supply.total.0, supply.classical.0), (ACCOUNTS * BALANCE, ACCOUNTS * BALANCE));
+}
+
+#[tokio::test]
+async fn every_error_has_the_standard_shape() {
+    let net = Net::up(&settings(1)).await;
+    let (unknown, known) = ("ab".repeat(32), net.accounts.id(0));
+    for (path, status, code) in [
+        ("/v2/status".to_owned(), 404, "not_found"),
+        (fill(paths::BLOCK, u64::MAX), 404, "not_found"),
+        (fill(paths::EVIDENCE, 0), 404, "not_found"),
+        (fill(paths::ACCOUNT, &unknown), 404, "not_found"),
+        (fill(paths::TRANSFER, &unknown), 404, "not_found"),
+        (fill(&fill(paths::REFERENCE, known), "00".repeat(16)), 404, "not_found"),
+        (format!("{}?from={1}&to={1}", paths::RUNS, u64::MAX), 404, "not_found"),
+        (fill(paths::BLOCK, -1), 400, "malformed"),
+        (fill(paths::BLOCK, "%ff"), 400, "malformed"),
+        (fill(paths::ACCOUNT, "abc"), 400, "malformed"),
+        (fill(paths::ANCESTRY, 1), 400, "malformed"),
+        (fill(paths::ANCESTRY, 1) + "?to=1", 400, "malformed"),
+        (fill(paths::STATEMENT, known) + "?form=3", 400, "malformed"),
+        (fill(paths::STATEMENT, known) + "?limit=0", 400, "malformed"),
+        (format!("{}?from=1&to=0", paths::BODIES), 400, "malformed"),
+        (paths::TRANSFERS.to_owned(), 405, "method_not_allowed"),
+    ] {
+        net.get(0, &path).await.assert_error(status, code);
+    }
+    let too_many = vec![net.pay(0, 1, 1, 1); MAX_TRANSFERS + 1];
+    let too_many_in_json = json!({ "transfers": vec![""; MAX_TRANSFERS + 1] }).to_string();
+    for (media_type, body, status, code) in [
+        ("application/json", b"".to_vec(), 400, "malformed"),
+        ("application/json", b"{}".to_vec(), 400, "malformed"),
+        ("application/json", br#"{"transfer": "", "transfers": []}"#.to_vec(), 400, "malformed"),
+        ("application/json", vec![b'['; 100_000], 400, "malformed"),
+        ("application/json", too_many_in_json.into_bytes(), 413, "too_large"),
+        (BINARY, vec![1, 0, 0, 0, 7], 400, "malformed"),
+        (BINARY, encode(&too_many), 413, "too_large"),
+        (BINARY, vec![0; MAX_REQUEST_BYTES + 1], 413, "too_large"),
+    ] {
+        let request =
+            net.http.post(net.url(0, paths::TRANSFERS)).header("content-type", media_type);
+        net.call(request.body(body)).await.assert_error(status, code);
+    }
+    let old = format!("{}?from=1&to=1", paths::CERTIFICATES);
+    until("pruning", async || {
+        (net.node(0).status().await.ok()?.earliest.certificates.0 > 1).then_some(())
+    })
+    .await;
+    net.get(0, &old).await.assert_error(410, "pruned");
+}
+
+#[tokio::test]
+async fn until_it_has_caught_up_a_node_answers_only_about_itself() {
+    let net = Net::stopped(&settings(4));
+    net.localnet.start(&[0]).unwrap();
+    let status = net.get(0, paths::STATUS).await.ok();
+    assert_eq!((&status["voting"], &status["reason"]), (&json!(false), &json!("catching up")));
+    net.get(0, paths::HEALTH).await.ok();
+    assert_eq!(net.metric(0, "keyturn_caught_up").await, 0.0);
+    let account = fill(paths::ACCOUNT, net.accounts.id(0));
+    for path in [paths::READY, paths::SCHEDULE, paths::COMMITS, &account] {
+        net.get(0, path).await.assert_error(503, "catching_up");
+    }
+    let transfer = net.pay(0, 1, 1, 1);
+    net.submit(0, &transfer).await.assert_error(503, "catching_up");
+    net.localnet.up().await.unwrap();
+    assert_eq!(net.submit(0, &transfer).await.ok()["outcome"], "settled");
+}
+
+#[tokio::test]
+async fn the_stream_goes_from_the_past_into_the_present_with_no_gap() {
+    let net = Net::up(&settings(1)).await;
+    let transfer = net.pay(0, 1, 5, 1);
+    net.submit(0, &transfer).await.ok();
+    net.reach(0, Height(25)).await;
+    let query = CommitQuery { from: Some(Height(1)), transfers: Some(true), certificates: None };
+    let (mut commits, schedule) =
+        (net.node(0).commits(&query).await.unwrap(), net.schedule().await);
+    let (mut parent, mut transfers) = (net.genesis.hash(), Vec::new());
+    for _ in 0..net.height(0).await.0 + 5 {
+        let commit = commits.next().await.unwrap().unwrap();
+        assert_eq!(*commit.evidence.unwrap().verify(&schedule).unwrap(), commit.header);
+        assert_eq!(std::mem::replace(&mut parent, commit.header.hash()), commit.header.parent);
+        let body = commit.body.unwrap();
+        body.contents().check(&commit.header).unwrap();
+        transfers.extend(body.transfers.into_iter().map(|(transfer, _)| transfer));
+    }
+    assert_eq!(transfers, [transfer]);
+}
+
+#[tokio::test]
+async fn the_stream_in_json_resumes_at_any_height() {
+    let net = Net::up(&settings(1)).await;
+    let settled = net.submit(0, &net.pay(0, 1, 5, 1)).await.ok();
+    let query = format!("?from={}&transfers=true&certificates=false", settled["height"]);
+    let mut response = net.http.get(net.url(0, paths::COMMITS) + &query).send().await.unwrap();
+    let mut text = Vec::new();
+    while !text.contains(&b'\n') {
+        text.extend(response.chunk().await.unwrap().unwrap());
+    }
+    let line = serde_json::from_slice(text.split(|&byte| byte == b'\n').next().unwrap()).unwrap();
+    net.validate(net.schema("get", paths::COMMITS, JSON_LINES).await, &line).await;
+    assert_eq!(line["transfers"][0]["id"], settled["id"]);
+    assert_eq!(serde_json::from_value::<CommitRecord>(line).unwrap().evidence, None);
+}
+
+#[tokio::test]
+async fn the_archive_routes_prove_the_chain_from_genesis() {
+    let net = Net::up(&keyturn::localnet::Init { keep_certificates: true, ..settings(1) }).await;
+    net.reach(0, Height(25)).await;
+    let (schedule, epochs) = (net.schedule().await, net.genesis.epochs());
+    let mut history = History::new(epochs, net.genesis.hash());
+    for run in all::<HeaderRun>(&net, paths::RUNS, 0, 1).await {
+        history.extend(&run.verify(&schedule).unwrap()).unwrap();
+    }
+    assert_eq!(history.height(), Height(19));
+    let certificates = all::<Certificate>(&net, paths::CERTIFICATES, 3, 22).await;
+    let bodies = all::<Body>(&net, paths::BODIES, 3, u64::MAX).await;
+    assert_eq!(certificates.len(), 20);
+    assert!(bodies.len() >= 23);
+    for ((height, certificate), body) in (3..).map(Height).zip(certificates).zip(bodies) {
+        let path = net.node(0).ancestry(height, Height(25)).await.unwrap();
+        path.ancestry.0.check(epochs, &path.header.0).unwrap();
+        schedule.verify_commit(&path.header.0, &certificate).unwrap();
+        body.contents().check(&path.header.0).unwrap();
+    }
+}

@@ -1,0 +1,187 @@
+//! Transfers and control messages on their way in.
+
+use futures_util::future::join_all;
+use keyturn::localnet::Init;
+use keyturn_api::limits::MAX_TRANSFERS;
+use keyturn_api::{ErrorCode, TransferRecord, paths};
+use keyturn_chain::control::{Author, Change, Control, Proposal, ProposalId, Request};
+use keyturn_chain::{AccountId, Height, Order, Transfer, ValidatorId, encode};
+use keyturn_crypto::{Signatures, Suite};
+use serde_json::json;
+
+use crate::harness::{BALANCE, Net, hex_of, receipts, settings, until};
+
+#[tokio::test]
+async fn a_transfer_is_answered_with_a_receipt_that_the_blocks_evidence_completes() {
+    let net = Net::up(&settings(1)).await;
+    let transfer = net.pay(0, 1, 250, 1);
+    let answer = net.submit(0, &transfer).await.ok();
+    assert_eq!((&answer["outcome"], &answer["amount"]), (&json!("settled"), &json!("250")));
+    let looked_up = net.get(0, &paths::fill(paths::TRANSFER, transfer.order.id())).await.ok();
+    assert_eq!(looked_up, answer);
+
+    let record: TransferRecord = serde_json::from_value(answer).unwrap();
+    record.receipt.0.check_inclusion().unwrap();
+    let evidence = net.node(0).evidence(record.height).await.unwrap();
+    assert_eq!(*evidence.verify(&net.schedule().await).unwrap(), record.receipt.0.header);
+    assert_eq!(net.balance(0, 1).await, BALANCE + 250);
+}
+
+#[tokio::test]
+async fn each_refusal_names_its_cause_and_poisons_no_resend() {
+    let net = Net::up(&settings(1)).await;
+    type Spoil = fn(&Net, Order) -> String;
+    let spoilers: [(u16, &str, Spoil); 8] = [
+        (400, "forged", |net, order| hex_of(&net.sign(5, order))),
+        (400, "forged", |_, order| hex_of(&Transfer { order, signatures: Signatures::default() })),
+        (400, "expired", |net, order| {
+            hex_of(&net.sign(0, Order { last_valid: Height(0), ..order }))
+        }),
+        (400, "beyond_window", |net, order| {
+            hex_of(&net.sign(0, Order { last_valid: Height(u64::MAX), ..order }))
+        }),
+        (400, "unknown_sender", |net, order| {
+            hex_of(&net.sign(0, Order { sender: AccountId([9; 32]), ..order }))
+        }),
+        (413, "too_large", |_, order| {
+            hex_of(&Transfer { order, signatures: Signatures(vec![0; Transfer::MAX_BYTES]) })
+        }),
+        (400, "malformed", |net, order| hex_of(&net.sign(0, order)) + "00"),
+        (400, "malformed", |_, _| "not hex".to_owned()),
+    ];
+    for (reference, (status, code, spoil)) in (0..).zip(spoilers) {
+        let order = net.order(0, 1, 1, reference);
+        let spoilt = spoil(&net, order.clone());
+        let alone = net.post(0, paths::TRANSFERS, json!({ "transfer": spoilt })).await;
+        alone.assert_error(status, code);
+        let good = hex_of(&net.pay(2, 3, 1, reference));
+        let mixed =
+            net.post(0, paths::TRANSFERS, json!({ "transfers": [spoilt, good] })).await.ok();
+        assert_eq!(mixed["results"][0]["error"]["code"], code);
+        assert_eq!(mixed["results"][1]["outcome"], "settled");
+        assert_eq!(net.submit(0, &net.sign(0, order)).await.ok()["outcome"], "settled");
+    }
+    assert_eq!(net.balance(0, 0).await, BALANCE - 8);
+}
+
+#[tokio::test]
+async fn a_rejection_is_an_outcome_with_a_receipt() {
+    let net = Net::up(&settings(1)).await;
+    let answer = net.submit(0, &net.pay(0, 1, BALANCE + 1, 1)).await.ok();
+    assert_eq!(answer["outcome"], "rejected");
+    assert_eq!(answer["reason"], "insufficient_funds");
+}
+
+#[tokio::test]
+async fn a_resend_through_any_node_gets_the_first_receipt_and_other_contents_a_conflict() {
+    let net = Net::up(&settings(4)).await;
+    let order = net.order(0, 1, 10, 1);
+    let first = net.submit(0, &net.sign(0, order.clone())).await.ok();
+    let signed_again = Order { last_valid: order.last_valid.back(1), ..order.clone() };
+    // The second pass finds the block on disk, no longer in memory.
+    for wait in [0, 10] {
+        for node in 0..4 {
+            net.reach(node, Height(first["height"].as_u64().unwrap() + wait)).await;
+            assert_eq!(net.submit(node, &net.sign(0, order.clone())).await.ok(), first);
+            assert_eq!(net.submit(node, &net.sign(0, signed_again.clone())).await.ok(), first);
+            let conflict = net.submit(node, &net.pay(0, 1, 11, 1)).await;
+            conflict.assert_error(409, "conflict");
+            assert_eq!(conflict.body["first"], first);
+        }
+    }
+    assert_eq!(net.balance(0, 0).await, BALANCE - 10);
+}
+
+#[tokio::test]
+async fn a_settled_transfer_is_never_called_expired() {
+    let net = Net::up(&Init { window_blocks: Some(40), ..settings(1) }).await;
+    let last_valid = net.height(0).await + 40;
+    let transfer = net.sign(0, Order { last_valid, ..net.order(0, 1, 10, 1) });
+    let first = net.submit(0, &transfer).await.ok();
+    net.reach(0, Height(first["height"].as_u64().unwrap() + 42)).await;
+    assert_eq!(net.submit(0, &transfer).await.ok(), first);
+    let by_reference = net.node(0).reference(transfer.order.sender, transfer.order.reference).await;
+    assert_eq!(json!(by_reference.unwrap()), first);
+}
+
+#[tokio::test]
+async fn a_storm_of_resends_settles_nothing_twice() {
+    let net = Net::up(&settings(4)).await;
+    let transfers: Vec<_> = (0..200).map(|reference| net.pay(0, 1, 1, reference)).collect();
+    let mut answers = Vec::new();
+    for _wave in 0..3 {
+        answers.extend(join_all((0..32).map(|call| net.settle(call % 4, &transfers))).await);
+    }
+    assert!(answers.iter().all(|receipts| *receipts == answers[0]));
+    net.reach(0, net.height(0).await + 5).await;
+    assert_eq!(net.balance(0, 1).await, BALANCE + 200);
+}
+
+#[tokio::test]
+async fn a_stalled_node_takes_transfers_at_once_until_it_is_busy_and_then_takes_nothing() {
+    let net = Net::up(&settings(4)).await;
+    let window = net.metric(0, "keyturn_admission_window").await as u128;
+    let transfers: Vec<_> = (0..window).map(|reference| net.pay(0, 1, 1, reference)).collect();
+    net.localnet.pause(&[2, 3]).unwrap();
+    until("/readyz to fail", async || net.node(0).ready().await.err()).await;
+    net.get(0, paths::READY).await.assert_error(503, "stalled");
+    net.get(0, paths::HEALTH).await.ok();
+
+    let mut taken = Vec::new();
+    for request in transfers.chunks(MAX_TRANSFERS) {
+        let frames = net.node(0).submit(&request.iter().collect::<Vec<_>>()).await.unwrap();
+        taken.push(receipts(frames, request));
+    }
+    let turned_away = net.pay(2, 3, 1, 0);
+    net.submit(0, &turned_away).await.assert_error(429, "busy");
+    let forged = net.sign(5, net.order(2, 3, 1, 1));
+    let unchecked = net.node(0).submit(&[&forged]).await.err().unwrap();
+    assert_eq!(unchecked.api_code(), Some(ErrorCode::Busy));
+
+    net.localnet.resume(&[2, 3]).unwrap();
+    join_all(taken).await;
+    net.reach(0, net.height(0).await + 5).await;
+    assert_eq!(net.balance(0, 1).await, BALANCE + window as u64);
+    assert_eq!(net.balance(0, 3).await, BALANCE);
+    assert_eq!(net.submit(0, &turned_away).await.ok()["outcome"], "settled");
+}
+
+#[tokio::test]
+async fn with_no_commit_in_time_the_answer_is_undecided_and_a_resend_is_safe() {
+    let net = Net::up(&settings(2)).await;
+    net.localnet.pause(&[1]).unwrap();
+    let transfer = net.pay(0, 1, 1, 1);
+    net.submit(0, &transfer).await.assert_error(504, "undecided");
+    net.localnet.resume(&[1]).unwrap();
+    net.reach(0, net.height(0).await + 3).await;
+    assert_eq!(net.submit(0, &transfer).await.ok()["outcome"], "settled");
+    assert_eq!(net.balance(0, 1).await, BALANCE + 1);
+}
+
+#[tokio::test]
+async fn a_control_message_gets_its_ruling_or_the_reason_why_not() {
+    let net = Net::up(&settings(2)).await;
+    let keyring = net.localnet.home(0).keys().unwrap().keyring().unwrap();
+    let author = Author {
+        network: net.genesis.hash(),
+        validator: ValidatorId(0),
+        sequence: 0,
+        suite: Suite::CLASSICAL,
+        signer: keyring.signer(&net.genesis.validators[0].keys).unwrap(),
+    };
+    let post = async |control: Control| {
+        net.post(0, paths::CONTROLS, json!({ "control": hex::encode(encode(&control)) })).await
+    };
+    let propose = |suite| {
+        Request::Propose(Proposal::new(Change::Suite(suite), Height(100_000), net.genesis.epochs()))
+    };
+    let impostor = Author { signer: net.accounts.signer(0), ..author.clone() };
+    post(impostor.sign(propose(Suite::HYBRID))).await.assert_error(400, "forged");
+    post(author.sign(propose(Suite::LATTICE))).await.assert_error(400, "refused");
+    post(author.sign(Request::Approve(ProposalId([1; 32])))).await.assert_error(400, "refused");
+    assert_eq!(post(author.sign(propose(Suite::HYBRID))).await.ok()["ruling"], "applied");
+    post(author.sign(propose(Suite::HYBRID))).await.assert_error(409, "stale");
+    let schedule = net.get(0, paths::SCHEDULE).await.ok();
+    assert_eq!(schedule["validators"][0]["sequence"], 1);
+    assert_eq!(schedule["open"][0]["suite"], "ed25519+ml-dsa-65");
+}
