@@ -1,0 +1,129 @@
+//! A scratch directory to run commands and networks in.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
+use std::time::{Duration, Instant};
+
+use keyturn::commands::block_on;
+use keyturn::localnet::{Init, Localnet, Process};
+use keyturn_node::Home;
+use rustix::process::Signal;
+use serde_json::Value;
+use tempfile::TempDir;
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_keyturn");
+/// Generous, since tests share a slow machine. No test that passes waits this long.
+pub const DEADLINE: Duration = Duration::from_secs(180);
+
+/// A temporary directory. Every node whose home is inside is killed when it is dropped.
+pub struct Sandbox(TempDir);
+
+/// A small network with quick blocks and short epochs.
+pub fn quick(validators: usize) -> Init {
+    Init {
+        validators: Some(validators),
+        block_ms: Some(100),
+        epoch_blocks: Some(10),
+        accounts: Some(100),
+        ..Init::default()
+    }
+}
+
+impl Sandbox {
+    pub fn new() -> Self {
+        Self(TempDir::new().unwrap())
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    /// Starts a network in `net`. Commands then use it unless they name another.
+    pub fn network(&self, init: &Init) -> Localnet {
+        let net = Localnet::init(&self.path("net"), init).unwrap().with_binary(BINARY);
+        block_on(net.up()).unwrap();
+        net
+    }
+
+    /// `program`, run in this directory with `keyturn` on its path and none of the user's settings.
+    pub fn command(&self, program: &str) -> Command {
+        let mut command = Command::new(program);
+        for (name, _) in std::env::vars().filter(|(name, _)| name.starts_with("KEYTURN_")) {
+            command.env_remove(name);
+        }
+        let (binaries, path) =
+            (Path::new(BINARY).parent().unwrap(), std::env::var("PATH").unwrap());
+        command.current_dir(&self.0).env("PATH", format!("{}:{path}", binaries.display()));
+        command
+    }
+
+    /// `keyturn --json` with `words`, which are split at spaces.
+    pub fn keyturn(&self, words: &str) -> Command {
+        let mut command = self.command(BINARY);
+        command.env("KEYTURN_NETWORK", "net/network.json").args(words.split_whitespace());
+        command.arg("--json");
+        command
+    }
+
+    /// The exit status and the one JSON object of a command.
+    #[track_caller]
+    pub fn run(&self, words: &str) -> (i32, Value) {
+        let Output { status, stdout, stderr } = self.keyturn(words).output().unwrap();
+        eprint!("$ keyturn {words}\n{}", String::from_utf8_lossy(&stderr));
+        (status.code().unwrap(), serde_json::from_slice(&stdout).unwrap())
+    }
+
+    #[track_caller]
+    pub fn ok(&self, words: &str) -> Value {
+        let (status, json) = self.run(words);
+        assert_eq!(status, 0, "{json}");
+        json
+    }
+
+    /// The message of a command that must fail with `code`.
+    #[track_caller]
+    pub fn fails(&self, code: &str, words: &str) -> String {
+        let (status, json) = self.run(words);
+        assert_eq!(json["error"]["code"], code, "{json}");
+        assert_eq!(status, if code == "usage" { 2 } else { 1 });
+        json["error"]["message"].as_str().unwrap().to_owned()
+    }
+}
+
+impl Drop for Sandbox {
+    fn drop(&mut self) {
+        kill_nodes(self.0.path());
+    }
+}
+
+fn kill_nodes(directory: &Path) {
+    let process = Process { home: Home::new(directory), log: PathBuf::new() };
+    if process.home.config_path().exists() {
+        if process.signal(Signal::KILL).unwrap_or(false) {
+            let _ = process.await_exit(Instant::now() + DEADLINE);
+        }
+    } else if let Ok(entries) = fs::read_dir(directory) {
+        entries.flatten().for_each(|entry| kill_nodes(&entry.path()));
+    }
+}
+
+#[track_caller]
+pub fn until(what: &str, mut holds: impl FnMut() -> bool) {
+    let started = Instant::now();
+    while !holds() {
+        assert!(started.elapsed() < DEADLINE, "waited in vain until {what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// The height of validator `index`, or 0 if it does not answer.
+pub fn height(net: &Localnet, index: usize) -> u64 {
+    block_on(async { Ok(net.node(index)?.status().await?.height.0) }).unwrap_or(0)
+}
+
+/// Waits until validator `index` has committed `blocks` more blocks.
+pub fn wait_blocks(net: &Localnet, index: usize, blocks: u64) {
+    let goal = height(net, index) + blocks;
+    until("more blocks commit", || height(net, index) >= goal);
+}
