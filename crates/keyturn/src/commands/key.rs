@@ -16,7 +16,7 @@ use crate::operator::{Descriptor, Link, Outcome, Steward};
 use crate::output::{Report, progress};
 
 #[derive(Debug, clap::Subcommand)]
-pub enum Key {
+pub enum Command {
     /// Make a key of a scheme if there is none, and register it with its proof of possession
     Register(Enrol),
     /// Register a new key, which replaces the present one once the running node has shown it
@@ -85,7 +85,7 @@ struct With<T> {
     more: T,
 }
 
-impl Key {
+impl Command {
     pub fn run(self) -> Result<Report> {
         match self {
             Self::Register(enrol) => enrol.run(Steward::register),
@@ -94,14 +94,7 @@ impl Key {
             Self::Replace { home, out, via } => {
                 let steward = Steward::open(&home, via.node.as_deref())?;
                 let new = block_on(via.timeout.wait_for("the node", steward.replacement()))?;
-                let (validator, keys) = (new.validator, new.keys.fingerprint());
-                Descriptor::Replacement(new).write(&out)?;
-                let text = format!(
-                    "made the keys {keys} for validator {validator}\nanother validator proposes them \
-                     with: keyturn schedule propose --replace-keys {}",
-                    out.display()
-                );
-                Ok(Report::new(&json!({"validator": validator, "fingerprint": keys}), text))
+                Descriptor::Replacement(new).publish(&out)
             }
             Self::Retire { homes, scheme, number } => {
                 let erased = homes.each("the node", async |s| s.retire(scheme, number).await)?;

@@ -3,8 +3,11 @@
 mod account;
 mod audit;
 mod checkpoint;
+mod completions;
 mod demo;
+mod genesis;
 mod homes;
+mod init;
 mod key;
 mod light;
 mod load;
@@ -52,12 +55,21 @@ pub enum Command {
     Audit(audit::AuditArgs),
     /// Copy a node's history into an archive, which `audit` reads with no node
     Export(audit::ExportArgs),
+    /// Found a network with other operators
+    #[command(subcommand)]
+    Genesis(genesis::Command),
+    /// Make a home ready for `node`: a founder's, a later validator's or a follower's
+    Init(init::Init),
+    /// Make keys and a signed descriptor, to be added to a running network by a proposal
+    Join(init::Join),
     /// Register, rotate, list and erase a validator's keys
     #[command(subcommand)]
-    Key(key::Key),
+    Key(key::Command),
     /// Propose, approve and follow changes of suite, validators and protocol version
     #[command(subcommand)]
-    Schedule(schedule::Schedule),
+    Schedule(schedule::Command),
+    /// Print a shell's completion script
+    Completions(completions::Args),
 }
 
 impl Command {
@@ -76,6 +88,10 @@ impl Command {
             Self::Light(args) => args.run(),
             Self::Checkpoint(command) => command.run(),
             Self::Load(args) => args.run(),
+            Self::Completions(args) => args.run(),
+            Self::Genesis(command) => command.run(),
+            Self::Init(args) => args.run(),
+            Self::Join(args) => args.run(),
             Self::Key(command) => command.run(),
             Self::Schedule(command) => command.run(),
         }

@@ -7,10 +7,11 @@ use keyturn_chain::Height;
 use keyturn_chain::control::view::{Ending, GovernanceView, Stage};
 use keyturn_chain::control::{Control, ProposalId, Ruling};
 use keyturn_client::{Error, Node};
+use keyturn_crypto::Hash;
 use tokio::time::{Instant, sleep};
 
 use super::REFUSED;
-use crate::failure::{Result, failure};
+use crate::failure::{BAD_INPUT, Result, failure};
 use crate::output::progress;
 
 const PAUSE: Duration = Duration::from_millis(100);
@@ -40,6 +41,12 @@ impl Link {
 
     pub async fn view(&self) -> Result<GovernanceView> {
         Ok(self.persist(|node| async move { node.schedule().await }).await?.governance)
+    }
+
+    /// Checks that the node that gave `view` runs the genesis whose hash is `network`.
+    pub fn require_network(&self, view: &GovernanceView, network: Hash) -> Result<()> {
+        let other = format!("{} runs another genesis, {}", self.node().url(), view.network);
+        if view.network == network { Ok(()) } else { Err(failure(BAD_INPUT, other)) }
     }
 
     /// Asks until `find` gives a value or an error.

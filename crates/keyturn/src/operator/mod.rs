@@ -3,6 +3,7 @@
 //! None of these functions gives up by itself on a node that is catching up or stalled: run them
 //! under a [`Timeout`](crate::timeout::Timeout).
 
+pub mod ceremony;
 mod descriptor;
 mod keys;
 mod link;

@@ -159,11 +159,7 @@ impl Steward {
     }
 
     fn checked(&self, view: GovernanceView) -> Result<GovernanceView> {
-        if view.network == self.network {
-            return Ok(view);
-        }
-        let url = self.link.node().url();
-        Err(failure(BAD_INPUT, format_args!("{url} runs another network than this home's genesis")))
+        self.link.require_network(&view, self.network).map(|()| view)
     }
 
     pub(super) fn standing<'a>(&self, view: &'a GovernanceView) -> Result<&'a ValidatorView> {

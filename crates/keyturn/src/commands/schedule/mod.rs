@@ -14,11 +14,11 @@ use super::block_on;
 use super::homes::{Homes, Via};
 use crate::failure::{Result, USAGE, failure};
 use crate::operator::{Descriptor, Link, Outcome, Proposed, Steward, Terms};
-use crate::output::Report;
+use crate::output::{Report, progress};
 use crate::timeout::Timeout;
 
 #[derive(Debug, clap::Subcommand)]
-pub enum Schedule {
+pub enum Command {
     /// Propose a change, with this validator's approval
     Propose {
         #[arg(long, value_name = "DIR")]
@@ -85,7 +85,7 @@ pub struct Source {
     timeout: Timeout,
 }
 
-impl Schedule {
+impl Command {
     pub fn run(self) -> Result<Report> {
         match self {
             Self::Propose { home, action, terms, via } => {
@@ -94,9 +94,9 @@ impl Schedule {
                 let steward = Steward::open(&home, via.node.as_deref())?;
                 let proposing = via.timeout.wait_for("the commit", steward.propose(change, terms));
                 let proposed @ Proposed { proposal, activation_height, .. } = block_on(proposing)?;
-                let text =
-                    format!("proposal {proposal}\nto {summary} at height {activation_height}");
-                Ok(Report::new(&proposed, text))
+                progress(format_args!("Proposed to {summary} at height {activation_height}"));
+                // The id alone, so that a script can keep it.
+                Ok(Report::new(&proposed, proposal))
             }
             Self::Approve(ballot) => ballot.cast("approved it", Steward::approve),
             Self::Cancel(ballot) => ballot.cast("asked to cancel it", Steward::cancel),

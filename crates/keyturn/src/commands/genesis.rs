@@ -1,0 +1,172 @@
+//! `keyturn genesis`: the ceremony that founds a network.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::SystemTime;
+
+use anyhow::Context;
+use keyturn_chain::{Founder, Genesis, Weight};
+use keyturn_crypto::{Hash, ProtocolVersion, Suite};
+use keyturn_node::Home;
+use serde_json::json;
+
+use super::init::founder_id;
+use crate::failure::{BAD_INPUT, Result, WithCode, failure};
+use crate::files;
+use crate::operator::Descriptor;
+use crate::operator::ceremony::{self, Candidate};
+use crate::output::{Report, progress};
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Make a founder's keys at home, and its signed public descriptor
+    Descriptor {
+        /// The network's name
+        #[arg(long, value_parser = ceremony::name)]
+        name: String,
+        #[command(flatten)]
+        candidate: Candidate,
+        /// The network's first suite
+        #[arg(long, default_value = "classical")]
+        suite: Suite,
+    },
+    /// Check the descriptors and build the genesis. The same input always gives the same hash
+    Build(Build),
+    /// Check a genesis, and show its hash and what it holds
+    Verify(Verify),
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Build {
+    /// The network's name
+    #[arg(long, value_parser = ceremony::name)]
+    name: String,
+    /// A CSV file with the columns account (the path of an account.json) and balance
+    #[arg(long, value_name = "FILE")]
+    accounts: PathBuf,
+    /// The blocks in an epoch [default: 7200]
+    #[arg(long, value_name = "E")]
+    epoch_blocks: Option<u64>,
+    /// The time between blocks [default: 500]
+    #[arg(long, value_name = "MS")]
+    block_ms: Option<u32>,
+    /// How many blocks ahead a transfer may expire [default: 1200]
+    #[arg(long, value_name = "W")]
+    window_blocks: Option<u64>,
+    /// Where to write the genesis
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    /// The founders' descriptors, in any order
+    #[arg(required = true, value_name = "DESCRIPTOR")]
+    descriptors: Vec<PathBuf>,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Verify {
+    #[arg(long, value_name = "FILE")]
+    genesis: PathBuf,
+    /// Also check that it has this hash
+    #[arg(long)]
+    hash: Option<Hash>,
+    /// Also check that it funds exactly these accounts
+    #[arg(long, value_name = "FILE")]
+    accounts: Option<PathBuf>,
+    /// Also check that this home holds a founder's keys
+    #[arg(long, value_name = "DIR")]
+    home: Option<PathBuf>,
+}
+
+impl Command {
+    pub fn run(self) -> Result<Report> {
+        match self {
+            Self::Descriptor { name, candidate, suite } => {
+                if !suite.usable_in(ProtocolVersion::FIRST) {
+                    let why = "is outside protocol version 1, under which a network starts";
+                    return Err(failure(BAD_INPUT, format_args!("{suite} {why}")));
+                }
+                let signer = candidate.signer(suite)?;
+                let Candidate { operator, weight, out, .. } = candidate;
+                let founder = Founder::sign(&name, operator, weight, &signer);
+                let time_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+                Descriptor::Founder { time_ms, founder }.publish(&out)
+            }
+            Self::Build(build) => build.run(),
+            Self::Verify(verify) => verify.run(),
+        }
+    }
+}
+
+impl Build {
+    fn run(self) -> Result<Report> {
+        let (founders, time_ms) = ceremony::read_founders(&self.name, &self.descriptors)?;
+        let suite = founders.first().and_then(|first| first.keys.suite()).context("no founder")?;
+        let accounts = keyturn_ledger::allocation(ceremony::read_accounts(&self.accounts)?);
+        let usual = Genesis::new(self.name, time_ms, founders, accounts.code(BAD_INPUT)?);
+        let genesis = Genesis {
+            suite,
+            epoch_blocks: self.epoch_blocks.unwrap_or(usual.epoch_blocks),
+            block_ms: self.block_ms.unwrap_or(usual.block_ms),
+            window_blocks: self.window_blocks.unwrap_or(usual.window_blocks),
+            ..usual
+        };
+        genesis.check().code(BAD_INPUT)?;
+        if self.out.exists() && files::read_genesis(&self.out).ok().as_ref() != Some(&genesis) {
+            let out = self.out.display();
+            return Err(failure("exists", format_args!("{out} exists, and is not this genesis")));
+        }
+        files::write_json(&self.out, &genesis)?;
+        Ok(describe(&genesis))
+    }
+}
+
+impl Verify {
+    fn run(self) -> Result<Report> {
+        let genesis = files::read_genesis(&self.genesis)?;
+        if self.hash.is_some_and(|hash| hash != genesis.hash()) {
+            let hash = genesis.hash();
+            return Err(failure(
+                BAD_INPUT,
+                format_args!("it is another genesis: its hash is {hash}"),
+            ));
+        }
+        self.accounts.map(|path| ceremony::read_accounts_of(&genesis, &path)).transpose()?;
+        if let Some(home) = self.home {
+            let keyring =
+                Home::new(&home).keys().and_then(|keys| keys.keyring()).code(BAD_INPUT)?;
+            let absent = || format!("{} holds no founder's keys", home.display());
+            let id = founder_id(&genesis, &keyring).with_context(absent).code(BAD_INPUT)?;
+            progress(format_args!("{} holds the keys of validator {id}", home.display()));
+        }
+        Ok(describe(&genesis))
+    }
+}
+
+fn describe(genesis: &Genesis) -> Report {
+    let Genesis { name, suite, epoch_blocks, block_ms, window_blocks, accounts, .. } = genesis;
+    let (hash, committee) = (genesis.hash(), genesis.committee());
+    let mut text = format!(
+        "Genesis {hash}\nNetwork {name:?}: {suite}, a block every {block_ms} ms, epochs of \
+         {epoch_blocks}, a window of {window_blocks}\nAccounts: {}, with a supply of {}\n",
+        accounts.count, accounts.supply
+    );
+    let mut validators = Vec::new();
+    let mut operators: BTreeMap<&str, Weight> = BTreeMap::new();
+    for member in &committee.members {
+        let (id, operator, weight) = (member.id, &member.operator, member.weight);
+        let keys = member.keys.fingerprint();
+        text += &format!("  validator {id}: {operator:?}, weight {weight}, keys {keys:.16}\n");
+        validators
+            .push(json!({"validator": id, "operator": operator, "weight": weight, "keys": keys}));
+        *operators.entry(operator).or_default() += weight;
+    }
+    operators.retain(|_, weight| !weight.is_under_a_third_of(committee.total_weight()));
+    for operator in operators.keys() {
+        progress(format_args!("warning: {operator:?} has the weight to halt the network alone"));
+    }
+    let fields = json!({
+        "hash": hash, "name": name, "suite": suite, "epoch_blocks": epoch_blocks,
+        "block_ms": block_ms, "window_blocks": window_blocks, "accounts": accounts,
+        "validators": validators,
+    });
+    Report::new(&fields, text)
+}

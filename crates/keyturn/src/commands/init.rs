@@ -1,0 +1,125 @@
+//! `keyturn init` and `keyturn join`: a home for a founder, a later validator or a follower.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use keyturn_chain::control::Applicant;
+use keyturn_chain::control::view::GovernanceView;
+use keyturn_chain::{Genesis, ValidatorId, Weight};
+use keyturn_crypto::Keyring;
+use keyturn_ledger::State;
+use keyturn_node::home::PeerAddress;
+use keyturn_node::{Config, Home};
+use keyturn_store::SigningRecord;
+use serde_json::json;
+
+use super::block_on;
+use crate::failure::{BAD_INPUT, Result, WithCode, failure};
+use crate::files;
+use crate::operator::ceremony::{self, Candidate};
+use crate::operator::{Descriptor, Link};
+use crate::output::Report;
+use crate::timeout::Timeout;
+
+#[derive(Debug, clap::Args)]
+pub struct Init {
+    /// The home. Its keys say which validator it is; with none, its node only follows
+    #[arg(long, value_name = "DIR")]
+    home: PathBuf,
+    #[arg(long, value_name = "FILE")]
+    genesis: PathBuf,
+    /// The list that the genesis was built from. Without it, the node fetches it from a peer
+    #[arg(long, value_name = "FILE")]
+    accounts: Option<PathBuf>,
+    /// Where to listen for other nodes
+    #[arg(long, value_name = "IP:PORT", default_value_t = Config::default().p2p)]
+    p2p: SocketAddr,
+    /// Where to listen for HTTP
+    #[arg(long, value_name = "IP:PORT", default_value_t = Config::default().api)]
+    api: SocketAddr,
+    /// The other nodes, separated by commas. The list may name this one too
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    peers: Vec<PeerAddress>,
+    /// On a running network: ask this node which validator has the home's keys
+    #[arg(long, value_name = "URL")]
+    node: Option<String>,
+    #[command(flatten)]
+    timeout: Timeout,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Join {
+    #[command(flatten)]
+    candidate: Candidate,
+    #[arg(long, value_name = "FILE")]
+    genesis: PathBuf,
+    /// A node of the network, which says what suite is in force
+    #[arg(long, value_name = "URL")]
+    node: String,
+    #[command(flatten)]
+    timeout: Timeout,
+}
+
+pub fn founder_id(genesis: &Genesis, keyring: &Keyring) -> Option<ValidatorId> {
+    let place = genesis.validators.iter().position(|each| keyring.signer(&each.keys).is_ok());
+    place.map(|place| ValidatorId(place as u32))
+}
+
+impl Init {
+    pub fn run(self) -> Result<Report> {
+        let (home, genesis) = (Home::new(&self.home), files::read_genesis(&self.genesis)?);
+        ceremony::require_unused(&home)?;
+        let keyring = home.keys().and_then(|keys| keys.keyring()).code(BAD_INPUT)?;
+        let identity = (!keyring.0.is_empty()).then(|| self.identify(&genesis, &keyring));
+        let (validator, is_new) = identity.transpose()?.unzip();
+
+        let data = home.data_dir();
+        if let Some(path) = &self.accounts {
+            let state = State::genesis(&genesis, ceremony::read_accounts_of(&genesis, path)?)?;
+            keyturn_store::write_genesis_accounts(&data, &genesis, state.freeze().into_parts())?;
+        }
+        // An empty record would claim that a validator which has voted never did.
+        if is_new != Some(false) && !SigningRecord::path(&data).exists() {
+            SigningRecord::init(&data)?;
+        }
+        home.write_genesis(&genesis)?;
+        let Self { p2p, api, peers, .. } = self;
+        // Last, so that an attempt that fails can be made again.
+        home.write_config(&Config { validator, p2p, api, peers, ..Config::default() })?;
+
+        let role = validator.map_or("a follower".to_owned(), |id| format!("validator {id}"));
+        let text = format!("{} is the home of {role}", home.dir().display());
+        Ok(Report::new(&json!({"validator": validator, "network": genesis.hash()}), text))
+    }
+
+    /// The validator whose keys these are, and whether it has yet to sign anything.
+    fn identify(&self, genesis: &Genesis, keyring: &Keyring) -> Result<(ValidatorId, bool)> {
+        let Some(url) = &self.node else {
+            let why = "the home's keys are no founder's; on a running network, give --node";
+            return founder_id(genesis, keyring)
+                .map(|id| (id, true))
+                .ok_or(failure(BAD_INPUT, why));
+        };
+        let (link, network) = (Link::new(url)?, genesis.hash());
+        let find = |view: &GovernanceView| {
+            link.require_network(view, network)?;
+            Ok(view.validators.iter().find_map(|each| {
+                each.keys.iter().find_map(|key| key.secret(keyring))?;
+                Some((each.validator, each.weight == Weight(0)))
+            }))
+        };
+        let awaited = "the approval of a proposal that names this home's keys";
+        block_on(self.timeout.wait_for(awaited, link.watch(find)))
+    }
+}
+
+impl Join {
+    pub fn run(self) -> Result<Report> {
+        let (link, network) = (Link::new(&self.node)?, files::read_genesis(&self.genesis)?.hash());
+        let view = block_on(self.timeout.wait_for("the node", link.view()))?;
+        link.require_network(&view, network)?;
+        let signer = self.candidate.signer(view.suite)?;
+        let Candidate { operator, weight, out, .. } = self.candidate;
+        Descriptor::Applicant(Applicant::sign(&network, operator, weight, &signer)).publish(&out)
+    }
+}

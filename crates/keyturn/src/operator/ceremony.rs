@@ -1,0 +1,128 @@
+//! Founding a network, among operators who share no secret, and applying to join one.
+
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use keyturn_chain::{Amount, Founder, Genesis, Member, Weight};
+use keyturn_crypto::{Keys, ProtocolVersion, SecretKey, Signer, Suite};
+use keyturn_node::Home;
+
+use super::Descriptor;
+use crate::failure::{BAD_INPUT, Result, WithCode, failure};
+use crate::wallet::AccountFile;
+use crate::{files, table};
+
+/// A would-be validator.
+#[derive(Debug, clap::Args)]
+pub struct Candidate {
+    /// The home to make its keys in
+    #[arg(long, value_name = "DIR")]
+    pub home: PathBuf,
+    /// The operator's name, the same for all its validators
+    #[arg(long, value_name = "NAME", value_parser = name)]
+    pub operator: String,
+    /// The voting weight that was agreed for it
+    #[arg(long, value_parser = weight)]
+    pub weight: Weight,
+    /// Where to write its descriptor, which is public
+    #[arg(long, value_name = "FILE")]
+    pub out: PathBuf,
+}
+
+impl Candidate {
+    /// The home's newest keys of `suite`, made if there are none.
+    pub fn signer(&self, suite: Suite) -> Result<Signer> {
+        let home = Home::new(&self.home);
+        require_unused(&home)?;
+        let keys = home.keys().code(BAD_INPUT)?;
+        let files = keys.list().code(BAD_INPUT)?;
+        let secret = |&scheme| match files.iter().rfind(|f| f.secret.public().scheme == scheme) {
+            Some(file) => Ok(file.secret.clone()),
+            None => Ok(keys.add(SecretKey::generate(scheme))?.secret),
+        };
+        Ok(Signer::new(suite.schemes().iter().map(secret).collect::<Result<Vec<_>>>()?)?)
+    }
+}
+
+pub fn require_unused(home: &Home) -> Result<()> {
+    if !home.config_path().exists() {
+        return Ok(());
+    }
+    Err(failure("exists", format_args!("{} is already a node's home", home.dir().display())))
+}
+
+/// The founders of the network `name`, in an order that does not depend on that of `paths`, and the
+/// median of their clocks: a builder's own clock would give each builder another hash.
+pub fn read_founders(name: &str, paths: &[PathBuf]) -> Result<(Vec<Founder>, u64)> {
+    let mut founders: Vec<Founder> = Vec::new();
+    let (mut owners, mut times_ms) = (HashMap::new(), Vec::new());
+    for path in paths {
+        let (founder, time_ms) = match Descriptor::read(path)? {
+            Descriptor::Founder { founder, time_ms } => (founder, time_ms),
+            other => return Err(other.misplaced(path)),
+        };
+        let mut check = || {
+            founder.keys.check(ProtocolVersion::FIRST)?;
+            let changed = || format!("it was changed, or made for another network than {name:?}");
+            founder.verify(name).with_context(changed)?;
+            ensure!(Member::is_name(&founder.operator), NOT_A_NAME);
+            ensure!((Weight(1)..=Weight::MAX).contains(&founder.weight), NOT_A_WEIGHT);
+            let suite = founders.first().unwrap_or(&founder).keys.suite();
+            ensure!(
+                founder.keys.suite() == suite,
+                "its suite is not that of {}",
+                paths[0].display()
+            );
+            match founder.keys.iter().find_map(|key| owners.insert(key.clone(), path)) {
+                Some(other) => Err(anyhow::anyhow!("it has the same key as {}", other.display())),
+                None => Ok(()),
+            }
+        };
+        check().with_context(|| path.display().to_string()).code(BAD_INPUT)?;
+        founders.push(founder);
+        times_ms.push(time_ms);
+    }
+    founders.sort_by_cached_key(|founder| (founder.operator.clone(), founder.keys.fingerprint()));
+    times_ms.sort_unstable();
+    Ok((founders, *times_ms.get(paths.len().saturating_sub(1) / 2).context("no descriptor")?))
+}
+
+/// The first accounts, from a CSV file with the columns `account` and `balance`.
+pub fn read_accounts(path: &Path) -> Result<Vec<(Keys, Amount)>> {
+    let accounts = table::read(path, &["account", "balance"], |row| {
+        let file = files::directory_of(path).join(row.get::<PathBuf>("account")?);
+        let account = AccountFile::read(&file).map_err(|error| row.error(format!("{error:#}")))?;
+        Ok((account.keys, row.get("balance")?))
+    })?;
+    if accounts.is_empty() {
+        let why = "lists no account, and only an account can open another";
+        return Err(failure(BAD_INPUT, format_args!("{} {why}", path.display())));
+    }
+    Ok(accounts)
+}
+
+/// As [`read_accounts`], for a list that must be the one in `genesis`.
+pub fn read_accounts_of(genesis: &Genesis, path: &Path) -> Result<Vec<(Keys, Amount)>> {
+    let accounts = read_accounts(path)?;
+    if keyturn_ledger::allocation(accounts.iter().cloned()).code(BAD_INPUT)? != genesis.accounts {
+        let why = "is not the list of accounts that the genesis was built from";
+        return Err(failure(BAD_INPUT, format_args!("{} {why}", path.display())));
+    }
+    Ok(accounts)
+}
+
+const NOT_A_NAME: &str = "a name is 1 to 64 bytes of text";
+const NOT_A_WEIGHT: &str = "a weight is a whole number from 1 to 2^40";
+
+/// Parses the name of an operator or a network.
+pub fn name(text: &str) -> Result<String, &'static str> {
+    Member::is_name(text).then(|| text.to_owned()).ok_or(NOT_A_NAME)
+}
+
+fn weight(text: &str) -> Result<Weight, &'static str> {
+    text.parse()
+        .ok()
+        .filter(|weight| (Weight(1)..=Weight::MAX).contains(weight))
+        .ok_or(NOT_A_WEIGHT)
+}
