@@ -16,7 +16,7 @@ use crate::output::progress;
 
 const PAUSE: Duration = Duration::from_millis(100);
 /// Enough for a node that has just been started to open its port.
-const UNREACHABLE_PATIENCE: Duration = Duration::from_secs(5);
+const UNREACHABLE_PATIENCE: Duration = Duration::from_secs(10);
 /// How far one node may be behind the one that told the operator of a proposal.
 const LAG_BLOCKS: u64 = 3;
 
