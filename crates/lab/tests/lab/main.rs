@@ -2,6 +2,7 @@
 //! `cargo test --workspace` builds.
 
 mod catch_up;
+mod history;
 
 use std::process::Command;
 
