@@ -18,6 +18,9 @@ pub const ENTRY: Entry = Entry {
 
 /// Below this many signatures, a batch is no faster than checking each.
 const MIN_BATCH: usize = 3;
+/// A failed batch is checked again in groups of this many, and only a failed group one by one.
+/// Halving it again and again would let a few scattered forgeries cost many times the batch.
+const SUSPECTS: usize = 64;
 
 struct Ed25519;
 
@@ -44,6 +47,9 @@ impl Algorithm for Ed25519 {
     fn verify_each(&self, claims: &[Claim<'_>]) -> Vec<bool> {
         if claims.len() >= MIN_BATCH && all_valid(claims) {
             return vec![true; claims.len()];
+        }
+        if claims.len() > 2 * SUSPECTS {
+            return claims.chunks(SUSPECTS).flat_map(|group| self.verify_each(group)).collect();
         }
         claims.iter().map(|&claim| self.verify(claim)).collect()
     }

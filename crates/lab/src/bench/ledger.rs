@@ -84,7 +84,8 @@ impl Args {
         let founder = Founder::sign("bench", "bench".to_owned(), Weight(1), &accounts.signer(0));
         let genesis = Genesis::new("bench".to_owned(), 0, vec![founder], allocation(funded())?);
         let state = State::genesis(&genesis, funded())?;
-        let pool = rayon::ThreadPoolBuilder::new().num_threads(self.threads.into()).build()?;
+        let pool = rayon::ThreadPoolBuilder::new().thread_name(|_| "timed".to_owned());
+        let pool = pool.num_threads(self.threads.into()).build()?;
         let figures = Bench { args: self, accounts, genesis, pool }.measure(state)?;
         super::table(&figures)
     }
