@@ -6,6 +6,7 @@ use std::time::Duration;
 use keyturn_chain::{Committee, Height, ValidatorId};
 use keyturn_crypto::{Keyring, ProtocolVersion, Signer};
 use keyturn_protocol::keeper::{self, Job, Keeper};
+use keyturn_protocol::storage::ChainReader;
 use keyturn_protocol::{Check, Gated, Input, Peer, Replica, Status, Tip, sync};
 
 use super::disk::Disk;
@@ -87,6 +88,12 @@ impl Machine {
     /// Its process, unless that is paused.
     pub fn running(&self) -> Option<&Process> {
         self.process.as_ref().filter(|process| !process.paused)
+    }
+
+    /// Whether its disk holds the body of every block up to `height`.
+    pub fn holds_bodies(&self, height: Height) -> bool {
+        let extent = self.disk.chain.extent();
+        extent.bodies_from <= Height(1) && height < extent.bodies_end
     }
 
     /// The signer with which its key files let it vote in `committee`.

@@ -3,6 +3,7 @@
 //! A [`Simulation`] is the shell around real replicas, keepers and ledgers: it stands in for their
 //! threads, disks, clocks and links. A seed draws a whole [`Run`] from it, or a test scripts one.
 
+mod calm;
 mod clients;
 mod command;
 mod describe;

@@ -3,24 +3,22 @@
 
 use std::time::Duration;
 
-use keyturn_chain::Height;
 use keyturn_chain::control::Share;
 use keyturn_crypto::{ProtocolVersion, Scheme, Suite};
 use keyturn_protocol::Standing;
 
 use super::dice::Dice;
-use super::judge::{Verdict, is_quorum, is_under_a_third, require};
-use super::machine::{Clock, Machine};
+use super::judge::{Verdict, is_under_a_third};
+use super::machine::Clock;
 use super::operators::Goal;
-use super::storm::{Fault, LONGEST_FAULT};
+use super::storm::Fault;
 use super::world::trace;
 use super::{Group, Rule, Schemes, Seed, Setup, Simulation, Tactic, Trace};
 
 /// One seed in this many uses the real schemes.
 const REAL_SCHEMES_EVERY: u64 = 100;
 const LONGEST_STORM: Duration = Duration::from_secs(120);
-/// In the calm, each goal and then the last stragglers get this long.
-const CALM_PATIENCE: Duration = Duration::from_secs(180);
+
 const ML_DSA_87: Scheme = Scheme(3);
 
 impl Simulation {
@@ -61,7 +59,7 @@ impl Simulation {
                 let mut tactics = Tactic::ALL.to_vec();
                 tactics.retain(|_| self.dice.percent(35));
                 if self.dice.percent(20) {
-                    tactics.push(Tactic::WithholdVotes);
+                    tactics = vec![Tactic::WithholdVotes, self.dice.one_of(Tactic::ALL)];
                     let twin = self.add_twin(machine);
                     self.corrupt(twin, [Tactic::OtherSide]);
                 }
@@ -77,7 +75,8 @@ impl Simulation {
             self.machines[machine].clock =
                 Clock { rate: self.dice.number(900_000..=1_100_000), wall_offset_ms };
         }
-        for machine in self.dice.some_of(self.everyone(), 10) - 0.into() {
+        let archivist = self.machines.iter().position(|machine| machine.is_honest());
+        for machine in self.dice.some_of(self.everyone(), 10) - archivist.into_iter().collect() {
             self.machines[machine].body_blocks = Some(15);
         }
         for machine in self.dice.some_of(self.everyone(), 15) {
@@ -145,7 +144,7 @@ impl Simulation {
     }
 
     /// Upgrades and restarts the machines that have exited, and restarts liars that no longer sign.
-    fn revive(&mut self, group: Group) {
+    pub(super) fn revive(&mut self, group: Group) {
         for machine in group {
             let standing = self.process(machine).map(|process| &process.status.standing);
             let is_old =
@@ -157,94 +156,5 @@ impl Simulation {
             }
             self.start(machine);
         }
-    }
-
-    fn calm(&mut self) -> Verdict {
-        trace!(self, Story, "the storm is over");
-        self.advance(2 * LONGEST_FAULT, |world| world.pending_calls == 0)?;
-        self.heal();
-        for machine in self.everyone() {
-            let Machine { operator, binary, process, .. } = &mut self.machines[machine];
-            operator.lags = false;
-            if std::mem::replace(binary, ProtocolVersion::newest()) < *binary && process.is_some() {
-                self.kill(machine);
-            }
-        }
-        self.clients.percent = self.clients.percent.min(10);
-        let mut stage = (self.agenda.goals.len(), self.now);
-        let mut steady_from = None;
-        while !self.has_settled() {
-            self.revive(self.everyone());
-            self.mend();
-            if self.agenda.goals.len() < stage.0 {
-                stage = (self.agenda.goals.len(), self.now);
-            }
-            let open = self.agenda.goals.front();
-            let is_late = self.now > stage.1 + CALM_PATIENCE;
-            require!(!is_late, Progress, "the calm does not bring {open:?}: {}", self.standings())?;
-            if self.agenda.is_done() && self.all_vote() {
-                steady_from.get_or_insert(self.judge.height());
-                self.clients.percent = 0;
-            }
-            self.advance(Duration::from_millis(500), |_| false)?;
-        }
-        let lost =
-            self.clients.expired.iter().find(|&&at| steady_from.is_some_and(|from| at >= from));
-        require!(lost.is_none(), Progress, "a payment of height {lost:?} expired in the calm")
-    }
-
-    /// Liars may have helped to activate a committee that needs them, and keys may be gone that it
-    /// needs. Nothing is promised then, so the liars relent and the keys turn up.
-    fn mend(&mut self) {
-        let committees = [self.judge.committee(), self.judge.state.governance().upcoming()];
-        let able = |committee| {
-            self.machines_that(|it| it.is_honest() && it.signer_in(committee).is_some())
-        };
-        let lacks_quorum = committees.iter().any(|it| !is_quorum(self.weight_of(able(it), it), it));
-        let is_short = self.agenda.min_ready.is_none() && able(committees[0]) != self.everyone();
-        for machine in self.everyone() {
-            let host = &self.machines[machine];
-            if lacks_quorum && host.liar.as_ref().is_some_and(|liar| !liar.tactics.is_empty()) {
-                self.corrupt(machine, []);
-            }
-            if lacks_quorum || is_short {
-                self.find_lost_keys(machine);
-            }
-            let member = self.judge.committee().member(self.machines[machine].validator);
-            let is_stranded = member.is_some_and(|member| member.keys.suite().is_none());
-            if is_stranded
-                && !self.agenda.goals.contains(&Goal::Keys(machine))
-                && self.machine_of(self.machines[machine].validator) == Some(machine)
-            {
-                let place = self.agenda.goals.len().min(1);
-                self.agenda.goals.insert(place, Goal::Keys(machine));
-            }
-        }
-    }
-
-    fn all_vote(&self) -> bool {
-        self.machines.iter().filter(|machine| machine.is_honest()).all(|machine| {
-            machine.running().is_some_and(|process| {
-                matches!(process.status.standing, Standing::Voting | Standing::NotAMember)
-                    && process.status.caught_up
-                    && !(process.status.record_lost && process.status.standing == Standing::Voting)
-                    && process.height().next() >= self.judge.height()
-            })
-        })
-    }
-
-    fn has_settled(&self) -> bool {
-        self.agenda.is_done()
-            && self.all_vote()
-            && self.clients.percent == 0
-            && self.clients.are_done()
-    }
-
-    /// Audits every honest disk, and looks for every acknowledged payment.
-    pub(super) fn verify(&mut self) -> Verdict {
-        self.check_acknowledgements()?;
-        let tip = self.judge.height();
-        let mut honest = self.machines.iter().filter(|machine| machine.is_honest());
-        honest.try_for_each(|machine| self.judge.audit(&machine.disk.chain, tip.max(Height(1))))
     }
 }

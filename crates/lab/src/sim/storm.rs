@@ -5,7 +5,7 @@ use std::time::Duration;
 use keyturn_crypto::Scheme;
 
 use super::judge::{Verdict, is_quorum, is_under_a_third};
-use super::machine::Thread;
+use super::machine::{Machine, Thread};
 use super::world::trace;
 use super::{Effect, Group, Kind, Rule, Simulation};
 
@@ -152,8 +152,15 @@ impl Simulation {
     }
 
     /// Mostly within the fault bound even if the chain stalls. Otherwise only while a quorum can
-    /// move on without the machine, so that the loss need not count.
+    /// move on without the machine, so that the loss need not count. No disk is lost that holds the
+    /// last copy of history.
     fn lose_disk(&mut self, machine: usize, down: Duration) {
+        let lately = self.judge.height().back(2);
+        let keeps_history =
+            |it: &Machine| it.is_honest() && it.body_blocks.is_none() && it.holds_bodies(lately);
+        if (self.machines_that(keeps_history) - machine.into()).is_empty() {
+            return;
+        }
         let doubtful = self.machines_that(|it| {
             !it.is_honest() || it.disk.log.held.lost || self.judge.has_forgotten(it.validator)
         });

@@ -14,8 +14,11 @@ const PROPOSAL_SLACK: Duration = ms(170);
 const ROUND_SLACK: Duration = ms(500);
 /// Stands in for recent delays until some are measured.
 const FIRST_GUESS: Duration = ms(300);
-/// Each timeout makes the next half as long again, up to about a minute.
-const MAX_BACKOFF: u32 = 12;
+/// No measure counts for more than this. Beyond it, timeouts grow by themselves.
+const MAX_MEASURE: Duration = ms(2000);
+/// Each timeout adds half of the first to the next, up to a minute or two. If they grew by a
+/// factor, the wait for a dead leader after a bad spell would be as long as the spell.
+const MAX_BACKOFF: u32 = 200;
 /// How much of that growth outlasts its height. It wears off by one step a height.
 const MAX_CARRIED_BACKOFF: u32 = 3;
 
@@ -24,7 +27,10 @@ const MAX_CARRIED_BACKOFF: u32 = 3;
 pub struct Recent(VecDeque<Duration>);
 
 impl Recent {
+    /// An outage is not a delay, and after a start it could be the only measure. So none counts for
+    /// much more than the typical one.
     pub fn push(&mut self, delay: Duration) {
+        let delay = delay.min(self.typical() * 2 + FIRST_GUESS).min(MAX_MEASURE);
         if self.0.len() == 9 {
             self.0.pop_front();
         }
@@ -135,7 +141,7 @@ impl Pace {
     }
 
     fn backed_off(&self, timeout: Duration) -> Duration {
-        (0..self.backoff).fold(timeout, |timeout, _| timeout + timeout / 2)
+        timeout + timeout / 2 * self.backoff
     }
 }
 
@@ -171,11 +177,18 @@ mod tests {
     }
 
     #[test]
+    fn an_outage_does_not_become_the_typical_delay() {
+        let mut pace = in_step();
+        pace.to_prepared.push(ms(60_000));
+        assert!(pace.round_timeout() < ms(4_000));
+    }
+
+    #[test]
     fn timeouts_grow_within_a_height_and_wear_off_after_it() {
         let mut pace = in_step();
         let first = pace.round_timeout();
         (0..6).for_each(|_| pace.time_out());
-        assert!(pace.round_timeout() > first * 10);
+        assert_eq!(pace.round_timeout(), first * 4);
         run(&mut pace, 4, |_| ms(0));
         assert_eq!(pace.round_timeout(), first);
     }

@@ -50,7 +50,8 @@ impl Judge {
         let lost =
             newest_first.find(|vote| vote.signer == validator && !log.holds(&vote.statement));
         if let Some(vote) = lost {
-            self.conduct.forgotten.insert(validator, vote.statement.height);
+            let forgotten = self.conduct.forgotten.entry(validator).or_default();
+            *forgotten = vote.statement.height.max(*forgotten);
         }
     }
 

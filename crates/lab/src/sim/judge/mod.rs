@@ -26,7 +26,8 @@ use super::setup::Founding;
 pub enum Finding {
     #[error("{0}: {1}")]
     Violation(Promise, String),
-    /// Liars, and nodes that resumed in a stall with statements forgotten, weigh a third or more.
+    /// Liars weigh a third or more, together with the nodes that resumed in a stall with statements
+    /// forgotten, or with those that have no keys and hold up the chain.
     #[error("the faulty weight at height {0} is a third or more, so nothing more is promised")]
     BeyondBound(Height),
 }
@@ -223,9 +224,9 @@ impl Judge {
         Ok(())
     }
 
-    /// Audits a disk from genesis, as a newcomer would: it must prove the one chain, and hold every
-    /// body from `bodies_from` on.
-    pub fn audit(&self, chain: &MemoryChain, bodies_from: Height) -> Verdict {
+    /// Audits a disk from genesis, as a newcomer would: it must prove the one chain, and hold no
+    /// other bodies.
+    pub fn audit(&self, chain: &MemoryChain) -> Verdict {
         let refused = |error: String| Finding::Violation(Promise::Replay, error);
         let mut schedule = self.first_schedule.clone();
         for handover in chain.handovers(1) {
@@ -242,10 +243,8 @@ impl Judge {
         }
         (1..=tip.0).map(Height).try_for_each(|height| {
             let (held, right) = (chain.body(height).ok().flatten(), self.block(height));
-            let is_right = held.map_or(height < bodies_from, |held| {
-                right.is_some_and(|(_, right)| held == **right)
-            });
-            require!(is_right, Durability, "a disk lacks the body of block {height}")
+            let is_right = held.is_none_or(|held| right.is_some_and(|(_, right)| held == **right));
+            require!(is_right, Durability, "a disk holds another body of block {height}")
         })
     }
 }

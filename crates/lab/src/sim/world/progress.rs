@@ -50,7 +50,7 @@ impl Simulation {
         let is_promised = [committee, earlier]
             .iter()
             .all(|committee| is_quorum(self.weight_of(steady, committee), committee));
-        if height > self.watch.height || !is_promised || self.operators_resume() {
+        if self.operators_resume() || height > self.watch.height || !is_promised {
             self.watch = Watch { steady: fit, since: self.now, height };
             return;
         }

@@ -1,0 +1,122 @@
+//! The end of a seeded run: the faults stop, the liars go on, and everything must come right.
+
+use std::time::Duration;
+
+use keyturn_chain::{Committee, Height};
+use keyturn_crypto::ProtocolVersion;
+use keyturn_protocol::Standing;
+
+use super::judge::{Finding, Verdict, is_quorum, require};
+use super::machine::Machine;
+use super::operators::Goal;
+use super::storm::LONGEST_FAULT;
+use super::world::trace;
+use super::{Group, Simulation};
+
+/// Each of the operators' goals, and then the last stragglers, get this long.
+const PATIENCE: Duration = Duration::from_secs(180);
+/// A goal that takes this long may need the keys that were lost.
+const SEARCH_AFTER: Duration = Duration::from_secs(40);
+const STEP: Duration = Duration::from_millis(500);
+
+impl Simulation {
+    pub(super) fn calm(&mut self) -> Verdict {
+        trace!(self, Story, "the storm is over");
+        self.advance(2 * LONGEST_FAULT, |world| world.pending_calls == 0)?;
+        self.heal();
+        self.kill(self.machines_that(|machine| machine.binary < ProtocolVersion::newest()));
+        for machine in &mut self.machines {
+            (machine.binary, machine.operator.lags) = (ProtocolVersion::newest(), false);
+        }
+        self.clients.percent = self.clients.percent.min(10);
+        while !self.agenda.is_done() {
+            let goals = self.agenda.goals.len();
+            self.settle("the next goal", |world| world.agenda.goals.len() != goals)?;
+        }
+        self.settle("every node back", |world| world.all_are_back(world.judge.height().back(1)))?;
+        let steady_from = self.judge.height();
+        self.settle("a few more blocks", |world| world.judge.height() > steady_from + 2)?;
+        self.clients.percent = 0;
+        self.settle("every payment", |world| world.clients.are_done())?;
+        let lost = self.clients.expired.iter().find(|&&first_signed| first_signed >= steady_from);
+        require!(lost.is_none(), Progress, "a payment of height {lost:?} expired in the calm")?;
+        let tip = self.judge.height();
+        self.settle("every block to every disk", |world| world.all_are_back(tip))
+    }
+
+    fn settle(&mut self, what: &str, is_done: impl Fn(&Self) -> bool) -> Verdict {
+        let began = self.now;
+        while !self.advance(STEP, |_| false).map(|_| is_done(self))? {
+            self.mend(self.now > began + SEARCH_AFTER);
+            self.revive(self.everyone());
+            if self.now > began + PATIENCE {
+                if self.needs_liars() {
+                    return Err(Finding::BeyondBound(self.judge.height().next()));
+                }
+                let goal = self.agenda.goals.front();
+                return require!(
+                    false,
+                    Progress,
+                    "the calm does not bring {what} ({goal:?}): {}",
+                    self.standings()
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the honest validators that hold their keys are no quorum. Liars can help to activate
+    /// such a committee, if `min_ready` is low.
+    fn needs_liars(&self) -> bool {
+        let lacks_quorum = |committee: &Committee| {
+            let able = self.machines_that(|it| it.is_honest() && it.signer_in(committee).is_some());
+            !is_quorum(self.weight_of(able, committee), committee)
+        };
+        lacks_quorum(self.judge.committee())
+            || lacks_quorum(self.judge.state.governance().upcoming())
+    }
+
+    /// Nothing is promised while the chain needs liars or lost keys. So that the run can go on, the
+    /// liars relent and the keys turn up.
+    fn mend(&mut self, is_slow: bool) {
+        let needs_liars = self.needs_liars();
+        for machine in self.everyone() {
+            let Machine { liar, validator, .. } = &self.machines[machine];
+            let is_first = self.machine_of(*validator) == Some(machine);
+            let member = self.judge.committee().member(*validator);
+            let is_stranded =
+                is_first && member.is_some_and(|member| member.keys.suite().is_none());
+            if needs_liars && liar.as_ref().is_some_and(|liar| !liar.tactics.is_empty()) {
+                self.corrupt(machine, []);
+                self.kill(machine);
+            }
+            if needs_liars || is_slow {
+                self.find_lost_keys(machine);
+            }
+            if is_stranded && !self.agenda.goals.contains(&Goal::Keys(machine)) {
+                self.agenda.goals.insert(self.agenda.goals.len().min(1), Goal::Keys(machine));
+            }
+        }
+    }
+
+    /// Whether every honest node votes, if it is a member, and holds the chain up to `height`.
+    fn all_are_back(&self, height: Height) -> bool {
+        self.honest().map(|machine| &self.machines[machine]).all(|machine| {
+            let Some(process) = machine.running() else { return false };
+            matches!(process.status.standing, Standing::Voting | Standing::NotAMember)
+                && process.status.caught_up
+                && process.height() >= height
+                && (machine.body_blocks.is_some() || machine.holds_bodies(height))
+        })
+    }
+
+    pub(super) fn honest(&self) -> Group {
+        self.machines_that(Machine::is_honest)
+    }
+
+    /// Audits every honest disk, and looks for every acknowledged payment.
+    pub(super) fn verify(&self) -> Verdict {
+        self.check_acknowledgements()?;
+        self.honest().try_for_each(|machine| self.judge.audit(&self.machines[machine].disk.chain))
+    }
+}
