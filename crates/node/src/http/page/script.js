@@ -66,7 +66,7 @@ function showStatus(status) {
   show("network", genesis.name);
   show("node", status.validator === null ? who : who + standing);
   show("height", number(status.height));
-  show("epoch", `Epoch ${number(epoch)}, of ${number(genesis.epoch_blocks)} blocks`);
+  show("epoch", `Epoch ${number(epoch)}; the next starts at ${number((epoch + 1) * genesis.epoch_blocks)}`);
   show("era", eraName(status.suite));
   show("suite", status.suite);
 }

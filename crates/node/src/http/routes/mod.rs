@@ -17,7 +17,7 @@ use axum::response::Response;
 use axum::{Extension, Router, middleware};
 use keyturn_api::{ErrorBody, ErrorCode};
 use utoipa::OpenApi;
-use utoipa::openapi::{Content, Ref, ResponseBuilder};
+use utoipa::openapi::{Content, Ref, RefOr, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -81,7 +81,12 @@ fn with_errors(mut description: utoipa::openapi::OpenApi) -> utoipa::openapi::Op
         .build();
     for item in description.paths.paths.values_mut() {
         for operation in item.get.iter_mut().chain(&mut item.post) {
-            operation.responses.responses.insert("default".to_owned(), error.clone().into());
+            let responses = &mut operation.responses.responses;
+            // OpenAPI requires a description, and the operation's own says all that there is.
+            if let Some(RefOr::T(success)) = responses.get_mut("200") {
+                success.description = "Success.".to_owned();
+            }
+            responses.insert("default".to_owned(), error.clone().into());
         }
     }
     description
