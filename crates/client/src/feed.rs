@@ -41,7 +41,12 @@ pub(crate) async fn run(light: &Light, on_failure: impl Fn(&Error)) {
                     () = member.fallen() => {}
                     ended = stream => if let Ok(Err(error)) = ended {
                         on_failure(&error);
-                        member.mark_down(error);
+                        // A node that will not stream may still take transfers.
+                        if error.api_code().is_none() {
+                            member.mark_down(error);
+                        } else {
+                            sleep(light.block_time()).await;
+                        }
                     },
                 }
             }

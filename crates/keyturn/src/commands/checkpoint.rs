@@ -1,5 +1,6 @@
 //! `keyturn checkpoint`.
 
+use std::collections::HashMap;
 use std::path::PathBuf;
 
 use keyturn_chain::{Checkpoint, Height, ProofFile, Subject, Support, TransferId};
@@ -105,11 +106,13 @@ impl Take {
     }
 
     fn require_agreement(&self, survey: &Survey) -> Result<()> {
-        let errors: Vec<_> = survey.tips.iter().filter_map(|(_, tip)| tip.as_ref().err()).collect();
+        // A node that is named twice is still one witness.
+        let tips: HashMap<_, _> = survey.tips.iter().map(|(url, tip)| (url, tip)).collect();
+        let errors: Vec<_> = tips.values().filter_map(|tip| tip.as_ref().err()).collect();
         if let Some(&lie) = errors.iter().find(|error| matches!(error, Error::BadAnswer { .. })) {
             return Err(lie.clone().into());
         }
-        let (asked, agreeing) = (survey.tips.len(), survey.tips.len() - errors.len());
+        let (asked, agreeing) = (tips.len(), tips.len() - errors.len());
         let needed = self.min_nodes.unwrap_or((asked / 2 + 1).max(2));
         if agreeing < needed {
             let message =

@@ -1,0 +1,156 @@
+//! After a classical break: whoever has every validator's first key runs a whole other network from
+//! the same genesis, and migrates it to lattice keys of its own.
+
+use std::fs;
+use std::net::SocketAddr;
+
+use keyturn::commands::block_on;
+use keyturn::localnet::{Init, Localnet, free_ports};
+use keyturn_crypto::Suite;
+use keyturn_node::Config;
+
+use crate::support::{BINARY, Sandbox, height, quick, until, wait_blocks};
+
+const PAY: &str = "transfer --from test:0 --to test:1";
+
+/// Two running networks of one validator, with the same genesis and classical key.
+fn fork(sandbox: &Sandbox) -> [Localnet; 2] {
+    let honest =
+        Localnet::init(&sandbox.path("net"), &Init { keep_certificates: true, ..quick(1) })
+            .unwrap();
+    assert!(sandbox.command("cp").args(["-rp", "net", "forged"]).status().unwrap().success());
+    let honest = honest.with_binary(BINARY);
+    block_on(honest.up()).unwrap();
+
+    let mut forged = Localnet::open(&sandbox.path("forged")).unwrap().with_binary(BINARY);
+    let port = free_ports(2).unwrap();
+    let [p2p, api] = [port, port + 1].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+    let config = Config { p2p, api, ..forged.home(0).config().unwrap() };
+    forged.home(0).write_config(&config).unwrap();
+    forged.network.validators[0].api = config.api_url();
+    forged.network.write(&forged.dir).unwrap();
+    block_on(forged.up()).unwrap();
+    [honest, forged]
+}
+
+fn migrate(net: &Localnet) {
+    for suite in [Suite::HYBRID, Suite::LATTICE] {
+        block_on(net.migrate(suite, Default::default())).unwrap();
+    }
+}
+
+#[test]
+fn a_forged_history_with_its_own_migration_fools_only_unanchored_verifiers() {
+    let sandbox = Sandbox::new();
+    let [honest, forged] = fork(&sandbox);
+    let [good, bad] =
+        [&honest, &forged].map(|net| format!("--node {}", net.network.validators[0].api));
+    sandbox.ok(&format!("{PAY} --amount 1 --receipt true-old {good}"));
+    sandbox.ok(&format!("{PAY} --amount 999 --receipt false-old {bad}"));
+    std::thread::scope(|scope| {
+        scope.spawn(|| migrate(&honest));
+        migrate(&forged);
+    });
+    let taken = sandbox.ok(&format!("checkpoint take --min-nodes 1 --out anchor {good}"));
+    let (anchor, anchor_height) =
+        (taken["checkpoint"].as_str().unwrap(), taken["height"].as_u64().unwrap());
+    assert_eq!(taken["post_quantum"], true);
+    until("the forgery passes the checkpoint", || height(&forged, 0) > anchor_height);
+    sandbox.ok(&format!("{PAY} --amount 1 --receipt true-new {good}"));
+    sandbox.ok(&format!("{PAY} --amount 999 --receipt false-new {bad}"));
+
+    let audit = "audit --genesis net/genesis.json --depth certificates";
+    for fooled in [
+        &format!("{audit} {bad}"),
+        &format!("light {bad}"),
+        "receipt verify false-old",
+        "receipt verify false-new",
+    ] {
+        assert_eq!(sandbox.ok(fooled)["anchored"], false, "{fooled}");
+    }
+    assert_eq!(sandbox.ok(&format!("light {bad}"))["suite"], "ml-dsa-65");
+
+    let (status, report) = sandbox.run(&format!("{audit} {bad} --checkpoint {anchor}"));
+    assert_eq!((status, &report["ok"]), (1, &false.into()));
+    for command in ["light", "account show test:1", "checkpoint prove --block 1 --out p"] {
+        sandbox.fails("bad_answer", &format!("{command} {bad} --checkpoint {anchor}"));
+    }
+    for (receipt, cause) in [("false-old", "only a hash path"), ("false-new", "another history")] {
+        let refusal =
+            sandbox.fails("invalid", &format!("receipt verify {receipt} --checkpoint anchor"));
+        assert!(refusal.contains(cause), "{refusal}");
+    }
+    sandbox.fails("invalid", "checkpoint prove --receipt false-old --out p --checkpoint anchor");
+
+    // The true history passes, and a forger among the nodes costs nothing.
+    for command in [
+        &format!("{audit} {good} --checkpoint {anchor}"),
+        &format!("light {bad} {good} --checkpoint {anchor}"),
+        &format!(
+            "checkpoint prove --receipt true-old --out renewed {bad} {good} --checkpoint {anchor}"
+        ),
+        &format!("checkpoint verify renewed --checkpoint {anchor}"),
+        "receipt verify true-new --checkpoint anchor",
+    ] {
+        assert_eq!(sandbox.ok(command)["anchored"], true, "{command}");
+    }
+    for command in ["light", "checkpoint take"] {
+        sandbox.fails("nodes_disagree", &format!("{command} {good} {bad}"));
+    }
+}
+
+#[test]
+fn a_fork_under_one_committee_is_reported_and_remembered() {
+    let sandbox = Sandbox::new();
+    let [honest, forged] = fork(&sandbox);
+    let [good, bad] =
+        [&honest, &forged].map(|net| format!("--node {}", net.network.validators[0].api));
+    sandbox.ok(&format!("{PAY} --amount 1 {good}"));
+    sandbox.ok(&format!("{PAY} --amount 999 {bad}"));
+    sandbox.fails("nodes_disagree", &format!("light {good} {bad}"));
+
+    let remembered = sandbox.ok(&format!("light --state state {good}"))["height"].as_u64().unwrap();
+    until("the forgery is longer", || height(&forged, 0) > remembered + 20);
+    sandbox.fails("nodes_disagree", &format!("light --state state {bad}"));
+    assert!(
+        sandbox.ok(&format!("light --state state --follow 2 {good}"))["height"].as_u64()
+            > Some(remembered)
+    );
+    sandbox.fails("too_few_nodes", &format!("checkpoint take {good} {good}"));
+}
+
+#[test]
+fn no_changed_or_missing_byte_of_a_proof_goes_unnoticed() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    let id = sandbox.ok(&format!("{PAY} --amount 1 --receipt by-certificate"))["id"].take();
+    wait_blocks(&net, 0, 25);
+    let anchor = sandbox.ok("checkpoint take --min-nodes 1 --out anchor")["checkpoint"].take();
+    sandbox.ok(&format!(
+        "checkpoint prove --transfer {} --checkpoint anchor --out by-hashes",
+        id.as_str().unwrap()
+    ));
+
+    for (name, checkpoint) in
+        [("by-certificate", None), ("by-hashes", serde_json::from_value(anchor).unwrap())]
+    {
+        let trust = keyturn_chain::Trust::new(&net.genesis().unwrap(), checkpoint).unwrap();
+        let verifies = |bytes: &[u8]| {
+            keyturn_chain::ProofFile::from_bytes(bytes)
+                .is_ok_and(|file| file.verify(&mut trust.clone()).is_ok())
+        };
+        let bytes = fs::read(sandbox.path(name)).unwrap();
+        assert!(verifies(&bytes));
+        for place in 0..bytes.len() {
+            let mut changed = bytes.clone();
+            changed[place] ^= 1;
+            assert!(!verifies(&changed) && !verifies(&bytes[..place]), "byte {place} of {name}");
+        }
+    }
+    let mut later = fs::read(sandbox.path("by-hashes")).unwrap();
+    later[8] = 2;
+    fs::write(sandbox.path("later"), later).unwrap();
+    assert!(
+        sandbox.fails("bad_input", "receipt verify later").contains("format version 2 is unknown")
+    );
+}

@@ -1,0 +1,113 @@
+//! A node that misbehaves: it stands in front of a real one, and spoils chosen answers.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use axum::body::{Body, Bytes};
+use axum::extract::Request;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_api::frames::{FrameReader, frame};
+use keyturn_api::{ErrorBody, ErrorCode};
+use parking_lot::Mutex;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::runtime::Runtime;
+
+#[derive(Clone)]
+pub enum Fault {
+    /// No answer at all.
+    Hang,
+    /// It takes the request, and then says nothing.
+    Swallow,
+    Refuse(ErrorCode),
+    Edit(Arc<dyn Fn(Bytes) -> Vec<u8> + Send + Sync>),
+}
+
+impl Fault {
+    pub fn json<T: Serialize + DeserializeOwned + 'static>(edit: fn(&mut T)) -> Self {
+        Self::Edit(Arc::new(move |bytes| {
+            let mut value = serde_json::from_slice(&bytes).unwrap();
+            edit(&mut value);
+            serde_json::to_vec(&value).unwrap()
+        }))
+    }
+
+    pub fn frames<T: BorshSerialize + BorshDeserialize + 'static>(edit: fn(&mut T)) -> Self {
+        Self::Edit(Arc::new(move |bytes| {
+            let mut reader = FrameReader::default();
+            reader.push(&bytes);
+            let mut items: Vec<T> = std::iter::from_fn(|| reader.pop().unwrap()).collect();
+            items.iter_mut().for_each(edit);
+            items.iter().flat_map(frame).collect()
+        }))
+    }
+}
+
+pub struct Relay {
+    pub url: String,
+    paths: Arc<Mutex<Vec<String>>>,
+    _runtime: Runtime,
+}
+
+impl Relay {
+    /// Passes requests to `upstream`, but for those whose path holds `route`.
+    pub fn new(upstream: &str, route: &'static str, fault: Fault) -> Self {
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(1)
+            .enable_all()
+            .build()
+            .unwrap();
+        let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+        let (url, paths) =
+            (format!("http://{}", listener.local_addr().unwrap()), Arc::<Mutex<Vec<_>>>::default());
+        let http = reqwest::Client::builder()
+            .no_proxy()
+            .http2_prior_knowledge()
+            .tls_certs_only([])
+            .build()
+            .unwrap();
+        let (upstream, seen) = (upstream.to_owned(), paths.clone());
+        let answer = move |request: Request| async move {
+            let path = request.uri().path_and_query().unwrap().to_string();
+            seen.lock().push(path.clone());
+            let (parts, body) = request.into_parts();
+            let body = axum::body::to_bytes(body, usize::MAX).await.unwrap_or_default();
+            let onward =
+                http.request(parts.method, upstream + &path).headers(parts.headers).body(body);
+            let answer = relay(onward, path.contains(route).then_some(fault)).await;
+            answer.unwrap_or_else(|_| StatusCode::BAD_GATEWAY.into_response())
+        };
+        runtime.spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+        Self { url, paths, _runtime: runtime }
+    }
+
+    /// The paths that were asked for and that hold `route`.
+    pub fn requests(&self, route: &str) -> Vec<String> {
+        self.paths.lock().iter().filter(|path| path.contains(route)).cloned().collect()
+    }
+}
+
+async fn relay(onward: reqwest::RequestBuilder, fault: Option<Fault>) -> reqwest::Result<Response> {
+    Ok(match fault {
+        None => {
+            let answer = onward.send().await?;
+            (answer.status(), Body::from_stream(answer.bytes_stream())).into_response()
+        }
+        Some(Fault::Hang) => std::future::pending().await,
+        Some(Fault::Swallow) => {
+            Body::from_stream(futures_util::stream::pending::<Result<Bytes, Infallible>>())
+                .into_response()
+        }
+        Some(Fault::Refuse(code)) => {
+            let body = axum::Json(ErrorBody { error: code.because("the relay says so") });
+            (StatusCode::from_u16(code.status()).unwrap(), body).into_response()
+        }
+        Some(Fault::Edit(edit)) => {
+            let answer = onward.send().await?;
+            let (status, bytes) = (answer.status(), answer.bytes().await?);
+            (status, if status.is_success() { edit(bytes) } else { bytes.into() }).into_response()
+        }
+    })
+}
