@@ -164,7 +164,7 @@ fn config(init: &Init, index: usize, seat: &Seat) -> Config {
         validator: Some(ValidatorId(index as u32)),
         p2p: seat.p2p,
         api: seat.api,
-        workers: init.workers.unwrap_or(usual.workers),
+        workers: init.workers.unwrap_or(NonZeroUsize::MIN),
         retention: Retention { keep_certificates, body_blocks },
         ..usual
     }

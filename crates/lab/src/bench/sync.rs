@@ -34,9 +34,9 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 8)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=64))]
     peers: u16,
-    /// The fresh node's threads for checking epochs
-    #[arg(long, value_name = "THREADS", default_value = "1")]
-    workers: NonZeroUsize,
+    /// The fresh node's threads for checking epochs [default: a node's own default]
+    #[arg(long, value_name = "THREADS")]
+    workers: Option<NonZeroUsize>,
     /// Where to make the temporary directory [default: the system's]
     #[arg(long, value_name = "DIR")]
     dir: Option<PathBuf>,
@@ -98,8 +98,9 @@ impl Args {
             (Localnet::open(dir)?, files::read_genesis(&dir.join(GENESIS_FILE))?);
         for index in 0..=fresh {
             let (home, p2p, api) = (nodes.home(index), address(2 * index), address(2 * index + 1));
-            let mut config = Config { p2p, api, workers: self.workers, ..Config::default() };
+            let mut config = Config { p2p, api, ..Config::default() };
             if index == fresh {
+                config.workers = self.workers.unwrap_or(config.workers);
                 config.peers = (0..fresh).map(|server| address(2 * server).into()).collect();
             } else {
                 link_tree(&history, &home.data_dir())?;

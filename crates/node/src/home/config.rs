@@ -2,10 +2,14 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::{NonZeroU32, NonZeroUsize};
+use std::thread::available_parallelism;
 use std::{fmt, str::FromStr};
 
 use keyturn_chain::ValidatorId;
 use serde::{Deserialize, Serialize};
+
+/// The default, on a machine with at least as many cores.
+const USUAL_WORKERS: NonZeroUsize = NonZeroUsize::new(4).unwrap();
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -18,7 +22,7 @@ pub struct Config {
     pub api: SocketAddr,
     /// The nodes that it dials. The list may name this node too.
     pub peers: Vec<PeerAddress>,
-    /// The threads that verify and hash transfers.
+    /// The threads that verify and hash transfers, and headers while it syncs.
     pub workers: NonZeroUsize,
     /// The most that it sends to peers that are catching up, all together.
     pub sync_mbit_s: NonZeroU32,
@@ -42,7 +46,7 @@ impl Default for Config {
             p2p: (Ipv4Addr::LOCALHOST, 7600).into(),
             api: (Ipv4Addr::LOCALHOST, 7601).into(),
             peers: Vec::new(),
-            workers: NonZeroUsize::MIN,
+            workers: available_parallelism().unwrap_or(NonZeroUsize::MIN).min(USUAL_WORKERS),
             sync_mbit_s: const { NonZeroU32::new(400).unwrap() },
             retention: Retention::default(),
         }

@@ -1,5 +1,6 @@
 //! The state, and the one path by which a committed block changes it.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use keyturn_chain::{Body, Certificate, EpochCursor, Genesis, Header, Height, History, Verified};
@@ -18,21 +19,21 @@ pub(crate) struct Books {
     position: Option<History>,
     /// Blocks that are applied, and not yet known to be durable.
     unsettled: Vec<Arc<Committed>>,
-    /// Bodies below this height may be on disk from an earlier life.
-    stored_end: Height,
+    /// The highest run of bodies that was on disk at the load. Lower ones may be there too.
+    stored: Range<Height>,
     /// The last height whose body was looked for on disk in vain.
     not_stored: Height,
 }
 
 impl Books {
-    pub fn new(genesis: &Genesis, chain: &Chain, snapshot_work: u64) -> Self {
+    pub fn new(genesis: &Genesis, snapshot_work: u64) -> Self {
         Self {
             genesis: genesis.clone(),
             snapshots: Snapshots::new(snapshot_work),
             shared: Shared::default(),
             position: None,
             unsettled: Vec::new(),
-            stored_end: chain.storage.extent().bodies_end,
+            stored: Range::default(),
             not_stored: Height::GENESIS,
         }
     }
@@ -58,7 +59,15 @@ impl Books {
 
     /// Starts from the newest usable snapshot on disk, if there is one.
     pub fn load(&mut self, chain: &mut Chain) -> Result<(), Stop> {
+        let extent = chain.storage.extent();
+        (self.stored, self.not_stored) = (extent.bodies_from..extent.bodies_end, Height::GENESIS);
         snapshots::load(&self.genesis, chain)?.map_or(Ok(()), |state| self.install(chain, state))
+    }
+
+    /// Frees the state, to make room for another. [`Self::load`] brings it back.
+    pub fn unload(&mut self) {
+        self.position = None;
+        let _old = self.shared.write().take();
     }
 
     /// Takes a state that was checked against the chain, in place of any other.
@@ -76,7 +85,15 @@ impl Books {
     /// The next height, if its body may be on disk.
     pub fn next_stored(&self) -> Option<Height> {
         let next = self.height()?.next();
-        (next < self.stored_end && next != self.not_stored).then_some(next)
+        (next < self.stored.end && next != self.not_stored).then_some(next)
+    }
+
+    /// The first height whose body must come from peers, once that is known.
+    pub fn next_to_fetch(&self) -> Option<Height> {
+        match self.next_stored() {
+            Some(next) => self.stored.contains(&next).then_some(self.stored.end),
+            None => self.height().map(Height::next),
+        }
     }
 
     /// Applies the stored body of `height`, and returns its work. Peers make up for a bad one.

@@ -57,7 +57,12 @@ impl Executor {
         !self.waiting.is_empty()
     }
 
-    pub fn screen_some(&mut self, state: &State) {
+    /// With no state, there is nothing to screen for.
+    pub fn screen_some(&mut self, state: Option<&State>) {
+        let Some(state) = state else {
+            (self.bytes, self.screened, self.waiting) = Default::default();
+            return;
+        };
         let (mut batches, mut transfers) = (Vec::new(), 0);
         while transfers < SCREEN_SLICE
             && let Some((_, batch)) = self.waiting.pop_first()

@@ -50,7 +50,7 @@ impl Keeper {
     ) -> Result<Self, Stop> {
         let chain = Chain::open(genesis, Box::new(storage), settings.newest_version)?;
         Ok(Self {
-            books: Books::new(genesis, &chain, settings.snapshot_work),
+            books: Books::new(genesis, settings.snapshot_work),
             executor: Executor::new(genesis),
             client: Client::new(genesis, &settings),
             reporter: Reporter::default(),
@@ -97,16 +97,13 @@ impl Keeper {
         }
         self.client.step(&mut self.chain, &mut self.books, out)?;
         self.announce(&[], out)?;
-        if let Some(state) = self.books.state().filter(|_| self.executor.has_work()) {
-            self.executor.screen_some(&state);
-        }
+        self.executor.screen_some(self.books.state().as_deref());
         Ok(())
     }
 
     fn perform(&mut self, now: Now, task: Task, out: &mut dyn FnMut(Output)) -> Result<(), Stop> {
         match task {
-            Task::Screen(batch) if self.books.height().is_some() => self.executor.hint(batch),
-            Task::Screen(_) => {}
+            Task::Screen(batch) => self.executor.hint(batch),
             Task::Vet(bundle) => {
                 let vetted = self.books.state().map(|state| executor::vet(&state, bundle));
                 if let Some(bundle) = vetted.filter(|bundle| *bundle != Bundle::default()) {
@@ -162,7 +159,7 @@ impl Keeper {
     ) -> Result<(), Stop> {
         // A start announces nothing until it has replayed what it has on disk.
         let is_starting = self.announced.is_none() && self.books.next_stored().is_some();
-        if self.books.height() == self.announced || is_starting {
+        if self.books.height() <= self.announced || is_starting {
             return Ok(());
         }
         self.announced = self.books.height();

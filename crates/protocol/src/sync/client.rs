@@ -34,6 +34,7 @@ pub(crate) struct Client {
     backfill: Backfill,
     /// The height whose body is needed next, and since when.
     waiting: Option<(Height, Duration)>,
+    has_unloaded: bool,
 }
 
 impl Client {
@@ -47,6 +48,7 @@ impl Client {
             snapshot: Snapshot::IDLE,
             backfill: Backfill::new(settings.body_blocks),
             waiting: None,
+            has_unloaded: false,
         }
     }
 
@@ -142,11 +144,7 @@ impl Client {
         self.plan(chain, books, out);
         let before = (chain.height(), books.height());
         self.headers.work(chain, &mut self.peers)?;
-        if let Some(state) = self.snapshot.finish(self.peers.now()) {
-            tracing::info!(height = %state.height(), "restored the state from a snapshot");
-            books.install(chain, state)?;
-            self.backfill.reset();
-        }
+        self.exchange_state(chain, books)?;
         let is_unfinished = self.replay(chain, books)?;
         if is_unfinished || self.headers.has_work(chain) {
             self.peers.wake_by(Duration::ZERO);
@@ -161,6 +159,25 @@ impl Client {
         Ok(())
     }
 
+    /// Takes the state of a finished snapshot. Two states might not fit in memory, so one that is
+    /// far behind is freed while the other comes, and loaded again if that fails.
+    fn exchange_state(&mut self, chain: &mut Chain, books: &mut Books) -> Result<(), Stop> {
+        if let Some(state) = self.snapshot.finish(self.peers.now()) {
+            tracing::info!(height = %state.height(), "restored the state from a snapshot");
+            books.install(chain, state)?;
+            self.backfill.reset();
+            self.has_unloaded = false;
+        } else if self.snapshot.is_restoring() {
+            if books.height().is_some() && self.is_far(chain, books) {
+                books.unload();
+                self.has_unloaded = true;
+            }
+        } else if std::mem::take(&mut self.has_unloaded) {
+            books.load(chain)?;
+        }
+        Ok(())
+    }
+
     fn plan(&mut self, chain: &Chain, books: &Books, out: &mut dyn FnMut(Output)) {
         let with_headers = match books.height() == Some(chain.height()) {
             true if self.archive => 1,
@@ -170,15 +187,13 @@ impl Client {
         self.headers.plan(chain, &mut self.peers, with_headers);
         self.bodies.retain(|height| is_ahead(chain, books, height) || self.backfill.wants(height));
         if books.next_stored().is_none() {
-            let is_far = self.is_far(chain, books);
-            let is_wanted = (self.is_stuck(chain, books) || is_far) && !self.headers.are_far(chain);
+            let is_wanted = self.is_stuck(chain, books) || self.is_far(chain, books);
+            let is_wanted = is_wanted && !self.headers.are_far(chain);
             self.snapshot.plan(chain, books, &mut self.peers, is_wanted);
-            if let Some(height) =
-                books.height().filter(|_| !is_far || !self.snapshot.is_restoring())
-            {
-                let heights = (height.next().0..=chain.height().0).map(Height);
-                self.bodies.plan(&mut self.peers, heights, usize::MAX);
-            }
+        }
+        if let Some(first) = books.next_to_fetch() {
+            let heights = (first.0..=chain.height().0).map(Height);
+            self.bodies.plan(&mut self.peers, heights, usize::MAX);
         }
         self.send(out);
     }

@@ -72,8 +72,9 @@ impl Snapshot {
                     fetching.height = choose(peers, lowest).unwrap_or(fetching.height);
                 }
                 if fetching.height < lowest || !fetching.plan(chain, peers) {
+                    // The pause lets a state that was freed come back before the next choice.
                     *self = Self::IDLE;
-                    self.plan(chain, books, peers, is_wanted);
+                    peers.wake_by(now);
                 }
             }
         }

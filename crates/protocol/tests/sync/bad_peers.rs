@@ -187,3 +187,31 @@ fn a_snapshot_with_any_byte_altered_is_refused() {
         assert_eq!(node.height(), None, "byte {at} of part {part}");
     }
 }
+
+#[test]
+fn a_node_whose_snapshot_fails_halfway_goes_on_by_bodies() {
+    let mut network = Network::new();
+    network.grow_to(25);
+    let mut node = Node::start(&network.genesis, network.node.disk.backup(), settings());
+    network.grow_to(300);
+    // It gives the manifest, then loses its snapshots, and only from then on gives bodies.
+    let mut parts = 0;
+    node.link_with(&network.node.disk, Height(300), move |mut response| {
+        parts += usize::from(matches!(response.reply, Reply::Part(_)));
+        if parts > 1 {
+            response.holdings.snapshots.clear();
+        }
+        if matches!(
+            (&response.reply, parts > 1),
+            (Reply::Part(_), true) | (Reply::Bodies(_), false)
+        ) {
+            response.reply = Reply::Nothing;
+        }
+        Some(response)
+    });
+
+    node.catch_up_with(&network.node.disk);
+    assert!(node.asked.iter().any(|(_, ask)| matches!(ask, Ask::Part { index: 1, .. })));
+    assert_eq!(node.committed_heights(), (26..=300).collect::<Vec<_>>());
+    assert!(node.tips.is_sorted_by(|earlier, later| earlier.height < later.height));
+}

@@ -184,3 +184,16 @@ fn snapshots_fall_at_the_same_heights_however_a_node_got_there() {
     assert_eq!(newest(&node), newest(&network.node));
     assert!(newest(&node)[2] > Height(50));
 }
+
+#[test]
+fn a_node_that_is_far_behind_trades_its_state_for_a_snapshot() {
+    let mut network = Network::new();
+    network.grow_to(25);
+    let mut node = Node::start(&network.genesis, network.node.disk.backup(), settings());
+    network.grow_to(605);
+    node.link(&network.node.disk);
+
+    node.catch_up_with(&network.node.disk);
+    assert!(node.committed.len() < 300, "it replayed {} blocks", node.committed.len());
+    node.fill_in_from(&network.node.disk);
+}

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use keyturn_chain::control::{Change, Request};
 use keyturn_chain::{Height, Round, ValidatorId};
-use keyturn_crypto::{Hash, Suite};
+use keyturn_crypto::{Hash, ProtocolVersion, Suite};
 use keyturn_ledger::Bundle;
-use keyturn_protocol::keeper::{Input, Settings, Stop};
+use keyturn_protocol::keeper::{Input, Keeper, Settings, Stop};
 use keyturn_protocol::storage::ChainReader;
 use keyturn_protocol::{Block, Done, Task};
 
@@ -131,4 +131,26 @@ fn consensus_can_commit_a_block_whose_header_came_without_its_body() {
 
     node.perform(commit);
     assert_eq!(node.tip().hash, network.node.tip().hash);
+}
+
+#[test]
+fn a_build_that_lacks_a_protocol_version_stops_where_that_activates() {
+    let mut network = Network::new();
+    let old_build = || Settings { newest_version: ProtocolVersion::FIRST, ..settings() };
+    let (mut voter, mut syncer) = (twin(&network, old_build()), twin(&network, old_build()));
+    network.approve(Change::Version(ProtocolVersion(2)), 20);
+    network.grow_to(18);
+    voter.link(&network.node.disk);
+    voter.catch_up_with(&network.node.disk);
+    let handover = network.commit(Vec::new(), 1);
+    syncer.link(&network.node.disk);
+
+    let stops = [
+        voter.handle(vec![Input::Task(handover)]).unwrap_err(),
+        std::iter::repeat_with(|| syncer.step()).take(10).find_map(Result::err).unwrap(),
+        Keeper::new(&network.genesis, old_build(), network.node.disk).err().unwrap(),
+    ];
+    for stop in stops {
+        assert!(matches!(stop, Stop::UnknownVersion { height: Height(20), .. }), "{stop}");
+    }
 }
