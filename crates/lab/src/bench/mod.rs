@@ -1,12 +1,12 @@
 //! Benchmarks.
 
 mod ledger;
+mod migration;
 mod probe;
 mod rejoin;
 mod sync;
 
 use std::path::Path;
-mod migration;
 
 use keyturn::failure::Result;
 use keyturn::output::Report;

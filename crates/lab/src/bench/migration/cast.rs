@@ -5,13 +5,12 @@ use std::path::Path;
 use keyturn::failure::{BAD_INPUT, Result, failure};
 use keyturn::files;
 use rand::rngs::StdRng;
-use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 
 const REGIONS: usize = 4;
 pub const WAVES: usize = 3;
-/// A wave holds this share of the weight, or as near below it as whole operators allow.
-const WAVE_PERCENT: (u64, u64) = (28, 30);
+/// The least and the most of the weight that a wave holds.
+const WAVE_SHARE: (f64, f64) = (0.28, 0.30);
 
 #[derive(Debug, Clone)]
 pub struct Part {
@@ -26,48 +25,32 @@ pub struct Part {
 pub struct Cast(pub Vec<Part>);
 
 impl Cast {
-    /// Forty operators to 150 validators, of unequal sizes and weights.
+    /// Forty operators of unequal sizes to 150 validators. The seed draws only the weights, so one
+    /// set of machines serves every seed.
     pub fn draw(validators: usize, seed: u64) -> Result<Self> {
         if !(4..=1024).contains(&validators) {
             return Err(failure(BAD_INPUT, "a migration run needs 4 to 1,024 validators"));
         }
-        let mut random = StdRng::seed_from_u64(seed);
-        let operators = (validators * 40 / 150).max(validators.min(10));
-        let mut owners: Vec<_> = (0..operators).collect();
-        owners.extend((operators..validators).map(|_| random.random_range(0..operators)));
-        owners.sort();
-        // Few validators must weigh nearly alike, or one alone would be a third.
-        let weights = if validators < 10 { 95..=105 } else { 50..=200 };
-        let part =
-            |operator| Part { operator, weight: random.random_range(weights.clone()), wave: None };
-        let mut cast = Self(owners.into_iter().map(part).collect());
-        (0..WAVES).for_each(|wave| cast.fill(wave, operators, &mut random));
-        Ok(cast)
-    }
-
-    /// Tries random orders of the free operators, and keeps the heaviest wave that fits.
-    fn fill(&mut self, wave: usize, operators: usize, random: &mut StdRng) {
-        let total = self.weight(|_| true);
-        let (enough, most) = (total * WAVE_PERCENT.0 / 100, total * WAVE_PERCENT.1 / 100);
-        let free = |operator| self.weight(|part| part.operator == operator && part.wave.is_none());
-        let mut free: Vec<_> = (0..operators).map(|operator| (operator, free(operator))).collect();
-        free.retain(|&(_, weight)| weight > 0);
-        let mut best = (0, Vec::new());
-        for _ in 0..200 {
-            free.shuffle(random);
-            let mut tried = (0, Vec::new());
-            for &(operator, weight) in &free {
-                if tried.0 + weight <= most {
-                    tried.0 += weight;
-                    tried.1.push(operator);
-                }
-            }
-            if best.0 <= enough {
-                best = best.max(tried);
-            }
+        let wave_len = ((validators * 29 + 50) / 100).min((validators - 1) / WAVES);
+        let operators_below = |index: usize| (index * 40 + 75) / 150;
+        let part = |index: usize| {
+            let wave = (index / wave_len).min(WAVES);
+            let (first, end) =
+                (wave * wave_len, if wave < WAVES { (wave + 1) * wave_len } else { validators });
+            let place = ((index - first) as f64 / (end - first) as f64).sqrt();
+            let own = (place * (operators_below(end) - operators_below(first)) as f64) as usize;
+            let operator = if validators < 40 { index } else { operators_below(first) + own };
+            Part { operator, weight: 0, wave: (wave < WAVES).then_some(wave) }
+        };
+        let (mut cast, mut random) =
+            (Self((0..validators).map(part).collect()), StdRng::seed_from_u64(seed));
+        let mut least = WAVE_SHARE.0;
+        while !cast.shares().iter().all(|share| (least..=WAVE_SHARE.1).contains(share)) {
+            cast.0.iter_mut().for_each(|part| part.weight = random.random_range(50..=200));
+            // A handful of validators may not divide so finely.
+            least -= if validators < 40 { 1e-5 } else { 0.0 };
         }
-        let chosen = self.0.iter_mut().filter(|part| best.1.contains(&part.operator));
-        chosen.for_each(|part| part.wave = Some(wave));
+        Ok(cast)
     }
 
     fn weight(&self, counts: impl Fn(&Part) -> bool) -> u64 {
@@ -110,6 +93,11 @@ mod tests {
             let split =
                 |a: &Part| cast.0.iter().any(|b| a.operator == b.operator && a.wave != b.wave);
             assert!(!cast.0.iter().any(split), "{seed}");
+            assert_eq!(cast.0.chunk_by(|a, b| a.operator == b.operator).count(), 40);
+        }
+        for validators in 4..60 {
+            let shares = Cast::draw(validators, 1).unwrap().shares();
+            assert!(shares.iter().all(|share| (0.15..=0.30).contains(share)), "{validators}");
         }
     }
 }
