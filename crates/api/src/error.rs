@@ -44,7 +44,7 @@ pub enum ErrorCode {
     /// This node does not hold the data. Another may.
     Pruned,
     TooLarge,
-    /// The node is overloaded, and has taken nothing of the request.
+    /// The node is overloaded, and has not taken the request, or this transfer of it.
     Busy,
     /// The node failed, for example to read its disk.
     Internal,

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use self::lookup::Lookups;
-use self::waiting::{Request, Ticket, Waiting};
+use self::waiting::{Request, Ticket, Waiting, busy};
 use self::window::{Load, Window};
 use crate::Handle;
 use crate::reader::Reader;
@@ -48,22 +48,18 @@ impl Desk {
     }
 
     pub fn require_room(&self) -> Result<(), ApiError> {
-        let busy = "the node is busy and has taken nothing of this request; send it again later";
-        let has_room = self.waiting.lock().window.has_room();
-        if has_room { Ok(()) } else { Err(ErrorCode::Busy.because(busy)) }
+        if self.waiting.lock().window.has_room() { Ok(()) } else { Err(busy()) }
     }
 
-    /// Takes all of `transfers` or none. `reply` gets one result for each, and is then dropped.
+    /// Takes as many of `transfers` as fit. `reply` gets one result for each, and is then dropped.
     pub fn submit(
         &self,
         transfers: Vec<(u32, Transfer)>,
         reply: impl Fn(Progress) + Send + Sync + 'static,
-    ) -> Result<(), ApiError> {
-        self.require_room()?;
+    ) {
         let request = Request { deadline: Instant::now() + COMMIT_TIMEOUT, reply: Box::new(reply) };
         self.waiting.lock().register(request, transfers);
         self.has_unchecked.notify_one();
-        Ok(())
     }
 
     /// Takes in the next block, with the time from when it was due to its commit, if that is known.

@@ -206,3 +206,13 @@ fn one_clients_timeout_leaves_a_later_resend_waiting() {
     assert_eq!(first.results(), [(0, Err(ErrorCode::Undecided))]);
     assert_eq!(second.results(), [(0, Ok(transfer))]);
 }
+
+#[test]
+fn of_a_request_that_does_not_fit_the_rest_is_turned_away_unchecked() {
+    let (mut table, filler) = (Table::new(), pay(1, 5));
+    let _fill = table.send(&vec![&filler; table.waiting.window.size() - 1]);
+    table.admit_all();
+    let call = table.send(&[&pay(2, 5), &pay(3, 5)]);
+    assert_eq!(call.results(), [(1, Err(ErrorCode::Busy))]);
+    assert_eq!(table.admit_all(), 1);
+}

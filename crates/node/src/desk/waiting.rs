@@ -67,12 +67,16 @@ impl Waiting {
         Self { window, attempts, unchecked, height: Height::GENESIS, last_number: 0 }
     }
 
-    /// Registers waiters. That comes before any check, so no commit can fall between the two.
+    /// Registers waiters while the window has room, and tells the rest "busy". That comes before
+    /// any check, so no commit can fall between the two.
     pub fn register(&mut self, request: Request, transfers: Vec<(u32, Transfer)>) {
         let request = Arc::new(request);
         self.last_number += 1;
         let request_number = self.last_number;
-        for (index, transfer) in transfers {
+        let mut transfers = transfers.into_iter();
+        while self.window.has_room()
+            && let Some((index, transfer)) = transfers.next()
+        {
             let bytes = borsh::object_length(&transfer).expect("counting takes every write");
             self.window.take(bytes);
             let waiter = Waiter { request: request.clone(), request_number, index };
@@ -87,6 +91,11 @@ impl Waiting {
             let (ticket, waiters) = (self.last_number, vec![waiter]);
             attempts.push(Attempt { ticket, transfer, bytes, offered_at: None, waiters });
             self.unchecked.push_back(Ticket { key, number: ticket });
+        }
+        if transfers.len() > 0 {
+            (request.reply)(Progress::Failed(
+                transfers.map(|(index, _)| (index, busy())).collect(),
+            ));
         }
     }
 
@@ -227,6 +236,10 @@ impl Waiting {
         }
         Some(attempt)
     }
+}
+
+pub fn busy() -> ApiError {
+    ErrorCode::Busy.because("the node is busy and has not taken this")
 }
 
 fn key_of(transfer: &Transfer) -> Key {

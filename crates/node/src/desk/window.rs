@@ -52,7 +52,6 @@ impl Window {
         self.outstanding
     }
 
-    /// A request is taken whole if there is any room, so that large ones are not starved.
     pub fn has_room(&self) -> bool {
         self.outstanding < self.size && self.outstanding_bytes < MAX_BYTES
     }

@@ -36,7 +36,6 @@ use crate::reader::Reader;
 )]
 pub async fn submit(State(app): State<Arc<App>>, payload: Payload) -> Answer {
     app.require_caught_up()?;
-    // The desk checks again, but by then the body has been decoded.
     app.desk.require_room()?;
     match payload.form {
         Form::Binary => submit_binary(&app, payload),
@@ -50,7 +49,7 @@ fn submit_binary(app: &App, Payload { bytes, connection, .. }: Payload) -> Answe
     // No more than one frame a transfer goes in, and the connection is charged for each.
     let (frames, mut unsent) = unbounded_channel();
     let reply = move |progress| drop(frames.send(connection.hold(frame(&progress).into())));
-    app.desk.submit((0..).zip(transfers).collect(), reply)?;
+    app.desk.submit((0..).zip(transfers).collect(), reply);
     let frames = stream::poll_fn(move |context| {
         unsent.poll_recv(context).map(|frame| frame.map(Ok::<_, Infallible>))
     });
@@ -79,7 +78,7 @@ async fn settle(app: &App, payload: &Payload, texts: &[String]) -> Answer<Vec<Tr
     let parsed: Vec<_> = texts.iter().map(|text| parse(text)).collect();
     let transfers = (0..).zip(&parsed).filter_map(|(at, one)| Some((at, one.clone().ok()?)));
     let (sender, mut progress) = unbounded_channel();
-    app.desk.submit(transfers.collect(), move |next| drop(sender.send(next)))?;
+    app.desk.submit(transfers.collect(), move |next| drop(sender.send(next)));
     let failure = |error| TransferResult::Failed { error, first: None };
     let mut results: Vec<_> = parsed.iter().map(|one| one.clone().err().map(failure)).collect();
     let mut charge = payload.connection.charge(0);
