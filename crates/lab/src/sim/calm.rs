@@ -72,7 +72,10 @@ impl Simulation {
             let able = self.machines_that(|it| it.is_honest() && it.signer_in(committee).is_some());
             !is_quorum(self.weight_of(able, committee), committee)
         };
-        lacks_quorum(self.judge.committee())
+        let reached =
+            self.honest().filter_map(|machine| Some(self.process(machine)?.height())).max();
+        lacks_quorum(self.judge.committee_at(reached.unwrap_or_default().next()))
+            || lacks_quorum(self.judge.committee())
             || lacks_quorum(self.judge.state.governance().upcoming())
     }
 

@@ -54,6 +54,8 @@ pub struct Agenda {
     pub min_ready: Option<Share>,
     /// Whether operators register the keys that a goal needs, and erase retired ones.
     pub tends_keys: bool,
+    /// The chance that an operator lets a tick pass.
+    pub sloth: u64,
     /// Whether operators resume nodes that are held back.
     pub resumes: bool,
     view: Option<GovernanceView>,
@@ -88,6 +90,7 @@ impl Simulation {
             trace!(self, Story, "m{machine} makes a key of {scheme}");
             let key = SecretKey::from_seed(scheme, &self.dice.bytes());
             self.edit_keys(machine, |operator| {
+                operator.to_register.retain(|unsent| unsent.public().scheme != scheme);
                 operator.vault.0.push(key.clone());
                 operator.to_register.push(key);
             });
@@ -161,7 +164,7 @@ impl Simulation {
             let sent = self.machines[machine].operator.sent;
             let waits =
                 sent.is_some_and(|(it, at)| it == validator.sequence && self.now < at + PATIENCE);
-            if !waits && self.dice.percent(40) {
+            if !waits && !self.dice.percent(self.agenda.sloth) {
                 self.act_for(machine, validator, &view);
             }
         }
@@ -292,8 +295,8 @@ impl Simulation {
             Author { network, validator: own.validator, sequence: own.sequence, suite, signer };
         let governance = self.judge.state.governance();
         let applies = |control: &Control| governance.dry_run(control) == Ok(Ruling::Applied);
-        let registration = operator.to_register.first().map(|key| author.register(key));
-        let control = registration.filter(applies).or_else(|| {
+        let mut registrations = operator.to_register.iter().map(|key| author.register(key));
+        let control = registrations.find(applies).or_else(|| {
             let request = self.agenda.request(own.validator, view, self.genesis.epochs())?;
             let is_mine = matches!(request, Request::Approve(_)) || self.dice.percent(15);
             is_mine.then(|| author.sign(request)).filter(applies)
@@ -305,7 +308,7 @@ impl Simulation {
         self.offer_control(node, control);
     }
 
-    pub fn offer_control(&mut self, machine: usize, control: Control) {
+    fn offer_control(&mut self, machine: usize, control: Control) {
         let bundle = Bundle { controls: vec![control], transfers: Vec::new() };
         self.tell_replica(machine, Input::Offer { bundle, again: false });
     }

@@ -106,6 +106,7 @@ impl Simulation {
         let is_tidy = self.machines.iter().all(|it| it.is_honest() && !it.operator.lags);
         self.agenda.min_ready = (!is_tidy || self.dice.percent(50)).then_some(Share::LEAST_READY);
         self.agenda.goals = goals.into();
+        self.agenda.sloth = self.dice.one_of([0, 60, 90]);
         (self.agenda.tends_keys, self.agenda.resumes) = (true, true);
     }
 

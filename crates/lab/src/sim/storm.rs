@@ -145,8 +145,8 @@ impl Simulation {
         use Kind::{Batch, Certificate, Commit, Prepare, Proposal, Recovery, Skip, Sync};
         let mut kinds =
             vec![self.dice.one_of([Proposal, Prepare, Prepare, Commit, Commit, Skip, Batch])];
-        let more = [Certificate, Certificate, Sync, Recovery, Commit];
-        kinds.extend(more.into_iter().filter(|_| self.dice.percent(40)));
+        let more = [Certificate, Sync, Recovery, Commit];
+        kinds.extend(more.into_iter().filter(|_| self.dice.percent(50)));
         let starved = self.dice.one_of([!favoured, !favoured, favoured, Group::ALL]);
         self.impose_for(lasts, Rule::lose(Group::ALL, starved).of_kinds(kinds));
     }

@@ -190,16 +190,15 @@ impl Recovery {
 
     fn resume_in_stall(&mut self, poll: &Poll) {
         let Some(since) = self.stalled_since.filter(|_| !self.resumed) else { return };
-        let stalled =
-            |report: &&Report| report.inquiry.attempt >= since && report.open_height == poll.height;
-        let answers = self.reports.values().filter(stalled).map(|r| (r.signer, r.record_lost));
-        let all: Vec<_> = answers.chain(self.inquiry.about.map(|me| (me, self.lost))).collect();
-        let weigh = |only_lost: bool| -> Weight {
-            let counted = all.iter().filter(|(_, lost)| *lost || !only_lost);
-            poll.committee.weight_of(counted.map(|(id, _)| *id))
+        let weigh = |counts: &dyn Fn(&Report) -> bool| -> Weight {
+            let here = self.reports.values().filter(|report| report.open_height == poll.height);
+            let others = here.filter(|report| counts(report)).map(|report| report.signer);
+            poll.committee.weight_of(others.chain(self.inquiry.about))
         };
-        if poll.committee.is_quorum(weigh(false)) {
-            let few_lost = weigh(true).is_under_a_third_of(poll.committee.total_weight());
+        if poll.committee.is_quorum(weigh(&|report| report.inquiry.attempt >= since)) {
+            // Answers from before the stall count too: the first quorum may leave out the lost.
+            let lost = weigh(&|report| report.record_lost);
+            let few_lost = lost.is_under_a_third_of(poll.committee.total_weight());
             self.resumed = !self.lost || few_lost || self.operator_resumes;
             self.held_back = !self.resumed;
             self.caught_up = true;

@@ -135,7 +135,7 @@ impl Rounds {
         }
         self.poll.keep(Arc::new(held));
         let prepared = matches!(ballot, Ballot::Prepare(_));
-        if prepared && round == self.round {
+        if prepared && round == self.round && self.gave_up != Some(round) {
             cx.pace.to_prepared.push(cx.fx.now.saturating_sub(self.starts));
         }
         self.enter(round.next(), prepared, cx);
@@ -290,18 +290,17 @@ impl Rounds {
         } else {
             cx.pace.round_timeout()
         };
-        let timed_out = cx.fx.reached(self.starts + timeout);
-        if timed_out || (is_fast && self.is_hopeless(seat, proposal, cx)) {
+        // With a third gone to skip, no commit certificate can form in this round. In a later round
+        // an honest node among them has waited its full time, so nobody waits for the most patient.
+        let skips = self.poll.weight_on(self.round, Ballot::Skip);
+        let is_lost = !skips.is_under_a_third_of(self.poll.committee.total_weight());
+        let timed_out = cx.fx.reached(self.starts + timeout) || (is_lost && !is_fast);
+        if timed_out || is_lost || (is_fast && self.is_hopeless(seat, proposal, cx)) {
             self.skip(seat, timed_out, cx);
         }
     }
 
     fn is_hopeless(&self, seat: &Seat, proposal: Option<bool>, cx: &mut Context) -> bool {
-        // With a third gone to skip, no commit certificate can form in this round.
-        let skips = self.poll.weight_on(self.round, Ballot::Skip);
-        if !skips.is_under_a_third_of(self.poll.committee.total_weight()) {
-            return true;
-        }
         let leader = self.leader(self.round);
         if proposal.is_some() || leader == seat.id {
             return proposal == Some(false);

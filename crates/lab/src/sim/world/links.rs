@@ -10,7 +10,7 @@ use keyturn_protocol::{Input, Message, Outgoing, Peer, To, keeper};
 use super::{Event, Simulation, trace};
 use crate::sim::describe::describe;
 use crate::sim::machine::Thread;
-use crate::sim::network::Kind;
+
 use crate::sim::{Group, Schemes};
 
 /// As in the node's mesh: a silent link is closed, and an identity outlives its keys for a while.
@@ -161,7 +161,6 @@ impl Simulation {
     pub(super) fn send(&mut self, from: usize, Outgoing { to, message }: Outgoing) {
         let receivers = self.receivers(from, to);
         if self.machines[from].is_honest() {
-            *self.sent.entry(Kind::of(&message)).or_default() += receivers.count() as u64;
             let machine = &self.machines[from];
             self.check(self.judge.sent(machine.validator, &machine.disk.log, &message));
             self.transmit(from, receivers, &message);

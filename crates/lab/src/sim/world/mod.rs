@@ -6,7 +6,7 @@ mod progress;
 mod threads;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::BinaryHeap;
 use std::fmt;
 use std::time::Duration;
 
@@ -21,9 +21,9 @@ use super::dice::Dice;
 use super::disk::{Disk, MemoryLog};
 use super::judge::{Finding, Judge};
 use super::machine::{Clock, Machine, Process, Thread};
-use super::network::{Kind, Rules};
+use super::network::Rules;
 use super::operators::{Agenda, Operator};
-use super::{Group, Seed, Setup, Trace};
+use super::{Group, Seed, Setup};
 
 /// The period of all that polls: links, clients, operators and the watch on progress.
 const TICK: Duration = Duration::from_millis(100);
@@ -53,8 +53,7 @@ pub struct Simulation {
     pub(super) agenda: Agenda,
     /// The first finding ends the run.
     pub(super) finding: Option<Finding>,
-    /// The messages that honest machines sent, one for each receiver.
-    pub(super) sent: BTreeMap<Kind, u64>,
+
     /// The actions that wait for their time.
     pub(super) pending_calls: usize,
     mesh: Mesh,
@@ -115,7 +114,7 @@ impl Simulation {
             rules: Rules::default(),
             agenda: Agenda::default(),
             finding: None,
-            sent: BTreeMap::new(),
+
             pending_calls: 0,
             mesh: Mesh::default(),
             watch: Watch::default(),
@@ -206,11 +205,6 @@ impl Simulation {
 
     pub(super) fn tell(&self, line: fmt::Arguments<'_>) {
         keyturn::output::progress(format_args!("{:10.4} {line}", self.now.as_secs_f64()));
-    }
-
-    /// Tells of more, or less, from now on.
-    pub fn set_trace(&mut self, trace: Trace) {
-        self.setup.trace = trace;
     }
 
     pub(super) fn machines_that(&self, is_so: impl Fn(&Machine) -> bool) -> Group {

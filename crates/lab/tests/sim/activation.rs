@@ -1,0 +1,158 @@
+//! Changes of committee on a running network.
+
+use keyturn_chain::Trust;
+use keyturn_chain::control::Change;
+use keyturn_chain::{Height, ValidatorId};
+use keyturn_crypto::{ProtocolVersion, Scheme, Suite};
+use keyturn_lab::sim::{Effect, Rule, Seed, Setup, Simulation};
+use keyturn_protocol::Standing;
+use keyturn_protocol::storage::{ChainReader, Proofs};
+
+use crate::running;
+
+#[test]
+fn activation_waits_for_a_quorum_of_keys() {
+    let mut network = Simulation::new(Seed(1), 9);
+    network.register_keys(0..6, Scheme::ML_DSA_65);
+    network.schedule(Suite::HYBRID, Height(40));
+    network.run_until(Height(50));
+    assert_eq!(network.suite_at(Height(50)), Suite::CLASSICAL);
+
+    network.register_keys(6, Scheme::ML_DSA_65);
+    network.run_until(Height(70));
+    assert_eq!(network.suite_at(Height(70)), Suite::HYBRID);
+}
+
+#[test]
+fn a_validator_without_the_new_key_follows_abstains_and_names_it() {
+    let mut network = running(2, 7);
+    network.register_keys(0..6, Scheme::ML_DSA_65);
+    network.schedule(Suite::HYBRID, Height(20));
+    network.run_until(Height(16));
+    network.withhold_keys(5, Scheme::ML_DSA_65);
+
+    network.run_until(Height(30));
+    assert_eq!(network.status(5).standing, Standing::MissingKey(Scheme::ML_DSA_65));
+    assert_eq!(network.status(6).standing, Standing::Unregistered(Scheme::ML_DSA_65));
+    for laggard in 5..7 {
+        assert!(network.status(laggard).open_height >= Height(29));
+        assert!((20..=30).all(|height| network.signed_by(laggard, Height(height)).is_empty()));
+    }
+
+    network.return_keys(5);
+    network.register_keys(6, Scheme::ML_DSA_65);
+    network.wait_until_voting(5..7);
+}
+
+#[test]
+fn keys_that_go_missing_before_the_cut_off_postpone_the_activation() {
+    let mut network = running(3, 5);
+    network.register_keys(0..5, Scheme::ML_DSA_65);
+    network.schedule(Suite::HYBRID, Height(60));
+    network.run_until(Height(30));
+    network.withhold_keys(0..2, Scheme::ML_DSA_65);
+
+    network.run_until(Height(80));
+    assert_eq!(network.suite_at(Height(80)), Suite::CLASSICAL);
+}
+
+#[test]
+fn running_restarted_and_new_nodes_derive_one_committee_around_the_cut_off() {
+    let mut network = running(4, 10);
+    network.register_keys(0..7, Scheme::ML_DSA_65);
+    network.schedule(Suite::HYBRID, Height(30));
+    let has_registered = |network: &Simulation, id| {
+        network.governance().validator(ValidatorId(id)).unwrap().registered
+    };
+    // The cut-off is 25. Each registers as soon as the block before its own has committed.
+    for (id, height) in [(7, 24), (8, 25), (9, 26)] {
+        network.run_until(Height(height - 1));
+        network.register_keys(id as usize, Scheme::ML_DSA_65);
+        network.run_until(Height(height));
+        assert_eq!(has_registered(&network, id), height <= 25);
+    }
+    network.kill(0);
+    network.wipe(1);
+    network.start(0..2);
+
+    network.run_until(Height(32));
+    network.wait_until_voting(0..9);
+    let committee = network.committee_at(Height(30));
+    assert_eq!(committee.keyed().count(), 9);
+    assert!(
+        (0..10).all(|node| network.chain_of(node).committee_hash(Height(30)) == committee.hash())
+    );
+}
+
+#[test]
+fn stale_addresses_and_skewed_clocks_do_not_move_either_activation() {
+    const DAY_MS: i64 = 86_400_000;
+    let mut network = Simulation::found(Seed(5), Setup::new(10));
+    network.skew_clock(0, 900_000, -400 * DAY_MS);
+    network.skew_clock(1, 1_100_000, 400 * DAY_MS);
+    network.skew_clock(2, 1_050_000, DAY_MS);
+    network.impose(Rule::new(0..3, 0..3, Effect::Sever));
+    network.start(0..10);
+    network.register_keys(0..10, Scheme::ML_DSA_65);
+
+    for (before, suite, height) in
+        [(Suite::CLASSICAL, Suite::HYBRID, Height(20)), (Suite::HYBRID, Suite::LATTICE, Height(40))]
+    {
+        network.schedule(suite, height);
+        network.run_until(height + 1);
+        assert_eq!((network.suite_at(height.back(1)), network.suite_at(height)), (before, suite));
+        network.wait_until_voting(0..10);
+    }
+    assert!(network.header_at(Height(40)).time_ms < network.genesis().time_ms + 60_000);
+    network.audit();
+}
+
+#[test]
+fn proposer_voter_syncer_light_client_and_auditor_agree_around_the_activation() {
+    let mut network = running(6, 7);
+    network.register_keys(0..7, Scheme::ML_DSA_65);
+    network.schedule(Suite::HYBRID, Height(20));
+    network.run_until(Height(17));
+    network.kill(6);
+    network.run_until(Height(22));
+    network.start(6);
+    network.wait_until_voting(0..7);
+    network.audit();
+
+    let mut light = Trust::new(network.genesis(), None).unwrap();
+    let mut schedule = light.schedule().clone();
+    schedule.hand_over(&network.chain_of(6).handover(1).unwrap().unwrap()).unwrap();
+    light.adopt(schedule).unwrap();
+    for (height, suite) in [(19, Suite::CLASSICAL), (20, Suite::HYBRID), (21, Suite::HYBRID)] {
+        assert_eq!(light.schedule().committee_at(Height(height)).suite, suite);
+        for node in [0, 6] {
+            let evidence = network.chain_of(node).evidence(Height(height)).unwrap().unwrap();
+            let mut signatures = evidence.certificate.signers.iter();
+            assert!(signatures.all(|(_, signed)| Some(signed.0.len()) == suite.signatures_len()));
+            let (header, support) = evidence.into_support();
+            assert_eq!(
+                *light.verify(&header, &support).unwrap(),
+                *network.header_at(Height(height))
+            );
+        }
+    }
+}
+
+#[test]
+fn old_builds_stop_where_a_new_version_activates_and_return_once_upgraded() {
+    let mut network = Simulation::found(Seed(7), Setup::new(10));
+    (0..3).for_each(|node| network.install(node, ProtocolVersion::FIRST));
+    network.start(0..10);
+    network.set_min_ready(0.67);
+    network.propose(Change::Version(ProtocolVersion(2)), Some(Height(20)));
+
+    network.run_until(Height(18));
+    assert!((0..3).all(|node| network.is_up(node)));
+    network.run_until(Height(25));
+    assert!((0..3).all(|node| !network.is_up(node)));
+
+    (0..3).for_each(|node| network.install(node, ProtocolVersion(2)));
+    network.start(0..3);
+    network.wait_until_voting(0..10);
+    network.audit();
+}

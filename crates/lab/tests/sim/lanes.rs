@@ -1,0 +1,57 @@
+//! How transfers get into blocks.
+
+use std::collections::BTreeMap;
+
+use keyturn_chain::Round;
+use keyturn_lab::sim::{Group, Kind, Rule, Tactic};
+use keyturn_protocol::{Consensus, Message};
+
+use crate::{running, seconds, tap};
+
+#[test]
+fn a_lane_sends_its_batch_to_everyone_so_that_nobody_pulls_from_the_leader() {
+    let mut network = running(1, 7);
+    let (sent, before) = (tap(&mut network), network.counts());
+    for entry in 0..7 {
+        let payment = network.pay_at(entry);
+        network.wait_for(|network| network.outcome_of(payment).is_some());
+    }
+
+    let mut copies = BTreeMap::new();
+    for message in sent.borrow().iter() {
+        if let Message::Consensus(Consensus::Batch(batch)) = message {
+            *copies.entry(batch.hash()).or_insert(0) += 1;
+        }
+    }
+    assert!(copies.len() >= 7 && copies.values().all(|&peers| peers == 6), "{copies:?}");
+    assert_eq!(network.counts(), before, "nothing was pulled, and no round timed out");
+}
+
+#[test]
+fn a_lane_that_sends_to_the_leader_alone_costs_no_round() {
+    let mut network = running(2, 7);
+    let (open, leader) = (network.height().next(), network.leader(Round(0)));
+    let lane = (leader + 1) % 7;
+    network.impose(Rule::lose(lane, !Group::from(leader)).of_kinds([Kind::Batch]));
+    let payment = network.pay_at(lane);
+
+    network.run_until(open);
+    assert_eq!(network.outcome_of(payment).map(|(height, _)| height), Some(open));
+    assert_eq!(network.header_at(open).round, Round(0));
+    assert!(network.counts().pulled_batches > 0);
+}
+
+#[test]
+fn lanes_that_withhold_and_forge_harm_only_themselves() {
+    let mut network = running(3, 7);
+    for liar in 0..2 {
+        network.corrupt(liar, [Tactic::WithholdBatches, Tactic::ForgeTransfers]);
+    }
+    network.set_load(100);
+
+    for turn in 0..30 {
+        let payment = network.pay_at(2 + turn % 5);
+        assert!(network.wait_for(|network| network.outcome_of(payment).is_some()) < seconds(3));
+    }
+    network.audit();
+}

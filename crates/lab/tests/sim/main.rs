@@ -1,0 +1,56 @@
+//! Stories on the simulated network, and the seeded runs. They are a binary of their own, since
+//! they would starve the lab's tests of real processes.
+
+mod activation;
+mod lanes;
+mod restarts;
+mod seeds;
+mod voting;
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use keyturn_chain::{Ballot, Height, Round, Statement, Vote};
+use keyturn_lab::sim::{Group, Rule, Seed, Simulation};
+use keyturn_protocol::{Consensus, Message};
+
+const ALL: Group = Group::ALL;
+
+fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+/// A network in which every node has just committed height 5.
+fn running(seed: u64, validators: usize) -> Simulation {
+    let mut network = Simulation::new(Seed(seed), validators);
+    network.run_until(Height(5));
+    network.wait_until_voting(0..validators);
+    network
+}
+
+fn vote_in(message: &Message) -> Option<&Vote> {
+    match message {
+        Message::Consensus(Consensus::Vote(vote)) => Some(vote),
+        _ => None,
+    }
+}
+
+fn is_commit(statement: &Statement) -> bool {
+    matches!(statement.ballot, Ballot::Commit(_))
+}
+
+fn skip(height: Height, round: u32) -> Statement {
+    Statement { height, round: Round(round), ballot: Ballot::Skip }
+}
+
+/// Records each copy of each message that is sent from now on.
+fn tap(network: &mut Simulation) -> Rc<RefCell<Vec<Message>>> {
+    let sent = Rc::new(RefCell::new(Vec::new()));
+    let tapped = sent.clone();
+    network.impose(Rule::lose(ALL, ALL).only(move |message| {
+        tapped.borrow_mut().push(message.clone());
+        false
+    }));
+    sent
+}

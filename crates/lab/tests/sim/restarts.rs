@@ -1,0 +1,218 @@
+//! Nodes that come back with an intact, old, torn or empty disk.
+
+use std::time::Duration;
+
+use keyturn_chain::{Height, Round};
+use keyturn_crypto::{Scheme, Suite};
+use keyturn_lab::sim::{Kind, Rule, Seed, Simulation, Tactic};
+use keyturn_protocol::Standing;
+
+use crate::{ALL, running, seconds};
+
+/// Less than a restarted node waits before it takes the chain to have stalled.
+const BEFORE_THE_STALL: Duration = Duration::from_millis(2500);
+
+fn is_catching_up(network: &Simulation, node: usize) -> bool {
+    network.status(node).standing == Standing::CatchingUp
+}
+
+#[test]
+fn a_restarted_node_signs_only_from_two_heights_past_its_peers() {
+    let mut network = running(1, 4);
+    network.kill(3);
+    network.run_until(Height(30));
+    network.start(3);
+
+    let open = network.height().next();
+    assert!(network.wait_until_voting(3) < seconds(3));
+    assert!(network.status(3).open_height >= open + 2);
+}
+
+#[test]
+fn a_wiped_node_gets_back_all_its_votes_of_every_round() {
+    let mut network = running(2, 4);
+    let open = network.height().next();
+    network.impose(Rule::lose(0..3, ALL).of_kinds([Kind::Commit]));
+    network.wait_for(|network| network.status(3).round == Round(3));
+    let signed = network.signed_by(3, open);
+    network.run_for(Duration::from_millis(150));
+
+    network.wipe(3);
+    network.start(3);
+    network.wait_until_voting(3);
+    let record = network.record_of(3);
+    assert!(signed.len() >= 5 && signed.iter().all(|statement| record.contains(statement)));
+
+    network.heal();
+    network.run_until(open + 2);
+    assert_eq!(network.counts().equivocations, 0);
+}
+
+#[test]
+fn a_restarted_node_does_not_count_itself_among_those_that_prove_the_height() {
+    let mut network = running(3, 4);
+    let twin = network.add_twin(0);
+    network.start(twin);
+    network.wait_until_voting(twin);
+    network.back_up(3);
+    let cut = network.impose(Rule::partition([1, twin]));
+    network.run_until(network.height() + 10);
+
+    // A laggard and a liar's second process both stand at the height of the backup.
+    network.restore(3);
+    network.impose(Rule::partition([1, twin, 3]));
+    network.lift(cut);
+    network.start(3);
+    network.run_while(BEFORE_THE_STALL, |network| is_catching_up(network, 3));
+
+    network.heal();
+    network.wait_until_voting(3);
+}
+
+#[test]
+fn restored_nodes_do_not_vouch_for_each_other() {
+    let mut network = running(4, 7);
+    (1..6).for_each(|node| network.back_up(node));
+    let cut = network.impose(Rule::partition(0));
+    network.run_until(Height(15));
+
+    // Each hears a quorum at the old height: the laggard, and four that have forgotten as it has.
+    (1..6).for_each(|node| network.restore(node));
+    network.impose(Rule::partition(6));
+    network.lift(cut);
+    network.start(1..6);
+    network.run_while(BEFORE_THE_STALL, |network| (1..6).all(|node| is_catching_up(network, node)));
+}
+
+#[test]
+fn a_record_that_was_found_rolled_back_stays_lost_through_a_second_restart() {
+    let mut network = running(5, 4);
+    let open = network.height().next();
+    network.back_up(3);
+    network.impose(Rule::lose(ALL, ALL).of_kinds([Kind::Commit]));
+    network.wait_for(|network| network.status(0).round == Round(2));
+    network.restore(3);
+    network.start(3);
+    network.wait_for(|network| network.status(3).record_lost);
+    network.run_for(seconds(1));
+
+    // By now its record holds all that its peers can show.
+    network.kill(3);
+    network.start(3);
+    network.run_while(seconds(10), |network| network.status(3).record_lost);
+
+    network.heal();
+    network.wait_for(|network| !network.status(3).record_lost);
+    assert!(network.status(3).open_height >= open + 2);
+}
+
+#[test]
+fn old_votes_that_a_peer_replays_are_no_sign_of_a_twin() {
+    let mut network = running(6, 4);
+    network.corrupt(0, [Tactic::LieInRecovery, Tactic::Replay]);
+    network.kill(3);
+    network.start(3);
+    network.wait_until_voting(1..4);
+
+    network.run_while(seconds(120), |network| {
+        (1..4)
+            .map(|node| network.status(node))
+            .all(|status| status.standing == Standing::Voting && !status.record_lost)
+    });
+}
+
+#[test]
+fn a_twin_stops_signing() {
+    let mut network = running(7, 4);
+    let twin = network.add_twin(3);
+    network.skew_clock(twin, 1_000_000, 7);
+    network.start(twin);
+
+    let has_stopped = |network: &Simulation, node| network.status(node).standing == Standing::Twin;
+    network.wait_for(|network| has_stopped(network, 3) || has_stopped(network, twin));
+    network.run_until(network.height() + 5);
+}
+
+#[test]
+fn a_power_cut_of_all_needs_no_operator() {
+    let mut network = running(8, 7);
+    network.set_load(50);
+    for lasted in (0..500).step_by(35) {
+        network.run_for(Duration::from_millis(lasted));
+        network.cut_power(0..7);
+        network.start(0..7);
+        let height = network.height();
+        assert!(network.wait_for(|network| network.height() > height + 1) < seconds(10));
+    }
+    network.audit();
+}
+
+#[test]
+fn a_third_with_lost_records_is_held_back_until_operators_decide() {
+    let mut network = running(9, 4);
+    network.kill(0..4);
+    network.lose_record(2);
+    network.lose_record(3);
+    network.start(0..4);
+    let is_held = |network: &Simulation| {
+        (2..4).all(|node| network.status(node).standing == Standing::HeldBack)
+    };
+    network.wait_for(is_held);
+    network.run_while(seconds(30), is_held);
+
+    network.overrule(2..4);
+    network.run_until(network.height() + 5);
+}
+
+#[test]
+fn kills_around_the_disk_write_leave_one_value_signed_under_both_schemes() {
+    let mut network = Simulation::new(Seed(10), 4);
+    network.register_keys(0..4, Scheme::ML_DSA_65);
+    network.schedule(Suite::HYBRID, Height(20));
+    network.run_until(Height(20));
+    assert_eq!(network.suite_at(Height(20)), Suite::HYBRID);
+
+    // With one down the chain waits for the victim, which so resumes in the round of its death.
+    network.kill(0);
+    network.set_load(50);
+    for attempt in 0..40 {
+        network.wait_until_voting(1..4);
+        network.run_for(Duration::from_millis(attempt * 37 % 600));
+        network.tear_next_write(3, attempt as usize % 4);
+        network.wait_for(|network| !network.is_up(3));
+        network.start(3);
+    }
+    network.run_until(network.height() + 2);
+    assert_eq!(network.counts().equivocations, 0);
+}
+
+#[test]
+fn every_disk_may_be_lost_in_turn_while_the_chain_moves() {
+    let mut network = running(11, 4);
+    network.set_load(30);
+    for node in 0..4 {
+        network.run_for(seconds(10));
+        network.wipe(node);
+        network.start(node);
+        network.wait_until_voting(node);
+    }
+    network.run_for(seconds(5));
+    assert!((0..4).all(|node| !network.status(node).record_lost));
+    network.audit();
+}
+
+#[test]
+fn a_node_catches_up_past_peers_that_lie_stall_or_leave() {
+    let mut network = running(12, 10);
+    network.set_load(30);
+    network.wipe(9);
+    network.corrupt(0, [Tactic::LieInSync, Tactic::LieInRecovery]);
+    network.run_until(Height(70));
+
+    network.impose(Rule::lose(1, 9).of_kinds([Kind::Sync]));
+    network.start(9);
+    network.run_for(Duration::from_millis(400));
+    network.cut_power(2);
+    assert!(network.wait_until_voting(9) < seconds(10));
+    network.audit();
+}

@@ -1,0 +1,21 @@
+//! Seeded runs under every fault.
+
+use keyturn_lab::sim::{Run, Seed, Summary, Trace};
+
+#[test]
+fn a_thousand_seeds_keep_every_promise() {
+    let summary = Summary::of(0..1000, Trace::Nothing, 0).unwrap();
+    assert_eq!(summary.violations, 0, "{summary}");
+    // Runs that end early or do little would pass without showing anything.
+    assert!(summary.beyond_fault_bound < 30, "{summary}");
+    assert!(summary.handovers > 2 * summary.runs && summary.with_real_schemes > 0, "{summary}");
+}
+
+#[test]
+fn a_seed_replays_identically() {
+    let run = |seed| Run::of(Seed(seed), Trace::Nothing);
+    let first = [0, 1, 2, 3, 4, 99].map(run);
+    assert_eq!(first, [0, 1, 2, 3, 4, 99].map(run));
+    assert!(first[5].has_real_schemes);
+    assert_ne!(first[0].fingerprint, first[1].fingerprint);
+}

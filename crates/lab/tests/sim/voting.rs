@@ -1,0 +1,161 @@
+//! The voting rules, in the corners where drafts of them forked or halted.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use keyturn_chain::{Ballot, Height, Round, Statement, encode};
+use keyturn_crypto::{Hash, Scheme, Suite};
+use keyturn_lab::sim::{Kind, Rule, Schemes, Seed, Setup, Simulation, Tactic};
+use keyturn_protocol::{Consensus, Message};
+
+use crate::{ALL, is_commit, running, seconds, skip, tap, vote_in};
+
+#[test]
+fn a_timeout_skips_the_earlier_rounds_too() {
+    let mut network = running(1, 4);
+    let open = network.height().next();
+    network.impose(Rule::lose(ALL, ALL).of_kinds([Kind::Proposal, Kind::Certificate]));
+    network.impose(
+        Rule::lose(ALL, 3)
+            .only(|message| vote_in(message).is_some_and(|vote| vote.statement.round < Round(2))),
+    );
+
+    // It goes from round 0 straight to round 3, and never sees a vote of round 1.
+    network.wait_for(|network| network.signed_by(3, open).contains(&skip(open, 3)));
+    assert!(network.signed_by(3, open).contains(&skip(open, 1)));
+
+    network.heal();
+    network.run_until(open + 2);
+}
+
+#[test]
+fn a_prepare_certificate_outlasts_a_power_cut_that_keeps_one_signer_down() {
+    let mut network = running(2, 4);
+    let (open, gone) = (network.height().next(), network.leader(Round(0)));
+    let [a, b, deaf] = [1, 2, 3].map(|step| (gone + step) % 4);
+    network.impose(Rule::lose(ALL, deaf));
+    network.impose(Rule::lose(ALL, ALL).of_kinds([Kind::Commit]));
+    network.wait_for(|network| {
+        let commits = |node| network.signed_by(node, open).iter().any(is_commit);
+        commits(a) && commits(b) && network.signed_by(deaf, open).contains(&skip(open, 0))
+    });
+
+    // Round 0 can now neither commit nor be skipped, and its prepare votes cannot be had again.
+    network.cut_power(0..4);
+    network.heal();
+    network.start([a, b, deaf]);
+    network.run_until(open + 2);
+    assert_eq!(network.header_at(open).round, Round(0));
+}
+
+#[test]
+fn commit_votes_of_different_rounds_do_not_add_up() {
+    let mut network = running(3, 4);
+    let open = network.height().next();
+    network.impose(Rule::lose(ALL, ALL).only(|message| {
+        let commit = vote_in(message).filter(|vote| is_commit(&vote.statement));
+        commit.is_some_and(|vote| vote.statement.round.0 % 4 != vote.signer.0)
+    }));
+
+    // Every node has seen all four commit the same block, each in another round.
+    network.wait_for(|network| (0..4).all(|node| network.status(node).round > Round(4)));
+    assert_eq!(network.height().next(), open);
+
+    network.heal();
+    network.run_until(open);
+    assert_eq!(network.header_at(open).round, Round(0));
+}
+
+#[test]
+fn a_node_that_holds_an_equivocators_other_votes_takes_the_whole_certificate() {
+    let mut network = running(4, 4);
+    let (open, leader) = (network.height().next(), network.leader(Round(0)));
+    let [liar, fooled, down] = [1, 2, 3].map(|step| (leader + step) % 4);
+    network.kill(down);
+    network.corrupt(liar, []);
+    for block in [Hash([1; 32]), Hash([2; 32])] {
+        let statement = Statement { height: open, round: Round(0), ballot: Ballot::Prepare(block) };
+        let vote = network.sign_as(liar, statement).unwrap();
+        network.transmit(liar, fooled, &Message::Consensus(Consensus::Vote(vote)));
+    }
+
+    // The quorum needs the liar's third prepare vote, for which the fooled node has no room.
+    network.run_until(open);
+    assert_eq!(network.header_at(open).round, Round(0));
+    assert!(network.counts().equivocations > 0);
+}
+
+#[test]
+fn exactly_two_thirds_commit_nothing() {
+    let mut network = running(5, 6);
+    network.kill([0, 1]);
+    let height = network.height();
+    network.run_while(seconds(20), |network| network.height() == height);
+
+    network.start(0);
+    assert!(network.wait_for(|network| network.height() > height) < seconds(10));
+}
+
+#[test]
+fn commits_resume_within_seconds_of_the_end_of_a_long_partition() {
+    let mut network = running(6, 6);
+    network.impose(Rule::partition(0..3));
+    let height = network.height();
+    network.run_while(seconds(120), |network| network.height() == height);
+
+    network.heal();
+    assert!(network.wait_for(|network| network.height() > height + 3) < seconds(5));
+}
+
+#[test]
+fn leaders_that_said_goodbye_or_were_killed_cost_no_timeout() {
+    let mut network = running(7, 10);
+    network.stop([2, 3]);
+    network.kill(4);
+    let (before, height) = (network.counts().timeouts, network.height());
+
+    let took = network.wait_for(|network| network.height() >= height + 40);
+    assert_eq!(network.counts().timeouts, before);
+    assert!(took < Duration::from_millis(41 * 500), "{took:?}");
+}
+
+#[test]
+fn liars_just_under_a_third_neither_fork_nor_halt_the_chain() {
+    let mut network = Simulation::new(Seed(8), 7);
+    network.corrupt(0, [Tactic::Equivocate, Tactic::DoubleVote, Tactic::Certify]);
+    network.corrupt(1, [Tactic::Equivocate, Tactic::WrongSuite, Tactic::ForgeTransfers]);
+    network.set_load(30);
+    network.register_keys(0..7, Scheme::ML_DSA_65);
+    network.schedule(Suite::HYBRID, Height(30));
+
+    network.run_until(Height(80));
+    assert_eq!(network.suite_at(Height(80)), Suite::HYBRID);
+    assert!(network.counts().equivocations > 0);
+    network.audit();
+}
+
+#[test]
+fn each_vote_goes_once_to_each_peer_and_no_certificate_travels() {
+    const VALIDATORS: usize = 7;
+    const HYBRID_VOTE_BYTES: usize = 3_430;
+    let setup = Setup { schemes: Schemes::Real, ..Setup::new(VALIDATORS) };
+    let mut network = Simulation::with(Seed(9), setup);
+    network.register_keys(0..VALIDATORS, Scheme::ML_DSA_65);
+    network.schedule(Suite::HYBRID, Height(20));
+    network.run_until(Height(22));
+    assert_eq!(network.suite_at(Height(22)), Suite::HYBRID);
+
+    let sent = tap(&mut network);
+    network.run_until(Height(42));
+    let (sent, mut copies) = (sent.borrow(), HashMap::new());
+    for vote in sent.iter().filter_map(vote_in) {
+        *copies.entry((vote.signer, vote.statement)).or_insert(0) += 1;
+    }
+    assert_eq!(copies.values().max(), Some(&(VALIDATORS - 1)));
+    assert!(sent.iter().all(|message| Kind::of(message) != Kind::Certificate));
+
+    // Two votes for each peer, and a fifth as much for proposals and all else.
+    let bytes: usize = sent.iter().map(|message| encode(message).len()).sum();
+    let floor = 20 * VALIDATORS * (VALIDATORS - 1) * 2 * HYBRID_VOTE_BYTES;
+    assert!(bytes < floor * 6 / 5, "{bytes} against {floor}");
+}
