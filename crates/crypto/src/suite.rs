@@ -16,10 +16,14 @@ pub struct Suite {
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum SuiteError {
-    #[error("unknown signature scheme {0:?}")]
+    #[error("unknown signature scheme {0:?}; this build knows {known}", known = known_names())]
     UnknownName(String),
     #[error("a suite has one to three schemes, each once and in order of id")]
     Shape,
+}
+
+fn known_names() -> String {
+    Scheme::known().map(|entry| entry.name).collect::<Vec<_>>().join(", ")
 }
 
 const UNUSED: Scheme = Scheme(0);

@@ -62,9 +62,9 @@ impl Steward {
 
     /// Erases the key of `scheme` with this `number`, or else all that have had their day.
     pub async fn retire(&self, scheme: Scheme, number: Option<u32>) -> Result<Vec<KeyFile>> {
-        let view = self.view().await?;
         // A node that is cut off would speak of a schedule that has since moved on.
-        self.link.node().ready().await?;
+        self.link.until_current().await?;
+        let view = self.view().await?;
         let mut files = self.files(scheme)?;
         let needed = files.iter().filter_map(|file| Some((file, self.state(&view, file)?)));
         let needed: Vec<_> = needed.map(|(file, state)| (file.number, state)).collect();

@@ -19,6 +19,7 @@ const PAUSE: Duration = Duration::from_millis(100);
 const UNREACHABLE_PATIENCE: Duration = Duration::from_secs(10);
 /// How far one node may be behind the one that told the operator of a proposal.
 const LAG_BLOCKS: u64 = 3;
+const LAG: Duration = Duration::from_secs(3);
 
 /// A node, and any others that may stand in while it fails.
 #[derive(Debug, Clone)]
@@ -66,15 +67,30 @@ impl Link {
     pub async fn view_of(&self, proposal: ProposalId) -> Result<GovernanceView> {
         let mut first = None;
         self.watch(|view| {
+            let (height, since) = *first.get_or_insert((view.height, Instant::now()));
             if view.live(proposal).is_some() || view.closed(proposal).is_some() {
                 Ok(Some(view.clone()))
-            } else if view.height.since(*first.get_or_insert(view.height)) < LAG_BLOCKS {
+            } else if view.height.since(height) < LAG_BLOCKS || since.elapsed() < LAG {
                 Ok(None)
             } else {
                 Err(failure(REFUSED, format_args!("no proposal {proposal} is known")))
             }
         })
         .await
+    }
+
+    /// A view in which no activation is about to happen, since another node may be past it.
+    pub(super) async fn settled_view(&self) -> Result<GovernanceView> {
+        let is_settled = |view: &GovernanceView| {
+            let locked = view.pending.as_ref().filter(|pending| pending.state == Stage::Locked);
+            locked.is_none_or(|locked| locked.terms.activation_height > view.height + LAG_BLOCKS)
+        };
+        self.watch(|view| Ok(is_settled(view).then(|| view.clone()))).await
+    }
+
+    /// Waits until the node is caught up and sees commits.
+    pub(super) async fn until_current(&self) -> Result<()> {
+        Ok(self.persist(|node| async move { node.ready().await }).await?)
     }
 
     /// Waits for the first block under `proposal`, and returns its height.

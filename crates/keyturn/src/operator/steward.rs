@@ -82,7 +82,7 @@ impl Steward {
     pub async fn propose(&self, change: Change, terms: Terms) -> Result<Proposed> {
         let mut sent: Vec<Proposed> = Vec::new();
         loop {
-            let view = self.view().await?;
+            let view = self.checked(self.link.settled_view().await?)?;
             // An attempt whose answer was lost may have committed, and must not be made twice.
             if let Some(earlier) = sent.iter().find(|sent| view.live(sent.proposal).is_some()) {
                 return Ok(*earlier);

@@ -2,6 +2,8 @@
 
 use std::path::Path;
 
+use keyturn::localnet::free_ports;
+
 use crate::support::Sandbox;
 
 /// Runs the `sh` blocks of `docs/PAGE` as one script in an empty directory, which it returns with
@@ -10,7 +12,8 @@ pub fn run_page(page: &str) -> (Sandbox, String) {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs").join(page);
     let text = std::fs::read_to_string(path).unwrap();
     let blocks = text.split("\n```sh\n").skip(1).map(|rest| rest.split_once("\n```").unwrap().0);
-    let (script, sandbox) = (blocks.collect::<Vec<_>>().join("\n"), Sandbox::new());
+    let (script, sandbox) =
+        (with_free_ports(&blocks.collect::<Vec<_>>().join("\n")), Sandbox::new());
     // Files, not pipes: a node that the script starts would hold a pipe open.
     let [out, log] = ["script.out", "script.log"].map(|name| sandbox.path(name));
     let [stdout, stderr] = [&out, &log].map(|path| std::fs::File::create(path).unwrap());
@@ -20,6 +23,39 @@ pub fn run_page(page: &str) -> (Sandbox, String) {
     let [out, log] = [out, log].map(|path| std::fs::read_to_string(path).unwrap());
     assert!(status.unwrap().success(), "{page} failed:\n{out}\n{log}");
     (sandbox, out)
+}
+
+/// The one change to a page: its ports, from 7600 on, move to ones that are free.
+fn with_free_ports(script: &str) -> String {
+    const PORTS: u16 = 60;
+    let base = free_ports(PORTS).unwrap();
+    let moved = |word: &str| {
+        let digits = word.trim_end_matches(|letter: char| !letter.is_ascii_alphanumeric());
+        match digits.parse::<u16>().ok().and_then(|port| port.checked_sub(7600)) {
+            Some(offset @ ..PORTS) => word.replace(digits, &(base + offset).to_string()),
+            _ => word.to_owned(),
+        }
+    };
+    script.split_inclusive(|letter: char| !letter.is_ascii_alphanumeric()).map(moved).collect()
+}
+
+#[test]
+fn four_operators_get_from_the_ceremony_to_erased_classical_keys() {
+    let (sandbox, output) = run_page("operating.md");
+    for (home, expected) in [("alder", 1), ("birch", 1), ("cedar", 1), ("dune", 0), ("elm", 1)] {
+        let files = std::fs::read_dir(sandbox.path(home).join("keys")).unwrap();
+        let names: Vec<_> = files.map(|file| file.unwrap().file_name()).collect();
+        let lattice = names.iter().filter(|name| name.to_string_lossy().starts_with("ml-dsa-65"));
+        assert_eq!((names.len(), lattice.count()), (expected, expected), "{home}: {names:?}");
+    }
+    for words in [
+        "no file holds this ml-dsa-65 key, so the node cannot vote",
+        "waits for   birch, cedar, dune",
+        "elm is the home of validator 4",
+        "remove validator 3; give validator 4 weight 12",
+    ] {
+        assert!(output.contains(words), "{words:?} is not in:\n{output}");
+    }
 }
 
 #[test]

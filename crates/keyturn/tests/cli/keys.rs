@@ -1,0 +1,75 @@
+//! `keyturn key`.
+
+use std::fs;
+
+use keyturn::localnet::{Init, Localnet};
+use serde_json::Value;
+
+use crate::operators::{api, get};
+use crate::support::{Sandbox, quick, until};
+
+fn states(sandbox: &Sandbox) -> Vec<Value> {
+    let listed = sandbox.ok("key list --home net/node0");
+    listed["keys"].as_array().unwrap().iter().map(|key| key["state"].clone()).collect()
+}
+
+#[test]
+fn a_key_is_erased_only_once_the_chain_has_no_use_for_it() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    let retire = |options| format!("key retire --home net/node0 --scheme {options}");
+    sandbox.ok("key register --home net/node0 --scheme ml-dsa-65");
+    let again = sandbox.ok("key register --home net/node0 --scheme ml-dsa-65");
+    assert_eq!(again["keys"][0]["changed"], false);
+    for options in ["ed25519", "ed25519 --number 0", "ml-dsa-65"] {
+        assert!(sandbox.fails("refused", &retire(options)).contains("is still needed"));
+    }
+
+    sandbox.ok("key rotate --home net/node0 --scheme ed25519 --wait");
+    sandbox.ok("key replace --home net/node0 --out request.json");
+    assert_eq!(states(&sandbox), ["unused", "active", "unused", "registered"]);
+    sandbox.ok(&retire("ed25519"));
+    assert_eq!(states(&sandbox), ["active", "unused", "registered"], "the request's key stays");
+    sandbox.ok(&retire("ed25519 --number 2"));
+
+    net.stop(&[0]).unwrap();
+    assert_eq!(states(&sandbox), ["unknown"; 2]);
+    sandbox.fails("timeout", &retire("ed25519 --timeout 0.5"));
+    assert!(sandbox.path("net/node0/keys/ed25519.1.key").exists());
+}
+
+#[test]
+fn a_refused_rotation_leaves_no_key_behind() {
+    let sandbox = Sandbox::new();
+    sandbox.network(&Init { epoch_blocks: Some(100_000), ..quick(1) });
+    let rotate = "key rotate --home net/node0 --scheme ed25519";
+    sandbox.ok(rotate);
+    assert!(sandbox.fails("refused", rotate).contains("once an epoch"));
+    assert_eq!(states(&sandbox), ["active", "registered"]);
+}
+
+#[test]
+fn a_scheme_that_is_added_back_gets_a_new_key() {
+    let sandbox = Sandbox::new();
+    sandbox.network(&quick(1));
+    for suite in ["hybrid", "lattice", "hybrid"] {
+        sandbox.ok(&format!("localnet migrate --dir net --suite {suite}"));
+    }
+    assert_eq!(states(&sandbox), ["unused", "active", "active"]);
+}
+
+#[test]
+fn a_home_signs_nothing_for_another_network_or_without_its_key() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    Localnet::init(&sandbox.path("other"), &quick(1)).unwrap();
+    let register = format!("key register --scheme ml-dsa-65 --node {}", api(&net, 0));
+    let message = sandbox.fails("bad_input", &format!("{register} --home other/node0"));
+    assert!(message.contains("runs another genesis"), "{message}");
+
+    until("a block commits", || get(&net, 0, "/v1/status")["height"].as_u64() > Some(0));
+    fs::remove_file(sandbox.path("net/node0/keys/ed25519.0.key")).unwrap();
+    let message = sandbox.fails("missing_key", &format!("{register} --home net/node0"));
+    assert!(message.contains("lacks its scheduled ed25519 key"), "{message}");
+    assert_eq!(fs::read_dir(sandbox.path("net/node0/keys")).unwrap().count(), 0);
+}
