@@ -7,7 +7,7 @@ And every binary must reach the same verdict, also one that has never heard of t
 **Choices.**
 
 - *Readiness names keys one by one.* A report proves a set of keys, and the cut-off asks whether every
-  key that the new committee would hold was proved since the last cut-off. The first sketch hashed the
+  key that the new committee would hold was proved since the last cut-off. A sketch on paper hashed the
   whole set. A validator with a rotation and a proposal under way then needed two reports that
   contradicted each other, and one that lacked only its rotated key could not be ready at all.
 - *A refusal is committed and uses up its sequence number.* Only a message that is badly authorized or

@@ -105,7 +105,8 @@ fn a_handover_is_not_skipped_repeated_or_given_another_committee() {
 
 #[test]
 fn a_genesis_with_a_bad_contribution_or_setting_is_rejected() {
-    let edits: [(fn(&mut Genesis), &str); 7] = [
+    type Edit = fn(&mut Genesis);
+    let edits: [(Edit, &str); 7] = [
         (|genesis| genesis.validators[1].weight = Weight(2), "validator 1: the ed25519 signature"),
         (|genesis| genesis.name.push('2'), "validator 0: the ed25519 signature"),
         (|genesis| genesis.validators[1] = genesis.validators[0].clone(), "the same key"),

@@ -10,7 +10,7 @@ use serde_json::Value;
 pub fn read(file: &str, count: usize) -> Option<Vec<Value>> {
     let Some(folder) = env::var_os("KEYTURN_VECTORS") else {
         // Past the test harness, which hides what a passing test prints.
-        writeln!(io::stderr(), "skipped {file}: KEYTURN_VECTORS is not set").unwrap();
+        writeln!(io::stderr().lock(), "skipped {file}: KEYTURN_VECTORS is not set").unwrap();
         return None;
     };
     let text = fs::read_to_string(Path::new(&folder).join(file)).unwrap();

@@ -8,7 +8,6 @@ mod keys;
 mod load;
 mod operators;
 mod paying;
-mod paying;
 mod relay;
 mod schedule;
 mod support;
