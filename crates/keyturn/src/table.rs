@@ -3,7 +3,9 @@
 //! The reader takes commas, semicolons or tabs, any line ending, columns in any order and letter case,
 //! extra columns, empty rows, and title rows above the header.
 
+use std::any::Any;
 use std::fmt::Display;
+use std::num::{IntErrorKind, ParseIntError};
 use std::path::Path;
 use std::str::FromStr;
 
@@ -124,16 +126,22 @@ impl Row<'_> {
         index.and_then(|index| self.record.get(index)).unwrap_or_default()
     }
 
-    pub fn get<T: FromStr<Err: Display>>(&self, column: &str) -> Result<T> {
+    pub fn get<T: FromStr<Err: Display + Any>>(&self, column: &str) -> Result<T> {
         self.optional(column)?.ok_or_else(|| self.error(format_args!("{column} is empty")))
     }
 
-    pub fn optional<T: FromStr<Err: Display>>(&self, column: &str) -> Result<Option<T>> {
+    pub fn optional<T: FromStr<Err: Display + Any>>(&self, column: &str) -> Result<Option<T>> {
         let text = self.text(column);
         let parsed = (!text.is_empty()).then(|| text.parse()).transpose();
-        parsed.map_err(|error| {
+        parsed.map_err(|error: T::Err| {
             let shown: String = text.chars().take(80).collect();
-            self.error(format_args!("{column} is {shown:?}: {error}"))
+            let cause = match (&error as &dyn Any).downcast_ref().map(ParseIntError::kind) {
+                Some(IntErrorKind::InvalidDigit) => {
+                    "write a whole number in plain digits".to_owned()
+                }
+                _ => error.to_string(),
+            };
+            self.error(format_args!("{column} is {shown:?}: {cause}"))
         })
     }
 

@@ -155,10 +155,14 @@ fn test_signer(roots: &Roots, index: u64) -> Result<Signer> {
     Ok(accounts.signer(index))
 }
 
-/// A reference as a user writes it: 32 hex digits, or any other text, which stands for the first
+/// A reference as a user writes it: 32 hex digits, or other ASCII text, which stands for the first
 /// 16 bytes of its SHA-256.
 pub fn reference(text: &str) -> Result<Reference, &'static str> {
     let text = Some(text.trim()).filter(|text| !text.is_empty()).ok_or("it is empty")?;
+    // Other letters have several spellings in bytes, so a file that was saved again could pay twice.
+    if !text.bytes().all(|byte| byte == b' ' || byte.is_ascii_graphic()) {
+        return Err("a reference may hold only ASCII letters, digits, punctuation and spaces");
+    }
     let hashed = |_| Reference(*Hash::raw(text.as_bytes()).0.first_chunk().expect("32 bytes"));
     Ok(text.parse().unwrap_or_else(hashed))
 }

@@ -1,7 +1,9 @@
 //! Which transfers a load run sends, and when.
 
 use std::collections::HashSet;
+use std::num::ParseIntError;
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
 use std::time::Duration;
 
 use keyturn_chain::Amount;
@@ -96,6 +98,17 @@ fn entry_weights(nodes: usize, random: &mut StdRng) -> Vec<f64> {
     weights
 }
 
+/// Data frames write the whole numbers of a column with gaps as `3.0`.
+struct Sparse(u64);
+
+impl FromStr for Sparse {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, ParseIntError> {
+        text.strip_suffix(".0").unwrap_or(text).parse().map(Self)
+    }
+}
+
 fn traced(path: &Path, accounts: u64, nodes: usize) -> Result<Vec<Planned>> {
     let mut rows: Vec<Planned> = Vec::new();
     table::read(path, &["at_ms", "from", "to", "amount", "entry"], |line| {
@@ -108,9 +121,10 @@ fn traced(path: &Path, accounts: u64, nodes: usize) -> Result<Vec<Planned>> {
         if !(0.0..=MAX_DUE_MS).contains(&at_ms) {
             return Err(line.error("at_ms must be from 0 to a week"));
         }
-        let entry = line.optional("entry")?.map(|n| below("entry", n, nodes as u64, "validators"));
+        let entry =
+            line.optional("entry")?.map(|Sparse(n)| below("entry", n, nodes as u64, "validators"));
         let row = rows.len() as u64;
-        let (payment, original) = if let Some(earlier) = line.optional("resend_of")? {
+        let (payment, original) = if let Some(Sparse(earlier)) = line.optional("resend_of")? {
             let earlier = rows[below("resend_of", earlier, row, "data rows above it")? as usize];
             (earlier.payment, Some(earlier.original.unwrap_or(earlier.row)))
         } else {
@@ -160,7 +174,7 @@ mod tests {
 
     #[test]
     fn a_resend_of_a_resend_names_the_original() {
-        let rows = trace("5,1,2,3,0,\n0,1,2,3,0,\n7,1,2,3,1,0\n9,,,,2,2\n").unwrap();
+        let rows = trace("5,1,2,3,0,\n0,1,2,3,0,\n7,1,2,3,1,0\n9,,,,2,2.0\n").unwrap();
         let links: Vec<_> = rows.iter().map(|row| (row.row, row.original)).collect();
         assert_eq!(links, [(1, None), (0, Some(0)), (2, Some(0)), (3, Some(0))]);
     }

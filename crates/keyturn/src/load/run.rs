@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use keyturn_chain::{Height, Order, Outcome as Verdict};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use keyturn_chain::{Height, Order, Outcome as Verdict, Transfer};
 use keyturn_client::{Answer, Client, Pending};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep_until, timeout_at};
@@ -19,6 +21,12 @@ pub(super) struct Run {
     progress: Progress,
     keep_rows: bool,
     start: Instant,
+}
+
+struct Sent {
+    planned: Planned,
+    order: Order,
+    pending: Pending,
 }
 
 impl Run {
@@ -41,7 +49,7 @@ impl Run {
         let (sender, chunks) = mpsc::channel(MAX_CHUNKS);
         let start = self.start;
         std::thread::spawn(move || signing.run(rows, start, sender));
-        // Each open row holds a receiver, so the channel closes when the last row ends.
+        // Each task with open rows holds a receiver, so the channel closes when the last row ends.
         let give_up = watch::Sender::new(());
         let work = async {
             let mut last_due = Duration::ZERO;
@@ -69,36 +77,47 @@ impl Run {
         last_due: &mut Duration,
     ) {
         while let Some(chunk) = chunks.recv().await {
-            for (planned, transfer) in chunk {
-                let due = self.start + planned.due;
-                if Instant::now() < due {
-                    sleep_until(due.into()).await;
+            let mut chunk = chunk.into_iter().peekable();
+            while let Some(first_due) = chunk.peek().map(|(planned, _)| self.start + planned.due) {
+                if Instant::now() < first_due {
+                    sleep_until(first_due.into()).await;
                 }
-                *last_due = planned.due;
-                let order = transfer.order.clone();
-                let pending = client.submit(transfer, planned.entry);
-                {
-                    let summary = &mut self.progress.0.log.lock().tally.summary;
-                    summary.offered += u64::from(planned.is_original());
-                    summary.max_send_lag_ms = summary.max_send_lag_ms.max(millis(due.elapsed()));
-                }
-                tokio::spawn(self.clone().await_row(planned, order, pending, give_up.subscribe()));
+                let now = self.start.elapsed();
+                let due = std::iter::from_fn(|| chunk.next_if(|(planned, _)| planned.due <= now));
+                let send = |(planned, transfer): (Planned, Transfer)| {
+                    *last_due = planned.due;
+                    let order = transfer.order.clone();
+                    Sent { planned, order, pending: client.submit(transfer, planned.entry) }
+                };
+                let sent: Vec<_> = due.map(send).collect();
+                let summary = &mut self.progress.0.log.lock().tally.summary;
+                summary.offered +=
+                    sent.iter().filter(|row| row.planned.is_original()).count() as u64;
+                summary.max_send_lag_ms = summary.max_send_lag_ms.max(millis(first_due.elapsed()));
+                tokio::spawn(self.clone().await_rows(sent, give_up.subscribe()));
             }
         }
     }
 
-    async fn await_row(
-        self: Arc<Self>,
-        planned: Planned,
-        order: Order,
-        mut pending: Pending,
-        mut give_up: watch::Receiver<()>,
-    ) {
-        let answer = tokio::select! {
-            biased;
-            answer = pending.answer() => Some(answer),
-            _ = give_up.changed() => None,
-        };
+    /// Rows that left together share a task, which saves most wake-ups at high rates.
+    async fn await_rows(self: Arc<Self>, mut rows: Vec<Sent>, mut give_up: watch::Receiver<()>) {
+        let mut is_open = vec![true; rows.len()];
+        let answers = rows.iter_mut().zip(&mut is_open).map(async |(row, is_open)| {
+            let answer = row.pending.answer().await;
+            *is_open = false;
+            self.record(row, Some(answer));
+        });
+        tokio::select! {
+            () = FuturesUnordered::from_iter(answers).collect::<()>() => {}
+            _ = give_up.changed() => {}
+        }
+        rows.iter()
+            .zip(is_open)
+            .filter(|(_, is_open)| *is_open)
+            .for_each(|(row, _)| self.record(row, None));
+    }
+
+    fn record(&self, Sent { planned, order, pending }: &Sent, answer: Option<Answer>) {
         let (done_ms, id, (_, to, amount)) =
             (millis(self.start.elapsed()), order.id(), order.effect());
         let mut log = self.progress.0.log.lock();

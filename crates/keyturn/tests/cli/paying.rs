@@ -145,5 +145,7 @@ fn a_wrong_command_line_is_answered_in_json_too() {
             .contains("--amount")
     );
     assert!(sandbox.fails("usage", "load --network n.json --rate 5").contains("--seconds"));
+    let accented = "transfer --from test:0 --to test:1 --amount 1 --reference Müller";
+    assert!(sandbox.fails("usage", accented).contains("only ASCII"));
     assert!(sandbox.fails("bad_input", "account show test:0").contains("net/test-accounts.json"));
 }
