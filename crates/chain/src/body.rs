@@ -49,7 +49,7 @@ pub struct Contents {
 
 impl Tree {
     pub fn of<T: BorshSerialize>(items: &[T]) -> Self {
-        Self { size: items.len() as u32, root: merkle::root(items.iter().map(merkle::leaf)) }
+        Self { size: items.len() as u32, root: Levels::new(merkle::leaves(items)).root() }
     }
 
     /// Checks that `item` is at `position` in this tree.
@@ -70,7 +70,7 @@ impl Body {
 
     /// The contents, and the tree from which receipts take their paths.
     pub fn contents_and_paths(&self) -> (Contents, Levels) {
-        let levels = Levels::new(self.transfers.iter().map(merkle::leaf).collect());
+        let levels = Levels::new(merkle::leaves(&self.transfers));
         (self.contents_with(Tree { size: levels.size() as u32, root: levels.root() }), levels)
     }
 

@@ -19,6 +19,16 @@ pub fn node(left: &Hash, right: &Hash) -> Hash {
     Hash::raw(&bytes)
 }
 
+/// [`leaf`] of each value, faster than one by one.
+pub fn leaves<T: BorshSerialize>(values: impl IntoIterator<Item = T>) -> Vec<Hash> {
+    Hash::each_prefixed(0, values)
+}
+
+/// [`node`] of each pair of children, faster than one by one.
+pub fn nodes<'a>(pairs: impl IntoIterator<Item = &'a [Hash; 2]>) -> Vec<Hash> {
+    Hash::each_prefixed(1, pairs.into_iter().map(|[left, right]| (left, right)))
+}
+
 pub fn empty_root() -> Hash {
     Hash::raw(&[])
 }
@@ -117,10 +127,11 @@ impl Levels {
         for up in levels.start..levels.end.min(self.0.len() - 1) {
             let (below, above) = self.0.split_at_mut(up + 1);
             let (first, end) = (leaves.start >> (up + 1), leaves.end.div_ceil(2 << up));
-            let pairs = below[up][2 * first..].chunks(2);
-            for (parent, pair) in above[0][first..end].iter_mut().zip(pairs) {
-                *parent = pair.get(1).map_or(pair[0], |right| node(&pair[0], right));
-            }
+            let children = &below[up][2 * first..below[up].len().min(2 * end)];
+            let (pairs, lone) = children.as_chunks();
+            let (parents, last) = above[0][first..end].split_at_mut(pairs.len());
+            parents.copy_from_slice(&nodes(pairs));
+            last.copy_from_slice(lone);
         }
     }
 

@@ -21,7 +21,7 @@ impl Anchor {
     /// The anchor of `account` in `body`, if that block gave it an entry.
     pub fn in_body(account: &AccountId, body: &Body) -> Option<Self> {
         let (position, &posting) = body.posting(account)?;
-        let tree = Levels::new(body.postings.iter().map(merkle::leaf).collect());
+        let tree = Levels::new(merkle::leaves(&body.postings));
         let path = tree.path(position as usize);
         Some(Self::Posting { posting, position, path, contents: body.contents() })
     }

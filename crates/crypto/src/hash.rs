@@ -1,8 +1,11 @@
 //! SHA-256, with each kind of value kept apart by a domain.
 
 use std::io;
+use std::mem::ManuallyDrop;
 
 use borsh::BorshSerialize;
+use commonware_cryptography::Hasher as _;
+use commonware_parallel::Sequential;
 use sha2::{Digest, Sha256};
 
 crate::hex_bytes!(
@@ -41,19 +44,46 @@ impl Hash {
         Self::written(|hasher| (prefix, value).serialize(hasher))
     }
 
+    /// [`Self::prefixed`] of each value. Where the processor can hash sixteen of one length side by
+    /// side, this is twice as fast.
+    pub fn each_prefixed<T: BorshSerialize>(
+        prefix: u8,
+        values: impl IntoIterator<Item = T>,
+    ) -> Vec<Self> {
+        const AT_A_TIME: usize = 128;
+        let mut values = values.into_iter();
+        let mut hashes = Vec::with_capacity(values.size_hint().0);
+        let (mut bytes, mut spans) = (Vec::new(), Vec::new());
+        loop {
+            for value in values.by_ref().take(AT_A_TIME) {
+                let start = bytes.len();
+                (prefix, value).serialize(&mut bytes).expect("a vector takes every write");
+                spans.push(start..bytes.len());
+            }
+            let messages: Vec<_> = spans.drain(..).map(|span| &bytes[span]).collect();
+            let digests = commonware_cryptography::Sha256::hash_many(&messages, &Sequential);
+            hashes.extend(digests.into_iter().map(|digest| Self(digest.0)));
+            if messages.len() < AT_A_TIME {
+                return hashes;
+            }
+            bytes.clear();
+        }
+    }
+
     /// Plain SHA-256.
     pub fn raw(bytes: &[u8]) -> Self {
-        Self(Sha256::digest(bytes).into())
+        Self::written(|hasher| io::Write::write_all(hasher, bytes))
     }
 
     fn written(write: impl FnOnce(&mut Hasher) -> io::Result<()>) -> Self {
-        let mut hasher = Hasher(Sha256::new());
+        let mut hasher = Hasher(ManuallyDrop::default());
         write(&mut hasher).expect("a hasher takes every write");
-        Self(hasher.0.finalize().into())
+        Self(hasher.0.finalize_reset().into())
     }
 }
 
-struct Hasher(Sha256);
+/// Dropping the state would only wipe it, which adds a fifth to the cost of hashing public data.
+struct Hasher(ManuallyDrop<Sha256>);
 
 impl io::Write for Hasher {
     #[inline]

@@ -1,7 +1,7 @@
 //! Which transfers the open height would drop, and why.
 
 use keyturn_chain::{Action, Height, Transfer};
-use keyturn_crypto::{Hash, SignatureError};
+use keyturn_crypto::{Hash, SignatureError, Suite};
 
 use crate::references::Held;
 use crate::screen::{self, Sender};
@@ -60,37 +60,41 @@ impl State {
 
     /// The quick part of [`Self::admit`], for a caller that holds a lock on the state.
     pub fn admit_many<'a>(&self, transfers: impl IntoIterator<Item = &'a Transfer>) -> Admitting {
-        let sender = |transfer| self.gate(transfer, None).map(|number| self.sender(number));
-        Admitting { network: self.network, senders: transfers.into_iter().map(sender).collect() }
+        let transfers: Vec<_> = transfers.into_iter().collect();
+        Admitting { network: self.network, senders: self.gate(&transfers) }
     }
 
-    /// Every reason to drop a transfer but its signatures, or else the number of its sender.
-    /// `likely` saves the search for that number, if it is right.
-    #[inline]
-    pub(crate) fn gate(&self, transfer: &Transfer, likely: Option<u32>) -> Result<u32, Admission> {
-        let (order, open) = (&transfer.order, self.height().next());
-        let id_of = |number| self.accounts.records.get(number).map(|found| found.posting.account);
-        let likely = likely.filter(|&number| id_of(number) == Some(order.sender));
-        let sender = likely.or_else(|| self.accounts.number(&order.sender));
-        let sender = sender.ok_or(Admission::Refused(Refusal::UnknownSender))?;
-        if let Some(place) = self.references.find(&Held { sender, reference: order.reference }) {
-            return Err(Admission::Repeat(place));
-        }
-        let (last_valid, most) = (order.last_valid, open + self.window_blocks);
-        let suite = self.accounts.record(sender).keys.suite();
-        let refusal = if last_valid < open {
-            Refusal::Expired { last_valid, open }
-        } else if last_valid > most {
-            Refusal::TooFarAhead { last_valid, most }
-        } else if is_too_large(transfer) {
-            Refusal::TooLarge
-        } else if !suite.usable_in(self.committee().version) {
-            // Only genesis can hold such keys, and only some binaries could check them.
-            Refusal::Signature(SignatureError::NoKeys)
-        } else {
-            return Ok(sender);
+    /// For each transfer, any reason to drop it but its signatures, or else its sender.
+    pub(crate) fn gate(&self, transfers: &[&Transfer]) -> Vec<Result<Sender, Admission>> {
+        let senders = self.senders(transfers.iter().copied());
+        let held = |(transfer, sender): (&&Transfer, &Option<Sender>)| {
+            Some(Held { sender: sender.as_ref()?.number, reference: transfer.order.reference })
         };
-        Err(Admission::Refused(refusal))
+        let held: Vec<_> = transfers.iter().zip(&senders).filter_map(held).collect();
+        let mut places = self.references.find_each(&held);
+        let judge = |(transfer, sender): (&&Transfer, Option<Sender>)| {
+            let sender = sender.ok_or(Admission::Refused(Refusal::UnknownSender))?;
+            let repeat = places.next().flatten().map(Admission::Repeat);
+            let refusal = || self.refusal(transfer, sender.keys.suite()).map(Admission::Refused);
+            repeat.or_else(refusal).map_or(Ok(sender), Err)
+        };
+        transfers.iter().zip(senders).map(judge).collect()
+    }
+
+    fn refusal(&self, transfer: &Transfer, suite: Suite) -> Option<Refusal> {
+        let open = self.height().next();
+        let (last_valid, most) = (transfer.order.last_valid, open + self.window_blocks);
+        if last_valid < open {
+            Some(Refusal::Expired { last_valid, open })
+        } else if last_valid > most {
+            Some(Refusal::TooFarAhead { last_valid, most })
+        } else if is_too_large(transfer) {
+            Some(Refusal::TooLarge)
+        } else {
+            // Only genesis can hold such keys, and only some binaries could check them.
+            let is_usable = suite.usable_in(self.committee().version);
+            (!is_usable).then_some(Refusal::Signature(SignatureError::NoKeys))
+        }
     }
 }
 

@@ -11,7 +11,7 @@ use keyturn_chain::{
 use keyturn_crypto::Hash;
 
 use crate::clock::Clock;
-use crate::screen::{self, Verdict};
+use crate::screen::{self, Sender, Verdict};
 use crate::settle::{Cleared, Settlement};
 use crate::{Governance, Mismatch, Screened, State, accounts, references};
 
@@ -47,6 +47,17 @@ pub(crate) enum Authority<'a> {
     Screened(Option<&'a Verdict>),
     /// A certificate vouches for its signatures, and for whether its proof of new keys is valid.
     Certified { proved: bool },
+}
+
+impl Authority<'_> {
+    /// Itself, if it stands for a sender that has these keys now.
+    fn on(self, sender: &Sender) -> Option<Self> {
+        let stands = match self {
+            Self::Screened(verdict) => verdict.is_some_and(|verdict| verdict.keys == sender.keys),
+            Self::Certified { .. } => true,
+        };
+        stands.then_some(self)
+    }
 }
 
 pub(crate) struct Inputs<'a> {
@@ -159,8 +170,7 @@ impl State {
         let Inputs { round, clock_ms, controls, transfers } = inputs;
         let height = self.height().next();
         let mut settlement = Settlement::new(self, transfers.len());
-        let cleared = self.clear(&transfers).into_iter();
-        let outcomes = cleared.map(|transfer| settlement.settle(&transfer?)).collect();
+        let outcomes = settlement.settle_all(&self.clear(&transfers));
         let Settlement { touched, used, ids, .. } = settlement;
         let postings = touched.iter().map(|(_, record)| record.posting).collect();
 
@@ -185,38 +195,26 @@ impl State {
 
     /// Drops what the state at the block's start is enough to drop.
     fn clear<'a>(&self, transfers: &[(&'a Transfer, Authority<'_>)]) -> Vec<Option<Cleared<'a>>> {
-        let mut cleared = Vec::with_capacity(transfers.len());
-        let mut unverified = Vec::new();
-        for &(transfer, authority) in transfers {
-            let verdict = match authority {
-                Authority::Screened(verdict) => verdict,
-                Authority::Certified { .. } => None,
+        let senders = self.gate(&transfers.iter().map(|(sent, _)| *sent).collect::<Vec<_>>());
+        let unverified =
+            |(&(transfer, authority), sender): (&(_, Authority), &Result<Sender, _>)| {
+                let sender =
+                    sender.as_ref().ok().filter(|sender| authority.on(sender).is_none())?;
+                Some((transfer, Some(sender.clone())))
             };
-            let sender = self.gate(transfer, verdict.map(|verdict| verdict.sender.number)).ok();
-            cleared.push(sender.and_then(|sender| {
-                let keys = &self.accounts.record(sender).keys;
-                match (authority, verdict.filter(|verdict| verdict.sender.keys == *keys)) {
-                    (Authority::Certified { proved }, _) => {
-                        Some(Cleared { order: &transfer.order, sender, proved })
-                    }
-                    (_, Some(verdict)) => clear_by(verdict, transfer, sender),
-                    (_, None) => {
-                        unverified.push((cleared.len(), transfer, sender));
-                        None
-                    }
+        let unverified = transfers.iter().zip(&senders).filter_map(unverified);
+        let mut fresh = screen::verify(&self.network, unverified).into_iter().flatten();
+        let clear =
+            |(&(transfer, authority), sender): (&(&'a Transfer, Authority), Result<_, _>)| {
+                let (order, sender): (_, Sender) = (&transfer.order, sender.ok()?);
+                let cleared = |id, proved| Cleared { order, id, sender: sender.number, proved };
+                let by = |seen: &Verdict| seen.signed.ok().map(|()| cleared(seen.id, seen.proved));
+                match authority.on(&sender) {
+                    Some(Authority::Certified { proved }) => Some(cleared(order.id(), proved)),
+                    Some(Authority::Screened(verdict)) => by(verdict?),
+                    None => by(&fresh.next().expect("a verdict for each that had none")),
                 }
-            }));
-        }
-        let jobs = unverified.iter().map(|&(_, sent, sender)| (sent, Some(self.sender(sender))));
-        for (&(at, transfer, sender), verdict) in
-            unverified.iter().zip(screen::verify(&self.network, jobs))
-        {
-            cleared[at] = verdict.and_then(|verdict| clear_by(&verdict, transfer, sender));
-        }
-        cleared
+            };
+        transfers.iter().zip(senders).map(clear).collect()
     }
-}
-
-fn clear_by<'a>(verdict: &Verdict, transfer: &'a Transfer, sender: u32) -> Option<Cleared<'a>> {
-    verdict.signed.ok().map(|()| Cleared { order: &transfer.order, sender, proved: verdict.proved })
 }

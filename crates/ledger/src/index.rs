@@ -30,25 +30,46 @@ fn spread(fingerprint: u32) -> u64 {
 }
 
 impl Index {
-    pub fn with_capacity(keys: usize) -> Self {
-        let shards = (0..SHARDS).map(|_| HashTable::with_capacity(keys / SHARDS)).collect();
-        Self { hasher: DefaultHashBuilder::default(), shards }
+    /// Indexes keys with their numbers, or gives the number of one that is `same` as an earlier one.
+    pub fn new(
+        entries: impl Iterator<Item = (impl Hash, u32)>,
+        same: impl Fn(u32, u32) -> bool,
+    ) -> Result<Self, u32> {
+        let mut index = Self { hasher: DefaultHashBuilder::default(), shards: Vec::new() };
+        // Filled one at a time, a shard stays in the cache.
+        let mut sorted = vec![Vec::new(); SHARDS];
+        for (key, number) in entries {
+            let (shard, fingerprint) = index.locate(&key);
+            sorted[shard].push(Slot { fingerprint, number });
+        }
+        for (shard, slots) in sorted.into_iter().enumerate() {
+            index.shards.push(HashTable::with_capacity(slots.len()));
+            for Slot { fingerprint, number } in slots {
+                if index.find_at((shard, fingerprint), |earlier| same(earlier, number)).is_some() {
+                    return Err(number);
+                }
+                index.insert_at((shard, fingerprint), number);
+            }
+        }
+        Ok(index)
     }
 
     /// The number of `key`. `holds_key` says whether a candidate really is that key's.
     #[inline]
     pub fn find(&self, key: &impl Hash, holds_key: impl Fn(u32) -> bool) -> Option<u32> {
-        let (shard, fingerprint) = self.locate(key);
-        let is_it = |slot: &Slot| slot.fingerprint == fingerprint && holds_key(slot.number);
-        self.shards[shard].find(spread(fingerprint), is_it).map(|slot| slot.number)
+        self.find_at(self.locate(key), holds_key)
+    }
+
+    /// For each key, `None` if it is absent, and otherwise a number that is most likely its own.
+    pub fn guesses(&self, keys: impl Iterator<Item = impl Hash>) -> Vec<Option<u32>> {
+        let places: Vec<_> = keys.map(|key| self.locate(&key)).collect();
+        places.into_iter().map(|place| self.find_at(place, |_| true)).collect()
     }
 
     /// Adds a key that is not in the index.
     #[inline]
     pub fn insert(&mut self, key: &impl Hash, number: u32) {
-        let (shard, fingerprint) = self.locate(key);
-        let (slot, rehash) = (Slot { fingerprint, number }, |slot: &Slot| spread(slot.fingerprint));
-        self.shards[shard].insert_unique(spread(fingerprint), slot, rehash);
+        self.insert_at(self.locate(key), number);
     }
 
     #[inline]
@@ -57,6 +78,19 @@ impl Index {
         let is_it = |slot: &Slot| *slot == Slot { fingerprint, number };
         let found = self.shards[shard].find_entry(spread(fingerprint), is_it);
         found.expect("only indexed keys are removed").remove();
+    }
+
+    #[inline]
+    fn find_at(&self, place: (usize, u32), holds_key: impl Fn(u32) -> bool) -> Option<u32> {
+        let (shard, fingerprint) = place;
+        let is_it = |slot: &Slot| slot.fingerprint == fingerprint && holds_key(slot.number);
+        self.shards[shard].find(spread(fingerprint), is_it).map(|slot| slot.number)
+    }
+
+    #[inline]
+    fn insert_at(&mut self, (shard, fingerprint): (usize, u32), number: u32) {
+        let (slot, rehash) = (Slot { fingerprint, number }, |slot: &Slot| spread(slot.fingerprint));
+        self.shards[shard].insert_unique(spread(fingerprint), slot, rehash);
     }
 
     #[inline]

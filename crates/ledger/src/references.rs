@@ -90,17 +90,20 @@ pub struct References {
     span: Span,
 }
 
+fn serials(first: u32) -> impl Iterator<Item = u32> {
+    (0..).map(move |offset| first.wrapping_add(offset))
+}
+
 impl References {
     /// Holds `runs`, which come after those whose chain ends in `released`.
     pub fn new(released: Hash, runs: Vec<Run>) -> Self {
-        let mut references = Self {
-            runs: VecDeque::new(),
-            // Near the wrap, so that every test crosses it.
-            next_serial: u32::MAX - 8,
-            index: Index::with_capacity(runs.iter().map(|run| run.held.len()).sum()),
-            span: Span::new(released, runs.iter().map(|run| &run.digest)),
-        };
-        runs.into_iter().for_each(|run| references.hold(run));
+        // Near the wrap, so that every test crosses it.
+        const FIRST_SERIAL: u32 = u32::MAX - 8;
+        let span = Span::new(released, runs.iter().map(|run| &run.digest));
+        let held = runs.iter().flat_map(|run| &*run.held).zip(serials(FIRST_SERIAL));
+        let index = Index::new(held, |_, _| false).expect("no two are taken for the same");
+        let mut references = Self { runs: VecDeque::new(), next_serial: FIRST_SERIAL, index, span };
+        runs.into_iter().for_each(|run| references.push(run));
         references
     }
 
@@ -127,6 +130,12 @@ impl References {
         Some(Place { position: run.digest.first.position + offset, ..run.digest.first })
     }
 
+    /// [`Self::find`] of each, in loops so short that their cache misses overlap.
+    pub fn find_each(&self, all: &[Held]) -> impl Iterator<Item = Option<Place>> {
+        let guesses = self.index.guesses(all.iter());
+        all.iter().zip(guesses).map(|(held, guess)| guess.and_then(|_| self.find(held)))
+    }
+
     /// The change by a block at `height` whose transfers use `used`, in order.
     pub fn change(&self, height: Height, window_blocks: u64, used: &[Held]) -> Change {
         let digests = self.runs().map(|run| &run.digest);
@@ -143,19 +152,18 @@ impl References {
 
     pub fn apply(&mut self, change: Change) {
         for (first, run) in self.runs.drain(..change.released_runs) {
-            for (offset, held) in (0..).zip(&*run.held) {
-                self.index.remove(held, first.wrapping_add(offset));
-            }
+            run.held.iter().zip(serials(first)).for_each(|(held, at)| self.index.remove(held, at));
         }
-        change.added.into_iter().for_each(|run| self.hold(run));
+        for run in change.added {
+            let numbered = run.held.iter().zip(serials(self.next_serial));
+            numbered.for_each(|(held, serial)| self.index.insert(held, serial));
+            self.push(run);
+        }
         self.span = change.span;
     }
 
-    fn hold(&mut self, run: Run) {
+    fn push(&mut self, run: Run) {
         let first = self.next_serial;
-        for (offset, held) in (0..).zip(&*run.held) {
-            self.index.insert(held, first.wrapping_add(offset));
-        }
         self.next_serial = first.wrapping_add(run.digest.count);
         self.runs.push_back((first, run));
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use keyturn_chain::merkle::Levels;
-use keyturn_chain::{Body, Contents, Header, Outcome, Reason, Transfer};
+use keyturn_chain::{Body, Contents, Header, Outcome, Reason};
 use keyturn_crypto::Hash;
 
 use crate::execute::{Authority, Inputs, Results};
@@ -78,10 +78,7 @@ impl State {
     /// of senders that are opened or rekeyed before that block, so a nearer state is faster.
     pub fn prepare_audit(&self, body: impl Into<Arc<Body>>) -> Unaudited {
         let body = body.into();
-        let sender = |(transfer, _): &(Transfer, _)| {
-            self.accounts.number(&transfer.order.sender).map(|number| self.sender(number))
-        };
-        let senders = body.transfers.iter().map(sender).collect();
+        let senders = self.senders(body.transfers.iter().map(|(transfer, _)| transfer));
         Unaudited { network: self.network, body, senders }
     }
 

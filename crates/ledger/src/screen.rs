@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use keyturn_chain::{Action, Rekeying, Transfer};
+use keyturn_chain::{Action, Rekeying, Transfer, TransferId};
 use keyturn_crypto::{Checks, Hash, SignatureError};
 
 use crate::accounts::AccountKeys;
 use crate::{Batch, State, parallel};
 
 /// Larger runs are hardly faster, and one bad signature makes its whole run be checked twice.
-const TRANSFERS_A_RUN: usize = 2048;
+const TRANSFERS_A_RUN: usize = 4096;
 
 /// An account and its keys, as some state had them.
 #[derive(Debug, Clone)]
@@ -21,10 +21,12 @@ pub(crate) struct Sender {
 /// What a transfer's signatures are worth. It stands for as long as the sender has these keys.
 #[derive(Debug, Clone)]
 pub(crate) struct Verdict {
-    pub sender: Sender,
+    pub keys: AccountKeys,
     pub signed: Result<(), SignatureError>,
     /// Whether the new keys' proof is valid, if the transfer has one.
     pub proved: bool,
+    /// Hashed here, where the time is not on a block's critical path.
+    pub id: TransferId,
 }
 
 /// A batch with verdicts on none, some or all of its transfers. Execution checks the rest, so its
@@ -55,9 +57,9 @@ impl From<Arc<Batch>> for Screened {
 impl State {
     /// Verifies the transfers of `batches` together: the more at once, the cheaper each.
     pub fn screen(&self, batches: &[Arc<Batch>]) -> Vec<Screened> {
-        let transfers = batches.iter().flat_map(|batch| &batch.transfers);
-        let sender = |transfer| self.gate(transfer, None).ok().map(|number| self.sender(number));
-        let jobs = transfers.map(|transfer| (transfer, sender(transfer)));
+        let transfers: Vec<_> = batches.iter().flat_map(|batch| &batch.transfers).collect();
+        let senders = self.gate(&transfers).into_iter().map(Result::ok);
+        let jobs = transfers.into_iter().zip(senders);
         let mut verdicts = verify(&self.network, jobs).into_iter();
         let screened = |batch: &Arc<Batch>| Screened {
             batch: batch.clone(),
@@ -66,8 +68,13 @@ impl State {
         batches.iter().map(screened).collect()
     }
 
-    pub(crate) fn sender(&self, number: u32) -> Sender {
-        Sender { number, keys: self.accounts.record(number).keys.clone() }
+    pub(crate) fn senders<'a>(
+        &self,
+        transfers: impl Iterator<Item = &'a Transfer> + Clone,
+    ) -> Vec<Option<Sender>> {
+        let sender = |number| Sender { number, keys: self.accounts.record(number).keys.clone() };
+        let numbers = self.accounts.numbers(transfers.map(|transfer| &transfer.order.sender));
+        numbers.into_iter().map(|number| number.map(sender)).collect()
     }
 }
 
@@ -94,9 +101,9 @@ fn verify_run(network: &Hash, jobs: &[(&Transfer, Option<Sender>)]) -> Vec<Optio
     let mut results = checks.run().into_iter();
     let mut next = || results.next().expect("one result for each queued check");
     let verdict = |(transfer, sender): &(&Transfer, Option<Sender>)| {
-        let (sender, signed) = (sender.clone()?, next());
+        let (keys, signed) = (sender.as_ref()?.keys.clone(), next());
         let proved = !matches!(transfer.order.action, Action::Rekey { .. }) || next().is_ok();
-        Some(Verdict { sender, signed, proved })
+        Some(Verdict { keys, signed, proved, id: transfer.order.id() })
     };
     jobs.iter().map(verdict).collect()
 }

@@ -10,13 +10,27 @@ use crate::State;
 use crate::accounts::{AccountKeys, Accounts, Record};
 use crate::references::Held;
 
+/// How many transfers' accounts are fetched from memory together. They must then stay in the cache.
+const LOOK_AHEAD: usize = 128;
+
 /// A transfer that its sender authorized, inside its window and with a reference that no earlier
 /// block holds.
 pub struct Cleared<'a> {
     pub order: &'a Order,
+    pub id: TransferId,
     pub sender: u32,
     /// Whether the new keys' proof is valid, if the order has one.
     pub proved: bool,
+}
+
+impl Cleared<'_> {
+    /// The account that a payment goes to. Other orders need no look-up, and give their sender.
+    fn receiver(&self) -> &AccountId {
+        match &self.order.action {
+            Action::Pay { receiver, .. } => receiver,
+            _ => &self.order.sender,
+        }
+    }
 }
 
 /// The accounts and references as the block's transfers so far leave them.
@@ -40,8 +54,8 @@ impl<'a> Settlement<'a> {
             before: &state.accounts,
             height: state.height().next(),
             version: state.committee().version,
-            touched: Vec::with_capacity(transfers),
-            slots: HashMap::with_capacity(transfers),
+            touched: Vec::with_capacity(2 * transfers),
+            slots: HashMap::with_capacity(2 * transfers),
             opened: HashMap::new(),
             used: Vec::with_capacity(transfers),
             ids: Vec::with_capacity(transfers),
@@ -49,17 +63,33 @@ impl<'a> Settlement<'a> {
         }
     }
 
-    /// The outcome of the next transfer, or `None` if it repeats one of this block.
-    pub fn settle(&mut self, transfer: &Cleared<'_>) -> Option<Outcome> {
-        let Cleared { order, sender, proved } = *transfer;
+    /// The outcome of each transfer: `None` if it is not cleared, or repeats one of this block.
+    pub fn settle_all(&mut self, transfers: &[Option<Cleared<'_>>]) -> Vec<Option<Outcome>> {
+        let mut outcomes = Vec::with_capacity(transfers.len());
+        for group in transfers.chunks(LOOK_AHEAD) {
+            let cleared = group.iter().flatten();
+            let mut receivers =
+                self.before.numbers(cleared.clone().map(Cleared::receiver)).into_iter();
+            let numbers = receivers.as_slice().iter().flatten().copied();
+            self.before.warm(numbers.chain(cleared.map(|transfer| transfer.sender)));
+            outcomes.extend(
+                group.iter().map(|transfer| self.settle(transfer.as_ref()?, receivers.next()?)),
+            );
+        }
+        outcomes
+    }
+
+    /// `receiver` is the number that a payment's receiver had before the block.
+    fn settle(&mut self, transfer: &Cleared<'_>, receiver: Option<u32>) -> Option<Outcome> {
+        let Cleared { order, id, sender, proved } = *transfer;
         let held = Held { sender, reference: order.reference };
         if !self.seen.insert(held) {
             return None;
         }
         let sender = self.touch(sender);
-        let receiver = self.decide(&order.action, sender, proved);
+        let receiver = self.decide(&order.action, sender, receiver, proved);
         let outcome = receiver.map_or_else(Outcome::Rejected, |_| Outcome::Settled);
-        let (position, id) = (self.used.len() as u32, order.id());
+        let position = self.used.len() as u32;
         for (_, entry) in Entry::of_transfer(self.height, position, (id, order), outcome) {
             let receiver = receiver.ok().filter(|_| entry.role == Role::Receiver);
             post(&mut self.touched[receiver.unwrap_or(sender)].1.posting, entry);
@@ -71,19 +101,27 @@ impl<'a> Settlement<'a> {
 
     /// Rejects the action with no change, or does all of it but move the money, and gives the slot
     /// of the account to which that goes.
-    fn decide(&mut self, action: &Action, sender: usize, proved: bool) -> Result<usize, Reason> {
+    fn decide(
+        &mut self,
+        action: &Action,
+        sender: usize,
+        known: Option<u32>,
+        proved: bool,
+    ) -> Result<usize, Reason> {
         let require = |holds: bool, reason| holds.then_some(()).ok_or(reason);
         let balance = self.touched[sender].1.posting.balance;
         match action {
             Action::Pay { receiver, amount } => {
                 require(amount.0 > 0, Reason::ZeroAmount)?;
-                let receiver = self.number(receiver).ok_or(Reason::UnknownReceiver)?;
+                let receiver = known.or_else(|| self.opened.get(receiver).copied());
+                let receiver = receiver.ok_or(Reason::UnknownReceiver)?;
                 require(*amount <= balance, Reason::InsufficientFunds)?;
                 Ok(self.touch(receiver))
             }
             Action::Open { keys, amount } => {
                 let (id, keys) = (AccountId::of(keys), self.usable(keys)?);
-                require(self.number(&id).is_none(), Reason::AccountExists)?;
+                let exists = self.before.number(&id).is_some() || self.opened.contains_key(&id);
+                require(!exists, Reason::AccountExists)?;
                 require(*amount <= balance, Reason::InsufficientFunds)?;
                 Ok(self.open(id, keys))
             }
@@ -98,10 +136,6 @@ impl<'a> Settlement<'a> {
 
     fn usable(&self, keys: &Keys) -> Result<AccountKeys, Reason> {
         keys.check(self.version).ok().and_then(|()| AccountKeys::new(keys)).ok_or(Reason::BadKeys)
-    }
-
-    fn number(&self, id: &AccountId) -> Option<u32> {
-        self.before.number(id).or_else(|| self.opened.get(id).copied())
     }
 
     /// The slot of an account that is about to get an entry.

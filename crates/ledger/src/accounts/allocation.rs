@@ -52,7 +52,7 @@ impl Accounts {
         let records: Pages = accounts.into_iter().map(record).collect::<Result<_, _>>()?;
         let mut widths = KeyWidths::default();
         (0..).zip(records.iter()).for_each(|(number, record)| widths.note(number, &record.keys));
-        let tree = Levels::new(records.iter().map(merkle::leaf).collect());
+        let tree = Levels::new(merkle::leaves(records.iter()));
         Self::new(records, tree, widths)
     }
 

@@ -16,7 +16,7 @@ use keyturn_crypto::Suite;
 pub(crate) use pages::Pages;
 pub(crate) use record::{AccountKeys, Record};
 pub(crate) use tree::Subtree;
-use tree::{HASHES_A_JOB, Patch};
+use tree::{Changed, HASHES_A_JOB, Patch};
 pub(crate) use widths::{KeyWidths, STRETCH_ACCOUNTS};
 
 use crate::index::Index;
@@ -56,19 +56,17 @@ impl Change {
 impl Accounts {
     /// Indexes and adds up `records`, over which `tree` and `widths` are.
     pub fn new(records: Pages, tree: Levels, widths: KeyWidths) -> Result<Self, AllocationError> {
-        let numbers = Index::with_capacity(records.len() as usize);
-        let mut accounts = Self { records, tree, widths, holdings: BTreeMap::new(), numbers };
-        let mut supply = 0_u64;
-        for (number, record) in (0..).zip(accounts.records.iter()) {
-            let id = record.posting.account;
-            if accounts.number(&id).is_some() {
-                return Err(AllocationError::Repeated(id));
-            }
+        let id =
+            |number| records.get(number).map(|record| record.posting.account).unwrap_or_default();
+        let ids = records.iter().map(|record| &record.posting.account).zip(0..);
+        let numbers = Index::new(ids, |one, other| id(one) == id(other));
+        let numbers = numbers.map_err(|number| AllocationError::Repeated(id(number)))?;
+        let (mut holdings, mut supply) = (BTreeMap::new(), 0_u64);
+        for record in records.iter() {
             supply = supply.checked_add(record.posting.balance.0).ok_or(AllocationError::Supply)?;
-            accounts.numbers.insert(&id, number);
-            count_in(&mut accounts.holdings, record);
+            count_in(&mut holdings, record);
         }
-        Ok(accounts)
+        Ok(Self { records, tree, widths, holdings, numbers })
     }
 
     #[inline]
@@ -76,9 +74,30 @@ impl Accounts {
         self.numbers.find(id, |number| self.record(number).posting.account == *id)
     }
 
+    /// [`Self::number`] of each id. A look-up waits for memory three times over, and doing each
+    /// step for many ids in one short loop lets the processor overlap those waits.
+    pub fn numbers<'a>(
+        &self,
+        ids: impl Iterator<Item = &'a AccountId> + Clone,
+    ) -> Vec<Option<u32>> {
+        let guesses = self.numbers.guesses(ids.clone());
+        let confirm = |(id, guess): (&AccountId, Option<u32>)| match guess? {
+            number if self.record(number).posting.account == *id => Some(number),
+            _ => self.number(id),
+        };
+        ids.zip(guesses).map(confirm).collect()
+    }
+
     #[inline]
     pub fn record(&self, number: u32) -> &Record {
         self.records.get(number).expect("a number names an account")
+    }
+
+    /// Brings records into the cache, all at once, ahead of slower work on one after the other.
+    pub fn warm(&self, numbers: impl Iterator<Item = u32>) {
+        for Record { posting, keys } in numbers.map(|number| self.record(number)) {
+            std::hint::black_box((posting.account.0[0], posting.entries, keys.suite()));
+        }
     }
 
     pub fn summary(&self) -> Tree {
@@ -94,9 +113,11 @@ impl Accounts {
         records.sort_by_cached_key(|(number, _)| *number);
         let mut widths = self.widths.clone();
         records.iter().for_each(|(number, record)| widths.note(*number, &record.keys));
-        let leaves = parallel::flat_map(&records, HASHES_A_JOB, |records| {
-            records.iter().map(|(number, record)| (*number, merkle::leaf(record))).collect()
-        });
+        let hash = |records: &[(_, _)]| merkle::leaves(records.iter().map(|(_, record)| record));
+        let leaves = Changed {
+            indexes: records.iter().map(|(number, _)| *number).collect(),
+            hashes: parallel::flat_map(&records, HASHES_A_JOB, hash),
+        };
         let size = self.records.len().max(records.last().map_or(0, |(last, _)| last + 1));
         Change { patch: Patch::new(&self.tree, size, leaves), records, widths }
     }

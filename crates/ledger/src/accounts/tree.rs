@@ -10,27 +10,52 @@ use crate::parallel;
 /// Enough hashes to be worth handing to another core.
 pub const HASHES_A_JOB: usize = 2048;
 
-/// The nodes that one block changes, level by level from the leaves, each level in order.
+/// The nodes that one block changes, level by level from the leaves.
 #[derive(Debug, Clone)]
 pub struct Patch {
     size: u32,
     root: Hash,
-    levels: Vec<Vec<(u32, Hash)>>,
+    levels: Vec<Changed>,
+}
+
+/// New values of some nodes of one level, in order.
+#[derive(Debug, Clone)]
+pub struct Changed {
+    pub indexes: Vec<u32>,
+    pub hashes: Vec<Hash>,
+}
+
+impl Changed {
+    /// The changes one level up. This level has `width` nodes, and had the values `old`.
+    fn parents(&self, old: &[Hash], width: u32) -> Self {
+        let mut indexes: Vec<_> = self.indexes.iter().map(|index| index / 2).collect();
+        indexes.dedup();
+        // A loop that only copies lets the processor overlap its cache misses.
+        let was = |index: u32| old.get(index as usize).copied().unwrap_or_default();
+        let mut pairs: Vec<_> = indexes.iter().map(|up| [was(2 * up), was(2 * up + 1)]).collect();
+        let mut pair = 0;
+        for (index, hash) in self.indexes.iter().zip(&self.hashes) {
+            pair += usize::from(indexes[pair] != index / 2);
+            pairs[pair][*index as usize % 2] = *hash;
+        }
+        let lone = pairs.pop_if(|_| indexes.last().is_some_and(|up| 2 * up + 1 == width));
+        let mut hashes = parallel::flat_map(&pairs, HASHES_A_JOB, |pairs| merkle::nodes(pairs));
+        hashes.extend(lone.map(|[only, _]| only));
+        Self { indexes, hashes }
+    }
 }
 
 impl Patch {
-    /// Works out what new values of `leaves`, given in order, do to `tree`. It may grow to `size`.
-    pub fn new(tree: &Levels, size: u32, leaves: Vec<(u32, Hash)>) -> Self {
+    /// Works out what new `leaves` do to `tree`, which they may grow to `size`.
+    pub fn new(tree: &Levels, size: u32, leaves: Changed) -> Self {
         let (mut levels, mut width) = (vec![leaves], size);
         while width > 1 {
-            let children = tree.level(levels.len() - 1);
-            let changed = levels.last().expect("the leaves are a level");
-            let parents = parallel::flat_map(&pairs(children, width, changed), HASHES_A_JOB, hash);
-            levels.push(parents);
+            let up = levels.len() - 1;
+            levels.push(levels[up].parents(tree.level(up), width));
             width = width.div_ceil(2);
         }
-        let top = levels.last().and_then(|top| top.first());
-        Self { size, root: top.map_or_else(|| tree.root(), |(_, root)| *root), levels }
+        let top = levels.last().and_then(|top| top.hashes.first().copied());
+        Self { size, root: top.unwrap_or_else(|| tree.root()), levels }
     }
 
     pub fn tree(&self) -> keyturn_chain::Tree {
@@ -39,32 +64,11 @@ impl Patch {
 
     pub fn apply(self, tree: &mut Levels) {
         tree.resize(self.size as usize);
-        for (up, changed) in self.levels.into_iter().enumerate() {
+        for (up, Changed { indexes, hashes }) in self.levels.into_iter().enumerate() {
             let level = tree.level_mut(up);
-            changed.into_iter().for_each(|(index, hash)| level[index as usize] = hash);
+            indexes.into_iter().zip(hashes).for_each(|(index, hash)| level[index as usize] = hash);
         }
     }
-}
-
-/// A parent's index and its children. The last parent of a level may have only one.
-type Pair = (u32, Hash, Option<Hash>);
-
-/// Reading all siblings before any hashing lets the processor overlap their cache misses.
-fn pairs(old: &[Hash], width: u32, changed: &[(u32, Hash)]) -> Vec<Pair> {
-    let pair = |siblings: &[(u32, Hash)]| match *siblings {
-        [(index, left), (_, right)] => (index / 2, left, Some(right)),
-        [(index, right)] if index % 2 == 1 => (index / 2, old[index as usize - 1], Some(right)),
-        [(index, left)] => (index / 2, left, (index + 1 < width).then(|| old[index as usize + 1])),
-        _ => unreachable!("a parent has one or two children"),
-    };
-    changed.chunk_by(|a, b| a.0 / 2 == b.0 / 2).map(pair).collect()
-}
-
-fn hash(pairs: &[Pair]) -> Vec<(u32, Hash)> {
-    let parent = |(index, left, right): &Pair| {
-        (*index, right.as_ref().map_or(*left, |right| merkle::node(left, right)))
-    };
-    pairs.iter().map(parent).collect()
 }
 
 /// The accounts under one node of the tree: `2^height` of them, or fewer at the end.

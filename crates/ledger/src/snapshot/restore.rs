@@ -87,9 +87,7 @@ impl Restore {
             return Ok(false);
         }
         // A bad chunk leaves wrong nodes only where the right one will write.
-        for (leaf, record) in self.tree.level_mut(0)[leaves.clone()].iter_mut().zip(&records) {
-            *leaf = merkle::leaf(record);
-        }
+        self.tree.level_mut(0)[leaves.clone()].copy_from_slice(&merkle::leaves(&records));
         self.tree.rehash(leaves, 0..subtree.height as usize);
         let is_right = subtree.root_in(&self.tree) == self.manifest.subtrees[at];
         *kept = is_right.then(|| records.into_iter().collect());
