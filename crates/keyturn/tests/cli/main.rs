@@ -1,14 +1,20 @@
 //! The `keyturn` binary as users run it, against real networks on this machine.
 
 mod ceremony;
+mod demo;
 mod docs;
 mod failover;
 mod forgery;
+mod hostile;
 mod keys;
 mod load;
+mod localnet;
+mod node;
 mod operators;
 mod paying;
+mod peer;
 mod relay;
+mod restarts;
 mod schedule;
 mod support;
 #[cfg(feature = "protocol-2")]

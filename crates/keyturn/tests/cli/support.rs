@@ -127,3 +127,9 @@ pub fn wait_blocks(net: &Localnet, index: usize, blocks: u64) {
     let goal = height(net, index) + blocks;
     until("more blocks commit", || height(net, index) >= goal);
 }
+
+/// Why validator `index` is not voting, if it is not.
+pub fn reason(net: &Localnet, index: usize) -> Option<String> {
+    let status = block_on(async { Ok(net.node(index)?.status().await?) });
+    status.map_or_else(|error| Some(error.to_string()), |status| status.reason)
+}

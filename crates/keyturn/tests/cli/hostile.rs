@@ -1,0 +1,182 @@
+//! Peers that flood, stall or send the largest messages: commits go on, in bounded memory.
+
+use std::net::TcpStream;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+use std::{fs, thread};
+
+use keyturn::localnet::{Init, Localnet};
+use keyturn::test_accounts::TestAccounts;
+use keyturn_chain::{
+    Action, Amount, Ballot, Height, Order, Reference, Round, Statement, ValidatorId, Vote,
+};
+use keyturn_crypto::{Hash, Signatures};
+use keyturn_ledger::{Batch, Bundle};
+use keyturn_node::mesh::{Allowance, Encoded};
+use keyturn_protocol::{Consensus, Message, To, Want, sync};
+
+use crate::peer::TestPeer;
+use crate::support::{Sandbox, height, quick, until, wait_blocks};
+
+/// What a node may use in normal work, and so under attack too.
+const MAX_RSS_KB: u64 = 300_000;
+const HONEST: [usize; 3] = [0, 1, 2];
+const EVERYONE: To = To::Validators { first: None };
+
+fn metric(net: &Localnet, index: usize, name: &str) -> u64 {
+    use std::io::{Read, Write};
+    let address = net.network.validators[index].api.trim_start_matches("http://");
+    let (mut stream, mut text) = (TcpStream::connect(address).unwrap(), String::new());
+    stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+    stream.read_to_string(&mut text).unwrap();
+    let value = text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok());
+    value.unwrap_or_else(|| panic!("no metric {name}"))
+}
+
+/// Replaces validator 3 with `attack`, which is called over and over, until validator 0's metric
+/// has reached `dose`. The other three are all needed for each commit.
+fn withstands<A: FnMut()>(dose: (&str, u64), attack: impl FnOnce(&Localnet) -> A + Send) {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&Init { accounts: Some(20_000), ..quick(4) });
+    net.stop(&[3]).unwrap();
+    let is_over = AtomicBool::new(false);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            let mut attack = attack(&net);
+            while !is_over.load(Ordering::Relaxed) {
+                attack();
+                thread::sleep(Duration::from_millis(1));
+            }
+        });
+        let observed = scope.spawn(|| {
+            until("the attack has had its effect", || metric(&net, 0, dose.0) >= dose.1);
+            assert_eq!(
+                sandbox.ok("load --network net/network.json --rate 20 --seconds 1")["settled"],
+                20
+            );
+            wait_blocks(&net, 0, 10);
+        });
+        let observed = observed.join();
+        is_over.store(true, Ordering::Relaxed);
+        observed.unwrap();
+    });
+    for index in HONEST {
+        let pid = net.home(index).running_node().unwrap().expect("it still runs").as_raw_nonzero();
+        // Only Linux tells.
+        let Ok(status) = fs::read_to_string(format!("/proc/{pid}/status")) else { continue };
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+        let peak_kb: u64 = peak.trim_end_matches("kB").trim().parse().unwrap();
+        assert!(peak_kb < MAX_RSS_KB, "validator {index} grew to {peak_kb} kB");
+        eprintln!("validator {index} peaked at {peak_kb} kB");
+    }
+}
+
+/// Well-formed payments with worthless signatures, of about `bytes` in all.
+fn forgeries(net: &Localnet, bytes: usize) -> Bundle {
+    let account = TestAccounts::read(&net.dir).unwrap().id(0);
+    let forgery = |number: u128| {
+        let (reference, last_valid) = (Reference(number.to_le_bytes()), Height(1000));
+        let action = Action::Pay { receiver: account, amount: Amount(1) };
+        let order = Order { sender: account, reference, last_valid, action };
+        keyturn_chain::Transfer { order, signatures: Signatures(vec![1; 64]) }
+    };
+    let each = keyturn_chain::encode(&forgery(0)).len();
+    Bundle { controls: Vec::new(), transfers: (0..(bytes / each) as u128).map(forgery).collect() }
+}
+
+fn consensus(message: Consensus) -> Encoded {
+    Encoded::new(&Message::Consensus(message))
+}
+
+fn request(ask: sync::Ask) -> Encoded {
+    Encoded::new(&Message::Request(sync::Request { id: 1, ask }))
+}
+
+#[test]
+fn a_validator_that_floods_small_messages_stops_nothing() {
+    withstands(("keyturn_p2p_received_messages_total", 25_000), |net| {
+        let (mut peer, mut turn) = (TestPeer::new(net, Some(3), &HONEST), 0);
+        let open = height(net, 0);
+        move || {
+            turn += 1;
+            let (height, round) = (Height(open + turn % 500), Round(turn as u32));
+            let statement = Statement { height, round, ballot: Ballot::Skip };
+            let signatures = Signatures(vec![1; 64]);
+            for message in [
+                consensus(Consensus::Vote(Vote { signer: ValidatorId(3), statement, signatures })),
+                consensus(Consensus::Presence { height: Height(turn << 20), voting: true }),
+                consensus(Consensus::Want(Want::Batches(vec![Hash([turn as u8; 32]); 8]))),
+                consensus(Consensus::Holding { height, batches: vec![turn; 8] }),
+                request(sync::Ask::Holdings),
+            ] {
+                (0..4).for_each(|_| peer.mesh.send(EVERYONE, &message));
+            }
+            peer.poll();
+        }
+    });
+}
+
+#[test]
+fn a_validator_that_sends_the_largest_messages_stops_nothing() {
+    withstands(("keyturn_p2p_received_bytes_total", 400 << 20), |net| {
+        let (mut peer, genesis) = (TestPeer::new(net, Some(3), &[0]), net.genesis().unwrap());
+        let longest = Allowance::known(&genesis, &genesis.committee()).message_bytes - 64;
+        let batch = |bytes| Batch::new(ValidatorId(3), Height(20), forgeries(net, bytes));
+        let messages = [
+            consensus(Consensus::Batch(batch(longest).into())),
+            consensus(Consensus::Batch(batch(4 << 20).into())),
+            Encoded::of(&Message::Consensus(Consensus::Forward(forgeries(net, longest))), true),
+        ];
+        let mut turns = messages.into_iter().cycle();
+        move || {
+            if peer.mesh.is_flushed() {
+                peer.mesh.send(EVERYONE, &turns.next().unwrap());
+            }
+            peer.poll();
+        }
+    });
+}
+
+#[test]
+fn guests_that_ask_for_much_and_never_read_stop_nothing() {
+    withstands(("keyturn_p2p_sent_bytes_total", 40 << 20), |net| {
+        let mut guests: Vec<_> = (0..12).map(|_| TestPeer::new(net, None, &[0])).collect();
+        let (ask, mut turn) = (request(sync::Ask::Part { height: Height(0), index: 1 }), 0);
+        move || {
+            turn += 1;
+            for guest in &mut guests {
+                guest.mesh.send(EVERYONE, &ask);
+                guest.mesh.flush();
+                if guest.peers.is_empty() || turn % 2000 == 0 {
+                    guest.poll();
+                }
+            }
+        }
+    });
+}
+
+#[test]
+fn guests_that_forward_forgeries_stop_nothing() {
+    withstands(("keyturn_p2p_received_bytes_total", 200 << 20), |net| {
+        let mut guests: Vec<_> = (0..12).map(|_| TestPeer::new(net, None, &[0])).collect();
+        let message = consensus(Consensus::Forward(forgeries(net, 3 << 20)));
+        move || {
+            for guest in &mut guests {
+                guest.mesh.send(EVERYONE, &message);
+                guest.poll();
+            }
+        }
+    });
+}
+
+#[test]
+fn callers_that_say_nothing_stop_nothing() {
+    withstands(("keyturn_p2p_refused_links_total", 100), |net| {
+        let (address, mut callers) = (net.network.validators[0].p2p.clone(), Vec::new());
+        move || {
+            if callers.len() < 700 {
+                callers.push(TcpStream::connect(&address).unwrap());
+            }
+        }
+    });
+}

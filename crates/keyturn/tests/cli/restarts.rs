@@ -1,0 +1,138 @@
+//! Validators that come back with every kind of disk, while transfers flow.
+
+use std::fs;
+use std::io::Write;
+use std::path::Path;
+use std::thread;
+
+use keyturn::commands::block_on;
+use keyturn::load::{Load, Plan, Progress};
+use keyturn::localnet::Localnet;
+use keyturn::operator::Terms;
+use keyturn_crypto::Suite;
+
+use crate::support::{Sandbox, height, quick, reason, until, wait_blocks};
+
+/// Runs `faults` under load. Then validator 3 must be needed for a quorum, hold every transfer
+/// that was acknowledged, and pass an audit.
+fn survives(faults: impl FnOnce(&Sandbox, &Localnet)) {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(4));
+    let plan = Plan::Rate { rate: 50.0, seconds: 900.0, seed: 1 };
+    let (load, progress) = (Load::new(&net.network_file(), plan).unwrap(), Progress::default());
+    let watched = progress.clone();
+    let running = thread::spawn(move || block_on(load.run(&watched)).unwrap());
+    until("a transfer settles", || progress.counts().settled > 0);
+
+    faults(&sandbox, &net);
+    block_on(net.up()).unwrap();
+    net.kill(&[0]).unwrap();
+    wait_blocks(&net, 3, 5);
+    progress.stop();
+    let outcome = running.join().unwrap();
+    assert_eq!(outcome.first_bad, None);
+
+    wait_blocks(&net, 3, 2);
+    let audit = "audit --genesis net/genesis.json --depth transfers --node";
+    let audit = format!("{audit} {}", net.network.validators[3].api);
+    until("it has every body", || sandbox.run(&audit).0 == 0);
+    let (node, runtime) = (net.node(3).unwrap(), tokio::runtime::Runtime::new().unwrap());
+    for row in outcome.rows.iter().filter(|row| row.height.is_some()) {
+        let mut found = None;
+        until("its index is built", || {
+            found = Some(runtime.block_on(node.transfer(row.id)));
+            !matches!(&found, Some(Err(error)) if error.is_transient())
+        });
+        assert_eq!(Some(found.unwrap().unwrap().height), row.height);
+    }
+}
+
+#[test]
+fn a_killed_validator_votes_again_from_its_intact_disk() {
+    survives(|_, net| {
+        net.kill(&[3]).unwrap();
+        wait_blocks(net, 0, 15);
+    });
+}
+
+#[test]
+fn a_paused_validator_sleeps_through_an_activation() {
+    survives(|sandbox, net| {
+        sandbox.ok("key register --home net/node3 --scheme ml-dsa-65");
+        net.pause(&[3]).unwrap();
+        sandbox.ok("localnet migrate --dir net --suite hybrid --min-ready 0.67");
+        net.resume(&[3]).unwrap();
+    });
+}
+
+#[test]
+fn a_restored_backup_from_an_earlier_era_catches_up_before_it_votes() {
+    survives(|sandbox, net| {
+        let data = net.home(3).data_dir();
+        net.pause(&[3]).unwrap();
+        assert!(
+            sandbox.command("cp").arg("-a").arg(&data).arg("backup").status().unwrap().success()
+        );
+        net.resume(&[3]).unwrap();
+        block_on(net.migrate(Suite::HYBRID, Terms::default())).unwrap();
+        net.kill(&[3]).unwrap();
+        let left_at = height(net, 0);
+        fs::remove_dir_all(&data).unwrap();
+        fs::rename(sandbox.path("backup"), &data).unwrap();
+        block_on(net.up()).unwrap();
+        assert!(height(net, 3) >= left_at);
+    });
+}
+
+#[test]
+fn a_validator_with_an_empty_disk_returns_two_eras_later() {
+    survives(|_, net| {
+        for suite in [Suite::HYBRID, Suite::LATTICE] {
+            block_on(net.migrate(suite, Terms::default())).unwrap();
+        }
+        net.kill(&[3]).unwrap();
+        fs::remove_dir_all(net.home(3).data_dir()).unwrap();
+    });
+}
+
+/// Ends the newest file of `folder` with the start of a write that never finished.
+fn tear(folder: &Path) {
+    let newest = folder.read_dir().unwrap().map(|entry| entry.unwrap().path()).max().unwrap();
+    let bytes = fs::read(&newest).unwrap();
+    let mut file = fs::OpenOptions::new().append(true).open(newest).unwrap();
+    file.write_all(&bytes[bytes.len() / 2..]).unwrap();
+}
+
+#[test]
+fn a_torn_disk_costs_only_time() {
+    survives(|_, net| {
+        let data = net.home(3).data_dir();
+        net.kill(&[3]).unwrap();
+        ["bodies", "certificates"].iter().for_each(|folder| tear(&data.join(folder)));
+        let record = fs::OpenOptions::new().write(true).open(data.join("signing.record")).unwrap();
+        record.set_len(record.metadata().unwrap().len() / 2 + 100).unwrap();
+    });
+}
+
+#[test]
+fn killing_all_at_once_needs_no_operator() {
+    survives(|_, net| drop(net.kill(&net.all()).unwrap()));
+}
+
+#[test]
+fn two_of_four_with_empty_disks_are_held_back_until_an_operator_resumes_them() {
+    survives(|sandbox, net| {
+        assert!(sandbox.ok("resume --home net/node2")["voting"] == true);
+        net.kill(&[1, 2, 3]).unwrap();
+        sandbox.fails("not_running", "resume --home net/node2");
+        [2, 3].iter().for_each(|&index| fs::remove_dir_all(net.home(index).data_dir()).unwrap());
+        // With validator 1 down, every quorum of answers has both lost records in it.
+        net.start(&[2, 3]).unwrap();
+        let is_held = |index| reason(net, index).is_some_and(|it| it.starts_with("held back"));
+        until("both are held back", || is_held(2) && is_held(3));
+        assert_eq!(sandbox.ok("resume --home net/node2")["voting"], true);
+        assert!(is_held(3));
+        assert_eq!(sandbox.ok("resume --home net/node3")["voting"], true);
+        wait_blocks(net, 0, 3);
+    });
+}
