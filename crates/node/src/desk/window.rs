@@ -80,7 +80,8 @@ impl Window {
                 self.size = ((used as f64 * (LATE / share).clamp(0.5, 0.9)) as usize).max(SMALLEST);
             }
         } else {
-            let step = if is_large && share > EARLY { self.size / 16 } else { self.size / 2 };
+            let is_near_the_limit = share > EARLY && (is_large || self.peak >= self.size);
+            let step = if is_near_the_limit { self.size / 16 } else { self.size / 2 };
             // A window that is not used says nothing about what the network could take.
             let ceiling = (2 * self.peak).max(self.size).clamp(RESTING, LARGEST);
             self.size = (self.size + step).min(ceiling);

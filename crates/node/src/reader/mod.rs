@@ -3,6 +3,8 @@
 //! The newest blocks are in memory. All else is read on a few threads of low priority, on which
 //! clients take turns.
 
+mod loaded;
+
 use std::collections::VecDeque;
 use std::io;
 use std::sync::{Arc, OnceLock};
@@ -17,6 +19,7 @@ use parking_lot::Mutex;
 use tokio::runtime::{self, Runtime};
 use tokio::sync::{Semaphore, watch};
 
+use self::loaded::{Loaded, LoadedBlock};
 use crate::Handle;
 
 const RECENT_BLOCKS: usize = 4;
@@ -36,6 +39,7 @@ pub type Turn = Arc<tokio::sync::Mutex<()>>;
 struct Shared {
     handle: Handle,
     recent: Mutex<VecDeque<Arc<Recent>>>,
+    loaded: Mutex<Loaded>,
     committed: watch::Sender<()>,
     /// Only its blocking pool is used.
     threads: runtime::Handle,
@@ -69,6 +73,7 @@ impl Reader {
         let shared = Shared {
             handle,
             recent: Mutex::default(),
+            loaded: Mutex::default(),
             committed: watch::Sender::new(()),
             threads: threads.handle().clone(),
             free_threads: Arc::new(Semaphore::new(READ_THREADS)),
@@ -169,14 +174,17 @@ impl Reader {
         if let Some(recent) = self.recent(height) {
             return Ok(recent.block.clone());
         }
+        if let Some(block) = self.shared.loaded.lock().get(height) {
+            return Ok(block);
+        }
         let load = move |store: &ChainStore| {
-            Ok(store.header(height)?.zip(store.body(height)?).map(|(header, body)| {
-                let (contents, levels) = body.contents_and_paths();
-                let (body, levels) = (body.into(), levels.into());
-                Arc::new(Committed { header, body, contents, levels, certificate: None })
-            }))
+            let held = store.header(height)?.zip(store.body(height)?);
+            Ok(held.map(|(header, body)| LoadedBlock::new(header, body)))
         };
-        self.held("body", height, load).await
+        let loaded = self.held("body", height, load).await?;
+        let block = loaded.block.clone();
+        self.shared.loaded.lock().push(loaded);
+        Ok(block)
     }
 
     /// The encoding of the block's [`Evidence`].
@@ -191,6 +199,9 @@ impl Reader {
 
     /// The height and position of a committed transfer.
     pub async fn find_transfer(&self, id: TransferId) -> Result<(Height, u32), ApiError> {
+        if let Some(place) = self.shared.loaded.lock().find(&id) {
+            return Ok(place);
+        }
         let earliest = id.last_valid().back(self.shared.handle.genesis.window_blocks);
         self.search(earliest, move |store| store.find_transfer(&id)).await
     }
