@@ -18,6 +18,9 @@ const BUSY_PAUSE: Duration = Duration::from_millis(200);
 /// The most that a node's silence counts against it, since an idle node is silent too.
 const MAX_SILENCE_COST: Duration = Duration::from_millis(300);
 const PROBE_PAUSE: Duration = Duration::from_millis(250);
+/// A node that has just returned is ready before its links and its lane are, so it must pass this
+/// many probes in a row.
+const PROBATION_PROBES: u32 = 16;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Keeps an idle connection open, well inside the node's idle timeout.
 const KEEP_WARM: Duration = Duration::from_secs(5);
@@ -120,6 +123,13 @@ impl Member {
         }));
     }
 
+    /// Notes a finished read. It is slower than a probe, so it counts only until there is one.
+    pub fn note_read(&self, sent: Instant) {
+        if self.health.lock().delay.is_none() {
+            self.note_answer(sent);
+        }
+    }
+
     pub fn note_receipts(&self, height: Height) {
         let mut health = self.health.lock();
         health.heard = Instant::now();
@@ -158,8 +168,9 @@ impl Member {
         }
     }
 
-    /// Keeps the connection warm while the node is up, and probes it while it is not.
-    pub async fn monitor(&self) {
+    /// Keeps the connection warm while the node is up, and probes it while it is not. `is_needed`
+    /// says whether too few others are up to wait for a probation.
+    pub async fn monitor(&self, is_needed: impl Fn() -> bool) {
         // The first probe opens the connection, so only the second measures the distance.
         if self.probe().await {
             self.health.lock().delay = None;
@@ -173,7 +184,13 @@ impl Member {
             }
             let strikes = self.health.lock().strikes;
             sleep(PROBE_PAUSE * ((1 << strikes.saturating_sub(1).min(6)) - 1)).await;
-            while !self.probe().await {
+            let mut passed = 0;
+            loop {
+                passed = if self.probe().await { passed + 1 } else { 0 };
+                let was_only_late = self.state() == State::Suspected;
+                if passed >= PROBATION_PROBES || (passed > 0 && (was_only_late || is_needed())) {
+                    break;
+                }
                 sleep(PROBE_PAUSE).await;
             }
             self.health.lock().state = State::Up;

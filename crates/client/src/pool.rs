@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{StreamExt, TryFutureExt};
 use keyturn_api::ErrorCode;
 use keyturn_chain::Distrust;
 use rand::RngExt;
@@ -31,6 +31,11 @@ impl Pool {
 
     pub fn count(&self, state: State) -> usize {
         self.members.iter().filter(|member| member.state() == state).count()
+    }
+
+    /// Looks after the node at `index`, for ever.
+    pub async fn monitor(&self, index: usize) {
+        self.members[index].monitor(|| 3 * self.count(State::Up) < self.members.len()).await;
     }
 
     /// A node for a transfer: the cheapest of a few random ones, and `avoid` only as the last one.
@@ -78,7 +83,10 @@ impl Pool {
         let (mut failure, mut denials) = (Error::NoNodes, 0);
         loop {
             let next = untried.next().filter(|_| denials < MAX_DENIALS);
-            asked.extend(next.map(|member| read(member.node())));
+            asked.extend(next.map(|member| {
+                let sent = Instant::now();
+                read(member.node()).inspect_ok(move |_| member.note_read(sent))
+            }));
             let patience = next.map_or(Duration::ZERO, Member::patience) * asked.len() as u32;
             tokio::select! {
                 answer = asked.next() => match answer {

@@ -72,7 +72,7 @@ impl Client {
         let mut tasks = JoinSet::new();
         for (index, queue) in receivers.into_iter().enumerate() {
             let light = router.light.clone();
-            tasks.spawn(async move { light.pool().members[index].monitor().await });
+            tasks.spawn(async move { light.pool().monitor(index).await });
             tasks.spawn(router.clone().send_queued(index, queue));
         }
         let own = router.clone();

@@ -29,7 +29,7 @@ pub struct Args {
     source: Source,
 }
 
-#[derive(Debug, Default, clap::Args)]
+#[derive(Debug, clap::Args)]
 pub struct Sending {
     /// Names this payment, so that running the command again never pays twice [default: random]
     #[arg(long, value_name = "TEXT", value_parser = wallet::reference)]
@@ -40,6 +40,9 @@ pub struct Sending {
     /// Write the receipt to this file, for `receipt verify`
     #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,
+    /// Whether a second attempt is harmless even with a new reference.
+    #[arg(skip)]
+    repeatable: bool,
 }
 
 impl Args {
@@ -52,6 +55,10 @@ impl Args {
 }
 
 impl Sending {
+    /// For an order that moves no money, and so needs none of these options.
+    pub const REPEATABLE: Self =
+        Self { reference: None, since: Height::GENESIS, receipt: None, repeatable: true };
+
     /// Sends the order that `prepare` makes for the reference, and reports its receipt.
     pub fn run(
         &self,
@@ -59,11 +66,14 @@ impl Sending {
         prepare: impl AsyncFnOnce(&Light, Reference) -> Result<(Payer, Action)>,
     ) -> Result<Report> {
         let reference = self.reference.unwrap_or_else(|| Reference(rand::random()));
-        let awaited =
-            format!("a receipt; it may still commit, so retry only with --reference {reference}");
+        let mut awaited = "a receipt".to_owned();
+        if !self.repeatable {
+            awaited +=
+                &format!("; it may still commit, so retry only with --reference {reference}");
+        }
         source.run(&awaited, async |light| {
             let (payer, action) = prepare(&light, reference).await?;
-            if self.reference.is_none() {
+            if self.reference.is_none() && !self.repeatable {
                 progress(format_args!(
                     "sending with --reference {reference} --since {}",
                     light.height()

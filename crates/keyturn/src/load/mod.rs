@@ -23,6 +23,9 @@ use crate::files;
 use crate::network::Network;
 use crate::test_accounts::TestAccounts;
 
+/// How long a run waits to learn the height that it signs for.
+const FIRST_BLOCK: Duration = Duration::from_secs(15);
+
 /// A load run that is ready to start.
 pub struct Load {
     pub plan: Plan,
@@ -73,7 +76,10 @@ impl Load {
         let rows = self.plan.rows(self.accounts.count, self.nodes.len())?;
         let client = Client::start(Light::new(self.genesis, None, &self.nodes)?);
         // A network that is down is a result, not an error: its rows are unanswered.
-        let _ = tokio::time::timeout(self.patience, client.height()).await;
+        tokio::select! {
+            _ = tokio::time::timeout(self.patience.min(FIRST_BLOCK), client.height()) => {}
+            Ok(_) = client.light().tip() => {}
+        }
         if self.suite != Suite::CLASSICAL {
             opening::open(&client, &self.accounts, self.suite, self.patience).await?;
         }

@@ -103,7 +103,7 @@ impl Open {
 impl Rekey {
     fn run(self) -> Result<Report> {
         let wallet = Wallet::open(&self.wallet)?;
-        Sending::default().run(&self.source, async |light, reference| {
+        Sending::REPEATABLE.run(&self.source, async |light, reference| {
             let payer = wallet.payer(light).await?;
             let signer = wallet.new_keys(self.suite)?;
             let keys = signer.keys();
