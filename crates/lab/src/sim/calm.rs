@@ -72,8 +72,7 @@ impl Simulation {
             let able = self.machines_that(|it| it.is_honest() && it.signer_in(committee).is_some());
             !is_quorum(self.weight_of(able, committee), committee)
         };
-        let reached =
-            self.honest().filter_map(|machine| Some(self.process(machine)?.height())).max();
+        let reached = self.honest().filter_map(|machine| Some(self.process(machine)?.height)).max();
         lacks_quorum(self.judge.committee_at(reached.unwrap_or_default().next()))
             || lacks_quorum(self.judge.committee())
             || lacks_quorum(self.judge.state.governance().upcoming())
@@ -108,7 +107,7 @@ impl Simulation {
             let Some(process) = machine.running() else { return false };
             matches!(process.status.standing, Standing::Voting | Standing::NotAMember)
                 && process.status.caught_up
-                && process.height() >= height
+                && process.height >= height
                 && (machine.body_blocks.is_some() || machine.holds_bodies(height))
         })
     }

@@ -121,7 +121,7 @@ impl Simulation {
         }
         // A node that has the outcome would not offer the repeat, but a stale or lying one does.
         self.submit(payment, machine);
-        let known = self.process(machine).map(|process| process.height());
+        let known = self.process(machine).map(|process| process.height);
         outcome.is_none_or(|(height, _)| Some(height) > known)
     }
 
@@ -129,7 +129,7 @@ impl Simulation {
         payment.retry_at = self.now + PATIENCE;
         let Some(process) = self.process(machine) else { return };
         payment.desks.retain(|desk| desk.machine != machine);
-        payment.desks.push(Desk { machine, life: process.life, offered: process.height() });
+        payment.desks.push(Desk { machine, life: process.life, offered: process.height });
         self.offer_transfers(machine, vec![payment.transfer.clone()], false);
     }
 

@@ -1,13 +1,12 @@
 //! A simulated machine, and the node process that it runs.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_chain::{Committee, Height, ValidatorId};
 use keyturn_crypto::{Keyring, ProtocolVersion, Signer};
 use keyturn_protocol::keeper::{self, Job, Keeper};
 use keyturn_protocol::storage::ChainReader;
-use keyturn_protocol::{Check, Gated, Input, Peer, Replica, Status, Tip, sync};
+use keyturn_protocol::{Check, Gated, Input, Peer, Replica, Status, sync};
 
 use super::disk::Disk;
 use super::liar::Liar;
@@ -62,7 +61,10 @@ pub struct Process {
     /// When each thread next runs.
     pub due: [Option<Duration>; Thread::ALL.len()],
     pub status: Status,
-    pub tip: Option<Arc<Tip>>,
+    /// The last height that its keeper announced.
+    pub height: Height,
+    /// The committees by whose keys it proves itself and knows its peers.
+    pub committees: Vec<Committee>,
     pub advanced_at: Duration,
     /// Whether it began to sign while its chain stood still, which no earlier life can vouch for.
     pub resumed_in_stall: bool,
@@ -128,11 +130,5 @@ impl Thread {
             Self::Log | Self::Keeper | Self::Serve => 8_000,
             Self::Background => 400_000,
         })
-    }
-}
-
-impl Process {
-    pub fn height(&self) -> Height {
-        self.tip.as_ref().map_or(Height::GENESIS, |tip| tip.height)
     }
 }

@@ -4,7 +4,7 @@ use keyturn_chain::Trust;
 use keyturn_chain::control::Change;
 use keyturn_chain::{Height, ValidatorId};
 use keyturn_crypto::{ProtocolVersion, Scheme, Suite};
-use keyturn_lab::sim::{Effect, Rule, Seed, Setup, Simulation};
+use keyturn_lab::sim::{Effect, Kind, Rule, Seed, Setup, Simulation};
 use keyturn_protocol::Standing;
 use keyturn_protocol::storage::{ChainReader, Proofs};
 
@@ -155,4 +155,23 @@ fn old_builds_stop_where_a_new_version_activates_and_return_once_upgraded() {
     network.start(0..3);
     network.wait_until_voting(0..10);
     network.audit();
+}
+
+#[test]
+fn a_node_that_stored_a_handover_but_not_its_block_is_still_known_to_its_peers() {
+    let mut network = running(8, 4);
+    network.register_keys(0..4, Scheme::ML_DSA_65);
+    network.schedule(Suite::HYBRID, Height(20));
+    network.run_until(Height(18));
+    network.wait_until_voting(0..4);
+    network.impose(Rule::lose(0..4, 0..3).of_kinds([Kind::Commit, Kind::Certificate]));
+    network.chain_of(3).fail_after(1);
+    network.wait_for(|network| !network.is_up(3));
+    assert!(network.chain_of(3).handover(1).unwrap().is_some() && network.height() == Height(18));
+
+    // The quorum now needs that node.
+    network.kill(0);
+    network.start(3);
+    network.heal();
+    network.run_until(Height(21));
 }

@@ -55,3 +55,16 @@ fn lanes_that_withhold_and_forge_harm_only_themselves() {
     }
     network.audit();
 }
+
+#[test]
+fn a_busy_entry_node_spreads_its_excess_and_loses_nothing() {
+    let mut network = running(4, 7);
+    let sent = tap(&mut network);
+    let payments: Vec<_> = (0..1500).map(|_| network.pay_at(0)).collect();
+
+    let height = network.height();
+    network.run_until(height + 10);
+    assert!(payments.iter().all(|&payment| network.outcome_of(payment).is_some()));
+    let is_forward = |message| matches!(message, &Message::Consensus(Consensus::Forward(_)));
+    assert!(sent.borrow().iter().any(is_forward));
+}

@@ -57,8 +57,8 @@ pub fn run(home: &Home) -> Result<()> {
 
     let (counters, origin) = (Arc::<Counters>::default(), Instant::now());
     let mut credentials = Credentials::new(&genesis, validator, keyring);
-    for handover in store.handovers(1) {
-        credentials.push(handover.context("cannot read the schedule")?.committee);
+    for committee in store.link_committees(1).context("cannot read the schedule")? {
+        credentials.push(committee);
     }
     let committee = credentials.newest().number;
     let mesh = Mesh::new(p2p, &config.peers, genesis.clone(), credentials, counters.clone())?;

@@ -1,11 +1,11 @@
 //! The threads that do the replica's slow work. Each takes all that has queued up at once.
 
+use std::iter;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant, SystemTime};
-use std::{io, iter};
 
 use anyhow::{Context, Result};
 use keyturn_protocol::keeper::{self, Committed, Job, Keeper, Now, Output};
@@ -205,8 +205,7 @@ impl KeeperShell {
     }
 
     fn tell_committees(&mut self, inbox: &Inbox) -> Result<()> {
-        let handovers = self.store.handovers(self.committee + 1);
-        let committees: io::Result<Vec<_>> = handovers.map(|next| Ok(next?.committee)).collect();
+        let committees = self.store.link_committees(self.committee + 1);
         let committees = committees.context("cannot read the schedule")?;
         if let Some(newest) = committees.last() {
             self.committee = newest.number;

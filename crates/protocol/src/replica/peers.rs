@@ -97,6 +97,12 @@ impl Peers {
         self.saw_claim(peer, committed, now);
     }
 
+    /// Has the peer's next claim passed on as news. The keeper may have lowered the last one since,
+    /// by a late message or an answer, and would then never ask this peer again.
+    pub fn forget_claim(&mut self, peer: Peer) {
+        self.links.entry(peer).and_modify(|link| link.claimed = Height::GENESIS);
+    }
+
     pub fn saw_claim(&mut self, peer: Peer, committed: Height, now: Duration) {
         if let Some(link) = self.links.get_mut(&peer).filter(|link| committed > link.claimed) {
             link.claimed = committed;

@@ -24,6 +24,7 @@ impl Replica {
         let now = self.cx.fx.now;
         match (from, message) {
             (_, Consensus::Presence { height, voting }) => {
+                self.cx.peers.forget_claim(from);
                 self.cx.peers.saw_presence(from, height, voting, now);
                 // The keeper also fetches old bodies, so it wants to know of peers that are not ahead.
                 if height <= self.open_height().back(1) {

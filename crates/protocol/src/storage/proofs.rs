@@ -4,8 +4,8 @@ use std::io;
 
 use keyturn_chain::merkle::{self, Levels};
 use keyturn_chain::{
-    Ancestry, Body, Certificate, Contents, Evidence, Handover, Header, HeaderRun, Height, History,
-    Receipt, decode,
+    Ancestry, Body, Certificate, Committee, Contents, Evidence, Handover, Header, HeaderRun,
+    Height, History, Receipt, decode,
 };
 use keyturn_crypto::Hash;
 
@@ -20,6 +20,22 @@ pub trait Proofs: ChainReader {
     /// Every handover from the one to committee `first` on.
     fn handovers(&self, first: u32) -> impl Iterator<Item = io::Result<Handover>> {
         (first.max(1)..=u32::MAX).map_while(|number| self.handover(number).transpose())
+    }
+
+    /// The committees from number `first` on, as far as links may go by their keys.
+    ///
+    /// A handover can be stored before its block. If the block's holders then fail, this node and
+    /// its peers must decide it again, which they cannot if they no longer know each other's keys.
+    /// So a handover counts once this node can serve its block, or a later block proves others can.
+    fn link_committees(&self, first: u32) -> io::Result<Vec<Committee>> {
+        let is_ahead = |handover: &io::Result<Handover>| {
+            handover.as_ref().is_ok_and(|Handover { header, .. }| {
+                let extent = self.extent();
+                header.height >= extent.headers.max(extent.bodies_end)
+            })
+        };
+        let passed = self.handovers(first).take_while(|handover| !is_ahead(handover));
+        passed.map(|handover| Ok(handover?.committee)).collect()
     }
 
     /// The certificate of the epoch's last held header: its seal, if the epoch has ended.

@@ -134,10 +134,6 @@ impl Judge {
         }
     }
 
-    pub fn first_schedule(&self) -> &Schedule {
-        &self.first_schedule
-    }
-
     /// The highest height that any node has committed.
     pub fn height(&self) -> Height {
         Height(self.blocks.len() as u64)

@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::time::Duration;
 
+use keyturn_chain::Height;
 use keyturn_protocol::keeper::{self, Keeper};
 use keyturn_protocol::{Input, Replica, Settings};
 
@@ -51,11 +52,13 @@ impl Simulation {
             keeper,
             queues: Queues::default(),
             due: Default::default(),
-            tip: None,
+            height: Height::GENESIS,
+            committees: vec![self.genesis.committee()],
             advanced_at: self.now,
             resumed_in_stall: false,
             idle_turns: 0,
         });
+        self.learn_committees(machine);
         self.wake(machine, Thread::Keeper, self.now);
         self.wake(machine, Thread::Net, self.now);
     }

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use keyturn_chain::{Schedule, decode, encode};
+use keyturn_chain::{decode, encode};
 use keyturn_crypto::Keys;
+use keyturn_protocol::storage::Proofs;
 use keyturn_protocol::{Input, Message, Outgoing, Peer, To, keeper};
 
 use super::{Event, Simulation, trace};
 use crate::sim::describe::describe;
-use crate::sim::machine::Thread;
+use crate::sim::machine::{Machine, Thread};
 
 use crate::sim::{Group, Schemes};
 
@@ -54,7 +55,6 @@ impl Simulation {
                 } else if is_open && self.dice.percent(25) {
                     let proof = proofs[near].as_ref();
                     let is_proved_back = proof.is_some_and(|keys| self.accepts(far, near, keys));
-                    self.close_end(far, near);
                     self.mesh.opened += 1;
                     self.open_end(near, far, is_proved);
                     self.open_end(far, near, is_proved_back);
@@ -63,22 +63,25 @@ impl Simulation {
         }
     }
 
-    fn schedule_of(&self, machine: usize) -> &Schedule {
-        let tip = self.process(machine).and_then(|process| process.tip.as_ref());
-        tip.map_or(self.judge.first_schedule(), |tip| &tip.schedule)
+    pub(super) fn learn_committees(&mut self, machine: usize) {
+        let Machine { disk, process: Some(process), .. } = &mut self.machines[machine] else {
+            return;
+        };
+        let newer = disk.chain.link_committees(process.committees.len() as u32);
+        process.committees.extend(newer.expect("memory can be read"));
     }
 
     /// A node proves its keys of the newest committee for which it holds them all.
     fn proof(&self, machine: usize) -> Option<Keys> {
-        let (committees, machine) =
-            (self.schedule_of(machine).committees(), &self.machines[machine]);
+        let (committees, machine) = (&self.process(machine)?.committees, &self.machines[machine]);
         let members = committees.iter().rev().filter_map(|each| each.member(machine.validator));
         let is_held = |keys: &&Keys| machine.keyring.signer(keys).is_ok();
         members.map(|member| &member.keys).find(is_held).cloned()
     }
 
     fn accepts(&self, near: usize, far: usize, keys: &Keys) -> bool {
-        let member = self.schedule_of(near).newest().member(self.machines[far].validator);
+        let newest = self.process(near).and_then(|process| process.committees.last());
+        let member = newest.and_then(|newest| newest.member(self.machines[far].validator));
         member.is_some_and(|member| member.keys == *keys)
     }
 
@@ -102,10 +105,11 @@ impl Simulation {
         let mut end = self.mesh.ends[&(near, far)];
         let is_sound = is_open && self.process(far).is_some_and(|far| far.life == end.far_life);
         let far_link = self.mesh.ends.get(&(far, near)).map(|end| end.link);
-        if (is_open && far_link != Some(end.link)) || self.now > end.heard_at + DEAD_AFTER {
+        let is_reset = is_open && far_link != Some(end.link) && self.dice.percent(30);
+        if is_reset || self.now > end.heard_at + DEAD_AFTER {
             return self.close_end(near, far);
         }
-        if is_sound {
+        if is_sound && far_link == Some(end.link) {
             end.heard_at = self.now;
             end.proved_at = if is_proved { Some(self.now) } else { end.proved_at };
         }
@@ -113,13 +117,16 @@ impl Simulation {
         if peer == end.peer {
             self.mesh.ends.insert((near, far), end);
         } else {
-            self.close_end(near, far);
             self.add_end(near, far, End { peer, ..end });
         }
     }
 
     fn add_end(&mut self, near: usize, far: usize, end: End) {
         trace!(self, Votes, "m{near} links to m{far} as {:?}", end.peer);
+        // A link to an earlier life may still seem alive. Then the replica sees no break.
+        if self.mesh.ends.get(&(near, far)).is_some_and(|old| old.peer != end.peer) {
+            self.close_end(near, far);
+        }
         self.mesh.ends.insert((near, far), end);
         self.tell_replica(near, Input::Linked(end.peer, self.setup.latency * 3 / 2));
     }

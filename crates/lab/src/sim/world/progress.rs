@@ -44,7 +44,7 @@ impl Simulation {
         let fit = self.fit_in(&committee);
         let mut steady = self.watch.steady & fit;
         // The block that only others hold may have to be decided again, by its own committee.
-        let best = steady.filter_map(|machine| Some(self.process(machine)?.height())).max();
+        let best = steady.filter_map(|machine| Some(self.process(machine)?.height)).max();
         let earlier = self.judge.committee_at(best.unwrap_or(height).next()).clone();
         steady = steady & self.fit_in(&earlier);
         let is_promised = [committee, earlier]

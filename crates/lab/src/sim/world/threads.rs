@@ -187,6 +187,7 @@ impl Simulation {
             outputs.push((output, is_durable));
         });
         let wake_at = process.keeper.wake_at();
+        self.learn_committees(machine);
         for (output, is_durable) in outputs {
             self.check(require!(
                 is_durable,
@@ -256,11 +257,11 @@ impl Simulation {
         }
         let now = self.now;
         let process = self.live(machine);
-        let before = process.height();
+        let before = process.height;
         if tip.height > before {
             process.advanced_at = now;
         }
-        process.tip = Some(tip.clone());
+        process.height = tip.height;
         self.check(require!(tip.height >= before, Agreement, "m{machine} goes back from {before}"));
         self.check(self.judge.advanced(tip));
     }
@@ -288,7 +289,7 @@ impl Simulation {
                 return self.stop_for(machine, error);
             }
         }
-        let height = self.live(machine).height();
+        let height = self.live(machine).height;
         let host = &self.machines[machine];
         host.disk.chain.prune();
         if let Some(kept) = host.body_blocks {

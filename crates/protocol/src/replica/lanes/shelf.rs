@@ -9,7 +9,7 @@ use keyturn_ledger::Batch;
 
 use super::Limits;
 use super::suspects::Suspects;
-use crate::Block;
+use crate::{BatchRef, Block};
 
 /// A batch that no block has named this many heights after its own is dropped.
 const BATCH_LIFE: u64 = 2;
@@ -38,8 +38,9 @@ pub struct Shelf {
     open: Height,
     /// Each batch with the last open height at which it is kept.
     held: HashMap<Hash, (Arc<Batch>, Height)>,
-    /// The batches that justified proposals of the open height name. No cap applies to those.
-    named: BTreeSet<Hash>,
+    /// The batches that justified proposals of the open height name, with their sizes. No cap
+    /// applies to those but the block's.
+    named: BTreeSet<(Hash, u32)>,
     lanes: BTreeMap<ValidatorId, Lane>,
     /// What peers say that they hold.
     holders: BTreeMap<ValidatorId, BTreeSet<u64>>,
@@ -53,8 +54,16 @@ impl Shelf {
         self.held.get(hash).map(|(batch, _)| batch)
     }
 
+    /// A batch counts only if it is as small as the block says, or a leader could have every node
+    /// fetch and execute thousands of times the limit.
     pub fn all_of(&self, block: &Block) -> Option<Vec<Arc<Batch>>> {
-        block.batches.iter().map(|named| self.get(&named.hash).cloned()).collect()
+        let held =
+            |named: &BatchRef| self.get(&named.hash).filter(|held| held.bytes() == named.bytes);
+        block.batches.iter().map(|named| held(named).cloned()).collect()
+    }
+
+    fn is_named(&self, batch: &Batch) -> bool {
+        self.named.contains(&(batch.hash(), batch.bytes()))
     }
 
     /// Takes a batch from its own lane, within the lane's caps. Returns whether it is new here.
@@ -77,14 +86,14 @@ impl Shelf {
             return self.fill(batch);
         }
         lane.waiting.push(batch.clone());
-        let until = if self.named.contains(&batch.hash()) { self.open } else { Height::GENESIS };
+        let until = if self.is_named(batch) { self.open } else { Height::GENESIS };
         self.held.insert(batch.hash(), (batch.clone(), until.max(batch.height() + BATCH_LIFE)));
         true
     }
 
     /// Takes a batch from anyone, if a proposal names it. Returns whether it is new here.
     pub fn fill(&mut self, batch: &Arc<Batch>) -> bool {
-        let wanted = self.named.contains(&batch.hash()) && !self.held.contains_key(&batch.hash());
+        let wanted = self.is_named(batch) && !self.held.contains_key(&batch.hash());
         if wanted {
             self.restore(batch.clone());
         }
@@ -97,7 +106,7 @@ impl Shelf {
     }
 
     pub fn name(&mut self, block: &Block) {
-        self.named.extend(block.batches.iter().map(|named| named.hash));
+        self.named.extend(block.batches.iter().map(|named| (named.hash, named.bytes)));
     }
 
     /// Moves to the height `open`. `committed` is the block just below it, if this node has it.
@@ -174,5 +183,30 @@ impl Shelf {
         };
         let chosen = candidates.into_iter().map(|(_, batch)| batch).filter(fits);
         chosen.take(Limits::BATCHES).cloned().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keyturn_chain::{Body, EpochCursor, Epochs, Round, StoredHeader};
+    use keyturn_ledger::Bundle;
+
+    use super::*;
+
+    #[test]
+    fn a_batch_that_is_larger_than_a_block_says_is_neither_fetched_nor_executed() {
+        let batch = Arc::new(Batch::new(ValidatorId(0), Height(1), Bundle::default()));
+        let none = Hash::default();
+        let stored = StoredHeader { round: Round(0), time_ms: 0, contents: none, state: none };
+        let block = Block {
+            header: EpochCursor::new(Epochs(10), 0, none, none).expand(&stored, none, none),
+            contents: Body::default().contents(),
+            batches: vec![BatchRef { bytes: 1, ..BatchRef::to(&batch) }],
+        };
+        let mut shelf = Shelf::default();
+        shelf.name(&block);
+        assert!(!shelf.fill(&batch));
+        shelf.restore(batch);
+        assert_eq!(shelf.all_of(&block), None);
     }
 }
