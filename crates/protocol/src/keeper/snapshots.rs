@@ -111,7 +111,10 @@ impl fmt::Debug for Job {
 pub(super) fn load(genesis: &Genesis, chain: &mut Chain) -> Result<Option<State>, Stop> {
     for height in chain.storage.snapshots().into_iter().rev() {
         match restore(genesis, chain, height) {
-            Ok(state) => return Ok(Some(state)),
+            Ok(state) => {
+                tracing::info!(%height, "loaded a snapshot");
+                return Ok(Some(state));
+            }
             Err(Failure::Stop(stop)) => return Err(stop),
             Err(Failure::Lie(why)) => tracing::warn!(%height, "a snapshot is unusable: {why}"),
         }

@@ -23,6 +23,7 @@ const FAR_INTERVALS: u64 = 4;
 const BODY_BYTES_A_WORK: u64 = 256;
 /// When no peer has given the next body for this long, a snapshot may lead past it.
 const STUCK: Duration = Duration::from_secs(2);
+const LOG_EVERY: Duration = Duration::from_secs(5);
 
 pub(crate) struct Client {
     archive: bool,
@@ -35,6 +36,7 @@ pub(crate) struct Client {
     /// The height whose body is needed next, and since when.
     waiting: Option<(Height, Duration)>,
     has_unloaded: bool,
+    logged_at: Duration,
 }
 
 impl Client {
@@ -49,6 +51,7 @@ impl Client {
             backfill: Backfill::new(settings.body_blocks),
             waiting: None,
             has_unloaded: false,
+            logged_at: Duration::ZERO,
         }
     }
 
@@ -156,7 +159,18 @@ impl Client {
             self.plan(chain, books, out);
         }
         self.send(out);
+        self.log_progress(chain, books);
         Ok(())
+    }
+
+    fn log_progress(&mut self, chain: &Chain, books: &Books) {
+        let (now, headers, executed) = (self.peers.now(), chain.height(), books.height());
+        if executed == Some(headers) {
+            self.logged_at = now;
+        } else if now >= self.logged_at + LOG_EVERY {
+            self.logged_at = now;
+            tracing::info!(%headers, executed = executed.map(|height| height.0), "catching up");
+        }
     }
 
     /// Takes the state of a finished snapshot. Two states might not fit in memory, so one that is
