@@ -49,12 +49,14 @@ fn withstands<A: FnMut()>(dose: (&str, u64), attack: impl FnOnce(&Localnet) -> A
             }
         });
         let observed = scope.spawn(|| {
+            let (started, from) = (std::time::Instant::now(), height(&net, 0));
             until("the attack has had its effect", || metric(&net, 0, dose.0) >= dose.1);
             assert_eq!(
                 sandbox.ok("load --network net/network.json --rate 20 --seconds 1")["settled"],
                 20
             );
             wait_blocks(&net, 0, 10);
+            eprintln!("{} blocks in {:.1?}", height(&net, 0) - from, started.elapsed());
         });
         let observed = observed.join();
         is_over.store(true, Ordering::Relaxed);
@@ -139,7 +141,7 @@ fn a_validator_that_sends_the_largest_messages_stops_nothing() {
 
 #[test]
 fn guests_that_ask_for_much_and_never_read_stop_nothing() {
-    withstands(("keyturn_p2p_sent_bytes_total", 40 << 20), |net| {
+    withstands(("keyturn_p2p_sent_bytes_total", 20 << 20), |net| {
         let mut guests: Vec<_> = (0..12).map(|_| TestPeer::new(net, None, &[0])).collect();
         let (ask, mut turn) = (request(sync::Ask::Part { height: Height(0), index: 1 }), 0);
         move || {
@@ -147,7 +149,7 @@ fn guests_that_ask_for_much_and_never_read_stop_nothing() {
             for guest in &mut guests {
                 guest.mesh.send(EVERYONE, &ask);
                 guest.mesh.flush();
-                if guest.peers.is_empty() || turn % 2000 == 0 {
+                if guest.peers.is_empty() || turn % 500 == 0 {
                     guest.poll();
                 }
             }

@@ -36,7 +36,8 @@ pub fn run(home: &Home) -> Result<()> {
     let (config, genesis) = (Arc::new(home.config()?), Arc::new(home.genesis()?));
     process::prepare(config.workers.get())?;
     let watch = Watch::new(home)?;
-    let _lock = home.lock()?;
+    // Held until the process ends, since other threads keep its files and ports until then.
+    std::mem::forget(home.lock()?);
     let p2p = process::listen(config.p2p, "peers")?;
     let api = process::listen(config.api, "HTTP")?;
 

@@ -3,10 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use keyturn_chain::control::Ruling;
 use keyturn_chain::{EpochCursor, Genesis, Header, Height, Round};
 use keyturn_crypto::Hash;
-use keyturn_ledger::{Admission, Batch, Bundle, Execution, Screened, State};
+use keyturn_ledger::{Batch, Execution, Screened, State};
 
 use crate::{BatchRef, Block};
 
@@ -148,15 +147,4 @@ impl Executor {
         let batches = self.screened.values().map(Screened::batch).chain(self.waiting.values());
         self.bytes = batches.map(|batch| u64::from(batch.bytes())).sum();
     }
-}
-
-/// Drops from `bundle` all that the open height would drop or refuse.
-pub(super) fn vet(state: &State, mut bundle: Bundle) -> Bundle {
-    let mut admissions = state.admit_many(&bundle.transfers).verify(&bundle.transfers).into_iter();
-    bundle.transfers.retain(|_| admissions.next() == Some(Admission::Fit));
-    let governance = state.governance();
-    bundle.controls.retain(|control| {
-        matches!(governance.dry_run(control), Ok(Ruling::Applied | Ruling::Unchanged))
-    });
-    bundle
 }

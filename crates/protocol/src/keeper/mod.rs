@@ -1,13 +1,14 @@
 //! Owns the ledger and the chain: executes proposals, commits blocks and catches up.
 //!
 //! Consensus waits for its answers, so it does all else in slices: each call to [`Keeper::handle`]
-//! takes the inputs first, and then does one slice of screening or sync.
+//! takes the inputs first, and then does one slice of screening, vetting or sync.
 
 mod books;
 mod chain;
 mod executor;
 mod interface;
 mod snapshots;
+mod vetting;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,9 +20,10 @@ pub(crate) use interface::Failure;
 pub use interface::{Applied, Committed, Input, Now, Output, Settings, Shared, Stop};
 use keyturn_chain::{Certificate, Genesis, Height, Verified};
 use keyturn_crypto::ProtocolVersion;
-use keyturn_ledger::{Batch, Bundle, Mismatch, Reporter};
+use keyturn_ledger::{Batch, Mismatch, Reporter};
 pub(crate) use snapshots::BLOCK_WORK;
 pub use snapshots::Job;
+use vetting::Vetting;
 
 use crate::storage::ChainWriter;
 use crate::sync::Client;
@@ -32,6 +34,7 @@ pub struct Keeper {
     chain: Chain,
     books: Books,
     executor: Executor,
+    vetting: Vetting,
     client: Client,
     reporter: Reporter,
     is_loaded: bool,
@@ -52,6 +55,7 @@ impl Keeper {
         Ok(Self {
             books: Books::new(genesis, settings.snapshot_work),
             executor: Executor::new(genesis),
+            vetting: Vetting::new(genesis),
             client: Client::new(genesis, &settings),
             reporter: Reporter::default(),
             is_loaded: false,
@@ -69,7 +73,7 @@ impl Keeper {
 
     /// When [`Self::handle`] is next due, if no input comes first. It may be in the past.
     pub fn wake_at(&self) -> Duration {
-        let is_busy = !self.is_loaded || self.executor.has_work();
+        let is_busy = !self.is_loaded || self.executor.has_work() || self.vetting.has_work();
         if is_busy { Duration::ZERO } else { self.client.wake_at() }
     }
 
@@ -98,18 +102,15 @@ impl Keeper {
         self.client.step(&mut self.chain, &mut self.books, out)?;
         self.announce(&[], out)?;
         self.executor.screen_some(self.books.state().as_deref());
+        let vetted = self.vetting.vet_some(self.books.state().as_deref());
+        vetted.into_iter().for_each(|bundle| out(Output::Done(Done::Vetted(bundle))));
         Ok(())
     }
 
     fn perform(&mut self, now: Now, task: Task, out: &mut dyn FnMut(Output)) -> Result<(), Stop> {
         match task {
             Task::Screen(batch) => self.executor.hint(batch),
-            Task::Vet(bundle) => {
-                let vetted = self.books.state().map(|state| executor::vet(&state, bundle));
-                if let Some(bundle) = vetted.filter(|bundle| *bundle != Bundle::default()) {
-                    out(Output::Done(Done::Vetted(bundle)));
-                }
-            }
+            Task::Vet(bundle) => self.vetting.push(bundle),
             Task::Build { height, round, batches } => {
                 if let Some((state, cursor)) = self.books.open(height) {
                     let block = self.executor.build((&state, cursor), round, now.wall_ms, &batches);
