@@ -3,9 +3,10 @@
 use futures_util::future::join_all;
 use keyturn::localnet::Init;
 use keyturn_api::limits::MAX_TRANSFERS;
-use keyturn_api::{ErrorCode, TransferRecord, paths};
+use keyturn_api::paths::{self, fill};
+use keyturn_api::{ErrorCode, TransferRecord};
 use keyturn_chain::control::{Author, Change, Control, Proposal, ProposalId, Request};
-use keyturn_chain::{AccountId, Height, Order, Transfer, ValidatorId, encode};
+use keyturn_chain::{AccountId, Height, Order, Reference, Transfer, ValidatorId, encode};
 use keyturn_crypto::{Signatures, Suite};
 use serde_json::json;
 
@@ -17,7 +18,7 @@ async fn a_transfer_is_answered_with_a_receipt_that_the_blocks_evidence_complete
     let transfer = net.pay(0, 1, 250, 1);
     let answer = net.submit(0, &transfer).await.ok();
     assert_eq!((&answer["outcome"], &answer["amount"]), (&json!("settled"), &json!("250")));
-    let looked_up = net.get(0, &paths::fill(paths::TRANSFER, transfer.order.id())).await.ok();
+    let looked_up = net.get(0, &fill(paths::TRANSFER, transfer.order.id())).await.ok();
     assert_eq!(looked_up, answer);
 
     let record: TransferRecord = serde_json::from_value(answer).unwrap();
@@ -102,6 +103,40 @@ async fn a_settled_transfer_is_never_called_expired() {
     assert_eq!(net.submit(0, &transfer).await.ok(), first);
     let by_reference = net.node(0).reference(transfer.order.sender, transfer.order.reference).await;
     assert_eq!(json!(by_reference.unwrap()), first);
+}
+
+#[tokio::test]
+async fn a_node_that_has_pruned_a_transfer_says_so_and_does_not_guess() {
+    let net = Net::up(&Init { window_blocks: Some(40), body_blocks: Some(1), ..settings(1) }).await;
+    let last_valid = net.height(0).await + 40;
+    let transfer = net.sign(0, Order { last_valid, ..net.order(0, 1, 10, 1) });
+    let height = Height(net.submit(0, &transfer).await.ok()["height"].as_u64().unwrap());
+    // Bodies go only once a snapshot stands in for them, and it takes work to make one due.
+    let (signer, network, mut references) = (net.accounts.signer(2), net.genesis.hash(), 0..);
+    let filler = net.order(2, 3, 1, 0);
+    until("the body to be pruned", async || {
+        let status = net.node(0).status().await.unwrap();
+        let sign = |reference: u128| {
+            let (reference, last_valid) = (Reference(reference.to_be_bytes()), status.height + 40);
+            Order { reference, last_valid, ..filler.clone() }.sign(&network, &signer)
+        };
+        let fillers: Vec<_> = references.by_ref().take(MAX_TRANSFERS).map(sign).collect();
+        // Whether these are taken does not matter.
+        let _ = net.node(0).submit(&fillers.iter().collect::<Vec<_>>()).await;
+        (status.earliest.bodies > height).then_some(())
+    })
+    .await;
+    net.reach(0, net.height(0).await + 5).await;
+    net.submit(0, &transfer).await.assert_error(410, "pruned");
+    let Order { sender, reference, .. } = transfer.order;
+    for path in [
+        fill(paths::TRANSFER, transfer.order.id()),
+        fill(&fill(paths::REFERENCE, sender), reference),
+        fill(paths::STATEMENT, sender),
+        format!("{}?from={height}&transfers=true", paths::COMMITS),
+    ] {
+        net.get(0, &path).await.assert_error(410, "pruned");
+    }
 }
 
 #[tokio::test]

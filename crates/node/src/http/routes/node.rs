@@ -16,6 +16,7 @@ use utoipa::openapi::OpenApi;
 
 use crate::http::App;
 use crate::http::extract::{Answer, typed};
+use crate::reader::bodies_from;
 
 /// A node is stuck once it has seen no commit for this many block times, and at least this long.
 const STUCK_AFTER_BLOCKS: u32 = 10;
@@ -90,7 +91,8 @@ impl App {
         let (genesis, store) = (&self.handle.genesis, &self.handle.store);
         let replica = self.handle.view.borrow().status.clone();
         let voting = replica.standing == Standing::Voting;
-        let extent = store.extent();
+        // The store is read second, since it is never behind the ledger.
+        let (tip, extent) = (self.reader.tip().unwrap_or_default(), store.extent());
         let mut status = Status {
             network: self.network,
             height: Height::GENESIS,
@@ -107,7 +109,7 @@ impl App {
             record_lost: replica.record_lost,
             earliest: Earliest {
                 certificates: extent.certificates_from,
-                bodies: extent.bodies_from,
+                bodies: bodies_from(extent, tip),
             },
         };
         // Until the ledger is loaded, genesis is all that the node can vouch for.
