@@ -39,8 +39,12 @@ impl Client {
     /// Repeats a request that may yet succeed, until the timeout. That includes "not found": only
     /// heights that the node has shown are asked for, and it shows a header a moment before the rest.
     fn ask<T>(&self, request: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
-        let may_pass =
-            |error: &Error| error.is_transient() || error.api_code() == Some(ErrorCode::NotFound);
+        let may_pass = |error: &Error| match error.api_code() {
+            Some(ErrorCode::NotFound) => true,
+            // Another node may hold it, but this one will not.
+            Some(ErrorCode::Pruned) => false,
+            _ => error.is_transient(),
+        };
         self.runtime.block_on(async {
             let _permit = self.requests.acquire().await;
             let deadline = Instant::now() + self.timeout;

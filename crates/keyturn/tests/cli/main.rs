@@ -2,6 +2,7 @@
 
 mod ceremony;
 mod demo;
+mod auditing;
 mod docs;
 mod failover;
 mod forgery;

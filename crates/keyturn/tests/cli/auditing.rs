@@ -1,0 +1,94 @@
+//! `audit` and `export`, on chains that real nodes made.
+
+use std::fs;
+
+use keyturn::localnet::Init;
+use serde_json::{Value, json};
+
+use crate::support::{Sandbox, quick, until, wait_blocks};
+
+const AUDIT: &str = "audit --genesis net/genesis.json";
+const DEPTHS: [&str; 3] = ["seals", "certificates", "transfers"];
+
+fn verdict((status, report): (i32, Value)) -> Value {
+    assert_eq!((status, &report["ok"]), (1, &json!(false)), "{report}");
+    assert!(report["reason"].is_string());
+    json!([report["problem"], report["first_bad_height"]])
+}
+
+#[test]
+fn three_eras_pass_every_depth_from_the_node_and_from_an_export_made_in_parts() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&Init { keep_certificates: true, ..quick(1) });
+    let url = net.node(0).unwrap().url().to_owned();
+    let export = |options| sandbox.ok(&format!("export --node {url} --archive files {options}"));
+    let paid =
+        sandbox.ok("load --network net/network.json --rate 50 --seconds 1")["settled"].clone();
+    sandbox.ok("localnet migrate --dir net --suite hybrid");
+    sandbox.ok("localnet migrate --dir net --suite lattice");
+
+    assert_eq!(
+        export("--from 12 --to 13 --no-bodies"),
+        json!({"headers": 10, "certificates": 10, "bodies": 0})
+    );
+    assert_eq!(verdict(sandbox.run(&format!("{AUDIT} --archive files"))), json!(["missing", 1]));
+    export("");
+    wait_blocks(&net, 0, 2);
+    let headers = export("")["headers"].clone();
+    for source in [format!("--node {url}"), "--archive files".to_owned()] {
+        for depth in DEPTHS {
+            let report = sandbox.ok(&format!("{AUDIT} {source} --depth {depth}"));
+            assert_eq!((&report["ok"], &report["depth"]), (&json!(true), &json!(depth)));
+            assert_eq!(report["eras"].as_array().unwrap().len(), 3);
+            assert!(report["blocks"].as_u64() >= headers.as_u64());
+            assert!(depth != "transfers" || report["transfers_checked"] == paid);
+        }
+    }
+
+    let head = sandbox.ok(&format!("{AUDIT} --archive files"));
+    let checkpoint = format!("{}:{}", head["blocks"], head["head_hash"].as_str().unwrap());
+    let anchored = sandbox.ok(&format!("{AUDIT} --node {url} --checkpoint {checkpoint}"));
+    assert_eq!((&head["anchored"], &anchored["anchored"]), (&json!(false), &json!(true)));
+
+    fs::write(sandbox.path("files/genesis.json"), "{").unwrap();
+    assert_eq!(verdict(sandbox.run(&format!("{AUDIT} --archive files"))), json!(["bad", 1]));
+}
+
+#[test]
+fn pruned_certificates_are_missing_and_the_other_depths_still_pass() {
+    let sandbox = Sandbox::new();
+    let url = sandbox.network(&quick(1)).node(0).unwrap().url().to_owned();
+    let audit = |depth| sandbox.run(&format!("{AUDIT} --node {url} --depth {depth}"));
+    wait_for_pruning(&sandbox);
+    assert_eq!(verdict(audit("certificates")), json!(["missing", 1]));
+    assert_eq!((audit("seals").0, audit("transfers").0), (0, 0));
+    let held = sandbox.ok(&format!("export --node {url} --archive files"));
+    assert!(held["certificates"].as_u64() < held["headers"].as_u64());
+    sandbox.ok(&format!("{AUDIT} --archive files --depth transfers"));
+
+    sandbox.ok("localnet init --dir other");
+    let foreign = sandbox.run(&format!("audit --genesis other/genesis.json --node {url}"));
+    assert_eq!(verdict(foreign), json!(["bad", 1]));
+    fs::copy(sandbox.path("other/genesis.json"), sandbox.path("files/genesis.json")).unwrap();
+    let refusal = sandbox.fails("bad_input", &format!("export --node {url} --archive files"));
+    assert!(refusal.contains("another network"));
+}
+
+fn wait_for_pruning(sandbox: &Sandbox) {
+    let data = sandbox.path("net/node0/data");
+    until("the first epoch's certificates are pruned", || {
+        data.join("bodies/000000000001.bodies").exists()
+            && !data.join("certificates/000000000000.certificates").exists()
+    });
+}
+
+#[test]
+fn wrong_input_is_named() {
+    let sandbox = Sandbox::new();
+    sandbox.ok("localnet init --dir net");
+    sandbox.fails("usage", AUDIT);
+    sandbox.fails("usage", &format!("{AUDIT} --archive a --node b"));
+    assert!(sandbox.fails("usage", &format!("{AUDIT} --archive a --depth all")).contains("seals"));
+    assert!(sandbox.fails("bad_input", &format!("{AUDIT} --archive absent")).contains("absent"));
+    sandbox.fails("bad_input", &format!("{AUDIT} --node localhost"));
+}
