@@ -110,10 +110,6 @@ impl Shelf {
         Ok(())
     }
 
-    pub fn is_synced(&self) -> bool {
-        self.unsynced.lock().is_empty()
-    }
-
     pub fn sync(&self) -> io::Result<()> {
         let unsynced = std::mem::take(&mut *self.unsynced.lock());
         for slot in unsynced {

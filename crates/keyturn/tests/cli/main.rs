@@ -1,8 +1,8 @@
 //! The `keyturn` binary as users run it, against real networks on this machine.
 
+mod auditing;
 mod ceremony;
 mod demo;
-mod auditing;
 mod docs;
 mod failover;
 mod forgery;

@@ -76,10 +76,6 @@ impl Bodies {
         Ok(())
     }
 
-    pub fn is_synced(&self) -> bool {
-        self.shelf.is_synced()
-    }
-
     pub fn sync(&self) -> io::Result<()> {
         self.shelf.sync()?;
         let mut synced = self.synced.lock();

@@ -6,10 +6,10 @@ mod headers;
 mod sealed;
 mod upkeep;
 
+use std::io;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
-use std::{io, thread};
 
 use keyturn_chain::{Body, Certificate, Epochs, Genesis, Handover, Header, Height, StoredHeader};
 use keyturn_crypto::Hash;
@@ -142,17 +142,10 @@ impl ChainWriter for ChainStore {
         self.0.headers.put_certificate(certificate)
     }
 
-    /// Certificates and bodies are pruned apart, so a commit writes to two files. Syncing both at
-    /// once lets the file system serve them with one flush.
+    /// Certificates and bodies are pruned apart, so a commit syncs two files.
     fn sync(&mut self) -> io::Result<()> {
-        let Parts { headers, bodies, .. } = &*self.0;
-        if bodies.is_synced() {
-            return headers.sync();
-        }
-        thread::scope(|scope| {
-            let other = thread::Builder::new().spawn_scoped(scope, || bodies.sync())?;
-            headers.sync().and(other.join().expect("a sync does not panic"))
-        })
+        self.0.headers.sync()?;
+        self.0.bodies.sync()
     }
 
     fn draft_snapshot(&mut self, height: Height) -> io::Result<Box<dyn SnapshotDraft>> {
