@@ -32,11 +32,16 @@ fn every_zip215_vector_verifies_singly() {
 fn batches_and_single_checks_agree_on_shuffled_zip215_vectors_among_good_and_bad_signatures() {
     let Some(cases) = zip215() else { return };
     let ed25519 = Scheme::ED25519.algorithm().unwrap();
-    let mut cases: Vec<_> = cases.into_iter().map(|case| (case, true)).collect();
+    // Only messages that start with a domain are batched. The vectors hold for any message.
+    let statement = |last: u8| [b"\x04kind", &[last][..]].concat();
+    let published: Vec<_> = cases.iter().map(claim).collect();
+    assert_eq!(ed25519.verify_each(&published), [true; 196]);
+    let reworded = |[key, _, signature]: Case| ([key, statement(1), signature], true);
+    let mut cases: Vec<_> = cases.into_iter().map(reworded).collect();
     for number in 0..20 {
         let (key, private) = ed25519.expand(&[number; 32]);
         let valid = number % 4 != 0;
-        cases.push(([key, vec![u8::from(valid)], private.sign(&[1])], valid));
+        cases.push(([key, statement(valid.into()), private.sign(&statement(1))], valid));
     }
     let mut random = StdRng::seed_from_u64(215);
     for _ in 0..20 {

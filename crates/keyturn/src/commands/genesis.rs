@@ -63,6 +63,7 @@ pub struct Build {
 
 #[derive(Debug, clap::Args)]
 pub struct Verify {
+    /// The network's genesis file
     #[arg(long, value_name = "FILE")]
     genesis: PathBuf,
     /// Also check that it has this hash

@@ -26,6 +26,7 @@ pub struct Init {
     /// The home. Its keys say which validator it is; with none, its node only follows
     #[arg(long, value_name = "DIR")]
     home: PathBuf,
+    /// The network's genesis file
     #[arg(long, value_name = "FILE")]
     genesis: PathBuf,
     /// The list that the genesis was built from. Without it, the node fetches it from a peer
@@ -51,6 +52,7 @@ pub struct Init {
 pub struct Join {
     #[command(flatten)]
     candidate: Candidate,
+    /// The network's genesis file
     #[arg(long, value_name = "FILE")]
     genesis: PathBuf,
     /// A node of the network, which says what suite is in force

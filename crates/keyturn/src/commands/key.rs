@@ -23,6 +23,7 @@ pub enum Command {
     Rotate(Enrol),
     /// Show a home's keys, and what the chain needs each for
     List {
+        /// The validator's home
         #[arg(long, value_name = "DIR")]
         home: PathBuf,
         #[command(flatten)]
@@ -30,6 +31,7 @@ pub enum Command {
     },
     /// Make new keys in place of lost or stolen ones, and a request for others to propose
     Replace {
+        /// The validator's home
         #[arg(long, value_name = "DIR")]
         home: PathBuf,
         /// Where to write the request, which is public
@@ -42,6 +44,7 @@ pub enum Command {
     Retire {
         #[command(flatten)]
         homes: Homes,
+        /// Such as ed25519
         #[arg(long)]
         scheme: Scheme,
         /// Erase only the file SCHEME.N.key

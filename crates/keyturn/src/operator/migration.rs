@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use futures_util::future::join_all;
+use keyturn_chain::control::view::{PendingView, Stage};
 use keyturn_chain::control::{Change, ProposalId};
 use keyturn_chain::{Height, check_ratchet};
 use keyturn_crypto::Suite;
@@ -40,21 +41,25 @@ pub async fn migrate(stewards: &[Steward], suite: Suite, terms: Terms) -> Result
 
 async fn agree(stewards: &[Steward], suite: Suite, terms: Terms) -> Result<ProposalId> {
     let view = stewards[0].view().await?;
-    let proposal = match &view.pending {
-        Some(pending) if pending.terms.suite == suite => return Ok(pending.terms.proposal),
-        Some(pending) => {
-            let action = &pending.terms.action;
+    if let Some(PendingView { terms: pending, state, .. }) = &view.pending {
+        if pending.suite != suite {
+            let action = &pending.action;
             return Err(failure(REFUSED, format_args!("a proposal to {action} is pending")));
         }
-        None => {
-            let able = |steward: &&Steward| {
-                steward.author(&view).is_ok_and(|author| author.signer.suite() == view.suite)
-            };
-            let proposer =
-                stewards.iter().find(able).context("no home holds its scheduled keys")?;
-            proposer.propose(Change::Suite(suite), terms).await?.proposal
+        let fits = terms.at.is_none_or(|at| at == pending.activation_height)
+            && terms.min_ready.is_none_or(|share| share == pending.min_ready)
+            && terms.deadline.is_none_or(|deadline| deadline == pending.deadline);
+        if fits || *state == Stage::Locked {
+            return Ok(pending.proposal);
         }
+        progress("cancelling the pending proposal, which has other terms");
+        each(stewards, |steward| steward.cancel(pending.proposal)).await?;
+    }
+    let able = |steward: &&Steward| {
+        steward.author(&view).is_ok_and(|author| author.signer.suite() == view.suite)
     };
+    let proposer = stewards.iter().find(able).context("no home holds its scheduled keys")?;
+    let proposal = proposer.propose(Change::Suite(suite), terms).await?.proposal;
     each(stewards, |steward| steward.approve(proposal)).await?;
     Ok(proposal)
 }

@@ -117,3 +117,18 @@ fn commands_that_race_for_one_sequence_number_all_get_through() {
     until("hybrid activates", || get(&net, 0, "/v1/status")["suite"] == HYBRID);
     assert_eq!(get(&net, 0, "/v1/schedule")["past"].as_array().unwrap().len(), 1);
 }
+
+#[test]
+fn migrate_gets_past_a_dead_node_once_its_terms_allow_for_it() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(4));
+    sandbox.ok(&format!("key register {} --scheme ml-dsa-65", homes(0..3)));
+    net.kill(&[3]).unwrap();
+    let stuck = pass(&sandbox, 0..3, "--suite hybrid");
+    sandbox.ok("localnet migrate --dir net --suite hybrid --min-ready 0.7");
+    let past = get(&net, 0, "/v1/schedule")["past"].take();
+    assert_eq!((&past[0]["proposal"], &past[0]["ending"]), (&json!(stuck), &json!("cancelled")));
+
+    net.start(&[3]).unwrap();
+    until("it votes with its new key", || get(&net, 3, "/v1/status")["voting"] == true);
+}

@@ -21,6 +21,7 @@ use crate::timeout::Timeout;
 pub enum Command {
     /// Propose a change, with this validator's approval
     Propose {
+        /// The proposer's home
         #[arg(long, value_name = "DIR")]
         home: PathBuf,
         #[command(flatten)]
@@ -40,6 +41,7 @@ pub enum Command {
     Wait {
         #[command(flatten)]
         source: Source,
+        /// The id that `propose` and `show` print
         #[arg(long, value_name = "ID")]
         proposal: ProposalId,
     },
@@ -72,6 +74,7 @@ pub struct Action {
 pub struct Ballot {
     #[command(flatten)]
     homes: Homes,
+    /// The id that `propose` and `show` print
     #[arg(long, value_name = "ID")]
     proposal: ProposalId,
 }
