@@ -13,7 +13,7 @@ use bytes::Bytes;
 use keyturn_api::{ApiError, ErrorCode};
 use keyturn_chain::{Body, Evidence, Header, Height, TransferId, encode};
 use keyturn_protocol::keeper::{Applied, Committed};
-use keyturn_protocol::storage::{ChainReader, Extent, Proofs};
+use keyturn_protocol::storage::{ChainReader, Proofs};
 use keyturn_store::ChainStore;
 use parking_lot::Mutex;
 use tokio::runtime::{self, Runtime};
@@ -215,7 +215,7 @@ impl Reader {
     ) -> Result<(Height, u32), ApiError> {
         let (earliest, tip) = (earliest.max(Height(1)), self.tip()?);
         // Pruning and backfill both move this bound, so it must hold before and after.
-        let held_from = move |store: &ChainStore| bodies_from(store.extent(), tip);
+        let held_from = move |store: &ChainStore| store.extent().earliest_body(tip);
         let find = move |store: &_| Ok((held_from(store), find(store)?, held_from(store)));
         match self.slowly(find).await? {
             (_, Some(place), _) => Ok(place),
@@ -241,24 +241,7 @@ impl Recent {
     }
 }
 
-/// The height from which all bodies up to `tip` are held. Just after a snapshot, none may be.
-pub fn bodies_from(extent: Extent, tip: Height) -> Height {
-    if extent.bodies_end > tip { extent.bodies_from } else { tip.next() }
-}
-
 pub fn lacks(what: &str, height: Height) -> ApiError {
     let message = format!("this node does not hold the {what} of block {height}; ask another");
     ErrorCode::Pruned.because(message)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn bodies_from_before_a_snapshot_do_not_count_as_reaching_the_tip() {
-        let extent = Extent { bodies_from: Height(1), bodies_end: Height(50), ..Extent::default() };
-        assert_eq!(bodies_from(extent, Height(49)), Height(1));
-        assert_eq!(bodies_from(extent, Height(900)), Height(901));
-    }
 }

@@ -29,6 +29,14 @@ pub struct Extent {
     pub certificates_from: Height,
 }
 
+impl Extent {
+    /// The height from which on every body up to `tip` is held. Right after a snapshot at `tip`,
+    /// that is none of them, whatever older ones there are.
+    pub fn earliest_body(&self, tip: Height) -> Height {
+        if self.bodies_end > tip { self.bodies_from } else { tip.next() }
+    }
+}
+
 /// What an epoch's first header takes from the chain before it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct EpochStart {

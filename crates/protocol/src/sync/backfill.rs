@@ -82,8 +82,7 @@ impl Backfill {
     fn look_up(&mut self, chain: &Chain) -> Range<Height> {
         let (extent, end) = (chain.storage.extent(), chain.height().next());
         let first = self.body_blocks.map_or(Height(1), |kept| end.back(kept).max(Height(1)));
-        let held_from = if extent.bodies_end == end { extent.bodies_from } else { end };
-        self.missing.insert(first..held_from).clone()
+        self.missing.insert(first..extent.earliest_body(chain.height())).clone()
     }
 
     /// Verifies and stores a slice of bodies, and says whether there was any.
@@ -126,7 +125,7 @@ impl Backfill {
             return;
         }
         let ask = Ask::Part { height: Height::GENESIS, index: self.next_part() };
-        if !peers.pending().any(|pending| *pending == ask) {
+        if !peers.is_pending(&ask) {
             peers.ask(ask, Height::GENESIS);
         }
     }

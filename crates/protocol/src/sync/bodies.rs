@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use keyturn_chain::{Certificate, Genesis, Height, Rejection};
 
+use super::certificates::Certificates;
 use super::peers::{Peers, Worth};
 use super::wire::{MAX_ITEMS, PIECE_BYTES};
 use super::{Ask, Piece};
@@ -30,6 +31,8 @@ pub(super) struct Bodies {
     certificates: bool,
     max_body_bytes: usize,
     usual_bytes: usize,
+    /// For an archive: those that bodies came without.
+    pub lacking: Certificates,
     whole: BTreeMap<Height, Fetched>,
     /// Pieces cannot be checked one by one, so a body comes from one peer, who can be blamed.
     begun: BTreeMap<(Height, Peer), Vec<u8>>,
@@ -42,6 +45,7 @@ impl Bodies {
             // A transfer's outcome and two postings are never twice as long as the transfer.
             max_body_bytes: 3 * genesis.max_block_bytes as usize,
             usual_bytes: REQUEST_BYTES / 2,
+            lacking: Certificates::default(),
             whole: BTreeMap::new(),
             begun: BTreeMap::new(),
         }
@@ -140,7 +144,11 @@ impl Bodies {
     }
 
     pub fn take(&mut self, height: Height) -> Option<Fetched> {
-        self.whole.remove(&height)
+        let fetched = self.whole.remove(&height)?;
+        if self.certificates && fetched.certificate.is_none() {
+            self.lacking.note(height);
+        }
+        Some(fetched)
     }
 
     pub fn retain(&mut self, is_wanted: impl Fn(Height) -> bool) {

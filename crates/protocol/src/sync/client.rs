@@ -96,7 +96,7 @@ impl Client {
     ) -> Result<Worth, Failure> {
         let (peer, now) = (flight.peer, self.peers.now());
         match (flight.ask, reply) {
-            (Ask::Holdings, _) => Ok(Worth::Stale),
+            (Ask::Holdings, _) | (Ask::Certificate { .. }, Reply::Nothing) => Ok(Worth::Stale),
             (_, Reply::Nothing) => Ok(Worth::Empty),
             (Ask::Next { after, bodies, .. }, Reply::Next { stretches, pieces }) => {
                 let worth = Headers::on_stretches(chain, after, stretches)?;
@@ -119,6 +119,9 @@ impl Client {
             }
             (Ask::Part { height, index }, Reply::Part(part)) => {
                 self.snapshot.on_part((chain, books), now, (height, index), &part)
+            }
+            (Ask::Certificate { height }, Reply::Certificate(certificate)) => {
+                self.bodies.lacking.on_certificate(chain, height, certificate)
             }
             _ => Err(Rejection::Malformed("it answers another question".to_owned()).into()),
         }
@@ -154,6 +157,7 @@ impl Client {
         }
         if books.height() == Some(chain.height()) {
             self.backfill.step((chain, books), &mut self.peers, &mut self.bodies, out)?;
+            self.bodies.lacking.plan(chain, &mut self.peers)?;
         }
         if before != (chain.height(), books.height()) {
             self.plan(chain, books, out);

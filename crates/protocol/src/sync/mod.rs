@@ -5,6 +5,7 @@
 
 mod backfill;
 mod bodies;
+mod certificates;
 mod client;
 mod headers;
 mod peers;

@@ -88,6 +88,7 @@ impl Source {
         let lacks = self.holdings.as_ref().is_some_and(|(holdings, _)| match ask {
             Ask::Bodies { first, .. } => *first < holdings.extent.bodies_from,
             Ask::Part { height, .. } => !holdings.snapshots.contains(height),
+            Ask::Certificate { height } => *height < holdings.extent.certificates_from,
             _ => false,
         });
         self.claim >= height && !lacks
@@ -154,6 +155,10 @@ impl Peers {
     /// The requests whose answers are still expected in time.
     pub fn pending(&self) -> impl Iterator<Item = &Ask> {
         self.flights.values().filter(|flight| flight.due_at.is_some()).map(|flight| &flight.ask)
+    }
+
+    pub fn is_pending(&self, ask: &Ask) -> bool {
+        self.pending().any(|pending| pending == ask)
     }
 
     /// Asks the best peer that claims `height`, and says whether there was one.

@@ -24,6 +24,9 @@ pub fn serve<R: ChainReader + ?Sized>(chain: &R, request: Request) -> io::Result
         Ask::Part { height, index } => {
             chain.snapshot_part(height, index)?.map_or(Reply::Nothing, Reply::Part)
         }
+        Ask::Certificate { height } => {
+            chain.certificate(height)?.map_or(Reply::Nothing, Reply::Certificate)
+        }
     };
     Ok(Response { id: request.id, holdings, reply })
 }

@@ -58,7 +58,7 @@ impl Snapshot {
                     *self = Self::Surveying;
                 }
             }
-            Self::Surveying if peers.pending().any(|ask| *ask == Ask::Holdings) => {}
+            Self::Surveying if peers.is_pending(&Ask::Holdings) => {}
             Self::Surveying => {
                 let chosen = choose(peers, lowest).filter(|_| is_wanted);
                 *self = chosen.map_or(Self::Resting { until: now + REST }, |height| {
@@ -131,7 +131,7 @@ impl Fetching {
             None => Vec::new(),
         };
         for ask in parts.into_iter().map(|index| Ask::Part { height, index }) {
-            if !peers.pending().any(|pending| *pending == ask) && !peers.ask(ask, height) {
+            if !peers.is_pending(&ask) && !peers.ask(ask, height) {
                 break;
             }
         }

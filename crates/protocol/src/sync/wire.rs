@@ -36,6 +36,8 @@ pub enum Ask {
     Bodies { first: Height, count: u8, offset: u32, certificates: bool },
     /// One part of a snapshot.
     Part { height: Height, index: u32 },
+    /// One block's own certificate.
+    Certificate { height: Height },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -61,6 +63,7 @@ pub enum Reply {
     Runs(Vec<HeaderRun>),
     Bodies(Vec<Piece>),
     Part(Vec<u8>),
+    Certificate(Certificate),
 }
 
 /// Headers up to the end of their epoch, or to the sender's last.

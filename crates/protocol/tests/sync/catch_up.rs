@@ -123,12 +123,15 @@ fn a_node_fetches_no_more_bodies_than_it_keeps() {
 }
 
 #[test]
-fn an_archive_fetches_every_certificate() {
+fn an_archive_gets_every_certificate_that_any_peer_has() {
     let (genesis, source) = &*LONG;
+    let mut synced = Node::start(genesis, MemoryChain::new(genesis), settings());
+    synced.link(source);
+    synced.fill_in_from(source);
     let own = Settings { archive: true, ..settings() };
     let mut node = Node::start(genesis, MemoryChain::new(genesis), own);
-    node.link(source);
-    node.fill_in_from(source);
+    [&synced.disk, &synced.disk, source].into_iter().for_each(|disk| node.link(disk));
+    while node.step().unwrap() {}
     for height in (1..=205).map(Height) {
         assert!(node.disk.certificate(height).unwrap().is_some(), "{height} has no certificate");
     }
@@ -196,4 +199,18 @@ fn a_node_that_is_far_behind_trades_its_state_for_a_snapshot() {
     node.catch_up_with(&network.node.disk);
     assert!(node.committed.len() < 300, "it replayed {} blocks", node.committed.len());
     node.fill_in_from(&network.node.disk);
+}
+
+#[test]
+fn a_node_that_has_just_taken_a_snapshot_claims_no_older_body() {
+    let mut network = Network::new();
+    network.grow_to(20);
+    let disk = MemoryChain::new(&network.genesis);
+    let mut node = Node::start(&network.genesis, disk, settings());
+    node.link(&network.node.disk);
+
+    node.catch_up_with(&network.node.disk);
+    assert_eq!(node.disk.extent().earliest_body(Height(20)), Height(21));
+    node.fill_in_from(&network.node.disk);
+    assert_eq!(node.disk.extent().earliest_body(Height(20)), Height(1));
 }

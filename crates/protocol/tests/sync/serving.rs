@@ -18,6 +18,7 @@ fn any_request_gets_a_bounded_answer() {
                 Ask::Runs { first: number, count: u8::MAX },
                 Ask::Bodies { first: height, count: u8::MAX, offset: small, certificates: true },
                 Ask::Part { height, index: small },
+                Ask::Certificate { height },
             ] {
                 let response = serve(&disk, Request { id: number, ask }).unwrap();
                 assert!(response.id == number && encode(&response).len() < 2 << 20, "{ask:?}");

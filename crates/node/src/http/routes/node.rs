@@ -16,7 +16,6 @@ use utoipa::openapi::OpenApi;
 
 use crate::http::App;
 use crate::http::extract::{Answer, typed};
-use crate::reader::bodies_from;
 
 /// A node is stuck once it has seen no commit for this many block times, and at least this long.
 const STUCK_AFTER_BLOCKS: u32 = 10;
@@ -109,7 +108,7 @@ impl App {
             record_lost: replica.record_lost,
             earliest: Earliest {
                 certificates: extent.certificates_from,
-                bodies: bodies_from(extent, tip),
+                bodies: extent.earliest_body(tip),
             },
         };
         // Until the ledger is loaded, genesis is all that the node can vouch for.
