@@ -6,7 +6,7 @@ use keyturn_chain::ValidatorId;
 
 use super::Context;
 use super::rounds::Rounds;
-use crate::{Consensus, Task, To};
+use crate::{Consensus, To};
 
 /// How long before it is needed a message should arrive. It covers the nodes' differing due times.
 const MARGIN: Duration = Duration::from_millis(20);
@@ -64,6 +64,6 @@ fn send_batch(lane: ValidatorId, rounds: &Rounds, cx: &mut Context) {
         let everyone = To::Validators { first: Some(rounds.leader(rounds.round)) };
         cx.fx.send(everyone, Consensus::Batch(batch.clone()));
         cx.shelf.push(&batch, cx.limits);
-        cx.fx.task(Task::Screen(batch));
+        cx.screening.add(batch, cx.fx.now);
     }
 }

@@ -16,6 +16,7 @@ mod receive;
 mod recovery;
 mod repair;
 mod rounds;
+mod sieve;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,11 +32,11 @@ use self::check::Unchecked;
 use self::cuts::Cuts;
 use self::early::Early;
 use self::effects::{EVERYONE, Effects};
-use self::lanes::{Intake, Limits, Shelf};
+use self::lanes::{Intake, Limits, Screening, Shelf};
 use self::pace::Pace;
 use self::peers::Peers;
 use self::pen::{Pen, Seat};
-use self::poll::Poll;
+
 use self::recovery::Recovery;
 use self::repair::Repair;
 use self::rounds::Rounds;
@@ -55,6 +56,7 @@ struct Context {
     peers: Peers,
     shelf: Shelf,
     intake: Intake,
+    screening: Screening,
     limits: Limits,
     /// How long before the open height's due time batches are sent.
     lead: Duration,
@@ -68,7 +70,7 @@ pub struct Replica {
     recovery: Recovery,
     /// The open height, and the votes of the one before.
     rounds: Option<Rounds>,
-    previous: Option<Poll>,
+    previous: Option<Rounds>,
     repair: Repair,
     cuts: Cuts,
     early: Early,
@@ -101,6 +103,7 @@ impl Replica {
             peers: Peers::default(),
             shelf: Shelf::default(),
             intake: Intake::default(),
+            screening: Screening::default(),
             limits: Limits::new(genesis.max_block_bytes, &genesis.committee()),
             lead: Duration::ZERO,
         };
@@ -166,9 +169,10 @@ impl Replica {
     pub fn status(&self) -> Status {
         let open_height = self.open_height();
         let far_behind = self.rounds.as_ref().is_none_or(|rounds| {
-            let links = self.cx.peers.validators();
-            let ahead = links.filter(|(_, link)| link.claimed >= open_height + FAR_BEHIND_BLOCKS);
-            let weight = rounds.poll.committee.weight_of(ahead.map(|(id, _)| id));
+            let weight = rounds
+                .poll
+                .committee
+                .weight_of(self.cx.peers.claiming(open_height + FAR_BEHIND_BLOCKS));
             !weight.is_under_a_third_of(rounds.poll.committee.total_weight())
         });
         Status {
@@ -213,13 +217,17 @@ impl Replica {
             Some(lane) => self.cuts.act(lane, rounds, cx),
             None => cx.intake.hand_over(open, &cx.peers, cx.limits, &mut cx.fx),
         }
+        cx.screening.act(&mut cx.fx);
         rounds.act(self.seat.as_ref().ok().filter(|_| voting), cx);
         if !rounds.blocks.is_committing() {
             let takes_part = self.has_lane && self.recovery.caught_up;
             let patience = if takes_part { cx.pace.commit_wait() } else { Duration::ZERO };
             cx.peers.tell_keeper(open, patience, &mut cx.fx);
         }
-        if self.repair.act(rounds, cx) {
+        let sifted = rounds.sieve.take(&rounds.poll, &mut cx.fx);
+        let repeats = self.repair.act(rounds, cx);
+        sifted.into_iter().for_each(|vote| self.check_vote(vote, None));
+        if repeats {
             self.announce(EVERYONE);
             self.repeat_votes();
         }
@@ -303,7 +311,7 @@ impl Replica {
         cx.lead = cuts::lead(cx.peers.one_way(), cx.pace.block);
         cx.pace.advance(cx.fx.now, blocks, cx.lead);
         self.rounds = Some(Rounds::new(tip, cx));
-        self.previous = closed.map(|closed| closed.poll);
+        self.previous = closed;
         (self.repair, self.cuts) = (Repair::default(), Cuts::SpreadFar);
         self.take_seat();
         self.restore_record();

@@ -41,6 +41,7 @@ pub struct Peers {
     links: BTreeMap<Peer, Link>,
     /// Claims that the keeper has not heard yet, with the time at which each was made.
     untold: BTreeMap<Peer, (Height, Duration)>,
+    highest_claim: Height,
 }
 
 impl Peers {
@@ -70,6 +71,12 @@ impl Peers {
             Peer::Validator(id) => Some((*id, link)),
             Peer::Guest(_) => None,
         })
+    }
+
+    /// The validators that claim to have committed `height`.
+    pub fn claiming(&self, height: Height) -> impl Iterator<Item = ValidatorId> {
+        let any = (self.highest_claim >= height).then(|| self.validators()).into_iter().flatten();
+        any.filter(move |(_, link)| link.claimed >= height).map(|(id, _)| id)
     }
 
     /// The linked validator whose turn it is, counting on from `turn`.
@@ -106,6 +113,7 @@ impl Peers {
     pub fn saw_claim(&mut self, peer: Peer, committed: Height, now: Duration) {
         if let Some(link) = self.links.get_mut(&peer).filter(|link| committed > link.claimed) {
             link.claimed = committed;
+            self.highest_claim = self.highest_claim.max(committed);
             self.untold.entry(peer).or_insert((committed, now)).0 = committed;
         }
     }

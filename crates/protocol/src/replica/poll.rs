@@ -26,7 +26,7 @@ pub struct Poll {
 /// What a vote added to a poll.
 #[derive(Default)]
 pub struct Counted {
-    pub conflict: Option<Vote>,
+    pub conflict: Option<[Vote; 2]>,
     pub certificate: Option<Verified<Certificate>>,
 }
 
@@ -65,11 +65,15 @@ impl Poll {
             && held().filter(|held| held.conflicts_with(&vote.statement)).count() < 2
     }
 
+    pub fn conflict(&self, vote: &Vote) -> Option<&Vote> {
+        let mut held = self.votes_of(vote.signer).map(|held| &**held);
+        held.find(|held| held.statement.conflicts_with(&vote.statement))
+    }
+
     /// Counts a vote of this height that the poll [lacks](Self::lacks).
     pub fn count(&mut self, vote: Verified<Vote>) -> Counted {
         let statement = vote.statement;
-        let conflict = self.votes_of(vote.signer).find(|v| v.statement.conflicts_with(&statement));
-        let conflict = conflict.map(|held| Vote::clone(held));
+        let conflict = self.conflict(&vote).map(|held| [held.clone(), Vote::clone(&vote)]);
         let weight = self.weights.entry(statement).or_default();
         *weight += self.committee.weight_of([vote.signer]);
         let is_quorum = self.committee.is_quorum(*weight);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyturn_chain::{ValidatorId, Vote};
+use keyturn_chain::{Ballot, ValidatorId, Vote};
 use keyturn_ledger::Batch;
 
 use super::answer::{Answer, Inquiry, Report};
@@ -101,17 +101,26 @@ impl Replica {
 
     /// Has a vote verified if it is news for the open height, or holds it for a later one.
     pub(super) fn consider(&mut self, vote: Vote, proposed: Option<Proposed>) {
-        let (height, open) = (vote.statement.height, self.open_height());
-        if height > open || self.rounds.is_none() {
-            self.early.hold(vote, proposed);
-        } else if self.rounds.as_ref().is_some_and(|rounds| {
-            height == open
-                && !rounds.blocks.is_committing()
-                && rounds.wants(&vote, proposed.is_some())
-        }) {
-            let from = (Some(vote.signer) != self.cx.me).then_some(Peer::Validator(vote.signer));
-            self.check(from, Unchecked::Vote(vote, proposed));
+        let height = vote.statement.height;
+        let Some(rounds) = self.rounds.as_mut().filter(|open| height <= open.poll.height) else {
+            return self.early.hold(vote, proposed);
+        };
+        if height < rounds.poll.height
+            || rounds.blocks.is_committing()
+            || !rounds.wants(&vote, proposed.is_some())
+        {
+            return;
         }
+        if matches!(vote.statement.ballot, Ballot::Propose { .. }) {
+            self.check_vote(vote, proposed);
+        } else {
+            rounds.sieve.add(vote, &rounds.poll, self.cx.fx.now);
+        }
+    }
+
+    pub(super) fn check_vote(&mut self, vote: Vote, proposed: Option<Proposed>) {
+        let from = (Some(vote.signer) != self.cx.me).then_some(Peer::Validator(vote.signer));
+        self.check(from, Unchecked::Vote(vote, proposed));
     }
 
     fn receive_batch(&mut self, from: ValidatorId, batch: Arc<Batch>) {
@@ -125,7 +134,7 @@ impl Replica {
         if !is_pushed && steady && rounds.blocks.blames(lane, &rounds.poll) {
             cx.shelf.suspects.strike(lane, rounds.poll.height);
         }
-        cx.fx.task(Task::Screen(batch));
+        cx.screening.add(batch, cx.fx.now);
     }
 
     fn receive_answer(&mut self, from: ValidatorId, answer: Box<Answer>) {
@@ -147,9 +156,10 @@ impl Replica {
             return;
         }
         let statements_of = |about| {
-            let polls = self.previous.iter().chain([&rounds.poll]);
-            let verified = polls.flat_map(move |poll| poll.statements_of(about));
-            verified.chain(self.early.statements_of(about))
+            let heights = self.previous.iter().chain([rounds]);
+            heights
+                .flat_map(move |height| height.statements_of(about))
+                .chain(self.early.statements_of(about))
         };
         let report = Report {
             inquiry,
@@ -190,6 +200,7 @@ impl Replica {
             }
             Ok(Valid::Answer(testimony)) => self.recovery.hear(testimony, &mut cx.pen, &mut cx.fx),
             Err(rejection) => {
+                rounds.sieve.distrust(cx.fx.now);
                 tracing::debug!(?from, %rejection, "refused a signed message");
                 let blame = |peer| Event::Misbehaved(peer, "a signature that is not valid");
                 cx.fx.ready.events.extend(from.map(blame));

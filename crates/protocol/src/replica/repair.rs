@@ -17,6 +17,8 @@ use crate::{Consensus, To, Want};
 /// How often a stalled node repeats its votes, and how often it asks one peer for certificates.
 const REPEAT_EVERY: Duration = Duration::from_secs(1);
 const ASK_EVERY: Duration = Duration::from_millis(300);
+/// Faulty validators could put off the repair for no longer than this, by sending votes slowly.
+const MAX_TRICKLE: Duration = Duration::from_secs(3);
 /// The votes behind a proposal's certificates usually arrive within this time.
 const BEHIND_GRACE: Duration = Duration::from_millis(60);
 /// Certificates are large, so an answer holds only the latest few that the asker lacks.
@@ -41,11 +43,15 @@ impl Repair {
         let ahead = rounds.leader_ahead();
         self.behind_since = ahead.map(|_| self.behind_since.unwrap_or(cx.fx.now));
         let behind = self.behind_since.is_some_and(|since| cx.fx.reached(since + BEHIND_GRACE));
-        let stalled = cx.fx.reached(cx.pace.due + cx.pace.stall_after());
+        // While votes keep coming the network is slow, not lossy, and repeats would slow it more.
+        let quiet_from = rounds.heard_at.clamp(cx.pace.due, cx.pace.due + MAX_TRICKLE);
+        let stalls_at = quiet_from + cx.pace.stall_after();
+        let stalled = cx.fx.reached(stalls_at);
         if (behind || stalled) && cx.fx.every(&mut self.next_ask, ASK_EVERY) {
             self.ask(ahead, rounds, cx);
         }
-        let repeats = stalled && cx.fx.every(&mut self.next_repeat, REPEAT_EVERY);
+        let repeats = cx.fx.reached(stalls_at + REPEAT_EVERY)
+            && cx.fx.every(&mut self.next_repeat, REPEAT_EVERY);
         if repeats {
             self.served.clear();
         }

@@ -18,6 +18,7 @@ use super::effects::{EVERYONE, to};
 use super::lanes::short;
 use super::pen::Seat;
 use super::poll::{Poll, block_of};
+use super::sieve::Sieve;
 use crate::{Block, Consensus, Event, Input, Peer, Proposal, Record, Task, Tip};
 
 /// Votes further ahead than this are dropped. A node so far behind asks for certificates.
@@ -33,6 +34,9 @@ const AFTER_TIMEOUT: Duration = Duration::from_millis(100);
 pub struct Rounds {
     pub tip: Arc<Tip>,
     pub poll: Poll,
+    pub sieve: Sieve,
+    /// When the last vote was counted.
+    pub heard_at: Duration,
     pub blocks: Blocks,
     pub round: Round,
     /// When this node entered the round, and when the round's leader should propose.
@@ -53,6 +57,8 @@ impl Rounds {
         Self {
             poll: Poll::new(tip.height.next(), tip.schedule.clone()),
             tip,
+            sieve: Sieve::default(),
+            heard_at: cx.fx.now,
             blocks: Blocks::default(),
             round: Round(0),
             entered: cx.fx.now,
@@ -67,6 +73,11 @@ impl Rounds {
 
     pub fn leader(&self, round: Round) -> ValidatorId {
         self.tip.leaders.of(round)
+    }
+
+    /// All that this node holds of `signer`'s statements, verified or not.
+    pub fn statements_of(&self, signer: ValidatorId) -> impl Iterator<Item = Vote> {
+        self.poll.statements_of(signer).into_iter().chain(self.sieve.statements_of(signer))
     }
 
     /// Whether a vote or proposal of this height is worth verifying.
@@ -85,14 +96,9 @@ impl Rounds {
         if !self.poll.lacks(&vote) {
             return;
         }
-        let (signer, statement) = (vote.signer, vote.statement);
+        self.heard_at = cx.fx.now;
         let counted = self.poll.count(vote);
-        if let Some(first) = counted.conflict {
-            let held = self.poll.statements_of(signer).into_iter();
-            let second = held.into_iter().find(|held| held.statement == statement);
-            let second = second.expect("it was just counted");
-            cx.fx.event(Event::Equivocation(Box::new([first, second])));
-        }
+        cx.fx.ready.events.extend(counted.conflict.map(|both| Event::Equivocation(both.into())));
         if let Some(certificate) = counted.certificate {
             self.on_certificate(certificate, true, cx);
         }

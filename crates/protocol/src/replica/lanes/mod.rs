@@ -1,6 +1,7 @@
 //! Lanes: each validator sends its own batch to every peer, and proposals name batches by hash.
 
 mod intake;
+mod screening;
 mod shelf;
 mod suspects;
 
@@ -8,6 +9,7 @@ use keyturn_chain::control::Control;
 use keyturn_chain::{Committee, Transfer};
 
 pub use intake::Intake;
+pub use screening::Screening;
 pub use shelf::{Shelf, short};
 
 /// The size limits of one height, all derived from genesis and the committee.
