@@ -231,3 +231,17 @@ fn five_eras_lead_from_ed25519_to_ml_dsa_87() {
     chain.enact(Change::Suite(Suite::single(ML_DSA_87)));
     assert_eq!(chain.schedule.eras(Height(chain.height())).len(), 5);
 }
+
+#[test]
+fn a_report_for_a_rotation_does_not_renew_one_for_a_proposal() {
+    let mut chain = Chain::new(2);
+    chain.nodes[1].up = false;
+    chain.pass(at(&chain, Change::Version(ProtocolVersion(2)), 20));
+    chain.run_until(15);
+    chain.nodes[0].newest = ProtocolVersion::FIRST;
+    chain.nodes[1].up = true;
+    chain.register(0..1, ED25519);
+    chain.run_until(30);
+    let committee = chain.governance.committee();
+    assert_eq!((committee.number, committee.version), (1, ProtocolVersion::FIRST));
+}
