@@ -17,6 +17,9 @@ const CONTROL_WORK: u64 = 50;
 /// A snapshot is due once there was a unit of work for this many bytes of state. So writing
 /// snapshots takes a fixed share of the time, whatever the state's size.
 const STATE_BYTES_A_WORK: u64 = 1000;
+/// After this many blocks, half of that work is enough: a node that is not busy has the time, and
+/// a wiped one has less to replay.
+const CALM_BLOCKS: u64 = 400;
 
 pub(super) fn work(body: &Body) -> u64 {
     BLOCK_WORK + body.transfers.len() as u64 + CONTROL_WORK * body.controls.len() as u64
@@ -26,6 +29,7 @@ pub(crate) struct Snapshots {
     least_work: u64,
     /// Since the last height at which one was due.
     work: u64,
+    blocks: u64,
     due: Option<(Height, Frozen)>,
     /// Every unfinished job holds a clone.
     writing: Arc<()>,
@@ -33,10 +37,10 @@ pub(crate) struct Snapshots {
 
 impl Snapshots {
     pub fn new(least_work: u64) -> Self {
-        Self { least_work, work: 0, due: None, writing: Arc::default() }
+        Self { least_work, work: 0, blocks: 0, due: None, writing: Arc::default() }
     }
 
-    /// The work from one snapshot to the next.
+    /// The most work from one snapshot to the next.
     pub fn interval(&self, state: &State) -> u64 {
         self.least_work.max(state.approximate_bytes() / STATE_BYTES_A_WORK)
     }
@@ -47,15 +51,16 @@ impl Snapshots {
 
     /// Counts the block that led to `state`.
     pub(super) fn count(&mut self, chain: &Chain, state: &State, work: u64) {
-        self.work += work;
-        if self.work >= self.interval(state) {
+        (self.work, self.blocks) = (self.work + work, self.blocks + 1);
+        let interval = self.interval(state) / if self.blocks < CALM_BLOCKS { 1 } else { 2 };
+        if self.work >= interval.max(self.least_work) {
             self.take(chain, state);
         }
     }
 
     /// A frozen state grows as the live one changes, so a slow disk makes a node skip snapshots.
     pub(super) fn take(&mut self, chain: &Chain, state: &State) {
-        self.work = 0;
+        (self.work, self.blocks) = (0, 0);
         let is_held = chain.storage.snapshots().contains(&state.height());
         if !is_held && Arc::strong_count(&self.writing) == 1 {
             self.due = Some((state.height(), state.freeze()));
