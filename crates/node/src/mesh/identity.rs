@@ -106,6 +106,8 @@ pub struct Identity {
     kept: Option<Proof>,
     /// The number of the newest committee when the kept proof was last tried.
     tried_with: Option<u32>,
+    /// The number of the last committee that was seen to hold the proved keys.
+    current_in: Option<u32>,
     /// While this is above zero, the peer counts as the validator that it proved to be.
     grace_ticks: u32,
 }
@@ -145,7 +147,7 @@ impl Identity {
             self.grace_ticks = 0;
         }
         self.proved = Some((*validator, keys.clone()));
-        self.kept = None;
+        (self.kept, self.current_in) = (None, None);
         self.renew(credentials);
         Ok(())
     }
@@ -170,8 +172,10 @@ impl Identity {
 
     fn renew(&mut self, credentials: &Credentials) {
         let Some((validator, keys)) = &self.proved else { return };
-        let member = credentials.newest().member(*validator);
-        if member.is_some_and(|member| member.keys == *keys) {
+        let newest = credentials.newest();
+        let holds_them = || newest.member(*validator).is_some_and(|member| member.keys == *keys);
+        if self.current_in == Some(newest.number) || holds_them() {
+            self.current_in = Some(newest.number);
             self.grace_ticks = GRACE_TICKS;
         }
     }

@@ -79,6 +79,21 @@ fn vetting_drops_forged_and_repeated_transfers() {
 }
 
 #[test]
+fn vetting_gives_up_on_a_bundle_that_begins_with_forgeries() {
+    let mut network = Network::new();
+    network.commit(Vec::new(), 1);
+    let (fit, mut forged) = (network.transfer(), network.transfer());
+    forged.signatures.0[0] ^= 1;
+    let vet = |transfers| Task::Vet(Bundle { controls: Vec::new(), transfers });
+
+    let mut transfers = vec![forged; 300];
+    transfers.push(fit.clone());
+    let mut dones = network.node.perform(vet(transfers));
+    dones.extend(network.node.perform(vet(vec![fit.clone(); 2])));
+    assert!(matches!(&dones[..], [Done::Vetted(left)] if left.transfers == [fit.clone(), fit]));
+}
+
+#[test]
 fn a_validator_reports_ready_once_it_holds_the_key_and_again_if_that_is_lost() {
     let mut network = Network::new();
     network.register_lattice_keys();
