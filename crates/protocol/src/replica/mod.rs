@@ -309,7 +309,7 @@ impl Replica {
         cx.intake.advance();
         cx.limits = Limits::new(self.max_block_bytes, tip.schedule.committee_at(open));
         cx.lead = cuts::lead(cx.peers.one_way(), cx.pace.block);
-        cx.pace.advance(cx.fx.now, blocks, cx.lead);
+        cx.pace.advance(cx.fx.now, open, blocks, cx.lead);
         self.rounds = Some(Rounds::new(tip, cx));
         self.previous = closed;
         (self.repair, self.cuts) = (Repair::default(), Cuts::SpreadFar);

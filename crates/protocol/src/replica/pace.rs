@@ -3,6 +3,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use keyturn_chain::Height;
+
 const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }
@@ -52,6 +54,8 @@ pub struct Pace {
     pub due: Duration,
     /// When the open height's leader held it to be due.
     leader_due: Option<Duration>,
+    /// The height and due time of the latest proposal that came, verified or not.
+    glimpse: Option<(Height, Duration)>,
     /// Whether `due` has been in step with the leaders since the last jump.
     in_step: bool,
     /// How much later than this node the last few leaders were.
@@ -69,6 +73,7 @@ impl Pace {
             block,
             due: Duration::ZERO,
             leader_due: None,
+            glimpse: None,
             in_step: false,
             lags: VecDeque::new(),
             backoff: 0,
@@ -82,14 +87,25 @@ impl Pace {
         self.leader_due.get_or_insert(due);
     }
 
-    /// Moves on by `blocks` heights. A block is never due less than `lead` from now, so a late
+    /// Notes any proposal, so that a node that catches up is in step for its first block.
+    pub fn glimpse(&mut self, height: Height, due: Duration) {
+        self.glimpse = Some((height, due));
+    }
+
+    /// Moves on by `blocks` heights, to `open`. A block is never due less than `lead` from now, so a late
     /// block delays the later ones and causes no burst.
-    pub fn advance(&mut self, now: Duration, blocks: u64, lead: Duration) {
+    pub fn advance(&mut self, now: Duration, open: Height, blocks: u64, lead: Duration) {
         if let Some(leader_due) = self.leader_due.take() {
             self.follow(leader_due);
         }
         self.in_step &= blocks == 1;
-        self.due = if self.in_step { self.due + self.block } else { now + self.block };
+        let last_due = match self.glimpse {
+            _ if self.in_step => self.due,
+            Some((height, due)) if height.next() == open => due,
+            Some((height, due)) if height == open => due.saturating_sub(self.block),
+            _ => now,
+        };
+        self.due = last_due + self.block;
         self.due = self.due.clamp(now + lead, now + lead.max(self.block));
         let worn = self.backoff.saturating_sub(u32::from(!self.timed_out));
         self.backoff = worn.min(MAX_CARRIED_BACKOFF);
@@ -154,7 +170,7 @@ mod tests {
         let start = pace.due;
         for block in 0..blocks {
             pace.observe_leader(start + pace.block * block + late(block));
-            pace.advance(pace.due + ms(160), 1, ms(50));
+            pace.advance(pace.due + ms(160), Height(block.into()), 1, ms(50));
         }
         pace.due - start
     }

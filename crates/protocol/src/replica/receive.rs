@@ -53,6 +53,7 @@ impl Replica {
             (Consensus::Proposal(Proposal { vote, block, late_us }), _) => {
                 let way = self.cx.peers.get(from).map_or(Duration::ZERO, |l| l.round_trip / 2);
                 let due = now.saturating_sub(way + Duration::from_micros(late_us.into()));
+                self.cx.pace.glimpse(vote.statement.height, due);
                 self.receive_vote(id, vote, Some(Proposed { block, due, arrived: now }));
             }
             (Consensus::Batch(batch), _) => self.receive_batch(id, batch),
