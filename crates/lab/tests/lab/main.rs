@@ -3,6 +3,7 @@
 
 mod catch_up;
 mod history;
+mod largest;
 
 use std::process::Command;
 

@@ -1,0 +1,46 @@
+# The simulator
+
+**Problem.** The voting and restart rules had been checked in a model, but the code that carries them
+out had not. Real processes run a block in half a second and never repeat a failure.
+
+**Choices.**
+
+- *Simulate only the shell.* The replica, keeper, sync and ledger are the product's. Each of the node's
+  threads is a queue with its own random delay, since the bugs that a model misses live between them.
+- *Liars run real nodes,* and an adversary edits what those send. Hand-written liars would stop following
+  the chain at the first activation. The adversary sees every vote and the liars collude.
+- *Check each step, not only the outcome.* A fork needs several slips at one height, which random faults
+  seldom line up. So every signature is held against all earlier ones: no contradiction, the quorums that
+  it rests on exist, and it is on disk before it is sent.
+- *Each run draws only some kinds of fault.* So one kind, such as a power cut, does not always hide another.
+- *Deterministic ML-DSA for the real-scheme seeds.* The product's library signs only with fresh
+  randomness. Control messages carry signatures into block hashes, so a seed would not replay. A second
+  library signs in those runs, which also makes them a cross-check.
+
+A seed costs about 0.14 s of one core in a release build, on a shared machine. The profile is flat: hashing
+takes 8%, and no other function more.
+
+## What it found
+
+No run forked. Most findings were halts.
+
+| Found by | What happened | Change |
+|---|---|---|
+| Seeds | A fit quorum waited over 30 s for a lying leader. An outage had been measured as a typical delay, and timeouts grew by a factor | Measures are capped, none is taken in a round that the node gave up, and timeouts grow by a fixed step |
+| Seeds | After a bad spell, nodes had very different timeouts, and each later round lasted as long as the most patient one's | A node joins the skip once a third has skipped, in every round |
+| Seeds | A node stored a handover and died before it stored the block. On restart it proved only its new keys. It and the peers that had to decide that block again were guests to each other for good | Links go by a handover only once its block, or a later header, is stored |
+| Seeds | A late message lowered a peer's claimed height in sync. The replica passed on only rising claims, so the node never asked that peer again | Every announcement of a height is passed on |
+| A story | Two of four nodes had lost their records. Each resumed on the first quorum of answers, which left out the other | Earlier answers from the same height count toward the lost weight |
+| Reading | A leader could understate the size of the batches that it named, and so have every node fetch and execute far more than a block's limit | A batch counts only at the size that the block gives |
+
+## Wrong guesses
+
+- I took "the chain must finish its migrations once the faults stop" for a promise. With `min_ready` at
+  0.67, liars can supply part of the readiness, and the new committee's honest members with keys may then
+  be no quorum. The chain runs only while the liars like. That is one more reason for the default of 0.90.
+  Such runs now make the liars relent, and count as beyond the bound if they still halt.
+- I expected a lost record's mark always to be cleared once the chain moves. It takes answers from more
+  than 2/3 of the weight among the *other* validators, so one with a third or more keeps its mark, and needs
+  its operator at each restart.
+- The first check of the fault bound forgot, at a second loss of a disk, how much the first had lost. It
+  then blamed nodes for repeating votes that their peers had shown them.
