@@ -153,13 +153,12 @@ impl Simulation {
     pub(super) fn hear_as_liar(&mut self, machine: usize, message: &Message) {
         let Message::Consensus(consensus) = message else { return };
         match consensus {
-            Consensus::Proposal(Proposal { vote, block, .. }) => {
-                if self.tries(machine, Tactic::DoubleVote, 70) {
-                    let (statement, side) =
-                        (vote.statement, self.dice.some_of(self.everyone(), 40));
-                    self.back(machine, statement, block.header.hash(), side);
-                    self.vote_to(machine, Statement { ballot: Ballot::Skip, ..statement }, !side);
-                }
+            Consensus::Proposal(Proposal { vote, block, .. })
+                if self.tries(machine, Tactic::DoubleVote, 70) =>
+            {
+                let (statement, side) = (vote.statement, self.dice.some_of(self.everyone(), 40));
+                self.back(machine, statement, block.header.hash(), side);
+                self.vote_to(machine, Statement { ballot: Ballot::Skip, ..statement }, !side);
             }
             Consensus::Vote(vote) if self.tries(machine, Tactic::Certify, 10) => {
                 self.certify(machine, vote.statement);

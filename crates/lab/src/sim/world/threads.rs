@@ -164,7 +164,8 @@ impl Simulation {
                 let in_stall = self.live(machine).resumed_in_stall;
                 self.judge.signed(&vote, in_stall)
             } else {
-                Ok(self.judge.signed_by_liar(&vote))
+                self.judge.signed_by_liar(&vote);
+                Ok(())
             };
             self.check(verdict);
         }
