@@ -24,9 +24,12 @@ pub fn leaves<T: BorshSerialize>(values: impl IntoIterator<Item = T>) -> Vec<Has
     Hash::each_prefixed(0, values)
 }
 
-/// [`node`] of each pair of children, faster than one by one.
-pub fn nodes<'a>(pairs: impl IntoIterator<Item = &'a [Hash; 2]>) -> Vec<Hash> {
-    Hash::each_prefixed(1, pairs.into_iter().map(|[left, right]| (left, right)))
+/// The level above `level`: the [`node`] of each pair, and a last one with no sibling as it is.
+pub fn parents(level: &[Hash]) -> Vec<Hash> {
+    let (pairs, lone) = level.as_chunks();
+    let mut parents = Hash::each_prefixed(1, pairs.iter().map(|[left, right]| (left, right)));
+    parents.extend(lone);
+    parents
 }
 
 pub fn empty_root() -> Hash {
@@ -128,10 +131,7 @@ impl Levels {
             let (below, above) = self.0.split_at_mut(up + 1);
             let (first, end) = (leaves.start >> (up + 1), leaves.end.div_ceil(2 << up));
             let children = &below[up][2 * first..below[up].len().min(2 * end)];
-            let (pairs, lone) = children.as_chunks();
-            let (parents, last) = above[0][first..end].split_at_mut(pairs.len());
-            parents.copy_from_slice(&nodes(pairs));
-            last.copy_from_slice(lone);
+            above[0][first..end].copy_from_slice(&parents(children));
         }
     }
 

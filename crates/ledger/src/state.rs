@@ -98,7 +98,7 @@ impl State {
         Some(AccountProof {
             account: self.accounts.record(position).expand(),
             position,
-            path: self.accounts.tree.path(position as usize),
+            path: self.accounts.path(position),
             state: self.summary,
         })
     }

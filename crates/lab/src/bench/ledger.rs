@@ -8,7 +8,7 @@ use keyturn::output::{Report, progress};
 use keyturn::test_accounts::TestAccounts;
 use keyturn_chain::{
     AccountId, Action, Amount, Founder, Genesis, Header, Height, History, Order, Reference, Round,
-    ValidatorId, Weight,
+    ValidatorId, Weight, decode, encode,
 };
 use keyturn_crypto::{Hash, Suite};
 use keyturn_ledger::{Batch, Bundle, Restore, State, allocation};
@@ -19,8 +19,6 @@ use serde::Serialize;
 
 const LANES: usize = 150;
 const BALANCE: Amount = Amount(1_000_000_000);
-/// How many accounts' keys are made at a time, so that they never all lie in memory twice.
-const KEYS_AT_A_TIME: usize = 1 << 16;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -74,21 +72,26 @@ impl Args {
     pub fn run(self) -> Result<Report> {
         progress(format_args!("making {} accounts", self.accounts));
         let accounts = TestAccounts::new([0; 32], self.accounts.into());
-        let funded = || {
-            let keys = |index: u64| (accounts.signer_of_suite(index, self.suite).keys(), BALANCE);
-            (0..accounts.count).step_by(KEYS_AT_A_TIME).flat_map(move |first| {
-                let end = (first + KEYS_AT_A_TIME as u64).min(self.accounts.into());
-                (first..end).into_par_iter().map(keys).collect::<Vec<_>>()
-            })
-        };
-        let founder = Founder::sign("bench", "bench".to_owned(), Weight(1), &accounts.signer(0));
-        let genesis = Genesis::new("bench".to_owned(), 0, vec![founder], allocation(funded())?);
-        let state = State::genesis(&genesis, funded())?;
+        let (genesis, state) = first_state(&accounts, self.suite)?;
         let pool = rayon::ThreadPoolBuilder::new().thread_name(|_| "timed".to_owned());
         let pool = pool.num_threads(self.threads.into()).build()?;
         let figures = Bench { args: self, accounts, genesis, pool }.measure(state)?;
         super::table(&figures)
     }
+}
+
+fn first_state(accounts: &TestAccounts, suite: Suite) -> Result<(Genesis, State)> {
+    // In one allocation, which leaves no trace in the process's memory once it is freed.
+    let encoded = |index| encode(&accounts.signer_of_suite(index, suite).keys());
+    let width = encoded(0).len();
+    let mut keys = vec![0; width * accounts.count as usize];
+    let each = keys.par_chunks_mut(width).enumerate();
+    each.for_each(|(index, bytes)| bytes.copy_from_slice(&encoded(index as u64)));
+    let funded = || keys.chunks(width).map(|one| (decode(one).expect("it was encoded"), BALANCE));
+    let founder = Founder::sign("bench", "bench".to_owned(), Weight(1), &accounts.signer(0));
+    let genesis = Genesis::new("bench".to_owned(), 0, vec![founder], allocation(funded())?);
+    let state = State::genesis(&genesis, funded())?;
+    Ok((genesis, state))
 }
 
 impl Bench {

@@ -1,10 +1,10 @@
 //! The accounts of genesis.
 
-use keyturn_chain::merkle::{self, Levels};
+use keyturn_chain::merkle::Levels;
 use keyturn_chain::{AccountId, Allocation, Amount};
 use keyturn_crypto::{Domain, Hash, KeyError, Keys, ProtocolVersion};
 
-use super::{AccountKeys, Accounts, HASHES_A_JOB, KeyWidths, Pages, Record};
+use super::{AccountKeys, Accounts, HASHES_A_JOB, KeyWidths, Pages, Record, group_roots};
 use crate::parallel;
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -52,7 +52,7 @@ impl Accounts {
         let records: Pages = accounts.into_iter().map(record).collect::<Result<_, _>>()?;
         let mut widths = KeyWidths::default();
         (0..).zip(records.iter()).for_each(|(number, record)| widths.note(number, &record.keys));
-        let tree = Levels::new(merkle::leaves(records.iter()));
+        let tree = Levels::new(group_roots(records.iter()));
         Self::new(records, tree, widths)
     }
 

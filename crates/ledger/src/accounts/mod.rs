@@ -10,17 +10,20 @@ use std::collections::BTreeMap;
 
 pub(crate) use allocation::allocation_root;
 pub use allocation::{AllocationError, allocation};
-use keyturn_chain::merkle::{self, Levels};
+use keyturn_chain::merkle::Levels;
 use keyturn_chain::{AccountId, Amount, Tree};
-use keyturn_crypto::Suite;
+use keyturn_crypto::{Hash, Suite};
 pub(crate) use pages::Pages;
 pub(crate) use record::{AccountKeys, Record};
-pub(crate) use tree::Subtree;
 use tree::{Changed, HASHES_A_JOB, Patch};
+pub(crate) use tree::{GROUP_ACCOUNTS, Subtree, group_roots};
 pub(crate) use widths::{KeyWidths, STRETCH_ACCOUNTS};
 
 use crate::index::Index;
 use crate::parallel;
+
+/// So few that their records stay in the cache between being fetched and being hashed.
+const GROUPS_AT_A_TIME: usize = 128;
 
 /// The accounts of one suite, and the money that rests on it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -95,7 +98,7 @@ impl Accounts {
 
     /// Brings records into the cache, all at once, ahead of slower work on one after the other.
     pub fn warm(&self, numbers: impl Iterator<Item = u32>) {
-        for Record { posting, keys } in numbers.map(|number| self.record(number)) {
+        for Record { posting, keys } in numbers.filter_map(|number| self.records.get(number)) {
             std::hint::black_box((posting.account.0[0], posting.entries, keys.suite()));
         }
     }
@@ -113,13 +116,33 @@ impl Accounts {
         records.sort_by_cached_key(|(number, _)| *number);
         let mut widths = self.widths.clone();
         records.iter().for_each(|(number, record)| widths.note(*number, &record.keys));
-        let hash = |records: &[(_, _)]| merkle::leaves(records.iter().map(|(_, record)| record));
-        let leaves = Changed {
-            indexes: records.iter().map(|(number, _)| *number).collect(),
-            hashes: parallel::flat_map(&records, HASHES_A_JOB, hash),
-        };
         let size = self.records.len().max(records.last().map_or(0, |(last, _)| last + 1));
-        Change { patch: Patch::new(&self.tree, size, leaves), records, widths }
+        let groups: Vec<_> = records.chunk_by(|a, b| group_of(a) == group_of(b)).collect();
+        let hash = |groups: &[&[_]]| {
+            let roots = groups.chunks(GROUPS_AT_A_TIME).map(|some| self.group_roots(some, size));
+            roots.flatten().collect()
+        };
+        let changed = Changed {
+            indexes: groups.iter().map(|group| group_of(&group[0])).collect(),
+            hashes: parallel::flat_map(&groups, HASHES_A_JOB / 2, hash),
+        };
+        Change { patch: Patch::new(&self.tree, size, changed), records, widths }
+    }
+
+    /// The new roots of groups, each given by its new records, when there are `count` accounts.
+    fn group_roots(&self, groups: &[&[(u32, Record)]], count: u32) -> Vec<Hash> {
+        let members = |changed: &[_]| tree::members(group_of(&changed[0]), count);
+        self.warm(groups.iter().flat_map(|changed| members(changed)));
+        tree::group_roots(groups.iter().flat_map(|changed| {
+            members(changed).map(|number| {
+                let new = changed.iter().find(|(changed, _)| *changed == number);
+                new.map_or_else(|| self.record(number), |(_, record)| record)
+            })
+        }))
+    }
+
+    pub fn path(&self, number: u32) -> Vec<Hash> {
+        tree::path(&self.tree, &self.records, number)
     }
 
     pub fn apply(&mut self, change: Change) {
@@ -140,6 +163,10 @@ impl Accounts {
         change.patch.apply(&mut self.tree);
         self.widths = change.widths;
     }
+}
+
+fn group_of((number, _): &(u32, Record)) -> u32 {
+    number / GROUP_ACCOUNTS
 }
 
 fn count_in(holdings: &mut BTreeMap<Suite, Holding>, record: &Record) {

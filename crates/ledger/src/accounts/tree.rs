@@ -1,16 +1,42 @@
-//! The RFC 9162 tree over all accounts, kept whole so that a block hashes only what it touches.
+//! The RFC 9162 tree over all accounts, kept so that a block hashes only what it touches.
+//!
+//! Its lowest levels would be most of its memory, so they are not kept: the stored tree starts at
+//! the roots of small groups of accounts, which are hashed again from their records.
 
 use std::ops::Range;
 
 use keyturn_chain::merkle::{self, Levels};
 use keyturn_crypto::Hash;
 
+use super::{Pages, Record};
 use crate::parallel;
+
+/// How many levels are not kept.
+const GROUP_HEIGHT: u32 = 2;
+pub const GROUP_ACCOUNTS: u32 = 1 << GROUP_HEIGHT;
 
 /// Enough hashes to be worth handing to another core.
 pub const HASHES_A_JOB: usize = 2048;
 
-/// The nodes that one block changes, level by level from the leaves.
+/// The root of each group, given the records of whole groups and perhaps then of the last one.
+pub fn group_roots<'a>(records: impl IntoIterator<Item = &'a Record>) -> Vec<Hash> {
+    (0..GROUP_HEIGHT).fold(merkle::leaves(records), |level, _| merkle::parents(&level))
+}
+
+/// The numbers of the accounts in `group`, when there are `count` in all.
+pub fn members(group: u32, count: u32) -> Range<u32> {
+    group * GROUP_ACCOUNTS..count.min((group + 1).saturating_mul(GROUP_ACCOUNTS))
+}
+
+/// The path from the account `number` to the root.
+pub fn path(tree: &Levels, records: &Pages, number: u32) -> Vec<Hash> {
+    let group = number / GROUP_ACCOUNTS;
+    let leaves = merkle::leaves(members(group, records.len()).filter_map(|at| records.get(at)));
+    let within = Levels::new(leaves).path((number % GROUP_ACCOUNTS) as usize);
+    [within, tree.path(group as usize)].concat()
+}
+
+/// The nodes that one block changes, level by level from the groups.
 #[derive(Debug, Clone)]
 pub struct Patch {
     size: u32,
@@ -38,17 +64,17 @@ impl Changed {
             pair += usize::from(indexes[pair] != index / 2);
             pairs[pair][*index as usize % 2] = *hash;
         }
-        let lone = pairs.pop_if(|_| indexes.last().is_some_and(|up| 2 * up + 1 == width));
-        let mut hashes = parallel::flat_map(&pairs, HASHES_A_JOB, |pairs| merkle::nodes(pairs));
-        hashes.extend(lone.map(|[only, _]| only));
+        let ends_alone = indexes.last().is_some_and(|up| 2 * up + 1 == width);
+        let children = &pairs.as_flattened()[..2 * pairs.len() - usize::from(ends_alone)];
+        let hashes = parallel::flat_map(children, 2 * HASHES_A_JOB, merkle::parents);
         Self { indexes, hashes }
     }
 }
 
 impl Patch {
-    /// Works out what new `leaves` do to `tree`, which they may grow to `size`.
-    pub fn new(tree: &Levels, size: u32, leaves: Changed) -> Self {
-        let (mut levels, mut width) = (vec![leaves], size);
+    /// Works out what new roots of `groups` do to `tree`, which then is over `size` accounts.
+    pub fn new(tree: &Levels, size: u32, groups: Changed) -> Self {
+        let (mut levels, mut width) = (vec![groups], size.div_ceil(GROUP_ACCOUNTS));
         while width > 1 {
             let up = levels.len() - 1;
             levels.push(levels[up].parents(tree.level(up), width));
@@ -63,7 +89,7 @@ impl Patch {
     }
 
     pub fn apply(self, tree: &mut Levels) {
-        tree.resize(self.size as usize);
+        tree.resize(self.size.div_ceil(GROUP_ACCOUNTS) as usize);
         for (up, Changed { indexes, hashes }) in self.levels.into_iter().enumerate() {
             let level = tree.level_mut(up);
             indexes.into_iter().zip(hashes).for_each(|(index, hash)| level[index as usize] = hash);
@@ -79,9 +105,19 @@ pub struct Subtree {
 }
 
 impl Subtree {
+    /// Its place in the lowest level that is kept.
+    pub fn groups(&self) -> Range<usize> {
+        let Range { start, end } = self.accounts;
+        (start / GROUP_ACCOUNTS) as usize..end.div_ceil(GROUP_ACCOUNTS) as usize
+    }
+
+    /// The level of its root, among those that are kept.
+    pub fn level(&self) -> usize {
+        (self.height - GROUP_HEIGHT) as usize
+    }
+
     pub fn root_in(&self, tree: &Levels) -> Hash {
-        let node =
-            tree.level(self.height as usize).get(self.accounts.start as usize >> self.height);
+        let node = tree.level(self.level()).get(self.groups().start >> self.level());
         // A tree that is lower than the subtree is all of it.
         node.copied().unwrap_or_else(|| tree.root())
     }

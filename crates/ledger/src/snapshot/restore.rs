@@ -2,11 +2,11 @@
 
 use std::ops::Range;
 
-use keyturn_chain::merkle::{self, Levels};
+use keyturn_chain::merkle::Levels;
 use keyturn_chain::{Genesis, Header, decode};
 
 use super::{Manifest, SnapshotError};
-use crate::accounts::{Accounts, Pages, Record, Subtree};
+use crate::accounts::{Accounts, GROUP_ACCOUNTS, Pages, Record, Subtree, group_roots};
 use crate::references::{Held, References, Run};
 use crate::{AllocationError, State};
 
@@ -29,7 +29,7 @@ impl Restore {
     ) -> Result<Self, SnapshotError> {
         manifest.check(genesis, header)?;
         let mut tree = Levels::new(Vec::new());
-        tree.resize(manifest.accounts as usize);
+        tree.resize(manifest.accounts.div_ceil(GROUP_ACCOUNTS) as usize);
         let accounts = manifest.account_chunks().map(|chunk| (chunk, None)).collect();
         let references = manifest.run_chunks().into_iter().map(|chunk| (chunk, None)).collect();
         Ok(Self { genesis: genesis.clone(), manifest, tree, accounts, references })
@@ -66,8 +66,8 @@ impl Restore {
         }
         let Self { genesis, manifest, mut tree, accounts, references } = self;
         let Manifest { height, key_widths, released, clock, governance, .. } = manifest;
-        let lowest = accounts.iter().map(|(chunk, _)| chunk.height as usize).min().unwrap_or(0);
-        tree.rehash(0..manifest.accounts as usize, lowest..usize::MAX);
+        let lowest = accounts.iter().map(|(chunk, _)| chunk.level()).min().unwrap_or(0);
+        tree.rehash(0..tree.size() as usize, lowest..usize::MAX);
         let mut records = Pages::default();
         accounts.into_iter().filter_map(|(_, part)| part).for_each(|part| records.append(part));
         let accounts = Accounts::new(records, tree, key_widths)?;
@@ -82,13 +82,12 @@ impl Restore {
     fn add_accounts(&mut self, at: usize, chunk: &[u8]) -> Result<bool, SnapshotError> {
         let (subtree, kept @ None) = &mut self.accounts[at] else { return Ok(true) };
         let records: Vec<Record> = decode(chunk)?;
-        let leaves = subtree.accounts.start as usize..subtree.accounts.end as usize;
-        if records.len() != leaves.len() {
+        if records.len() != subtree.accounts.len() {
             return Ok(false);
         }
         // A bad chunk leaves wrong nodes only where the right one will write.
-        self.tree.level_mut(0)[leaves.clone()].copy_from_slice(&merkle::leaves(&records));
-        self.tree.rehash(leaves, 0..subtree.height as usize);
+        self.tree.level_mut(0)[subtree.groups()].copy_from_slice(&group_roots(&records));
+        self.tree.rehash(subtree.groups(), 0..subtree.level());
         let is_right = subtree.root_in(&self.tree) == self.manifest.subtrees[at];
         *kept = is_right.then(|| records.into_iter().collect());
         Ok(is_right)
