@@ -11,8 +11,8 @@ use keyturn_crypto::Hash;
 use super::{Pages, Record};
 use crate::parallel;
 
-/// How many levels are not kept.
-const GROUP_HEIGHT: u32 = 2;
+/// How many levels are not kept. Leaving out the leaves costs no time, and each level above does.
+const GROUP_HEIGHT: u32 = 1;
 pub const GROUP_ACCOUNTS: u32 = 1 << GROUP_HEIGHT;
 
 /// Enough hashes to be worth handing to another core.
