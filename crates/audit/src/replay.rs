@@ -3,9 +3,12 @@
 //! Execution is serial, but signatures are most of the work. So while one group of blocks executes,
 //! the next has its signatures verified and the one after that is read.
 
+use std::sync::Arc;
+
 use keyturn_chain::{Body, Genesis, Header, decode};
 use keyturn_ledger::{Audited, Restore, State, Unaudited};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
+use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use crate::epoch::{Epoch, paired};
 use crate::{Failure, Fault, Meter, Source};
@@ -18,6 +21,9 @@ type Group<'a, T> = Vec<(&'a Header, Result<T, Fault>)>;
 
 pub(crate) struct Replay {
     state: State,
+    /// Execution has threads of its own. In one pool, its short parallel steps would each wait
+    /// behind a whole group's signatures.
+    pool: Arc<ThreadPool>,
     pub transfers: u64,
 }
 
@@ -29,7 +35,9 @@ impl Replay {
         for index in 0..restore.manifest().chunks() {
             restore.add(index, &next()?).map_err(Fault::bad)?;
         }
-        Ok(Self { state: restore.finish().map_err(Fault::bad)?, transfers: 0 })
+        let pool = ThreadPoolBuilder::new().num_threads(rayon::current_num_threads().div_ceil(4));
+        let pool = Arc::new(pool.build().map_err(Fault::missing)?);
+        Ok(Self { state: restore.finish().map_err(Fault::bad)?, pool, transfers: 0 })
     }
 
     /// Executes the epochs that come next.
@@ -43,13 +51,19 @@ impl Replay {
             paired(headers, source.bodies(run.first_height()..=run.last().height))
         });
         let (mut read, mut verified) = (next_group(&mut bodies), Vec::new());
+        let pool = Arc::clone(&self.pool);
         while !read.is_empty() || !verified.is_empty() {
             let prepared = map(read, |body| self.state.prepare_audit(body));
-            let (executed, later) = rayon::join(
-                || self.execute_group(meter, verified),
-                || rayon::join(|| next_group(&mut bodies), || map(prepared, Unaudited::verify)),
-            );
-            executed?;
+            let mut later = Default::default();
+            rayon::in_place_scope(|scope| {
+                scope.spawn(|_| {
+                    later = rayon::join(
+                        || next_group(&mut bodies),
+                        || map(prepared, Unaudited::verify),
+                    );
+                });
+                pool.install(|| self.execute_group(meter, verified))
+            })?;
             (read, verified) = later;
         }
         Ok(())

@@ -74,16 +74,20 @@ impl Roots {
 
     /// The checkpoint, with its header if it came in a file.
     fn checkpoint(&self) -> Result<Option<(Checkpoint, Option<Header>)>> {
-        let Some(text) = &self.checkpoint else { return Ok(None) };
-        match text.parse() {
-            Ok(checkpoint) => Ok(Some((checkpoint, None))),
-            Err(_) if Path::new(text).exists() => {
-                let header = files::read_proof(Path::new(text))?.subject.header().clone();
-                Ok(Some((Checkpoint::of(&header), Some(header))))
-            }
-            Err(cause) => {
-                Err(failure(BAD_INPUT, format!("the checkpoint {text:?} is no file; {cause}")))
-            }
+        self.checkpoint.as_deref().map(read_checkpoint).transpose()
+    }
+}
+
+/// Reads `HEIGHT:HASH`, or a file from `checkpoint take`, which also has the header.
+pub fn read_checkpoint(text: &str) -> Result<(Checkpoint, Option<Header>)> {
+    match text.parse() {
+        Ok(checkpoint) => Ok((checkpoint, None)),
+        Err(_) if Path::new(text).exists() => {
+            let header = files::read_proof(Path::new(text))?.subject.header().clone();
+            Ok((Checkpoint::of(&header), Some(header)))
+        }
+        Err(cause) => {
+            Err(failure(BAD_INPUT, format!("the checkpoint {text:?} is no file; {cause}")))
         }
     }
 }

@@ -9,7 +9,7 @@ use keyturn_store::{Archive, ArchiveWriter};
 
 use crate::failure::{BAD_INPUT, Result, USAGE, WithCode, failure};
 use crate::output::{Report, progress};
-use crate::{files, timeout};
+use crate::{files, source, timeout};
 
 #[derive(Debug, Clone, Copy, clap::Args)]
 struct Patience {
@@ -34,11 +34,15 @@ pub struct AuditArgs {
     /// transfers: seals, and every transfer executed again
     #[arg(long, default_value_t)]
     depth: Depth,
-    /// A block that the history must include
-    #[arg(long, value_name = "HEIGHT:HASH")]
+    /// A block that the history must include, or a file from `checkpoint take`
+    #[arg(long, value_name = "HEIGHT:HASH", value_parser = checkpoint)]
     checkpoint: Option<Checkpoint>,
     #[command(flatten)]
     patience: Patience,
+}
+
+fn checkpoint(text: &str) -> Result<Checkpoint> {
+    Ok(source::read_checkpoint(text)?.0)
 }
 
 impl AuditArgs {
