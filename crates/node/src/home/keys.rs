@@ -7,7 +7,8 @@ use std::{env, fs, io};
 use keyturn_crypto::{Keyring, Scheme, SecretKey};
 use zeroize::Zeroizing;
 
-use super::{HomeError, read_text, write_durably};
+use super::HomeError;
+use super::files::{create_private, read_text};
 
 pub const PASSPHRASE_VARIABLE: &str = "KEYTURN_PASSPHRASE";
 pub const PASSPHRASE_FILE_VARIABLE: &str = "KEYTURN_PASSPHRASE_FILE";
@@ -102,8 +103,7 @@ impl KeyDir {
         let number = last.map_or(0, |last| last.saturating_add(1));
         let path = self.dir.join(format!("{scheme}.{number}.key"));
         let text = secret.to_pem(self.passphrase());
-        write_durably(&path, text.as_bytes(), 0o600, |draft| draft.persist_noclobber(&path))
-            .map_err(HomeError::at(&path))?;
+        create_private(&path, text.as_bytes()).map_err(HomeError::at(&path))?;
         Ok(KeyFile { path, number, secret })
     }
 

@@ -1,0 +1,76 @@
+# The mesh and the node's threads
+
+## The problem
+
+With 150 validators a node reads and writes about 450 messages a block each way, on one core. An earlier trial of the
+bare exchange showed that the number of messages binds before bytes or signatures do. Beside that, a node must come back
+into the mesh within a second, lose no vote when keys change, and stay bounded whatever a peer sends.
+
+All figures here come from one 32-core machine that other work kept at a load average of 100 to 380. They compare
+options with each other, and say little about a quiet machine.
+
+## Choices
+
+**One thread polls the sockets and runs the replica.** A task for each link would put a queue and a wake-up between the
+socket and the replica for every message. With `mio` and rustls driven by hand, a message costs one `read`: a short read
+shows that the socket is empty. A broadcast is encoded once, and all that is queued for a peer shares one write. At 50
+validators the thread made 145 to 161 writes a block for its 49 peers, which is the three messages a peer that the
+protocol sends. The version with tasks was not built, so the gain over it is not measured.
+
+**The TLS key names a process, and a signature names the validator.** Each start makes a throwaway raw key. That tells
+a second link to one process (keep one) from a twin or a restart (keep both), so a restarted node is heard at once,
+while the links of its earlier life time out.
+
+**Of two links to one process, the end with the lower key chooses.** Each end may see them come up in a different order,
+so "keep the newest" alone can close both. The chooser says "done" on the loser, the other end moves over and answers
+in kind, and each reads until then.
+
+**Patience is counted in ticks, not seconds**, so that a node which was paused does not wake up and drop every link.
+
+**Links know committees before the ledger does.** The first version took the schedule from the replica's tip. A wiped
+node then stayed a guest, at a quarter of the sync rate, until its whole snapshot was in. The mesh now takes committees
+from the store as soon as they are verified.
+
+**A lock, not a pid file.** The kernel names the holder of a home's lock, so `localnet` cannot signal a stranger. The
+first version let go of it when the main thread returned, while other threads still held the store: a quick restart
+then failed. It is now held until the process ends.
+
+## Tried and measured
+
+50 validators in the hybrid era, 3,000 transfers/s, 100,000 accounts, one run of 18 s a row. Processor time is for one
+validator and one block; blocks came late on the busy machine and so were larger, the first two rows' most.
+
+| | Network thread, ms | Keeper, ms | Blocks | Resident memory, median, MB |
+|---|---|---|---|---|
+| The C library's allocator | 15.6 | 43.7 | 24 | 71 |
+| mimalloc | 13.5 | 31.0 | 26 | 111 |
+| **mimalloc without huge pages** | 12.3 | 34.0 | 31 | 77 |
+| The same, napping 1 ms between bursts of messages | 12.8 | 31.1 | 32 | 79 |
+
+A profile had put the C library, mostly `malloc`, at about 12% of a node's time. With 3 million accounts mimalloc held
+689 MB against 622.
+
+The nap was meant to save wake-ups. It saved none (101 runs of the thread a block, against 93), since a busy core
+gathers messages by itself, and on an idle one it could only add delay. It was dropped.
+
+A killed validator of 150 had all its 149 links 0.46, 1.12 and 1.22 s after the command that started it.
+
+## What the hostile peers found
+
+One validator or twelve guests attacked a network of four in which the other three were all needed, at ten blocks a second.
+
+| Attack | Blocks, time | Peak memory of the target, MB (27 without) |
+|---|---|---|
+| Small messages, as fast as they are read | 83 in 8.4 s | 27 |
+| The longest messages, without pause | 81 in 15.7 s | 170 |
+| Requests whose answers are never read | 46 in 4.5 s | 98 |
+| 700 connections that say nothing | 48 in 4.8 s | 27 |
+| Forwarded forgeries, at first | 14 in 29.3 s | 120 |
+| Forwarded forgeries, now | 60 in 6.8 s | 101 |
+
+Limits on bytes had seemed enough. They were not for forgeries: a few megabytes of bad signatures are seconds of work,
+and the keeper did it before the next proposal. It now vets a slice at a time, and gives up on a bundle whose slice is
+mostly bad.
+
+The longest messages still halve that pace, probably because a 36 MB batch is decoded and hashed on the network thread
+before the replica can refuse it.
