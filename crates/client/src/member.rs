@@ -197,10 +197,15 @@ impl Member {
         }
     }
 
-    /// Whether the node is ready. If not, it is marked down.
+    /// Whether the node is ready. If it says no, or nothing at all, it is marked down.
     async fn probe(&self) -> bool {
         let (node, sent) = (self.node(), Instant::now());
-        let answer = timeout(PROBE_TIMEOUT.max(self.patience()), node.ready()).await;
+        let patience = PROBE_TIMEOUT.max(self.patience());
+        let answer = timeout(patience, node.ready()).await;
+        if answer.is_err() && self.heard_within(patience) && self.health.lock().delay.is_some() {
+            // It is slow, but answers other requests.
+            return false;
+        }
         let answer = answer.unwrap_or_else(|_| {
             // A machine that lost power never closes its connections, so start a new one.
             if let Ok(fresh) = Node::new(node.url()) {

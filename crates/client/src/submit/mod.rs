@@ -1,5 +1,6 @@
 //! Submission with failover. The same signed bytes are sent again, which never pays twice.
 
+mod budget;
 mod request;
 mod ticket;
 
@@ -15,6 +16,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
+use self::budget::Budget;
 use self::request::Request;
 pub use self::ticket::{Answer, Pending};
 use self::ticket::{Setback, Ticket};
@@ -52,6 +54,7 @@ struct Router {
     /// One for each node. What waits in them is bounded by the callers' open [`Pending`]s.
     queues: Vec<mpsc::UnboundedSender<Arc<Ticket>>>,
     open_requests: Vec<AtomicU32>,
+    budget: Mutex<Budget>,
     resent: AtomicU64,
     lies: Mutex<(u64, Option<Error>)>,
 }
@@ -66,6 +69,7 @@ impl Client {
             runtime: Handle::current(),
             open_requests: queues.iter().map(|_| AtomicU32::new(0)).collect(),
             queues,
+            budget: Mutex::new(Budget::new(Instant::now())),
             resent: AtomicU64::new(0),
             lies: Mutex::default(),
         });
@@ -102,9 +106,9 @@ impl Client {
     /// list of nodes of the one to try first.
     pub fn submit(&self, transfer: Transfer, entry: Option<usize>) -> Pending {
         let (ticket, pending) = Ticket::new(transfer);
-        let members = &self.light().pool().members;
-        let usable =
-            |&index: &usize| members.get(index).and_then(|m| m.cost(Instant::now())).is_some();
+        let (members, now) = (&self.light().pool().members, Instant::now());
+        self.router.budget.lock().earn(now);
+        let usable = |&index: &usize| members.get(index).and_then(|m| m.cost(now)).is_some();
         match entry.filter(usable) {
             Some(index) => self.router.enqueue(index, ticket),
             None => self.router.route(ticket, None),
@@ -130,7 +134,7 @@ impl Router {
         if let Some(index) = pool.choose(avoid) {
             return self.enqueue(index, ticket);
         }
-        let setback = if pool.count(State::Up) > 0 { Setback::Busy } else { Setback::Silence };
+        let setback = if pool.count(State::Up) > 0 { Setback::Busy } else { Setback::Outage };
         let pause = ticket.note_setback(setback).max(Duration::from_millis(10));
         self.route_after(pause, ticket, avoid);
     }

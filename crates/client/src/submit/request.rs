@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use keyturn_api::{ErrorCode, Progress, Receipts};
 use keyturn_chain::Distrust;
-use tokio::sync::Notify;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Router;
@@ -31,7 +31,7 @@ pub(super) struct Request {
     index: usize,
     node: Node,
     slots: Vec<Slot>,
-    admitted: Notify,
+    admitted: watch::Sender<bool>,
 }
 
 struct Slot {
@@ -49,7 +49,7 @@ impl Request {
         let slots = tickets.map(|ticket| Slot { ticket, handed_on: false.into() }).collect();
         let node = router.light.pool().members[index].node();
         router.open_requests[index].fetch_add(1, Relaxed);
-        Self { router, index, node, slots, admitted: Notify::new() }
+        Self { router, index, node, slots, admitted: watch::Sender::new(false) }
     }
 
     pub async fn run(self) {
@@ -57,8 +57,7 @@ impl Request {
         let ended = tokio::select! {
             biased;
             ended = &mut exchange => Some(ended),
-            () = self.member().fallen() => None,
-            () = self.overdue() => None,
+            () = self.hedge() => None,
         };
         if let Some(Err(error)) = &ended {
             self.fail(&self.slots, error);
@@ -83,7 +82,7 @@ impl Request {
         let mut frames = self.node.submit(&transfers).await?;
         self.member().note_answer(sent);
         self.slots.iter().for_each(|slot| slot.ticket.note_taken());
-        self.admitted.notify_one();
+        self.admitted.send_replace(true);
         while let Some(progress) = frames.next().await? {
             match progress {
                 Progress::Committed(receipts) => self.verify(*receipts).await?,
@@ -168,11 +167,27 @@ impl Request {
         }
     }
 
-    /// Returns once the transfers should be sent elsewhere too.
+    /// Returns once the transfers should be sent elsewhere too, and the budget allows it.
+    async fn hedge(&self) {
+        loop {
+            tokio::select! {
+                () = self.member().fallen() => {}
+                () = self.overdue() => {}
+            }
+            let open = self.slots.iter().filter(|slot| slot.ticket.is_open()).count();
+            if open == 0 || self.router.budget.lock().spend(open, Instant::now()) {
+                return;
+            }
+            sleep(self.router.light.block_time()).await;
+        }
+    }
+
+    /// Returns once the node has missed a deadline.
     async fn overdue(&self) {
         let (light, member, sent) = (&self.router.light, self.member(), Instant::now());
         let patience = member.patience();
-        while timeout(patience, self.admitted.notified()).await.is_err() {
+        let mut admitted = self.admitted.subscribe();
+        while timeout(patience, admitted.wait_for(|&admitted| admitted)).await.is_err() {
             let silent = !member.heard_within(patience) && light.pool().suspect(member);
             if silent || sent.elapsed() > MAX_ADMISSION {
                 return;

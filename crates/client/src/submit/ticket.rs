@@ -14,9 +14,11 @@ use crate::Error;
 /// always find a live one.
 const QUICK_TRIES: u32 = 3;
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
-const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// While some node is up and takes transfers.
+const MAX_BACKOFF: Duration = Duration::from_millis(200);
+const MAX_OUTAGE_BACKOFF: Duration = Duration::from_secs(1);
 /// Longer, so that a backlog does not keep an overloaded network down.
-const MAX_BUSY_BACKOFF: Duration = Duration::from_secs(4);
+const MAX_BUSY_BACKOFF: Duration = Duration::from_secs(2);
 
 /// The last word on a submitted transfer.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -39,6 +41,8 @@ pub(super) enum Setback {
     Silence,
     /// The node answered with an error of its own.
     Failure,
+    /// No node is up.
+    Outage,
 }
 
 #[derive(Debug)]
@@ -132,6 +136,7 @@ impl Ticket {
         state.tries = state.tries.saturating_add(1);
         let (quick, most) = match setback {
             Setback::Busy => (1, MAX_BUSY_BACKOFF),
+            Setback::Outage => (0, MAX_OUTAGE_BACKOFF),
             Setback::Silence | Setback::Failure => (QUICK_TRIES, MAX_BACKOFF),
         };
         let Some(doublings) = state.tries.checked_sub(quick + 1) else { return Duration::ZERO };

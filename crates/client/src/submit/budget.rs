@@ -1,0 +1,72 @@
+//! Limits resends to nodes that are only late. When all nodes are slow, those would feed the overload.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// Resends may add this share to the traffic.
+const SHARE: f64 = 0.1;
+/// Unspent credit fades over this time, so it settles at one second of traffic. A wave of silent
+/// nodes holds about half of that.
+const MEMORY: Duration = Duration::from_secs(10);
+/// The credit of a client with no traffic.
+const RESTING: f64 = 1000.0;
+
+#[derive(Debug)]
+pub(super) struct Budget {
+    credit: f64,
+    updated: Instant,
+}
+
+impl Budget {
+    pub fn new(now: Instant) -> Self {
+        Self { credit: RESTING, updated: now }
+    }
+
+    /// Notes a first submission.
+    pub fn earn(&mut self, now: Instant) {
+        self.fade(now);
+        self.credit += SHARE;
+    }
+
+    /// Whether `transfers` may be sent again. Any credit will do, so a large request is not starved.
+    pub fn spend(&mut self, transfers: usize, now: Instant) -> bool {
+        self.fade(now);
+        let is_allowed = self.credit > 0.0;
+        if is_allowed {
+            self.credit -= transfers as f64;
+        }
+        is_allowed
+    }
+
+    fn fade(&mut self, now: Instant) {
+        let kept = (-now.duration_since(self.updated).div_duration_f64(MEMORY)).exp();
+        self.credit = RESTING + (self.credit - RESTING) * kept;
+        self.updated = self.updated.max(now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Submits 3,000 transfers a second for `seconds`, and returns how many could also be resent.
+    fn run(budget: &mut Budget, seconds: u32, resend_all: bool) -> u32 {
+        let start = budget.updated;
+        let step = |count: u32| {
+            let now = start + Duration::from_secs(1) * count / 3000;
+            budget.earn(now);
+            u32::from(resend_all && budget.spend(1, now))
+        };
+        (0..3000 * seconds).map(step).sum()
+    }
+
+    #[test]
+    fn a_wave_is_resent_whole_but_a_slow_network_gets_little_more() {
+        let mut budget = Budget::new(Instant::now());
+        run(&mut budget, 10, false);
+        assert!((0..1500).all(|_| budget.spend(1, budget.updated)));
+        let resent = run(&mut budget, 100, true);
+        assert!((30_000..45_000).contains(&resent), "{resent} of 300,000");
+    }
+}
