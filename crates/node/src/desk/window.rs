@@ -15,10 +15,15 @@ const MAX_BYTES: usize = 16 << 20;
 /// A smaller block is not late because of its size, so saying "busy" would not help.
 const LARGE_BLOCK_TRANSFERS: usize = 2048;
 const LARGE_BLOCK_SIGNATURE_BYTES: usize = 2 << 20;
-/// The share of the block time after which a commit is late.
-const LATE: f64 = 0.8;
+/// The share of the block time after which a commit is late. Up to here the pace holds, so an
+/// earlier "busy" would turn away what the network can carry.
+const LATE: f64 = 1.0;
 /// Below this share there is plenty of room.
 const EARLY: f64 = 0.5;
+
+/// For how many blocks a late one is remembered. A very late block takes all that was outstanding,
+/// so the next few are small and quick however bad the overload.
+const WARY_BLOCKS: u32 = 6;
 
 /// An amount of transfers.
 #[derive(Debug, Clone, Copy, Default)]
@@ -35,13 +40,13 @@ pub struct Window {
     outstanding_bytes: usize,
     /// The most that was outstanding since the last block.
     peak: usize,
-    was_late: bool,
+    wary_blocks: u32,
 }
 
 impl Window {
     pub fn new(block_time: Duration) -> Self {
         let size = RESTING;
-        Self { block_time, size, outstanding: 0, outstanding_bytes: 0, peak: 0, was_late: false }
+        Self { block_time, size, outstanding: 0, outstanding_bytes: 0, peak: 0, wary_blocks: 0 }
     }
 
     pub fn size(&self) -> usize {
@@ -72,21 +77,23 @@ impl Window {
         let share = delay.div_duration_f64(self.block_time);
         let is_large = block.transfers >= LARGE_BLOCK_TRANSFERS
             || block.signature_bytes >= LARGE_BLOCK_SIGNATURE_BYTES;
-        let is_late = is_large && share > LATE;
-        if is_late {
-            // One late block is what a dead leader leaves behind. Overload makes a run of them.
-            if self.was_late {
+        let is_wary = self.wary_blocks > 0;
+        if is_large && share > LATE {
+            // One late block is what a dead leader leaves behind. Overload makes more.
+            if is_wary {
                 let used = self.size.min(self.peak.max(self.size / 4));
-                self.size = ((used as f64 * (LATE / share).clamp(0.5, 0.9)) as usize).max(SMALLEST);
+                self.size =
+                    ((used as f64 * (LATE / share).clamp(0.25, 0.9)) as usize).max(SMALLEST);
             }
+            self.wary_blocks = WARY_BLOCKS;
         } else {
             let is_near_the_limit = share > EARLY && (is_large || self.peak >= self.size);
-            let step = if is_near_the_limit { self.size / 16 } else { self.size / 2 };
+            let step = if is_wary || is_near_the_limit { self.size / 16 } else { self.size / 2 };
             // A window that is not used says nothing about what the network could take.
             let ceiling = (2 * self.peak).max(self.size).clamp(RESTING, LARGEST);
             self.size = (self.size + step).min(ceiling);
+            self.wary_blocks = self.wary_blocks.saturating_sub(1);
         }
-        self.was_late = is_late;
         self.peak = self.outstanding;
     }
 }
@@ -119,12 +126,12 @@ mod tests {
         let mut window = Window::new(BLOCK_TIME);
         let blocks: Vec<_> = (0..100).map(|_| block(&mut window, 4 * CAPACITY / NODES)).collect();
         let settled = &blocks[10..];
-        assert!(settled.iter().all(|&transfers| transfers <= CAPACITY), "{blocks:?}");
-        assert!(settled.iter().sum::<usize>() / settled.len() > CAPACITY * 6 / 10, "{blocks:?}");
+        assert!(settled.iter().all(|&transfers| transfers <= CAPACITY * 6 / 5), "{blocks:?}");
+        assert!(settled.iter().sum::<usize>() / settled.len() > CAPACITY * 8 / 10, "{blocks:?}");
     }
 
     #[test]
-    fn the_window_reopens_within_twenty_blocks_of_an_overload() {
+    fn the_window_reopens_within_ten_seconds_of_an_overload() {
         let mut window = Window::new(BLOCK_TIME);
         (0..50).for_each(|_| _ = block(&mut window, CAPACITY));
         assert!(window.size() < RESTING / 10);
@@ -139,6 +146,16 @@ mod tests {
             window.adapt(Load { transfers, signature_bytes: 64 * transfers }, 3 * BLOCK_TIME);
             assert_eq!(window.size(), RESTING);
         }
+    }
+
+    #[test]
+    fn quick_empty_blocks_between_very_late_ones_do_not_hide_an_overload() {
+        let mut window = Window::new(BLOCK_TIME);
+        for _ in 0..5 {
+            block(&mut window, RESTING);
+            (0..3).for_each(|_| _ = block(&mut window, 0));
+        }
+        assert!(window.size() * NODES < 2 * CAPACITY, "{window:?}");
     }
 
     #[test]
