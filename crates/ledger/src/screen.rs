@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use hashbrown::HashMap;
 use keyturn_chain::{Action, Rekeying, Transfer, TransferId};
 use keyturn_crypto::{Checks, Hash, SignatureError};
 
@@ -83,9 +84,28 @@ pub(crate) fn verify<'a>(
     network: &Hash,
     jobs: impl Iterator<Item = (&'a Transfer, Option<Sender>)>,
 ) -> Vec<Option<Verdict>> {
-    let jobs: Vec<_> = jobs.collect();
+    let mut jobs: Vec<_> = jobs.collect();
+    let copies = take_copies(&mut jobs);
     let run_len = jobs.len().div_ceil(jobs.len().div_ceil(TRANSFERS_A_RUN).max(1));
-    parallel::flat_map(&jobs, run_len, |run| verify_run(network, run))
+    let mut verdicts = parallel::flat_map(&jobs, run_len, |run| verify_run(network, run));
+    copies.into_iter().for_each(|(copy, original)| verdicts[copy] = verdicts[original].clone());
+    verdicts
+}
+
+/// Takes the sender from each transfer that an earlier one equals, and gives the places of both. A
+/// storm of resends puts one transfer in many lanes.
+fn take_copies(jobs: &mut [(&Transfer, Option<Sender>)]) -> Vec<(usize, usize)> {
+    let (mut firsts, mut copies) = (HashMap::with_capacity(jobs.len()), Vec::new());
+    for (at, (Transfer { order, signatures }, sender)) in jobs.iter_mut().enumerate() {
+        let Some(Sender { number, .. }) = *sender else { continue };
+        let key = (number, order.reference, signatures);
+        let &mut (first, first_order) = firsts.entry(key).or_insert((at, order));
+        if first != at && first_order == order {
+            *sender = None;
+            copies.push((at, first));
+        }
+    }
+    copies
 }
 
 fn verify_run(network: &Hash, jobs: &[(&Transfer, Option<Sender>)]) -> Vec<Option<Verdict>> {

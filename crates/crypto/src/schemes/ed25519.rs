@@ -1,14 +1,15 @@
 //! Ed25519 under ZIP-215, whose single and batched verdicts agree on every input.
 //!
-//! `ed25519-zebra` signs and gives every single verdict. Commonware's faster library only ever
-//! accepts a whole batch, so no signature is refused on its word.
+//! `ed25519-zebra` signs and gives every single verdict. On processors with AVX-512 IFMA,
+//! Commonware's faster library takes the batches. It only ever accepts one whole, so no signature
+//! is refused on its word.
 
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing;
 use commonware_parallel::Sequential;
 use curve25519_dalek::edwards::CompressedEdwardsY;
-use ed25519_zebra::{Signature, SigningKey, VerificationKey};
+use ed25519_zebra::{Signature, SigningKey, VerificationKeyBytes, batch};
 
 use crate::registry::{Algorithm, Claim, Entry, Sign};
 use crate::{ProtocolVersion, Scheme, Seed};
@@ -24,7 +25,9 @@ pub const ENTRY: Entry = Entry {
 };
 
 /// Below this many signatures, a batch is no faster than checking each.
-const MIN_BATCH: usize = 6;
+const MIN_BATCH: usize = 3;
+/// Below this many, too many of the vectors' lanes would be idle.
+const MIN_WIDE_BATCH: usize = 8;
 /// A failed batch is checked again in groups of this many, and only a failed group one by one.
 /// Halving it again and again would let a few scattered forgeries cost many times the batch.
 const SUSPECTS: usize = 64;
@@ -48,12 +51,12 @@ impl Algorithm for Ed25519 {
     }
 
     fn verify(&self, claim: Claim<'_>) -> bool {
-        let key = VerificationKey::try_from(claim.key).ok();
-        let parsed = key.zip(Signature::from_slice(claim.signature).ok());
-        parsed.is_some_and(|(key, signature)| key.verify(&signature, claim.message).is_ok())
+        item(claim).is_some_and(|item| item.verify_single().is_ok())
     }
 
     fn verify_each(&self, claims: &[Claim<'_>]) -> Vec<bool> {
+        let is_wide = claims.len() >= MIN_WIDE_BATCH && has_ifma();
+        let all_valid = if is_wide { all_valid_wide } else { all_valid };
         if claims.len() >= MIN_BATCH && all_valid(claims) {
             return vec![true; claims.len()];
         }
@@ -64,7 +67,26 @@ impl Algorithm for Ed25519 {
     }
 }
 
-/// A claim as the batch verifier takes it, which puts a length byte and a namespace before the
+fn item(claim: Claim<'_>) -> Option<batch::Item> {
+    let key = VerificationKeyBytes::try_from(claim.key).ok()?;
+    Some((key, Signature::from_slice(claim.signature).ok()?, claim.message).into())
+}
+
+fn all_valid(claims: &[Claim<'_>]) -> bool {
+    let mut verifier = batch::Verifier::new();
+    claims.iter().all(|&claim| item(claim).map(|item| verifier.queue(item)).is_some())
+        && verifier.verify(rand::rng()).is_ok()
+}
+
+/// Without these instructions, Commonware's verifier is a third slower than zebra's.
+fn has_ifma() -> bool {
+    #[cfg(target_arch = "x86_64")]
+    return is_x86_feature_detected!("avx512ifma") && is_x86_feature_detected!("avx512vl");
+    #[cfg(not(target_arch = "x86_64"))]
+    false
+}
+
+/// A claim as Commonware takes it, which puts a length byte and a namespace before the
 /// message. Every signed statement starts that way, with its domain.
 struct Framed<'a> {
     key: signing::VerifyingKey,
@@ -88,7 +110,7 @@ impl<'a> Framed<'a> {
     }
 }
 
-fn all_valid(claims: &[Claim<'_>]) -> bool {
+fn all_valid_wide(claims: &[Claim<'_>]) -> bool {
     let framed: Option<Vec<_>> = claims.iter().map(Framed::new).collect();
     framed.is_some_and(|framed| {
         BatchVerifier::verify_batch(&mut rand::rng(), &framed, |_, one| one.entry(), &Sequential)
@@ -151,7 +173,8 @@ mod tests {
                     let signature = [*commitment, response].concat();
                     let edge = Claim { key, message: MESSAGE, signature: &signature };
                     let verdict = Ed25519.verify(edge);
-                    assert_eq!(all_valid(&[honest, edge]), verdict, "{key:x?} {signature:x?}");
+                    let batched = [all_valid, all_valid_wide].map(|check| check(&[honest, edge]));
+                    assert_eq!(batched, [verdict; 2], "{key:x?} {signature:x?}");
                     accepted += usize::from(verdict);
                 }
             }

@@ -182,3 +182,21 @@ fn forgeries_in_one_lane_drop_nothing_else_in_a_large_block() {
     assert_eq!(bank.commit_screened(&bank.state.screen(&batches)).len(), 2_496);
     assert!(forged.iter().all(|&at| bank.state.find(&id(0), &reference(at as u32)).is_none()));
 }
+
+#[test]
+fn only_an_exact_copy_shares_a_verdict() {
+    let bank = Bank::new(2);
+    let good = bank.transfer(0, 1, pay(1, 1));
+    let altered = Transfer { order: bank.order(0, 1, pay(1, 99)), ..good.clone() };
+    let resigned = bank.sign(good.order.clone(), &signer(1));
+    let forged = Refused(Refusal::Signature(SignatureError::Invalid(Scheme::ED25519)));
+    let answers = |sent: [&Transfer; 5]| bank.state.admit_many(sent).verify(sent);
+    assert_eq!(
+        answers([&good, &altered, &resigned, &good, &resigned]),
+        [Fit, forged, forged, Fit, forged]
+    );
+    assert_eq!(
+        answers([&altered, &resigned, &good, &altered, &good]),
+        [forged, forged, Fit, forged, Fit]
+    );
+}
