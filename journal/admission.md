@@ -18,8 +18,8 @@ The check comes before decoding and signatures, so "busy" stays cheap when it is
 
 ## What was tried
 
-Each row is one run of 30 s: 8 validators pinned to one core, and `keyturn load` at 14,000/s, about
-twice what they carry. Rows of one group ran at the same time on different cores. **Other work kept
+Each row is one run of 30 s: 8 validators pinned to one core, and `keyturn load` at 14,000/s, at
+least twice what they carry. Rows of one group ran at the same time on different cores. **Other work kept
 150 to 650 threads runnable on the machine's 32 cores**, and the load generator fell behind by up to
 26 s, so only large differences mean anything.
 
@@ -36,7 +36,7 @@ twice what they carry. Rows of one group ran at the same time on different cores
 Every shrinking rule gave a shorter gap than none. The runs do not rank the thresholds or the two
 rules. We took 1.0 by argument: up to there the pace holds, and a real network spends about half a
 block time on round trips and votes before it executes anything. At 0.8, 16 validators on four cores
-were turning away part of 6,000/s while their mean delay was under one block time.
+were turning away part of 6,000/s while their mean delay was 0.7 to 1.0 block times.
 
 In the chosen run the window was back at 8,192 within 4 s of the end of the overload, and 2,000/s
 from then on met no "busy" and had a p99 of 823 ms. These runs do not show whether the network keeps
@@ -45,7 +45,7 @@ from then on met no "busy" and had a p99 of 823 ms. These runs do not show wheth
 ## Wrong guesses
 
 - **Take a request whole if there is any room.** It seemed fair to large requests. But a node with a
-  window of 47 had 1,024 transfers let in at a time, so the request size was the real floor. Now only
+  window of 77 had 938 transfers outstanding, so the request size was the real floor. Now only
   what fits is taken.
 - **Overload shows as late blocks in a row.** A very late block takes everything outstanding, and the
   next few are empty and quick. The window grew from 1,571 to 5,301 in such a lull, and the next giant
