@@ -51,6 +51,13 @@ pub struct Args {
     /// Keep the network's files and logs in this directory [default: a temporary one]
     #[arg(long, value_name = "D")]
     dir: Option<PathBuf>,
+    /// One address a validator, such as those of network namespaces with delay between them
+    #[arg(long, value_name = "FILE", requires = "program")]
+    hosts: Option<PathBuf>,
+    /// Run this in place of the `keyturn` beside this program: another build, or a script that
+    /// enters the validator's namespace first
+    #[arg(long, value_name = "FILE")]
+    program: Option<PathBuf>,
 }
 
 #[derive(Serialize)]
@@ -73,10 +80,13 @@ impl Args {
             weights: Some(weights),
             epoch_blocks: Some((self.seconds / 15).clamp(10, 40)),
             accounts: Some(self.accounts),
+            hosts: self.hosts.clone(),
             ..Init::default()
         };
         let dir = self.dir.clone().unwrap_or_else(|| scratch.path().join("network"));
-        let localnet = Owned(Localnet::init(&dir, &init)?);
+        let localnet = Localnet::init(&dir, &init)?;
+        let binary = self.program.clone().unwrap_or_else(|| localnet.binary.clone());
+        let localnet = Owned(localnet.with_binary(binary));
         progress(format_args!("Seed {seed}: starting {} validators", self.validators));
         let (outcome, usage, waves) = block_on(async {
             tokio::select! {
