@@ -8,7 +8,7 @@ use keyturn_lab::sim::{Effect, Kind, Rule, Seed, Setup, Simulation};
 use keyturn_protocol::Standing;
 use keyturn_protocol::storage::{ChainReader, Proofs};
 
-use crate::running;
+use crate::{running, seconds};
 
 #[test]
 fn activation_waits_for_a_quorum_of_keys() {
@@ -174,4 +174,23 @@ fn a_node_that_stored_a_handover_but_not_its_block_is_still_known_to_its_peers()
     network.start(3);
     network.heal();
     network.run_until(Height(21));
+}
+
+#[test]
+fn a_stalled_chain_keeps_telling_its_height_to_a_validator_that_is_an_era_behind() {
+    let mut network = running(9, 4);
+    network.register_keys(0..4, Scheme::ML_DSA_65);
+    network.schedule(Suite::HYBRID, Height(20));
+    network.run_until(Height(12));
+    network.kill(3);
+    network.run_until(Height(22));
+    assert_eq!(network.suite_at(Height(22)), Suite::HYBRID);
+
+    // It misses what its peers say when the links open, and the quorum now needs it.
+    network.kill(0);
+    network.impose(Rule::lose(0..3, 3));
+    network.start(3);
+    network.run_for(seconds(5));
+    network.heal();
+    network.run_until(Height(25));
 }

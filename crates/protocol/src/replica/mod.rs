@@ -229,6 +229,8 @@ impl Replica {
         sifted.into_iter().for_each(|vote| self.check_vote(vote, None));
         if repeats {
             self.announce(EVERYONE);
+            // The validator that the chain waits for may be a guest that is an era behind.
+            self.announce(To::Guests);
             self.repeat_votes();
         }
     }

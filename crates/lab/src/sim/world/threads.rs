@@ -114,6 +114,11 @@ impl Simulation {
         let process = self.live(machine);
         let status = process.replica.status();
         let before = std::mem::replace(&mut process.status, status.clone());
+        let is_stalled = now >= process.advanced_at + STALL;
+        // A missing key hides the moment at which the node would have resumed.
+        let lacks_key =
+            matches!(status.standing, Standing::MissingKey(_) | Standing::Unregistered(_));
+        process.resumed_in_stall |= is_stalled && lacks_key;
         if before.standing == status.standing {
             return;
         }
@@ -121,8 +126,8 @@ impl Simulation {
             before.standing,
             Standing::CatchingUp | Standing::Waiting(_) | Standing::HeldBack
         ) {
-            process.resumed_in_stall |= !matches!(status.standing, Standing::Waiting(_))
-                && now >= process.advanced_at + STALL;
+            process.resumed_in_stall |=
+                !matches!(status.standing, Standing::Waiting(_)) && is_stalled;
         }
         trace!(self, Story, "m{machine} at height {}: {}", status.open_height, status.standing);
         let is_wrong = status.standing == Standing::Twin && self.machines[machine].is_honest();
