@@ -66,7 +66,8 @@ pub enum Consensus {
     Presence {
         height: Height,
         voting: bool,
-    },
+},
+Shard(crate::replica::trial::Shard),
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
