@@ -66,7 +66,7 @@ fn seats(committee: &Committee, bench: &Bench) -> Vec<Seat> {
         operators.entry(&member.operator).or_default().push(member);
     }
     let groups = operators.into_iter().enumerate().flat_map(|(operator, (name, members))| {
-        let benched = bench.holds(name) && !std::env::var("KEYTURN_TRIAL").is_ok_and(|trial| trial.contains("nobench"));
+        let benched = bench.holds(name);
         let seat = move |(rank, member): (usize, &Member)| Seat {
             id: member.id,
             weight: member.weight,

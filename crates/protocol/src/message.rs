@@ -66,8 +66,7 @@ pub enum Consensus {
     Presence {
         height: Height,
         voting: bool,
-},
-Shard(crate::replica::trial::Shard),
+    },
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keyturn_chain::ValidatorId;
 
-use super::{Context, trial};
+use super::Context;
 use super::rounds::Rounds;
 use crate::{Consensus, To};
 
@@ -15,8 +15,7 @@ const NEAR: Duration = Duration::from_millis(5);
 
 /// How long before the due time a lane sends its batch, so that it gets to the leader just in time.
 pub fn lead(one_way: Duration, block: Duration) -> Duration {
-    if trial::is("late") { return Duration::ZERO; }
-(one_way + MARGIN).min(block / 2)
+    (one_way + MARGIN).min(block / 2)
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -32,14 +31,13 @@ pub enum Cuts {
 impl Cuts {
     pub fn act(&mut self, lane: ValidatorId, rounds: &Rounds, cx: &mut Context) {
         let cut_at = cx.pace.due.saturating_sub(cx.lead);
-if trial::is("often") && cx.fx.every(&mut cx.next_cut, Duration::from_millis(125)) { send_batch(lane, rounds, cx); }
         for (stage, reach, next) in [
             (Self::SpreadFar, cx.lead.saturating_sub(MARGIN) + NEAR, Self::SpreadNear),
             (Self::SpreadNear, NEAR, Self::Cut),
         ] {
             if *self == stage && cx.fx.reached(cut_at.saturating_sub(reach + MARGIN)) {
                 let Context { intake, shelf, peers, limits, fx, .. } = cx;
-                if !trial::is("erasure") && !trial::is("whole") { intake.spread(rounds.poll.height, reach, shelf, peers, *limits, fx); }
+                intake.spread(rounds.poll.height, reach, shelf, peers, *limits, fx);
                 *self = next;
             }
         }
@@ -64,9 +62,7 @@ fn send_batch(lane: ValidatorId, rounds: &Rounds, cx: &mut Context) {
     if let Some(batch) = cx.intake.cut(lane, rounds.poll.height, cx.limits) {
         // Everyone gets it. If only the leader did, all would pull from it and it would time out.
         let everyone = To::Validators { first: Some(rounds.leader(rounds.round)) };
-        if trial::is("erasure") && batch.bytes() as usize > (4 * cx.shelf.last_block_bytes / (cx.peers.validators().count() + 1)).max(8192) {
- trial::disperse(&batch, rounds.leader(rounds.round), cx);
-} else { cx.fx.send(everyone, Consensus::Batch(batch.clone())); }
+        cx.fx.send(everyone, Consensus::Batch(batch.clone()));
         cx.shelf.push(&batch, cx.limits);
         cx.screening.add(batch, cx.fx.now);
     }

@@ -17,7 +17,6 @@ mod recovery;
 mod repair;
 mod rounds;
 mod sieve;
-pub(crate) mod trial;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -61,7 +60,6 @@ struct Context {
     limits: Limits,
     /// How long before the open height's due time batches are sent.
     lead: Duration,
-next_cut: Duration,
 }
 
 /// Times are monotonic, from any fixed origin. It waits for the keeper's first `Done::Advanced`.
@@ -76,7 +74,6 @@ pub struct Replica {
     repair: Repair,
     cuts: Cuts,
     early: Early,
-shards: trial::Shards,
     /// The part of the signing record that is for heights that are not open yet.
     recorded: Vec<Record>,
     /// The keys to sign with at the open height, or why there are none.
@@ -109,7 +106,6 @@ impl Replica {
             screening: Screening::default(),
             limits: Limits::new(genesis.max_block_bytes, &genesis.committee()),
             lead: Duration::ZERO,
-next_cut: Duration::ZERO,
         };
         Self {
             cx,
@@ -121,7 +117,6 @@ next_cut: Duration::ZERO,
             repair: Repair::default(),
             cuts: Cuts::Done,
             early: Early::default(),
-shards: trial::Shards::default(),
             recorded,
             seat: Err(Standing::CatchingUp),
             has_lane: false,

@@ -57,10 +57,7 @@ impl Replica {
                 self.receive_vote(id, vote, Some(Proposed { block, due, arrived: now }));
             }
             (Consensus::Batch(batch), _) => self.receive_batch(id, batch),
-            (Consensus::Shard(shard), _) => {
- if let Some(batch) = self.shards.receive(id, shard, &mut self.cx) { self.receive_batch(batch.lane(), Arc::new(batch)); }
-}
-(Consensus::Answer(answer), _) => self.receive_answer(id, answer),
+            (Consensus::Answer(answer), _) => self.receive_answer(id, answer),
             (Consensus::Holding { height, batches }, _) if height == open => {
                 self.cx.shelf.note_holder(id, batches);
             }

@@ -242,8 +242,8 @@ impl Rounds {
         if self.leader(round) != seat.id
             || self.building == Some(round)
             || cx.pen.has_signed(height, round, |ballot| matches!(ballot, Ballot::Propose { .. }))
-            || !cx.fx.reached(self.starts + Duration::from_millis(if super::trial::is("slow") && seat.id.0 % 10 == 3 { 200 } else { 0 }))
-{
+            || !cx.fx.reached(self.starts)
+        {
             return;
         }
         let justifies = |&(earlier, block): &_| self.poll.justifies(round, block, Some(earlier));
