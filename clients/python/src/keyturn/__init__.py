@@ -1,0 +1,55 @@
+"""A client and verifier for the Keyturn settlement network."""
+
+from .accounts import Entry, Role, Statement
+from .blocks import Header
+from .client import Client, Conflict
+from .encoding import decode, decode_frames, encode
+from .errors import Fork, Invalid, KeyFileError, KeyturnError, NodeError, Timeout
+from .genesis import Genesis
+from .history import verify_history
+from .keys import Keys, Suite
+from .proofs import Checkpoint, ProofFile
+from .reader import Account, VerifiedReceipt
+from .schedule import Schedule
+from .signer import Signer
+from .transfers import Open, Order, Pay, Reason, Receipt, Rekey, Transfer, make_reference
+from .verifier import Verifier
+from .wallet import Wallet
+
+__all__ = [
+    "Account",
+    "Checkpoint",
+    "Client",
+    "Conflict",
+    "Entry",
+    "Fork",
+    "Genesis",
+    "Header",
+    "Invalid",
+    "KeyFileError",
+    "Keys",
+    "KeyturnError",
+    "NodeError",
+    "Open",
+    "Order",
+    "Pay",
+    "ProofFile",
+    "Reason",
+    "Receipt",
+    "Rekey",
+    "Role",
+    "Schedule",
+    "Signer",
+    "Statement",
+    "Suite",
+    "Timeout",
+    "Transfer",
+    "VerifiedReceipt",
+    "Verifier",
+    "Wallet",
+    "decode",
+    "decode_frames",
+    "encode",
+    "make_reference",
+    "verify_history",
+]

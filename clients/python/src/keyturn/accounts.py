@@ -1,0 +1,135 @@
+"""Proofs of balances and of complete statements.
+
+Each `check` here ties a value to a header, which must still be shown to be committed.
+"""
+
+from dataclasses import dataclass
+from enum import IntEnum
+
+from .blocks import Contents, Header
+from .encoding import U32, U64, Hash, encode
+from .errors import require
+from .hashing import Path, Tree, digest
+from .keys import Keys
+from .transfers import Outcome, Reference
+
+
+@dataclass(frozen=True)
+class Posting:
+    account: Hash
+    balance: U64
+    entries: U64
+    entries_hash: Hash
+
+
+@dataclass(frozen=True)
+class StateSummary:
+    height: U64
+    accounts: Tree
+    key_widths: Hash
+    references: Hash
+    governance: Hash
+    clock: Hash
+
+    @property
+    def root(self) -> bytes:
+        return digest("state", encode(self))
+
+
+@dataclass(frozen=True)
+class AccountProof:
+    posting: Posting
+    keys: Keys
+    position: U32
+    path: Path
+    state: StateSummary
+
+    def check(self, header: Header, account: bytes) -> None:
+        require(self.posting.account == account, "the proof is of another account")
+        require(self.state.root == header.state, "the state is not the header's")
+        item = encode(self.posting) + encode(self.keys)
+        self.state.accounts.check(item, self.position, self.path)
+
+
+@dataclass(frozen=True)
+class PostingProof:
+    posting: Posting
+    position: U32
+    path: Path
+    contents: Contents
+
+    def check(self, header: Header, account: bytes) -> None:
+        require(self.posting.account == account, "the proof is of another account")
+        self.contents.check(header)
+        self.contents.postings.check(encode(self.posting), self.position, self.path)
+
+
+class Role(IntEnum):
+    PAYER = 0
+    OPENER = 1
+    REKEYER = 2
+    RECEIVER = 3
+
+
+@dataclass(frozen=True)
+class Entry:
+    height: U64
+    position: U32
+    transfer: Hash
+    reference: Reference
+    role: Role
+    counterparty: Hash
+    amount: U64
+    outcome: Outcome
+    balance: U64
+
+    @property
+    def change(self) -> int:
+        if not self.outcome.settled:
+            return 0
+        return self.amount if self.role is Role.RECEIVER else -self.amount
+
+    def hash_after(self, hash_before: bytes) -> bytes:
+        return digest("entry", hash_before + encode(self))
+
+
+@dataclass(frozen=True)
+class Statement:
+    """All of an account's entries at the heights from `first` through `through`."""
+
+    first: int
+    through: int
+    opening_balance: int
+    closing_balance: int
+    entries: tuple[Entry, ...]
+
+
+@dataclass(frozen=True)
+class StatementPage:
+    hash_before: Hash
+    entries: tuple[Entry, ...]
+    anchor: PostingProof | AccountProof
+    header: Header
+
+    def check(self, account: bytes, first: int, last: int) -> Statement:
+        """The part of the heights `first` to `last` that this page proves complete."""
+        self.anchor.check(self.header, account)
+        posting, through = self.anchor.posting, min(last, self.header.height)
+        require(first <= through, "the page ends before the range")
+        running = self.hash_before
+        for entry in self.entries:
+            running = entry.hash_after(running)
+        require(running == posting.entries_hash, "the entries do not give the account's hash")
+        starts_earlier = bool(self.entries) and self.entries[0].height < first
+        require(starts_earlier or len(self.entries) == posting.entries, "the page starts too late")
+        return Statement(
+            first,
+            through,
+            self._balance_before(first),
+            self._balance_before(through + 1),
+            tuple(entry for entry in self.entries if first <= entry.height <= through),
+        )
+
+    def _balance_before(self, height: int) -> int:
+        later = (entry.balance - entry.change for entry in self.entries if entry.height >= height)
+        return next(later, self.anchor.posting.balance)

@@ -1,0 +1,65 @@
+"""The validators of a run of epochs."""
+
+from dataclasses import dataclass
+from functools import cached_property
+
+from .encoding import U16, U32, U64, encode
+from .errors import require
+from .hashing import digest
+from .keys import Keys, Suite, rises
+from .schemes import find_scheme
+
+KNOWN_VERSIONS = (1, 2)
+MAX_MEMBERS = 1024
+MAX_WEIGHT = 2**40
+
+
+def is_name(text: str) -> bool:
+    return 1 <= len(text.encode()) <= 64 and not any(c < " " or c == "\x7f" for c in text)
+
+
+@dataclass(frozen=True)
+class Member:
+    id: U32
+    operator: str
+    weight: U64
+    keys: Keys
+
+
+@dataclass(frozen=True)
+class Committee:
+    number: U32
+    first_height: U64
+    version: U16
+    suite: Suite
+    members: tuple[Member, ...]
+
+    @cached_property
+    def hash(self) -> bytes:
+        return digest("committee", encode(self))
+
+    @cached_property
+    def keyed(self) -> dict[int, Member]:
+        """The members that can vote, by id."""
+        return {m.id: m for m in self.members if m.keys.schemes == self.suite.schemes}
+
+    def is_quorum(self, weight: int) -> bool:
+        return 3 * weight > 2 * sum(member.weight for member in self.members)
+
+    def check(self) -> None:
+        require(self.version in KNOWN_VERSIONS, f"protocol version {self.version} is unknown")
+        for scheme in map(find_scheme, self.suite.schemes):
+            usable = scheme.since_version <= self.version
+            require(usable, f"{scheme.name} is not usable in protocol version {self.version}")
+        require(len(self.members) <= MAX_MEMBERS, "the committee has too many members")
+        require(rises([member.id for member in self.members]), "the members' ids do not rise")
+        for member in self.members:
+            require(1 <= member.weight <= MAX_WEIGHT, f"member {member.id} has a bad weight")
+            require(is_name(member.operator), f"member {member.id} has a bad operator name")
+        keys = [key for member in self.members for key in member.keys.keys]
+        for key in keys:
+            require(key.scheme in self.suite.schemes, "a member has a key outside the suite")
+            require(key.is_acceptable(self.version), "a member's key is not acceptable")
+        require(len(set(keys)) == len(keys), "a key appears twice")
+        keyed_weight = sum(member.weight for member in self.keyed.values())
+        require(self.is_quorum(keyed_weight), "the keyed members are not a quorum")

@@ -1,0 +1,171 @@
+"""The canonical encoding (Borsh), derived from the type annotations of dataclasses.
+
+`tuple[T, ...]` is a list, `T | None` an option, and a union of dataclasses has its variants
+in the order written.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass, fields
+from enum import IntEnum
+from functools import cache
+from types import NoneType, UnionType
+from typing import Annotated, Any, TypeVar, Union, cast, get_args, get_origin, get_type_hints
+
+from .errors import Invalid, require
+
+T = TypeVar("T")
+
+U8 = Annotated[int, 1]
+U16 = Annotated[int, 2]
+U32 = Annotated[int, 4]
+U64 = Annotated[int, 8]
+Hash = Annotated[bytes, 32]
+
+FORMAT_VERSION = 1
+
+
+class _Reader:
+    def __init__(self, data: bytes) -> None:
+        self._data = data
+        self.left = len(data)
+
+    def take(self, count: int) -> bytes:
+        require(count <= self.left, "the encoding is cut short")
+        start = len(self._data) - self.left
+        self.left -= count
+        return self._data[start : start + count]
+
+    def number(self, width: int) -> int:
+        return int.from_bytes(self.take(width), "little")
+
+    def sized(self) -> bytes:
+        return self.take(self.number(4))
+
+
+@dataclass(frozen=True)
+class _Codec:
+    write: Callable[[Any], bytes]
+    read: Callable[[_Reader], Any]
+
+
+def encode(value: object, kind: object = None) -> bytes:
+    """Encodes a dataclass, or any value whose annotation is `kind`."""
+    return _codec(kind or type(value)).write(value)
+
+
+def decode(kind: type[T], data: bytes) -> T:
+    """Decodes exactly `data`, or raises `Invalid`."""
+    reader = _Reader(data)
+    value = _codec(cast(Any, kind)).read(reader)
+    require(reader.left == 0, "the encoding has trailing bytes")
+    return cast(T, value)
+
+
+def decode_frames(kind: type[T], data: bytes) -> list[T]:
+    """Decodes items that each follow their length, as a node's archive routes send them."""
+    reader = _Reader(data)
+    items = []
+    while reader.left:
+        items.append(decode(kind, reader.sized()))
+    return items
+
+
+def from_hex(text: object) -> bytes:
+    try:
+        return bytes.fromhex(cast(str, text))
+    except (TypeError, ValueError):
+        raise Invalid(f"{text!r:.40} is not hex") from None
+
+
+@cache
+def _codec(kind: Any) -> _Codec:
+    origin, arguments = get_origin(kind), get_args(kind)
+    if origin is Annotated:
+        return _number(arguments[1]) if arguments[0] is int else _array(arguments[1])
+    if origin is tuple:
+        return _list(_codec(arguments[0]))
+    if origin in (Union, UnionType):
+        return _option(_codec(arguments[0])) if NoneType in arguments else _variants(arguments)
+    if kind is bytes:
+        return _Codec(_sized, _Reader.sized)
+    if kind is str:
+        return _Codec(_write_text, _read_text)
+    return _enumeration(kind) if issubclass(kind, IntEnum) else _record(kind)
+
+
+def _number(width: int) -> _Codec:
+    def write(value: int) -> bytes:
+        if type(value) is not int or not 0 <= value < 256**width:
+            raise Invalid(f"{value!r} is not a whole number from 0 to 2^{8 * width} - 1")
+        return value.to_bytes(width, "little")
+
+    return _Codec(write, lambda reader: reader.number(width))
+
+
+def _array(length: int) -> _Codec:
+    def write(value: bytes) -> bytes:
+        if not isinstance(value, bytes) or len(value) != length:
+            raise Invalid(f"{value!r:.80} is not {length} bytes")
+        return value
+
+    return _Codec(write, lambda reader: reader.take(length))
+
+
+def _sized(value: bytes) -> bytes:
+    return encode(len(value), U32) + value
+
+
+def _write_text(value: str) -> bytes:
+    try:
+        return _sized(value.encode())
+    except (AttributeError, UnicodeError):
+        raise Invalid(f"{value!r:.80} is not Unicode text") from None
+
+
+def _read_text(reader: _Reader) -> str:
+    try:
+        return reader.sized().decode()
+    except UnicodeError:
+        raise Invalid("a string is not UTF-8") from None
+
+
+def _list(item: _Codec) -> _Codec:
+    # Every item takes at least a byte, so a false count ends with the input.
+    return _Codec(
+        lambda items: encode(len(items), U32) + b"".join(map(item.write, items)),
+        lambda reader: tuple(item.read(reader) for _ in range(reader.number(4))),
+    )
+
+
+def _variant(reader: _Reader, count: int) -> int:
+    index = reader.number(1)
+    require(index < count, f"the encoding has the unknown variant {index}")
+    return index
+
+
+def _option(inner: _Codec) -> _Codec:
+    return _Codec(
+        lambda value: b"\0" if value is None else b"\1" + inner.write(value),
+        lambda reader: inner.read(reader) if _variant(reader, 2) else None,
+    )
+
+
+def _variants(kinds: tuple[type, ...]) -> _Codec:
+    codecs = [_codec(kind) for kind in kinds]
+    return _Codec(
+        lambda value: bytes([kinds.index(type(value))]) + encode(value),
+        lambda reader: codecs[_variant(reader, len(kinds))].read(reader),
+    )
+
+
+def _enumeration(kind: type[IntEnum]) -> _Codec:
+    return _Codec(lambda value: bytes([value]), lambda reader: kind(_variant(reader, len(kind))))
+
+
+def _record(kind: Any) -> _Codec:
+    hints = get_type_hints(kind, include_extras=True)
+    parts = {field.name: _codec(hints[field.name]) for field in fields(kind)}
+    return _Codec(
+        lambda value: b"".join(part.write(getattr(value, name)) for name, part in parts.items()),
+        lambda reader: kind(*[part.read(reader) for part in parts.values()]),
+    )

@@ -1,0 +1,78 @@
+"""Tagged hashes, and the trees of RFC 9162."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from hashlib import sha256
+
+from .encoding import U32, Hash
+from .errors import require
+
+Path = tuple[Hash, ...]
+
+
+def tag(name: str) -> bytes:
+    text = f"keyturn/1/{name}".encode()
+    return bytes([len(text)]) + text
+
+
+def digest(name: str, encoded: bytes) -> bytes:
+    return sha256(tag(name) + encoded).digest()
+
+
+def leaf(encoded: bytes) -> bytes:
+    return sha256(b"\0" + encoded).digest()
+
+
+def node(left: bytes, right: bytes) -> bytes:
+    return sha256(b"\1" + left + right).digest()
+
+
+class GrowingTree:
+    """A tree that gives its root after each item, and keeps only its full subtrees' roots."""
+
+    def __init__(self, items: Sequence[bytes] = ()) -> None:
+        self._size = 0
+        self._peaks: list[bytes] = []
+        for item in items:
+            self.append(item)
+
+    def append(self, encoded: bytes) -> None:
+        peak, full = leaf(encoded), self._size
+        while full % 2:
+            peak, full = node(self._peaks.pop(), peak), full // 2
+        self._peaks.append(peak)
+        self._size += 1
+
+    def root(self) -> bytes:
+        if not self._peaks:
+            return sha256().digest()
+        root = self._peaks[-1]
+        for peak in reversed(self._peaks[:-1]):
+            root = node(peak, root)
+        return root
+
+
+def climb(leaf_hash: bytes, index: int, size: int, path: Sequence[bytes]) -> bytes:
+    """The root that `path` leads to from the leaf at `index` of `size`."""
+    require(index < size, "the position is outside the tree")
+    siblings_on_left = []
+    last = size - 1
+    while last > 0:
+        if index % 2 or index < last:
+            siblings_on_left.append(index % 2 == 1)
+        index, last = index // 2, last // 2
+    require(len(path) == len(siblings_on_left), "the path has the wrong length")
+    reached = leaf_hash
+    for sibling, on_left in zip(path, siblings_on_left, strict=True):
+        reached = node(sibling, reached) if on_left else node(reached, sibling)
+    return reached
+
+
+@dataclass(frozen=True)
+class Tree:
+    size: U32
+    root: Hash
+
+    def check(self, encoded: bytes, position: int, path: Path) -> None:
+        reached = climb(leaf(encoded), position, self.size, path)
+        require(reached == self.root, "the path does not lead to the root")

@@ -1,0 +1,101 @@
+"""Suites, public keys, and what it means that signatures are by them."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from itertools import pairwise
+from typing import Any, Self
+
+from .encoding import U8, encode, from_hex
+from .errors import require
+from .hashing import digest, tag
+from .schemes import find_scheme
+
+MAX_SCHEMES = 3
+_ALIASES = {"classical": "ed25519", "hybrid": "ed25519+ml-dsa-65", "lattice": "ml-dsa-65"}
+
+
+def rises(numbers: Sequence[int]) -> bool:
+    return all(a < b for a, b in pairwise(numbers))
+
+
+@dataclass(frozen=True)
+class Suite:
+    schemes: tuple[U8, ...]
+
+    def __post_init__(self) -> None:
+        shapely = 1 <= len(self.schemes) <= MAX_SCHEMES and rises(self.schemes)
+        require(shapely, "a suite needs 1 to 3 schemes in rising order")
+
+    @classmethod
+    def parse(cls, text: str) -> Self:
+        """Reads `ed25519+ml-dsa-65` and the like, or `classical`, `hybrid` or `lattice`."""
+        return cls(tuple(find_scheme(name).id for name in _ALIASES.get(text, text).split("+")))
+
+    @property
+    def strength(self) -> int:
+        return max(find_scheme(scheme).strength for scheme in self.schemes)
+
+    def __str__(self) -> str:
+        return "+".join(find_scheme(scheme).name for scheme in self.schemes)
+
+
+@dataclass(frozen=True)
+class PublicKey:
+    scheme: U8
+    key: bytes
+
+    def is_acceptable(self, version: int) -> bool:
+        scheme = find_scheme(self.scheme)
+        return (
+            scheme.since_version <= version
+            and len(self.key) == scheme.key_bytes
+            and scheme.is_acceptable(self.key)
+        )
+
+
+@dataclass(frozen=True)
+class Keys:
+    """One public key for each scheme of a suite."""
+
+    keys: tuple[PublicKey, ...]
+
+    def __post_init__(self) -> None:
+        shapely = len(self.keys) <= MAX_SCHEMES and rises(self.schemes)
+        require(shapely, "keys need at most 3 schemes in rising order")
+
+    @classmethod
+    def from_json(cls, keys: Any) -> Self:
+        for key in keys:
+            require(set(key) == {"scheme", "key"}, "a key needs just the fields scheme and key")
+        return cls(tuple(PublicKey(find_scheme(k["scheme"]).id, from_hex(k["key"])) for k in keys))
+
+    @property
+    def schemes(self) -> tuple[int, ...]:
+        return tuple(key.scheme for key in self.keys)
+
+    @property
+    def suite(self) -> Suite:
+        return Suite(self.schemes)
+
+    @property
+    def account_id(self) -> bytes:
+        """The id of the account that is opened with these keys."""
+        return digest("account", encode(self))
+
+    def message(self, network: bytes, name: str, encoded: bytes) -> bytes:
+        """What each of these keys signs for a purpose."""
+        return tag(name) + network + encode(self.suite) + encoded
+
+    def check(self, signatures: bytes, network: bytes, name: str, encoded: bytes) -> None:
+        """Raises `Invalid` unless there is exactly one valid signature for each key."""
+        message = self.message(network, name, encoded)
+        schemes = [find_scheme(scheme) for scheme in self.schemes]
+        expected = sum(scheme.signature_bytes for scheme in schemes)
+        require(len(signatures) == expected, f"the signatures are not of the suite {self.suite}")
+        for key, scheme in zip(self.keys, schemes, strict=True):
+            signature, signatures = (
+                signatures[: scheme.signature_bytes],
+                signatures[scheme.signature_bytes :],
+            )
+            valid = scheme.verify(key.key, message, signature)
+            require(valid, f"a bad {scheme.name} signature on a {name}")

@@ -1,0 +1,103 @@
+"""The committees that a verifier knows, and every check that takes a certificate."""
+
+from bisect import bisect_right
+from dataclasses import dataclass, replace
+from typing import Self
+
+from .blocks import Certificate, Commit, Evidence, Handover, Header
+from .committee import Committee
+from .encoding import encode
+from .errors import Invalid, require
+from .genesis import Genesis
+from .keys import Suite, rises
+
+
+@dataclass(frozen=True)
+class Schedule:
+    """Immutable, so that a proof that fails leaves nothing behind. Start with `Schedule(genesis)`."""
+
+    genesis: Genesis
+    handovers: tuple[Handover, ...] = ()
+
+    @property
+    def newest(self) -> Committee:
+        return self._numbered(len(self.handovers))
+
+    def committee(self, height: int) -> Committee:
+        """The one committee, and so the one suite, that can certify `height`."""
+        number = bisect_right(self.handovers, height, key=lambda h: h.committee.first_height)
+        return self._numbered(number)
+
+    def eras(self) -> list[tuple[int, Suite]]:
+        """Each suite with its first height."""
+        eras = [(0, self.genesis.suite)]
+        for handover in self.handovers:
+            if handover.committee.suite != eras[-1][1]:
+                eras.append((handover.committee.first_height, handover.committee.suite))
+        return eras
+
+    def add(self, handover: Handover) -> Self:
+        """Verifies a handover, and returns the longer schedule."""
+        header, old, new = handover.header, self.newest, handover.committee
+        require(header.committee == old.hash, "the handover is not from the newest committee")
+        require(header.next_committee == new.hash, "the header names another next committee")
+        require(self._ends_epoch(header.height), "the handover is not at an epoch's end")
+        require(new.first_height == header.height + 1, "the committee has the wrong first height")
+        require(new.number == old.number + 1, "the committee has the wrong number")
+        require(new.version >= old.version, "the protocol version falls")
+        self.check_commit(header, handover.seal)
+        new.check()
+        require(new.suite.strength >= old.suite.strength, "the suite's strength falls")
+        changed = set(old.suite.schemes) ^ set(new.suite.schemes)
+        require(len(changed) <= 1, "the suite changes by more than one scheme")
+        return replace(self, handovers=(*self.handovers, handover))
+
+    def check_evidence(self, evidence: Evidence) -> None:
+        header, via = evidence.header, evidence.via
+        if via is None:
+            self.check_commit(header, evidence.certificate)
+            return
+        epoch_blocks = self.genesis.epoch_blocks
+        same_epoch = header.height // epoch_blocks == via.descendant.height // epoch_blocks
+        require(same_epoch, "the certificate is of another epoch")
+        self._check_fit(header)
+        via.check(header, epoch_blocks)
+        self.check_commit(via.descendant, evidence.certificate)
+
+    def check_commit(self, header: Header, certificate: Certificate) -> None:
+        """Raises `Invalid` unless the certificate commits the header."""
+        self._check_fit(header)
+        statement = certificate.statement
+        require(statement.ballot == Commit(header.hash), "the ballot does not commit this block")
+        require(statement.height == header.height, "the certificate is of another height")
+        require(statement.round >= header.round, "the certificate is of an earlier round")
+        self._check_votes(certificate)
+
+    def _check_votes(self, certificate: Certificate) -> None:
+        committee = self.committee(certificate.statement.height)
+        ids = [entry.signer for entry in certificate.signers]
+        require(rises(ids), "the signers' ids do not rise")
+        require(all(i in committee.keyed for i in ids), "a signer is not a keyed member")
+        weight = sum(committee.keyed[i].weight for i in ids)
+        require(committee.is_quorum(weight), "the signers are not a quorum")
+        signed = committee.hash + encode(certificate.statement)
+        for entry in certificate.signers:
+            keys = committee.keyed[entry.signer].keys
+            try:
+                keys.check(entry.signatures, self.genesis.hash, "vote", signed)
+            except Invalid as error:
+                raise Invalid(f"validator {entry.signer}: {error}") from None
+
+    def _check_fit(self, header: Header) -> None:
+        require(header.height > 0, "height 0 has no header")
+        committee = self.committee(header.height)
+        require(header.committee == committee.hash, "the header names another committee")
+        may_announce = self._ends_epoch(header.height) and committee is self.newest
+        scheduled = header.next_committee == self.committee(header.height + 1).hash
+        require(scheduled or may_announce, "the header names another next committee")
+
+    def _ends_epoch(self, height: int) -> bool:
+        return (height + 1) % self.genesis.epoch_blocks == 0
+
+    def _numbered(self, number: int) -> Committee:
+        return self.handovers[number - 1].committee if number else self.genesis.committee

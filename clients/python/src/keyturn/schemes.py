@@ -1,0 +1,85 @@
+"""The registry of signature schemes."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric import ed25519, mldsa
+
+from . import zip215
+from .errors import Invalid
+
+PrivateKey = ed25519.Ed25519PrivateKey | mldsa.MLDSA65PrivateKey | mldsa.MLDSA87PrivateKey
+
+
+@dataclass(frozen=True)
+class Scheme:
+    id: int
+    name: str
+    since_version: int
+    strength: int
+    key_bytes: int
+    signature_bytes: int
+    private_type: type[PrivateKey]
+    from_seed: Callable[[bytes], PrivateKey]
+    verify: Callable[[bytes, bytes, bytes], bool]
+    """Takes a key, a message and a signature."""
+    is_acceptable: Callable[[bytes], bool] = lambda _key: True
+
+
+def _verify_ml_dsa(
+    load: Callable[[bytes], mldsa.MLDSA65PublicKey | mldsa.MLDSA87PublicKey],
+    key: bytes,
+    message: bytes,
+    signature: bytes,
+) -> bool:
+    try:
+        load(key).verify(signature, message)
+    except (InvalidSignature, ValueError):
+        return False
+    return True
+
+
+ED25519 = Scheme(
+    id=1,
+    name="ed25519",
+    since_version=1,
+    strength=0,
+    key_bytes=32,
+    signature_bytes=64,
+    private_type=ed25519.Ed25519PrivateKey,
+    from_seed=ed25519.Ed25519PrivateKey.from_private_bytes,
+    verify=zip215.verify,
+    is_acceptable=zip215.is_acceptable,
+)
+ML_DSA_65 = Scheme(
+    id=2,
+    name="ml-dsa-65",
+    since_version=1,
+    strength=3,
+    key_bytes=1952,
+    signature_bytes=3309,
+    private_type=mldsa.MLDSA65PrivateKey,
+    from_seed=mldsa.MLDSA65PrivateKey.from_seed_bytes,
+    verify=partial(_verify_ml_dsa, mldsa.MLDSA65PublicKey.from_public_bytes),
+)
+ML_DSA_87 = Scheme(
+    id=3,
+    name="ml-dsa-87",
+    since_version=2,
+    strength=5,
+    key_bytes=2592,
+    signature_bytes=4627,
+    private_type=mldsa.MLDSA87PrivateKey,
+    from_seed=mldsa.MLDSA87PrivateKey.from_seed_bytes,
+    verify=partial(_verify_ml_dsa, mldsa.MLDSA87PublicKey.from_public_bytes),
+)
+SCHEMES = (ED25519, ML_DSA_65, ML_DSA_87)
+
+
+def find_scheme(id_or_name: int | str) -> Scheme:
+    for scheme in SCHEMES:
+        if id_or_name in (scheme.id, scheme.name):
+            return scheme
+    raise Invalid(f"the scheme {id_or_name!r} is unknown")

@@ -1,0 +1,97 @@
+"""Decides, with no network, whether a header is committed."""
+
+from collections import OrderedDict
+from threading import Lock
+
+from .blocks import Evidence, Header
+from .errors import Fork, Invalid, require
+from .genesis import Genesis
+from .proofs import ByCertificate, ByCheckpoint, Checkpoint, ProofFile
+from .schedule import Schedule
+from .transfers import Receipt
+
+MAX_REMEMBERED_HEIGHTS = 100_000
+
+
+class Verifier:
+    """Trusts a genesis and an optional checkpoint, and remembers what it has verified.
+
+    Threads may share one.
+    """
+
+    def __init__(self, genesis: Genesis, checkpoint: Checkpoint | None = None) -> None:
+        self.genesis = genesis
+        self.checkpoint = checkpoint
+        self.checkpoint_header: Header | None = None
+        self.schedule = Schedule(genesis)
+        self.height = 0
+        """The highest that it has verified."""
+        self._hashes: OrderedDict[int, bytes] = OrderedDict()
+        self._lock = Lock()
+
+    @property
+    def anchored(self) -> bool:
+        """If not, whoever breaks the keys of a past committee can deceive this verifier."""
+        return self.checkpoint is not None
+
+    def verify(self, proof: ProofFile) -> Header | Receipt:
+        """Returns the proof's subject, or raises `Invalid` or `Fork` and learns nothing from it."""
+        require(proof.network == self.genesis.hash, "the proof is of another network")
+        if isinstance(proof.subject, Receipt):
+            proof.subject.check()
+        with self._lock:
+            if isinstance(proof.support, ByCheckpoint):
+                self._verify_by_checkpoint(proof.header, proof.support)
+            else:
+                self._verify_by_certificate(proof, proof.support)
+        return proof.subject
+
+    def _verify_by_checkpoint(self, header: Header, support: ByCheckpoint) -> None:
+        if self.checkpoint is None:
+            raise Invalid("the proof needs a checkpoint")
+        end = header if support.path is None else support.path.descendant
+        require(self.checkpoint.is_of(end), "the proof does not end at the checkpoint")
+        if support.path is not None:
+            support.path.check(header, self.genesis.epoch_blocks)
+        self._remember([header, end])
+        self.checkpoint_header = end
+
+    def _verify_by_certificate(self, proof: ProofFile, support: ByCertificate) -> None:
+        schedule = self.schedule
+        for number, handover in enumerate(proof.handovers, 1):
+            require(handover.committee.number == number, "the handovers are not in order")
+            if number > schedule.newest.number:
+                schedule = schedule.add(handover)
+        anchor = self.checkpoint_header or proof.checkpoint_header
+        if self.checkpoint is not None:
+            _check_descent(self.checkpoint, anchor, schedule, proof.header)
+        schedule.check_evidence(Evidence(proof.header, support.via, support.certificate))
+
+        added = schedule.handovers[self.schedule.newest.number :]
+        certified = [support.via.descendant] if support.via else []
+        self._remember([proof.header, *certified, *(handover.header for handover in added)])
+        self.schedule = schedule
+        if self.checkpoint is not None:
+            self.checkpoint_header = anchor
+
+    def _remember(self, headers: list[Header]) -> None:
+        hashes = {self.checkpoint.height: self.checkpoint.hash} if self.checkpoint else {}
+        for header in headers:
+            for height, block in ((header.height - 1, header.parent), (header.height, header.hash)):
+                held = hashes.setdefault(height, self._hashes.get(height, block))
+                if held != block:
+                    raise Fork(f"height {height} has the blocks {held.hex()} and {block.hex()}")
+        self._hashes.update(hashes)
+        while len(self._hashes) > MAX_REMEMBERED_HEIGHTS:
+            self._hashes.popitem(last=False)
+        self.height = max(self.height, *(header.height for header in headers))
+
+
+def _check_descent(
+    checkpoint: Checkpoint, anchor: Header | None, schedule: Schedule, header: Header
+) -> None:
+    require(header.height > checkpoint.height, "no certificate counts at or below the checkpoint")
+    if anchor is None or not checkpoint.is_of(anchor):
+        raise Invalid("the proof lacks the checkpoint's header")
+    descends = anchor.next_committee == schedule.committee(checkpoint.height + 1).hash
+    require(descends, "the committees do not descend from the checkpoint's")
