@@ -1,0 +1,84 @@
+"""The golden chains get their manifests' verdicts. A Rust test reads the same files."""
+
+import json
+import re
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+
+from keyturn import (
+    Checkpoint,
+    Genesis,
+    Header,
+    Invalid,
+    ProofFile,
+    Schedule,
+    Verifier,
+    decode,
+    decode_frames,
+    verify_history,
+)
+from keyturn.accounts import AccountProof, StatementPage
+from keyturn.blocks import Evidence, Handover
+from keyturn.history import HeaderRun
+
+CHAINS = Path(__file__).parents[3] / "golden" / "chains"
+CASES = [
+    pytest.param(CHAINS / name, case, id=f"{name}/{case['file']}")
+    for name in ("written", "recorded")
+    for case in json.loads((CHAINS / name / "manifest.json").read_bytes())["cases"]
+]
+
+
+@dataclass(frozen=True)
+class AccountFile:
+    header: Header
+    proof: AccountProof
+
+
+def verify(folder: Path, case: dict) -> dict:
+    """Returns the figures that the case proves, by their names in the manifest."""
+    data = (folder / case["file"]).read_bytes()
+    genesis = Genesis.load(folder / (case["file"] if case["kind"] == "genesis" else "genesis.json"))
+    handovers = [
+        decode(Handover, (folder / name).read_bytes()) for name in case.get("handovers", [])
+    ]
+    schedule = Schedule(genesis)
+    for handover in handovers:
+        schedule = schedule.add(handover)
+    match case["kind"]:
+        case "handover":
+            schedule.add(decode(Handover, data))
+        case "evidence":
+            schedule.check_evidence(decode(Evidence, data))
+        case "history":
+            verify_history(genesis, decode_frames(HeaderRun, data), handovers)
+        case "proof":
+            checkpoint = Checkpoint.parse(case["checkpoint"]) if "checkpoint" in case else None
+            Verifier(genesis, checkpoint).verify(ProofFile.from_bytes(data))
+        case "account":
+            file = decode(AccountFile, data)
+            file.proof.check(file.header, bytes.fromhex(case["account"]))
+            return {"balance": file.proof.posting.balance}
+        case "page":
+            page = decode(StatementPage, data)
+            statement = page.check(bytes.fromhex(case["account"]), case["from"], case["to"])
+            return {
+                "through": statement.through,
+                "opening": statement.opening_balance,
+                "closing": statement.closing_balance,
+                "entries": len(statement.entries),
+            }
+        case kind:
+            assert kind == "genesis"
+    return {}
+
+
+@pytest.mark.parametrize(("folder", "case"), CASES)
+def test_verdict(folder: Path, case: dict) -> None:
+    if case["valid"]:
+        assert verify(folder, case).items() <= case.items()
+    else:
+        with pytest.raises(Invalid, match=re.escape(case["problem"])):
+            verify(folder, case)
