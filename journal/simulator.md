@@ -31,6 +31,7 @@ No run forked. Most findings were halts.
 | Seeds | A node stored a handover and died before it stored the block. On restart it proved only its new keys. It and the peers that had to decide that block again were guests to each other for good | Links go by a handover only once its block, or a later header, is stored |
 | Seeds | A late message lowered a peer's claimed height in sync. The replica passed on only rising claims, so the node never asked that peer again | Every announcement of a height is passed on |
 | Seeds | A validator that was an era behind, and so a guest, missed its peers' heights when the links opened. The chain needed it, and a stalled node repeated its height only to validators | Guests are told too |
+| Seeds | A node committed a block alone, voted at the next height, and was restored from a backup. Peers showed it that vote, so it refused to sign at the lower height, which had to be decided again | With a lost record, it may sign one height below its newest statement |
 | A story | Two of four nodes had lost their records. Each resumed on the first quorum of answers, which left out the other | Earlier answers from the same height count toward the lost weight |
 | Reading | A leader could understate the size of the batches that it named, and so have every node fetch and execute far more than a block's limit | A batch counts only at the size that the block gives |
 

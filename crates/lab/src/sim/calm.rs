@@ -8,7 +8,7 @@ use keyturn_protocol::Standing;
 
 use super::judge::{Finding, Verdict, is_quorum, require};
 use super::machine::Machine;
-use super::operators::Goal;
+
 use super::storm::LONGEST_FAULT;
 use super::world::trace;
 use super::{Group, Simulation};
@@ -30,8 +30,8 @@ impl Simulation {
         }
         self.clients.percent = self.clients.percent.min(10);
         while !self.agenda.is_done() {
-            let goals = self.agenda.goals.len();
-            self.settle("the next goal", |world| world.agenda.goals.len() != goals)?;
+            let goals = self.agenda.goals.clone();
+            self.settle("the next goal", |world| world.agenda.goals != goals)?;
         }
         self.settle("every node back", |world| world.all_are_back(world.judge.height().back(1)))?;
         let steady_from = self.judge.height();
@@ -83,20 +83,13 @@ impl Simulation {
     fn mend(&mut self, is_slow: bool) {
         let needs_liars = self.needs_liars();
         for machine in self.everyone() {
-            let Machine { liar, validator, .. } = &self.machines[machine];
-            let is_first = self.machine_of(*validator) == Some(machine);
-            let member = self.judge.committee().member(*validator);
-            let is_stranded =
-                is_first && member.is_some_and(|member| member.keys.suite().is_none());
+            let liar = &self.machines[machine].liar;
             if needs_liars && liar.as_ref().is_some_and(|liar| !liar.tactics.is_empty()) {
                 self.corrupt(machine, []);
                 self.kill(machine);
             }
             if needs_liars || is_slow {
                 self.find_lost_keys(machine);
-            }
-            if is_stranded && !self.agenda.goals.contains(&Goal::Keys(machine)) {
-                self.agenda.goals.insert(self.agenda.goals.len().min(1), Goal::Keys(machine));
             }
         }
     }

@@ -114,7 +114,10 @@ impl Simulation {
             self.clients.expired.extend(outcome.is_none().then_some(payment.first_signed));
             return false;
         }
-        let Some(machine) = self.dice.choose(self.serving()) else { return true };
+        // Nothing is promised to a client that only ever tries liars.
+        let has_tried = payment.desks.iter().any(|desk| self.machines[desk.machine].is_honest());
+        let nodes = if has_tried { self.serving() } else { self.serving() & self.honest() };
+        let Some(machine) = self.dice.choose(nodes) else { return true };
         if order.last_valid < last_chance {
             let order = Order { last_valid: last_chance, ..order.clone() };
             payment.transfer = self.sign_order(payment.owner, order);

@@ -8,7 +8,7 @@ use keyturn_chain::control::{
     Applicant, Author, Change, Control, Membership, Proposal, Replacement, Request, Ruling, Share,
 };
 use keyturn_chain::{Height, ValidatorId, Weight};
-use keyturn_crypto::{Keyring, ProtocolVersion, Scheme, SecretKey, Signer, Suite};
+use keyturn_crypto::{Keyring, ProtocolVersion, PublicKey, Scheme, SecretKey, Signer, Suite};
 use keyturn_ledger::Bundle;
 use keyturn_protocol::{Input, keeper};
 
@@ -186,6 +186,15 @@ impl Simulation {
                 self.start(machine);
             }
         }
+        // A validator that is left with no key comes first, since other changes may need it ready.
+        let stranded = view.validators.iter().find(|validator| validator.keys.is_empty());
+        let stranded = stranded.and_then(|stranded| self.machine_of(stranded.validator));
+        if self.agenda.motion.is_none()
+            && self.agenda.tends_keys
+            && let Some(machine) = stranded
+        {
+            self.agenda.goals.push_front(Goal::Keys(machine));
+        }
         if self.agenda.motion.is_none()
             && let Some(&goal) = self.agenda.goals.front()
         {
@@ -269,21 +278,18 @@ impl Simulation {
             self.agenda.motion.as_ref().is_none_or(|it| !matches!(it.change, Change::Keys(_)))
                 && self.judge.committee().first_height + 3 == view.height;
         if is_settled && self.dice.percent(50) {
-            self.edit_keys(machine, |Operator { vault, to_register, .. }| {
-                let needed: Vec<_> =
-                    own.keys.iter().filter_map(|key| key.secret(vault)).cloned().collect();
-                vault.0 = [needed, to_register.clone()].concat();
-            });
+            let earlier =
+                self.judge.committee_at(self.judge.committee().first_height.back(1)).clone();
+            let retired = earlier.member(own.validator).into_iter().flat_map(|it| it.keys.iter());
+            let retired: Vec<_> = retired.filter(|key| !lists(own, key)).collect();
+            self.edit_keys(machine, |it| it.vault.0.retain(|key| !retired.contains(&key.public())));
         }
     }
 
     /// Signs and sends the operator's next control message, if it has one.
     fn act_for(&mut self, machine: usize, own: &ValidatorView, view: &GovernanceView) {
         let operator = &mut self.machines[machine].operator;
-        let is_known = |key: &SecretKey| {
-            own.keys.iter().any(|it| it.fingerprint == key.public().fingerprint())
-        };
-        operator.to_register.retain(|key| !is_known(key));
+        operator.to_register.retain(|key| !lists(own, key.public()));
         if operator.to_register.is_empty() && self.agenda.motion.is_none() {
             return;
         }
@@ -312,6 +318,11 @@ impl Simulation {
         let bundle = Bundle { controls: vec![control], transfers: Vec::new() };
         self.tell_replica(machine, Input::Offer { bundle, again: false });
     }
+}
+
+/// Whether the chain says that the validator needs `key`, now or later.
+fn lists(own: &ValidatorView, key: &PublicKey) -> bool {
+    own.keys.iter().any(|listed| listed.fingerprint == key.fingerprint())
 }
 
 impl Agenda {

@@ -216,3 +216,20 @@ fn a_node_catches_up_past_peers_that_lie_stall_or_leave() {
     assert!(network.wait_until_voting(9) < seconds(10));
     network.audit();
 }
+
+#[test]
+fn a_node_that_lost_the_only_copy_of_a_block_helps_to_decide_it_again() {
+    let mut network = running(13, 4);
+    let open = network.height().next();
+    network.back_up(3);
+    network.impose(Rule::lose(ALL, 0..3).of_kinds([Kind::Commit, Kind::Certificate, Kind::Sync]));
+    network.wait_for(|network| !network.signed_by(3, open + 1).is_empty());
+    network.run_for(Duration::from_millis(200));
+
+    // Its peers show it a vote of the next height, and the quorum needs it at this one.
+    network.restore(3);
+    network.kill(0);
+    network.heal();
+    network.start(3);
+    network.run_until(open + 2);
+}

@@ -89,6 +89,7 @@ impl Replica {
         let Settings { validator: me, keyring, nonce } = settings;
         let block = Duration::from_millis(genesis.block_ms.into());
         let (mut pen, mut recorded) = (Pen::default(), Vec::new());
+        pen.lost = record.lost;
         for entry in record.records {
             match entry {
                 Record::Signed(vote) => pen.remember(vote),
@@ -111,7 +112,7 @@ impl Replica {
             cx,
             max_block_bytes: genesis.max_block_bytes,
             keyring,
-            recovery: Recovery::new(me, nonce, block, record.lost),
+            recovery: Recovery::new(me, nonce, block),
             rounds: None,
             previous: None,
             repair: Repair::default(),
@@ -151,7 +152,13 @@ impl Replica {
         self.cx.fx.now = now;
         self.cx.fx.wake_at = Duration::MAX;
         if let Some(rounds) = &self.rounds {
-            self.recovery.act(&rounds.poll, &self.cx.peers, self.has_lane, &mut self.cx.fx);
+            self.recovery.act(
+                &rounds.poll,
+                &self.cx.peers,
+                self.has_lane,
+                &mut self.cx.pen,
+                &mut self.cx.fx,
+            );
         }
         let voting = self.standing() == Standing::Voting;
         if std::mem::replace(&mut self.was_voting, voting) != voting {
@@ -178,7 +185,7 @@ impl Replica {
         Status {
             standing: if far_behind { Standing::CatchingUp } else { self.standing() },
             caught_up: self.recovery.caught_up && !far_behind,
-            record_lost: self.recovery.lost,
+            record_lost: self.cx.pen.lost,
             open_height,
             round: self.rounds.as_ref().map(|rounds| rounds.round).unwrap_or_default(),
         }
@@ -244,7 +251,7 @@ impl Replica {
 
     fn repeat_votes(&mut self) {
         let Some(rounds) = self.rounds.as_mut().filter(|_| self.was_voting) else { return };
-        for vote in self.cx.pen.signed_at(rounds.poll.height).to_vec() {
+        for vote in self.cx.pen.signed_at(rounds.poll.height) {
             rounds.enter(vote.statement.round, false, &self.cx);
             rounds.publish(vote, &mut self.cx);
         }
@@ -269,7 +276,7 @@ impl Replica {
             self.recovery.ask(id, &mut self.cx.fx);
         }
         let Some(rounds) = self.rounds.as_ref().filter(|_| self.was_voting) else { return };
-        for vote in self.cx.pen.signed_at(rounds.poll.height).to_vec() {
+        for vote in self.cx.pen.signed_at(rounds.poll.height) {
             let message = rounds.message(vote, &self.cx);
             self.cx.fx.send_after_sync(To::One(peer), message);
         }

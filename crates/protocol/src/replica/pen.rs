@@ -15,22 +15,25 @@ pub struct Seat {
     pub signer: Signer,
 }
 
-/// This validator's statements at the newest height at which it has signed.
-///
-/// It signed there only once the height before was committed, so it never signs below it again.
+/// This validator's statements at the newest height at which it has signed, and the one before.
 #[derive(Debug, Default)]
 pub struct Pen {
     height: Height,
     signed: Vec<Vote>,
+    /// Whether the signing record is marked as lost.
+    pub lost: bool,
 }
 
 impl Pen {
-    pub fn newest_height(&self) -> Height {
-        self.height
+    /// The lowest height that still matters. It signed at its newest only once the one before was
+    /// committed, so it never signs below that again. But the only copy of that block may have been
+    /// lost with the record, and then the height must be decided once more.
+    pub fn floor(&self) -> Height {
+        self.height.back(self.lost.into())
     }
 
-    pub fn signed_at(&self, height: Height) -> &[Vote] {
-        if height == self.height { &self.signed } else { &[] }
+    pub fn signed_at(&self, height: Height) -> Vec<Vote> {
+        self.signed.iter().filter(|vote| vote.statement.height == height).cloned().collect()
     }
 
     pub fn find(&self, statement: &Statement) -> Option<&Vote> {
@@ -38,19 +41,15 @@ impl Pen {
     }
 
     pub fn has_signed(&self, height: Height, round: Round, kind: fn(Ballot) -> bool) -> bool {
-        let mut statements = self.signed_at(height).iter().map(|vote| vote.statement);
-        statements.any(|statement| statement.round == round && kind(statement.ballot))
+        let mut statements = self.signed.iter().map(|vote| vote.statement);
+        statements.any(|own| (own.height, own.round) == (height, round) && kind(own.ballot))
     }
 
     /// Takes note of a statement that is already in the record.
     pub fn remember(&mut self, vote: Vote) {
-        if vote.statement.height > self.height {
-            self.height = vote.statement.height;
-            self.signed.clear();
-        }
-        if vote.statement.height == self.height {
-            self.signed.push(vote);
-        }
+        self.height = self.height.max(vote.statement.height);
+        self.signed.push(vote);
+        self.signed.retain(|own| own.statement.height.next() >= self.height);
     }
 
     /// Adds a statement of this validator to the record.
@@ -59,11 +58,17 @@ impl Pen {
         self.remember(vote);
     }
 
+    pub fn mark_lost(&mut self, lost: bool, fx: &mut Effects) {
+        if std::mem::replace(&mut self.lost, lost) != lost {
+            fx.gated().lost = Some(lost);
+        }
+    }
+
     /// Signs and records `statement`, unless it is signed already or conflicts with what is.
     pub fn sign(&mut self, seat: &Seat, statement: Statement, fx: &mut Effects) -> Option<Vote> {
         let bars =
             |own: &Vote| own.statement == statement || own.statement.conflicts_with(&statement);
-        if statement.height < self.height || self.signed.iter().any(bars) {
+        if statement.height < self.floor() || self.signed.iter().any(bars) {
             return None;
         }
         if statement.height > self.height {

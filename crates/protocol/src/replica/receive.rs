@@ -168,7 +168,7 @@ impl Replica {
             open_height: rounds.poll.height,
             committee: seat.committee,
             voting: self.standing() == Standing::Voting,
-            record_lost: self.recovery.lost,
+            record_lost: self.cx.pen.lost,
             shown: inquiry
                 .about
                 .into_iter()

@@ -41,13 +41,13 @@ pub struct Recovery {
     held_back: bool,
     operator_resumes: bool,
     twin: bool,
-    pub lost: bool,
+
     /// Whether this node has reached the height that its peers were at when it started.
     pub caught_up: bool,
 }
 
 impl Recovery {
-    pub fn new(about: Option<ValidatorId>, nonce: [u8; 16], block: Duration, lost: bool) -> Self {
+    pub fn new(about: Option<ValidatorId>, nonce: [u8; 16], block: Duration) -> Self {
         Self {
             inquiry: Inquiry { nonce, attempt: 0, about },
             stall: STALL + 2 * block,
@@ -61,7 +61,6 @@ impl Recovery {
             held_back: false,
             operator_resumes: false,
             twin: false,
-            lost,
             caught_up: false,
         }
     }
@@ -129,7 +128,7 @@ impl Recovery {
     /// below its newest height, so they prove nothing: any peer could replay them.
     fn see_own(&mut self, vote: Verified<Vote>, pen: &mut Pen, fx: &mut Effects) {
         let height = vote.statement.height;
-        if height < pen.newest_height() {
+        if height < pen.floor() {
             return;
         }
         let recorded = pen.find(&vote.statement);
@@ -137,25 +136,26 @@ impl Recovery {
             // This life signs a statement once, so even other signature bytes are another's.
             self.twin |= recorded != Some(&vote);
         } else if recorded.is_none() {
-            self.mark_lost(true, fx);
+            pen.mark_lost(true, fx);
             pen.adopt(vote.into_inner(), fx);
         }
     }
 
-    fn mark_lost(&mut self, lost: bool, fx: &mut Effects) {
-        if std::mem::replace(&mut self.lost, lost) != lost {
-            fx.gated().lost = Some(lost);
-        }
-    }
-
-    pub fn act(&mut self, poll: &Poll, peers: &Peers, has_lane: bool, fx: &mut Effects) {
+    pub fn act(
+        &mut self,
+        poll: &Poll,
+        peers: &Peers,
+        has_lane: bool,
+        pen: &mut Pen,
+        fx: &mut Effects,
+    ) {
         let open = poll.height;
         if self.fresh_from.is_none() {
             self.fresh_from = self.fresh_height(&poll.schedule, open);
         }
         self.caught_up |= self.fresh_from.is_some();
         if self.is_settled(open) {
-            self.mark_lost(false, fx);
+            pen.mark_lost(false, fx);
             return;
         }
         if !has_lane {
@@ -169,7 +169,7 @@ impl Recovery {
             self.stalled_since = Some(self.inquiry.attempt + 1);
             self.next_ask = fx.now;
         }
-        self.resume_in_stall(poll);
+        self.resume_in_stall(poll, pen.lost);
         self.ask_again(poll, peers, fx);
     }
 
@@ -188,7 +188,7 @@ impl Recovery {
         (stays && committee.is_quorum(weight)).then_some(highest + 2)
     }
 
-    fn resume_in_stall(&mut self, poll: &Poll) {
+    fn resume_in_stall(&mut self, poll: &Poll, is_lost: bool) {
         let Some(since) = self.stalled_since.filter(|_| !self.resumed) else { return };
         let weigh = |counts: &dyn Fn(&Report) -> bool| -> Weight {
             let here = self.reports.values().filter(|report| report.open_height == poll.height);
@@ -199,7 +199,7 @@ impl Recovery {
             // Answers from before the stall count too: the first quorum may leave out the lost.
             let lost = weigh(&|report| report.record_lost);
             let few_lost = lost.is_under_a_third_of(poll.committee.total_weight());
-            self.resumed = !self.lost || few_lost || self.operator_resumes;
+            self.resumed = !is_lost || few_lost || self.operator_resumes;
             self.held_back = !self.resumed;
             self.caught_up = true;
         }
