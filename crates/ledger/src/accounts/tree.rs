@@ -11,7 +11,7 @@ use keyturn_crypto::Hash;
 use super::{Pages, Record};
 use crate::parallel;
 
-/// How many levels are not kept. Leaving out the leaves costs no time, and each level above does.
+/// How many levels are not kept. Each one more saves half as much memory, and costs more hashing.
 const GROUP_HEIGHT: u32 = 1;
 pub const GROUP_ACCOUNTS: u32 = 1 << GROUP_HEIGHT;
 
