@@ -49,7 +49,7 @@ class Recorder:
             "api"
         ]
         self.folder.case("genesis", "genesis", (self.scratch / "net/genesis.json").read_bytes())
-        paid = []
+        paid: list[Any] = []
         for suite in ERAS:
             if suite == "ml-dsa-65+ml-dsa-87":
                 self.raise_version()

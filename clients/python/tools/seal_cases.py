@@ -196,7 +196,7 @@ class SealCases:
 
     def successor(self, **changes: Any) -> Committee:
         """Committee 0 again from height 10, but for `changes`."""
-        return replace(self.chain.committees[0], **{"number": 1, "first_height": 10} | changes)
+        return replace(replace(self.chain.committees[0], number=1, first_height=10), **changes)
 
     def with_member(self, **changes: Any) -> Committee:
         *others, last = members(CLASSICAL)

@@ -39,6 +39,11 @@ def genesis_cases(folder: Folder, genesis: Genesis) -> None:
     founders = json.loads(genesis_json(genesis))["validators"]
     cases: list[tuple[str, dict[str, object], str | None]] = [
         ("suite-alias", {"suite": "classical"}, None),
+        (
+            "upper-case-hex",
+            {"validators": [founders[0] | {"proof": founders[0]["proof"].upper()}]},
+            None,
+        ),
         ("format-2", {"format": 2}, "format 2 is unknown"),
         ("version-3", {"version": 3}, "version 3 is unknown"),
         ("unknown-field", {"comment": ""}, "comment"),
@@ -52,6 +57,8 @@ def genesis_cases(folder: Folder, genesis: Genesis) -> None:
     ]
     for name, changes, problem in cases:
         folder.case(f"genesis-{name}", "genesis", genesis_json(genesis, **changes), problem)
+    repeated = genesis_json(genesis).replace(b"{", b'{"block_ms": 20,', 1)
+    folder.case("genesis-repeated-field", "genesis", repeated, "appears twice")
 
 
 def main(directory: Path) -> None:

@@ -12,7 +12,7 @@ from .proofs import Checkpoint, ProofFile
 from .reader import Account, VerifiedReceipt
 from .schedule import Schedule
 from .signer import Signer
-from .transfers import Open, Order, Pay, Reason, Receipt, Rekey, Transfer, make_reference
+from .transfers import Open, Order, Outcome, Pay, Reason, Receipt, Rekey, Transfer, make_reference
 from .verifier import Verifier
 from .wallet import Wallet
 
@@ -32,6 +32,7 @@ __all__ = [
     "NodeError",
     "Open",
     "Order",
+    "Outcome",
     "Pay",
     "ProofFile",
     "Reason",

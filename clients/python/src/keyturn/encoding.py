@@ -4,6 +4,7 @@
 in the order written.
 """
 
+from binascii import unhexlify
 from collections.abc import Callable
 from dataclasses import dataclass, fields
 from enum import IntEnum
@@ -72,7 +73,7 @@ def decode_frames(kind: type[T], data: bytes) -> list[T]:
 
 def from_hex(text: object) -> bytes:
     try:
-        return bytes.fromhex(cast(str, text))
+        return unhexlify(cast(str, text))
     except (TypeError, ValueError):
         raise Invalid(f"{text!r:.40} is not hex") from None
 

@@ -13,6 +13,12 @@ from .hashing import digest
 from .keys import Keys, Suite
 
 
+def _once_each(fields: list[tuple[str, Any]]) -> dict[str, Any]:
+    """Parsers differ on a repeated field, and would take one file for two networks."""
+    require(len(dict(fields)) == len(fields), "a field appears twice")
+    return dict(fields)
+
+
 @dataclass(frozen=True)
 class Founder:
     operator: str
@@ -50,7 +56,9 @@ class Genesis:
     def load(cls, file: str | Path) -> Self:
         """Reads and verifies a `genesis.json`."""
         try:
-            genesis = cls._from_json(json.loads(Path(file).read_bytes()))
+            genesis = cls._from_json(
+                json.loads(Path(file).read_bytes(), object_pairs_hook=_once_each)
+            )
             genesis.check()
         except (Invalid, ValueError, TypeError, KeyError, AttributeError) as error:
             raise Invalid(f"{file} is not a valid genesis: {error}") from error
@@ -64,7 +72,8 @@ class Genesis:
             for f in fields["validators"]
         )
         accounts = fields["accounts"]
-        require(accounts["supply"].isdecimal(), "the supply is not a decimal string")
+        digits = accounts["supply"].isascii() and accounts["supply"].isdecimal()
+        require(digits, "the supply is not a decimal string")
         allocation = Allocation(
             **accounts | {"supply": int(accounts["supply"]), "root": from_hex(accounts["root"])}
         )

@@ -27,6 +27,7 @@ class Verifier:
         self.height = 0
         """The highest that it has verified."""
         self._hashes: OrderedDict[int, bytes] = OrderedDict()
+        self._fork: str | None = None
         self._lock = Lock()
 
     @property
@@ -35,11 +36,16 @@ class Verifier:
         return self.checkpoint is not None
 
     def verify(self, proof: ProofFile) -> Header | Receipt:
-        """Returns the proof's subject, or raises `Invalid` or `Fork` and learns nothing from it."""
+        """Returns the proof's subject, or raises `Invalid` and learns nothing from it.
+
+        After a `Fork` it believes nothing more.
+        """
         require(proof.network == self.genesis.hash, "the proof is of another network")
         if isinstance(proof.subject, Receipt):
             proof.subject.check()
         with self._lock:
+            if self._fork is not None:
+                raise Fork(self._fork)
             if isinstance(proof.support, ByCheckpoint):
                 self._verify_by_checkpoint(proof.header, proof.support)
             else:
@@ -80,7 +86,8 @@ class Verifier:
             for height, block in ((header.height - 1, header.parent), (header.height, header.hash)):
                 held = hashes.setdefault(height, self._hashes.get(height, block))
                 if held != block:
-                    raise Fork(f"height {height} has the blocks {held.hex()} and {block.hex()}")
+                    self._fork = f"height {height} has the blocks {held.hex()} and {block.hex()}"
+                    raise Fork(self._fork)
         self._hashes.update(hashes)
         while len(self._hashes) > MAX_REMEMBERED_HEIGHTS:
             self._hashes.popitem(last=False)

@@ -4,9 +4,11 @@ import json
 from pathlib import Path
 from typing import Self
 
-from .encoding import FORMAT_VERSION
-from .errors import KeyFileError
-from .keys import Keys
+from .encoding import FORMAT_VERSION, U8, U64, Hash, encode, from_hex
+from .errors import Invalid, KeyFileError
+from .hashing import digest
+from .keys import Keys, Suite
+from .schemes import ED25519
 from .signer import Signer, public_key, read_key
 
 
@@ -23,19 +25,29 @@ class Wallet:
     @classmethod
     def load(cls, directory: str | Path, passphrase: str | None = None) -> Self:
         """Reads a wallet that `keyturn account new` made."""
-        file = Path(directory, "account.json")
-        try:
-            public = json.loads(file.read_bytes())
-            if (public["kind"], public["format"]) != ("keyturn-account", FORMAT_VERSION):
-                raise KeyFileError(f"{file} is not an account file of format {FORMAT_VERSION}")
-            account = bytes.fromhex(public["id"])
-        except (OSError, ValueError, KeyError, TypeError) as error:
-            raise KeyFileError(f"cannot read the account file {file}: {error!r}") from error
+        account = _read_hash(Path(directory, "account.json"), "keyturn-account", "id")
         files = Path(directory, "keys").glob("*.key")
         return cls(*(Signer(read_key(key, passphrase)) for key in files), account=account)
+
+    @classmethod
+    def load_test(cls, directory: str | Path, index: int) -> Self:
+        """The funded account `test:index` of the test network in `directory`."""
+        seed = _read_hash(Path(directory, "test-accounts.json"), "keyturn-test-accounts", "seed")
+        path = seed + encode(index, U64) + encode(Suite((ED25519.id,))) + encode(ED25519.id, U8)
+        return cls(Signer(ED25519.from_seed(digest("test-key", path))))
 
     def signer(self, keys: Keys) -> Signer:
         """The signer for the account's present keys."""
         if not all(key in self._private_keys for key in keys.keys):
             raise KeyFileError(f"the wallet lacks the account's present {keys.suite} keys")
         return Signer(*(self._private_keys[key] for key in keys.keys))
+
+
+def _read_hash(file: Path, kind: str, name: str) -> bytes:
+    try:
+        fields = json.loads(file.read_bytes())
+        if (fields["kind"], fields["format"]) != (kind, FORMAT_VERSION):
+            raise KeyFileError(f"{file} is not a {kind} file of format {FORMAT_VERSION}")
+        return encode(from_hex(fields[name]), Hash)
+    except (Invalid, OSError, ValueError, KeyError, TypeError) as error:
+        raise KeyFileError(f"cannot read {file}: {error!r}") from error

@@ -1,6 +1,7 @@
 //! Certificates on every path that takes one, handovers, genesis and Merkle trees.
 
 mod certificates;
+mod golden;
 mod handovers;
 mod merkle;
 #[path = "../../../crypto/tests/crypto/vectors.rs"]

@@ -1,0 +1,32 @@
+import pytest
+
+from keyturn import Wallet
+from local_network import LocalNetwork
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory):
+    network = LocalNetwork(tmp_path_factory.mktemp("network"))
+    try:
+        network.localnet("up")
+        yield network
+    finally:
+        network.localnet("down")
+
+
+@pytest.fixture
+def client(network):
+    with network.client() as client:
+        yield client
+
+
+@pytest.fixture
+def bank(network, tmp_path):
+    """A wallet in `tmp_path / "bank"`, with a balance of 1,000."""
+    return network.fund(tmp_path / "bank")
+
+
+@pytest.fixture(scope="module")
+def shop(network):
+    """The id of the account `test:1`."""
+    return Wallet.load_test(network.directory / "net", 1).account

@@ -1,0 +1,66 @@
+"""A real network of four validators, driven through the command line."""
+
+import json
+import os
+import subprocess
+from pathlib import Path
+
+import httpx
+
+from keyturn import Client, Genesis, Wallet
+
+REPOSITORY = Path(__file__).parents[3]
+BINARY = Path(os.environ.get("KEYTURN_BIN", REPOSITORY / "target/debug/keyturn")).resolve()
+
+
+class LocalNetwork:
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.run(
+            "localnet",
+            "init",
+            "--dir=net",
+            "--accounts=4",
+            "--block-ms=100",
+            "--epoch-blocks=20",
+            "--window-blocks=200",
+        )
+        self.genesis = Genesis.load(directory / "net/genesis.json")
+        validators = json.loads((directory / "net/network.json").read_bytes())["validators"]
+        self.urls = [validator["api"] for validator in validators]
+
+    def run(self, *arguments: object, **environment: str) -> dict:
+        done = subprocess.run(
+            [BINARY, "--json", *map(str, arguments)],
+            cwd=self.directory,
+            env={"KEYTURN_NETWORK": "net/network.json", **environment},
+            capture_output=True,
+            text=True,
+            check=False,
+        )
+        assert done.returncode == 0, done.stdout + done.stderr
+        return json.loads(done.stdout)
+
+    def localnet(self, command: str, *arguments: object) -> None:
+        self.run("localnet", command, "--dir=net", "--timeout=300", *arguments)
+
+    def client(self, **options) -> Client:
+        return Client(self.genesis, self.urls, **{"timeout_s": 300} | options)
+
+    def fund(self, directory: Path, suite: str = "classical") -> Wallet:
+        """Makes a wallet and opens its account with 1,000."""
+        self.run("account", "new", directory, "--suite", suite)
+        self.run("account", "open", directory / "account.json", "--from=test:0", "--amount=1000")
+        return Wallet.load(directory)
+
+
+class Meddler(httpx.HTTPTransport):
+    """Passes requests on, and lets `meddle(request, answer)` replace or lose each JSON answer."""
+
+    def __init__(self, meddle) -> None:
+        super().__init__()
+        self.meddle = meddle
+
+    def handle_request(self, request: httpx.Request) -> httpx.Response:
+        response = super().handle_request(request)
+        return httpx.Response(200, json=self.meddle(request, json.loads(response.read())))

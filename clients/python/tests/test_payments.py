@@ -1,0 +1,142 @@
+"""The client against a real network of honest nodes."""
+
+import re
+import runpy
+import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from keyturn import (
+    Conflict,
+    Invalid,
+    KeyFileError,
+    NodeError,
+    Order,
+    Pay,
+    Reason,
+    Signer,
+    Wallet,
+    make_reference,
+)
+
+
+def signed(client, wallet, action, reference, blocks=200):
+    account = client.account(wallet.account)
+    order = Order(wallet.account, make_reference(reference), account.height + blocks, action)
+    return order.sign(wallet.signer(account.keys), client.genesis.hash)
+
+
+def wait_for(client, height):
+    deadline = time.monotonic() + 300
+    while client.tip().height < height:
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+
+
+def test_the_readme_runs_as_written_and_the_command_line_accepts_its_receipt(
+    network, bank, tmp_path, monkeypatch
+):
+    network.run("transfer", "--from=test:0", "--to", bank.account.hex(), "--amount=2500")
+    shutil.copy(network.directory / "net/genesis.json", tmp_path)
+    monkeypatch.chdir(tmp_path)
+    readme = (Path(__file__).parents[1] / "README.md").read_text()
+    Path("readme.py").write_text(re.search(r"```python\n(.*?)```", readme, re.DOTALL)[1])
+    runpy.run_path("readme.py", {"nodes": network.urls})
+    verified = network.run("receipt", "verify", tmp_path / "inv-1001.receipt")
+    assert (verified["outcome"], verified["amount"]) == ("settled", "2500")
+
+
+def test_a_payment_happens_once_among_threads_and_the_command_line(
+    network, client, bank, shop, tmp_path
+):
+    with ThreadPoolExecutor(4) as pool:
+        receipts = list(pool.map(lambda _: client.pay(bank, shop, 10, "INV-1"), range(4)))
+    again = network.run(
+        "transfer", "--from", tmp_path / "bank", "--to=test:1", "--amount=10", "--reference=INV-1"
+    )
+    assert {receipt.order.id.hex() for receipt in receipts} == {again["id"]}
+    assert client.account(bank.account).balance == 990
+
+
+def test_a_payment_is_not_repeated_after_the_chain_has_released_its_reference(client, bank, shop):
+    first = client.pay(bank, shop, 10, "INV-1")
+    wait_for(client, first.height + client.genesis.window_blocks + 1)
+    assert client.pay(bank, shop, 10, "INV-1").order == first.order
+    assert client.account(bank.account).balance == 990
+
+
+def test_another_payment_with_the_reference_is_a_conflict(client, bank, shop):
+    second = signed(client, bank, Pay(shop, 20), "INV-1")
+    first = client.pay(bank, shop, 10, "INV-1")
+    with pytest.raises(Conflict) as by_statement:
+        client.pay(bank, shop, 20, "INV-1")
+    with pytest.raises(Conflict) as by_node:
+        client.submit(second)
+    assert by_statement.value.first.order == by_node.value.first.order == first.order
+
+
+def test_a_conflict_that_does_not_outlast_the_transfer_is_not_called_final(client, bank, shop):
+    wait_for(client, client.pay(bank, shop, 10, "INV-1").height + 1)
+    with pytest.raises(NodeError, match="conflict"):
+        client.submit(signed(client, bank, Pay(shop, 20), "INV-1"))
+
+
+def test_a_rejection_is_a_receipt_with_its_reason(client, bank, shop):
+    receipt = client.pay(bank, shop, 1001, "INV-1")
+    assert (receipt.settled, receipt.reason) == (False, Reason.INSUFFICIENT_FUNDS)
+    assert client.pay(bank, bytes(32), 1, "INV-2").reason == Reason.UNKNOWN_RECEIVER
+
+
+def test_refusals_name_their_cause(client, bank, shop):
+    wait_for(client, 5)
+    order = signed(client, bank, Pay(shop, 1), "INV-1").order
+    with pytest.raises(NodeError, match="forged"):
+        client.submit(order.sign(Signer.generate("classical"), client.genesis.hash))
+    with pytest.raises(NodeError, match="expired"):
+        client.submit(signed(client, bank, Pay(shop, 1), "INV-1", blocks=-2))
+    with pytest.raises(NodeError, match="not_found"):
+        client.account(bytes(32))
+    for amount in (-1, 2**64, 1.5, True):
+        with pytest.raises(Invalid, match="whole number"):
+            client.pay(bank, shop, amount, "INV-1")
+    with pytest.raises(Invalid, match="32 bytes"):
+        client.pay(bank, shop.hex(), 1, "INV-1")
+    with pytest.raises(Invalid, match="ASCII"):
+        client.pay(bank, shop, 1, "Müller")
+
+
+def test_a_statement_is_the_same_in_pages_of_any_size(client, bank, shop):
+    heights = [client.pay(bank, shop, amount, f"INV-{amount}").height for amount in range(1, 6)]
+    whole = client.statement(bank.account, last=heights[-1])
+    assert [entry.change for entry in whole.entries] == [1000, -1, -2, -3, -4, -5]
+    assert client.statement(bank.account, last=heights[-1], page_entries=1) == whole
+    middle = client.statement(bank.account, heights[1], heights[3], page_entries=2)
+    assert (middle.opening_balance, middle.closing_balance, len(middle.entries)) == (999, 990, 3)
+
+
+def test_an_account_leaves_its_classical_key_and_keeps_its_id(client, bank, shop):
+    lattice = Signer.generate("lattice")
+    assert client.rekey(bank, lattice, "KEYS-1").settled
+    assert client.rekey(bank, lattice, "KEYS-1").settled
+    with pytest.raises(KeyFileError, match="present ml-dsa-65 keys"):
+        client.pay(bank, shop, 1, "INV-1")
+    assert client.pay(Wallet(lattice, account=bank.account), shop, 1, "INV-1").settled
+
+
+def test_a_wallet_loads_with_old_plain_keys_and_new_encrypted_ones(
+    network, client, bank, shop, tmp_path
+):
+    directory = tmp_path / "bank"
+    network.run("account", "rekey", directory, "--suite=hybrid", KEYTURN_PASSPHRASE="sésame")
+    for wrong in (None, "other"):
+        with pytest.raises(KeyFileError, match="cannot read the key"):
+            Wallet.load(directory, wrong)
+    while str(client.account(bank.account).keys.suite) == "ed25519":
+        wait_for(client, client.tip().height + 1)
+    assert client.pay(Wallet.load(directory, "sésame"), shop, 1, "INV-1").settled
+    next(directory.glob("keys/*.key")).chmod(0o644)
+    with pytest.raises(KeyFileError, match="open to other users"):
+        Wallet.load(directory, "sésame")
