@@ -28,8 +28,9 @@ at a load of 50 to 270, so differences of under 100 ms mean little.
 | Both deadlines and the commit streams | 521 | 1,023 | 1,236 | 1,806 | 1,738 |
 | The same, with a returning node kept out for 4 s | 561 | 988 | 1,212 | 1,613 | 1,382 |
 | The same again | 588 | 1,015 | 1,394 | 2,058 | 1,600 |
+| With the budget below, on a later build of the client and a quieter machine | 443 | 792 | 871 | 1,456 | 267 |
 
-Nothing was lost in any run. Three waves in 50 s is several times the density of the migration run.
+Every transfer settled in every run. Three waves in 50 s is several times the density of the migration run.
 
 **Wrong guesses.**
 
@@ -40,3 +41,6 @@ Nothing was lost in any run. Three waves in 50 s is several times the density of
   validators starved of CPU, with none down, suspects passed their probes and made room for new suspects: 535,000
   resends for 360,000 transfers, and a p99 of 13 s. Resends of requests that are still open now draw on a budget of a
   tenth of the traffic, which saves up one second's worth for a wave. Resends after a reset or an error stay free.
+  On 40 validators confined to two cores, 45,000 transfers drew 135,000 and 159,000 resends of all kinds before, at a
+  p99 of 20 and 22 s. Four runs with the budget drew 29,000 to 114,000, at 13 to 16 s. In the two that were counted by
+  cause, under 5,000 were hedges, and the rest followed a "busy".

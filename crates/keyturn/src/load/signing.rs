@@ -20,7 +20,7 @@ const CACHED_ACCOUNTS: u64 = 1 << 17;
 const CHUNK_TIME: Duration = Duration::from_millis(50);
 const CHUNK_ROWS: usize = 8192;
 /// A smaller share of a chunk is not worth waking a thread for.
-const ROWS_PER_THREAD: usize = 128;
+const ROWS_PER_THREAD: usize = 16;
 const MAX_LEAD: Duration = Duration::from_secs(1);
 
 pub(super) type Chunk = Vec<(Planned, Transfer)>;
@@ -56,7 +56,10 @@ impl Signing {
         let (mut rows, network) = (rows.peekable(), self.light.network());
         let mut shared = HashMap::new();
         while let Some(first) = rows.peek().map(|row| row.due) {
-            let is_near = |row: &Planned| row.due < first + CHUNK_TIME;
+            // When signing is behind, larger chunks keep every thread at work.
+            let horizon =
+                (Instant::now() + self.lead()).saturating_duration_since(start).max(first);
+            let is_near = |row: &Planned| row.due < horizon + CHUNK_TIME;
             let planned: Vec<_> =
                 std::iter::from_fn(|| rows.next_if(is_near)).take(CHUNK_ROWS).collect();
             let wait = (start + first).saturating_duration_since(Instant::now() + self.lead());
