@@ -49,6 +49,7 @@ class SealCases:
         self.paths()
         self.bad_handovers()
         self.bad_members()
+        self.shapes()
         self.ratchet()
         self.histories()
 
@@ -268,6 +269,20 @@ class SealCases:
         ):
             data = encode(Evidence(header, None, replace(quorum, signers=signers)))
             self.folder.case(f"unkeyed-member-{name}", "evidence", data, problem, handovers=known)
+
+    def shapes(self) -> None:
+        *others, last = members(HYBRID)
+        keys, suite = replace(last.keys), replace(HYBRID)
+        # The constructors refuse these shapes.
+        object.__setattr__(keys, "keys", keys.keys[::-1])
+        object.__setattr__(suite, "schemes", suite.schemes[::-1])
+        falling = self.successor(suite=HYBRID, members=(*others, replace(last, keys=keys)))
+        self.handover("falling-keys", falling, "keys need")
+        self.handover("falling-suite", self.successor(suite=suite), "a suite needs")
+        for count, problem in ((1024, None), (1025, "too many members")):
+            giant = replace(members(CLASSICAL)[0], weight=10_000)
+            crowd = (Member(i, "x", 1, Keys(())) for i in range(1, count))
+            self.handover(f"{count}-members", self.successor(members=(giant, *crowd)), problem)
 
     def ratchet(self) -> None:
         for name, height, text, version, problem in (

@@ -57,8 +57,22 @@ def genesis_cases(folder: Folder, genesis: Genesis) -> None:
     ]
     for name, changes, problem in cases:
         folder.case(f"genesis-{name}", "genesis", genesis_json(genesis, **changes), problem)
-    repeated = genesis_json(genesis).replace(b"{", b'{"block_ms": 20,', 1)
-    folder.case("genesis-repeated-field", "genesis", repeated, "appears twice")
+    folder.case("genesis-bad-name", "genesis", genesis_json(found("a\tb")), "bad name")
+    keyless = [*founders[:2], founders[2] | {"keys": [], "proof": ""}]
+    folder.case(
+        "genesis-keyless-founder",
+        "genesis",
+        genesis_json(genesis, validators=keyless),
+        "lacks a key",
+    )
+    for name, old, new, problem in (
+        ("unknown-field-in-key", b'"key":', b'"note": 1, "key":', "just the fields"),
+        ("supply-with-separator", b'"200"', b'"2_00"', "not a decimal string"),
+        ("repeated-field", b"{", b'{"block_ms": 20,', "appears twice"),
+    ):
+        folder.case(
+            f"genesis-{name}", "genesis", genesis_json(genesis).replace(old, new, 1), problem
+        )
 
 
 def main(directory: Path) -> None:

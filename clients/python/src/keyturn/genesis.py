@@ -59,7 +59,7 @@ class Genesis:
             genesis = cls._from_json(
                 json.loads(Path(file).read_bytes(), object_pairs_hook=_once_each)
             )
-            genesis.check()
+            genesis._check()
         except (Invalid, ValueError, TypeError, KeyError, AttributeError) as error:
             raise Invalid(f"{file} is not a valid genesis: {error}") from error
         return genesis
@@ -89,9 +89,8 @@ class Genesis:
         members = (Member(i, f.operator, f.weight, f.keys) for i, f in enumerate(self.validators))
         return Committee(0, 0, self.version, self.suite, tuple(members))
 
-    def check(self) -> None:
+    def _check(self) -> None:
         encode(self)  # Refuses a field of the wrong type or range.
-        require(self.format == FORMAT_VERSION, f"format {self.format} is unknown")
         require(is_name(self.name), "the network has a bad name")
         for field, least, most in (
             ("epoch_blocks", 10, 100_000),
