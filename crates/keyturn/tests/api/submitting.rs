@@ -106,6 +106,30 @@ async fn a_settled_transfer_is_never_called_expired() {
 }
 
 #[tokio::test]
+async fn a_transfer_that_expires_while_it_waits_is_told_so_and_may_be_signed_again() {
+    let net = Net::up(&settings(4)).await;
+    let mut settled = 0;
+    // One that is valid only in the next block may also make it, or be too late to be taken.
+    let expired = until("a transfer that just misses its block", async || {
+        let order = Order { last_valid: net.height(0).await.next(), ..net.order(0, 1, 1, settled) };
+        let reply = net.submit(0, &net.sign(0, order.clone())).await;
+        if reply.status == 200 {
+            settled += 1;
+            return None;
+        }
+        reply.assert_error(400, "expired");
+        let message = reply.body["error"]["message"].as_str().unwrap();
+        message.contains("expired with no outcome").then_some(order)
+    })
+    .await;
+    net.get(0, &fill(paths::TRANSFER, expired.id())).await.assert_error(404, "not_found");
+    let again = Order { last_valid: net.height(0).await + 600, ..expired };
+    let receipt = net.submit(0, &net.sign(0, again.clone())).await.ok();
+    assert_eq!(receipt["id"], json!(again.id()));
+    assert_eq!(net.balance(0, 1).await, BALANCE + settled as u64 + 1);
+}
+
+#[tokio::test]
 async fn a_node_that_has_pruned_a_transfer_says_so_and_does_not_guess() {
     let net = Net::up(&Init { window_blocks: Some(40), body_blocks: Some(1), ..settings(1) }).await;
     let last_valid = net.height(0).await + 40;

@@ -4,6 +4,7 @@ mod auditing;
 mod ceremony;
 mod demo;
 mod docs;
+mod equivocation;
 mod failover;
 mod forgery;
 mod hostile;
