@@ -1,7 +1,9 @@
 //! Keyturn's simulator, fault runs, history generator and benchmarks.
 
 pub mod bench;
+pub mod faults;
 pub mod history;
+mod probe;
 pub mod sim;
 
 use clap::Parser;
@@ -14,6 +16,8 @@ use keyturn::output::Report;
 pub enum Command {
     /// Runs whole networks under faults in simulated time, and checks every promise.
     Sim(sim::Args),
+    /// Runs real processes under load and faults, and checks every promise against the record.
+    Faults(faults::Args),
     /// Measures the product on this machine.
     #[command(subcommand)]
     Bench(bench::Command),
@@ -26,6 +30,7 @@ impl Command {
         match self {
             Self::History(args) => args.run(),
             Self::Sim(args) => args.run(),
+            Self::Faults(args) => args.run(),
             Self::Bench(command) => command.run(),
         }
     }

@@ -2,7 +2,6 @@
 
 mod ledger;
 mod migration;
-mod probe;
 mod rejoin;
 mod sync;
 

@@ -16,8 +16,8 @@ use keyturn_crypto::Suite;
 use serde::Serialize;
 use tokio::time::sleep;
 
-use super::probe::{await_status, peak_rss_mb};
 use super::{scratch, table};
+use crate::probe::{await_status, peak_rss_mb};
 
 /// Longer than any run, which ends the load itself.
 const LOAD_SECONDS: f64 = 7200.0;

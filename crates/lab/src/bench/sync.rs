@@ -18,8 +18,8 @@ use keyturn_chain::{Height, Weight};
 use keyturn_node::Config;
 use serde::Serialize;
 
-use super::probe::{await_status, peak_rss_mb};
 use super::{scratch, table};
+use crate::probe::{await_status, peak_rss_mb};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {

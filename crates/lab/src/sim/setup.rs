@@ -48,6 +48,12 @@ pub struct Founding {
     pub accounts: Vec<Signer>,
 }
 
+impl Founding {
+    pub fn funds(&self) -> impl Iterator<Item = (Keys, Amount)> {
+        self.accounts.iter().map(|owner| (owner.keys(), BALANCE))
+    }
+}
+
 impl Setup {
     /// Validators of equal weight, each with its own operator.
     pub fn new(validators: usize) -> Self {

@@ -2,6 +2,8 @@
 //! `cargo test --workspace` builds.
 
 mod catch_up;
+mod faults;
+mod guarantees;
 mod history;
 mod largest;
 

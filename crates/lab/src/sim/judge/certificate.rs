@@ -9,7 +9,7 @@ use keyturn_crypto::registry::Claim;
 use super::{Judge, Verdict, is_quorum, require};
 
 impl Judge {
-    pub(super) fn check_certificate(
+    pub fn check_certificate(
         &self,
         certificate: &Certificate,
         height: Height,

@@ -10,8 +10,8 @@ mod money;
 
 use std::sync::Arc;
 
-use keyturn_chain::{Body, Certificate, Committee, Header, Height, Schedule};
-use keyturn_crypto::Hash;
+use keyturn_chain::{Amount, Body, Certificate, Committee, Genesis, Header, Height, Schedule};
+use keyturn_crypto::{Hash, Keys};
 use keyturn_ledger::State;
 use keyturn_protocol::storage::{ChainReader, MemoryChain, Proofs};
 use keyturn_protocol::{Event, Tip};
@@ -19,7 +19,6 @@ use keyturn_protocol::{Event, Tip};
 use self::conduct::Conduct;
 use self::handover::Mandates;
 pub use self::money::Books;
-use super::setup::Founding;
 
 /// What ends a run early.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -70,7 +69,7 @@ macro_rules! require {
         }
     };
 }
-pub(super) use require;
+pub(crate) use require;
 
 fn total_weight(committee: &Committee) -> u64 {
     committee.members.iter().map(|member| member.weight.0).sum()
@@ -119,15 +118,19 @@ impl Counts {
 }
 
 impl Judge {
-    pub fn new(founding: &Founding) -> Self {
-        let Founding { genesis, state, .. } = founding;
+    /// `state` is that of `genesis`, whose accounts are `funds`.
+    pub fn new(
+        genesis: &Genesis,
+        state: State,
+        funds: impl Iterator<Item = (Keys, Amount)>,
+    ) -> Self {
         Self {
             first_schedule: Schedule::new(genesis).expect("the setup makes a valid genesis"),
             blocks: Vec::new(),
             hashes: vec![genesis.hash()],
             committees: vec![Arc::new(genesis.committee())],
-            state: state.clone(),
-            books: Books::new(founding),
+            state,
+            books: Books::new(funds),
             counts: Counts::default(),
             mandates: Mandates::new(genesis.epoch_blocks),
             conduct: Conduct::default(),
@@ -166,16 +169,26 @@ impl Judge {
         certificate: Option<&Certificate>,
     ) -> Verdict {
         let (height, hash) = (header.height, header.hash());
-        if let Some(certificate) = certificate {
-            self.check_certificate(certificate, height, hash)?;
-        }
+        match certificate {
+            Some(certificate) => self.check_certificate(certificate, height, hash),
+            None => require!(
+                self.block(height).is_some(),
+                Agreement,
+                "block {height} has no certificate"
+            ),
+        }?;
+        self.enter(header, body)
+    }
+
+    /// As [`Self::committed`], for a caller that checks the block's evidence by itself.
+    pub fn enter(&mut self, header: &Header, body: &Arc<Body>) -> Verdict {
+        let (height, hash) = (header.height, header.hash());
         if let Some((_, known)) = self.block(height) {
             self.agrees(height, hash)?;
             return require!(known == body, Replay, "block {height} has two bodies");
         }
         let follows = height == self.height().next() && self.hashes.last() == Some(&header.parent);
         require!(follows, Agreement, "block {height} does not follow the committed chain")?;
-        require!(certificate.is_some(), Agreement, "block {height} has no certificate")?;
         self.blocks.push((header.clone(), body.clone()));
         self.hashes.push(hash);
         self.books.enter(height, body)?;
@@ -197,7 +210,7 @@ impl Judge {
         self.books.agree_with(&self.state)
     }
 
-    fn agrees(&self, height: Height, hash: Hash) -> Verdict {
+    pub fn agrees(&self, height: Height, hash: Hash) -> Verdict {
         let known = self.hashes.get(height.0 as usize);
         require!(known == Some(&hash), Agreement, "height {height} is both {hash} and {known:?}")
     }

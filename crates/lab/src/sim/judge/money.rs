@@ -2,24 +2,28 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keyturn_chain::{AccountId, Action, Body, Height, Order, Outcome, Reference, TransferId};
+use keyturn_chain::{
+    AccountId, Action, Amount, Body, Height, Order, Outcome, Reference, TransferId,
+};
+use keyturn_crypto::Keys;
 use keyturn_ledger::State;
 
 use super::{Verdict, require};
-use crate::sim::setup::{ACCOUNTS, BALANCE, Founding};
 
 pub struct Books {
     balances: BTreeMap<AccountId, u64>,
+    supply: u64,
     /// What the accounts' owners have really signed.
     authorized: BTreeSet<TransferId>,
     outcomes: BTreeMap<Reference, (Height, Outcome)>,
 }
 
 impl Books {
-    pub fn new(founding: &Founding) -> Self {
-        let accounts = founding.accounts.iter().map(|owner| AccountId::of(&owner.keys()));
-        let balances = accounts.map(|account| (account, BALANCE.0)).collect();
-        Self { balances, authorized: BTreeSet::new(), outcomes: BTreeMap::new() }
+    pub fn new(funds: impl Iterator<Item = (Keys, Amount)>) -> Self {
+        let balances: BTreeMap<_, _> =
+            funds.map(|(keys, sum)| (AccountId::of(&keys), sum.0)).collect();
+        let supply = balances.values().sum();
+        Self { balances, supply, authorized: BTreeSet::new(), outcomes: BTreeMap::new() }
     }
 
     pub fn authorize(&mut self, order: &Order) {
@@ -76,6 +80,6 @@ impl Books {
             require!(held == Some(balance), Money, "{id} holds {held:?}, and is owed {balance}")?;
             supply += held.unwrap_or(0);
         }
-        require!(supply == ACCOUNTS as u64 * BALANCE.0, Money, "the supply is {supply}")
+        require!(supply == self.supply, Money, "the supply is {supply}")
     }
 }

@@ -104,7 +104,7 @@ impl Simulation {
         let mut dice = Dice::new(seed);
         let founding = setup.found(&mut dice);
         let mut world = Self {
-            judge: Judge::new(&founding),
+            judge: Judge::new(&founding.genesis, founding.state.clone(), founding.funds()),
             clients: Clients::new(&founding),
             genesis: founding.genesis.clone(),
             setup,
