@@ -1,0 +1,106 @@
+"""The command line. See README.md."""
+
+import argparse
+import asyncio
+import signal
+import sys
+from contextlib import suppress
+from pathlib import Path
+from random import Random
+
+from keyturn.errors import KeyturnError
+
+from .driver import localnet, scenario
+from .driver.faults import Faults
+from .judge.verdicts import judge
+from .program import Stuck, keyturn
+from .record import TIMELINE, Record
+from .recorder.session import record
+from .recorder.tap import Tap
+
+BACKGROUND_RUN_S = 10
+
+
+async def _run(args: argparse.Namespace) -> list[Stuck]:
+    async with localnet.running(args.out / "net", args.validators) as net:
+
+        async def inject(tap: Tap) -> None:
+            over = asyncio.Event()
+            load = asyncio.create_task(_background(net.directory, args.background_rate, over))
+            try:
+                with (args.out / TIMELINE).open("w", encoding="utf-8") as timeline:
+                    await scenario.play(Faults(net, tap, timeline, Random(args.seed)), args.rounds)
+            finally:
+                over.set()
+                await load
+
+        return await record(net.directory, [], args.out, args.seed, args.rate, inject)
+
+
+async def _background(network: Path, rate: int, over: asyncio.Event) -> None:
+    """Unrecorded load on other accounts, which fills blocks and brings about snapshots."""
+    pace = ("--rate", rate, "--seconds", BACKGROUND_RUN_S)
+    while rate and not over.is_set():
+        await keyturn("load", "--network", network / "network.json", *pace)
+
+
+async def _record(args: argparse.Namespace) -> list[Stuck]:
+    async def wait(_: Tap) -> None:
+        over = asyncio.Event()
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, over.set)
+        with suppress(TimeoutError):
+            await asyncio.wait_for(over.wait(), args.seconds)
+
+    return await record(args.network, args.node, args.out, args.seed, args.rate, wait)
+
+
+def _judge(directory: Path, timeline: Path | None, partial: bool) -> bool:
+    verdicts = judge(Record.load(directory, timeline))
+    print(*verdicts, sep="\n")
+    return all(not v.violations and (v.cases > 0 or partial) for v in verdicts)
+
+
+def _parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(prog="faultcheck")
+    commands = parser.add_subparsers(dest="command", required=True)
+    run = commands.add_parser("run", help="start a network here, inject faults, record and judge")
+    sizes = range(4, localnet.MAX_VALIDATORS + 1)
+    run.add_argument("--validators", type=int, default=4, choices=sizes)
+    run.add_argument("--rounds", type=int, default=1, help="how often each episode is played")
+    run.add_argument("--background-rate", type=int, default=0, help="of `keyturn load`")
+    watch = commands.add_parser("record", help="record a running network")
+    watch.add_argument("--network", type=Path, required=True, help="holds network.json")
+    watch.add_argument("--node", action="append", default=[], help="each validator's URL, in order")
+    watch.add_argument("--seconds", type=float, required=True, help="SIGTERM ends the load sooner")
+    for command in (run, watch):
+        command.add_argument("--out", type=Path, required=True, help="a new directory")
+        command.add_argument("--seed", type=int, default=0)
+        command.add_argument("--rate", type=float, default=20, help="payment stories a second")
+    verdict = commands.add_parser("judge", help="hold a record against the promises")
+    verdict.add_argument("out", type=Path)
+    verdict.add_argument("--timeline", type=Path, help=f"default: OUT/{TIMELINE}")
+    verdict.add_argument("--partial", action="store_true", help="allow rules with no case")
+    return parser
+
+
+def main(argv: list[str] | None = None) -> int:
+    parser = _parser()
+    args = parser.parse_args(argv)
+    if args.command != "judge" and args.rate <= 0:
+        parser.error("--rate must be above 0")
+    try:
+        if args.command == "judge":
+            return 0 if _judge(args.out, args.timeline, args.partial) else 1
+        args.out.mkdir(parents=True)
+        failures = asyncio.run(_run(args) if args.command == "run" else _record(args))
+        held = args.command == "record" or _judge(args.out, None, partial=False)
+    except (Stuck, OSError, ValueError, KeyturnError) as error:
+        print(f"error: {error}", file=sys.stderr)
+        return 1
+    for failure in failures:
+        print(f"STUCK: {failure}")
+    return 0 if held and not failures else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

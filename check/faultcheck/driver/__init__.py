@@ -1,0 +1,1 @@
+"""Injects faults into a network on this machine."""

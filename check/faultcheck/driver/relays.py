@@ -1,0 +1,67 @@
+"""A TCP relay for each ordered pair of nodes, so that links can be cut with no privileges."""
+
+import asyncio
+from asyncio import StreamReader, StreamWriter
+from contextlib import suppress
+from functools import partial
+from itertools import permutations
+
+HOST = "127.0.0.1"
+
+
+class Relays:
+    """Node `i` listens for peers on `base_port + 2i`. The relays' ports follow the nodes'."""
+
+    def __init__(self, count: int, base_port: int) -> None:
+        self._count = count
+        self._base_port = base_port
+        self._open = {pair: asyncio.Event() for pair in permutations(range(count), 2)}
+        self._servers: list[asyncio.Server] = []
+        self._links: dict[StreamWriter, tuple[int, int]] = {}
+        self.heal()
+
+    def port(self, dialer: int, target: int) -> int:
+        return self._base_port + (2 + dialer) * self._count + target
+
+    async def start(self) -> None:
+        for pair in self._open:
+            relay = partial(self._relay, pair)
+            self._servers.append(await asyncio.start_server(relay, HOST, self.port(*pair)))
+
+    def close(self) -> None:
+        for server in self._servers:
+            server.close()
+        for link in self._links:
+            link.transport.abort()
+        self.heal()
+
+    def cut(self, sides: list[list[int]], reset: bool) -> None:
+        """Holds bytes back until `heal`, as a dead route does. `reset` also closes the links."""
+        for pair, is_open in self._open.items():
+            if not any(set(pair) <= set(side) for side in sides):
+                is_open.clear()
+        for link, pair in self._links.items():
+            if reset and not self._open[pair].is_set():
+                link.transport.abort()
+
+    def heal(self) -> None:
+        for is_open in self._open.values():
+            is_open.set()
+
+    async def _relay(self, pair: tuple[int, int], reader: StreamReader, near: StreamWriter) -> None:
+        self._links[near] = pair
+        try:
+            with suppress(OSError):
+                answers, far = await asyncio.open_connection(HOST, self._base_port + 2 * pair[1])
+                await asyncio.gather(self._pump(pair, reader, far), self._pump(pair, answers, near))
+        finally:
+            del self._links[near]
+            near.close()
+
+    async def _pump(self, pair: tuple[int, int], source: StreamReader, sink: StreamWriter) -> None:
+        with suppress(OSError):
+            while data := await source.read(1 << 18):
+                await self._open[pair].wait()
+                sink.write(data)
+                await sink.drain()
+        sink.close()

@@ -1,0 +1,1 @@
+"""Holds a record against the rules of PROMISES.md."""

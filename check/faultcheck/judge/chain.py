@@ -1,0 +1,137 @@
+"""Rules about blocks and the schedule."""
+
+from typing import Any
+
+from keyturn.blocks import Evidence, Handover, Header
+from keyturn.encoding import from_hex
+from keyturn.errors import require
+
+from ..record import Exchange
+from .facts import Facts, parse
+from .tally import Tally
+
+
+def certified(facts: Facts, tally: Tally) -> None:
+    """Every block has a quorum's certificate under its height's suite"""
+    for exchange in facts.answered("evidence"):
+        with tally.case(exchange):
+            facts.evidence(exchange)
+    for exchange in facts.answered("handovers"):
+        for text in exchange.answer["handovers"]:
+            with tally.case(exchange):
+                require(parse(Handover, text) in facts.schedule.handovers, "a handover is invalid")
+    tally.note = f"{len(facts.headers)} blocks"
+
+
+def one_chain(facts: Facts, tally: Tally) -> None:
+    """No block that any node ever reported conflicts or is reverted"""
+    for height in range(1, max(facts.headers, default=0) + 1):
+        with tally.case(f"the parent of block {height}"):
+            facts.require_on_chain(height - 1, facts.headers[height].parent)
+    for exchange in facts.answered("status", "block"):
+        with tally.case(exchange):
+            height = exchange.args.get("height", exchange.answer["height"])
+            facts.require_on_chain(height, from_hex(exchange.answer["hash"]))
+    for exchange in facts.answered("evidence"):
+        with tally.case(exchange):
+            header = parse(Evidence, exchange.answer["evidence"]).header
+            facts.require_on_chain(header.height, header.hash)
+    for exchange in facts.answered("commits"):
+        with tally.case(exchange):
+            for height, line in enumerate(exchange.answer, exchange.args["from"]):
+                facts.require_on_chain(height, parse(Header, line["header"]).hash)
+
+
+def needs_quorum(facts: Facts, tally: Tally) -> None:
+    """Nothing new commits without a quorum"""
+    first_sent: dict[tuple[bytes, bytes], float] = {}
+    for send in sorted(facts.sends, key=lambda send: send.exchange.sent):
+        order = send.transfer.order
+        first_sent.setdefault((order.sender, order.reference), send.exchange.sent)
+    for start, end in facts.timeline.without_quorum():
+        for held, sent in first_sent.items():
+            if start < sent < end and (entry := facts.by_reference.get(held)):
+                with tally.case(f"{entry.transfer.hex()}, first sent at {sent:.3f}"):
+                    early = entry.height <= facts.known.at(end)
+                    require(not early, f"it committed with no quorum, before {end:.3f}")
+
+
+def no_equivocation(facts: Facts, tally: Tally) -> None:
+    """No validator but a twin equivocates"""
+    twins = facts.timeline.of_kind("twin")
+    caught = set()
+    for exchange in facts.answered("equivocations"):
+        with tally.case(exchange):
+            excused = {node for f in twins if f.start < exchange.done for node in f.nodes}
+            for found in exchange.answer["equivocations"]:
+                where = f"validator {found['validator']} at height {found['height']}"
+                require(found["validator"] in excused, f"{where} equivocated")
+                caught.add(where)
+    tally.note = f"{len(caught)} by twins"
+
+
+def audits_agree(facts: Facts, tally: Tally) -> None:
+    """An audit from genesis passes on every node, with the same blocks and eras"""
+    audits = list(facts.asked("audit"))
+    last_payment = max((entry.height for _, entry in facts.payments), default=0)
+    for node in facts.nodes:
+        with tally.case(f"node {node}"):
+            own = [exchange for exchange in audits if exchange.node == node]
+            require(any(e.args["depth"] == "transfers" for e in own), "it was not audited")
+            for report in (exchange.answer for exchange in own):
+                require(report.get("ok") is True, f"the audit failed: {report}")
+                require(report["blocks"] >= last_payment, "it ends before the last payment")
+                facts.require_on_chain(report["blocks"], from_hex(report["head_hash"]))
+                require(report["eras"] == _eras(facts, report["blocks"]), "the eras differ")
+
+
+def one_schedule(facts: Facts, tally: Tally) -> None:
+    """Every node names the scheduled suite at every height"""
+    for exchange in facts.answered("status", "block", "schedule"):
+        with tally.case(exchange):
+            answer = exchange.answer
+            # The schedule's `suite` is documented as that of the block after its `height`.
+            height = answer["height"] + (exchange.route == "schedule")
+            suite = str(facts.schedule.committee(height).suite)
+            require(answer["suite"] == suite, f"{answer['suite']} at height {height}")
+            if exchange.route == "schedule":
+                require(answer["eras"] == _eras(facts, answer["height"]), "the eras differ")
+
+
+def activates_as_locked(facts: Facts, tally: Tally) -> None:
+    """A suite starts at exactly the height that was locked in, with a ready quorum"""
+    eras = [(height, str(suite)) for height, suite in facts.schedule.eras()]
+    for exchange, pending in _pending(facts):
+        if pending["state"] == "locked" and pending["activation_height"] in facts.headers:
+            with tally.case(exchange):
+                locked = (pending["activation_height"], pending["suite"])
+                require(locked in eras, f"it locked {locked}, but the eras are {eras}")
+                ready = 3 * pending["ready_weight"] > 2 * pending["total_weight"]
+                require(ready, "it locked with no ready quorum")
+    if tally.cases:
+        with tally.case("the run"):
+            require(len(eras) >= 3, f"it did not go through both migrations: {eras}")
+    tally.note = "eras from " + ", ".join(str(height) for height, _ in eras)
+
+
+def waits_for_keys(facts: Facts, tally: Tally) -> None:
+    """An activation with too few keys is postponed"""
+    for fault in facts.timeline.of_kind("unready"):
+        for exchange, pending in _pending(facts):
+            if fault.sure_from < exchange.sent and exchange.done < fault.sure_until:
+                with tally.case(exchange):
+                    require(pending["state"] != "locked", "it locked in")
+        with tally.case(fault):
+            heights = (facts.known.at(fault.sure_from), facts.known.at(fault.sure_until))
+            before, after = (facts.schedule.committee(height).suite for height in heights)
+            require(before == after, f"{after} was activated")
+
+
+def _eras(facts: Facts, height: int) -> list[dict[str, object]]:
+    eras = facts.schedule.eras()
+    return [{"from_height": first, "suite": str(suite)} for first, suite in eras if first <= height]
+
+
+def _pending(facts: Facts) -> list[tuple[Exchange, dict[str, Any]]]:
+    views = ((exchange, exchange.answer["pending"]) for exchange in facts.answered("schedule"))
+    return [(exchange, pending) for exchange, pending in views if pending and pending.get("suite")]

@@ -1,0 +1,174 @@
+"""What a record proves. Whatever fails its proof is left out here, and a rule reports it."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import cached_property, lru_cache
+from typing import Any, TypeVar, cast
+
+from keyturn.accounts import Entry, Role, Statement, StatementPage
+from keyturn.blocks import Evidence, Handover, Header
+from keyturn.encoding import decode, encode, from_hex
+from keyturn.errors import Invalid, require
+from keyturn.schedule import Schedule
+from keyturn.transfers import Transfer
+
+from ..record import Exchange, Record
+from .tally import MISSHAPEN
+from .timeline import Highest, Timeline
+
+T = TypeVar("T")
+
+
+def parse(kind: type[T], text: str) -> T:
+    return cast(T, _parse(cast(Any, kind), text))
+
+
+@lru_cache(maxsize=1 << 16)
+def _parse(kind: Any, text: str) -> Any:
+    return decode(kind, from_hex(text))
+
+
+@dataclass(frozen=True)
+class Send:
+    """One transfer of a request, and its own result. That is empty if none came."""
+
+    exchange: Exchange
+    transfer: Transfer
+    result: dict[str, Any]
+
+    @property
+    def error(self) -> str | None:
+        return cast(str | None, self.result.get("error", {}).get("code"))
+
+    @property
+    def acknowledged(self) -> bool:
+        return "outcome" in self.result and not self.error
+
+    def __str__(self) -> str:
+        exchange = self.exchange
+        return f"{self.transfer.order.id.hex()} sent to node {exchange.node} at {exchange.sent:.3f}"
+
+
+class Facts:
+    def __init__(self, record: Record) -> None:
+        self.record = record
+        self.genesis = record.genesis
+        self.nodes = range(len(record.genesis.validators))
+        if not record.exchanges:
+            raise ValueError("the record is empty")
+        # The last reads come one by one, so they say nothing about when blocks committed.
+        watched = [e for e in record.exchanges if e.route == "status" and not e.closing]
+        whole = min(e.sent for e in watched), max(e.done for e in watched)
+        self.timeline = Timeline(record.faults, record.genesis.committee, whole)
+        self._by_route = defaultdict(list)
+        for exchange in record.exchanges:
+            self._by_route[exchange.route].append(exchange)
+        self._verified: set[str] = set()
+
+    def asked(self, *routes: str) -> Iterator[Exchange]:
+        return (exchange for route in routes for exchange in self._by_route[route])
+
+    def answered(self, *routes: str) -> Iterator[Exchange]:
+        return (exchange for exchange in self.asked(*routes) if exchange.ok)
+
+    @cached_property
+    def schedule(self) -> Schedule:
+        schedule = Schedule(self.genesis)
+        with suppress(Invalid, *MISSHAPEN):
+            for exchange in self.answered("handovers"):
+                for text in exchange.answer["handovers"]:
+                    schedule = schedule.add(parse(Handover, text))
+        return schedule
+
+    def evidence(self, exchange: Exchange) -> Evidence:
+        text = exchange.answer["evidence"]
+        evidence = parse(Evidence, text)
+        if text not in self._verified:
+            self.schedule.check_evidence(evidence)
+            self._verified.add(text)
+        require(evidence.header.height == exchange.args["height"], "it is of another height")
+        return evidence
+
+    @cached_property
+    def headers(self) -> dict[int, Header]:
+        """The final chain."""
+        headers = {}
+        for exchange in self.answered("evidence"):
+            if exchange.closing:
+                with suppress(Invalid, *MISSHAPEN):
+                    headers[exchange.args["height"]] = self.evidence(exchange).header
+        return headers
+
+    def require_on_chain(self, height: int, block: bytes) -> None:
+        require(height == 0 or height in self.headers, f"the final chain has no block {height}")
+        final = self.headers[height].hash if height else self.genesis.hash
+        require(block == final, f"block {height} is {block.hex()} here and finally {final.hex()}")
+
+    def statement(self, exchange: Exchange) -> Statement:
+        page = parse(StatementPage, exchange.answer["page"])
+        self.require_on_chain(page.header.height, page.header.hash)
+        account = from_hex(exchange.args["account"])
+        return page.check(account, exchange.args["from"], exchange.answer["through"])
+
+    @cached_property
+    def ledger(self) -> dict[bytes, list[Entry]]:
+        """Every entry of the recorder's accounts, from the closing statements."""
+        ledger: dict[bytes, list[Entry]] = {account: [] for account in self.record.accounts}
+        for exchange in self.answered("statement"):
+            if exchange.closing:
+                with suppress(Invalid, *MISSHAPEN):
+                    ledger[from_hex(exchange.args["account"])] += self.statement(exchange).entries
+        return ledger
+
+    def balance(self, account: bytes, height: int) -> int:
+        return sum(entry.change for entry in self.ledger[account] if entry.height <= height)
+
+    @cached_property
+    def payments(self) -> list[tuple[bytes, Entry]]:
+        """Each committed payment's sender and entry, in the order of execution."""
+        paid = [(a, e) for a, es in self.ledger.items() for e in es if e.role is Role.PAYER]
+        return sorted(paid, key=lambda payment: (payment[1].height, payment[1].position))
+
+    @cached_property
+    def by_id(self) -> dict[bytes, Entry]:
+        return {entry.transfer: entry for _, entry in self.payments}
+
+    @cached_property
+    def by_reference(self) -> dict[tuple[bytes, bytes], Entry]:
+        return {(sender, entry.reference): entry for sender, entry in self.payments}
+
+    @cached_property
+    def sends(self) -> list[Send]:
+        sends = []
+        for exchange in self.asked("submit"):
+            texts = exchange.args.get("transfers") or [exchange.args["transfer"]]
+            answer = exchange.answer if isinstance(exchange.answer, dict) else {}
+            results = answer.get("results", [answer] * len(texts))
+            for text, result in zip(texts, results, strict=False):
+                sends.append(Send(exchange, parse(Transfer, text), result))
+        return sends
+
+    @cached_property
+    def genuine(self) -> set[Transfer]:
+        """The sent transfers whose signatures are good."""
+        genuine = set()
+        for transfer in {send.transfer for send in self.sends}:
+            keys = self.record.accounts[transfer.order.sender]
+            with suppress(Invalid):
+                keys.check(
+                    transfer.signatures, self.genesis.hash, "transfer", encode(transfer.order)
+                )
+                genuine.add(transfer)
+        return genuine
+
+    @cached_property
+    def reported(self) -> list[tuple[Exchange, int]]:
+        """Each time that a node called a height committed."""
+        statuses = [(e, e.answer["height"]) for e in self.answered("status")]
+        return statuses + [(s.exchange, s.result["height"]) for s in self.sends if s.acknowledged]
+
+    @cached_property
+    def known(self) -> Highest:
+        return Highest((exchange.done, height) for exchange, height in self.reported)

@@ -1,0 +1,150 @@
+"""Rules about transfers, balances and statements."""
+
+from collections import Counter
+from typing import Any
+
+from keyturn.accounts import AccountProof, Entry, Role
+from keyturn.blocks import Header
+from keyturn.encoding import from_hex
+from keyturn.errors import require
+from keyturn.transfers import Order, Outcome, Pay, Reason, Receipt
+
+from .facts import Facts, parse
+from .tally import Tally
+
+
+def never_lost(facts: Facts, tally: Tally) -> None:
+    """An acknowledged transfer is on the final chain, as its receipt says"""
+    for send in facts.sends:
+        if send.acknowledged:
+            with tally.case(send):
+                proved = _proved_order(facts, send.result)
+                require(proved.is_same_payment(send.transfer.order), "it is of another payment")
+    tally.note = f"{len(facts.payments)} payments"
+
+
+def at_most_once(facts: Facts, tally: Tally) -> None:
+    """A reference takes effect once, however it is resent"""
+    uses = Counter((sender, entry.reference) for sender, entry in facts.payments)
+    for (sender, reference), count in uses.items():
+        with tally.case(f"reference {reference.hex()} of {sender.hex()}"):
+            require(count == 1, f"it has {count} outcomes")
+
+
+def only_genuine(facts: Facts, tally: Tally) -> None:
+    """Only transfers that were sent, signed under the sender's whole suite and in time commit"""
+    orders = {transfer.order.id: transfer.order for transfer in facts.genuine}
+    for _, entry in facts.payments:
+        with tally.case(entry.transfer.hex()):
+            require(entry.transfer in orders, "it committed, but was never sent with a signature")
+            require(entry.height <= orders[entry.transfer].last_valid, "it committed too late")
+    tally.note = f"{len({s.transfer for s in facts.sends} - facts.genuine)} forgeries sent"
+
+
+def true_refusals(facts: Facts, tally: Tally) -> None:
+    """A final refusal is true"""
+    for send in facts.sends:
+        order = send.transfer.order
+        if send.error == "conflict":
+            with tally.case(send):
+                first = _proved_order(facts, send.result["first"])
+                shared = (first.sender, first.reference) == (order.sender, order.reference)
+                require(shared and not first.is_same_payment(order), "there is no conflict")
+        elif send.error == "expired":
+            with tally.case(send):
+                require(order.id not in facts.by_id, "it was called expired, but committed")
+                require(order.last_valid in facts.headers, "it was called expired too early")
+        elif send.error in ("forged", "malformed", "unknown_sender"):
+            with tally.case(send):
+                require(send.transfer not in facts.genuine, f"it was called {send.error}")
+
+
+def right_outcomes(facts: Facts, tally: Tally) -> None:
+    """Outcomes and balances are those of a replay, and the supply is constant"""
+    orders = {send.transfer.order.id: send.transfer.order for send in facts.sends}
+    replayed = {account: entries[:1] for account, entries in facts.ledger.items()}
+    for _, entry in facts.payments:
+        with tally.case(entry.transfer.hex()):
+            _replay(replayed, orders[entry.transfer], entry)
+    for account, entries in facts.ledger.items():
+        with tally.case(f"account {account.hex()}"):
+            require(bool(entries), "no closing statement proves its entries")
+            require(replayed[account] == entries, "its entries are not those of the replay")
+    for exchange in facts.answered("supply"):
+        with tally.case(exchange):
+            parts = sum(int(holding["balance"]) for holding in exchange.answer["suites"])
+            supply = facts.genesis.accounts.supply
+            require(int(exchange.answer["total"]) == parts == supply, "the supply changed")
+
+
+def _replay(entries: dict[bytes, list[Entry]], order: Order, place: Entry) -> None:
+    """Takes only the height and position from the chain."""
+    pay, reason = order.action, None
+    if not isinstance(pay, Pay):
+        raise TypeError("the recorder only pays")
+    if pay.amount == 0:
+        reason = Reason.ZERO_AMOUNT
+    elif pay.receiver not in entries:
+        reason = Reason.UNKNOWN_RECEIVER
+    elif pay.amount > entries[order.sender][-1].balance:
+        reason = Reason.INSUFFICIENT_FUNDS
+    sides = [(order.sender, Role.PAYER, pay.receiver, -pay.amount if reason is None else 0)]
+    if reason is None:
+        sides.append((pay.receiver, Role.RECEIVER, order.sender, pay.amount))
+    for account, role, other, change in sides:
+        where = (place.height, place.position, order.id, order.reference)
+        balance = entries[account][-1].balance + change
+        entries[account].append(Entry(*where, role, other, pay.amount, Outcome(reason), balance))
+
+
+def right_balances(facts: Facts, tally: Tally) -> None:
+    """Every balance is proved, and right for its height"""
+    for exchange in facts.answered("account"):
+        with tally.case(exchange):
+            answer, account = exchange.answer, from_hex(exchange.args["account"])
+            header, proof = parse(Header, answer["header"]), parse(AccountProof, answer["proof"])
+            facts.require_on_chain(answer["height"], header.hash)
+            proof.check(header, account)
+            right = facts.balance(account, header.height)
+            require(int(answer["balance"]) == proof.posting.balance == right, f"it is {right}")
+
+
+def whole_statements(facts: Facts, tally: Tally) -> None:
+    """Every statement is proved, and leaves nothing out"""
+    for exchange in facts.answered("statement"):
+        with tally.case(exchange):
+            answer, account = exchange.answer, from_hex(exchange.args["account"])
+            page = facts.statement(exchange)
+            right = [e for e in facts.ledger[account] if page.first <= e.height <= page.through]
+            require(list(page.entries) == right, "its proved entries are not the ledger's")
+            shown = [(e["transfer"], int(e["balance"])) for e in answer["entries"]]
+            require(shown == [(e.transfer.hex(), e.balance) for e in right], "its entries differ")
+            ends = [facts.balance(account, height) for height in (page.first - 1, page.through)]
+            shown_ends = [int(answer["opening_balance"]), int(answer["closing_balance"])]
+            require(shown_ends == ends, f"the balances at its ends are {ends}")
+
+
+def right_lookups(facts: Facts, tally: Tally) -> None:
+    """A look-up gives the committed transfer that was asked for"""
+    for exchange in facts.answered("transfer", "reference"):
+        with tally.case(exchange):
+            order = _proved_order(facts, exchange.answer)
+            found = {"id": order.id, "account": order.sender, "reference": order.reference}
+            asked = all(found[key].hex() == value for key, value in exchange.args.items())
+            require(asked, "it is another transfer")
+
+
+def _proved_order(facts: Facts, result: dict[str, Any]) -> Order:
+    """Holds a result against its receipt, the final chain and the sender's statement."""
+    receipt = parse(Receipt, result["receipt"])
+    receipt.check()
+    facts.require_on_chain(result["height"], receipt.header.hash)
+    order = receipt.transfer.order
+    entry = facts.by_id.get(order.id)
+    listed = entry and (entry.height, entry.position, entry.outcome)
+    proved = (receipt.header.height, receipt.position, receipt.outcome)
+    require(listed == proved, "the sender's final statement does not have it so")
+    reason = receipt.outcome.reason
+    words = ("settled", None) if reason is None else ("rejected", reason.name.lower())
+    require((result["outcome"], result.get("reason")) == words, f"its receipt says {words}")
+    return order

@@ -1,0 +1,51 @@
+"""Rules that something happens."""
+
+from itertools import pairwise
+
+from keyturn.errors import require
+
+from ..record import COMMIT_LIMIT_S, REJOIN_LIMIT_S
+from .facts import Facts
+from .tally import Tally
+
+
+def keeps_committing(facts: Facts, tally: Tally) -> None:
+    """Blocks keep committing while a quorum is up, connected and keyed"""
+    rises, longest_s = facts.known.rises(), 0.0
+    for start, end in facts.timeline.with_quorum():
+        for before, after in pairwise([start, *(t for t in rises if start < t < end), end]):
+            longest_s = max(longest_s, after - before)
+            with tally.case(f"height {facts.known.at(before)} from {before:.3f}"):
+                require(after - before <= COMMIT_LIMIT_S, f"no block for {after - before:.1f} s")
+    tally.note = f"longest gap {longest_s:.1f} s"
+
+
+def payments_end(facts: Facts, tally: Tally) -> None:
+    """A payment that is resent until it is answered gets an outcome"""
+    answered: dict[tuple[bytes, bytes], bool] = {}
+    for send in facts.sends:
+        if send.transfer in facts.genuine:
+            held = (send.transfer.order.sender, send.transfer.order.reference)
+            answered[held] = answered.get(held, False) or send.acknowledged
+    for (sender, reference), acknowledged in answered.items():
+        with tally.case(f"reference {reference.hex()} of {sender.hex()}"):
+            require(acknowledged, "it was never acknowledged")
+
+
+def nodes_rejoin(facts: Facts, tally: Tally) -> None:
+    """Once the faults end, every node votes again with no operator"""
+    voting = [exchange for exchange in facts.answered("status") if exchange.answer["voting"]]
+    longest_s = 0.0
+    for start, end in facts.timeline.calm():
+        height = facts.known.at(start)
+        back = [e for e in voting if start < e.done <= end and e.answer["height"] > height]
+        for node in facts.nodes:
+            at = min((exchange.done for exchange in back if exchange.node == node), default=None)
+            if at is None and end - start <= REJOIN_LIMIT_S and end < facts.timeline.whole[1]:
+                continue
+            took_s = (at or end) - start
+            longest_s = max(longest_s, took_s)
+            with tally.case(f"node {node} after {start:.3f}"):
+                in_time = at is not None and took_s <= REJOIN_LIMIT_S
+                require(in_time, f"it did not vote for {took_s:.1f} s")
+    tally.note = f"longest wait {longest_s:.1f} s"

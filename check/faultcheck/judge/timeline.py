@@ -1,0 +1,92 @@
+"""What the faults imply about each moment."""
+
+from bisect import bisect_right
+from collections.abc import Callable, Iterable
+from itertools import accumulate, pairwise
+
+from keyturn.committee import Committee
+
+from ..record import RESTARTS, Exchange, Fault
+
+Span = tuple[float, float]
+SILENT = RESTARTS | {"pause"}
+
+
+class Highest:
+    """The highest of some heights that had been seen by a given time."""
+
+    def __init__(self, seen: Iterable[tuple[float, int]]) -> None:
+        ordered = sorted(seen)
+        self._times = [time for time, _ in ordered]
+        self._heights = [0, *accumulate((height for _, height in ordered), max)]
+
+    def at(self, time: float) -> int:
+        return self._heights[bisect_right(self._times, time)]
+
+    def rises(self) -> list[float]:
+        steps = zip(self._times, pairwise(self._heights), strict=True)
+        return [time for time, (before, after) in steps if after > before]
+
+
+class Timeline:
+    def __init__(self, faults: list[Fault], committee: Committee, whole: Span) -> None:
+        self.faults = faults
+        self.whole = whole
+        self._committee = committee
+        self._restarts = {
+            member.id: [f for f in self.of_kind(*RESTARTS) if member.id in f.nodes]
+            for member in committee.members
+        }
+
+    def of_kind(self, *kinds: str) -> list[Fault]:
+        return sorted((f for f in self.faults if f.kind in kinds), key=lambda f: f.start)
+
+    def restarts(self, node: int) -> list[Fault]:
+        return self._restarts[node]
+
+    def life(self, exchange: Exchange) -> int | None:
+        """How many restarts came before the process that answered, if that is certain."""
+        restarts = self.restarts(exchange.node)
+        at_least = sum(fault.sure_from <= exchange.sent for fault in restarts)
+        at_most = sum(fault.sure_until <= exchange.done for fault in restarts)
+        return at_least if at_least == at_most else None
+
+    def with_quorum(self) -> list[Span]:
+        """When a quorum was surely up, connected, keyed and honest."""
+        unable = SILENT | {"missing_key", "unkeyed", "twin"}
+        return self._spans(_outer, lambda active: self._has_quorum(active, unable))
+
+    def without_quorum(self) -> list[Span]:
+        """When surely none was up and connected."""
+        return self._spans(_inner, lambda active: not self._has_quorum(active, SILENT))
+
+    def calm(self) -> list[Span]:
+        return self._spans(_outer, lambda active: not active)
+
+    def _has_quorum(self, active: list[Fault], unable: frozenset[str]) -> bool:
+        weights = {member.id: member.weight for member in self._committee.members}
+        groups = [set(weights) - {n for f in active if f.kind in unable for n in f.nodes}]
+        for sides in (fault.sides for fault in active if fault.sides):
+            on_no_side = set(weights).difference(*sides)
+            groups = [group & (set(side) | on_no_side) for group in groups for side in sides]
+        return any(self._committee.is_quorum(sum(weights[n] for n in group)) for group in groups)
+
+    def _spans(
+        self, extent: Callable[[Fault], Span], holds: Callable[[list[Fault]], bool]
+    ) -> list[Span]:
+        first, last = self.whole
+        edges = {time for fault in self.faults for time in extent(fault) if first < time < last}
+        spans: list[Span] = []
+        for start, end in pairwise(sorted(edges | {first, last})):
+            if holds([f for f in self.faults if extent(f)[0] <= start and end <= extent(f)[1]]):
+                joined = spans and spans[-1][1] == start
+                spans.append((spans.pop()[0] if joined else start, end))
+        return spans
+
+
+def _outer(fault: Fault) -> Span:
+    return fault.start, fault.end
+
+
+def _inner(fault: Fault) -> Span:
+    return fault.sure_from, fault.sure_until

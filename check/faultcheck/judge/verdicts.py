@@ -1,0 +1,48 @@
+"""The rules, in the order of PROMISES.md."""
+
+from collections.abc import Callable
+
+from ..record import Record
+from . import chain, money, nodes, progress
+from .facts import Facts
+from .tally import Tally
+
+Rule = Callable[[Facts, Tally], None]
+
+RULES: list[Rule] = [
+    chain.certified,
+    chain.one_chain,
+    chain.needs_quorum,
+    chain.no_equivocation,
+    money.never_lost,
+    money.at_most_once,
+    money.only_genuine,
+    money.true_refusals,
+    money.right_outcomes,
+    money.right_balances,
+    money.whole_statements,
+    money.right_lookups,
+    chain.audits_agree,
+    chain.one_schedule,
+    chain.activates_as_locked,
+    chain.waits_for_keys,
+    progress.keeps_committing,
+    progress.payments_end,
+    progress.nodes_rejoin,
+    nodes.catches_up_first,
+    nodes.never_goes_back,
+    nodes.missing_key,
+    nodes.honest_readiness,
+    nodes.stays_up,
+]
+
+
+def apply(rule: Rule, facts: Facts) -> Tally:
+    tally = Tally(f"{RULES.index(rule) + 1:2}. {rule.__doc__}")
+    rule(facts, tally)
+    return tally
+
+
+def judge(record: Record) -> list[Tally]:
+    facts = Facts(record)
+    return [apply(rule, facts) for rule in RULES]

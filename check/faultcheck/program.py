@@ -1,0 +1,53 @@
+"""Runs the `keyturn` program, and waits for things."""
+
+import asyncio
+import json
+import os
+import sys
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from .record import now
+
+
+class Stuck(Exception):
+    """The run cannot go on as planned."""
+
+
+def binary() -> Path:
+    default = Path(__file__).resolve().parents[2] / "target/debug/keyturn"
+    return Path(os.environ.get("KEYTURN_BIN", default))
+
+
+async def attempt(*arguments: object) -> dict[str, Any]:
+    """The command's JSON, whether it succeeded or not."""
+    pipe = asyncio.subprocess.PIPE
+    process = await asyncio.create_subprocess_exec(
+        binary(), *map(str, arguments), "--json", stdout=pipe, stderr=pipe
+    )
+    out, log = await process.communicate()
+    try:
+        return dict(json.loads(out))
+    except ValueError:
+        return {"error": {"code": "crashed", "message": log.decode(errors="replace")[-500:]}}
+
+
+async def keyturn(*arguments: object) -> dict[str, Any]:
+    result = await attempt(*arguments)
+    if "error" in result:
+        raise Stuck(f"keyturn {' '.join(map(str, arguments))}: {result['error']}")
+    return result
+
+
+async def until(condition: Callable[[], object], limit_s: float, what: str) -> None:
+    """Waits a little longer than the limit, so that the record shows it to be broken."""
+    deadline = now() + limit_s + 2
+    while not condition():
+        if now() > deadline:
+            raise Stuck(f"waited {limit_s:.0f} s for {what}")
+        await asyncio.sleep(0.02)
+
+
+def say(text: str) -> None:
+    print(f"{now():.3f} {text}", file=sys.stderr, flush=True)

@@ -1,0 +1,118 @@
+"""The files of a run: all that passes from the recorder and the driver to the judge."""
+
+import json
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, Self, TextIO
+
+from keyturn.encoding import decode
+from keyturn.genesis import Genesis
+from keyturn.keys import Keys
+
+EXCHANGES = "exchanges.jsonl"
+TIMELINE = "timeline.jsonl"
+ACCOUNTS = "accounts.json"
+GENESIS = "genesis.json"
+
+# The docs bound neither time. These are far above what a busy machine needs.
+COMMIT_LIMIT_S = 30.0
+REJOIN_LIMIT_S = 60.0
+
+# How long an outside tool may take to inject or undo a fault, unless its timeline says.
+DEFAULT_MARGIN_S = 2.0
+
+RESTARTS = frozenset({"kill", "stop", "power_loss", "old_disk", "empty_disk"})
+KINDS = RESTARTS | {"pause", "partition", "missing_key", "unkeyed", "twin", "unready"}
+
+_CLOCK_ORIGIN = time.time() - time.monotonic()
+
+
+def now() -> float:
+    """Seconds since 1970, on a clock that never steps."""
+    return _CLOCK_ORIGIN + time.monotonic()
+
+
+@dataclass(frozen=True)
+class Exchange:
+    """One request and what came of it. With no answer, `status` is 0 and `failure` says why."""
+
+    node: int
+    route: str
+    args: dict[str, Any]
+    sent: float
+    done: float
+    status: int
+    answer: Any
+    failure: str | None = None
+    closing: bool = False
+
+    @property
+    def ok(self) -> bool:
+        return self.status == 200
+
+    def __str__(self) -> str:
+        return f"node {self.node}, {self.route} {str(self.args)[:100]} sent at {self.sent:.3f}"
+
+
+@dataclass(frozen=True)
+class Fault:
+    """It may hold from `start` to `end`, and surely does from `sure_from` to `sure_until`."""
+
+    kind: str
+    start: float
+    sure_from: float
+    sure_until: float
+    end: float
+    nodes: list[int] = field(default_factory=list)
+    sides: list[list[int]] = field(default_factory=list)
+
+    def __post_init__(self) -> None:
+        if self.kind not in KINDS:
+            raise ValueError(f"the fault {self.kind!r} is none of {', '.join(sorted(KINDS))}")
+        if not self.start <= self.sure_from <= self.sure_until <= self.end:
+            raise ValueError(f"the times of a {self.kind} fault are out of order")
+        if not (self.sides if self.kind == "partition" else self.nodes):
+            raise ValueError(f"a {self.kind} fault names no node")
+
+    @classmethod
+    def parse(cls, fields: dict[str, Any]) -> Self:
+        start, end = fields["start"], fields["end"]
+        middle = (start + end) / 2
+        sure = {
+            "sure_from": min(start + DEFAULT_MARGIN_S, middle),
+            "sure_until": max(end - DEFAULT_MARGIN_S, middle),
+        }
+        return cls(**sure | fields)
+
+    def __str__(self) -> str:
+        return f"{self.kind} of {self.sides or self.nodes} from {self.start:.3f} to {self.end:.3f}"
+
+
+@dataclass(frozen=True)
+class Record:
+    genesis: Genesis
+    accounts: dict[bytes, Keys]
+    exchanges: list[Exchange]
+    faults: list[Fault]
+
+    @classmethod
+    def load(cls, directory: Path, timeline: Path | None = None) -> Self:
+        listed = json.loads((directory / ACCOUNTS).read_text())
+        accounts = [decode(Keys, bytes.fromhex(keys)) for keys in listed]
+        return cls(
+            Genesis.load(directory / GENESIS),
+            {keys.account_id: keys for keys in accounts},
+            [Exchange(**fields) for fields in _read_lines(directory / EXCHANGES)],
+            [Fault.parse(fields) for fields in _read_lines(timeline or directory / TIMELINE)],
+        )
+
+
+def write_line(file: TextIO, item: Exchange | Fault) -> None:
+    print(json.dumps(vars(item), separators=(",", ":")), file=file, flush=True)
+
+
+def _read_lines(path: Path) -> Iterator[dict[str, Any]]:
+    with path.open(encoding="utf-8") as file:
+        yield from (json.loads(line) for line in file if line.strip())

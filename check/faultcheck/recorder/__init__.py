@@ -1,0 +1,1 @@
+"""The client that sends load and writes down every request and answer."""

@@ -1,0 +1,72 @@
+"""After the faults: reads the proofs from which the judge rebuilds the chain and the ledger."""
+
+import asyncio
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any
+
+from ..program import Stuck, attempt, until
+from ..record import REJOIN_LIMIT_S, Exchange, now
+from .tap import Tap
+
+
+async def await_rejoin(tap: Tap) -> None:
+    height = tap.height
+    await until(
+        lambda: all(tap.votes_above(node, height) for node in tap.nodes),
+        REJOIN_LIMIT_S,
+        "every node to vote",
+    )
+
+
+async def read_ledger(tap: Tap, accounts: Iterable[bytes]) -> None:
+    """Each account's whole statement from one node, and its balance from all."""
+    for index, account in enumerate(map(bytes.hex, accounts)):
+        first = 0
+        while first is not None:
+            args = {"account": account, "from": first, "limit": 1000}
+            first = (await _from_any(tap, index, "statement", args))["next"]
+        asks = (tap.ask(node, "account", {"account": account}, closing=True) for node in tap.nodes)
+        await asyncio.gather(*asks)
+
+
+async def await_backfill(tap: Tap) -> None:
+    await until(
+        lambda: all(_earliest(tap, node, "bodies") == 1 for node in tap.nodes),
+        REJOIN_LIMIT_S,
+        "every node to hold all bodies",
+    )
+
+
+async def audit(tap: Tap, node: int, genesis: Path) -> None:
+    keeps_all = _earliest(tap, node, "certificates") == 1
+    for depth in ("transfers", "certificates" if keeps_all else "seals"):
+        sent = now()
+        options = ("--genesis", genesis, "--node", tap.urls[node], "--depth", depth)
+        report = await attempt("audit", *options)
+        tap.write(Exchange(node, "audit", {"depth": depth}, sent, now(), 200, report, closing=True))
+
+
+async def read_chain(tap: Tap) -> None:
+    """Comes last, so that it covers every height that another answer names."""
+    for node in tap.nodes:
+        await tap.ask(node, "status", closing=True)
+    for height in range(1, tap.height + 1):
+        await _from_any(tap, height, "evidence", {"height": height})
+    held, newest = 0, 1
+    while held < newest:
+        answer = await _from_any(tap, held, "handovers", {"after": held})
+        held, newest = held + len(answer["handovers"]), answer["newest"]
+
+
+def _earliest(tap: Tap, node: int, kind: str) -> int | None:
+    height: int | None = tap.statuses[node].get("earliest", {}).get(kind)
+    return height
+
+
+async def _from_any(tap: Tap, turn: int, route: str, args: dict[str, Any]) -> Any:
+    for offset in tap.nodes:
+        exchange = await tap.ask((turn + offset) % len(tap.nodes), route, args, closing=True)
+        if exchange.ok:
+            return exchange.answer
+    raise Stuck(f"no node answers {route} {args}")

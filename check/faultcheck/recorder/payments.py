@@ -1,0 +1,133 @@
+"""The load: each payment is a short story that ends with a definite answer."""
+
+import asyncio
+from collections import deque
+from dataclasses import replace
+from random import Random
+from typing import Any
+
+from keyturn.encoding import encode
+from keyturn.signer import Signer
+from keyturn.transfers import Order, Pay, Transfer
+
+from .tap import Tap
+
+FUNDS = 1_000_000
+GROUP_SIZE = 12
+MAX_BACKOFF_S = 2.0
+FINAL_ERRORS = {"conflict", "expired", "forged", "malformed", "unknown_sender"}
+
+
+class Payments:
+    def __init__(self, tap: Tap, signers: list[Signer], random: Random) -> None:
+        self.signers = {signer.keys.account_id: signer for signer in signers}
+        self.orders: list[Order] = []
+        self.recent: deque[Order] = deque(maxlen=50)
+        """Those that were last sent or answered, where a stale node would show."""
+        self.open: set[asyncio.Task[None]] = set()
+        self._tap = tap
+        self._random = random
+
+    async def send(self, rate: float) -> None:
+        """Starts stories at this rate, whatever became of the earlier ones."""
+        weights = {
+            self._pay: 8,
+            self._pay_through_two_nodes: 2,
+            self._resend_later: 2,
+            self._conflict: 2,
+            self._doomed: 2,
+            self._short_lived: 2,
+            self._forge: 1,
+            self._pay_a_group: 1,
+        }
+        while True:
+            await asyncio.sleep(self._random.expovariate(rate))
+            [story] = self._random.choices(list(weights), list(weights.values()))
+            task = asyncio.create_task(story(self._order()))
+            self.open.add(task)
+            task.add_done_callback(self.open.discard)
+
+    async def _pay(self, order: Order) -> None:
+        await self._insist(self._sign(order))
+
+    async def _pay_through_two_nodes(self, order: Order) -> None:
+        await asyncio.gather(self._pay(order), self._pay(self._renewed(order)), self._pay(order))
+
+    async def _resend_later(self, order: Order) -> None:
+        transfer = self._sign(order)
+        await self._insist(transfer)
+        await asyncio.sleep(self._random.uniform(0, 5))
+        await self._insist(transfer)
+        await self._pay(self._renewed(order))
+
+    async def _conflict(self, order: Order) -> None:
+        async def rival() -> None:
+            await asyncio.sleep(self._random.choice([0, 0, 0.2, 3]))
+            await self._pay(replace(order, action=self._action()))
+
+        await asyncio.gather(self._pay(order), rival())
+
+    async def _doomed(self, order: Order) -> None:
+        receiver = self._action().receiver
+        overdraft = Pay(receiver, FUNDS * len(self.signers) + 1)
+        actions = [overdraft, Pay(receiver, 0), Pay(self._random.randbytes(32), 1)]
+        await self._pay(replace(order, action=self._random.choice(actions)))
+
+    async def _short_lived(self, order: Order) -> None:
+        last_valid = self._tap.height + self._random.randrange(4)
+        if await self._insist(self._sign(replace(order, last_valid=last_valid))) == "expired":
+            await self._pay(order)
+
+    async def _forge(self, order: Order) -> None:
+        """Of a hybrid sender's signatures, these leave one half or spoil one."""
+        good = self._sign(order).signatures
+        spoiled = good[:-20] + bytes([good[-20] ^ 1]) + good[-19:]
+        halves = [half for half in (good[:64], good[64:]) if half != good]
+        await self._insist(Transfer(order, self._random.choice([spoiled, *halves])))
+
+    async def _pay_a_group(self, order: Order) -> None:
+        transfers = [self._sign(order), *(self._sign(self._order()) for _ in range(GROUP_SIZE))]
+        exchange = await self._tap.ask(
+            self._node(), "submit", {"transfers": [encode(t).hex() for t in transfers]}
+        )
+        results = exchange.answer["results"] if exchange.ok else [None] * len(transfers)
+        pairs = zip(transfers, results, strict=True)
+        await asyncio.gather(*(self._insist(t) for t, result in pairs if not _ending(result)))
+
+    async def _insist(self, transfer: Transfer) -> str:
+        """Sends the same bytes to one node after another, until an answer is final."""
+        body, backoff_s = {"transfer": encode(transfer).hex()}, 0.1
+        while not (ending := _ending((await self._tap.ask(self._node(), "submit", body)).answer)):
+            await asyncio.sleep(backoff_s)
+            backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
+        self.recent.append(transfer.order)
+        return ending
+
+    def _order(self) -> Order:
+        sender = self._random.choice(list(self.signers))
+        last_valid = self._tap.height + self._tap.genesis.window_blocks // 2
+        return Order(sender, self._random.randbytes(16), last_valid, self._action())
+
+    def _action(self) -> Pay:
+        """Large enough that accounts run dry, so outcomes depend on the order of execution."""
+        return Pay(self._random.choice(list(self.signers)), self._random.randrange(1, FUNDS // 4))
+
+    def _renewed(self, order: Order) -> Order:
+        return replace(order, last_valid=order.last_valid + 1)
+
+    def _sign(self, order: Order) -> Transfer:
+        self.orders.append(order)
+        self.recent.append(order)
+        return order.sign(self.signers[order.sender], self._tap.genesis.hash)
+
+    def _node(self) -> int:
+        return self._random.choice(self._tap.nodes)
+
+
+def _ending(result: Any) -> str | None:
+    match result:
+        case {"error": {"code": str(code)}}:
+            return code if code in FINAL_ERRORS else None
+        case {"outcome": str(outcome)}:
+            return outcome
+    return None

@@ -1,0 +1,112 @@
+"""The only way to a node's API, so that nothing goes unrecorded."""
+
+import asyncio
+import json
+from typing import Any, TextIO
+
+import aiohttp
+
+from keyturn.genesis import Genesis
+
+from ..record import Exchange, now, write_line
+
+REQUEST_TIMEOUT_S = 5.0
+CLOSING_TIMEOUT_S = 30.0
+STATUS_EVERY_S = 0.1
+STREAM_LINES = 3
+
+# Arguments that a path does not name go into the query.
+PATHS = {
+    "status": "/v1/status",
+    "ready": "/readyz",
+    "submit": "/v1/transfers",
+    "transfer": "/v1/transfers/{id}",
+    "account": "/v1/accounts/{account}",
+    "reference": "/v1/accounts/{account}/references/{reference}",
+    "statement": "/v1/accounts/{account}/statement",
+    "supply": "/v1/supply",
+    "block": "/v1/blocks/{height}",
+    "evidence": "/v1/blocks/{height}/evidence",
+    "handovers": "/v1/handovers",
+    "commits": "/v1/commits",
+    "schedule": "/v1/schedule",
+    "equivocations": "/v1/equivocations",
+}
+
+
+class Tap:
+    def __init__(
+        self, genesis: Genesis, urls: list[str], session: aiohttp.ClientSession, file: TextIO
+    ) -> None:
+        self.genesis = genesis
+        self.urls = urls
+        self.nodes = range(len(urls))
+        self.height = 0
+        """The highest that any node has reported."""
+        self.statuses: list[dict[str, Any]] = [{} for _ in urls]
+        """Each node's latest, or nothing if it gave no answer."""
+        self._session = session
+        self._file = file
+
+    async def ask(
+        self, node: int, route: str, args: dict[str, Any] | None = None, closing: bool = False
+    ) -> Exchange:
+        args = args or {}
+        sent, status, answer, failure = now(), 0, None, None
+        try:
+            async with asyncio.timeout(CLOSING_TIMEOUT_S if closing else REQUEST_TIMEOUT_S):
+                status, answer = await self._request(node, route, args)
+        except TimeoutError:
+            failure = "timeout"
+        except aiohttp.ClientConnectorError as error:
+            refused = isinstance(error.os_error, ConnectionRefusedError)
+            failure = "refused" if refused else "unreachable"
+        except (aiohttp.ClientError, EOFError):
+            failure = "broken"
+        exchange = Exchange(node, route, args, sent, now(), status, answer, failure, closing)
+        self.write(exchange)
+        if route == "status":
+            self.statuses[node] = exchange.answer if exchange.ok else {}
+            self.height = max(self.height, self.statuses[node].get("height", 0))
+        return exchange
+
+    def write(self, exchange: Exchange) -> None:
+        write_line(self._file, exchange)
+
+    async def watch(self, node: int) -> None:
+        while True:
+            await self.ask(node, "status")
+            await asyncio.sleep(STATUS_EVERY_S)
+
+    def votes_above(self, node: int, height: int) -> bool:
+        status = self.statuses[node]
+        return bool(status.get("voting")) and status["height"] > height
+
+    async def _request(self, node: int, route: str, args: dict[str, Any]) -> tuple[int, Any]:
+        url = self.urls[node] + PATHS[route].format(**args)
+        if route == "submit":
+            request = self._session.post(url, json=args)
+        else:
+            query = {key: value for key, value in args.items() if f"{{{key}}}" not in PATHS[route]}
+            request = self._session.get(url, params=query)
+        async with request as response:
+            if route == "commits" and response.ok:
+                return response.status, await _first_lines(response)
+            return response.status, _parse(await response.read())
+
+
+async def _first_lines(response: aiohttp.ClientResponse) -> list[Any]:
+    data = b""
+    async for chunk in response.content.iter_any():
+        data += chunk
+        if data.count(b"\n") >= STREAM_LINES:
+            return [_parse(line) for line in data.split(b"\n")[:STREAM_LINES]]
+    raise EOFError
+
+
+def _parse(body: bytes) -> Any:
+    """What is not JSON is kept as text, for the judge to object to."""
+    try:
+        return json.loads(body)
+    except ValueError:
+        return body.decode(errors="replace")

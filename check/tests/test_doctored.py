@@ -1,0 +1,289 @@
+"""Each rule must fail on a real record in which one thing is changed."""
+
+from collections.abc import Callable
+from dataclasses import replace
+from typing import Any
+
+import pytest
+
+from faultcheck.judge import chain, money, nodes, progress
+from faultcheck.judge.facts import Facts, parse
+from faultcheck.judge.verdicts import RULES, Rule, apply
+from faultcheck.record import COMMIT_LIMIT_S, Exchange, Fault, Record
+from keyturn.accounts import StatementPage
+from keyturn.blocks import Certificate, Evidence
+from keyturn.encoding import encode
+from keyturn.transfers import Transfer
+
+Doctor = Callable[[Record], Record | Facts]
+Choice = Callable[[Exchange], object]
+
+CASES: list[tuple[Rule, str, Doctor]] = []
+OTHER_HASH = "ab" * 32
+
+
+def breaks(rule: Rule, words: str) -> Callable[[Doctor], Doctor]:
+    def register(doctor: Doctor) -> Doctor:
+        CASES.append((rule, words, doctor))
+        return doctor
+
+    return register
+
+
+def last(record: Record, route: str, choice: Choice = lambda _: True) -> Exchange:
+    return next(e for e in reversed(record.exchanges) if e.route == route and e.ok and choice(e))
+
+
+def changed(record: Record, old: Exchange, **fields: Any) -> Record:
+    exchanges = [replace(e, **fields) if e is old else e for e in record.exchanges]
+    return replace(record, exchanges=exchanges)
+
+
+def answering(record: Record, old: Exchange, **fields: Any) -> Record:
+    return changed(record, old, answer=old.answer | fields)
+
+
+def failing(record: Record, old: Exchange, status: int, code: str, **fields: Any) -> Record:
+    return changed(record, old, status=status, answer={"error": {"code": code}} | fields)
+
+
+def without(record: Record, choice: Choice) -> Record:
+    return replace(record, exchanges=[e for e in record.exchanges if not choice(e)])
+
+
+def with_fault(record: Record, kind: str, which: list[int], start: float, end: float) -> Record:
+    return replace(record, faults=[*record.faults, Fault(kind, start, start, end, end, which)])
+
+
+def settled(record: Record) -> Exchange:
+    return last(record, "submit", lambda e: e.answer.get("outcome") == "settled")
+
+
+def recertified(record: Record, change: Callable[[Certificate], Certificate]) -> Record:
+    """Changes the certificate of the first hybrid block."""
+    height = Facts(record).schedule.eras()[1][0]
+    old = last(record, "evidence", lambda e: e.args["height"] == height)
+    evidence = parse(Evidence, old.answer["evidence"])
+    forged = replace(evidence, certificate=change(evidence.certificate))
+    return answering(record, old, evidence=encode(forged).hex())
+
+
+@breaks(chain.certified, "not a quorum")
+def a_short_certificate(r: Record) -> Record:
+    return recertified(r, lambda c: replace(c, signers=c.signers[:2]))
+
+
+@breaks(chain.certified, "not of the suite")
+def a_hybrid_certificate_with_one_half(r: Record) -> Record:
+    def strip(certificate: Certificate) -> Certificate:
+        halves = tuple(replace(s, signatures=s.signatures[:64]) for s in certificate.signers)
+        return replace(certificate, signers=halves)
+
+    return recertified(r, strip)
+
+
+@breaks(chain.one_chain, OTHER_HASH)
+def a_fork(r: Record) -> Record:
+    return answering(r, last(r, "block"), hash=OTHER_HASH)
+
+
+@breaks(chain.one_chain, "has no block")
+def a_reverted_block(r: Record) -> Record:
+    return answering(r, last(r, "status"), height=10**6)
+
+
+@breaks(chain.needs_quorum, "committed with no quorum")
+def commits_while_half_are_paused(r: Record) -> Record:
+    return with_fault(r, "pause", [0, 1], *Facts(r).timeline.whole)
+
+
+@breaks(chain.no_equivocation, "equivocated")
+def an_honest_validator_equivocates(r: Record) -> Record:
+    twins = {node for fault in r.faults if fault.kind == "twin" for node in fault.nodes}
+    found = {"validator": min({0, 1, 2, 3} - twins), "height": 5}
+    return answering(r, last(r, "equivocations"), equivocations=[found])
+
+
+@breaks(money.never_lost, "has no block")
+def an_acknowledged_block_is_lost(r: Record) -> Record:
+    height = settled(r).answer["height"]
+    return without(r, lambda e: e.route == "evidence" and e.args["height"] >= height)
+
+
+@breaks(money.never_lost, "another payment")
+def the_receipt_of_another_payment(r: Record) -> Record:
+    old = settled(r)
+    sender = old.answer["sender"]
+    other = last(r, "submit", lambda e: e.answer.get("sender", sender) != sender)
+    return answering(r, old, **other.answer)
+
+
+@breaks(money.never_lost, "its receipt says")
+def a_settled_payment_is_called_rejected(r: Record) -> Record:
+    return answering(r, settled(r), outcome="rejected")
+
+
+@breaks(money.at_most_once, "2 outcomes")
+def a_payment_commits_twice(r: Record) -> Facts:
+    """Changes the proved ledger, since no record can be doctored to prove this."""
+    facts = Facts(r)
+    sender, entry = facts.payments[-1]
+    facts.ledger[sender].append(replace(entry, height=entry.height + 1))
+    del facts.payments
+    return facts
+
+
+@breaks(money.only_genuine, "never sent with a signature")
+def an_unsigned_transfer_commits(r: Record) -> Record:
+    def unsigned(text: str) -> str:
+        return encode(replace(parse(Transfer, text), signatures=b"")).hex()
+
+    sends = [e for e in r.exchanges if e.route == "submit" and "transfer" in e.args]
+    rest = [e for e in r.exchanges if e.route != "submit"]
+    forged = [replace(e, args={"transfer": unsigned(e.args["transfer"])}) for e in sends]
+    return replace(r, exchanges=rest + forged)
+
+
+@breaks(money.true_refusals, "called expired, but committed")
+def an_expired_transfer_commits(r: Record) -> Record:
+    def own_receipt(e: Exchange) -> bool:
+        sent = e.args.get("transfer")
+        return bool(sent) and e.answer["id"] == parse(Transfer, str(sent)).order.id.hex()
+
+    return failing(r, last(r, "submit", own_receipt), 400, "expired")
+
+
+@breaks(money.true_refusals, "there is no conflict")
+def a_payment_conflicts_with_itself(r: Record) -> Record:
+    return failing(r, settled(r), 409, "conflict", first=settled(r).answer)
+
+
+@breaks(money.true_refusals, "unknown_sender")
+def an_empty_disk_denies_an_account(r: Record) -> Record:
+    return failing(r, settled(r), 400, "unknown_sender")
+
+
+@breaks(money.right_outcomes, "not those of the replay")
+def a_receiver_is_not_credited(r: Record) -> Facts:
+    facts = Facts(r)
+    entries = next(iter(facts.ledger.values()))
+    entries.remove(next(entry for entry in entries[1:] if entry.change > 0))
+    return facts
+
+
+@breaks(money.right_outcomes, "the supply changed")
+def money_appears(r: Record) -> Record:
+    return answering(r, last(r, "supply"), total=str(r.genesis.accounts.supply + 1))
+
+
+@breaks(money.right_balances, "it is ")
+def a_wrong_balance(r: Record) -> Record:
+    old = last(r, "account")
+    return answering(r, old, balance=str(int(old.answer["balance"]) + 1))
+
+
+@breaks(money.whole_statements, "do not give the account's hash")
+def a_statement_leaves_out_an_entry(r: Record) -> Record:
+    old = last(r, "statement", lambda e: not e.closing and e.answer["entries"])
+    page = parse(StatementPage, old.answer["page"])
+    return answering(r, old, page=encode(replace(page, entries=page.entries[:-1])).hex())
+
+
+@breaks(money.right_lookups, "another transfer")
+def a_lookup_finds_another_transfer(r: Record) -> Record:
+    return changed(r, last(r, "transfer"), args={"id": OTHER_HASH})
+
+
+@breaks(chain.audits_agree, OTHER_HASH)
+def an_audit_ends_on_another_chain(r: Record) -> Record:
+    return answering(r, last(r, "audit"), head_hash=OTHER_HASH)
+
+
+@breaks(chain.audits_agree, "the audit failed")
+def an_audit_fails(r: Record) -> Record:
+    return answering(r, last(r, "audit"), ok=False)
+
+
+@breaks(chain.one_schedule, "ed25519 at height")
+def a_node_keeps_the_old_suite(r: Record) -> Record:
+    return answering(r, last(r, "status"), suite="ed25519")
+
+
+def locking(record: Record, old: Exchange, activation: int) -> Record:
+    pending = {"state": "locked", "suite": "ml-dsa-65", "activation_height": activation}
+    return answering(record, old, pending=pending)
+
+
+@breaks(chain.activates_as_locked, "but the eras are")
+def a_late_activation(r: Record) -> Record:
+    return locking(r, last(r, "schedule"), Facts(r).schedule.eras()[2][0] - 1)
+
+
+@breaks(chain.waits_for_keys, "it locked in")
+def a_lock_with_too_few_keys(r: Record) -> Record:
+    [fault] = Facts(r).timeline.of_kind("unready")
+    return locking(r, last(r, "schedule", lambda e: e.done < fault.sure_until), 10)
+
+
+@breaks(progress.keeps_committing, "no block for")
+def a_halt(r: Record) -> Record:
+    old = last(r, "status", lambda e: not e.closing)
+    unwatched = without(r, lambda e: e.closing)
+    return changed(unwatched, old, done=old.done + COMMIT_LIMIT_S + 1)
+
+
+@breaks(progress.payments_end, "never acknowledged")
+def a_payment_hangs(r: Record) -> Record:
+    silent = [replace(e, status=0, answer=None) if e.route == "submit" else e for e in r.exchanges]
+    return replace(r, exchanges=silent)
+
+
+@breaks(progress.nodes_rejoin, "did not vote")
+def a_node_never_votes_again(r: Record) -> Record:
+    return without(
+        r, lambda e: e.route == "status" and e.node == 2 and e.answer and e.answer["voting"]
+    )
+
+
+@breaks(nodes.catches_up_first, "it answers as of 1,")
+def an_old_disk_answers_at_once(r: Record) -> Record:
+    return answering(r, last(r, "account"), height=1)
+
+
+@breaks(nodes.never_goes_back, "but had reported")
+def a_node_denies_a_block_that_it_had(r: Record) -> Record:
+    return failing(r, last(r, "evidence", lambda e: e.args["height"] == 1), 404, "not_found")
+
+
+@breaks(nodes.missing_key, "never said")
+def a_node_votes_on_with_no_key(r: Record) -> Record:
+    return with_fault(r, "missing_key", [0], *Facts(r).timeline.calm()[-1])
+
+
+@breaks(nodes.honest_readiness, "it is ready after")
+def ready_in_a_stall(r: Record) -> Record:
+    status = last(r, "status")
+    later = {"sent": status.done + 10, "done": status.done + 10}
+    added = [replace(status, route="ready", **later), replace(status, **later)]
+    return replace(r, exchanges=r.exchanges + added)
+
+
+@breaks(nodes.stays_up, "nobody stopped it")
+def a_node_exits(r: Record) -> Record:
+    return changed(r, last(r, "status"), status=0, answer=None, failure="refused")
+
+
+@breaks(nodes.stays_up, "it answered 500")
+def an_internal_error(r: Record) -> Record:
+    return failing(r, last(r, "block"), 500, "internal")
+
+
+@pytest.mark.parametrize(("rule", "words", "doctor"), CASES, ids=[c[2].__name__ for c in CASES])
+def test_the_rule_fails(record: Record, rule: Rule, words: str, doctor: Doctor) -> None:
+    doctored = doctor(record)
+    facts = doctored if isinstance(doctored, Facts) else Facts(doctored)
+    assert any(words in violation for violation in apply(rule, facts).violations)
+
+
+def test_every_rule_has_a_doctored_record() -> None:
+    assert {rule for rule, _, _ in CASES} == set(RULES)
