@@ -1,12 +1,10 @@
 //! Where an audit gets its data. It trusts none of it.
 
-use std::fs::File;
-use std::io::{self, BufReader};
-use std::iter;
 use std::ops::RangeInclusive;
 use std::path::Path;
+use std::{fs, io, iter};
 
-use keyturn_chain::{Body, Certificate, Epochs, Genesis, Handover, HeaderRun, Height};
+use keyturn_chain::{Body, Certificate, Epochs, Format, Genesis, Handover, HeaderRun, Height};
 use keyturn_crypto::Hash;
 use keyturn_store::Archive;
 
@@ -70,8 +68,14 @@ impl ArchiveSource {
 }
 
 fn network_of(genesis: &Path) -> Result<Hash, Fault> {
-    let genesis = serde_json::from_reader::<_, Genesis>(BufReader::new(File::open(genesis)?));
-    Ok(genesis.map_err(Fault::bad)?.hash())
+    /// Read apart, since another version is not bad data.
+    #[derive(serde::Deserialize)]
+    struct Version {
+        format: u16,
+    }
+    let bytes = fs::read(genesis)?;
+    Format::try_from(serde_json::from_slice::<Version>(&bytes).map_err(Fault::bad)?.format)?;
+    Ok(serde_json::from_slice::<Genesis>(&bytes).map_err(Fault::bad)?.hash())
 }
 
 fn stream<'a, T: Send + 'a>(

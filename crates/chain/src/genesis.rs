@@ -5,14 +5,13 @@ use keyturn_crypto::{Domain, Hash, Keys, ProtocolVersion, Signable, Signatures, 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amount, Committee, Epochs, FORMAT_VERSION, Height, Member, Rejection, Roster, ValidatorId,
-    Weight,
+    Amount, Committee, Epochs, Format, Height, Member, Rejection, Roster, ValidatorId, Weight,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
-    pub format: u16,
+    pub format: Format,
     pub name: String,
     /// Milliseconds since 1970.
     pub time_ms: u64,
@@ -80,7 +79,7 @@ impl Genesis {
     /// A classical network of protocol version 1, with the production settings.
     pub fn new(name: String, time_ms: u64, validators: Vec<Founder>, accounts: Allocation) -> Self {
         Self {
-            format: FORMAT_VERSION,
+            format: Format,
             name,
             time_ms,
             epoch_blocks: 7200,
@@ -119,9 +118,6 @@ impl Genesis {
     }
 
     pub fn check(&self) -> Result<(), Rejection> {
-        if self.format != FORMAT_VERSION {
-            return Err(Rejection::UnknownFormat(self.format));
-        }
         for (field, value, least, most) in [
             ("epoch_blocks", self.epoch_blocks, 10, 100_000),
             ("block_ms", self.block_ms.into(), 20, 60_000),

@@ -31,7 +31,7 @@ pub use body::{Body, Contents, Posting, Tree};
 pub use certificate::Certificate;
 pub use checkpoint::Checkpoint;
 pub use committee::{Committee, Member, Roster, check_ratchet};
-pub use encoding::{FORMAT_VERSION, decode, encode};
+pub use encoding::{FORMAT_VERSION, Format, decode, encode};
 pub use entry::{Entry, Role};
 pub use evidence::{Ancestry, Evidence};
 pub use genesis::{Allocation, Founder, Genesis};

@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_crypto::Hash;
 
 use crate::{
-    Distrust, FORMAT_VERSION, Handover, Header, Receipt, Rejection, Support, Trust, Verified,
-    decode, encode,
+    Distrust, Format, Handover, Header, Receipt, Rejection, Support, Trust, Verified, decode,
+    encode,
 };
 
 const MAGIC: [u8; 8] = *b"KTNPROOF";
@@ -41,17 +41,13 @@ impl Subject {
 
 impl ProofFile {
     pub fn to_bytes(&self) -> Vec<u8> {
-        encode(&(MAGIC, FORMAT_VERSION, self))
+        encode(&(MAGIC, Format, self))
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, Rejection> {
-        let marked = bytes.strip_prefix(&MAGIC).and_then(|rest| rest.split_first_chunk());
         let other_kind = || Rejection::Malformed("it is not a receipt or proof file".to_owned());
-        let (format, rest) = marked.ok_or_else(other_kind)?;
-        match u16::from_le_bytes(*format) {
-            FORMAT_VERSION => decode(rest),
-            unknown => Err(Rejection::UnknownFormat(unknown)),
-        }
+        let (Format, proof) = decode(bytes.strip_prefix(&MAGIC).ok_or_else(other_kind)?)?;
+        Ok(proof)
     }
 
     /// Checks the whole proof, and returns the header of the subject's block.

@@ -4,7 +4,7 @@ use std::io;
 use std::path::Path;
 
 use anyhow::Context;
-use keyturn_chain::{FORMAT_VERSION, Genesis, ProofFile, Rejection};
+use keyturn_chain::{Genesis, ProofFile};
 use keyturn_node::home::files;
 pub use keyturn_node::home::files::directory_of;
 use serde::Serialize;
@@ -31,12 +31,6 @@ pub fn read_json<T: DeserializeOwned>(path: &Path, kind: &str) -> Result<T> {
 /// Reads and checks a genesis file.
 pub fn read_genesis(path: &Path) -> Result<Genesis> {
     files::read_genesis(path).code(BAD_INPUT)
-}
-
-/// Refuses the file `path` unless this build reads its `format`.
-pub fn check_format(path: &Path, format: u16) -> Result<()> {
-    let known = (format == FORMAT_VERSION).then_some(()).ok_or(Rejection::UnknownFormat(format));
-    known.with_context(|| path.display().to_string()).code(BAD_INPUT)
 }
 
 pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use keyturn_chain::{AccountId, FORMAT_VERSION};
+use keyturn_chain::{AccountId, Format};
 use keyturn_crypto::{Domain, Hash, Scheme, SecretKey, Signer, Suite};
 use serde::{Deserialize, Serialize};
 
@@ -16,14 +16,14 @@ pub const SEED_FILE: &str = "test-accounts.json";
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(tag = "kind", rename = "keyturn-test-accounts")]
 pub struct TestAccounts {
-    format: u16,
+    format: Format,
     seed: Hash,
     pub count: u64,
 }
 
 impl TestAccounts {
     pub fn new(seed: [u8; 32], count: u64) -> Self {
-        Self { format: FORMAT_VERSION, seed: Hash(seed), count }
+        Self { format: Format, seed: Hash(seed), count }
     }
 
     /// Accounts from a fresh random seed.
@@ -32,10 +32,7 @@ impl TestAccounts {
     }
 
     pub fn read(directory: &Path) -> Result<Self> {
-        let path = directory.join(SEED_FILE);
-        let accounts: Self = files::read_json(&path, "a seed file of test accounts")?;
-        files::check_format(&path, accounts.format)?;
-        Ok(accounts)
+        files::read_json(&directory.join(SEED_FILE), "a seed file of test accounts")
     }
 
     pub fn write(&self, directory: &Path) -> Result<()> {

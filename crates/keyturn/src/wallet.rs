@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use anyhow::Context;
-use keyturn_chain::{AccountId, FORMAT_VERSION, Reference};
+use keyturn_chain::{AccountId, Format, Reference};
 use keyturn_client::{Light, Payer};
 use keyturn_crypto::{Hash, Keyring, Keys, SecretKey, Signer, Suite};
 use keyturn_node::home::KeyDir;
@@ -21,7 +21,7 @@ const ACCOUNT_FILE: &str = "account.json";
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(tag = "kind", rename = "keyturn-account")]
 pub struct AccountFile {
-    format: u16,
+    format: Format,
     pub id: AccountId,
     /// The account's first keys, which its id comes from.
     pub keys: Keys,
@@ -32,7 +32,6 @@ impl AccountFile {
     pub fn read(path: &Path) -> Result<Self> {
         let path = if path.is_dir() { &path.join(ACCOUNT_FILE) } else { path };
         let file: Self = files::read_json(path, "an account file")?;
-        files::check_format(path, file.format)?;
         if file.id != AccountId::of(&file.keys) {
             return Err(failure(
                 BAD_INPUT,
@@ -61,7 +60,7 @@ impl Wallet {
         }
         let keys = new_keys(&key_dir(directory)?, suite)?.keys();
         let id = AccountId::of(&keys);
-        files::write_json(&path, &AccountFile { format: FORMAT_VERSION, id, keys })?;
+        files::write_json(&path, &AccountFile { format: Format, id, keys })?;
         Ok((id, path))
     }
 

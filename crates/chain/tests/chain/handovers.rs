@@ -106,14 +106,13 @@ fn a_handover_is_not_skipped_repeated_or_given_another_committee() {
 #[test]
 fn a_genesis_with_a_bad_contribution_or_setting_is_rejected() {
     type Edit = fn(&mut Genesis);
-    let edits: [(Edit, &str); 7] = [
+    let edits: [(Edit, &str); 6] = [
         (|genesis| genesis.validators[1].weight = Weight(2), "validator 1: the ed25519 signature"),
         (|genesis| genesis.name.push('2'), "validator 0: the ed25519 signature"),
         (|genesis| genesis.validators[1] = genesis.validators[0].clone(), "the same key"),
         (|genesis| genesis.validators[3].keys = Keys::default(), "validator 3 lacks a key"),
         (|genesis| genesis.validators.clear(), "the number of validators"),
         (|genesis| genesis.epoch_blocks = 0, "epoch_blocks"),
-        (|genesis| genesis.format = 2, "format version 2 is unknown"),
     ];
     for (edit, cause) in edits {
         let mut genesis = genesis("world", &[1; 4]);
@@ -121,4 +120,11 @@ fn a_genesis_with_a_bad_contribution_or_setting_is_rejected() {
         let message = Schedule::new(&genesis).unwrap_err().to_string();
         assert!(message.contains(cause), "{message}");
     }
+}
+
+#[test]
+fn a_genesis_of_another_format_is_refused_by_name_whatever_its_fields() {
+    let error = serde_json::from_str::<Genesis>(r#"{"format": 2, "new": true}"#).unwrap_err();
+    assert!(error.to_string().contains("format version 2 is unknown"), "{error}");
+    assert_eq!(keyturn_chain::decode::<Genesis>(&[2, 0]), Err(Rejection::UnknownFormat(2)));
 }

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::Context;
 use keyturn_chain::control::{Applicant, Replacement};
-use keyturn_chain::{FORMAT_VERSION, Founder};
+use keyturn_chain::{Format, Founder};
 use keyturn_crypto::Keys;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -34,7 +34,7 @@ pub enum Descriptor {
 
 #[derive(Serialize, Deserialize)]
 struct Versioned<T> {
-    format: u16,
+    format: Format,
     #[serde(flatten)]
     content: T,
 }
@@ -42,7 +42,6 @@ struct Versioned<T> {
 impl Descriptor {
     pub fn read(path: &Path) -> Result<Self> {
         let file: Versioned<serde_json::Value> = files::read_json(path, "a descriptor")?;
-        files::check_format(path, file.format)?;
         let other = || format!("{} is not a descriptor", path.display());
         Self::deserialize(&file.content).with_context(other).code(BAD_INPUT)
     }
@@ -53,7 +52,7 @@ impl Descriptor {
             let other = format!("{} exists, and is not a descriptor", path.display());
             return Err(failure("exists", other));
         }
-        files::write_json(path, &Versioned { format: FORMAT_VERSION, content: self })?;
+        files::write_json(path, &Versioned { format: Format, content: self })?;
         let (keys, command) = self.keys_and_command();
         let (keys, file) = (keys.fingerprint(), path.display().to_string());
         let text = format!("Wrote {file}, for `keyturn {command}`. It names the keys {keys}");

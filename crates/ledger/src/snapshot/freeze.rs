@@ -1,6 +1,6 @@
 //! Taking a snapshot.
 
-use keyturn_chain::{FORMAT_VERSION, encode};
+use keyturn_chain::{Format, encode};
 
 use super::Manifest;
 use crate::State;
@@ -29,7 +29,7 @@ impl State {
         let (accounts, count) = (&self.accounts, self.accounts.records.len());
         let chunks = accounts.widths.chunks(count);
         let manifest = Manifest {
-            format: FORMAT_VERSION,
+            format: Format,
             height: self.height(),
             accounts: count,
             key_widths: accounts.widths.clone(),

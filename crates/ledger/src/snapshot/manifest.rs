@@ -3,9 +3,7 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_chain::{
-    FORMAT_VERSION, Genesis, Header, Height, Rejection, StateSummary, Tree, decode, merkle,
-};
+use keyturn_chain::{Format, Genesis, Header, Height, StateSummary, Tree, decode, merkle};
 use keyturn_crypto::Hash;
 
 use super::SnapshotError;
@@ -17,7 +15,7 @@ use crate::references::{MAX_RUN, RunDigest, Span};
 /// A state has exactly one manifest, so any peer's chunks fit any other peer's manifest.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct Manifest {
-    pub(super) format: u16,
+    pub(super) format: Format,
     pub(super) height: Height,
     pub(super) accounts: u32,
     pub(super) key_widths: KeyWidths,
@@ -61,9 +59,6 @@ impl Manifest {
 
     /// Checks it against the state that `header` commits to, or with none against that of genesis.
     pub fn check(&self, genesis: &Genesis, header: Option<&Header>) -> Result<(), SnapshotError> {
-        if self.format != FORMAT_VERSION {
-            return Err(Rejection::UnknownFormat(self.format).into());
-        }
         let summary = self.summary().ok_or(SnapshotError::Manifest)?;
         let is_right = match header {
             Some(header) => summary.root() == header.state,

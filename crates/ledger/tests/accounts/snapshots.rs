@@ -1,4 +1,4 @@
-use keyturn_chain::{AccountId, Amount, Order, Outcome, decode, encode};
+use keyturn_chain::{AccountId, Amount, Order, Outcome, Rejection, decode, encode};
 use keyturn_crypto::{Keys, PublicKey, Scheme, Suite};
 use keyturn_ledger::{Frozen, Manifest, Restore, SnapshotError, State};
 
@@ -45,6 +45,13 @@ fn no_field_of_a_manifest_can_be_altered() {
         assert!(accepts(&bytes));
         assert_eq!(alterations(&bytes).position(|altered| accepts(&altered)), None);
     }
+}
+
+#[test]
+fn a_manifest_of_another_format_is_refused_by_name() {
+    let mut bytes = encode(&Bank::new(2).state.freeze().manifest());
+    bytes[0] = 2;
+    assert_eq!(decode::<Manifest>(&bytes).unwrap_err(), Rejection::UnknownFormat(2));
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::mem;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use keyturn_chain::{FORMAT_VERSION, Rejection, decode};
+use keyturn_chain::{Format, decode};
 use keyturn_crypto::Hash;
 use keyturn_protocol::Message;
 
@@ -32,19 +32,6 @@ pub struct Hello {
     /// The port on which the sender listens, which spares the receiver a second link to it.
     pub port: u16,
     pub proof: Option<Proof>,
-}
-
-/// Decodes only as this build's format, so another is named before the rest is misread.
-#[derive(Debug, Clone, BorshSerialize)]
-pub struct Format(pub u16);
-
-impl BorshDeserialize for Format {
-    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
-        match u16::deserialize_reader(reader)? {
-            FORMAT_VERSION => Ok(Self(FORMAT_VERSION)),
-            other => Err(std::io::Error::other(Rejection::UnknownFormat(other))),
-        }
-    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

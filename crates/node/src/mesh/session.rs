@@ -4,10 +4,10 @@ use std::mem;
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
 
-use keyturn_chain::FORMAT_VERSION;
+use keyturn_chain::Format;
 
 use super::fault::Fault;
-use super::frame::{Format, Hello, Incoming, Signal};
+use super::frame::{Hello, Incoming, Signal};
 use super::identity::{End, Identity};
 use super::limits::MESSAGE_COST_BYTES;
 use super::link::{Greeting, LinkId, Session};
@@ -55,7 +55,7 @@ impl Mesh {
             done_received: false,
         });
         link.signal(&Signal::Hello(Hello {
-            format: Format(FORMAT_VERSION),
+            format: Format,
             network: self.credentials.network,
             port: self.port,
             proof: self.prover.as_ref().map(|prover| prover.prove(own_end)),

@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{
-    AccountId, Action, Amount, Ballot, Certificate, Order, Reference, Round, Statement, Transfer,
-    Vote, decode, encode,
+    AccountId, Action, Amount, Ballot, Certificate, Format, Order, Reference, Round, Statement,
+    Transfer, Vote, decode, encode,
 };
 use keyturn_crypto::Hash;
 use keyturn_ledger::{Batch, Bundle};
@@ -11,7 +11,7 @@ use keyturn_protocol::{Record, Want, sync};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use super::frame::{Deframer, Format, Hello, Signal};
+use super::frame::{Deframer, HEAD_BYTES, Hello, Signal};
 use super::outbox::Outbox;
 use super::*;
 
@@ -131,8 +131,8 @@ fn a_mangled_transfer_never_verifies() {
     fuzz(&payment(), 10_000, |mangled| assert!(!verifies(&mangled)));
 }
 
-fn hello(format: u16) -> Encoded {
-    let (format, network) = (Format(format), Hash([5; 32]));
+fn hello() -> Encoded {
+    let (format, network) = (Format, Hash([5; 32]));
     Encoded::signal(&Signal::Hello(Hello { format, network, port: 1, proof: None }))
 }
 
@@ -140,7 +140,7 @@ fn hello(format: u16) -> Encoded {
 fn stream() -> Vec<u8> {
     let (mut outbox, mut stream) = (Outbox::default(), Vec::new());
     let messages = messages().into_iter().map(|message| Encoded::new(&message));
-    for frame in [hello(1), Encoded::of(&large(70_000), true)].into_iter().chain(messages) {
+    for frame in [hello(), Encoded::of(&large(70_000), true)].into_iter().chain(messages) {
         assert!(outbox.push(&frame, usize::MAX));
     }
     while !outbox.is_empty() {
@@ -191,7 +191,10 @@ fn a_mangled_stream_gets_named_faults_and_no_panic() {
 
 #[test]
 fn another_format_is_refused_by_name() {
-    let fault = Deframer::default().feed(&hello(2).bytes, &mut Vec::new()).unwrap_err();
+    let mut bytes = hello().bytes.to_vec();
+    // The version follows the signal's tag.
+    bytes[HEAD_BYTES + 1] = 2;
+    let fault = Deframer::default().feed(&bytes, &mut Vec::new()).unwrap_err();
     let named = keyturn_chain::Rejection::UnknownFormat(2).to_string();
     assert!(fault.to_string().contains(&named), "{fault}");
 }
