@@ -9,10 +9,10 @@ use tempfile::tempdir;
 use crate::retention::snapshot;
 use crate::support::{Chain, account, body, files, flip, maintain};
 
-const BLOCKS: u64 = 60;
+pub const BLOCKS: u64 = 60;
 
 /// A store whose blocks touch so many other accounts that the index must go to files.
-fn crowded(chain: &Chain, data: &Path) -> ChainStore {
+pub fn crowded(chain: &Chain, data: &Path) -> ChainStore {
     let mut store = chain.open(data);
     let other = |number| Posting { account: account(number), ..body(1).postings[0] };
     let crowd: Vec<_> = (100..20_100).map(other).collect();

@@ -7,3 +7,4 @@ mod index;
 mod record;
 mod retention;
 mod support;
+mod versions;

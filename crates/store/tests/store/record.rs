@@ -107,19 +107,6 @@ fn a_damaged_preamble_or_an_emptied_file_is_a_lost_record() {
 }
 
 #[test]
-fn a_record_of_an_unknown_version_is_refused_and_left_alone() {
-    let (data, _) = fresh();
-    let mut newer = bytes(&data);
-    newer[12] = 2;
-    let checksum = crc32fast::hash(&newer[..46]);
-    newer[46..50].copy_from_slice(&checksum.to_le_bytes());
-    fs::write(SigningRecord::path(data.path()), &newer).unwrap();
-    let error = SigningRecord::open(data.path()).unwrap_err();
-    assert!(error.to_string().contains("format version 2 is unknown"), "{error}");
-    assert_eq!(bytes(&data), newer);
-}
-
-#[test]
 fn recycling_keeps_every_needed_record_and_the_file_small() {
     let (data, mut record) = fresh();
     let mut random = StdRng::seed_from_u64(7);

@@ -147,3 +147,12 @@ pub fn flip(path: &Path, at: usize) {
     bytes[at] ^= 1;
     fs::write(path, bytes).unwrap();
 }
+
+/// Gives a file's preamble the next format version, with a right checksum.
+pub fn raise_version(path: &Path) {
+    let mut bytes = fs::read(path).unwrap();
+    bytes[12] += 1;
+    let checksum = crc32fast::hash(&bytes[..46]);
+    bytes[46..50].copy_from_slice(&checksum.to_le_bytes());
+    fs::write(path, bytes).unwrap();
+}
