@@ -39,7 +39,7 @@ struct State {
     runs: RangeMap<u64, u64>,
     /// The sorted keys of blocks that are in no run yet.
     pending: BTreeMap<u64, Arc<[u64]>>,
-    /// The heights of both.
+    /// The heights of both, and of damaged bodies, which are not tried again.
     covered: RangeSet<u64>,
     /// Files that an earlier start wrote and that are not in `runs` yet. The newest is last.
     unopened: Vec<u64>,
@@ -147,7 +147,15 @@ impl Index {
             if read_bytes >= STEP_BYTES {
                 return Ok(true);
             }
-            let (keys, bytes) = block_keys(bodies, height)?;
+            let (keys, bytes) = match block_keys(bodies, height) {
+                // It stays unindexed, so a lookup that needs it fails, and the node votes on.
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                    tracing::error!(%error, height, "cannot index a body");
+                    self.state.write().covered.insert(height..height + 1);
+                    continue;
+                }
+                result => result?,
+            };
             read_bytes += bytes;
             pending_keys += keys.len();
             let mut state = self.state.write();

@@ -81,6 +81,16 @@ fn a_damaged_run_is_built_again() {
 }
 
 #[test]
+fn a_damaged_body_fails_the_lookups_that_need_it_and_not_the_upkeep() {
+    let (data, chain) = (tempdir().unwrap(), Chain::new(BLOCKS));
+    let store = crowded(&chain, data.path());
+    flip(&data.path().join("bodies/000000000000.bodies"), 1000);
+    maintain(&store, Retention::default());
+    assert_eq!(store.find_transfer(&id(1, 0)).unwrap_err().kind(), ErrorKind::InvalidData);
+    assert_eq!(store.find_transfer(&id(30, 0)).unwrap(), Some((Height(30), 0)));
+}
+
+#[test]
 fn runs_are_pruned_with_their_bodies() {
     let (data, chain) = (tempdir().unwrap(), Chain::new(BLOCKS));
     let mut store = crowded(&chain, data.path());
