@@ -10,7 +10,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use keyturn_chain::{Certificate, EpochCursor, Epochs, Header, Height, StoredHeader};
+use keyturn_chain::{Ballot, Certificate, EpochCursor, Epochs, Header, Height, StoredHeader};
 use keyturn_crypto::Hash;
 use keyturn_protocol::storage::{Append, EpochStart, damaged};
 use parking_lot::{Mutex, RwLock};
@@ -107,7 +107,18 @@ impl Headers {
                 return Err(damaged(format!("the headers of epoch {epoch} have a gap")));
             }
         }
+        headers.check_open_epoch()?;
         Ok(headers)
+    }
+
+    /// Headers take their committees from the handovers, so without one they would come out wrong.
+    fn check_open_epoch(&self) -> io::Result<()> {
+        let Some(last) = self.open.read().headers.last().cloned() else { return Ok(()) };
+        let ballot = self.certificate(last.height)?.map(|own| own.statement.ballot);
+        if ballot == Some(Ballot::Commit(last.hash())) {
+            return Ok(());
+        }
+        Err(damaged(format!("header {} does not match its certificate", last.height)))
     }
 
     fn extend(&self, expanded: &mut Expanded, start: EpochStart, stored: &[StoredHeader]) {

@@ -112,6 +112,15 @@ fn damage_far_from_the_tail_is_an_error_and_never_a_wrong_answer() {
 }
 
 #[test]
+fn a_damaged_handover_is_an_error_and_never_another_header() {
+    let (data, chain) = (tempdir().unwrap(), Chain::new(35));
+    chain.commit(&mut chain.open(data.path()), 35);
+    flip(&data.path().join("handovers/000000000000.handovers"), 200);
+    let error = keyturn_store::ChainStore::open(data.path(), &chain.genesis).unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::InvalidData, "{error}");
+}
+
+#[test]
 fn the_caches_may_be_damaged_or_missing() {
     let (data, chain) = (tempdir().unwrap(), Chain::new(45));
     let mut store = chain.open(data.path());
