@@ -1,6 +1,8 @@
 //! `keyturn key`.
 
+use std::ffi::OsStr;
 use std::fs;
+use std::os::unix::ffi::OsStrExt;
 
 use keyturn::localnet::{Init, Localnet};
 use serde_json::Value;
@@ -72,4 +74,19 @@ fn a_home_signs_nothing_for_another_network_or_without_its_key() {
     let message = sandbox.fails("missing_key", &format!("{register} --home net/node0"));
     assert!(message.contains("lacks its scheduled ed25519 key"), "{message}");
     assert_eq!(fs::read_dir(sandbox.path("net/node0/keys")).unwrap().count(), 0);
+}
+
+#[test]
+fn an_unusable_passphrase_is_refused_and_no_key_is_written_in_the_clear() {
+    let sandbox = Sandbox::new();
+    std::fs::write(sandbox.path("blank"), "\nsecret\n").unwrap();
+    for (variable, value, cause) in [
+        ("KEYTURN_PASSPHRASE_FILE", b"blank".as_slice(), "first line"),
+        ("KEYTURN_PASSPHRASE", b"caf\xe9", "not UTF-8"),
+    ] {
+        let value = OsStr::from_bytes(value);
+        let output = sandbox.keyturn("account new wallet").env(variable, value).output().unwrap();
+        assert!(String::from_utf8(output.stdout).unwrap().contains(cause), "{variable}");
+        assert!(!output.status.success() && !sandbox.path("wallet").exists());
+    }
 }

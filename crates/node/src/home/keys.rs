@@ -36,14 +36,22 @@ impl KeyDir {
     }
 
     pub fn from_environment(dir: PathBuf) -> Result<Self, HomeError> {
-        let passphrase = match env::var_os(PASSPHRASE_FILE_VARIABLE) {
+        // Taking an unusable passphrase for none would write new keys in the clear.
+        let passphrase = match env::var_os(PASSPHRASE_FILE_VARIABLE).map(PathBuf::from) {
             Some(path) => {
-                let text = Zeroizing::new(read_text(Path::new(&path))?);
-                text.lines().next().map(str::to_owned)
+                let text = Zeroizing::new(read_text(&path)?);
+                let line = text.lines().next().filter(|line| !line.is_empty());
+                let empty = || HomeError::at(&path)("its first line must hold the passphrase");
+                Some(line.ok_or_else(empty)?.to_owned())
             }
-            None => env::var(PASSPHRASE_VARIABLE).ok(),
+            None => {
+                let not_text =
+                    |_| HomeError::at(&dir)(format!("{PASSPHRASE_VARIABLE} is not UTF-8"));
+                let text = env::var_os(PASSPHRASE_VARIABLE).filter(|text| !text.is_empty());
+                text.map(|text| text.into_string().map_err(not_text)).transpose()?
+            }
         };
-        Ok(Self::new(dir, passphrase.filter(|text| !text.is_empty()).map(Zeroizing::new)))
+        Ok(Self::new(dir, passphrase.map(Zeroizing::new)))
     }
 
     /// Every file whose name ends in `.key`. A missing directory holds none.
