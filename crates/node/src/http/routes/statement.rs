@@ -45,7 +45,9 @@ pub async fn statement(
     }
     reader.require_committed("statement", from.max(Height(1)))?;
     let (proof, tip) = prove(&reader, &account)?;
-    let tip = tip.expect("a block has committed");
+    // Since the check above, sync may have put the ledger back to an older snapshot.
+    let behind = || ErrorCode::CatchingUp.because("the node is catching up");
+    let tip = tip.filter(|tip| tip.height >= from).ok_or_else(behind)?;
     let to = query.to.map_or(tip.height, |to| to.min(tip.height));
     let wanted =
         Wanted { account, from, to, limit: limit.unwrap_or(MAX_STATEMENT_ENTRIES) as usize };
