@@ -89,6 +89,31 @@ pub enum Want {
     Batches(Vec<Hash>),
 }
 
+/// The kinds of message that have a longest length of their own.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Cargo {
+    /// A batch, or a bundle for one.
+    Transfers,
+    /// A certificate or an answer.
+    Signatures,
+    /// A response of sync.
+    History,
+    Other,
+}
+
+impl Cargo {
+    /// By the tags that an encoded [`Message`] starts with, so that one which is too long can be
+    /// refused before it is read or decoded.
+    pub fn of(encoded: &[u8]) -> Self {
+        match encoded {
+            [0, 2 | 3, ..] => Self::Transfers,
+            [0, 6 | 9, ..] => Self::Signatures,
+            [2, ..] => Self::History,
+            _ => Self::Other,
+        }
+    }
+}
+
 impl Message {
     /// Whether it is large and can wait, so that a link lets votes overtake it.
     pub fn is_bulk(&self) -> bool {

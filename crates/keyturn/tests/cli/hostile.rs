@@ -12,8 +12,8 @@ use keyturn_chain::{
 };
 use keyturn_crypto::{Hash, Signatures};
 use keyturn_ledger::{Batch, Bundle};
-use keyturn_node::mesh::{Allowance, Encoded};
-use keyturn_protocol::{Consensus, Message, To, Want, sync};
+use keyturn_node::mesh::{Allowance, Credentials, Encoded};
+use keyturn_protocol::{Cargo, Consensus, Message, To, Want, sync};
 
 use crate::peer::TestPeer;
 use crate::support::{Sandbox, height, quick, until, wait_blocks};
@@ -122,7 +122,8 @@ fn a_validator_that_floods_small_messages_stops_nothing() {
 fn a_validator_that_sends_the_largest_messages_stops_nothing() {
     withstands(("keyturn_p2p_received_bytes_total", 400 << 20), |net| {
         let (mut peer, genesis) = (TestPeer::new(net, Some(3), &[0]), net.genesis().unwrap());
-        let longest = Allowance::known(&genesis, &genesis.committee()).message_bytes - 64;
+        let credentials = Credentials::new(&genesis, None, Default::default());
+        let longest = Allowance::known(&genesis, &credentials).longest(Cargo::Transfers) - 64;
         let batch = |bytes| Batch::new(ValidatorId(3), Height(20), forgeries(net, bytes));
         let messages = [
             consensus(Consensus::Batch(batch(longest).into())),

@@ -6,11 +6,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use keyturn_chain::{Format, decode};
 use keyturn_crypto::Hash;
-use keyturn_protocol::Message;
+use keyturn_protocol::{Cargo, Message};
 
 use super::fault::Fault;
 use super::identity::Proof;
-use super::limits::{MAX_SIGNAL_BYTES, PIECE_BYTES};
+use super::limits::{Allowance, MAX_SIGNAL_BYTES, PIECE_BYTES};
 
 pub const HEAD_BYTES: usize = 5;
 
@@ -91,8 +91,14 @@ fn frame(kind: Kind, value: &impl BorshSerialize) -> Bytes {
 #[derive(Debug)]
 pub enum Incoming {
     Signal(Signal),
-    /// With the length of its encoding.
-    Message(Message, usize),
+    /// With its cargo and the length of its encoding.
+    Message(Message, Cargo, usize),
+}
+
+impl Incoming {
+    fn message(bytes: &[u8]) -> Result<Self, Fault> {
+        Ok(Self::Message(decode(bytes)?, Cargo::of(bytes), bytes.len()))
+    }
 }
 
 /// Turns a stream into messages. It holds memory only while one is unfinished.
@@ -131,11 +137,13 @@ impl Deframer {
         Ok(())
     }
 
-    /// Refuses an unfinished message as soon as it is known to be longer than `limit`.
-    pub fn check(&self, limit: usize) -> Result<(), Fault> {
+    /// Refuses an unfinished message as soon as it is known to be too long for its cargo.
+    pub fn check(&self, allowance: &Allowance) -> Result<(), Fault> {
         let declared = parse_head(&self.partial)?.map_or(0, |(_, length)| length);
-        let bytes = declared.max(self.bulk.len());
-        if bytes > limit { Err(Fault::TooLong { bytes, limit }) } else { Ok(()) }
+        if let Some(begun @ [_, _, ..]) = self.partial.get(HEAD_BYTES..) {
+            allowance.check(Cargo::of(begun), declared)?;
+        }
+        allowance.check(Cargo::of(&self.bulk), self.bulk.len())
     }
 
     pub fn unfinished_bytes(&self) -> usize {
@@ -145,7 +153,7 @@ impl Deframer {
     fn finish(&mut self, kind: Kind, body: &[u8], into: &mut Vec<Incoming>) -> Result<(), Fault> {
         match kind {
             Kind::Signal => into.push(Incoming::Signal(decode(body)?)),
-            Kind::Message => into.push(Incoming::Message(decode(body)?, body.len())),
+            Kind::Message => into.push(Incoming::message(body)?),
             Kind::Piece if body.len() < PIECE_BYTES => {
                 return Err(Fault::Misbehaved("only a message's last piece may be short"));
             }
@@ -153,7 +161,7 @@ impl Deframer {
             Kind::LastPiece => {
                 let mut whole = mem::take(&mut self.bulk);
                 whole.extend_from_slice(body);
-                into.push(Incoming::Message(decode(&whole)?, whole.len()));
+                into.push(Incoming::message(&whole)?);
             }
         }
         Ok(())

@@ -51,7 +51,7 @@ pub struct Credentials {
     pub(super) network: Hash,
     /// The recent ones, newest first. They may be ahead of the ledger, so that a node which is
     /// still loading or fetching its state already knows its peers and is known by them.
-    committees: VecDeque<Committee>,
+    pub(super) committees: VecDeque<Committee>,
 }
 
 /// This validator's keys of the newest committee for which it has all their private halves.

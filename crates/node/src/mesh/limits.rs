@@ -2,8 +2,12 @@
 
 use std::time::Duration;
 
-use keyturn_chain::{Committee, Genesis};
+use keyturn_chain::Genesis;
 use keyturn_crypto::Scheme;
+use keyturn_protocol::{Cargo, Limits, Report};
+
+use super::fault::Fault;
+use super::identity::Credentials;
 
 /// The period of upkeep. Patience is counted in ticks, so that a pause of this process does not
 /// look like silence of its peers.
@@ -45,10 +49,17 @@ pub const MAX_SIGNAL_BYTES: usize = 32 << 10;
 /// What a message costs of a link's rate besides its bytes: about the work of handling it.
 pub const MESSAGE_COST_BYTES: usize = 16 << 10;
 
+/// More than a stored header, a vote without its signatures, or a manifest's entry for a block.
+const ITEM_BYTES: usize = 128;
+
 /// What one link may take.
 #[derive(Debug, Clone, Copy)]
 pub struct Allowance {
+    /// The longest message, unless its cargo has a longer limit below.
     pub message_bytes: usize,
+    transfers_bytes: usize,
+    signatures_bytes: usize,
+    history_bytes: usize,
     /// Each of its two queues takes no more once it holds this much.
     pub queue_bytes: usize,
     /// Past this rate, with a second's worth as the burst, its socket is not read.
@@ -58,22 +69,52 @@ pub struct Allowance {
 impl Allowance {
     /// For a link that has not said hello.
     pub const STRANGER: Self = Self { message_bytes: MAX_SIGNAL_BYTES, ..Self::GUEST };
-    pub const GUEST: Self =
-        Self { message_bytes: 4 << 20, queue_bytes: 4 << 20, bytes_a_second: 4 << 20 };
+    pub const GUEST: Self = Self {
+        message_bytes: 4 << 20,
+        transfers_bytes: 0,
+        signatures_bytes: 0,
+        history_bytes: 0,
+        queue_bytes: 4 << 20,
+        bytes_a_second: 4 << 20,
+    };
 
-    /// For validators and configured peers. The longest message is a batch that fills a block, a
-    /// height's certificates, or a snapshot's manifest with every validator's keys and proposal.
-    pub fn known(genesis: &Genesis, committee: &Committee) -> Self {
+    /// For validators and configured peers.
+    pub fn known(genesis: &Genesis, credentials: &Credentials) -> Self {
         let algorithms = Scheme::known().map(|entry| entry.algorithm);
-        let entry_bytes = 8 + algorithms.map(|each| each.signature_len()).sum::<usize>();
-        let members_bytes = 16 * entry_bytes * committee.members.len();
-        let message_bytes =
-            Self::GUEST.message_bytes + genesis.max_block_bytes as usize + members_bytes;
-        Self { message_bytes, queue_bytes: 16 << 20, bytes_a_second: 64 << 20 }
+        let vote_bytes = ITEM_BYTES + algorithms.map(|each| each.signature_len()).sum::<usize>();
+        // The newest committee may not have begun, and a smaller one has larger batches.
+        let lanes =
+            credentials.committees.iter().map(|of| Limits::new(genesis.max_block_bytes, of));
+        // An epoch's headers, or a manifest with a window's digests and each member's proposal.
+        let blocks = genesis.epoch_blocks.max(genesis.window_blocks) as usize;
+        let members_bytes = 16 * vote_bytes * credentials.newest().members.len();
+        Self {
+            transfers_bytes: ITEM_BYTES + lanes.map(Limits::batch).fold(0, usize::max),
+            // No committee has more members than an answer has votes.
+            signatures_bytes: (Report::MAX_SHOWN + 2) * vote_bytes,
+            history_bytes: Self::GUEST.message_bytes + blocks * ITEM_BYTES + members_bytes,
+            queue_bytes: 16 << 20,
+            bytes_a_second: 64 << 20,
+            ..Self::GUEST
+        }
+    }
+
+    pub fn longest(&self, cargo: Cargo) -> usize {
+        self.message_bytes.max(match cargo {
+            Cargo::Transfers => self.transfers_bytes,
+            Cargo::Signatures => self.signatures_bytes,
+            Cargo::History => self.history_bytes,
+            Cargo::Other => 0,
+        })
+    }
+
+    pub(super) fn check(&self, cargo: Cargo, bytes: usize) -> Result<(), Fault> {
+        let limit = self.longest(cargo);
+        if bytes > limit { Err(Fault::TooLong { bytes, limit }) } else { Ok(()) }
     }
 
     /// The most that all links together may hold of messages half read and bulk ones unsent.
     pub fn held_bytes(&self) -> usize {
-        self.message_bytes + (64 << 20)
+        self.transfers_bytes.max(self.history_bytes) + (64 << 20)
     }
 }

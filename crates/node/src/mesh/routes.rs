@@ -36,7 +36,7 @@ impl Mesh {
         for (id, fault) in self.surplus(&configured) {
             self.remove(id, fault);
         }
-        let known = Allowance::known(&self.genesis, self.credentials.newest());
+        let known = Allowance::known(&self.genesis, &self.credentials);
         for link in self.links.values_mut() {
             let (Some(peer), Some(session)) = (link.peer(), &link.session) else { continue };
             let is_known =

@@ -33,7 +33,7 @@ impl Mesh {
         self.incoming = incoming;
         read?;
         let link = self.link(id)?;
-        link.channel.deframer.check(link.allowance.message_bytes)
+        link.channel.deframer.check(&link.allowance)
     }
 
     fn begin_session(&mut self, id: LinkId) -> Result<(), Fault> {
@@ -73,10 +73,8 @@ impl Mesh {
         };
         let is_linked = self.routes.contains_key(&peer);
         match incoming {
-            Incoming::Message(_, bytes) if bytes > link.allowance.message_bytes => {
-                return Err(Fault::TooLong { bytes, limit: link.allowance.message_bytes });
-            }
-            Incoming::Message(message, bytes) => {
+            Incoming::Message(message, cargo, bytes) => {
+                link.allowance.check(cargo, bytes)?;
                 self.counters.received_messages.fetch_add(1, Relaxed);
                 self.news.extend(is_linked.then_some(News::Message(peer, message, bytes)));
             }

@@ -109,7 +109,7 @@ impl Mesh {
     }
 
     fn shed_memory(&mut self) {
-        let known = Allowance::known(&self.genesis, self.credentials.newest());
+        let known = Allowance::known(&self.genesis, &self.credentials);
         loop {
             let held = self.links.iter();
             let held = held.map(|(id, link)| (link.channel.held_bytes(), *id));

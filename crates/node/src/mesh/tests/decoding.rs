@@ -7,7 +7,7 @@ use keyturn_chain::{
 };
 use keyturn_crypto::Hash;
 use keyturn_ledger::{Batch, Bundle};
-use keyturn_protocol::{Record, Want, sync};
+use keyturn_protocol::{Cargo, Inquiry, Record, Report, Want, sync};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -49,12 +49,22 @@ fn messages() -> Vec<Message> {
     let keys = signer(1, Suite::CLASSICAL).keys();
     let transfers = vec![payment(), transfer(Action::Open { keys, amount: Amount(1) })];
     let want = Want::Certificates { height: Height(2), prepared: vec![Round(0)], skipped: vec![] };
+    let report = Report {
+        inquiry: Inquiry { nonce: [6; 16], attempt: 1, about: Some(ValidatorId(1)) },
+        signer: ValidatorId(0),
+        open_height: Height(3),
+        committee: Hash([7; 32]),
+        voting: true,
+        record_lost: false,
+        shown: vec![vote(1, Suite::CLASSICAL)],
+    };
     let consensus = [
         Consensus::Vote(vote(0, Suite::CLASSICAL)),
         Consensus::Batch(batch(600).into()),
         Consensus::Forward(Bundle { controls: Vec::new(), transfers }),
         Consensus::Certificate(certificate(3, Suite::CLASSICAL).into()),
         Consensus::Want(want),
+        Consensus::Answer(Box::new(report.sign(&Hash([5; 32]), &signer(0, Suite::CLASSICAL)))),
     ];
     let (headers, next_committee) = (Vec::new(), Hash([4; 32]));
     let (committee, certificate) =
@@ -156,10 +166,10 @@ fn deframe(mut stream: &[u8], rng: &mut StdRng) -> Result<Vec<String>, Fault> {
         let chunk;
         (chunk, stream) = stream.split_at(rng.random_range(1..most).min(stream.len()));
         deframer.feed(chunk, &mut incoming)?;
-        deframer.check(100_000)?;
+        deframer.check(&Allowance::GUEST)?;
     }
     let brief = |item: &Incoming| match item {
-        Incoming::Message(message, _) => Hash::raw(&encode(message)).to_string(),
+        Incoming::Message(message, ..) => Hash::raw(&encode(message)).to_string(),
         Incoming::Signal(signal) => format!("{signal:?}"),
     };
     Ok(incoming.iter().map(brief).collect())
@@ -197,4 +207,34 @@ fn another_format_is_refused_by_name() {
     let fault = Deframer::default().feed(&bytes, &mut Vec::new()).unwrap_err();
     let named = keyturn_chain::Rejection::UnknownFormat(2).to_string();
     assert!(fault.to_string().contains(&named), "{fault}");
+}
+
+#[test]
+fn the_first_bytes_of_a_message_tell_its_cargo() {
+    for message in messages() {
+        let cargo = match message {
+            Message::Consensus(Consensus::Batch(_) | Consensus::Forward(_)) => Cargo::Transfers,
+            Message::Consensus(Consensus::Certificate(_) | Consensus::Answer(_)) => {
+                Cargo::Signatures
+            }
+            Message::Response(_) => Cargo::History,
+            _ => Cargo::Other,
+        };
+        assert_eq!(Cargo::of(&encode(&message)[..2]), cargo, "{message:?}");
+    }
+}
+
+#[test]
+fn a_batch_above_its_lanes_limit_is_refused_at_its_first_bytes() {
+    let genesis = genesis("test");
+    let allowance = Allowance::known(&genesis, &credentials(&genesis, None));
+    let start = |bytes| {
+        let frame = Encoded::new(&Message::Consensus(Consensus::Batch(batch(bytes).into())));
+        let mut deframer = Deframer::default();
+        deframer.feed(&frame.bytes[..HEAD_BYTES + 2], &mut Vec::new()).unwrap();
+        deframer.check(&allowance)
+    };
+    let limit = largest_batch_bytes();
+    assert!(start(limit).is_ok());
+    assert!(matches!(start(limit + 1024), Err(Fault::TooLong { .. })));
 }

@@ -37,7 +37,8 @@ fn a_broadcast_reaches_every_validator_in_order_and_no_guest() {
 fn a_vote_overtakes_a_bulk_message_that_has_begun() {
     let mut nodes = full_mesh(&[0, 1]);
     run_until(&mut nodes, |nodes| nodes.iter().all(|node| node.mesh.links.len() == 1));
-    nodes[0].mesh.send(EVERYONE, &Encoded::of(&large(8 << 20), true));
+    let large = Message::Consensus(Consensus::Batch(decoding::batch(8 << 20).into()));
+    nodes[0].mesh.send(EVERYONE, &Encoded::of(&large, true));
     nodes[0].mesh.flush();
     nodes[0].mesh.send(EVERYONE, &Encoded::new(&numbered(1)));
     run_until(&mut nodes, |nodes| nodes[1].heard.len() == 2);
@@ -45,9 +46,9 @@ fn a_vote_overtakes_a_bulk_message_that_has_begun() {
 }
 
 #[test]
-fn a_batch_that_fills_a_block_and_the_largest_certificate_arrive() {
+fn the_largest_batch_and_the_largest_certificate_arrive() {
     let mut nodes = full_mesh(&[0, 1]);
-    let batch = decoding::batch(genesis("test").max_block_bytes as usize);
+    let batch = decoding::batch(largest_batch_bytes());
     let widest = Suite::new(Scheme::known().map(|entry| entry.scheme).take(Suite::MAX_SCHEMES));
     let certificate = decoding::certificate(150, widest.unwrap());
     for message in [Consensus::Batch(batch.into()), Consensus::Certificate(certificate.into())] {

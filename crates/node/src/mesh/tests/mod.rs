@@ -59,6 +59,11 @@ fn large(bytes: usize) -> Message {
     Message::Consensus(Consensus::Holding { height: Height(0), batches: vec![7; bytes / 8] })
 }
 
+fn largest_batch_bytes() -> usize {
+    let genesis = genesis("test");
+    keyturn_protocol::Limits::new(genesis.max_block_bytes, &genesis.committee()).batch()
+}
+
 fn listener() -> TcpListener {
     TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap()
 }
