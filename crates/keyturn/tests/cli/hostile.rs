@@ -2,8 +2,8 @@
 
 use std::net::TcpStream;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
 use std::time::Duration;
-use std::{fs, thread};
 
 use keyturn::localnet::{Init, Localnet};
 use keyturn::test_accounts::TestAccounts;
@@ -62,15 +62,13 @@ fn withstands<A: FnMut()>(dose: (&str, u64), attack: impl FnOnce(&Localnet) -> A
         is_over.store(true, Ordering::Relaxed);
         observed.unwrap();
     });
-    for index in HONEST {
-        let pid = net.home(index).running_node().unwrap().expect("it still runs").as_raw_nonzero();
-        // Only Linux tells.
-        let Ok(status) = fs::read_to_string(format!("/proc/{pid}/status")) else { continue };
-        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
-        let peak_kb: u64 = peak.trim_end_matches("kB").trim().parse().unwrap();
+    // Only Linux tells.
+    for index in HONEST.into_iter().filter(|_| cfg!(target_os = "linux")) {
+        let peak_kb = metric(&net, index, "keyturn_peak_resident_bytes") / 1024;
         assert!(peak_kb < MAX_RSS_KB, "validator {index} grew to {peak_kb} kB");
         eprintln!("validator {index} peaked at {peak_kb} kB");
     }
+    assert!(HONEST.iter().all(|&index| net.process(index).is_running().unwrap()));
 }
 
 /// Well-formed payments with worthless signatures, of about `bytes` in all.
