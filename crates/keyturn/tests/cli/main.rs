@@ -7,6 +7,7 @@ mod docs;
 mod equivocation;
 mod failover;
 mod forgery;
+mod full_disk;
 mod hostile;
 mod keys;
 mod load;

@@ -1,0 +1,57 @@
+//! A disk that really fills up, under a network's only node, so that no peer can make up for a loss.
+
+use std::fs;
+use std::process::{Command, Stdio};
+
+use keyturn::commands::block_on;
+use keyturn::localnet::Localnet;
+
+use crate::support::{BINARY, Sandbox, quick, reason, until};
+
+const MOUNT: &str = "mkdir -p small && mount -t tmpfs -o size=8m tmpfs small";
+/// Runs the node on the small disk, fills that when its input ends, and then saves what is left.
+const RUN: &str = "cp -a net/node0 small/ || exit
+    keyturn node --home small/node0 --json > stop.json &
+    cat; cat /dev/zero > small/filler
+    wait $!; status=$?
+    rm -r net/node0 && cp -a small/node0 net/ && exit $status";
+
+/// Runs `script` with mounts of its own, which go when it ends.
+fn with_own_mounts(sandbox: &Sandbox, script: &str) -> Command {
+    let mut command = sandbox.command("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-c", script]);
+    command
+}
+
+#[test]
+fn a_full_disk_stops_the_node_with_the_cause_and_loses_no_acknowledged_transfer() {
+    let sandbox = Sandbox::new();
+    if !with_own_mounts(&sandbox, MOUNT).status().is_ok_and(|status| status.success()) {
+        return eprintln!("skipped: this system does not let a test mount a small disk");
+    }
+    let net = Localnet::init(&sandbox.path("net"), &quick(1)).unwrap().with_binary(BINARY);
+    let mut script = with_own_mounts(&sandbox, &format!("{MOUNT} && {RUN}"));
+    let mut node = script.stdin(Stdio::piped()).spawn().unwrap();
+    until("it votes", || reason(&net, 0).is_none());
+
+    let pay = "transfer --from test:0 --to test:1 --amount 1";
+    let mut receipts = vec![sandbox.ok(pay)];
+    drop(node.stdin.take());
+    until("the node stops", || {
+        let (status, receipt) = sandbox.run(&format!("{pay} --timeout 2"));
+        receipts.extend((status == 0).then_some(receipt));
+        node.try_wait().unwrap().is_some()
+    });
+    assert_eq!(node.wait().unwrap().code(), Some(1));
+    let stop = fs::read_to_string(sandbox.path("stop.json")).unwrap();
+    assert!(stop.contains("No space left on device"), "{stop}");
+
+    block_on(net.up()).unwrap();
+    for receipt in receipts {
+        let found = sandbox.ok(&format!("receipt get {}", receipt["id"].as_str().unwrap()));
+        assert_eq!(found, receipt);
+    }
+    sandbox.ok(pay);
+    let url = &net.network.validators[0].api;
+    sandbox.ok(&format!("audit --genesis net/genesis.json --node {url} --depth transfers"));
+}
