@@ -68,6 +68,9 @@ def genesis_cases(folder: Folder, genesis: Genesis) -> None:
     for name, old, new, problem in (
         ("unknown-field-in-key", b'"key":', b'"note": 1, "key":', "just the fields"),
         ("supply-with-separator", b'"200"', b'"2_00"', "not a decimal string"),
+        ("loose-names", b'"ed25519"', b'" Ed25519 "', None),
+        ("numbered-scheme", b'"scheme": "ed25519"', b'"scheme": "1"', "unknown"),
+        ("supply-with-sign", b'"200"', b'"+200"', None),
         ("repeated-field", b"{", b'{"block_ms": 20,', "appears twice"),
     ):
         folder.case(

@@ -1,6 +1,7 @@
 """The network's founding file, which is a verifier's root of trust."""
 
 import json
+import re
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -72,7 +73,7 @@ class Genesis:
             for f in fields["validators"]
         )
         accounts = fields["accounts"]
-        digits = accounts["supply"].isascii() and accounts["supply"].isdecimal()
+        digits = re.fullmatch(r"\+?[0-9]+", accounts["supply"]) is not None
         require(digits, "the supply is not a decimal string")
         allocation = Allocation(
             **accounts | {"supply": int(accounts["supply"]), "root": from_hex(accounts["root"])}

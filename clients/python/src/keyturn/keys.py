@@ -8,7 +8,7 @@ from typing import Any, Self
 from .encoding import U8, encode, from_hex
 from .errors import require
 from .hashing import digest, tag
-from .schemes import find_scheme
+from .schemes import find_scheme, scheme_named
 
 MAX_SCHEMES = 3
 _ALIASES = {"classical": "ed25519", "hybrid": "ed25519+ml-dsa-65", "lattice": "ml-dsa-65"}
@@ -29,7 +29,8 @@ class Suite:
     @classmethod
     def parse(cls, text: str) -> Self:
         """Reads `ed25519+ml-dsa-65` and the like, or `classical`, `hybrid` or `lattice`."""
-        return cls(tuple(find_scheme(name).id for name in _ALIASES.get(text, text).split("+")))
+        names = _ALIASES.get(text.strip().lower(), text).split("+")
+        return cls(tuple(sorted(scheme_named(name).id for name in names)))
 
     @property
     def strength(self) -> int:
@@ -67,7 +68,7 @@ class Keys:
     def from_json(cls, keys: Any) -> Self:
         for key in keys:
             require(set(key) == {"scheme", "key"}, "a key needs just the fields scheme and key")
-        return cls(tuple(PublicKey(find_scheme(k["scheme"]).id, from_hex(k["key"])) for k in keys))
+        return cls(tuple(PublicKey(scheme_named(k["scheme"]).id, from_hex(k["key"])) for k in keys))
 
     @property
     def schemes(self) -> tuple[int, ...]:

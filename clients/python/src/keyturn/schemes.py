@@ -78,8 +78,15 @@ ML_DSA_87 = Scheme(
 SCHEMES = (ED25519, ML_DSA_65, ML_DSA_87)
 
 
-def find_scheme(id_or_name: int | str) -> Scheme:
+def find_scheme(scheme_id: int) -> Scheme:
     for scheme in SCHEMES:
-        if id_or_name in (scheme.id, scheme.name):
+        if scheme.id == scheme_id:
             return scheme
-    raise Invalid(f"the scheme {id_or_name!r} is unknown")
+    raise Invalid(f"the scheme {scheme_id} is unknown")
+
+
+def scheme_named(name: str) -> Scheme:
+    for scheme in SCHEMES:
+        if scheme.name == name.strip().lower():
+            return scheme
+    raise Invalid(f"the scheme {name!r} is unknown")
