@@ -8,6 +8,7 @@ mod equivocation;
 mod failover;
 mod forgery;
 mod full_disk;
+mod golden;
 mod hostile;
 mod keys;
 mod load;

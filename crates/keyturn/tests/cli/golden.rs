@@ -1,0 +1,207 @@
+//! The files of format version 1, which every later build must read as the first one did.
+
+use std::collections::BTreeMap;
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use keyturn::commands::block_on;
+use keyturn::localnet::{Localnet, free_ports};
+use keyturn::network::{Network, Validator};
+use keyturn_chain::{Weight, encode};
+use keyturn_crypto::Hash;
+use keyturn_node::{Config, Home};
+use serde_json::{Value, json};
+
+use crate::support::{BINARY, Sandbox};
+
+const HEAD_HASH: &str = "b141382654e603433a751b779feab64fa066e56915e71aa50e96df510b0636ed";
+const DEPTHS: [&str; 3] = ["seals", "certificates", "transfers"];
+/// Each receipt's file, height, suite and outcome.
+const RECEIPTS: [(&str, u64, &str, &str); 4] = [
+    ("classical", 3, "ed25519", "settled"),
+    ("hybrid", 21, "ed25519+ml-dsa-65", "settled"),
+    ("rejected", 42, "ml-dsa-65", "rejected"),
+    ("lattice", 43, "ml-dsa-65", "settled"),
+];
+
+/// The bytes of every file under `dir`, by its path from there.
+fn files(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let mut found = BTreeMap::new();
+    for entry in fs::read_dir(dir).unwrap().map(Result::unwrap) {
+        let (path, name) = (entry.path(), PathBuf::from(entry.file_name()));
+        if path.is_dir() {
+            found.extend(files(&path).into_iter().map(|(inner, bytes)| (name.join(inner), bytes)));
+        } else {
+            found.insert(name, fs::read(path).unwrap());
+        }
+    }
+    found
+}
+
+fn golden() -> BTreeMap<PathBuf, Vec<u8>> {
+    let mut files = files(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../golden/format-1"));
+    files.remove(Path::new("README.md"));
+    files
+}
+
+/// A copy in which keys have the mode that git does not keep.
+fn scratch_copy() -> Sandbox {
+    let sandbox = Sandbox::new();
+    for (name, bytes) in golden() {
+        let path = sandbox.path("").join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(&path, bytes).unwrap();
+        fs::set_permissions(path, Permissions::from_mode(0o600)).unwrap();
+    }
+    sandbox
+}
+
+/// Runs the home's node on free ports, as the sandbox's network.
+fn start(sandbox: &Sandbox) -> Localnet {
+    let dir = sandbox.path("net");
+    fs::create_dir(&dir).unwrap();
+    for (from, to) in [("home", "node0"), ("test-accounts.json", "test-accounts.json")] {
+        fs::rename(sandbox.path(from), dir.join(to)).unwrap();
+    }
+    let (genesis, home) = (dir.join("genesis.json"), Home::new(dir.join("node0")));
+    fs::copy(sandbox.path("genesis.json"), &genesis).unwrap();
+    let port = free_ports(2).unwrap();
+    let [p2p, api] = [port, port + 1].map(|port| ([127, 0, 0, 1], port).into());
+    let config = Config { p2p, api, ..home.config().unwrap() };
+    home.write_config(&config).unwrap();
+    let validator = Validator {
+        index: 0,
+        operator: "operator-0".to_owned(),
+        weight: Weight(1),
+        home: home.dir().to_owned(),
+        api: config.api_url(),
+        p2p: p2p.to_string(),
+    };
+    Network { genesis, validators: vec![validator] }.write(&dir).unwrap();
+    let net = Localnet::open(&dir).unwrap().with_binary(BINARY);
+    block_on(net.up()).unwrap();
+    net
+}
+
+fn assert_every_depth_passes(sandbox: &Sandbox, source: &str) {
+    let eras = [(0, "ed25519"), (20, "ed25519+ml-dsa-65"), (40, "ml-dsa-65")];
+    let eras = eras.map(|(height, suite)| json!({"from_height": height, "suite": suite}));
+    for depth in DEPTHS {
+        let audit = format!("audit --genesis genesis.json {source} --depth {depth}");
+        let report = sandbox.ok(&format!("{audit} --checkpoint 43:{HEAD_HASH}"));
+        assert_eq!((&report["anchored"], &report["eras"]), (&json!(true), &json!(eras)));
+        assert!(depth != "transfers" || report["transfers_checked"] == 5, "{report}");
+    }
+}
+
+fn verify(sandbox: &Sandbox, words: &str) -> Value {
+    sandbox.ok(&format!("receipt verify --genesis genesis.json receipts/{words}"))
+}
+
+#[test]
+fn the_files_have_not_changed() {
+    let named = |(path, bytes): (PathBuf, _)| (path.to_str().unwrap().to_owned(), bytes);
+    let digest = Hash::raw(&encode(&Vec::from_iter(golden().into_iter().map(named))));
+    assert_eq!(
+        digest.to_string(),
+        "ac04d7d74a571fb9c9008d11ee4c7f7b89676f8a09661784335ee9ee9d76d87f"
+    );
+}
+
+#[test]
+fn the_archive_passes_every_depth() {
+    assert_every_depth_passes(&scratch_copy(), "--archive archive");
+}
+
+#[test]
+fn the_receipts_verify_offline() {
+    let sandbox = scratch_copy();
+    for (file, height, suite, outcome) in RECEIPTS {
+        let receipt = verify(&sandbox, file);
+        let found = json!([receipt["height"], receipt["suite"], receipt["outcome"]]);
+        assert_eq!(found, json!([height, suite, outcome]));
+    }
+    let anchored = verify(&sandbox, "anchored --checkpoint checkpoint");
+    assert_eq!(anchored["proved_by"], "hashes");
+    assert_eq!(anchored["id"], verify(&sandbox, "classical")["id"]);
+}
+
+#[test]
+fn the_descriptor_and_the_account_file_found_a_network() {
+    let sandbox = scratch_copy();
+    fs::write(sandbox.path("accounts.csv"), "account,balance\nwallet,5\n").unwrap();
+    let build = "genesis build --name golden --accounts accounts.csv --out new.json";
+    assert_eq!(
+        sandbox.ok(&format!("{build} descriptor.json"))["hash"],
+        "737db8c3872e943d1158c730bd842f3dbc9d2c46d50e44d6c43bdbc3eca8cc2d"
+    );
+}
+
+#[test]
+fn a_node_starts_from_the_home_serves_its_past_and_goes_on() {
+    let sandbox = scratch_copy();
+    let net = start(&sandbox);
+    assert_every_depth_passes(&sandbox, &format!("--node {}", net.network.validators[0].api));
+    for (file, ..) in RECEIPTS {
+        let id = verify(&sandbox, file)["id"].as_str().unwrap().to_owned();
+        let served = sandbox.ok(&format!("receipt get {id}"));
+        assert_eq!(served["hash"], verify(&sandbox, file)["hash"]);
+    }
+    assert_eq!(sandbox.ok("account statement wallet")["count"], 3);
+    let mut pay = sandbox.keyturn("transfer --from wallet --to test:0 --amount 70");
+    let paid = pay.env("KEYTURN_PASSPHRASE", "golden").output().unwrap();
+    assert!(paid.status.success(), "{paid:?}");
+    assert_eq!(sandbox.ok("account show wallet")["balance"], "100");
+
+    // A node does without a snapshot, index file or record that it cannot read, and only warns.
+    let log = fs::read_to_string(net.process(0).log).unwrap();
+    assert!(log.contains("loaded a snapshot height=35"), "{log}");
+    assert!(!log.contains("WARN") && !log.contains("ERROR"), "{log}");
+}
+
+/// The same file, as version 2 would start it.
+fn of_next_version(mut bytes: Vec<u8>) -> Vec<u8> {
+    if bytes.starts_with(b"KTNPROOF") {
+        bytes[8] = 2;
+    } else if bytes.starts_with(b"keyturn\n") {
+        bytes[12] = 2;
+        let checksum = crc32fast::hash(&bytes[..46]);
+        bytes[46..50].copy_from_slice(&checksum.to_le_bytes());
+    } else {
+        let text = String::from_utf8(bytes).unwrap();
+        return text.replace("\"format\": 1", "\"format\": 2, \"new\": true").into();
+    }
+    bytes
+}
+
+#[test]
+fn each_file_is_refused_by_name_if_it_is_of_a_later_version() {
+    let sandbox = scratch_copy();
+    let audit = "audit --genesis genesis.json --archive archive";
+    let pay = "transfer --network network.json --from test:0 --amount 1 --to";
+    let build = "genesis build --name golden --accounts none.csv --out new.json descriptor.json";
+    for (file, command) in [
+        ("genesis.json", audit),
+        ("archive/genesis.json", audit),
+        ("archive/headers/000000000002.headers", audit),
+        ("archive/handovers/000000000002.handovers", audit),
+        ("archive/certificates/000000000002.certificates", audit),
+        ("archive/bodies/000000000002.bodies", audit),
+        ("archive/snapshots/000000000000.snapshots", audit),
+        ("receipts/hybrid", "receipt verify --genesis genesis.json receipts/hybrid"),
+        ("checkpoint", &format!("{audit} --checkpoint checkpoint")),
+        ("descriptor.json", build),
+        ("wallet/account.json", &format!("{pay} wallet")),
+        ("test-accounts.json", &format!("{pay} test:1")),
+    ] {
+        let bytes = fs::read(sandbox.path(file)).unwrap();
+        fs::write(sandbox.path(file), of_next_version(bytes.clone())).unwrap();
+        let (status, report) = sandbox.run(command);
+        let text = report.to_string();
+        assert!(status != 0 && text.contains(file), "{file}: {text}");
+        assert!(text.contains("format version 2 is unknown"), "{file}: {text}");
+        assert!(!file.starts_with("archive") || report["problem"] == "unsupported", "{text}");
+        fs::write(sandbox.path(file), bytes).unwrap();
+    }
+}
