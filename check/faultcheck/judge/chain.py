@@ -58,14 +58,19 @@ def needs_quorum(facts: Facts, tally: Tally) -> None:
 
 def no_equivocation(facts: Facts, tally: Tally) -> None:
     """No validator but a twin equivocates"""
-    twins = facts.timeline.of_kind("twin")
+    # A node may have signed up to two heights above the last that was reported.
+    excused = {
+        (node, height)
+        for fault in facts.timeline.of_kind("twin")
+        for node in fault.nodes
+        for height in range(facts.known.at(fault.start), facts.known.at(fault.end) + 3)
+    }
     caught = set()
     for exchange in facts.answered("equivocations"):
         with tally.case(exchange):
-            excused = {node for f in twins if f.start < exchange.done for node in f.nodes}
             for found in exchange.answer["equivocations"]:
                 where = f"validator {found['validator']} at height {found['height']}"
-                require(found["validator"] in excused, f"{where} equivocated")
+                require((found["validator"], found["height"]) in excused, f"{where} equivocated")
                 caught.add(where)
     tally.note = f"{len(caught)} by twins"
 
