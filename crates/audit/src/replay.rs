@@ -14,7 +14,7 @@ use crate::epoch::{Epoch, paired};
 use crate::{Failure, Fault, Meter, Source};
 
 /// A group ends at either limit. Three groups are in memory at once.
-const GROUP_BYTES: usize = 32 << 20;
+const GROUP_BYTES: usize = 16 << 20;
 const GROUP_BLOCKS: usize = 1024;
 
 type Group<'a, T> = Vec<(&'a Header, Result<T, Fault>)>;
@@ -81,7 +81,10 @@ impl Replay {
                 fault.of(format_args!("the body of block {}", header.height)).at(header.height)
             })?;
             self.transfers += execution.body.transfers.len() as u64;
+            let body = Arc::clone(&execution.body);
             self.state.apply(execution);
+            // Freeing each transfer's signatures is work that the serial part can do without.
+            rayon::spawn(move || drop(body));
             meter.count(1);
         }
         Ok(())

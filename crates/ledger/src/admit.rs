@@ -3,6 +3,7 @@
 use keyturn_chain::{Action, Height, Transfer};
 use keyturn_crypto::{Hash, SignatureError, Suite};
 
+use crate::parallel::{self, ITEMS_A_JOB};
 use crate::references::Held;
 use crate::screen::{self, Sender};
 use crate::{Place, State};
@@ -66,6 +67,10 @@ impl State {
 
     /// For each transfer, any reason to drop it but its signatures, or else its sender.
     pub(crate) fn gate(&self, transfers: &[&Transfer]) -> Vec<Result<Sender, Admission>> {
+        parallel::flat_map(transfers, ITEMS_A_JOB, |some| self.gate_some(some))
+    }
+
+    fn gate_some(&self, transfers: &[&Transfer]) -> Vec<Result<Sender, Admission>> {
         let senders = self.senders(transfers.iter().copied());
         let held = |(transfer, sender): (&&Transfer, &Option<Sender>)| {
             Some(Held { sender: sender.as_ref()?.number, reference: transfer.order.reference })

@@ -13,7 +13,7 @@ use keyturn_crypto::Hash;
 use crate::clock::Clock;
 use crate::screen::{self, Sender, Verdict};
 use crate::settle::{Cleared, Settlement};
-use crate::{Governance, Mismatch, Screened, State, accounts, references};
+use crate::{Governance, Mismatch, Screened, State, accounts, parallel, references};
 
 /// A block that has been executed, and has not yet changed the state.
 #[derive(Debug, Clone)]
@@ -160,9 +160,10 @@ impl State {
             execution.transition;
         assert_eq!(from, self.root(), "an execution applies to the state that made it");
         let supply = self.accounts.supply();
-        self.accounts.apply(accounts);
+        let (apply, hold) =
+            (|| self.accounts.apply(accounts), || self.references.apply(references));
+        parallel::join(execution.ids.len(), apply, hold);
         assert_eq!(supply, self.accounts.supply(), "the supply never changes");
-        self.references.apply(references);
         (self.summary, self.governance, self.clock) = (summary, governance, clock);
     }
 

@@ -2,6 +2,19 @@
 
 use rayon::prelude::*;
 
+/// Enough transfers or accounts to be worth handing to another core.
+pub const ITEMS_A_JOB: usize = 1024;
+
+/// Does both, side by side if they are about more than a job's worth of `items`.
+pub fn join(items: usize, one: impl FnOnce() + Send, other: impl FnOnce() + Send) {
+    if items > ITEMS_A_JOB && rayon::current_num_threads() > 1 {
+        rayon::join(one, other);
+    } else {
+        one();
+        other();
+    }
+}
+
 /// Maps `items` in chunks of `chunk_len`, and joins the results in order.
 ///
 /// One chunk stays on the calling thread and never starts the pool. The simulator needs that, since

@@ -2,12 +2,13 @@
 
 use hashbrown::{HashMap, HashSet};
 use keyturn_chain::{
-    AccountId, Action, Amount, Entry, Height, Order, Outcome, Posting, Reason, Role, TransferId,
+    AccountId, Action, Amount, Entry, Height, Order, Outcome, Reason, Role, TransferId,
 };
 use keyturn_crypto::{Keys, ProtocolVersion};
 
 use crate::State;
 use crate::accounts::{AccountKeys, Accounts, Record};
+use crate::parallel::{self, ITEMS_A_JOB};
 use crate::references::Held;
 
 /// How many transfers' accounts are fetched from memory together. They must then stay in the cache.
@@ -46,6 +47,8 @@ pub struct Settlement<'a> {
     pub used: Vec<Held>,
     pub ids: Vec<TransferId>,
     seen: HashSet<Held>,
+    /// Each with its account's slot. They are hashed at the end, when accounts can go side by side.
+    entries: Vec<(usize, Entry)>,
 }
 
 impl<'a> Settlement<'a> {
@@ -60,6 +63,7 @@ impl<'a> Settlement<'a> {
             used: Vec::with_capacity(transfers),
             ids: Vec::with_capacity(transfers),
             seen: HashSet::with_capacity(transfers),
+            entries: Vec::with_capacity(2 * transfers),
         }
     }
 
@@ -76,7 +80,27 @@ impl<'a> Settlement<'a> {
                 group.iter().map(|transfer| self.settle(transfer.as_ref()?, receivers.next()?)),
             );
         }
+        self.hash_entries();
         outcomes
+    }
+
+    fn hash_entries(&mut self) {
+        // The busy accounts have the first slots, and reversing the bits deals them out to all jobs.
+        let place = |(at, (slot, _)): (u32, &(usize, _))| ((*slot as u32).reverse_bits(), at);
+        let mut places: Vec<_> = (0..).zip(&self.entries).map(place).collect();
+        places.sort_unstable();
+        let accounts: Vec<_> = places.chunk_by(|a, b| a.0 == b.0).collect();
+        let hash = |places: &&[(u32, u32)]| {
+            let slot = places[0].0.reverse_bits() as usize;
+            let entries = places.iter().map(|(_, at)| &self.entries[*at as usize].1);
+            let before = self.touched[slot].1.posting.entries_hash;
+            (slot, entries.fold(before, |hash, entry| entry.hash_after(&hash)))
+        };
+        let hashes =
+            parallel::flat_map(&accounts, ITEMS_A_JOB, |some| some.iter().map(hash).collect());
+        hashes
+            .into_iter()
+            .for_each(|(slot, hash)| self.touched[slot].1.posting.entries_hash = hash);
     }
 
     /// `receiver` is the number that a payment's receiver had before the block.
@@ -92,7 +116,7 @@ impl<'a> Settlement<'a> {
         let position = self.used.len() as u32;
         for (_, entry) in Entry::of_transfer(self.height, position, (id, order), outcome) {
             let receiver = receiver.ok().filter(|_| entry.role == Role::Receiver);
-            post(&mut self.touched[receiver.unwrap_or(sender)].1.posting, entry);
+            self.post(receiver.unwrap_or(sender), entry);
         }
         self.used.push(held);
         self.ids.push(id);
@@ -154,12 +178,13 @@ impl<'a> Settlement<'a> {
         self.touched.push((number, Record::new(id, keys, Amount(0))));
         slot
     }
-}
 
-fn post(posting: &mut Posting, entry: Entry) {
-    let balance = (i128::from(posting.balance.0) + entry.change()).try_into();
-    posting.balance = Amount(balance.expect("funds were checked, and the supply fits an amount"));
-    posting.entries += 1;
-    posting.entries_hash =
-        Entry { balance: posting.balance, ..entry }.hash_after(&posting.entries_hash);
+    fn post(&mut self, slot: usize, entry: Entry) {
+        let posting = &mut self.touched[slot].1.posting;
+        let balance = (i128::from(posting.balance.0) + entry.change()).try_into();
+        posting.balance =
+            Amount(balance.expect("funds were checked, and the supply fits an amount"));
+        posting.entries += 1;
+        self.entries.push((slot, Entry { balance: posting.balance, ..entry }));
+    }
 }

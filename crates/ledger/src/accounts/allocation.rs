@@ -4,8 +4,8 @@ use keyturn_chain::merkle::Levels;
 use keyturn_chain::{AccountId, Allocation, Amount};
 use keyturn_crypto::{Domain, Hash, KeyError, Keys, ProtocolVersion};
 
-use super::{AccountKeys, Accounts, HASHES_A_JOB, KeyWidths, Pages, Record, group_roots};
-use crate::parallel;
+use super::{AccountKeys, Accounts, KeyWidths, Pages, Record, group_roots};
+use crate::parallel::{self, ITEMS_A_JOB};
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum AllocationError {
@@ -32,7 +32,7 @@ pub fn allocation(
     };
     let records: Vec<_> = accounts.records.iter().collect();
     let first_weak = |records: &[&Record]| records.iter().find_map(weakness).into_iter().collect();
-    let weak = parallel::flat_map(&records, HASHES_A_JOB, first_weak);
+    let weak = parallel::flat_map(&records, ITEMS_A_JOB, first_weak);
     weak.into_iter().next().map_or_else(|| Ok(accounts.allocation()), Err)
 }
 

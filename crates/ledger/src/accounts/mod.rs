@@ -15,8 +15,8 @@ use keyturn_chain::{AccountId, Amount, Tree};
 use keyturn_crypto::{Hash, Suite};
 pub(crate) use pages::Pages;
 pub(crate) use record::{AccountKeys, Record};
-use tree::{Changed, HASHES_A_JOB, Patch};
 pub(crate) use tree::{GROUP_ACCOUNTS, Subtree, group_roots};
+use tree::{Patch, group_of};
 pub(crate) use widths::{KeyWidths, STRETCH_ACCOUNTS};
 
 use crate::index::Index;
@@ -122,11 +122,7 @@ impl Accounts {
             let roots = groups.chunks(GROUPS_AT_A_TIME).map(|some| self.group_roots(some, size));
             roots.flatten().collect()
         };
-        let changed = Changed {
-            indexes: groups.iter().map(|group| group_of(&group[0])).collect(),
-            hashes: parallel::flat_map(&groups, HASHES_A_JOB / 2, hash),
-        };
-        Change { patch: Patch::new(&self.tree, size, changed), records, widths }
+        Change { patch: Patch::new(&self.tree, size, &groups, hash), records, widths }
     }
 
     /// The new roots of groups, each given by its new records, when there are `count` accounts.
@@ -145,28 +141,28 @@ impl Accounts {
         tree::path(&self.tree, &self.records, number)
     }
 
-    pub fn apply(&mut self, change: Change) {
-        // The old balances leave the totals first, so that none exceeds the supply meanwhile.
-        for old in change.records.iter().filter_map(|(number, _)| self.records.get(*number)) {
-            let holding = self.holdings.get_mut(&old.keys.suite()).expect("it was counted in");
-            holding.accounts -= 1;
-            holding.money.0 -= old.posting.balance.0;
-        }
-        for (number, record) in change.records {
-            count_in(&mut self.holdings, &record);
-            if number == self.records.len() {
-                self.numbers.insert(&record.posting.account, number);
+    pub fn apply(&mut self, Change { records: new, patch, widths }: Change) {
+        let Self { records, tree, holdings, numbers, .. } = self;
+        let count = new.len();
+        let replace = || {
+            // The old balances leave the totals first, so that none exceeds the supply meanwhile.
+            for old in new.iter().filter_map(|(number, _)| records.get(*number)) {
+                let holding = holdings.get_mut(&old.keys.suite()).expect("it was counted in");
+                holding.accounts -= 1;
+                holding.money.0 -= old.posting.balance.0;
             }
-            self.records.set(number, record);
-        }
+            for (number, record) in new {
+                count_in(holdings, &record);
+                if number == records.len() {
+                    numbers.insert(&record.posting.account, number);
+                }
+                records.set(number, record);
+            }
+        };
+        parallel::join(count, replace, || patch.apply(tree));
         self.holdings.retain(|_, holding| holding.accounts > 0);
-        change.patch.apply(&mut self.tree);
-        self.widths = change.widths;
+        self.widths = widths;
     }
-}
-
-fn group_of((number, _): &(u32, Record)) -> u32 {
-    number / GROUP_ACCOUNTS
 }
 
 fn count_in(holdings: &mut BTreeMap<Suite, Holding>, record: &Record) {

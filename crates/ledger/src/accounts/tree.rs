@@ -9,18 +9,22 @@ use keyturn_chain::merkle::{self, Levels};
 use keyturn_crypto::Hash;
 
 use super::{Pages, Record};
-use crate::parallel;
+use crate::parallel::{self, ITEMS_A_JOB};
 
 /// How many levels are not kept. Each one more saves half as much memory, and costs more hashing.
 const GROUP_HEIGHT: u32 = 1;
 pub const GROUP_ACCOUNTS: u32 = 1 << GROUP_HEIGHT;
 
-/// Enough hashes to be worth handing to another core.
-pub const HASHES_A_JOB: usize = 2048;
+/// How many levels at the top are hashed in one go. The subtrees below them are separate jobs.
+const TOP_LEVELS: u32 = 6;
 
 /// The root of each group, given the records of whole groups and perhaps then of the last one.
 pub fn group_roots<'a>(records: impl IntoIterator<Item = &'a Record>) -> Vec<Hash> {
     (0..GROUP_HEIGHT).fold(merkle::leaves(records), |level, _| merkle::parents(&level))
+}
+
+pub fn group_of((number, _): &(u32, Record)) -> u32 {
+    number / GROUP_ACCOUNTS
 }
 
 /// The numbers of the accounts in `group`, when there are `count` in all.
@@ -36,24 +40,31 @@ pub fn path(tree: &Levels, records: &Pages, number: u32) -> Vec<Hash> {
     [within, tree.path(group as usize)].concat()
 }
 
-/// The nodes that one block changes, level by level from the groups.
+/// The nodes that one block changes.
 #[derive(Debug, Clone)]
 pub struct Patch {
     size: u32,
     root: Hash,
-    levels: Vec<Changed>,
+    changes: Vec<Changed>,
 }
 
 /// New values of some nodes of one level, in order.
 #[derive(Debug, Clone)]
-pub struct Changed {
-    pub indexes: Vec<u32>,
-    pub hashes: Vec<Hash>,
+struct Changed {
+    level: u32,
+    indexes: Vec<u32>,
+    hashes: Vec<Hash>,
 }
 
 impl Changed {
-    /// The changes one level up. This level has `width` nodes, and had the values `old`.
-    fn parents(&self, old: &[Hash], width: u32) -> Self {
+    /// These changes and those that they cause up to `level`, once the tree has `groups`.
+    fn climb(self, tree: &Levels, groups: u32, level: u32) -> Vec<Self> {
+        let above = |below: &Self| (below.level < level).then(|| below.parents(tree, groups));
+        std::iter::successors(Some(self), above).collect()
+    }
+
+    fn parents(&self, tree: &Levels, groups: u32) -> Self {
+        let (old, width) = (tree.level(self.level as usize), groups.div_ceil(1 << self.level));
         let mut indexes: Vec<_> = self.indexes.iter().map(|index| index / 2).collect();
         indexes.dedup();
         // A loop that only copies lets the processor overlap its cache misses.
@@ -66,22 +77,39 @@ impl Changed {
         }
         let ends_alone = indexes.last().is_some_and(|up| 2 * up + 1 == width);
         let children = &pairs.as_flattened()[..2 * pairs.len() - usize::from(ends_alone)];
-        let hashes = parallel::flat_map(children, 2 * HASHES_A_JOB, merkle::parents);
-        Self { indexes, hashes }
+        Self { level: self.level + 1, indexes, hashes: merkle::parents(children) }
     }
 }
 
 impl Patch {
-    /// Works out what new roots of `groups` do to `tree`, which then is over `size` accounts.
-    pub fn new(tree: &Levels, size: u32, groups: Changed) -> Self {
-        let (mut levels, mut width) = (vec![groups], size.div_ceil(GROUP_ACCOUNTS));
-        while width > 1 {
-            let up = levels.len() - 1;
-            levels.push(levels[up].parents(tree.level(up), width));
-            width = width.div_ceil(2);
+    /// Works out what `groups`, each given by its new records and in order, do to `tree`, which then
+    /// is over `size` accounts. `hash` gives the new roots of some groups.
+    pub fn new(
+        tree: &Levels,
+        size: u32,
+        groups: &[&[(u32, Record)]],
+        hash: impl Fn(&[&[(u32, Record)]]) -> Vec<Hash> + Sync,
+    ) -> Self {
+        let width = size.div_ceil(GROUP_ACCOUNTS);
+        let height = width.next_power_of_two().ilog2();
+        let split = height.saturating_sub(TOP_LEVELS);
+        let index = |group: &&[_]| group_of(&group[0]);
+        let subtrees: Vec<_> =
+            groups.chunk_by(|a, b| index(a) >> split == index(b) >> split).collect();
+        let job_len = subtrees.len().div_ceil(groups.len().div_ceil(ITEMS_A_JOB).max(1));
+        let mut changes = parallel::flat_map(&subtrees, job_len, |subtrees| {
+            let groups = subtrees.concat();
+            let (indexes, hashes) = (groups.iter().map(index).collect(), hash(&groups));
+            Changed { level: 0, indexes, hashes }.climb(tree, width, split)
+        });
+        let mut top = Changed { level: split, indexes: Vec::new(), hashes: Vec::new() };
+        for part in changes.extract_if(.., |part| part.level == split) {
+            top.indexes.extend(part.indexes);
+            top.hashes.extend(part.hashes);
         }
-        let top = levels.last().and_then(|top| top.hashes.first().copied());
-        Self { size, root: top.unwrap_or_else(|| tree.root()), levels }
+        changes.extend(top.climb(tree, width, height));
+        let root = changes.last().and_then(|top| top.hashes.first().copied());
+        Self { size, root: root.unwrap_or_else(|| tree.root()), changes }
     }
 
     pub fn tree(&self) -> keyturn_chain::Tree {
@@ -90,8 +118,8 @@ impl Patch {
 
     pub fn apply(self, tree: &mut Levels) {
         tree.resize(self.size.div_ceil(GROUP_ACCOUNTS) as usize);
-        for (up, Changed { indexes, hashes }) in self.levels.into_iter().enumerate() {
-            let level = tree.level_mut(up);
+        for Changed { level, indexes, hashes } in self.changes {
+            let level = tree.level_mut(level as usize);
             indexes.into_iter().zip(hashes).for_each(|(index, hash)| level[index as usize] = hash);
         }
     }

@@ -1,5 +1,5 @@
 use keyturn_chain::Outcome::{Rejected, Settled};
-use keyturn_chain::{Action, Amount, Height, Order, Reason, Receipt, Transfer};
+use keyturn_chain::{Action, Amount, Entry, Height, Order, Reason, Receipt, Transfer, Tree};
 use keyturn_crypto::{Hash, Keys, PublicKey, Scheme, SignatureError, Signatures, Suite};
 use keyturn_ledger::Admission::{Fit, Refused, Repeat};
 use keyturn_ledger::{Holding, Place, Refusal};
@@ -199,4 +199,20 @@ fn only_an_exact_copy_shares_a_verdict() {
         answers([&altered, &resigned, &good, &altered, &good]),
         [forged, forged, Fit, forged, Fit]
     );
+}
+
+#[test]
+fn a_block_that_is_split_into_jobs_gives_the_plain_tree_and_running_hashes() {
+    let mut bank = Bank::new(3_001);
+    let action = |who| if who % 9 == 0 { open(&signer(5_000 + who), 1) } else { pay(who % 7, 1) };
+    let transfers: Vec<_> = (0..2_900).map(|who| bank.transfer(who, 1, action(who))).collect();
+    assert_eq!(bank.commit(&transfers), [Settled; 2_900]);
+    let everyone = (0..3_001).chain((5_000..7_900).step_by(9));
+    let accounts: Vec<_> = everyone.map(|who| bank.state.account(&id(who)).unwrap()).collect();
+    let proof = bank.state.prove_account(&id(3)).unwrap();
+    proof.check(bank.tip().unwrap()).unwrap();
+    assert_eq!(proof.state.accounts, Tree::of(&accounts));
+    let entries = Entry::of_account(&id(3), Height(1), &bank.blocks[0].1);
+    let hash = entries.iter().fold(Hash::default(), |before, entry| entry.hash_after(&before));
+    assert_eq!(proof.account.posting.entries_hash, hash);
 }
