@@ -25,7 +25,7 @@ pub struct Record {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(tag = "kind", rename = "keyturn-fault-record")]
 pub struct Preface {
-    pub format: u16,
+    pub format: keyturn_chain::Format,
     pub seed: u64,
     pub genesis: Genesis,
     pub accounts: Vec<(Keys, Amount)>,
@@ -200,14 +200,9 @@ impl Record {
     }
 
     pub fn read(path: &Path) -> Result<Self> {
-        #[derive(Deserialize)]
-        struct Version {
-            format: u16,
-        }
         let text = files::read_text(path)?;
         let mut lines = text.lines();
         let first = lines.next().unwrap_or_default();
-        files::check_format(path, parse::<Version>(path, 1, first)?.format)?;
         let entries = (2..).zip(lines).map(|(number, line)| parse(path, number, line));
         Ok(Self { preface: parse(path, 1, first)?, entries: entries.collect::<Result<_>>()? })
     }

@@ -9,7 +9,7 @@ use keyturn::failure::Result;
 use keyturn::localnet::Localnet;
 use keyturn::output::progress;
 use keyturn::test_accounts::TestAccounts;
-use keyturn_chain::{FORMAT_VERSION, Height};
+use keyturn_chain::{Format, Height};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
@@ -42,7 +42,7 @@ impl Run<'_> {
         let accounts = TestAccounts::read(&localnet.dir)?;
         let owners: Vec<_> = (0..accounts.count).map(|index| accounts.signer(index)).collect();
         let preface = Preface {
-            format: FORMAT_VERSION,
+            format: Format,
             seed: self.seed,
             genesis: localnet.genesis()?,
             accounts: owners.iter().map(|owner| (owner.keys(), BALANCE)).collect(),
