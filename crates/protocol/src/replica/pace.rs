@@ -95,18 +95,21 @@ impl Pace {
     /// Moves on by `blocks` heights, to `open`. A block is never due less than `lead` from now, so a late
     /// block delays the later ones and causes no burst.
     pub fn advance(&mut self, now: Duration, open: Height, blocks: u64, lead: Duration) {
-        if let Some(leader_due) = self.leader_due.take() {
-            self.follow(leader_due);
+        // A node that sees a block commit before it is due runs far too late for small corrections.
+        self.in_step &= now > self.due;
+        match self.leader_due.take().filter(|_| blocks == 1) {
+            Some(leader_due) => self.follow(leader_due),
+            None => self.in_step = false,
         }
-        self.in_step &= blocks == 1;
         let last_due = match self.glimpse {
             _ if self.in_step => self.due,
             Some((height, due)) if height.next() == open => due,
             Some((height, due)) if height == open => due.saturating_sub(self.block),
             _ => now,
         };
-        self.due = last_due + self.block;
-        self.due = self.due.clamp(now + lead, now + lead.max(self.block));
+        self.due = (last_due + self.block).clamp(now + lead, now + lead.max(self.block));
+        // The block may have been late for this node alone, so it takes its cue from the next leader.
+        self.in_step &= self.due == last_due + self.block;
         let worn = self.backoff.saturating_sub(u32::from(!self.timed_out));
         self.backoff = worn.min(MAX_CARRIED_BACKOFF);
         self.timed_out = false;
@@ -185,6 +188,17 @@ mod tests {
     fn delayed_proposals_do_not_slow_the_pace() {
         let late = |block| if block % 3 == 0 { ms(5) } else { ms(90) };
         assert_eq!(run(&mut in_step(), 100, late), ms(50_000));
+    }
+
+    #[test]
+    fn a_node_that_commits_one_block_late_is_back_in_step_after_the_next() {
+        let mut pace = in_step();
+        let start = pace.due;
+        pace.observe_leader(start);
+        pace.advance(start + ms(700), Height(3), 1, ms(50));
+        pace.observe_leader(start + ms(500));
+        pace.advance(start + ms(760), Height(4), 1, ms(50));
+        assert_eq!(pace.due, start + ms(1000));
     }
 
     #[test]

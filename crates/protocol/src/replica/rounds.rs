@@ -25,8 +25,8 @@ use crate::{Block, Consensus, Event, Input, Peer, Proposal, Record, Task, Tip};
 const ROUNDS_AHEAD: u32 = 8;
 /// How long a leader waits past the due time for the batches of busy lanes.
 const LANE_PATIENCE: Duration = Duration::from_millis(50);
-/// How long, beyond the way there, a leader's last vote may trail those of the quorum.
-const SILENCE: Duration = Duration::from_millis(80);
+/// How long a live leader's last vote may trail those of the quorum, beyond the way from there.
+const SILENCE: Duration = Duration::from_millis(30);
 /// A round that starts this long after the block was due follows a timeout.
 const AFTER_TIMEOUT: Duration = Duration::from_millis(100);
 
