@@ -110,8 +110,7 @@ impl Committee {
         require(self.members.is_sorted_by(|a, b| a.id < b.id), "its members are out of order")?;
         let mut seen = HashSet::new();
         for member in &self.members {
-            let weighs = (Weight(1)..=Weight::MAX).contains(&member.weight);
-            require(weighs, "a weight is outside 1 to 2^40")?;
+            require(member.weight.is_allowed(), "a weight is outside 1 to 2^40")?;
             require(Member::is_name(&member.operator), "an operator's name is not 1 to 64 bytes")?;
             member.keys.check(self.version).map_err(|error| Rejection::Key(member.id, error))?;
             for key in member.keys.iter() {

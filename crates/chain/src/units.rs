@@ -92,6 +92,11 @@ impl Weight {
     /// The most that one validator may weigh, which keeps every sum far from overflow.
     pub const MAX: Self = Self(1 << 40);
 
+    /// Whether one validator may have this weight.
+    pub fn is_allowed(self) -> bool {
+        (Self(1)..=Self::MAX).contains(&self)
+    }
+
     /// Strictly more than two thirds of `total`.
     pub fn is_quorum_of(self, total: Self) -> bool {
         3 * u128::from(self.0) > 2 * u128::from(total.0)

@@ -89,12 +89,12 @@ fn read_weights(path: &Path) -> Result<Vec<(String, Weight)>> {
     let mut seen = HashSet::new();
     let mut rows = table::read(path, &["validator", "operator", "weight"], |row| {
         let (name, operator): (String, String) = (row.get("validator")?, row.get("operator")?);
-        let weight = row.get("weight")?;
+        let weight: Weight = row.get("weight")?;
         if !seen.insert(name.clone()) {
             Err(row.error(format_args!("validator {name:?} is listed twice")))
         } else if !Member::is_name(&operator) {
             Err(row.error("an operator's name is 1 to 64 bytes of text"))
-        } else if !(Weight(1)..=Weight::MAX).contains(&weight) {
+        } else if !weight.is_allowed() {
             Err(row.error(format_args!("weight is {weight}, and must be from 1 to 2^40")))
         } else {
             Ok((name.parse::<usize>().ok(), (operator, weight)))

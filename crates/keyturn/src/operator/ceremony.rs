@@ -67,7 +67,7 @@ pub fn read_founders(name: &str, paths: &[PathBuf]) -> Result<(Vec<Founder>, u64
             let changed = || format!("it was changed, or made for another network than {name:?}");
             founder.verify(name).with_context(changed)?;
             ensure!(Member::is_name(&founder.operator), NOT_A_NAME);
-            ensure!((Weight(1)..=Weight::MAX).contains(&founder.weight), NOT_A_WEIGHT);
+            ensure!(founder.weight.is_allowed(), NOT_A_WEIGHT);
             let suite = founders.first().unwrap_or(&founder).keys.suite();
             ensure!(
                 founder.keys.suite() == suite,
@@ -121,8 +121,5 @@ pub fn name(text: &str) -> Result<String, &'static str> {
 }
 
 fn weight(text: &str) -> Result<Weight, &'static str> {
-    text.parse()
-        .ok()
-        .filter(|weight| (Weight(1)..=Weight::MAX).contains(weight))
-        .ok_or(NOT_A_WEIGHT)
+    text.parse().ok().filter(|&weight| Weight::is_allowed(weight)).ok_or(NOT_A_WEIGHT)
 }

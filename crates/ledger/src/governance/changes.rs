@@ -132,7 +132,7 @@ fn check_weights(old: &Committee, membership: &Membership) -> Result<(), Refusal
     }
     let added = add.iter().map(|applicant| applicant.weight);
     let mut weights = added.clone().chain(reweigh.iter().map(|(_, weight)| *weight));
-    require(weights.all(|weight| (Weight(1)..=Weight::MAX).contains(&weight)), Refusal::BadTerms)?;
+    require(weights.all(Weight::is_allowed), Refusal::BadTerms)?;
     let members = old.members.len() + add.len() - remove.len();
     require(members <= Committee::MAX_MEMBERS, Refusal::TooManyMembers)?;
 
