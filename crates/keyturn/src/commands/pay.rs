@@ -61,11 +61,8 @@ impl Args {
                 format_args!("{} payments, {total} in all; nothing was sent", rows.len()),
             ));
         }
-        if self
-            .results
-            .as_ref()
-            .is_some_and(|path| path.canonicalize().ok() == self.file.canonicalize().ok())
-        {
+        let replaced = self.results.as_ref().and_then(|path| path.canonicalize().ok());
+        if replaced.is_some() && replaced == self.file.canonicalize().ok() {
             return Err(failure(BAD_INPUT, "--results would replace the file of payments"));
         }
         let awaited = "the receipts; run the same command again to finish";
