@@ -6,7 +6,7 @@ use keyturn_chain::control::{Control, Ruling};
 use keyturn_chain::merkle::Levels;
 use keyturn_chain::{
     Body, Committee, Contents, EpochCursor, Header, Outcome, Posting, Round, StateSummary,
-    StoredHeader, Transfer, TransferId,
+    StoredHeader, Transfer,
 };
 use keyturn_crypto::Hash;
 
@@ -22,8 +22,6 @@ pub struct Execution {
     pub contents: Contents,
     /// The tree over the body's transfers, from which receipts take their paths.
     pub paths: Arc<Levels>,
-    /// The ids of the body's transfers.
-    pub ids: Arc<[TransferId]>,
     pub(crate) transition: Transition,
 }
 
@@ -72,7 +70,6 @@ pub(crate) struct Results {
     /// One for each transfer that came in: `None` if it was dropped.
     pub outcomes: Vec<Option<Outcome>>,
     pub postings: Vec<Posting>,
-    pub ids: Arc<[TransferId]>,
     pub transition: Transition,
 }
 
@@ -102,12 +99,8 @@ impl Execution {
         cursor.expand(&stored, self.transition.committee, self.next_committee().hash())
     }
 
-    /// Whether `header` has every field that execution decides. The others follow from earlier
+    /// Checks every field of `header` that execution decides. The others follow from earlier
     /// headers, and are for [`History::check`](keyturn_chain::History::check).
-    pub fn matches(&self, header: &Header) -> bool {
-        self.check(header).is_ok()
-    }
-
     pub(crate) fn check(&self, header: &Header) -> Result<(), Mismatch> {
         let Transition { round, committee, summary, .. } = &self.transition;
         let fields = [
@@ -135,7 +128,7 @@ impl State {
         batches: &[Screened],
     ) -> Execution {
         let offered = || batches.iter().flat_map(Screened::transfers);
-        let Results { controls, outcomes, postings, ids, transition } = self.run(Inputs {
+        let Results { controls, outcomes, postings, transition } = self.run(Inputs {
             round,
             clock_ms,
             controls: batches.iter().flat_map(|screened| &screened.batch().controls).collect(),
@@ -144,11 +137,11 @@ impl State {
         let kept = |((transfer, _), outcome): ((&Transfer, _), Option<_>)| {
             outcome.map(|outcome| (transfer.clone(), outcome))
         };
-        let mut transfers = Vec::with_capacity(ids.len());
+        let mut transfers = Vec::with_capacity(outcomes.len());
         transfers.extend(offered().zip(outcomes).filter_map(kept));
         let body = Body { clock_ms, batches: batches_hash, controls, transfers, postings };
         let (contents, paths) = body.contents_and_paths();
-        Execution { body: Arc::new(body), contents, paths: Arc::new(paths), ids, transition }
+        Execution { body: Arc::new(body), contents, paths: Arc::new(paths), transition }
     }
 
     /// Moves past a block.
@@ -172,7 +165,7 @@ impl State {
         let height = self.height().next();
         let mut settlement = Settlement::new(self, transfers.len());
         let outcomes = settlement.settle_all(&self.clear(&transfers));
-        let Settlement { touched, used, ids, .. } = settlement;
+        let Settlement { touched, used, .. } = settlement;
         let postings = touched.iter().map(|(_, record)| record.posting).collect();
 
         let accounts = self.accounts.change(touched);
@@ -191,7 +184,7 @@ impl State {
         let (from, committee) = (self.root(), self.committee().hash());
         let transition =
             Transition { from, round, committee, summary, accounts, references, governance, clock };
-        Results { controls, outcomes, postings, ids: ids.into(), transition }
+        Results { controls, outcomes, postings, transition }
     }
 
     /// Drops what the state at the block's start is enough to drop.

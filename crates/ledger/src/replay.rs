@@ -99,7 +99,7 @@ impl State {
             None => Authority::Certified { proved: outcome != Outcome::Rejected(Reason::BadProof) },
         };
         let recorded = || body.transfers.iter().enumerate();
-        let Results { controls, outcomes, postings, ids, transition } = self.run(Inputs {
+        let Results { controls, outcomes, postings, transition } = self.run(Inputs {
             round: header.round,
             clock_ms: body.clock_ms,
             controls: body.controls.iter().map(|(control, _)| control).collect(),
@@ -116,7 +116,7 @@ impl State {
         if postings != body.postings {
             return Err(Mismatch::Postings);
         }
-        let execution = Execution { body, contents, paths: Arc::new(paths), ids, transition };
+        let execution = Execution { body, contents, paths: Arc::new(paths), transition };
         execution.check(header).map(|()| execution)
     }
 }

@@ -45,7 +45,6 @@ pub struct Settlement<'a> {
     opened: HashMap<AccountId, u32>,
     /// One for each transfer that was not dropped.
     pub used: Vec<Held>,
-    pub ids: Vec<TransferId>,
     seen: HashSet<Held>,
     /// Each with its account's slot. They are hashed at the end, when accounts can go side by side.
     entries: Vec<(usize, Entry)>,
@@ -61,7 +60,6 @@ impl<'a> Settlement<'a> {
             slots: HashMap::with_capacity(2 * transfers),
             opened: HashMap::new(),
             used: Vec::with_capacity(transfers),
-            ids: Vec::with_capacity(transfers),
             seen: HashSet::with_capacity(transfers),
             entries: Vec::with_capacity(2 * transfers),
         }
@@ -119,7 +117,6 @@ impl<'a> Settlement<'a> {
             self.post(receiver.unwrap_or(sender), entry);
         }
         self.used.push(held);
-        self.ids.push(id);
         Some(outcome)
     }
 

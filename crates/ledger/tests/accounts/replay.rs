@@ -41,7 +41,7 @@ fn a_body_that_execution_would_not_give_is_refused_even_under_its_own_header() {
 #[test]
 fn a_header_that_execution_would_not_give_is_refused() {
     let (bank, header, body) = proposal();
-    let execution = bank.state.replay(&header, body.clone()).unwrap();
+    bank.state.replay(&header, body.clone()).unwrap();
     let edits: [(fn(&mut Header), _); 5] = [
         (|header| header.height.0 += 1, "height"),
         (|header| header.time_ms += 1, "time"),
@@ -52,7 +52,6 @@ fn a_header_that_execution_would_not_give_is_refused() {
     for (edit, field) in edits {
         let mut header = header.clone();
         edit(&mut header);
-        assert!(!execution.matches(&header));
         assert_eq!(bank.state.replay(&header, body.clone()).unwrap_err(), Mismatch::Header(field));
     }
 }

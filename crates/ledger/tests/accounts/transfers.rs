@@ -13,7 +13,7 @@ fn a_settled_payment_has_a_receipt_and_provable_balances() {
     let mut bank = Bank::new(5);
     let transfers = [bank.transfer(0, 1, pay(1, 30)), bank.transfer(1, 1, pay(2, 130))];
     let (header, execution) = bank.execute(&[batch(&transfers).into()]);
-    assert_eq!(*execution.ids, [transfers[0].order.id(), transfers[1].order.id()]);
+    assert_eq!(execution.body.transfers, transfers.clone().map(|transfer| (transfer, Settled)));
     let receipt = Receipt {
         transfer: transfers[1].clone(),
         outcome: Settled,
