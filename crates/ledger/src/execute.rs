@@ -155,7 +155,7 @@ impl State {
         let supply = self.accounts.supply();
         let (apply, hold) =
             (|| self.accounts.apply(accounts), || self.references.apply(references));
-        parallel::join(execution.ids.len(), apply, hold);
+        parallel::join(execution.body.transfers.len(), apply, hold);
         assert_eq!(supply, self.accounts.supply(), "the supply never changes");
         (self.summary, self.governance, self.clock) = (summary, governance, clock);
     }
