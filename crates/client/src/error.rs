@@ -1,7 +1,7 @@
 //! Why a request failed.
 
 use keyturn_api::{ApiError, ErrorCode};
-use keyturn_chain::{Checkpoint, Distrust, Rejection};
+use keyturn_chain::{Checkpoint, Distrust, Height, Rejection};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -20,6 +20,11 @@ pub enum Error {
     BadAnswer { node: String, cause: String },
     #[error("two certified histories disagree: {node} has {block}, which contradicts {rival}")]
     Disagreement { node: String, block: Checkpoint, rival: String },
+    #[error(
+        "another payment used the reference at height {used}; this attempt may still take effect \
+         once that hold lapses, up to height {last_valid}"
+    )]
+    Reused { used: Height, last_valid: Height },
     #[error(transparent)]
     Distrust(#[from] Distrust),
 }
@@ -60,7 +65,7 @@ impl Error {
             Self::Unreachable { .. } => 1,
             Self::Api { error, .. } if error.code.status() >= 500 => 2,
             Self::Api { error, .. } if error.code == ErrorCode::NotFound => 3,
-            Self::Api { .. } => 4,
+            Self::Api { .. } | Self::Reused { .. } => 4,
             Self::BadAnswer { .. } | Self::Distrust(_) => 5,
             Self::Disagreement { .. } => 6,
         }
@@ -76,6 +81,7 @@ impl Error {
                 "nodes_disagree"
             }
             Self::Distrust(_) => "invalid",
+            Self::Reused { .. } => "undecided",
             Self::Api { error, .. } => {
                 return serde_json::json!(error.code).as_str().unwrap_or_default().to_owned();
             }

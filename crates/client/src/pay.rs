@@ -1,6 +1,7 @@
 //! Paying exactly once, however long ago an earlier attempt was.
 
 use std::collections::HashMap;
+use std::ops::RangeInclusive;
 
 use keyturn_api::ErrorCode;
 use keyturn_chain::{
@@ -64,6 +65,7 @@ impl Client {
         let light = self.light();
         let places: HashMap<_, _> = payments.iter().map(|each| each.reference).zip(0..).collect();
         let mut results: Vec<Option<Paid>> = vec![None; payments.len()];
+        let window = light.genesis().window_blocks;
         let mut proved = light.tip().await?.height;
         let (mut unread, mut first_open) = (since, 0);
         loop {
@@ -89,10 +91,12 @@ impl Client {
             };
             let sent: Vec<_> = open.iter().map(|place| self.submit(sign(place), None)).collect();
             for (place, pending) in open.into_iter().zip(sent) {
-                results[place] = conclude(pending).await.inspect(&mut on_result);
+                results[place] = conclude(pending, last_valid.back(window)..=last_valid)
+                    .await
+                    .inspect(&mut on_result);
             }
             // The next attempts need a window of their own, and so a newer proof of absence.
-            let is_stale = light.height().since(proved) > light.genesis().window_blocks / 4;
+            let is_stale = light.height().since(proved) > window / 4;
             let is_done = results[first..].iter().all(Option::is_some);
             (first_open, unread) = (first, (is_stale && !is_done).then(|| proved.next()));
             proved = if is_stale { light.height() } else { proved };
@@ -101,8 +105,9 @@ impl Client {
     }
 }
 
-/// What became of an attempt, or `None` if it expired.
-async fn conclude(mut pending: Pending) -> Option<Paid> {
+/// What became of an attempt, or `None` if it expired. Only a rival at one of the `valid` heights
+/// holds the reference for as long as the attempt lives.
+async fn conclude(mut pending: Pending, valid: RangeInclusive<Height>) -> Option<Paid> {
     let record = |receipt: Box<Receipt>| Record {
         id: receipt.transfer.order.id(),
         height: receipt.header.height,
@@ -110,6 +115,12 @@ async fn conclude(mut pending: Pending) -> Option<Paid> {
     };
     match pending.answer().await {
         Answer::Committed(receipt) => Some(Paid::Now(record(receipt))),
+        Answer::Conflict(receipt) if !valid.contains(&receipt.header.height) => {
+            Some(Paid::Refused(Error::Reused {
+                used: receipt.header.height,
+                last_valid: *valid.end(),
+            }))
+        }
         Answer::Conflict(receipt) => Some(Paid::Conflict(record(receipt))),
         Answer::Refused(error) if error.api_code() == Some(ErrorCode::Expired) => None,
         Answer::Refused(error) => Some(Paid::Refused(error)),

@@ -25,7 +25,8 @@ const MAX_BUSY_BACKOFF: Duration = Duration::from_secs(2);
 pub enum Answer {
     /// The verified receipt of this payment, settled or rejected. After a resend it is the first.
     Committed(Box<Receipt>),
-    /// The verified receipt of another payment that holds the reference. This one had no effect.
+    /// The verified receipt of another payment that holds the reference. This one can still take
+    /// effect if it is valid for longer than that hold, a window from the receipt's height.
     Conflict(Box<Receipt>),
     /// Nodes say that the ledger drops it, or they disagree about the chain. That proves nothing:
     /// only a statement shows that a transfer never happened.
