@@ -29,6 +29,25 @@ fn a_timeout_skips_the_earlier_rounds_too() {
 }
 
 #[test]
+fn a_forged_vote_does_not_make_the_true_ones_wait() {
+    let mut network = running(1, 4);
+    let (open, liar) = (network.height().next(), network.leader(Round(0)));
+    let honest = [1, 2, 3].map(|step| (liar + step) % 4);
+    network.corrupt(liar, []);
+    let mut forged = network.sign_as(liar, skip(open, 0)).unwrap();
+    forged.signatures.0[0] ^= 1;
+    network.transmit(liar, honest, &Message::Consensus(Consensus::Vote(forged)));
+    network.impose(Rule::lose(liar, ALL));
+
+    // With the forged skip, any two true ones look like a quorum, and the third like a spare.
+    network
+        .wait_for(|network| honest.iter().all(|&node| !network.signed_by(node, open).is_empty()));
+    let all_move_on =
+        |network: &Simulation| honest.iter().all(|&node| network.status(node).round > Round(0));
+    assert!(network.wait_for(all_move_on) < Duration::from_millis(150));
+}
+
+#[test]
 fn a_prepare_certificate_outlasts_a_power_cut_that_keeps_one_signer_down() {
     let mut network = running(2, 4);
     let (open, gone) = (network.height().next(), network.leader(Round(0)));

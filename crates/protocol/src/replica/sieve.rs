@@ -28,6 +28,8 @@ pub struct Sieve {
     group_due: Option<Duration>,
     spare: BTreeMap<ValidatorId, Vec<Vote>>,
     spare_due: Option<Duration>,
+    /// Whether a signature has proved invalid, so that only a certificate shows a quorum.
+    distrusts: bool,
 }
 
 impl Sieve {
@@ -40,7 +42,8 @@ impl Sieve {
             self.senders.clear();
         }
         let (senders, weight) = self.senders.entry(vote.statement).or_default();
-        let is_spare = poll.committee.is_quorum(*weight);
+        let is_spare = poll.committee.is_quorum(*weight)
+            && !(self.distrusts && poll.lacks_certificate(&vote.statement));
         if senders.insert(vote.signer) {
             *weight += poll.committee.weight_of([vote.signer]);
         }
@@ -60,9 +63,9 @@ impl Sieve {
         self.group_due = Some(self.group_due.map_or(due, |earlier| earlier.min(due)));
     }
 
-    /// A vote proved invalid, so a quorum may need the spare ones now.
+    /// A vote proved invalid, so a quorum may need the spare ones now, and those yet to come.
     pub fn distrust(&mut self, now: Duration) {
-        self.spare_due = Some(now);
+        (self.spare_due, self.distrusts) = (Some(now), true);
     }
 
     /// The votes to verify now.
