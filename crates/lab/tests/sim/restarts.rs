@@ -5,7 +5,9 @@ use std::time::Duration;
 use keyturn_chain::{Height, Round};
 use keyturn_crypto::{Scheme, Suite};
 use keyturn_lab::sim::{Kind, Rule, Seed, Simulation, Tactic};
-use keyturn_protocol::Standing;
+use keyturn_protocol::storage::ChainReader;
+use keyturn_protocol::sync::{Ask, Request};
+use keyturn_protocol::{Message, Standing};
 
 use crate::{ALL, running, seconds};
 
@@ -232,4 +234,27 @@ fn a_node_that_lost_the_only_copy_of_a_block_helps_to_decide_it_again() {
     network.heal();
     network.start(3);
     network.run_until(open + 2);
+}
+
+#[test]
+fn old_bodies_come_from_peers_that_took_no_part_in_the_catching_up() {
+    let mut network = running(14, 7);
+    network.set_load(30);
+    let cut = network.impose(Rule::lose(ALL, 6));
+    network.run_until(Height(70));
+
+    // It takes a snapshot from one peer, and is in step before it hears of the others again.
+    let quiet = network.impose(Rule::lose(1..6, 6));
+    network.impose(Rule::lose(6, 0).only(|message| {
+        matches!(message, Message::Request(Request { ask: Ask::Bodies { first, .. }, .. }) if *first < Height(50))
+    }));
+    network.lift(cut);
+    network.wait_for(|network| {
+        network.height() > Height(80) && network.status(6).open_height > network.height()
+    });
+    network.lift(quiet);
+
+    let is_whole = |network: &Simulation| network.chain_of(6).extent().bodies_from <= Height(1);
+    assert!(!is_whole(&network));
+    assert!(network.wait_for(is_whole) < seconds(30));
 }

@@ -47,6 +47,8 @@ use crate::{Consensus, Done, Peer, Ready, Record, Recovered, Task, Tip, To};
 const TWIN_PROBE_BLOCKS: u64 = 4;
 /// A node that a third of the weight has left this far behind is catching up again.
 const FAR_BEHIND_BLOCKS: u64 = 4;
+/// How often the keeper hears of the peers that are not ahead.
+const REMIND_BLOCKS: u64 = 16;
 
 /// What outlasts a height and is shared by the replica's parts.
 struct Context {
@@ -317,6 +319,9 @@ impl Replica {
         let committed = closed.as_ref().and_then(|closed| closed.blocks.get(&tip.hash));
         cx.shelf.advance(open, committed.map(Arc::as_ref));
         cx.intake.advance();
+        if open.0 % REMIND_BLOCKS < blocks {
+            cx.peers.remind_keeper(open, &mut cx.fx);
+        }
         cx.limits = Limits::new(self.max_block_bytes, tip.schedule.committee_at(open));
         cx.lead = cuts::lead(cx.peers.one_way(), cx.pace.block);
         cx.pace.advance(cx.fx.now, open, blocks, cx.lead);

@@ -130,6 +130,16 @@ impl Peers {
         });
     }
 
+    /// Passes on the claims below the `open` height. The keeper needs them only to fetch old bodies,
+    /// and would otherwise never hear again of a peer that stays in step with this node.
+    pub fn remind_keeper(&self, open: Height, fx: &mut Effects) {
+        for (&peer, link) in
+            self.links.iter().filter(|(_, link)| (Height(1)..open).contains(&link.claimed))
+        {
+            fx.task(Task::PeerAt(peer, link.claimed));
+        }
+    }
+
     /// Takes one of the peer's places in the queue of checks, if it has one left.
     pub fn start_check(&mut self, peer: Peer) -> bool {
         let link = self.links.get_mut(&peer).filter(|link| link.checks < MAX_CHECKS);
