@@ -32,6 +32,8 @@ No run forked. Most findings were halts.
 | Seeds | A late message lowered a peer's claimed height in sync. The replica passed on only rising claims, so the node never asked that peer again | Every announcement of a height is passed on |
 | Seeds | A validator that was an era behind, and so a guest, missed its peers' heights when the links opened. The chain needed it, and a stalled node repeated its height only to validators | Guests are told too |
 | Seeds | A node committed a block alone, voted at the next height, and was restored from a backup. Peers showed it that vote, so it refused to sign at the lower height, which had to be decided again | With a lost record, it may sign one height below its newest statement |
+| Seeds | A node took a snapshot from a peer that prunes, and was in step from then on. Sync heard only of peers that were ahead, so it never asked the others for the old bodies | Sync hears of all peers' heights every 16 blocks |
+| Reading | A forged vote counted toward the quorum after which votes are set aside unverified. The true votes that came after it waited 200 ms | After a bad signature, only a certificate makes votes spare |
 | A story | Two of four nodes had lost their records. Each resumed on the first quorum of answers, which left out the other | Earlier answers from the same height count toward the lost weight |
 | Reading | A leader could understate the size of the batches that it named, and so have every node fetch and execute far more than a block's limit | A batch counts only at the size that the block gives |
 
@@ -40,9 +42,13 @@ No run forked. Most findings were halts.
 - I took "the chain must finish its migrations once the faults stop" for a promise. With `min_ready` at
   0.67, liars can supply part of the readiness, and the new committee's honest members with keys may then
   be no quorum. The chain runs only while the liars like. That is one more reason for the default of 0.90.
-  Such runs now make the liars relent, and count as beyond the bound if they still halt.
+  Such runs now make the liars relent. Some still halt, since a liar that signed commit without a certificate
+  can never skip that round. At first any such timeout counted as beyond the fault bound, which it is not:
+  they were 8 of the 15 early ends in 2,000 seeds. They now have their own count, and must show that cause.
 - I expected a lost record's mark always to be cleared once the chain moves. It takes answers from more
   than 2/3 of the weight among the *other* validators, so one with a third or more keeps its mark, and needs
-  its operator at each restart.
+  its operator at each restart. Dropping the check went too far: it is back for every node whose mark can clear.
 - The first check of the fault bound forgot, at a second loss of a disk, how much the first had lost. It
   then blamed nodes for repeating votes that their peers had shown them.
+- The calm demanded every body of every node that keeps them, even where one validator was a quorum by
+  itself, ran alone and pruned. Simulated operators now prune only what a node that keeps all bodies holds.

@@ -2,13 +2,12 @@
 
 use std::time::Duration;
 
-use keyturn_chain::{Committee, Height};
+use keyturn_chain::{Ballot, Committee, Height};
 use keyturn_crypto::ProtocolVersion;
 use keyturn_protocol::Standing;
 
 use super::judge::{Finding, Verdict, is_quorum, require};
 use super::machine::Machine;
-
 use super::storm::LONGEST_FAULT;
 use super::world::trace;
 use super::{Group, Simulation};
@@ -50,8 +49,8 @@ impl Simulation {
             self.mend(self.now > began + SEARCH_AFTER);
             self.revive(self.everyone());
             if self.now > began + PATIENCE {
-                if self.needs_liars() {
-                    return Err(Finding::BeyondBound(self.judge.height().next()));
+                if let Some(height) = self.halted_by_liars() {
+                    return Err(Finding::NoHonestQuorum(height));
                 }
                 let goal = self.agenda.goals.front();
                 return require!(
@@ -68,14 +67,36 @@ impl Simulation {
     /// Whether the honest validators that hold their keys are no quorum. Liars can help to activate
     /// such a committee, if `min_ready` is low.
     fn needs_liars(&self) -> bool {
-        let lacks_quorum = |committee: &Committee| {
-            let able = self.machines_that(|it| it.is_honest() && it.signer_in(committee).is_some());
-            !is_quorum(self.weight_of(able, committee), committee)
+        let open = self.judge.committee_at(self.honest_height().next());
+        let committees: [&Committee; 3] =
+            [open, self.judge.committee(), self.judge.state.governance().upcoming()];
+        committees.into_iter().any(|committee| !self.can_decide(self.honest(), committee))
+    }
+
+    /// The height at which the chain stands, if it needs a liar that signed commit there. Relenting
+    /// does not help then: that liar can never skip the round, and it may have had no certificate.
+    fn halted_by_liars(&self) -> Option<Height> {
+        let open = self.honest_height().next();
+        let mut processes = self.honest().filter_map(|machine| self.process(machine));
+        let stands = processes.all(|process| self.now > process.advanced_at + SEARCH_AFTER);
+        let commits = |machine: &Machine| {
+            let mut own =
+                self.judge.votes_at(open).iter().filter(|vote| vote.signer == machine.validator);
+            own.any(|vote| matches!(vote.statement.ballot, Ballot::Commit(_)))
         };
-        let reached = self.honest().filter_map(|machine| Some(self.process(machine)?.height)).max();
-        lacks_quorum(self.judge.committee_at(reached.unwrap_or_default().next()))
-            || lacks_quorum(self.judge.committee())
-            || lacks_quorum(self.judge.state.governance().upcoming())
+        let usable = self.machines_that(|machine| machine.is_honest() || !commits(machine));
+        (stands && !self.can_decide(usable, self.judge.committee_at(open))).then_some(open)
+    }
+
+    /// Whether those of `group` that hold their keys are a quorum of `committee`.
+    fn can_decide(&self, group: Group, committee: &Committee) -> bool {
+        let keyed = self.machines_that(|machine| machine.signer_in(committee).is_some());
+        is_quorum(self.weight_of(group & keyed, committee), committee)
+    }
+
+    fn honest_height(&self) -> Height {
+        let heights = self.honest().filter_map(|machine| Some(self.process(machine)?.height));
+        heights.max().unwrap_or_default()
     }
 
     /// Nothing is promised while the chain needs liars or lost keys. So that the run can go on, the
@@ -96,10 +117,19 @@ impl Simulation {
 
     /// Whether every honest node votes, if it is a member, and holds the chain up to `height`.
     fn all_are_back(&self, height: Height) -> bool {
-        self.honest().map(|machine| &self.machines[machine]).all(|machine| {
+        let committee = self.judge.committee();
+        let votes =
+            |it: &Machine| it.running().is_some_and(|it| it.status.standing == Standing::Voting);
+        let voters = self.honest() & self.machines_that(votes);
+        self.honest().all(|index| {
+            let machine = &self.machines[index];
             let Some(process) = machine.running() else { return false };
+            // Only a quorum of other voters can clear the mark of a lost record.
+            let can_clear = voters.contains(index)
+                && is_quorum(self.weight_of(voters - index.into(), committee), committee);
             matches!(process.status.standing, Standing::Voting | Standing::NotAMember)
                 && process.status.caught_up
+                && !(process.status.record_lost && can_clear)
                 && process.height >= height
                 && (machine.body_blocks.is_some() || machine.holds_bodies(height))
         })
@@ -109,9 +139,10 @@ impl Simulation {
         self.machines_that(Machine::is_honest)
     }
 
-    /// Audits every honest disk, and looks for every acknowledged payment.
-    pub(super) fn verify(&self) -> Verdict {
+    /// Audits the honest disks of `group`, and looks for every acknowledged payment.
+    pub(super) fn verify(&self, group: Group) -> Verdict {
         self.check_acknowledgements()?;
-        self.honest().try_for_each(|machine| self.judge.audit(&self.machines[machine].disk.chain))
+        (self.honest() & group)
+            .try_for_each(|machine| self.judge.audit(&self.machines[machine].disk.chain))
     }
 }

@@ -47,6 +47,8 @@ pub struct Summary {
     pub violations: u64,
     /// Runs that ended early, since their faults came to a third of the weight.
     pub beyond_fault_bound: u64,
+    /// Runs that ended early, since the chain needed liars and they halted it.
+    pub without_honest_quorum: u64,
     pub with_real_schemes: u64,
     pub blocks: u64,
     pub handovers: u64,
@@ -132,6 +134,7 @@ impl Summary {
         match run.finding {
             None => {}
             Some(Finding::BeyondBound(_)) => self.beyond_fault_bound += 1,
+            Some(Finding::NoHonestQuorum(_)) => self.without_honest_quorum += 1,
             Some(violation) => {
                 self.violations += 1;
                 let replay = format!("keyturn-lab sim --seeds {seed}..{} --trace story", seed + 1);
@@ -151,7 +154,8 @@ impl std::fmt::Display for Summary {
         writeln!(f, "{runs} runs, {violations} violations.")?;
         writeln!(
             f,
-            "{with_real_schemes} used the real schemes, and {beyond_fault_bound} ended early, beyond the fault bound."
+            "{with_real_schemes} used the real schemes. {beyond_fault_bound} ended early beyond the fault bound, and {} with no honest quorum.",
+            self.without_honest_quorum
         )?;
         let Self { blocks, handovers, acknowledged, simulated_seconds, fingerprint, .. } = self;
         writeln!(

@@ -8,6 +8,7 @@ use keyturn_protocol::keeper::{self, Job, Keeper};
 use keyturn_protocol::storage::ChainReader;
 use keyturn_protocol::{Check, Gated, Input, Peer, Replica, Status, sync};
 
+use super::Group;
 use super::disk::Disk;
 use super::liar::Liar;
 use super::operators::Operator;
@@ -66,6 +67,8 @@ pub struct Process {
     /// The committees by whose keys it proves itself and knows its peers.
     pub committees: Vec<Committee>,
     pub advanced_at: Duration,
+    /// The machines that have answered it from its own height since that height stalled.
+    pub stalled_with: Group,
     /// Whether it began to sign while its chain stood still, which no earlier life can vouch for.
     pub resumed_in_stall: bool,
     /// The turns in a row that the replica asked for with no wait and no input.
@@ -96,6 +99,11 @@ impl Machine {
     pub fn holds_bodies(&self, height: Height) -> bool {
         let extent = self.disk.chain.extent();
         extent.bodies_from <= Height(1) && height < extent.bodies_end
+    }
+
+    /// Whether it can be relied on for every body up to `height`.
+    pub fn keeps_history(&self, height: Height) -> bool {
+        self.is_honest() && self.body_blocks.is_none() && self.holds_bodies(height)
     }
 
     /// The signer with which its key files let it vote in `committee`.

@@ -58,6 +58,8 @@ pub struct Agenda {
     pub sloth: u64,
     /// Whether operators resume nodes that are held back.
     pub resumes: bool,
+    /// Whether they try to cancel the next approved change of suite. They then propose it anew.
+    pub regrets: bool,
     view: Option<GovernanceView>,
 }
 
@@ -176,8 +178,11 @@ impl Simulation {
             let added = view.validators.iter().find(|added| added.weight == Weight(0));
             let newcomer =
                 added.and_then(|added| Some((added.validator, motion.applicant.take()?)));
-            let mut past = view.past.iter().filter(|past| past.height > motion.since);
-            if past.any(|past| past.ending == Ending::Activated && past.action == motion.action) {
+            let past = view.past.iter().filter(|past| past.height > motion.since);
+            let ended =
+                |ending| past.clone().any(|it| it.ending == ending && it.action == motion.action);
+            self.agenda.regrets &= !ended(Ending::Cancelled);
+            if ended(Ending::Activated) {
                 self.agenda.motion = None;
                 self.agenda.goals.pop_front();
             }
@@ -304,7 +309,7 @@ impl Simulation {
         let mut registrations = operator.to_register.iter().map(|key| author.register(key));
         let control = registrations.find(applies).or_else(|| {
             let request = self.agenda.request(own.validator, view, self.genesis.epochs())?;
-            let is_mine = matches!(request, Request::Approve(_)) || self.dice.percent(15);
+            let is_mine = !matches!(request, Request::Propose(_)) || self.dice.percent(15);
             is_mine.then(|| author.sign(request)).filter(applies)
         });
         let Some(control) = control else { return };
@@ -333,7 +338,11 @@ impl Agenda {
         view: &GovernanceView,
         epochs: keyturn_chain::Epochs,
     ) -> Option<Request> {
-        let motion = self.motion.as_ref().filter(|_| view.pending.is_none())?;
+        let motion = self.motion.as_ref()?;
+        if let Some(pending) = &view.pending {
+            let cancels = self.regrets && matches!(motion.change, Change::Suite(_));
+            return cancels.then_some(Request::Cancel(pending.terms.proposal));
+        }
         if let Some(open) = view.open.iter().find(|open| open.action == motion.action) {
             return (!open.approvals.contains(&validator))
                 .then_some(Request::Approve(open.proposal));

@@ -3,12 +3,14 @@
 
 use std::time::Duration;
 
+use keyturn_chain::Height;
 use keyturn_chain::control::Share;
 use keyturn_crypto::{ProtocolVersion, Scheme, Suite};
 use keyturn_protocol::Standing;
+use keyturn_protocol::storage::ChainReader;
 
 use super::dice::Dice;
-use super::judge::{Verdict, is_under_a_third};
+use super::judge::{Finding, Verdict, is_under_a_third};
 use super::machine::Clock;
 use super::operators::Goal;
 use super::storm::Fault;
@@ -107,6 +109,7 @@ impl Simulation {
         self.agenda.min_ready = (!is_tidy || self.dice.percent(50)).then_some(Share::LEAST_READY);
         self.agenda.goals = goals.into();
         self.agenda.sloth = self.dice.one_of([0, 60, 90]);
+        self.agenda.regrets = self.dice.percent(20);
         (self.agenda.tends_keys, self.agenda.resumes) = (true, true);
     }
 
@@ -114,9 +117,16 @@ impl Simulation {
     pub(super) fn play(&mut self) -> Verdict {
         self.clients.percent = self.dice.one_of([5, 20, 40]);
         self.start(self.everyone());
-        self.storm()?;
-        self.calm()?;
-        self.verify()
+        match self.storm().and_then(|()| self.calm()) {
+            Ok(()) => self.verify(Group::ALL),
+            Err(violation @ Finding::Violation(..)) => Err(violation),
+            // No promise can be broken yet, so every disk that holds a block must pass too.
+            Err(early_end) => {
+                let begun =
+                    self.machines_that(|it| it.disk.chain.extent().headers > Height::GENESIS);
+                self.verify(begun).and(Err(early_end))
+            }
+        }
     }
 
     /// Each run has only some kinds of fault, so that no kind always hides another.

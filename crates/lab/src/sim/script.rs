@@ -76,7 +76,7 @@ impl Simulation {
     /// Audits every honest disk from genesis, and looks for every acknowledged payment.
     #[track_caller]
     pub fn audit(&self) {
-        self.verify().unwrap_or_else(|finding| panic!("{finding}"));
+        self.verify(Group::ALL).unwrap_or_else(|finding| panic!("{finding}"));
     }
 
     /// Has the operators propose and approve `suite`, with the least `min_ready`.
@@ -87,6 +87,11 @@ impl Simulation {
 
     pub fn set_min_ready(&mut self, fraction: f64) {
         self.agenda.min_ready = Some(fraction.try_into().expect("a fraction from 0 to 1"));
+    }
+
+    /// Has the operators cancel the approved change of suite, and then propose it anew.
+    pub fn cancel(&mut self) {
+        self.agenda.regrets = true;
     }
 
     /// An operator's decision to resume a node that is held back.

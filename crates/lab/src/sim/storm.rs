@@ -5,7 +5,7 @@ use std::time::Duration;
 use keyturn_crypto::Scheme;
 
 use super::judge::{Verdict, is_quorum, is_under_a_third};
-use super::machine::{Machine, Thread};
+use super::machine::Thread;
 use super::world::trace;
 use super::{Effect, Group, Kind, Rule, Simulation};
 
@@ -156,9 +156,7 @@ impl Simulation {
     /// last copy of history.
     fn lose_disk(&mut self, machine: usize, down: Duration) {
         let lately = self.judge.height().back(2);
-        let keeps_history =
-            |it: &Machine| it.is_honest() && it.body_blocks.is_none() && it.holds_bodies(lately);
-        if (self.machines_that(keeps_history) - machine.into()).is_empty() {
+        if (self.machines_that(|it| it.keeps_history(lately)) - machine.into()).is_empty() {
             return;
         }
         let doubtful = self.machines_that(|it| {

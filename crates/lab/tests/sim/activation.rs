@@ -2,6 +2,7 @@
 
 use keyturn_chain::Trust;
 use keyturn_chain::control::Change;
+use keyturn_chain::control::view::Ending;
 use keyturn_chain::{Height, ValidatorId};
 use keyturn_crypto::{ProtocolVersion, Scheme, Suite};
 use keyturn_lab::sim::{Effect, Kind, Rule, Seed, Setup, Simulation};
@@ -21,6 +22,22 @@ fn activation_waits_for_a_quorum_of_keys() {
     network.register_keys(6, Scheme::ML_DSA_65);
     network.run_until(Height(70));
     assert_eq!(network.suite_at(Height(70)), Suite::HYBRID);
+}
+
+#[test]
+fn a_cancelled_proposal_frees_the_slot_and_only_its_successor_activates() {
+    let mut network = Simulation::new(Seed(1), 4);
+    network.register_keys(0..4, Scheme::ML_DSA_65);
+    network.schedule(Suite::HYBRID, Height(40));
+    network.run_until(Height(15));
+    let first = network.governance().pending.unwrap().terms.proposal;
+
+    network.cancel();
+    network.run_until(Height(40));
+    let past = network.governance().past;
+    let ending = past.iter().find(|past| past.proposal == first).map(|past| past.ending);
+    assert_eq!(ending, Some(Ending::Cancelled));
+    assert_eq!(network.suite_at(Height(40)), Suite::HYBRID);
 }
 
 #[test]

@@ -7,7 +7,7 @@ fn a_thousand_seeds_keep_every_promise() {
     let summary = Summary::of(0..1000, Trace::Nothing, 0).unwrap();
     assert_eq!(summary.violations, 0, "{summary}");
     // Runs that end early or do little would pass without showing anything.
-    assert!(summary.beyond_fault_bound < 30, "{summary}");
+    assert!(summary.beyond_fault_bound + summary.without_honest_quorum < 30, "{summary}");
     assert!(summary.handovers > 2 * summary.runs && summary.with_real_schemes > 0, "{summary}");
 }
 

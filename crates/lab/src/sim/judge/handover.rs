@@ -14,6 +14,7 @@ use super::{Verdict, is_quorum, require, total_weight};
 pub struct Mandates {
     epoch_blocks: u64,
     proposals: BTreeMap<ProposalId, (Proposal, BTreeSet<ValidatorId>)>,
+    cancellations: BTreeSet<(ProposalId, ValidatorId)>,
     reports: Vec<(Height, ValidatorId, Readiness)>,
     /// The rules that the chain has announced as locked in, and their first height.
     locked: Option<(Height, ProtocolVersion, Suite)>,
@@ -21,7 +22,13 @@ pub struct Mandates {
 
 impl Mandates {
     pub fn new(epoch_blocks: u64) -> Self {
-        Self { epoch_blocks, proposals: BTreeMap::new(), reports: Vec::new(), locked: None }
+        Self {
+            epoch_blocks,
+            proposals: BTreeMap::new(),
+            cancellations: BTreeSet::new(),
+            reports: Vec::new(),
+            locked: None,
+        }
     }
 
     /// `old` signs this block and `new` the next one.
@@ -65,6 +72,15 @@ impl Mandates {
                 }
                 (Request::Approve(name), ..) => {
                     self.proposals.entry(*name).and_modify(|(_, approvals)| approvals.extend([id]));
+                    self.cancellations.remove(&(*name, id));
+                }
+                (Request::Cancel(name), ..) => {
+                    self.cancellations.insert((*name, id));
+                    let cancels =
+                        |member: &Member| self.cancellations.contains(&(*name, member.id));
+                    if is_quorum(weight_of(committee, cancels), committee) {
+                        self.proposals.remove(name);
+                    }
                 }
                 (Request::Ready(report), ..) => self.reports.push((height, id, report.clone())),
                 _ => {}

@@ -26,9 +26,12 @@ pub enum Finding {
     #[error("{0}: {1}")]
     Violation(Promise, String),
     /// Liars weigh a third or more, together with the nodes that resumed in a stall with statements
-    /// forgotten, or with those that have no keys and hold up the chain.
+    /// forgotten.
     #[error("the faulty weight at height {0} is a third or more, so nothing more is promised")]
     BeyondBound(Height),
+    /// The honest validators that hold their keys are no quorum, and liars have halted the chain.
+    #[error("height {0} cannot be decided without liars, so no progress is promised")]
+    NoHonestQuorum(Height),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]

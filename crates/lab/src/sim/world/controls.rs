@@ -55,6 +55,7 @@ impl Simulation {
             height: Height::GENESIS,
             committees: vec![self.genesis.committee()],
             advanced_at: self.now,
+            stalled_with: Group::default(),
             resumed_in_stall: false,
             idle_turns: 0,
         });

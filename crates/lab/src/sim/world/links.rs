@@ -202,6 +202,7 @@ impl Simulation {
         let Some(&End { peer, .. }) = end else { return };
         trace!(self, Messages, "m{from} -> m{to}: {}", describe(&message));
         self.hear_as_liar(to, &message);
+        self.note_answer(from, to, &message);
         match message {
             Message::Consensus(message) => self.tell_replica(to, Input::Message(peer, message)),
             Message::Request(request) => {

@@ -6,16 +6,18 @@ use std::time::Duration;
 
 use keyturn_protocol::keeper::{self, Committed, Now, Output};
 use keyturn_protocol::{
-    Check, Done, Event as Report, Gated, Input, Message, Outgoing, Ready, Standing, Tip, To, sync,
+    Check, Consensus, Done, Event as Report, Gated, Input, Message, Outgoing, Ready, Standing, Tip,
+    To, sync,
 };
 
 use super::{Event, Simulation, trace};
+use crate::sim::Group;
 use crate::sim::describe::{describe_block, describe_statement};
-use crate::sim::judge::{Finding, Promise, require};
+use crate::sim::judge::{Finding, Promise, is_quorum, require};
 use crate::sim::machine::{Process, Queues, Thread};
 
 /// A chain that stands still for this long has stalled. A node waits longer before it resumes.
-const STALL: Duration = Duration::from_millis(1500);
+const STALL: Duration = Duration::from_secs(2);
 const MAX_IDLE_TURNS: u32 = 100;
 
 impl Simulation {
@@ -109,12 +111,33 @@ impl Simulation {
         events.into_iter().for_each(|event| self.note_event(machine, &event));
     }
 
+    pub(super) fn note_answer(&mut self, from: usize, to: usize, message: &Message) {
+        if let Message::Consensus(Consensus::Answer(answer)) = message
+            && let Some(process) = &mut self.machines[to].process
+            && answer.report.open_height == process.height.next()
+            && self.now >= process.advanced_at + STALL
+        {
+            process.stalled_with = process.stalled_with | from.into();
+        }
+    }
+
+    /// Whether the chain has stalled for `machine` and, by their answers, for a quorum with it.
+    fn is_stalled(&self, machine: usize) -> bool {
+        self.process(machine).is_some_and(|process| {
+            let committee = self.judge.committee_at(process.height.next());
+            self.now >= process.advanced_at + STALL
+                && is_quorum(
+                    self.weight_of(process.stalled_with | machine.into(), committee),
+                    committee,
+                )
+        })
+    }
+
     fn note_status(&mut self, machine: usize) {
-        let now = self.now;
+        let is_stalled = self.is_stalled(machine);
         let process = self.live(machine);
         let status = process.replica.status();
         let before = std::mem::replace(&mut process.status, status.clone());
-        let is_stalled = now >= process.advanced_at + STALL;
         // A missing key hides the moment at which the node would have resumed.
         let lacks_key =
             matches!(status.standing, Standing::MissingKey(_) | Standing::Unregistered(_));
@@ -265,7 +288,7 @@ impl Simulation {
         let process = self.live(machine);
         let before = process.height;
         if tip.height > before {
-            process.advanced_at = now;
+            (process.advanced_at, process.stalled_with) = (now, Group::default());
         }
         process.height = tip.height;
         self.check(require!(tip.height >= before, Agreement, "m{machine} goes back from {before}"));
@@ -301,7 +324,11 @@ impl Simulation {
         if let Some(kept) = host.body_blocks {
             let snapshots = keyturn_protocol::storage::ChainReader::snapshots(&host.disk.chain);
             let oldest = snapshots.get(1).copied().unwrap_or_default();
-            host.disk.chain.prune_bodies(height.back(kept).min(oldest));
+            let end = height.back(kept).min(oldest);
+            // Operators who opt out rely on one who does not: none prunes the last copy of a body.
+            if !self.machines_that(|it| it.keeps_history(end)).is_empty() {
+                host.disk.chain.prune_bodies(end);
+            }
         }
     }
 }
