@@ -33,6 +33,7 @@ No run forked. Most findings were halts.
 | Seeds | A validator that was an era behind, and so a guest, missed its peers' heights when the links opened. The chain needed it, and a stalled node repeated its height only to validators | Guests are told too |
 | Seeds | A node committed a block alone, voted at the next height, and was restored from a backup. Peers showed it that vote, so it refused to sign at the lower height, which had to be decided again | With a lost record, it may sign one height below its newest statement |
 | Seeds | A node took a snapshot from a peer that prunes, and was in step from then on. Sync heard only of peers that were ahead, so it never asked the others for the old bodies | Sync hears of all peers' heights every 16 blocks |
+| Seeds | A node formed a prepare certificate alone, sent commit and was restored from a backup. Peers showed it the commit, so it could not skip that round, and they lacked its prepare | With a lost record, it prepares again a block that it committed to. If the certificate also needs a signer that is down, the height still waits |
 | Reading | A forged vote counted toward the quorum after which votes are set aside unverified. The true votes that came after it waited 200 ms | After a bad signature, only a certificate makes votes spare |
 | A story | Two of four nodes had lost their records. Each resumed on the first quorum of answers, which left out the other | Earlier answers from the same height count toward the lost weight |
 | Reading | A leader could understate the size of the batches that it named, and so have every node fetch and execute far more than a block's limit | A batch counts only at the size that the block gives |

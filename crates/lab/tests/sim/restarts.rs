@@ -9,7 +9,7 @@ use keyturn_protocol::storage::ChainReader;
 use keyturn_protocol::sync::{Ask, Request};
 use keyturn_protocol::{Message, Standing};
 
-use crate::{ALL, running, seconds};
+use crate::{ALL, is_commit, running, seconds, skip};
 
 /// Less than a restarted node waits before it takes the chain to have stalled.
 const BEFORE_THE_STALL: Duration = Duration::from_millis(2500);
@@ -257,4 +257,23 @@ fn old_bodies_come_from_peers_that_took_no_part_in_the_catching_up() {
     let is_whole = |network: &Simulation| network.chain_of(6).extent().bodies_from <= Height(1);
     assert!(!is_whole(&network));
     assert!(network.wait_for(is_whole) < seconds(30));
+}
+
+#[test]
+fn a_node_that_lost_the_only_prepare_certificate_helps_to_form_it_again() {
+    let mut network = running(15, 4);
+    let (open, leader) = (network.height().next(), network.leader(Round(0)));
+    let (gone, victim) = ((leader + 1) % 4, (leader + 2) % 4);
+    network.kill(gone);
+    network.impose(Rule::lose(victim, ALL).of_kinds([Kind::Prepare, Kind::Certificate]));
+    network.wait_for(|network| network.signed_by(victim, open).contains(&skip(open, 1)));
+    network.run_for(Duration::from_millis(200));
+
+    // Its peers show it its commit, so it cannot skip round 0, and they never saw its prepare.
+    assert!(network.signed_by(victim, open).iter().any(is_commit));
+    network.wipe(victim);
+    network.heal();
+    network.start(victim);
+    network.run_until(open + 2);
+    assert_eq!(network.counts().equivocations, 0);
 }

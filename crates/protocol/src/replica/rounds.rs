@@ -187,6 +187,9 @@ impl Rounds {
             let block = block_of(&certificate.statement).expect("a commit names a block");
             return self.blocks.commit(block, certificate, &self.poll, cx);
         }
+        if let Some(seat) = seat.filter(|_| cx.pen.lost) {
+            self.prepare_again(seat, cx);
+        }
         let Some(block) = self.justified() else {
             if let Some((_, block)) = self.poll.prepared().next_back() {
                 self.blocks.gather(block, None, &self.poll, cx);
@@ -204,6 +207,24 @@ impl Rounds {
                 self.cast(seat, self.round, Ballot::Prepare(block), cx);
             }
             self.watch_leader(seat, Some(valid != Some(false)), cx);
+        }
+    }
+
+    /// A lost record may have held the only certificate behind a commit vote that peers have shown.
+    /// This node cannot skip that round, so it helps to form the certificate again. Its commit shows
+    /// that the block was justified.
+    fn prepare_again(&mut self, seat: &Seat, cx: &mut Context) {
+        for Vote { statement, .. } in cx.pen.signed_at(self.poll.height) {
+            let Statement { round, ballot: Ballot::Commit(block), .. } = statement else {
+                continue;
+            };
+            let ballot = Ballot::Prepare(block);
+            if self.poll.lacks_certificate(&Statement { ballot, ..statement })
+                && self.blocks.execute(block, self.leader(round), true, &self.poll, cx)
+                    == Some(true)
+            {
+                self.cast(seat, round, ballot, cx);
+            }
         }
     }
 
