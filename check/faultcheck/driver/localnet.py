@@ -8,11 +8,12 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
-from ..program import Stuck, binary, keyturn
+from ..program import Stuck, binary, keyturn, until
 from .relays import HOST, Relays
 
 MAX_VALIDATORS = 12
 PORT_BLOCKS = range(28000, 29000, 200)
+PORT_WAIT_S = 600
 BLOCK_MS = 200
 EPOCH_BLOCKS = 10
 
@@ -83,7 +84,8 @@ class Localnet:
 @asynccontextmanager
 async def running(directory: Path, count: int) -> AsyncIterator[Localnet]:
     with socket.socket() as claim:
-        net = Localnet(directory, count, _claim_ports(claim))
+        await until(lambda: _claim_ports(claim), PORT_WAIT_S, "other runs to free their ports")
+        net = Localnet(directory, count, claim.getsockname()[1] + 1 - PORT_BLOCKS.step)
         try:
             await net.up()
             yield net
@@ -93,10 +95,10 @@ async def running(directory: Path, count: int) -> AsyncIterator[Localnet]:
                 await net.command("down")
 
 
-def _claim_ports(claim: socket.socket) -> int:
+def _claim_ports(claim: socket.socket) -> bool:
     """Holding a block's last port keeps other runs out of it."""
     for base_port in PORT_BLOCKS:
         with suppress(OSError):
             claim.bind((HOST, base_port + PORT_BLOCKS.step - 1))
-            return base_port
-    raise Stuck(f"other runs hold the ports {PORT_BLOCKS.start} to {PORT_BLOCKS.stop - 1}")
+            return True
+    return False
