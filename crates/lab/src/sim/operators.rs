@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use keyturn_chain::control::view::{Ending, GovernanceView, KeyState, ValidatorView};
+use keyturn_chain::control::view::{Ending, GovernanceView, KeyState, KeyView, ValidatorView};
 use keyturn_chain::control::{
     Applicant, Author, Change, Control, Membership, Proposal, Replacement, Request, Ruling, Share,
 };
@@ -191,8 +191,9 @@ impl Simulation {
                 self.start(machine);
             }
         }
-        // A validator that is left with no key comes first, since other changes may need it ready.
-        let stranded = view.validators.iter().find(|validator| validator.keys.is_empty());
+        // A validator with no key of the suite comes first, since other changes may need it ready.
+        let is_usable = |key: &KeyView| view.suite.schemes().contains(&key.scheme);
+        let stranded = view.validators.iter().find(|it| !it.keys.iter().any(is_usable));
         let stranded = stranded.and_then(|stranded| self.machine_of(stranded.validator));
         if self.agenda.motion.is_none()
             && self.agenda.tends_keys
