@@ -67,6 +67,8 @@ impl Bodies {
         let is_wanted = |height: &Height| {
             !self.whole.contains_key(height) && !asked.iter().any(|asked| asked.contains(height))
         };
+        // Sent again from its start, a long body would fill the reply, and keep out those after it.
+        let is_begun = |height| self.begun.keys().any(|&(begun, _)| begun == height);
         let ahead = if room == 0 { 1 } else { ahead };
         let mut wanted = heights.take(ahead).filter(is_wanted).peekable();
         for _ in asked.len()..window {
@@ -76,7 +78,8 @@ impl Bodies {
             }
             let (mut end, certificates) = (first.next(), self.certificates);
             while end.since(first) < most as u64
-                && let Some(next) = wanted.next_if(|&next| next == end || next.next() == first)
+                && let Some(next) =
+                    wanted.next_if(|&next| (next == end || next.next() == first) && !is_begun(next))
             {
                 (first, end) = (first.min(next), end.max(next.next()));
             }

@@ -171,6 +171,23 @@ fn a_body_that_is_longer_than_a_reply_comes_in_pieces() {
 }
 
 #[test]
+fn an_old_body_that_is_longer_than_a_reply_is_filled_in_among_short_ones() {
+    let mut network = Network::new();
+    network.grow_to(5);
+    network.commit(Vec::new(), 13_000);
+    network.grow_to(60);
+    for peers in [1, 4] {
+        let disk = MemoryChain::new(&network.genesis);
+        let mut node = Node::start(&network.genesis, disk, settings());
+        (0..peers).for_each(|_| node.link(&network.node.disk));
+
+        node.catch_up_with(&network.node.disk);
+        assert!(!node.committed_heights().contains(&6));
+        node.fill_in_from(&network.node.disk);
+    }
+}
+
+#[test]
 fn snapshots_fall_at_the_same_heights_however_a_node_got_there() {
     let mut network = Network::new();
     network.grow_to(50);
