@@ -27,6 +27,9 @@ const HEADERS_BIT: u64 = 1 << 63;
 /// This many sealed epochs are kept with their headers hashed.
 const MAX_EXPANDED_EPOCHS: usize = 4;
 
+/// The most certificates that one call looks for.
+const MAX_SURVEYED: usize = 4096;
+
 /// An epoch's whole headers so far.
 #[derive(Debug, Default)]
 struct Expanded {
@@ -67,6 +70,8 @@ pub(super) struct Headers {
     certificates: Shelf,
     /// The oldest epoch that may have a certificate file.
     oldest_certified: AtomicU64,
+    /// From this height on, no own certificate is missing unless it was pruned.
+    gapless_from: AtomicU64,
     /// The tip at the last sync.
     synced: AtomicU64,
     open: RwLock<Expanded>,
@@ -95,6 +100,7 @@ impl Headers {
             sealed,
             certificates,
             oldest_certified: files.first().map_or(epoch, |&first| first.min(epoch)).into(),
+            gapless_from: 1.into(),
             synced: 0.into(),
             open: RwLock::new(Expanded::new(epoch)),
             expanded: Mutex::default(),
@@ -108,6 +114,7 @@ impl Headers {
             }
         }
         headers.check_open_epoch()?;
+        headers.gapless_from.fetch_max(headers.tip().0, Ordering::Relaxed);
         Ok(headers)
     }
 
@@ -142,6 +149,26 @@ impl Headers {
 
     pub fn certificates_from(&self) -> Height {
         self.epochs.first_header(self.oldest_certified.load(Ordering::Relaxed))
+    }
+
+    pub fn earliest_certificate(&self) -> Height {
+        self.certificates_from().max(Height(self.gapless_from.load(Ordering::Relaxed)))
+    }
+
+    /// Moves [`Self::earliest_certificate`] back over those that are held, and says whether it may
+    /// go further. One that cannot be read counts as missing.
+    pub fn survey_certificates(&self) -> bool {
+        let is_held = |&height: &Height| {
+            let place = || self.certificates.place(self.epochs.of(height), height.0);
+            self.epochs.is_last(height) || matches!(place(), Ok(Some(_)))
+        };
+        let from = self.gapless_from.load(Ordering::Relaxed);
+        let older = (self.certificates_from().0..from).rev().map(Height);
+        let held = older.take(MAX_SURVEYED).take_while(is_held).count();
+        // The writer may have left a newer gap meanwhile, which then stands.
+        let (lower, relaxed) = (from - held as u64, Ordering::Relaxed);
+        let moved = self.gapless_from.compare_exchange(from, lower, relaxed, relaxed).is_ok();
+        moved && held == MAX_SURVEYED
     }
 
     pub fn roots(&self) -> Vec<Hash> {
@@ -244,6 +271,9 @@ impl Headers {
         let Append { start, headers, last, certificate, epoch_root } = append;
         assert_eq!(self.tip() + headers.len() as u64, last.height, "headers have no gap");
         assert_eq!(epoch_root.is_some(), self.epochs.is_last(last.height));
+        if headers.len() > 1 {
+            self.gapless_from.fetch_max(last.height.0, Ordering::Relaxed);
+        }
         let epoch = self.epochs.of(last.height);
         let Some(root) = epoch_root else {
             // In this order, headers never survive a crash without their certificate.

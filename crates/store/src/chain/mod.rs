@@ -61,6 +61,12 @@ impl ChainStore {
         store.sync()?;
         Ok(store)
     }
+
+    /// A height from which on every block's own certificate is held. After a start, or when a gap
+    /// has been filled, [`Self::maintain`] finds the lowest.
+    pub fn earliest_certificate(&self) -> Height {
+        self.0.headers.earliest_certificate()
+    }
 }
 
 impl ChainReader for ChainStore {

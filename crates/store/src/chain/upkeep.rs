@@ -17,7 +17,7 @@ pub struct Retention {
 }
 
 impl ChainStore {
-    /// Prunes, and indexes a bounded amount. Returns whether more indexing waits.
+    /// Prunes, and indexes and surveys a bounded amount. Returns whether more of that waits.
     ///
     /// One background thread calls it after each commit. It does little when there is little to do.
     pub fn maintain(&self, retention: Retention) -> io::Result<bool> {
@@ -33,6 +33,6 @@ impl ChainStore {
         let keep_from = epochs.of(keep_from);
         bodies.tidy(keep_from)?;
         index.prune(epochs.start(keep_from))?;
-        index.advance(bodies)
+        Ok(headers.survey_certificates() | index.advance(bodies)?)
     }
 }

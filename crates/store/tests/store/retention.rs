@@ -92,3 +92,29 @@ fn nodes_can_share_the_genesis_accounts() {
     assert_eq!(store.snapshot_part(Height(0), 1).unwrap(), Some(b"b".to_vec()));
     assert_eq!(store.snapshot_part(Height(0), 2).unwrap(), None);
 }
+
+#[test]
+fn the_earliest_certificate_lies_above_every_gap() {
+    let (data, chain) = (tempdir().unwrap(), Chain::new(55));
+    let earliest = |store: &ChainStore| {
+        maintain(store, Retention { keep_certificates: true, body_blocks: None });
+        store.earliest_certificate().0
+    };
+    let mut store = chain.open(data.path());
+    chain.commit(&mut store, 3);
+    assert_eq!(earliest(&store), 1);
+    chain.append(&mut store, 7);
+    assert_eq!(store.earliest_certificate(), Height(7));
+    chain.commit(&mut store, 55);
+    store.put_certificate(&chain.certificate(6)).unwrap();
+    store.put_certificate(&chain.certificate(4)).unwrap();
+    assert_eq!(earliest(&store), 6);
+    drop(store);
+
+    let mut store = chain.open(data.path());
+    assert_eq!(earliest(&store), 6);
+    store.put_certificate(&chain.certificate(5)).unwrap();
+    assert_eq!(earliest(&store), 1);
+    maintain(&store, Retention::default());
+    assert_eq!(earliest(&store), 40);
+}

@@ -107,7 +107,7 @@ impl App {
             round: replica.round,
             record_lost: replica.record_lost,
             earliest: Earliest {
-                certificates: extent.certificates_from,
+                certificates: store.earliest_certificate(),
                 bodies: extent.earliest_body(tip),
             },
         };
