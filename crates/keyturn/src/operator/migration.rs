@@ -81,10 +81,27 @@ where
     Ok(())
 }
 
-/// The same stewards, each with the nodes that are up to stand in for its own.
+/// Whether each steward's node is up, and reaches the highest view that any of them has now. One
+/// that lags may not have seen the last activation.
+async fn are_live(stewards: &[Steward]) -> Vec<bool> {
+    let probes = stewards.iter().map(|steward| async {
+        steward.link.node().ready().await.ok()?;
+        Some(steward.view().await.ok()?.height)
+    });
+    let heights = join_all(probes.map(|probe| timeout(PATIENCE, probe))).await;
+    let heights: Vec<_> = heights.into_iter().map(|height| height.ok().flatten()).collect();
+    let highest = heights.iter().copied().max().flatten();
+    let waits = stewards.iter().zip(heights).map(|(steward, height)| async move {
+        let arrival = steward.link.watch(|view| Ok((Some(view.height) >= highest).then_some(())));
+        height.is_some()
+            && (height == highest || matches!(timeout(PATIENCE, arrival).await, Ok(Ok(()))))
+    });
+    join_all(waits).await
+}
+
+/// The same stewards, each with the live nodes to stand in for its own.
 async fn through_live_nodes(stewards: &[Steward]) -> Vec<Steward> {
-    let probes = stewards.iter().map(|steward| timeout(PATIENCE, steward.link.node().ready()));
-    let is_live: Vec<_> = join_all(probes).await.iter().map(|r| matches!(r, Ok(Ok(())))).collect();
+    let is_live = are_live(stewards).await;
     let live: Vec<_> = stewards.iter().zip(&is_live).filter(|(_, live)| **live).collect();
     let nodes: Vec<_> = live.iter().map(|(steward, _)| steward.link.node().clone()).collect();
     let relinked = stewards.iter().zip(&is_live).enumerate().map(|(index, (steward, is_live))| {

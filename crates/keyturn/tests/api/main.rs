@@ -2,6 +2,7 @@
 
 mod abuse;
 mod harness;
+mod lagging;
 mod monitoring;
 mod page;
 mod reading;
