@@ -64,6 +64,6 @@ fn send_batch(lane: ValidatorId, rounds: &Rounds, cx: &mut Context) {
         let everyone = To::Validators { first: Some(rounds.leader(rounds.round)) };
         cx.fx.send(everyone, Consensus::Batch(batch.clone()));
         cx.shelf.push(&batch, cx.limits);
-        cx.screening.add(batch, cx.fx.now);
+        cx.screening.add(batch, &mut cx.fx);
     }
 }

@@ -227,7 +227,6 @@ impl Replica {
             Some(lane) => self.cuts.act(lane, rounds, cx),
             None => cx.intake.hand_over(open, &cx.peers, cx.limits, &mut cx.fx),
         }
-        cx.screening.act(&mut cx.fx);
         rounds.act(self.seat.as_ref().ok().filter(|_| voting), cx);
         if !rounds.blocks.is_committing() {
             let takes_part = self.has_lane && self.recovery.caught_up;
@@ -319,6 +318,7 @@ impl Replica {
         let committed = closed.as_ref().and_then(|closed| closed.blocks.get(&tip.hash));
         cx.shelf.advance(open, committed.map(Arc::as_ref));
         cx.intake.advance();
+        cx.screening = Screening::default();
         if open.0 % REMIND_BLOCKS < blocks {
             cx.peers.remind_keeper(open, &mut cx.fx);
         }

@@ -135,7 +135,7 @@ impl Replica {
         if !is_pushed && steady && rounds.blocks.blames(lane, &rounds.poll) {
             cx.shelf.suspects.strike(lane, rounds.poll.height);
         }
-        cx.screening.add(batch, cx.fx.now);
+        cx.screening.add(batch, &mut cx.fx);
     }
 
     fn receive_answer(&mut self, from: ValidatorId, answer: Box<Answer>) {

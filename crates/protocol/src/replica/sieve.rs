@@ -13,7 +13,7 @@ use super::poll::Poll;
 
 /// A group goes at this size, so that little is left to do when the last vote of a quorum comes.
 const GROUP: usize = 24;
-const MAX_WAIT: Duration = Duration::from_millis(10);
+const MAX_WAIT: Duration = Duration::from_millis(25);
 /// Spare votes are verified after all if their certificate has not formed within this time.
 const SPARE_WAIT: Duration = Duration::from_millis(200);
 const MAX_SPARE_A_SIGNER: usize = 8;

@@ -1,37 +1,27 @@
 //! Hands batches to the keeper in groups, since a few signatures cost three times as much each.
+//! What is short of a group when a block names it is verified together as that block executes.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use keyturn_ledger::Batch;
 
 use crate::Task;
 use crate::replica::effects::Effects;
 
-const GROUP_TRANSFERS: usize = 400;
-const MAX_WAIT: Duration = Duration::from_millis(10);
+const GROUP_TRANSFERS: usize = 512;
 
 #[derive(Debug, Default)]
 pub struct Screening {
     batches: Vec<Arc<Batch>>,
     transfers: usize,
-    since: Duration,
 }
 
 impl Screening {
-    pub fn add(&mut self, batch: Arc<Batch>, now: Duration) {
-        if self.batches.is_empty() {
-            self.since = now;
-        }
+    pub fn add(&mut self, batch: Arc<Batch>, fx: &mut Effects) {
         self.transfers += batch.transfers.len();
         self.batches.push(batch);
-    }
-
-    pub fn act(&mut self, fx: &mut Effects) {
-        let is_full = self.transfers >= GROUP_TRANSFERS;
-        if !self.batches.is_empty() && (is_full || fx.reached(self.since + MAX_WAIT)) {
-            self.transfers = 0;
-            fx.ready.tasks.extend(self.batches.drain(..).map(Task::Screen));
+        if self.transfers >= GROUP_TRANSFERS {
+            fx.ready.tasks.extend(std::mem::take(self).batches.into_iter().map(Task::Screen));
         }
     }
 }
