@@ -119,7 +119,7 @@ impl Pace {
     /// ones only when several in a row agree; otherwise every block would slow the pace a little.
     fn follow(&mut self, leader_due: Duration) {
         if !std::mem::replace(&mut self.in_step, true) {
-            self.due = leader_due;
+            self.due = self.due.min(leader_due);
             self.lags.clear();
             return;
         }

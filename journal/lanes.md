@@ -1,0 +1,47 @@
+# Busy lanes, batch timing and thin links
+
+**Problem.** A lane sends its batch to every peer. The busiest entry node takes a fifth of the traffic,
+so at 3,000 transfers/s and 150 validators it would push 7.6 MB a block, which is 61 ms of a 1 Gbit/s
+link, and ten times that at 30,000. Its own votes queue behind that.
+
+**Method.** No separate machines were to be had, so these runs used 40 validators in network namespaces
+on one busy 32-core machine (load average 50 to 130). A user-space relay put 80 ms between four regions,
+and a token bucket capped what each validator sent. At 250 Mbit/s, 39 peers cost a link about what 149
+cost at 1 Gbit/s. Each row is one run of `bench migration --no-waves` for 40 to 45 s at 3,000 transfers/s;
+the default ran twice, and its two runs show the noise. The rival designs are in commit `42ff6c7`.
+
+## The busy entry node
+
+| Design | p99 at 250 Mbit/s, ms | p99 at 100 Mbit/s, ms | Messages a hybrid block |
+|---|---|---|---|
+| **Spread the excess over other lanes** | 826, 840 | 889, 890 | 119 |
+| Erasure-code the batch; each peer relays one shard, and the leader gets it whole | 895 | 947 | 153 |
+| Send the batch whole | 921 | 992 | 117 |
+
+Spreading wins, and adds no message for anyone but the busy node. The relay frees that node's link just as
+well, but its second hop comes after the cut, on the way to the commit, while spreading does its extra hop
+before the cut. The relay also adds a message to every peer for each busy lane. The rival rows ran at a higher
+machine load than the default, which may account for part of the gap.
+
+The price of spreading: what was passed to a lane that then dies is offered again only two blocks later.
+A forwarded transfer is also verified once more. The first plan took forwarded transfers unchecked, which
+would have let one peer fill every honest lane with forgeries.
+
+## When batches are sent
+
+| Design | p99, ms | Messages a hybrid block | CPU ms a hybrid block |
+|---|---|---|---|
+| **Once, one network delay and 20 ms before the block is due** | 826, 840 | 119 | 55 |
+| Also every 125 ms | 848 | 262 | 74 |
+| Once, when the block is due | 1,203 | 114 | 50 |
+
+Sending more often gains nothing, because a transfer waits for the next proposal anyway. Sending late is
+worst: the leader waits 50 ms for busy lanes, and what misses that waits a whole block.
+
+## Thin links
+
+The bare exchange had a p99 of 2.4 s with 150 validators at 100 Mbit/s, for no known cause. **It is still not
+found.** With 40 validators at 100 Mbit/s the product holds two hybrid blocks a second at a p99 of 890 ms, but
+that is a quarter of the votes on each link, so it does not test the case. One lead is open: the kernel used
+here defaults to BBR, which paces each connection by a bandwidth estimate, and a mesh of mostly idle
+connections gives it poor ones. The comparison with CUBIC was not run, as the kernel did not permit the switch.
