@@ -30,11 +30,17 @@ async def read_ledger(tap: Tap, accounts: Iterable[bytes]) -> None:
         await asyncio.gather(*asks)
 
 
-async def await_backfill(tap: Tap) -> None:
+async def await_backfill(tap: Tap, keepers: list[int]) -> None:
+    """`keepers` are the nodes that are set to keep every certificate."""
     await until(
         lambda: all(_earliest(tap, node, "bodies") == 1 for node in tap.nodes),
         REJOIN_LIMIT_S,
         "every node to hold all bodies",
+    )
+    await until(
+        lambda: all(_earliest(tap, node, "certificates") == 1 for node in keepers),
+        REJOIN_LIMIT_S,
+        "every node that keeps all certificates to hold them",
     )
 
 

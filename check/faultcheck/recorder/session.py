@@ -3,6 +3,7 @@
 import asyncio
 import json
 import shutil
+import tomllib
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from random import Random
@@ -36,13 +37,21 @@ async def record(
     urls = [url.rstrip("/") for url in urls or (validator["api"] for validator in validators)]
     if len(urls) != len(validators):
         raise Stuck(f"give a URL for each of the {len(validators)} validators, in order")
+    keepers = [each["index"] for each in validators if _keeps_certificates(Path(each["home"]))]
     shutil.copy(network / GENESIS, out / GENESIS)
     signers = await asyncio.gather(*(_open(network, urls, out, i) for i in range(len(SUITES))))
     (out / ACCOUNTS).write_text(json.dumps([encode(signer.keys).hex() for signer in signers]))
     with (out / EXCHANGES).open("w", encoding="utf-8") as file:
         async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
             tap = Tap(Genesis.load(out / GENESIS), urls, session, file)
-            return await _record(tap, signers, out, Random(seed), rate, meanwhile)
+            return await _record(tap, keepers, signers, out, Random(seed), rate, meanwhile)
+
+
+def _keeps_certificates(home: Path) -> bool:
+    """Unknown, and so false, for a home on another machine."""
+    config = home / "config.toml"
+    settings = tomllib.loads(config.read_text()) if config.exists() else {}
+    return bool(settings.get("retention", {}).get("keep_certificates"))
 
 
 async def _open(network: Path, urls: list[str], out: Path, index: int) -> Signer:
@@ -56,6 +65,7 @@ async def _open(network: Path, urls: list[str], out: Path, index: int) -> Signer
 
 async def _record(
     tap: Tap,
+    keepers: list[int],
     signers: list[Signer],
     out: Path,
     random: Random,
@@ -89,7 +99,7 @@ async def _record(
         for task in [*readers, *payments.open]:
             task.cancel()
         await step(closing.await_rejoin(tap))
-        await step(closing.await_backfill(tap))
+        await step(closing.await_backfill(tap, keepers))
         await step(closing.read_ledger(tap, payments.signers))
         await asyncio.gather(*(closing.audit(tap, node, out / GENESIS) for node in tap.nodes))
         for task in watchers:
