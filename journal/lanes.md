@@ -42,6 +42,7 @@ worst: the leader waits 50 ms for busy lanes, and what misses that waits a whole
 
 The bare exchange had a p99 of 2.4 s with 150 validators at 100 Mbit/s, for no known cause. **It is still not
 found.** With 40 validators at 100 Mbit/s the product holds two hybrid blocks a second at a p99 of 890 ms, but
-that is a quarter of the votes on each link, so it does not test the case. One lead is open: the kernel used
+that is a quarter of the votes on each link. With 150 it managed 1.81 blocks a second at a p99 of 4.7 s, but the
+validators and the relay then also used up the machine's cores, so the links cannot be blamed alone. One lead is open: the kernel used
 here defaults to BBR, which paces each connection by a bandwidth estimate, and a mesh of mostly idle
 connections gives it poor ones. The comparison with CUBIC was not run, as the kernel did not permit the switch.
