@@ -22,7 +22,8 @@ takes 8%, and no other function more.
 
 ## What it found
 
-No run forked. Most findings were halts.
+No run forked. Most findings were halts. Seeds 0 to 99,999 failed five times on commit `3a9100f`. On `2f3706a` they
+gave no violation; 588 of those runs ended early beyond the fault bound, and 271 with no honest quorum.
 
 | Found by | What happened | Change |
 |---|---|---|
