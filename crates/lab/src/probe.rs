@@ -1,11 +1,11 @@
 //! Watches processes from outside.
 
+use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use keyturn::failure::{Result, TIMEOUT, failure};
 use keyturn::localnet::Localnet;
 use keyturn_api::Status;
-use keyturn_node::Home;
 
 const POLL: Duration = Duration::from_millis(20);
 
@@ -29,18 +29,44 @@ pub async fn await_status(
     }
 }
 
-/// The memory of this process now. Only Linux tells.
-pub fn own_rss_mb() -> Option<u64> {
-    megabytes("self", "VmRSS:")
+/// The most memory that a running node has had.
+pub async fn peak_rss_mb(nodes: &Localnet, index: usize) -> Result<u64> {
+    let reading = Reading::take(&Reading::client()?, &nodes.network.validators[index].api).await?;
+    Ok((reading.get("peak_resident_bytes") / 1e6) as u64)
 }
 
-/// The most memory that the running node of `home` has had.
-pub fn peak_rss_mb(home: &Home) -> Option<u64> {
-    megabytes(home.running_node().ok()??.as_raw_nonzero(), "VmHWM:")
-}
+/// A node's metrics by series, without the prefix that all share.
+#[derive(Debug, Clone, Default)]
+pub struct Reading(HashMap<String, f64>);
 
-fn megabytes(process: impl std::fmt::Display, field: &str) -> Option<u64> {
-    let status = std::fs::read_to_string(format!("/proc/{process}/status")).ok()?;
-    let line = status.lines().find_map(|line| line.strip_prefix(field))?;
-    Some(line.split_whitespace().next()?.parse::<u64>().ok()? * 1024 / 1_000_000)
+impl Reading {
+    pub fn client() -> Result<reqwest::Client> {
+        Ok(reqwest::Client::builder().no_proxy().tls_certs_only([]).build()?)
+    }
+
+    pub async fn take(http: &reqwest::Client, api: &str) -> Result<Self> {
+        let response = http.get(format!("{api}/metrics")).send().await?.error_for_status()?;
+        let series = |line: &str| {
+            let (name, value) = line.strip_prefix("keyturn_")?.rsplit_once(' ')?;
+            Some((name.to_owned(), value.parse().ok()?))
+        };
+        let text = response.text().await?;
+        let lines = text.lines().filter(|line| !line.contains("_bucket{"));
+        Ok(Self(lines.filter_map(series).collect()))
+    }
+
+    pub fn get(&self, series: &str) -> f64 {
+        self.0.get(series).copied().unwrap_or_default()
+    }
+
+    pub fn suite(&self) -> Option<&str> {
+        self.0.keys().find_map(|name| name.strip_prefix("suite{suite=\"")?.strip_suffix("\"}"))
+    }
+
+    /// Adds what each series grew by from `before` to `after`.
+    pub fn add(&mut self, before: &Self, after: &Self) {
+        for (series, value) in &after.0 {
+            *self.0.entry(series.clone()).or_default() += value - before.get(series);
+        }
+    }
 }

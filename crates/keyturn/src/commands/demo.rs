@@ -9,10 +9,9 @@ use keyturn_chain::{Era, Height, encode};
 use keyturn_client::Node;
 use keyturn_crypto::Suite;
 use serde::Serialize;
-use tokio::signal::unix::{SignalKind, signal};
 
-use super::block_on;
-use crate::failure::{Result, failure};
+use super::{block_on, interruptible};
+use crate::failure::Result;
 use crate::load::{Load, Plan, Progress, Row, Summary, nearest_rank};
 use crate::localnet::{Init, Localnet, Owned};
 use crate::operator::Terms;
@@ -59,18 +58,8 @@ impl Args {
         };
         let (binary, timeout) = (std::env::current_exe()?, self.timeout.timeout);
         let localnet = Owned(Localnet { binary, timeout, ..Localnet::init(dir.path(), &init)? });
-        let story = block_on(async {
-            let mut interrupt = signal(SignalKind::interrupt())?;
-            let mut terminate = signal(SignalKind::terminate())?;
-            let mut hang_up = signal(SignalKind::hangup())?;
-            tokio::select! {
-                story = self.timeout.wait_for("the demo to end", tell(&localnet)) => return story,
-                _ = interrupt.recv() => {}
-                _ = terminate.recv() => {}
-                _ = hang_up.recv() => {}
-            }
-            Err(failure("interrupted", "interrupted"))
-        })?;
+        let story =
+            block_on(interruptible(self.timeout.wait_for("the demo to end", tell(&localnet))))?;
 
         let Story { eras, acknowledged, lost, load, audit } = &story;
         let is_ok = audit.ok && *lost == 0 && *acknowledged > 0 && load.bad_receipts == 0;

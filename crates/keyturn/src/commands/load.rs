@@ -95,6 +95,7 @@ impl Args {
         }
         load.accounts.count = self.accounts.unwrap_or(default.min(funded));
         Ok(Load {
+            entries: None,
             suite: self.suite,
             keep_rows: self.history.is_some(),
             patience: self.timeout,

@@ -18,7 +18,9 @@ mod receipt;
 mod schedule;
 mod transfer;
 
-use crate::failure::Result;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::failure::{Result, failure};
 use crate::output::Report;
 
 /// A settlement network whose validators change signature scheme while the chain runs
@@ -104,4 +106,18 @@ pub fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     let result = runtime.block_on(work);
     runtime.shutdown_background();
     result
+}
+
+/// Turns a signal to end into an error, so that a command's processes and files are cleaned up.
+pub async fn interruptible<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut hang_up = signal(SignalKind::hangup())?;
+    tokio::select! {
+        result = work => return result,
+        _ = interrupt.recv() => {}
+        _ = terminate.recv() => {}
+        _ = hang_up.recv() => {}
+    }
+    Err(failure("interrupted", "interrupted"))
 }

@@ -32,6 +32,8 @@ pub struct Load {
     pub genesis: Genesis,
     /// Base URLs. A row's `entry` is a place in this list.
     pub nodes: Vec<String>,
+    /// If given, only the rows that enter at one of these are sent. Other runs can send the rest.
+    pub entries: Option<Vec<usize>>,
     /// Lower its `count` to use only the first accounts.
     pub accounts: TestAccounts,
     /// The accounts' suite. Accounts of any but the classical one are opened first.
@@ -64,6 +66,7 @@ impl Load {
             plan,
             genesis: files::read_genesis(&network.genesis)?,
             nodes: network.apis(),
+            entries: None,
             accounts: TestAccounts::read(files::directory_of(network_file))?,
             suite: Suite::CLASSICAL,
             keep_rows: true,
@@ -73,7 +76,11 @@ impl Load {
 
     /// Runs to the end of the plan, or until `progress` is stopped.
     pub async fn run(self, progress: &Progress) -> Result<Outcome> {
-        let rows = self.plan.rows(self.accounts.count, self.nodes.len())?;
+        let mut rows = self.plan.rows(self.accounts.count, self.nodes.len())?;
+        if let Some(entries) = self.entries {
+            rows =
+                Box::new(rows.filter(move |row| row.entry.is_some_and(|n| entries.contains(&n))));
+        }
         let client = Client::start(Light::new(self.genesis, None, &self.nodes)?);
         // A network that is down is a result, not an error: its rows are unanswered.
         tokio::select! {

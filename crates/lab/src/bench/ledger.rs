@@ -119,7 +119,8 @@ impl Bench {
         steps.iter_mut().for_each(|step| step.sort_by(f64::total_cmp));
         let each_us = |step: &Vec<f64>| step[step.len() / 2] * 1e3 / f64::from(self.args.transfers);
         let [screen_us, execute_us, apply_us, replay_us] = steps.each_ref().map(each_us);
-        let rss_mb = crate::probe::own_rss_mb();
+        let rss_mb =
+            keyturn_node::Memory::of_this_process().map(|memory| memory.resident_bytes / 1_000_000);
         let (snapshot_mb, [freeze_ms, chunks_ms, restore_ms]) =
             self.snapshot(state, tip.as_ref())?;
         let round = |value: f64| (value * 100.0).round() / 100.0;

@@ -2,6 +2,7 @@
 
 mod ledger;
 mod migration;
+mod regions;
 mod rejoin;
 mod sync;
 
@@ -40,8 +41,9 @@ impl Command {
 /// A report with one line a figure.
 fn table(figures: &impl serde::Serialize) -> Result<Report> {
     let fields = serde_json::to_value(figures)?;
-    let lines = fields.as_object().into_iter().flatten();
-    let text: Vec<_> = lines.map(|(name, value)| format!("{name:<20}{value}")).collect();
+    let fields = fields.as_object().into_iter().flatten();
+    let width = fields.clone().map(|(name, _)| name.len() + 2).max().unwrap_or_default();
+    let text: Vec<_> = fields.map(|(name, value)| format!("{name:<width$}{value}")).collect();
     Ok(Report::new(figures, text.join("\n")))
 }
 

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+use futures_util::future::try_join_all;
 use keyturn::commands::block_on;
 use keyturn::failure::Result;
 use keyturn::load::{Load, Plan, Progress, Summary};
@@ -57,7 +58,7 @@ struct Rejoining {
     state_seconds: f64,
     voting_seconds: f64,
     backfill_seconds: Option<f64>,
-    peak_rss_mb: Option<u64>,
+    peak_rss_mb: u64,
     /// The most of any validator that stayed up.
     others_peak_rss_mb: Option<u64>,
 }
@@ -121,15 +122,15 @@ impl Args {
             true => Some(wait("filled in", |now| now.earliest.bodies <= Height(1)).await?.1),
             false => None,
         };
-        let peak = |&index: &usize| peak_rss_mb(&localnet.home(index));
+        let peaks = try_join_all(others.iter().map(|&other| peak_rss_mb(localnet, other))).await?;
         Ok(Rejoining {
             killed_at_height,
             votes_at_height,
             state_seconds,
             voting_seconds,
             backfill_seconds,
-            peak_rss_mb: peak(&index),
-            others_peak_rss_mb: others.iter().filter_map(peak).max(),
+            peak_rss_mb: peak_rss_mb(localnet, index).await?,
+            others_peak_rss_mb: peaks.into_iter().max(),
         })
     }
 }

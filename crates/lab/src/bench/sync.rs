@@ -48,7 +48,7 @@ struct Figures {
     /// From the start of the fresh node's process until it has stored the last header.
     seconds: f64,
     blocks_per_s: u64,
-    peak_rss_mb: Option<u64>,
+    peak_rss_mb: u64,
 }
 
 impl Args {
@@ -70,7 +70,7 @@ impl Args {
                 blocks: self.blocks,
                 seconds,
                 blocks_per_s: (self.blocks as f64 / seconds) as u64,
-                peak_rss_mb: peak_rss_mb(&nodes.home(fresh)),
+                peak_rss_mb: peak_rss_mb(&nodes, fresh).await?,
             })
         })
     }

@@ -16,7 +16,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
-use keyturn::commands::block_on;
+use keyturn::commands::{block_on, interruptible};
 use keyturn::failure::Result;
 use keyturn::localnet::{Init, Localnet, Owned};
 use keyturn::output::{Report, progress};
@@ -80,12 +80,7 @@ impl Args {
         progress(format_args!("Seed {seed}: starting {} validators", self.validators));
         let length = Duration::from_secs(self.seconds);
         let run = Run { localnet: &localnet, seed, length, rate: self.rate };
-        let record = block_on(async {
-            tokio::select! {
-                record = run.record() => record,
-                _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted"),
-            }
-        })?;
+        let record = block_on(interruptible(run.record()))?;
         file.map(|file| record.write(file)).transpose()?;
         Ok(record)
     }

@@ -18,6 +18,7 @@ use prometheus_client::registry::{Metric, Registry};
 
 use super::App;
 use crate::Counters;
+use crate::Memory;
 
 const DELAY_BUCKETS_S: [f64; 12] =
     [0.025, 0.05, 0.1, 0.15, 0.2, 0.25, 0.3, 0.4, 0.5, 1.0, 2.0, 5.0];
@@ -220,15 +221,9 @@ impl Scrape {
         let seconds = ConstCounter::new(cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9);
         self.0.register("cpu_seconds", "Processor time used by all threads", seconds);
         // Only Linux has this file.
-        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-        for (field, name, help) in [
-            ("VmRSS:", "resident_bytes", "Memory in use"),
-            ("VmHWM:", "peak_resident_bytes", "The most memory in use since the start"),
-        ] {
-            let line = status.lines().find_map(|line| line.strip_prefix(field)?.strip_suffix("kB"));
-            if let Some(kibibytes) = line.and_then(|line| line.trim().parse::<u64>().ok()) {
-                self.gauge(name, help, kibibytes * 1024);
-            }
+        if let Some(Memory { resident_bytes, peak_bytes }) = Memory::of_this_process() {
+            self.gauge("resident_bytes", "Memory in use", resident_bytes);
+            self.gauge("peak_resident_bytes", "The most memory in use since the start", peak_bytes);
         }
     }
 

@@ -9,16 +9,17 @@ use anyhow::Context;
 use keyturn::commands::block_on;
 use keyturn::failure::Result;
 use keyturn::files;
-use keyturn::load::{Row, Summary};
 use keyturn::localnet::Localnet;
 use keyturn::output::Report;
 use keyturn::timeout::seconds;
 
 use super::cast::Cast;
+use super::clients::Record;
 use super::operators::Timetable;
 use super::verdict::Verdict;
 use super::waves::Wave;
-use super::{meter, plot, report};
+use super::{meter, plot};
+use crate::bench::table;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -70,7 +71,7 @@ impl Command {
             Self::Cast { validators, seed, weights } => {
                 let cast = Cast::draw(validators, seed)?;
                 cast.write(&weights)?;
-                report(&serde_json::json!({ "wave_shares": cast.shares() }))
+                table(&serde_json::json!({ "wave_shares": cast.shares() }))
             }
             Self::Operate { dir, seconds, migrate_at, absent } => {
                 let localnet = Localnet::open(&dir)?;
@@ -79,11 +80,12 @@ impl Command {
                     let timetable = Timetable::new(&localnet, [times[0], times[1]]).await?;
                     tokio::time::timeout(seconds, timetable.migrate(&localnet, &absent)).await?
                 };
-                let measure = async { Ok(meter::measure(&localnet.network.apis(), seconds).await) };
-                report(&block_on(async { tokio::try_join!(measure, migrate) })?.0)
+                let measure = async { meter::measure(&localnet.network.apis(), seconds).await };
+                table(&block_on(async { tokio::try_join!(measure, migrate) })?.0)
             }
             Self::Judge { genesis, node, load, plot, waves } => {
-                let (rows, summary) = merge(&load)?;
+                let records = load.chunks(2).map(|pair| read_record(&pair[0], &pair[1]));
+                let Record { rows, summary } = Record::merge(records.collect::<Result<_>>()?);
                 let verdict =
                     Verdict::reach(&files::read_genesis(&genesis)?, &node, &rows, summary)?;
                 if let Some(path) = plot {
@@ -95,38 +97,16 @@ impl Command {
                         &waves.transpose()?.unwrap_or_default(),
                     )?;
                 }
-                Ok(report(&verdict)?.ok_if(verdict.is_ok()))
+                Ok(table(&verdict)?.ok_if(verdict.is_ok()))
             }
         }
     }
 }
 
-/// All rows on the clock of the run that began first. `paths` are pairs of summary and history.
-fn merge(paths: &[PathBuf]) -> Result<(Vec<Row>, Summary)> {
-    let read = |pair: &[PathBuf]| files::read_json::<Summary>(&pair[0], "a load's summary");
-    let runs = paths.chunks(2).map(read).collect::<Result<Vec<_>>>()?;
-    let started_ms = runs.iter().map(|run| run.started_ms).min().unwrap_or_default();
-    let mut rows = Vec::new();
-    for (run, pair) in runs.iter().zip(paths.chunks(2)) {
-        let shift = (run.started_ms - started_ms) as f64;
-        for row in history(&pair[1])? {
-            let row = row.with_context(|| format!("cannot read {}", pair[1].display()))?;
-            let done_ms = row.done_ms.map(|done| done + shift);
-            rows.push(Row { due_ms: row.due_ms + shift, done_ms, ..row });
-        }
-    }
-    let summary = Summary {
-        max_commit_gap_ms: runs.iter().filter_map(|run| run.max_commit_gap_ms).reduce(f64::max),
-        max_send_lag_ms: runs.iter().map(|run| run.max_send_lag_ms).fold(0.0, f64::max),
-        resent: runs.iter().map(|run| run.resent).sum(),
-        bad_receipts: runs.iter().map(|run| run.bad_receipts).sum(),
-        started_ms,
-        ..Summary::of(&rows)
-    };
-    Ok((rows, summary))
-}
-
-fn history(path: &Path) -> Result<impl Iterator<Item = serde_json::Result<Row>>> {
-    let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
-    Ok(serde_json::Deserializer::from_reader(BufReader::new(file)).into_iter())
+fn read_record(summary: &Path, history: &Path) -> Result<Record> {
+    let summary = files::read_json(summary, "a load's summary")?;
+    let context = || format!("cannot read {}", history.display());
+    let file = BufReader::new(File::open(history).with_context(context)?);
+    let rows = serde_json::Deserializer::from_reader(file).into_iter();
+    Ok(Record { rows: rows.collect::<serde_json::Result<_>>().with_context(context)?, summary })
 }

@@ -7,7 +7,7 @@ use keyturn::files;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-const REGIONS: usize = 4;
+pub const REGIONS: usize = 4;
 pub const WAVES: usize = 3;
 /// The least and the most of the weight that a wave holds.
 const WAVE_SHARE: (f64, f64) = (0.28, 0.30);
@@ -18,6 +18,12 @@ pub struct Part {
     pub weight: u64,
     /// The wave in which it goes down, if any.
     pub wave: Option<usize>,
+}
+
+impl Part {
+    pub fn region(&self) -> usize {
+        self.operator % REGIONS
+    }
 }
 
 /// The validators, by index.
@@ -57,8 +63,21 @@ impl Cast {
         self.0.iter().filter(|part| counts(part)).map(|part| part.weight).sum()
     }
 
+    fn members(&self, belongs: impl Fn(&Part) -> bool) -> Vec<usize> {
+        (0..self.0.len()).filter(|&index| belongs(&self.0[index])).collect()
+    }
+
     pub fn wave(&self, wave: usize) -> Vec<usize> {
-        (0..self.0.len()).filter(|&index| self.0[index].wave == Some(wave)).collect()
+        self.members(|part| part.wave == Some(wave))
+    }
+
+    pub fn region(&self, region: usize) -> Vec<usize> {
+        self.members(|part| part.region() == region)
+    }
+
+    /// A validator that never goes down, and so holds every body.
+    pub fn witness(&self) -> usize {
+        self.0.iter().position(|part| part.wave.is_none()).expect("the waves leave some out")
     }
 
     /// Each wave's share of the weight.
@@ -72,9 +91,8 @@ impl Cast {
     /// Writes the file that `localnet init --weights` reads.
     pub fn write(&self, path: &Path) -> Result<()> {
         let mut text = "validator,operator,weight,region,wave\n".to_owned();
-        for (index, Part { operator, weight, wave }) in self.0.iter().enumerate() {
-            let (region, wave) =
-                (operator % REGIONS, wave.map(|n| n.to_string()).unwrap_or_default());
+        for (index, part @ Part { operator, weight, wave }) in self.0.iter().enumerate() {
+            let (region, wave) = (part.region(), wave.map(|n| n.to_string()).unwrap_or_default());
             text += &format!("{index},operator-{operator},{weight},region-{region},{wave}\n");
         }
         files::replace(path, text.as_bytes())

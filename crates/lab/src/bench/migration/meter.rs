@@ -1,12 +1,15 @@
 //! What validators spend, from their own metrics.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use keyturn::failure::Result;
 use keyturn::load::nearest_rank;
 use serde::Serialize;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::probe::Reading;
 
 const PERIOD: Duration = Duration::from_secs(4);
 
@@ -34,13 +37,9 @@ pub struct Usage {
     pub rss_mb_by_minute: Vec<f64>,
 }
 
-/// Metrics by series, without the prefix that all share.
-#[derive(Debug, Clone, Default)]
-struct Reading(HashMap<String, f64>);
-
 /// Reads the nodes at `apis` every few seconds for `length`.
-pub async fn measure(apis: &[String], length: Duration) -> Usage {
-    let (http, start) = (reqwest::Client::new(), Instant::now());
+pub async fn measure(apis: &[String], length: Duration) -> Result<Usage> {
+    let (http, start) = (Reading::client()?, Instant::now());
     let spread = |index: usize| PERIOD.mul_f64(index as f64 / apis.len() as f64);
     let watch = |(index, api)| watch(&http, api, start + spread(index), start + length);
     let nodes = join_all(apis.iter().enumerate().map(watch)).await;
@@ -65,12 +64,12 @@ pub async fn measure(apis: &[String], length: Duration) -> Usage {
         nearest_rank(&mut sizes.map(|r| megabytes(r, "resident_bytes")).collect::<Vec<_>>(), 50)
     };
     let peaks = nodes.iter().flatten().map(|reading| megabytes(reading, "peak_resident_bytes"));
-    Usage {
-        overall: overall.costs(),
-        costs_by_suite: by_suite.into_iter().map(|(suite, sum)| (suite, sum.costs())).collect(),
+    Ok(Usage {
+        overall: Costs::of(&overall),
+        costs_by_suite: by_suite.into_iter().map(|(suite, sum)| (suite, Costs::of(&sum))).collect(),
         peak_rss_mb: peaks.fold(0.0, f64::max),
         rss_mb_by_minute: (1..=length.as_secs() / 60).filter_map(minute).collect(),
-    }
+    })
 }
 
 /// One reading a period. That of a node which does not answer is empty.
@@ -83,42 +82,19 @@ async fn watch(
     let mut readings = Vec::new();
     while at <= end {
         sleep_until(at).await;
-        let request = http.get(format!("{api}/metrics")).timeout(PERIOD / 2).send();
-        let text = async { request.await?.text().await }.await;
-        readings.push(Reading::parse(&text.unwrap_or_default()));
+        let reading = timeout(PERIOD / 2, Reading::take(http, api)).await;
+        readings.push(reading.ok().and_then(Result::ok).unwrap_or_default());
         at += PERIOD;
     }
     readings
 }
 
-impl Reading {
-    fn parse(text: &str) -> Self {
-        let series = |line: &str| {
-            let (name, value) = line.strip_prefix("keyturn_")?.rsplit_once(' ')?;
-            Some((name.to_owned(), value.parse().ok()?))
-        };
-        Self(text.lines().filter(|line| !line.contains("_bucket{")).filter_map(series).collect())
-    }
-
-    fn get(&self, series: &str) -> f64 {
-        self.0.get(series).copied().unwrap_or_default()
-    }
-
-    fn suite(&self) -> Option<&str> {
-        self.0.keys().find_map(|name| name.strip_prefix("suite{suite=\"")?.strip_suffix("\"}"))
-    }
-
-    fn add(&mut self, before: &Self, after: &Self) {
-        for (series, value) in &after.0 {
-            *self.0.entry(series.clone()).or_default() += value - before.get(series);
-        }
-    }
-
-    fn costs(&self) -> Costs {
+impl Costs {
+    fn of(sum: &Reading) -> Self {
         let round = |value: f64| (value * 1e3).round() / 1e3;
-        let each = |series, unit: f64| round(unit * self.get(series) / self.get("blocks_total"));
-        let delay = self.get("commit_delay_seconds_sum") / self.get("commit_delay_seconds_count");
-        Costs {
+        let each = |series, unit: f64| round(unit * sum.get(series) / sum.get("blocks_total"));
+        let delay = sum.get("commit_delay_seconds_sum") / sum.get("commit_delay_seconds_count");
+        Self {
             sent_bytes_per_validator_block: each("p2p_sent_bytes_total", 1.0),
             sent_messages_per_validator_block: each("p2p_sent_messages_total", 1.0),
             cpu_ms_per_validator_block: each("cpu_seconds_total", 1e3),

@@ -2,28 +2,35 @@
 
 pub mod apart;
 mod cast;
+mod clients;
 mod meter;
 mod operators;
 mod plot;
+mod stage;
 mod verdict;
 mod waves;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use keyturn::commands::block_on;
+use keyturn::commands::{block_on, interruptible};
 use keyturn::failure::Result;
-use keyturn::load::{Load, Outcome, Plan, Progress};
+use keyturn::load::Plan;
 use keyturn::localnet::{Init, Localnet, Owned};
 use keyturn::output::{Report, progress};
 use serde::Serialize;
-use tokio::time::{Instant, sleep};
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use self::cast::Cast;
+use self::clients::{Clients, Record};
 use self::meter::Usage;
 use self::operators::Timetable;
+use self::stage::Stage;
 use self::verdict::Verdict;
 use self::waves::Wave;
+use super::regions::{Carried, Links};
+use super::{scratch, table};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -51,13 +58,14 @@ pub struct Args {
     /// Keep the network's files and logs in this directory [default: a temporary one]
     #[arg(long, value_name = "D")]
     dir: Option<PathBuf>,
-    /// One address a validator, such as those of network namespaces with delay between them
-    #[arg(long, value_name = "FILE", requires = "program")]
-    hosts: Option<PathBuf>,
-    /// Run this in place of the `keyturn` beside this program: another build, or a script that
-    /// enters the validator's namespace first
+    /// Run the validators on this build of `keyturn` [default: the one beside this program]
     #[arg(long, value_name = "FILE")]
-    program: Option<PathBuf>,
+    keyturn: Option<PathBuf>,
+    /// Where the transfers come from
+    #[arg(long, value_enum, default_value_t = Clients::Far, requires = "round_trip_ms")]
+    clients: Clients,
+    #[command(flatten)]
+    links: Links,
 }
 
 #[derive(Serialize)]
@@ -68,84 +76,93 @@ struct Figures {
     #[serde(flatten)]
     usage: Usage,
     waves: Vec<Wave>,
+    relay: Option<Carried>,
 }
 
 impl Args {
     pub fn run(self) -> Result<Report> {
         let seed = self.seed.unwrap_or_else(rand::random);
-        let (cast, scratch) = (Cast::draw(self.validators, seed)?, tempfile::tempdir()?);
-        let weights = scratch.path().join("weights.csv");
+        let cast = Cast::draw(self.validators, seed)?;
+        let stage = Stage::set(self.links, &cast)?;
+        block_on(interruptible(async {
+            let scratch = scratch(None)?;
+            let localnet = self.init(scratch.path(), &stage, &cast)?;
+            progress(format_args!("Seed {seed}: starting {} validators", self.validators));
+            stage.start(&localnet, &localnet.all())?;
+            localnet.wait_until_voting(&localnet.all()).await?;
+            let (record, usage, waves) = self.drive(&stage, &localnet, &cast, seed).await?;
+
+            progress("Auditing from genesis");
+            let verdict = self.judge(&localnet, &cast, record, waves.clone()).await?;
+            let is_ok = verdict.is_ok();
+            let figures = Figures { seed, verdict, usage, waves, relay: stage.finish()? };
+            Ok(table(&figures)?.ok_if(is_ok))
+        }))
+    }
+
+    fn init(&self, scratch: &Path, stage: &Stage, cast: &Cast) -> Result<Owned> {
+        let weights = scratch.join("weights.csv");
         cast.write(&weights)?;
         let init = Init {
             weights: Some(weights),
             epoch_blocks: Some((self.seconds / 15).clamp(10, 40)),
             accounts: Some(self.accounts),
-            hosts: self.hosts.clone(),
+            hosts: stage.hosts(scratch)?,
             ..Init::default()
         };
-        let dir = self.dir.clone().unwrap_or_else(|| scratch.path().join("network"));
+        let dir = self.dir.clone().unwrap_or_else(|| scratch.join("network"));
         let localnet = Localnet::init(&dir, &init)?;
-        let binary = self.program.clone().unwrap_or_else(|| localnet.binary.clone());
-        let localnet = Owned(localnet.with_binary(binary));
-        progress(format_args!("Seed {seed}: starting {} validators", self.validators));
-        let (outcome, usage, waves) = block_on(async {
-            tokio::select! {
-                run = self.drive(&localnet, &cast, seed) => run,
-                _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted"),
-            }
-        })?;
-
-        progress("Auditing from genesis");
-        // A validator that never went down holds every body.
-        let witness = cast.0.iter().position(|part| part.wave.is_none()).unwrap_or_default();
-        let url = &localnet.network.validators[witness].api;
-        let verdict = Verdict::reach(&localnet.genesis()?, url, &outcome.rows, outcome.summary)?;
-        if let Some(path) = &self.plot {
-            plot::draw(path, &outcome.rows, &verdict.audit.eras, &waves)?;
-        }
-        let is_ok = verdict.is_ok();
-        Ok(report(&Figures { seed, verdict, usage, waves })?.ok_if(is_ok))
+        let binary = self.keyturn.clone().unwrap_or_else(|| localnet.binary.clone());
+        Ok(Owned(localnet.with_binary(binary)))
     }
 
     async fn drive(
         &self,
+        stage: &Stage,
         localnet: &Localnet,
         cast: &Cast,
         seed: u64,
-    ) -> Result<(Outcome, Usage, Vec<Wave>)> {
-        localnet.up().await?;
+    ) -> Result<(Record, Usage, Vec<Wave>)> {
         let length = Duration::from_secs(self.seconds);
         let plan = Plan::Rate { rate: self.rate, seconds: length.as_secs_f64(), seed };
-        let (load, live) = (Load::new(&localnet.network_file(), plan)?, Progress::default());
-        let watched = live.clone();
-        let load = tokio::spawn(async move { load.run(&watched).await });
-        while live.start().is_none() && !load.is_finished() {
-            sleep(Duration::from_millis(10)).await;
-        }
-        let start = live.start().map_or_else(Instant::now, Instant::from_std);
+        let sending = self.clients.send(plan, stage, localnet, cast).await?;
+        let span = (sending.start, length);
         let timetable = Timetable::new(localnet, [length / 3, length * 2 / 3]).await?;
-        // Stopping and starting processes blocks, so the waves get a task of their own.
-        let (own, cast, calm) = (localnet.clone(), cast.clone(), self.no_waves);
-        let mut waves = tokio::task::JoinSet::new();
-        waves.spawn(async move {
-            if calm {
-                Ok(Vec::new())
-            } else {
-                waves::roll(&own, &cast, &timetable, (start, length)).await
-            }
+        // The waves block this task while they stop and start processes, so that an interrupt
+        // cannot leave one behind. Whatever keeps time has a task of its own.
+        let (apis, own) = (localnet.network.apis(), localnet.clone());
+        let usage = tokio::spawn(async move { meter::measure(&apis, length).await });
+        let migration = tokio::spawn(async move {
+            timeout(length + own.timeout, timetable.migrate(&own, &[])).await?
         });
-        let (apis, patience) = (localnet.network.apis(), length + localnet.timeout);
-        let (outcome, usage, waves, ()) = tokio::try_join!(
-            async { load.await? },
-            async { Ok(meter::measure(&apis, length).await) },
-            async { waves.join_next().await.expect("one task was spawned")? },
-            async { tokio::time::timeout(patience, timetable.migrate(localnet, &[])).await? },
-        )?;
-        Ok((outcome, usage, waves))
+        let waves = async {
+            match self.no_waves {
+                true => Ok(Vec::new()),
+                false => waves::roll(stage, localnet, cast, &timetable, span).await,
+            }
+        };
+        let (usage, migration) = (async { usage.await? }, async { migration.await? });
+        let (record, usage, waves, ()) =
+            tokio::try_join!(sending.record(), usage, waves, migration)?;
+        Ok((record, usage, waves))
     }
-}
 
-/// These figures are for people who read JSON.
-fn report(figures: &impl Serialize) -> Result<Report> {
-    Ok(Report::new(figures, serde_json::to_string_pretty(figures)?))
+    async fn judge(
+        &self,
+        localnet: &Localnet,
+        cast: &Cast,
+        Record { rows, summary }: Record,
+        waves: Vec<Wave>,
+    ) -> Result<Verdict> {
+        let url = localnet.network.validators[cast.witness()].api.clone();
+        let (genesis, plot) = (localnet.genesis()?, self.plot.clone());
+        let judge = move || {
+            let verdict = Verdict::reach(&genesis, &url, &rows, summary)?;
+            if let Some(path) = plot {
+                plot::draw(&path, &rows, &verdict.audit.eras, &waves)?;
+            }
+            Ok(verdict)
+        };
+        spawn_blocking(judge).await?
+    }
 }

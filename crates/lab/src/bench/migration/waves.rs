@@ -6,11 +6,11 @@ use keyturn::failure::Result;
 use keyturn::localnet::Localnet;
 use keyturn::output::progress;
 use serde::{Deserialize, Serialize};
-use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep_until};
 
 use super::cast::{Cast, WAVES};
 use super::operators::Timetable;
+use super::stage::Stage;
 
 /// A wave stays down for an activation that is due within this time, and for a moment after it.
 const ACTIVATION_AHEAD: Duration = Duration::from_secs(8);
@@ -28,6 +28,7 @@ pub struct Wave {
 
 /// Takes waves down in turn from a sixth of `length` to five sixths, each for a fifteenth of it.
 pub async fn roll(
+    stage: &Stage,
     localnet: &Localnet,
     cast: &Cast,
     timetable: &Timetable,
@@ -39,12 +40,11 @@ pub async fn roll(
         let (members, down_s) = (cast.wave(waves.len() % WAVES), now());
         let mut until = Instant::now() + length / 15;
         // Shifting by one each time round gives each wave every kind of failure.
-        let kind = block_in_place(|| match (waves.len() + waves.len() / WAVES) % 3 {
+        let kind = match (waves.len() + waves.len() / WAVES) % 3 {
             0 => localnet.stop(&members).map(|_| "clean stop"),
             1 => localnet.kill(&members).map(|_| "kill"),
-            // Frozen processes keep their connections open and say nothing.
-            _ => localnet.pause(&members).map(|_| "silent power loss"),
-        })?;
+            _ => stage.cut_power(localnet, &members).map(|()| "silent power loss"),
+        }?;
         progress(format_args!("{down_s:4.0} s  {} validators go down by {kind}", members.len()));
         for (_, height) in timetable.activations {
             let due = timetable.time_of(height);
@@ -53,9 +53,9 @@ pub async fn roll(
             }
         }
         sleep_until(until).await;
-        block_in_place(|| localnet.kill(&members))?;
+        localnet.kill(&members)?;
         let started_s = now();
-        block_in_place(|| localnet.start(&members))?;
+        stage.start(localnet, &members)?;
         localnet.wait_until_voting(&members).await?;
         waves.push(Wave { kind: kind.to_owned(), down_s, started_s, voting_s: now() });
     }

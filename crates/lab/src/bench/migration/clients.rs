@@ -1,0 +1,111 @@
+//! The clients of a migration run, and their records as one.
+
+use std::thread;
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use keyturn::failure::Result;
+use keyturn::load::{Load, Outcome, Plan, Progress, Row, Summary};
+use keyturn::localnet::Localnet;
+use tokio::runtime::Runtime;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep};
+
+use super::cast::{Cast, REGIONS};
+use super::stage::Stage;
+
+/// The same seed sends the same payments to the same entry nodes from either.
+#[derive(Debug, Clone, Copy, clap::ValueEnum)]
+pub enum Clients {
+    /// One client, in the first region
+    Far,
+    /// A client in each region, for the transfers that enter there
+    Near,
+}
+
+/// What clients saw.
+pub struct Record {
+    pub rows: Vec<Row>,
+    pub summary: Summary,
+}
+
+/// Loads under way.
+pub struct Sending {
+    /// When the first transfer was due.
+    pub start: Instant,
+    outcomes: Vec<oneshot::Receiver<Result<Outcome>>>,
+}
+
+impl Clients {
+    pub async fn send(
+        self,
+        plan: Plan,
+        stage: &Stage,
+        localnet: &Localnet,
+        cast: &Cast,
+    ) -> Result<Sending> {
+        let entries = match self {
+            Self::Far => vec![None],
+            Self::Near => (0..REGIONS).map(|region| Some(cast.region(region))).collect(),
+        };
+        let (mut outcomes, mut watched) = (Vec::new(), Vec::new());
+        for (region, entries) in entries.into_iter().enumerate() {
+            let load = Load { entries, ..Load::new(&localnet.network_file(), plan.clone())? };
+            let ((sender, outcome), progress) = (oneshot::channel(), Progress::default());
+            watched.push(progress.clone());
+            outcomes.push(outcome);
+            // A thread inherits its machine, so the load's own are started from one that is there.
+            let launch = || {
+                stage.enter_client(region)?;
+                let runtime = Runtime::new()?;
+                thread::spawn(move || sender.send(runtime.block_on(load.run(&progress))).is_ok());
+                anyhow::Ok(())
+            };
+            thread::scope(|scope| scope.spawn(launch).join()).expect("a launch does not panic")?;
+        }
+        let start = loop {
+            match watched.iter().filter_map(Progress::start).min() {
+                Some(start) => break start.into(),
+                None if outcomes.iter().any(|outcome| !outcome.is_empty()) => break Instant::now(),
+                None => sleep(Duration::from_millis(10)).await,
+            }
+        };
+        Ok(Sending { start, outcomes })
+    }
+}
+
+impl Sending {
+    pub async fn record(self) -> Result<Record> {
+        let record = async |outcome: oneshot::Receiver<Result<Outcome>>| {
+            let Outcome { rows, summary, .. } = outcome.await??;
+            anyhow::Ok(Record { rows, summary })
+        };
+        Ok(Record::merge(try_join_all(self.outcomes.into_iter().map(record)).await?))
+    }
+}
+
+impl Record {
+    /// All rows on the clock of the run that began first.
+    pub fn merge(records: Vec<Self>) -> Self {
+        let started_ms = records.iter().map(|run| run.summary.started_ms).min().unwrap_or_default();
+        let (mut rows, mut runs) = (Vec::new(), Vec::new());
+        for record in records {
+            let shift = (record.summary.started_ms - started_ms) as f64;
+            rows.extend(record.rows.into_iter().map(|row| Row {
+                due_ms: row.due_ms + shift,
+                done_ms: row.done_ms.map(|done| done + shift),
+                ..row
+            }));
+            runs.push(record.summary);
+        }
+        let summary = Summary {
+            max_commit_gap_ms: runs.iter().filter_map(|run| run.max_commit_gap_ms).reduce(f64::max),
+            max_send_lag_ms: runs.iter().map(|run| run.max_send_lag_ms).fold(0.0, f64::max),
+            resent: runs.iter().map(|run| run.resent).sum(),
+            bad_receipts: runs.iter().map(|run| run.bad_receipts).sum(),
+            started_ms,
+            ..Summary::of(&rows)
+        };
+        Self { rows, summary }
+    }
+}

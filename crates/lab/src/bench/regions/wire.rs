@@ -1,0 +1,170 @@
+//! When each packet reaches its machine. This owns no device and no clock.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+/// Where a machine stands.
+#[derive(Debug, Clone, Copy)]
+pub enum Place {
+    /// In this region, behind a link of the given rate.
+    Node(usize),
+    /// In this region. It stands for many senders, so its link is never full.
+    Client(usize),
+    /// Next to every machine, for measuring them.
+    Observer,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct Conditions {
+    /// One way, between two regions.
+    pub delay: Duration,
+    /// A node's link, each way.
+    pub mbit: u32,
+    /// A link drops what would wait longer than this.
+    pub queue: Duration,
+}
+
+pub struct Packet {
+    pub bytes: Vec<u8>,
+    /// Its size on a link, with every header.
+    pub link_bytes: usize,
+}
+
+pub struct Wire {
+    conditions: Conditions,
+    ports: Vec<Port>,
+    dropped: AtomicU64,
+}
+
+struct Port {
+    place: Place,
+    /// When the outward link will have sent all that it holds.
+    uplink_free: Mutex<Instant>,
+    inbox: Mutex<Inbox>,
+}
+
+struct Inbox {
+    /// By the arrival of the first bit, and then in the order of sending.
+    flying: BTreeMap<(Instant, u64), Packet>,
+    count: u64,
+    downlink_free: Instant,
+    /// On the inward link, each with the arrival of its last bit.
+    queued: VecDeque<(Instant, Packet)>,
+}
+
+impl Place {
+    fn region(self) -> Option<usize> {
+        match self {
+            Self::Node(region) | Self::Client(region) => Some(region),
+            Self::Observer => None,
+        }
+    }
+}
+
+impl Wire {
+    pub fn new(conditions: Conditions, places: &[Place], now: Instant) -> Self {
+        let port = |&place| {
+            let (flying, queued) = Default::default();
+            let inbox = Inbox { flying, count: 0, downlink_free: now, queued };
+            Port { place, uplink_free: now.into(), inbox: inbox.into() }
+        };
+        Self { conditions, ports: places.iter().map(port).collect(), dropped: 0.into() }
+    }
+
+    /// A packet for a machine that does not exist vanishes.
+    pub fn send(&self, from: usize, to: usize, packet: Packet, now: Instant) {
+        let (from, Some(to)) = (&self.ports[from], self.ports.get(to)) else { return };
+        let Some(left) = self.board(from, &mut from.uplink_free.lock(), &packet, now) else {
+            return;
+        };
+        let is_far = from.place.region().zip(to.place.region()).is_some_and(|(a, b)| a != b);
+        let arrival = if is_far { left + self.conditions.delay } else { left };
+        let inbox = &mut *to.inbox.lock();
+        inbox.count += 1;
+        inbox.flying.insert((arrival, inbox.count), packet);
+    }
+
+    /// The next packet that has reached machine `to` by `now`, and when it did.
+    pub fn receive(&self, to: usize, now: Instant) -> Option<(Instant, Packet)> {
+        let port = &self.ports[to];
+        let inbox = &mut *port.inbox.lock();
+        while let Some(first) = inbox.flying.first_entry().filter(|first| first.key().0 <= now) {
+            let ((arrival, _), packet) = first.remove_entry();
+            if let Some(start) = self.board(port, &mut inbox.downlink_free, &packet, arrival) {
+                inbox.queued.push_back((start + self.time_on_link(&packet), packet));
+            }
+        }
+        inbox.queued.pop_front_if(|(due, _)| *due <= now)
+    }
+
+    /// The packets that found a link's queue full.
+    pub fn dropped(&self) -> u64 {
+        self.dropped.load(Ordering::Relaxed)
+    }
+
+    /// Books `packet` on a link that is busy until `free`, and says when its first bit passes.
+    fn board(
+        &self,
+        port: &Port,
+        free: &mut Instant,
+        packet: &Packet,
+        now: Instant,
+    ) -> Option<Instant> {
+        if !matches!(port.place, Place::Node(_)) {
+            return Some(now);
+        }
+        let start = now.max(*free);
+        if start - now > self.conditions.queue {
+            self.dropped.fetch_add(1, Ordering::Relaxed);
+            return None;
+        }
+        *free = start + self.time_on_link(packet);
+        Some(start)
+    }
+
+    fn time_on_link(&self, packet: &Packet) -> Duration {
+        Duration::from_nanos(packet.link_bytes as u64 * 8000 / u64::from(self.conditions.mbit))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Place::{Client, Node, Observer};
+    use super::*;
+
+    /// Sends the packets at once, each a millisecond long. Returns when each machine got its own.
+    fn arrivals_ms(places: &[Place], sends: &[(usize, usize)]) -> (Vec<Vec<u128>>, u64) {
+        let (ms, start) = (Duration::from_millis, Instant::now());
+        let wire = Wire::new(Conditions { delay: ms(40), mbit: 8, queue: ms(2) }, places, start);
+        for &(from, to) in sends {
+            wire.send(from, to, Packet { bytes: Vec::new(), link_bytes: 1000 }, start);
+        }
+        let arrivals = |to| {
+            let is_due = |&now: &u128| wire.receive(to, start + ms(now as u64)).is_some();
+            (0..100).flat_map(|now| std::iter::repeat(now).take_while(is_due)).collect()
+        };
+        ((0..places.len()).map(arrivals).collect(), wire.dropped())
+    }
+
+    #[test]
+    fn only_another_region_is_far() {
+        let places = [Client(0), Node(0), Node(1), Observer];
+        let (arrivals, _) = arrivals_ms(&places, &[(0, 1), (0, 2), (2, 3), (3, 2), (0, 9)]);
+        assert_eq!(arrivals, [vec![], vec![1], vec![1, 41], vec![1]]);
+    }
+
+    #[test]
+    fn a_node_sends_at_its_rate_and_drops_beyond_its_queue() {
+        let sent = arrivals_ms(&[Node(0), Client(1)], &[(0, 1); 5]);
+        assert_eq!(sent, (vec![vec![], vec![41, 42, 43]], 2));
+    }
+
+    #[test]
+    fn senders_share_the_link_into_a_node() {
+        let sent = arrivals_ms(&[Node(0); 5], &[(1, 0), (2, 0), (3, 0), (4, 0)]);
+        assert_eq!((&sent.0[0], sent.1), (&vec![1, 2, 3], 1));
+    }
+}
