@@ -7,6 +7,10 @@ use std::sync::{Arc, OnceLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_crypto::{Domain, Hash};
 
+pub fn part_hash(part: &impl BorshSerialize) -> Hash {
+    Hash::of(Domain::new("keyturn/1/governance-part"), part)
+}
+
 #[derive(Debug, Clone, Default)]
 pub struct Cached<T>(Arc<(T, OnceLock<Hash>)>);
 
@@ -16,7 +20,7 @@ impl<T: Clone + BorshSerialize> Cached<T> {
     }
 
     pub fn hash(&self) -> Hash {
-        *self.0.1.get_or_init(|| Hash::of(Domain::new("keyturn/1/governance-part"), &self.0.0))
+        *self.0.1.get_or_init(|| part_hash(&self.0.0))
     }
 
     pub fn edit(&mut self) -> &mut T {

@@ -7,6 +7,7 @@ mod proposals;
 mod readiness;
 mod registration;
 mod turnover;
+mod used_keys;
 mod view;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,12 +18,15 @@ use keyturn_chain::control::{Change, Control, Dropped, Refusal, Request, Ruling}
 use keyturn_chain::{Committee, Epochs, Genesis, Height, Round, ValidatorId};
 use keyturn_crypto::{Domain, Hash, Keys, ProtocolVersion, PublicKey, Scheme};
 pub use readiness::Reporter;
+pub(crate) use used_keys::{KeyChunk, UsedKeys};
 
 use self::agenda::Agenda;
 use self::cached::Cached;
 use crate::leaders::{Bench, Leaders};
 
 /// Governance after one block. Copies share all that they have not changed.
+///
+/// Its encoding is that of a snapshot's manifest, which leaves a large set of used keys to chunks.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct Governance {
     network: Hash,
@@ -35,7 +39,7 @@ pub struct Governance {
     records: Cached<BTreeMap<ValidatorId, Record>>,
     agenda: Cached<Agenda>,
     /// The fingerprint of every key that was ever registered or scheduled.
-    used_keys: Cached<BTreeSet<Hash>>,
+    pub(crate) used_keys: UsedKeys,
     bench: Cached<Bench>,
 }
 
@@ -65,7 +69,7 @@ impl Governance {
             successor: None,
             records: Cached::default(),
             agenda: Cached::new(Agenda::new(ValidatorId(committee.members.len() as u32))),
-            used_keys: Cached::new(keys.map(PublicKey::fingerprint).collect()),
+            used_keys: keys.map(PublicKey::fingerprint).collect(),
             bench: Cached::default(),
             committee,
         }

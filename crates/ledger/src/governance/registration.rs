@@ -25,7 +25,7 @@ impl Governance {
             require(last != Some(epoch), Refusal::RotatedThisEpoch)?;
         }
         self.record_mut(validator).registered.insert(key.scheme, key.clone());
-        self.used_keys.edit().insert(key.fingerprint());
+        self.used_keys.insert(key.fingerprint());
         Ok(Ruling::Applied)
     }
 

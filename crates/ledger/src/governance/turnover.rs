@@ -5,7 +5,6 @@ use std::sync::Arc;
 use keyturn_chain::control::Change;
 use keyturn_chain::control::view::{Delay, Ending};
 use keyturn_chain::{Committee, Height};
-use keyturn_crypto::PublicKey;
 
 use super::Governance;
 use super::agenda::{Motion, Slot};
@@ -49,7 +48,7 @@ impl Governance {
 
         self.records.edit().values_mut().for_each(|record| record.shown.clear());
         for member in successor.iter().flat_map(|next| &next.members) {
-            self.used_keys.edit().extend(member.keys.iter().map(PublicKey::fingerprint));
+            member.keys.iter().for_each(|key| self.used_keys.insert(key.fingerprint()));
             if let Some(record) = self.records.edit().get_mut(&member.id) {
                 record.registered.retain(|&scheme, key| member.keys.get(scheme) != Some(key));
             }

@@ -1,6 +1,7 @@
 //! Taking a snapshot.
 
 use keyturn_chain::{Format, encode};
+use keyturn_crypto::Hash;
 
 use super::Manifest;
 use crate::State;
@@ -21,7 +22,8 @@ impl State {
     pub fn approximate_bytes(&self) -> u64 {
         const ACCOUNT_BYTES: u64 = 121;
         let references = u64::from(self.references.count()) * size_of::<Held>() as u64;
-        u64::from(self.accounts.records.len()) * ACCOUNT_BYTES + references
+        let keys = u64::from(self.governance.used_keys.count()) * size_of::<Hash>() as u64;
+        u64::from(self.accounts.records.len()) * ACCOUNT_BYTES + references + keys
     }
 
     /// Copies no account and no reference.
@@ -62,6 +64,8 @@ impl Frozen {
         let references = manifest.run_chunks().into_iter().map(move |chunk| {
             encode(&runs[chunk].iter().map(|run| &*run.held).collect::<Vec<_>>())
         });
-        accounts.map(|records| encode(&records.iter().collect::<Vec<_>>())).chain(references)
+        let keys = manifest.key_chunks().into_iter().map(|chunk| encode(&chunk.keys()));
+        let accounts = accounts.map(|records| encode(&records.iter().collect::<Vec<_>>()));
+        accounts.chain(references).chain(keys)
     }
 }

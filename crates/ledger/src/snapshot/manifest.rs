@@ -10,6 +10,7 @@ use super::SnapshotError;
 use crate::Governance;
 use crate::accounts::{KeyWidths, Record, STRETCH_ACCOUNTS, Subtree, allocation_root};
 use crate::clock::Clock;
+use crate::governance::KeyChunk;
 use crate::references::{MAX_RUN, RunDigest, Span};
 
 /// A state has exactly one manifest, so any peer's chunks fit any other peer's manifest.
@@ -32,13 +33,17 @@ impl Manifest {
         self.height
     }
 
-    /// How many chunks there are: first of accounts, then of references.
+    /// How many chunks there are: of accounts, then of references, then of used keys.
     pub fn chunks(&self) -> u32 {
-        (self.subtrees.len() + self.run_chunks().len()) as u32
+        (self.subtrees.len() + self.run_chunks().len() + self.key_chunks().len()) as u32
     }
 
     pub(super) fn account_chunks(&self) -> impl Iterator<Item = Subtree> {
         self.key_widths.chunks(self.accounts)
+    }
+
+    pub(super) fn key_chunks(&self) -> Vec<KeyChunk> {
+        self.governance.used_keys.chunks()
     }
 
     /// The runs of each chunk of references: as many as fit.

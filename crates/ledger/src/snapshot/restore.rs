@@ -4,9 +4,11 @@ use std::ops::Range;
 
 use keyturn_chain::merkle::Levels;
 use keyturn_chain::{Genesis, Header, decode};
+use keyturn_crypto::Hash;
 
 use super::{Manifest, SnapshotError};
 use crate::accounts::{Accounts, GROUP_ACCOUNTS, Pages, Record, Subtree, group_roots};
+use crate::governance::{KeyChunk, UsedKeys};
 use crate::references::{Held, References, Run};
 use crate::{AllocationError, State};
 
@@ -18,6 +20,7 @@ pub struct Restore {
     tree: Levels,
     accounts: Vec<(Subtree, Option<Pages>)>,
     references: Vec<(Range<usize>, Option<Vec<Run>>)>,
+    keys: Vec<(KeyChunk, Option<UsedKeys>)>,
 }
 
 impl Restore {
@@ -32,7 +35,8 @@ impl Restore {
         tree.resize(manifest.accounts.div_ceil(GROUP_ACCOUNTS) as usize);
         let accounts = manifest.account_chunks().map(|chunk| (chunk, None)).collect();
         let references = manifest.run_chunks().into_iter().map(|chunk| (chunk, None)).collect();
-        Ok(Self { genesis: genesis.clone(), manifest, tree, accounts, references })
+        let keys = manifest.key_chunks().into_iter().map(|chunk| (chunk, None)).collect();
+        Ok(Self { genesis: genesis.clone(), manifest, tree, accounts, references, keys })
     }
 
     pub fn manifest(&self) -> &Manifest {
@@ -42,7 +46,9 @@ impl Restore {
     /// The chunks that it lacks, in order.
     pub fn missing(&self) -> impl Iterator<Item = u32> {
         let accounts = self.accounts.iter().map(|(_, records)| records.is_none());
-        let lacks = accounts.chain(self.references.iter().map(|(_, runs)| runs.is_none()));
+        let references = self.references.iter().map(|(_, runs)| runs.is_none());
+        let lacks =
+            accounts.chain(references).chain(self.keys.iter().map(|(_, keys)| keys.is_none()));
         (0..).zip(lacks).filter_map(|(index, is_missing)| is_missing.then_some(index))
     }
 
@@ -52,10 +58,13 @@ impl Restore {
 
     /// Checks a chunk and keeps it. One that is already there is ignored.
     pub fn add(&mut self, index: u32, chunk: &[u8]) -> Result<(), SnapshotError> {
-        let is_right = match (index as usize).checked_sub(self.accounts.len()) {
-            None => self.add_accounts(index as usize, chunk)?,
-            Some(at) if at < self.references.len() => self.add_references(at, chunk)?,
-            Some(_) => return Err(SnapshotError::NoSuchChunk(index)),
+        let first_references = self.accounts.len();
+        let first_keys = first_references + self.references.len();
+        let is_right = match index as usize {
+            at if at < first_references => self.add_accounts(at, chunk)?,
+            at if at < first_keys => self.add_references(at - first_references, chunk)?,
+            at if at < first_keys + self.keys.len() => self.add_keys(at - first_keys, chunk)?,
+            _ => return Err(SnapshotError::NoSuchChunk(index)),
         };
         if is_right { Ok(()) } else { Err(SnapshotError::Chunk(index)) }
     }
@@ -64,8 +73,10 @@ impl Restore {
         if let Some(index) = self.missing().next() {
             return Err(SnapshotError::Missing(index));
         }
-        let Self { genesis, manifest, mut tree, accounts, references } = self;
-        let Manifest { height, key_widths, released, clock, governance, .. } = manifest;
+        let Self { genesis, manifest, mut tree, accounts, references, keys } = self;
+        let Manifest { height, key_widths, released, clock, mut governance, .. } = manifest;
+        let mut keys = keys.into_iter().filter_map(|(_, part)| part);
+        governance.used_keys = governance.used_keys.filled(&mut keys);
         let lowest = accounts.iter().map(|(chunk, _)| chunk.level()).min().unwrap_or(0);
         tree.rehash(0..tree.size() as usize, lowest..usize::MAX);
         let mut records = Pages::default();
@@ -103,5 +114,11 @@ impl Restore {
             lists.len() == digests.len() && runs.iter().map(|run| &run.digest).eq(digests);
         *kept = is_right.then_some(runs);
         Ok(is_right)
+    }
+
+    fn add_keys(&mut self, at: usize, chunk: &[u8]) -> Result<bool, SnapshotError> {
+        let (expected, kept @ None) = &mut self.keys[at] else { return Ok(true) };
+        *kept = expected.check(&decode::<Vec<Hash>>(chunk)?);
+        Ok(kept.is_some())
     }
 }

@@ -68,7 +68,10 @@ impl Bank {
     }
 
     pub fn with(accounts: Vec<(Keys, Amount)>) -> Self {
-        let genesis = genesis(&accounts);
+        Self::of(genesis(&accounts), accounts)
+    }
+
+    pub fn of(genesis: Genesis, accounts: Vec<(Keys, Amount)>) -> Self {
         let state = State::genesis(&genesis, accounts).unwrap();
         let history = History::new(genesis.epochs(), genesis.hash());
         Self { genesis, state, blocks: Vec::new(), history }
@@ -114,11 +117,16 @@ impl Bank {
         assert_eq!(self.execute(&unscreened).0, header, "screening changes no result");
         self.state.replay(&header, body.clone()).unwrap();
         self.state.audit(&header, self.state.prepare_audit(body.clone()).verify()).unwrap();
+        self.apply(header, execution);
+        body.transfers.iter().map(|(_, outcome)| *outcome).collect()
+    }
+
+    pub fn apply(&mut self, header: Header, execution: Execution) {
+        let body = execution.body.clone();
         self.state.apply(execution);
         assert_eq!(self.state.root(), header.state);
         self.history.push(header.hash());
-        self.blocks.push((header, body.clone()));
-        body.transfers.iter().map(|(_, outcome)| *outcome).collect()
+        self.blocks.push((header, body));
     }
 
     pub fn idle(&mut self, blocks: u64) {

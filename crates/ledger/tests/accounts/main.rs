@@ -8,3 +8,4 @@ mod snapshots;
 mod specification;
 mod statements;
 mod transfers;
+mod used_keys;
