@@ -47,12 +47,22 @@ pub(crate) fn publish(draft: &Path, path: &Path) -> io::Result<()> {
 /// Writes a whole file, so that a crash leaves the old one or the new one.
 pub(crate) fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let draft = path.with_extension(DRAFT);
-    let mut file = File::create(&draft)?;
+    write_in_steps(&File::create(&draft)?, bytes)?;
+    publish(&draft, path)
+}
+
+/// Writes and syncs `bytes`, a little at a time.
+pub(crate) fn write_in_steps(mut file: &File, bytes: &[u8]) -> io::Result<()> {
     for step in bytes.chunks(MAX_UNSYNCED_BYTES as usize) {
         file.write_all(step)?;
         file.sync_data()?;
     }
-    publish(&draft, path)
+    Ok(())
+}
+
+/// Removes a draft. It is gone if it was finished, and the next start clears what is left.
+pub(crate) fn discard(draft: &Path) {
+    fs_err::remove_file(draft).ok();
 }
 
 /// Keeps other processes out of `dir` for as long as the result is open.

@@ -25,6 +25,11 @@ impl Folder {
         self.dir.join(format!("{number:012}.{}", self.name))
     }
 
+    /// A name for an unfinished file, of which one number may have several at once.
+    pub fn draft_path(&self, number: u64) -> PathBuf {
+        self.dir.join(format!("{number}-{:x}.{}", rand::random::<u64>(), durable::DRAFT))
+    }
+
     /// The numbers of its files, rising.
     pub fn numbers(&self) -> io::Result<Vec<u64>> {
         let mut numbers = Vec::new();

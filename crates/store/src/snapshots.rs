@@ -56,10 +56,9 @@ impl Snapshots {
     }
 
     pub fn draft(self: &Arc<Self>, height: Height) -> io::Result<Draft> {
-        let Folder { dir, preamble, .. } = &self.shelf.folder;
         // Two drafts of one height may exist at once: one taken, and one fetched.
-        let path = dir.join(format!("{height}-{:x}.{}", rand::random::<u64>(), durable::DRAFT));
-        let file = FrameFile::open(&path, *preamble, true)?;
+        let path = self.shelf.folder.draft_path(height.0);
+        let file = FrameFile::open(&path, self.shelf.folder.preamble, true)?;
         Ok(Draft { snapshots: Arc::clone(self), height, path, file, parts: 0 })
     }
 
@@ -111,8 +110,7 @@ impl SnapshotDraft for Draft {
 
 impl Drop for Draft {
     fn drop(&mut self) {
-        // It is gone if it was finished, and the next start clears what cannot be removed now.
-        fs_err::remove_file(&self.path).ok();
+        durable::discard(&self.path);
     }
 }
 

@@ -10,7 +10,6 @@ use keyturn_chain::{AccountId, Body, Height, Order, Reference, TransferId};
 use keyturn_crypto::{Domain, Hash};
 use keyturn_protocol::storage::Proofs;
 
-use super::run::Run;
 use super::{Source, block_keys};
 use crate::ChainStore;
 
@@ -147,10 +146,11 @@ impl ChainStore {
     ) -> io::Result<(Range<u64>, Vec<u64>)> {
         let index = &self.0.index;
         let keys = match index.source(height) {
-            Source::Run(heights) => {
-                let found = Run::open(&index.folder, heights.start).and_then(|run| run.find(key));
-                let found = index.unless_damaged(heights.start, found)?;
-                return Ok((heights, found.ok_or_else(still_building)?));
+            Source::Run(first, run) => {
+                let found = run.and_then(|run| Ok((run.heights.clone(), run.find(key)?)));
+                // A rebuilt file may be shorter than the merged one that was known by its name.
+                let found = index.unless_damaged(first, found)?.filter(|it| it.0.contains(&height));
+                return found.ok_or_else(still_building);
             }
             Source::Pending(keys) => keys,
             Source::Unindexed => {

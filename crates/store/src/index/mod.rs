@@ -1,11 +1,15 @@
 //! The index: which blocks may hold a transfer, a reference or an account's posting.
 //!
 //! All three are one table from a 64-bit key to heights. Keys can collide, so the body has the last
-//! word. The newest keys are in memory, and the others in immutable [runs](run). Everything here
-//! follows from the bodies, so whatever a crash or damage takes is built again.
+//! word. The newest keys are in memory, and the others in immutable [runs](run), which are
+//! later [merged](merge). Everything here follows from the bodies, so whatever a crash or damage
+//! takes is built again.
 
 mod lookups;
+mod merge;
 mod run;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -16,9 +20,10 @@ use std::sync::Arc;
 use keyturn_chain::{Height, decode};
 use keyturn_crypto::Hash;
 use keyturn_protocol::storage::damaged;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rangemap::{RangeMap, RangeSet};
 
+use self::merge::Merge;
 use self::run::Run;
 use crate::chain::Bodies;
 use crate::durable;
@@ -45,15 +50,24 @@ struct State {
     unopened: Vec<u64>,
 }
 
+impl State {
+    fn add_run(&mut self, heights: Range<u64>) {
+        self.covered.insert(heights.clone());
+        self.runs.insert(heights.clone(), heights.start);
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct Index {
     folder: Folder,
     state: RwLock<State>,
+    merge: Mutex<Option<Merge>>,
 }
 
 /// Where the keys of a height are.
 enum Source {
-    Run(Range<u64>),
+    /// With its first height.
+    Run(u64, io::Result<Run>),
     Pending(Arc<[u64]>),
     Unindexed,
 }
@@ -72,7 +86,7 @@ impl Index {
         let folder = Folder::new(data, network, INDEX);
         folder.prepare()?;
         let state = State { unopened: folder.numbers()?, ..State::default() };
-        Ok(Self { folder, state: RwLock::new(state) })
+        Ok(Self { folder, state: RwLock::new(state), merge: Mutex::default() })
     }
 
     /// Takes in some files of an earlier start, so that the start itself does not wait for them.
@@ -80,17 +94,23 @@ impl Index {
     fn open_runs(&self) -> io::Result<bool> {
         for _ in 0..STEP_FILES {
             let Some(first) = self.state.write().unopened.pop() else { return Ok(false) };
-            let run = self.unless_damaged(first, Run::open(&self.folder, first))?;
-            let mut state = self.state.write();
-            match run {
-                Some(Run { heights, .. }) if !state.covered.overlaps(&heights) => {
-                    state.covered.insert(heights.clone());
-                    state.runs.insert(heights, first);
-                }
-                _ => self.remove_file(first)?,
-            }
+            let Some(heights) = self.read(first, |run| Ok(run.heights))? else { continue };
+            // A crash may have left the inputs of a merge beside their result.
+            let inputs: Vec<_> =
+                self.state.read().runs.overlapping(&heights).map(|(_, &first)| first).collect();
+            inputs.into_iter().try_for_each(|input| self.forget_run(input))?;
+            self.state.write().add_run(heights);
         }
         Ok(true)
+    }
+
+    /// Reads from the run that starts at `first`, unless it turns out to be damaged.
+    fn read<T>(
+        &self,
+        first: u64,
+        read: impl FnOnce(Run) -> io::Result<T>,
+    ) -> io::Result<Option<T>> {
+        self.unless_damaged(first, Run::open(&self.folder, first).and_then(read))
     }
 
     /// Drops a run whose reading shows damage, so that it is built again.
@@ -133,7 +153,7 @@ impl Index {
         Ok(())
     }
 
-    /// Indexes some bodies, the newest first. Returns whether more are left.
+    /// Indexes some bodies, the newest first, or else merges. Returns whether more is pressing.
     pub fn advance(&self, bodies: &Bodies) -> io::Result<bool> {
         if self.open_runs()? {
             return Ok(true);
@@ -166,7 +186,7 @@ impl Index {
                 return self.write_runs().map(|()| true);
             }
         }
-        Ok(false)
+        self.merge_some()
     }
 
     fn write_runs(&self) -> io::Result<()> {
@@ -177,15 +197,16 @@ impl Index {
             run::write(&self.folder, heights.start, &keys)?;
             let mut state = self.state.write();
             state.pending.retain(|height, _| !heights.contains(height));
-            state.runs.insert(heights.clone(), heights.start);
+            state.add_run(heights);
         }
         Ok(())
     }
 
     fn source(&self, height: u64) -> Source {
         let state = self.state.read();
-        match (state.runs.get_key_value(&height), state.pending.get(&height)) {
-            (Some((heights, _)), _) => Source::Run(heights.clone()),
+        match (state.runs.get(&height), state.pending.get(&height)) {
+            // Under the lock, so that no merge removes the file first.
+            (Some(&first), _) => Source::Run(first, Run::open(&self.folder, first)),
             (None, Some(keys)) => Source::Pending(Arc::clone(keys)),
             (None, None) => Source::Unindexed,
         }

@@ -1,24 +1,32 @@
 //! One immutable file of the index: the sorted keys of a range of heights.
 //!
 //! Its first frame lists the first key of each page, and the others are the pages. All pages but
-//! the last have one size, so a lookup reads only the list and the pages that it needs.
+//! the last have one size, so a lookup reads only from the list and the pages that it needs.
 
 use std::io;
 use std::ops::Range;
+use std::path::PathBuf;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use fs_err::File;
 use fs_err::os::unix::fs::FileExt;
 
-use crate::durable;
+use crate::durable::{self, MAX_UNSYNCED_BYTES};
 use crate::frame::{Head, Preamble, damaged};
 use crate::layout::Folder;
 
+/// The most heights that an entry's offset can tell apart.
+pub(super) const MAX_BLOCKS: u64 = 1 << u16::BITS;
+
 const PAGE_ENTRIES: usize = 512;
-const PAGE_BYTES: u64 = (Head::BYTES + size_of::<u32>() + PAGE_ENTRIES * Entry::BYTES) as u64;
+/// A frame's head, and the length of the list in it.
+const LEAD_BYTES: u64 = (Head::BYTES + size_of::<u32>()) as u64;
+const PAGE_BYTES: u64 = LEAD_BYTES + (PAGE_ENTRIES * Entry::BYTES) as u64;
+/// The list of a run with more pages is searched on disk, and not read whole.
+const SHORT_LIST_PAGES: u64 = 2048;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-struct Entry {
+pub(super) struct Entry {
     key: u64,
     /// From the run's first height.
     offset: u16,
@@ -26,29 +34,91 @@ struct Entry {
 
 impl Entry {
     const BYTES: usize = size_of::<u64>() + size_of::<u16>();
+
+    /// The same entry, in a run that starts `blocks` earlier.
+    pub fn moved(self, blocks: u64) -> Self {
+        let offset = (blocks + u64::from(self.offset)).try_into();
+        Self { offset: offset.expect("no run spans more than 65,536 blocks"), ..self }
+    }
+}
+
+/// Where the list names the first key of `page`. The pages start where it would name one more.
+fn listed_at(page: u64) -> u64 {
+    Preamble::BYTES as u64 + LEAD_BYTES + page * size_of::<u64>() as u64
 }
 
 /// Writes the run of the blocks from `first` on, given the keys of each.
 pub(super) fn write(folder: &Folder, first: u64, blocks: &[&[u64]]) -> io::Result<()> {
     let mut entries = Vec::with_capacity(blocks.iter().map(|keys| keys.len()).sum());
-    for (offset, keys) in blocks.iter().enumerate() {
-        let offset = offset.try_into().expect("a run spans fewer than 65,536 blocks");
-        entries.extend(keys.iter().map(|&key| Entry { key, offset }));
+    for (offset, keys) in (0..).zip(blocks) {
+        entries.extend(keys.iter().map(|&key| Entry { key, offset: 0 }.moved(offset)));
     }
     entries.sort_unstable();
-    let first_keys: Vec<_> = entries.chunks(PAGE_ENTRIES).map(|page| page[0].key).collect();
-    let (mut bytes, framing) = (folder.preamble.to_bytes(), folder.preamble.framing());
-    framing.push(&mut bytes, first + blocks.len() as u64, &first_keys)?;
-    for (number, page) in (0..).zip(entries.chunks(PAGE_ENTRIES)) {
-        framing.push(&mut bytes, number, page)?;
+    let mut draft = Draft::new(folder, first..first + blocks.len() as u64, entries.len() as u64)?;
+    entries.into_iter().try_for_each(|entry| draft.push(entry))?;
+    draft.finish()
+}
+
+/// A run that is being written. It takes its entries in rising order.
+#[derive(Debug)]
+pub(super) struct Draft {
+    folder: Folder,
+    heights: Range<u64>,
+    path: PathBuf,
+    file: File,
+    pages: u64,
+    first_keys: Vec<u64>,
+    page: Vec<Entry>,
+}
+
+impl Draft {
+    pub fn new(folder: &Folder, heights: Range<u64>, entries: u64) -> io::Result<Self> {
+        let path = folder.draft_path(heights.start);
+        let (file, pages) = (File::create(&path)?, entries.div_ceil(PAGE_ENTRIES as u64));
+        let (folder, first_keys, page) = (folder.clone(), Vec::new(), Vec::new());
+        Ok(Self { folder, heights, path, file, pages, first_keys, page })
     }
-    durable::replace(&folder.path(first), &bytes)
+
+    pub fn push(&mut self, entry: Entry) -> io::Result<()> {
+        self.page.push(entry);
+        if self.page.len() == PAGE_ENTRIES { self.write_page() } else { Ok(()) }
+    }
+
+    fn write_page(&mut self) -> io::Result<()> {
+        let Some(first) = self.page.first() else { return Ok(()) };
+        let (number, mut bytes) = (self.first_keys.len() as u64, Vec::new());
+        self.first_keys.push(first.key);
+        self.folder.preamble.framing().push(&mut bytes, number, &self.page)?;
+        self.page.clear();
+        self.file.write_all_at(&bytes, listed_at(self.pages) + number * PAGE_BYTES)?;
+        if (number + 1).is_multiple_of(MAX_UNSYNCED_BYTES / PAGE_BYTES) {
+            self.file.sync_data()?;
+        }
+        Ok(())
+    }
+
+    /// Takes the place of any run with the same first height.
+    pub fn finish(&mut self) -> io::Result<()> {
+        self.write_page()?;
+        assert_eq!(self.first_keys.len() as u64, self.pages, "the list fills its room");
+        let mut bytes = self.folder.preamble.to_bytes();
+        self.folder.preamble.framing().push(&mut bytes, self.heights.end, &self.first_keys)?;
+        durable::write_in_steps(&self.file, &bytes)?;
+        durable::publish(&self.path, &self.folder.path(self.heights.start))
+    }
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        durable::discard(&self.path);
+    }
 }
 
 pub(super) struct Run {
     file: File,
+    bytes: u64,
     preamble: Preamble,
-    list: Head,
+    pub pages: u64,
     pub heights: Range<u64>,
 }
 
@@ -58,32 +128,65 @@ impl Run {
         let mut start = [0; Preamble::BYTES + Head::BYTES];
         file.read_exact_at(&mut start, 0)?;
         let list = preamble.framing().head(&start[Preamble::BYTES..]);
-        match (preamble.starts(file.path(), &start)?, list) {
-            (true, Some(list)) => Ok(Self { file, preamble, list, heights: first..list.key }),
-            _ => Err(damaged(file.path(), "its first bytes are damaged")),
-        }
+        let (true, Some(list)) = (preamble.starts(file.path(), &start)?, list) else {
+            return Err(damaged(file.path(), "its first bytes are damaged"));
+        };
+        let (bytes, pages) =
+            (file.metadata()?.len(), u64::from(list.len) / size_of::<u64>() as u64);
+        Ok(Self { file, bytes, preamble, pages, heights: first..list.key })
+    }
+
+    fn damage(&self) -> io::Error {
+        damaged(self.file.path(), "a page is damaged")
     }
 
     fn frame<T: BorshDeserialize>(&self, start: u64, max_bytes: u64) -> io::Result<T> {
-        let bytes = max_bytes.min(self.file.metadata()?.len().saturating_sub(start));
-        let mut bytes = vec![0; bytes as usize];
+        let mut bytes = vec![0; max_bytes.min(self.bytes.saturating_sub(start)) as usize];
         self.file.read_exact_at(&mut bytes, start)?;
         let frame = self.preamble.framing().split(&bytes);
-        let value = frame.and_then(|(_, payload)| borsh::from_slice(payload).ok());
-        value.ok_or_else(|| damaged(self.file.path(), "a page is damaged"))
+        frame.and_then(|(_, payload)| borsh::from_slice(payload).ok()).ok_or_else(|| self.damage())
+    }
+
+    pub fn page(&self, number: u64) -> io::Result<Vec<Entry>> {
+        self.frame(listed_at(self.pages) + number * PAGE_BYTES, PAGE_BYTES)
+    }
+
+    pub fn entries(&self) -> io::Result<u64> {
+        let Some(full) = self.pages.checked_sub(1) else { return Ok(0) };
+        Ok(full * PAGE_ENTRIES as u64 + self.page(full)?.len() as u64)
+    }
+
+    /// How many pages start below `key`, by the list.
+    fn pages_below(&self, key: u64) -> io::Result<u64> {
+        if self.pages <= SHORT_LIST_PAGES {
+            let start = Preamble::BYTES as u64;
+            let first_keys: Vec<u64> = self.frame(start, listed_at(self.pages) - start)?;
+            return Ok(first_keys.partition_point(|&first| first < key) as u64);
+        }
+        let (mut low, mut high, mut first) = (0, self.pages, [0; size_of::<u64>()]);
+        while low < high {
+            let middle = low.midpoint(high);
+            self.file.read_exact_at(&mut first, listed_at(middle))?;
+            if u64::from_le_bytes(first) < key { low = middle + 1 } else { high = middle }
+        }
+        Ok(low)
     }
 
     /// The heights that have `key`, rising.
     pub fn find(&self, key: u64) -> io::Result<Vec<u64>> {
-        let first_keys: Vec<u64> = self.frame(Preamble::BYTES as u64, self.list.frame_bytes())?;
-        let pages_start = Preamble::BYTES as u64 + self.list.frame_bytes();
-        let from = first_keys.partition_point(|&first| first < key).saturating_sub(1);
-        let mut heights = Vec::new();
-        for page in from..first_keys.partition_point(|&first| first <= key) {
-            let page: Vec<Entry> =
-                self.frame(pages_start + page as u64 * PAGE_BYTES, PAGE_BYTES)?;
+        let (from, mut heights) = (self.pages_below(key)?.saturating_sub(1), Vec::new());
+        for number in from..self.pages {
+            let page = self.page(number)?;
+            // No checksum covers a long list as it is searched, so the pages must bear it out.
+            let starts_below = page.first().is_some_and(|first| first.key < key);
+            if number > 0 && starts_below != (number == from) {
+                return Err(self.damage());
+            }
             let found = page.iter().filter(|entry| entry.key == key);
             heights.extend(found.map(|entry| self.heights.start + u64::from(entry.offset)));
+            if page.last().is_some_and(|last| last.key > key) {
+                break;
+            }
         }
         Ok(heights)
     }
