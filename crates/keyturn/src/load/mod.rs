@@ -14,9 +14,9 @@ use keyturn_chain::{Genesis, Height};
 use keyturn_client::{Client, Light};
 use keyturn_crypto::Suite;
 
-pub use self::plan::Plan;
+pub use self::plan::{Plan, Step};
 pub use self::progress::Progress;
-pub use self::record::{Fate, Row, Summary, nearest_rank};
+pub use self::record::{Fate, Resends, Row, Summary, nearest_rank};
 use self::signing::Signing;
 use crate::failure::Result;
 use crate::files;
@@ -42,6 +42,9 @@ pub struct Load {
     pub keep_rows: bool,
     /// How long after the last due time a receipt may still come.
     pub patience: Duration,
+    /// A row that has heard nothing but "busy" for this long is given up. Without that, the backlog
+    /// of an overload is itself an overload.
+    pub busy_patience: Option<Duration>,
 }
 
 /// What a run saw.
@@ -50,6 +53,8 @@ pub struct Outcome {
     pub summary: Summary,
     /// The original rows, in order.
     pub rows: Vec<Row>,
+    /// The rows that repeat an original one.
+    pub resends: Resends,
     /// Each new height, and when it was verified, in milliseconds since the run began.
     pub commits: Vec<(Height, f64)>,
     /// Why the first bad receipt was bad, if there was one.
@@ -71,6 +76,7 @@ impl Load {
             suite: Suite::CLASSICAL,
             keep_rows: true,
             patience: Duration::from_secs(30),
+            busy_patience: None,
         })
     }
 
@@ -91,7 +97,8 @@ impl Load {
             opening::open(&client, &self.accounts, self.suite, self.patience).await?;
         }
         let signing = Signing::new(self.accounts, self.suite, client.light().clone());
-        let run = run::Run::new(progress.clone(), self.keep_rows, signing.lead());
+        let run =
+            run::Run::new(progress.clone(), self.keep_rows, self.busy_patience, signing.lead());
         Ok(run.offer(&client, signing, rows, self.patience).await)
     }
 }

@@ -21,13 +21,33 @@ const MAX_ROWS: f64 = 1e9;
 const MAX_DUE_MS: f64 = 7.0 * 86_400_000.0;
 /// A prime above any number of accounts, so that multiplying by it permutes them.
 const SCATTER: u128 = (1 << 61) - 1;
+/// How long after the original a storm's resends are due: beside it, around its commit, and when its
+/// block is a few blocks old.
+const RESENDS_MS: [u64; 4] = [0, 300, 1000, 3000];
 
 #[derive(Debug, Clone)]
 pub enum Plan {
     /// Evenly spaced transfers, with skewed accounts and entry nodes.
     Rate { rate: f64, seconds: f64, seed: u64 },
+    /// The same, at one rate after another.
+    Steps { steps: Vec<Step>, seed: u64 },
+    /// One step, in which each transfer is also resent through four random nodes.
+    Storm { step: Step, seed: u64 },
     /// The rows of a CSV file.
     Trace(PathBuf),
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct Step {
+    /// Transfers a second.
+    pub rate: f64,
+    pub seconds: f64,
+}
+
+impl Step {
+    fn rows(self) -> f64 {
+        (self.rate * self.seconds).round()
+    }
 }
 
 /// A payment between test accounts, by index.
@@ -60,15 +80,21 @@ pub(super) type Rows = Box<dyn Iterator<Item = Planned> + Send>;
 impl Plan {
     pub(super) fn rows(&self, accounts: u64, nodes: usize) -> Result<Rows> {
         match *self {
-            Self::Rate { rate, seconds, seed } => drawn(rate, seconds, seed, accounts, nodes),
+            Self::Rate { rate, seconds, seed } => {
+                drawn(vec![Step { rate, seconds }], seed, accounts, nodes)
+            }
+            Self::Steps { ref steps, seed } => drawn(steps.clone(), seed, accounts, nodes),
+            Self::Storm { step, seed } => {
+                let originals = drawn(vec![step], seed, accounts, nodes)?;
+                Ok(Box::new(with_resends(originals.collect(), seed, nodes).into_iter()))
+            }
             Self::Trace(ref path) => Ok(Box::new(traced(path, accounts, nodes)?.into_iter())),
         }
     }
 }
 
-fn drawn(rate: f64, seconds: f64, seed: u64, accounts: u64, nodes: usize) -> Result<Rows> {
-    let count = (rate * seconds).round();
-    if !(rate > 0.0 && (1.0..=MAX_ROWS).contains(&count)) {
+fn drawn(steps: Vec<Step>, seed: u64, accounts: u64, nodes: usize) -> Result<Rows> {
+    if !steps.iter().all(|step| step.rate > 0.0 && (1.0..=MAX_ROWS).contains(&step.rows())) {
         let message = "the rate times the seconds must be from 1 to 1,000,000,000 transfers";
         return Err(failure(BAD_INPUT, message));
     }
@@ -80,14 +106,32 @@ fn drawn(rate: f64, seconds: f64, seed: u64, accounts: u64, nodes: usize) -> Res
     let ranks = Zipf::new(accounts as f64, 1.0)?;
     // Busy accounts that were neighbours in the state tree would flatter the ledger.
     let account = move |rank: f64| ((rank as u128 - 1) * SCATTER % u128::from(accounts)) as u64;
-    Ok(Box::new((0..count as u64).map(move |row| {
+    let mut elapsed = 0.0;
+    let dues = steps.into_iter().flat_map(move |step| {
+        let start = elapsed;
+        elapsed += step.seconds;
+        (0..step.rows() as u64).map(move |row| start + row as f64 / step.rate)
+    });
+    Ok(Box::new(dues.map(Duration::from_secs_f64).zip(0..).map(move |(due, row)| {
         let mut draws = std::iter::repeat_with(|| account(random.sample(ranks)));
         let from = draws.next().expect("the draws never end");
         let to = draws.find(|&to| to != from).expect("the draws never end");
         let payment = Payment { from, to, amount: Amount(random.random_range(1..=10)) };
-        let due = Duration::from_secs_f64(row as f64 / rate);
         Planned { row, due, entry: Some(random.sample(&entries)), payment, original: None }
     })))
+}
+
+fn with_resends(mut rows: Vec<Planned>, seed: u64, nodes: usize) -> Vec<Planned> {
+    let mut random = StdRng::seed_from_u64(seed);
+    for at in 0..rows.len() {
+        rows[at].original = Some(rows[at].row);
+        for delay in RESENDS_MS.map(Duration::from_millis) {
+            let (row, entry) = (rows.len() as u64, Some(random.random_range(0..nodes)));
+            rows.push(Planned { row, entry, due: rows[at].due + delay, ..rows[at] });
+        }
+    }
+    rows.sort_by_key(|row| row.due);
+    rows
 }
 
 /// Shares fall with the square root of the rank, and the busiest node takes at least a fifth.
@@ -154,7 +198,8 @@ mod tests {
 
     #[test]
     fn drawn_rows_are_skewed_as_documented() {
-        let rows: Vec<_> = drawn(1000.0, 100.0, 7, 1_000_000, 150).unwrap().collect();
+        let plan = Plan::Rate { rate: 1000.0, seconds: 100.0, seed: 7 };
+        let rows: Vec<_> = plan.rows(1_000_000, 150).unwrap().collect();
         let share = |count: usize| count as f64 / rows.len() as f64;
         let through = |node| rows.iter().filter(|row| row.entry == Some(node)).count();
         let busiest_entry = share((0..150).map(through).max().unwrap());
@@ -164,6 +209,26 @@ mod tests {
         // One over the millionth harmonic number.
         assert!((first_account - 0.0695).abs() < 0.005, "{first_account}");
         assert!(rows.iter().all(|row| row.payment.from != row.payment.to));
+    }
+
+    #[test]
+    fn each_step_begins_where_the_last_one_ended() {
+        let steps = vec![Step { rate: 4.0, seconds: 1.0 }, Step { rate: 1.0, seconds: 2.0 }];
+        let rows = Plan::Steps { steps, seed: 7 }.rows(10, 4).unwrap();
+        let dues: Vec<_> = rows.map(|row| row.due.as_millis()).collect();
+        assert_eq!(dues, [0, 250, 500, 750, 1000, 2000]);
+    }
+
+    #[test]
+    fn a_storm_resends_each_payment_four_times_and_stays_in_order() {
+        let plan = Plan::Storm { step: Step { rate: 10.0, seconds: 5.0 }, seed: 7 };
+        let rows: Vec<_> = plan.rows(10, 4).unwrap().collect();
+        assert!(rows.is_sorted_by_key(|row| row.due));
+        assert_eq!(rows.iter().filter(|row| row.is_original()).count(), 50);
+        for first in rows.iter().filter(|row| row.is_original()) {
+            let sent = rows.iter().filter(|row| row.original == Some(first.row));
+            assert_eq!(sent.map(|row| row.payment).collect::<Vec<_>>(), [first.payment; 5]);
+        }
     }
 
     fn trace(rows: &str) -> Result<Vec<Planned>> {

@@ -8,7 +8,7 @@ use keyturn_chain::Height;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::record::{Row, Summary, Tally};
+use super::record::{Resends, Row, Summary, Tally};
 
 /// Shared between a run and whoever watches it. Each run takes a new one.
 #[derive(Debug, Clone, Default)]
@@ -25,6 +25,7 @@ pub(super) struct Shared {
 pub(super) struct Log {
     pub tally: Tally,
     pub rows: Vec<Row>,
+    pub resends: Resends,
     pub commits: Vec<(Height, f64)>,
     /// The block of each transfer that several rows send, by original row.
     pub shared: HashMap<u64, Height>,

@@ -56,6 +56,13 @@ pub struct Summary {
     pub started_ms: u64,
 }
 
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
+pub struct Resends {
+    pub sent: u64,
+    /// Those that got a verified receipt.
+    pub answered: u64,
+}
+
 impl Row {
     /// Infinite if no receipt came.
     pub fn wait_ms(&self) -> f64 {

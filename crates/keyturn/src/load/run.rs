@@ -8,7 +8,7 @@ use futures_util::stream::FuturesUnordered;
 use keyturn_chain::{Height, Order, Outcome as Verdict, Transfer};
 use keyturn_client::{Answer, Client, Pending};
 use tokio::sync::{mpsc, watch};
-use tokio::time::{sleep_until, timeout_at};
+use tokio::time::{sleep, sleep_until, timeout_at};
 
 use super::plan::{Planned, Rows};
 use super::signing::{Chunk, Signing};
@@ -20,6 +20,7 @@ const MAX_CHUNKS: usize = 64;
 pub(super) struct Run {
     progress: Progress,
     keep_rows: bool,
+    busy_patience: Option<Duration>,
     start: Instant,
 }
 
@@ -31,12 +32,17 @@ struct Sent {
 
 impl Run {
     /// A run whose first row is due after `lead`.
-    pub fn new(progress: Progress, keep_rows: bool, lead: Duration) -> Arc<Self> {
+    pub fn new(
+        progress: Progress,
+        keep_rows: bool,
+        busy_patience: Option<Duration>,
+        lead: Duration,
+    ) -> Arc<Self> {
         let start = *progress.0.start.get_or_init(|| Instant::now() + lead);
         let since_1970 = (SystemTime::now() + lead).duration_since(SystemTime::UNIX_EPOCH);
         progress.0.log.lock().tally.summary.started_ms =
             since_1970.unwrap_or_default().as_millis() as u64;
-        Arc::new(Self { progress, keep_rows, start })
+        Arc::new(Self { progress, keep_rows, busy_patience, start })
     }
 
     pub async fn offer(
@@ -101,20 +107,23 @@ impl Run {
 
     /// Rows that left together share a task, which saves most wake-ups at high rates.
     async fn await_rows(self: Arc<Self>, mut rows: Vec<Sent>, mut give_up: watch::Receiver<()>) {
-        let mut is_open = vec![true; rows.len()];
-        let answers = rows.iter_mut().zip(&mut is_open).map(async |(row, is_open)| {
-            let answer = row.pending.answer().await;
-            *is_open = false;
-            self.record(row, Some(answer));
-        });
-        tokio::select! {
-            () = FuturesUnordered::from_iter(answers).collect::<()>() => {}
-            _ = give_up.changed() => {}
+        while !rows.is_empty() {
+            let mut is_open = vec![true; rows.len()];
+            let answers = rows.iter_mut().zip(&mut is_open).map(async |(row, is_open)| {
+                let answer = row.pending.answer().await;
+                *is_open = false;
+                self.record(row, Some(answer));
+            });
+            let is_over = tokio::select! {
+                () = FuturesUnordered::from_iter(answers).collect::<()>() => return,
+                () = sleep(self.busy_patience.unwrap_or(Duration::MAX)) => false,
+                _ = give_up.changed() => true,
+            };
+            let mut is_open = is_open.into_iter();
+            rows.retain(|_| is_open.next() == Some(true));
+            let given_up = rows.extract_if(.., |row| is_over || row.pending.only_busy());
+            given_up.for_each(|row| self.record(&row, None));
         }
-        rows.iter()
-            .zip(is_open)
-            .filter(|(_, is_open)| *is_open)
-            .for_each(|(row, _)| self.record(row, None));
     }
 
     fn record(&self, Sent { planned, order, pending }: &Sent, answer: Option<Answer>) {
@@ -147,6 +156,9 @@ impl Run {
             let row = Row { row, id, from, to, amount, due_ms, done_ms, outcome, height };
             log.tally.add(&row);
             log.rows.extend(self.keep_rows.then_some(row));
+        } else {
+            log.resends.sent += 1;
+            log.resends.answered += u64::from(height.is_some());
         }
     }
 
@@ -175,6 +187,7 @@ impl Run {
         Outcome {
             summary,
             rows: std::mem::take(&mut log.rows),
+            resends: log.resends,
             commits: log.commits.clone(),
             first_bad: log.first_bad.take().or(statistics.first_lie.map(|lie| lie.to_string())),
             warning: log.first_refusal.take().or(outage.map(|error| error.to_string())),

@@ -1,5 +1,6 @@
 //! Benchmarks.
 
+mod capacity;
 mod ledger;
 mod migration;
 mod regions;
@@ -18,6 +19,8 @@ pub enum Command {
     /// The steps of the same run on separate machines.
     #[command(subcommand)]
     Apart(migration::apart::Command),
+    /// Finds the rate that validators with cores of their own carry, and overloads them.
+    Capacity(capacity::Args),
     /// Times each step of the ledger on Zipf traffic, with no network and no disk.
     Ledger(ledger::Args),
     /// Times a killed or wiped validator from its start to its first vote, under load.
@@ -31,6 +34,7 @@ impl Command {
         match self {
             Self::Migration(args) => args.run(),
             Self::Apart(command) => command.run(),
+            Self::Capacity(args) => args.run(),
             Self::Ledger(args) => args.run(),
             Self::Rejoin(args) => args.run(),
             Self::Sync(args) => args.run(),

@@ -3,11 +3,11 @@
 pub mod apart;
 mod cast;
 mod clients;
-mod meter;
+pub(super) mod meter;
 mod operators;
 mod plot;
 mod stage;
-mod verdict;
+pub(super) mod verdict;
 mod waves;
 
 use std::path::{Path, PathBuf};

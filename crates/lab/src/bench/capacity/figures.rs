@@ -1,0 +1,113 @@
+//! What a stretch of a run's rows says about the network.
+
+use std::fmt;
+use std::ops::Range;
+
+use keyturn::load::{Fate, Row, nearest_rank};
+use serde::Serialize;
+
+/// A rate holds if the p99 wait is under this.
+const LIMIT_MS: f64 = 1500.0;
+
+/// The rows that were due in some seconds of a run. A wait of `None` is endless.
+#[derive(Debug, Clone, Serialize)]
+pub struct Stretch {
+    pub offered_per_s: f64,
+    /// Receipts that came in these seconds, whenever their rows were due.
+    pub receipts_per_s: f64,
+    /// Given up after hearing nothing but "busy".
+    pub busy: usize,
+    pub unanswered: usize,
+    pub p50_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
+    /// Of the rows that got a receipt.
+    pub answered_p99_ms: Option<f64>,
+}
+
+impl Stretch {
+    /// `rows` are in order of due time.
+    pub fn of(rows: &[Row], seconds: Range<u64>) -> Self {
+        let span = seconds.start as f64 * 1e3..seconds.end as f64 * 1e3;
+        let per_s = |count: usize| (count as f64 * 1e3 / (span.end - span.start)).round();
+        let receipts = rows.iter().filter_map(|row| row.done_ms).filter(|at| span.contains(at));
+        let rows = due_in(rows, seconds);
+        let count = |fate| rows.iter().filter(|row| row.outcome == fate).count();
+        let mut waits = waits(rows);
+        let (p50_ms, p99_ms) = (nearest_rank(&mut waits, 50), nearest_rank(&mut waits, 99));
+        waits.retain(|wait| wait.is_finite());
+        Self {
+            offered_per_s: per_s(rows.len()),
+            receipts_per_s: per_s(receipts.count()),
+            busy: count(Fate::Busy),
+            unanswered: count(Fate::Unanswered),
+            p50_ms,
+            p99_ms,
+            answered_p99_ms: nearest_rank(&mut waits, 99),
+        }
+    }
+
+    pub fn holds(&self) -> bool {
+        is_quick(self.p99_ms)
+    }
+}
+
+/// How far into `seconds` the p99 came under the limit, to stay there in each second that followed.
+/// `None` if the last one was still slow.
+pub fn recovery_s(rows: &[Row], seconds: Range<u64>) -> Option<u64> {
+    let p99 = |second: u64| nearest_rank(&mut waits(due_in(rows, second..second + 1)), 99);
+    let quick = seconds.clone().rev().take_while(|&second| is_quick(p99(second)));
+    quick.last().map(|first| first - seconds.start)
+}
+
+fn is_quick(p99_ms: Option<f64>) -> bool {
+    p99_ms.is_some_and(|p99_ms| p99_ms < LIMIT_MS)
+}
+
+fn due_in(rows: &[Row], seconds: Range<u64>) -> &[Row] {
+    let place = |second: u64| rows.partition_point(|row| row.due_ms < second as f64 * 1e3);
+    &rows[place(seconds.start)..place(seconds.end)]
+}
+
+fn waits(rows: &[Row]) -> Vec<f64> {
+    rows.iter().map(Row::wait_ms).collect()
+}
+
+impl fmt::Display for Stretch {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { offered_per_s, receipts_per_s, busy, .. } = self;
+        let p99 = self.p99_ms.map_or("endless".to_owned(), |ms| format!("{ms:.0} ms"));
+        write!(f, "{offered_per_s}/s offered, {receipts_per_s}/s answered, {busy} busy, p99 {p99}")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// One row a second. One with no wait heard only "busy".
+    fn rows(waits: &[Option<f64>]) -> Vec<Row> {
+        let row = |(row, wait): (u64, &Option<f64>)| {
+            let (id, from, to, amount, height) = Default::default();
+            let outcome = if wait.is_some() { Fate::Settled } else { Fate::Busy };
+            let due_ms = row as f64 * 1e3;
+            let done_ms = wait.map(|wait| due_ms + wait);
+            Row { row, id, from, to, amount, due_ms, done_ms, outcome, height }
+        };
+        (0..).zip(waits).map(row).collect()
+    }
+
+    #[test]
+    fn a_network_has_recovered_only_once_it_stays_quick() {
+        let rows = rows(&[None, Some(600.0), Some(1600.0), Some(600.0), Some(600.0), None]);
+        assert_eq!(recovery_s(&rows, 1..5), Some(2));
+        assert_eq!(recovery_s(&rows, 1..6), None);
+    }
+
+    #[test]
+    fn a_rate_does_not_hold_if_transfers_are_turned_away() {
+        let rows = rows(&[Some(600.0), None]);
+        assert!(Stretch::of(&rows, 0..1).holds());
+        let both = Stretch::of(&rows, 0..2);
+        assert_eq!((both.holds(), both.busy, both.answered_p99_ms), (false, 1, Some(600.0)));
+    }
+}

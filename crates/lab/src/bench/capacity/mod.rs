@@ -1,0 +1,139 @@
+//! How many transfers validators carry on cores of their own, and what they do with more.
+
+mod cores;
+mod figures;
+mod phases;
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use anyhow::Context;
+use keyturn::commands::{block_on, interruptible};
+use keyturn::failure::Result;
+use keyturn::load::Summary;
+use keyturn::localnet::{Init, Localnet, Owned};
+use keyturn::operator::Terms;
+use keyturn::output::{Report, progress};
+use keyturn_crypto::Suite;
+use serde::Serialize;
+
+use self::cores::Cores;
+use self::phases::{Climb, Hold, Overload, Phases, Storm};
+use super::migration::verdict::Verdict;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// Each is a process of its own, in the hybrid era
+    #[arg(long, value_name = "N", default_value_t = 16)]
+    validators: usize,
+    /// The cores of each validator. The load takes all that are left
+    #[arg(long, value_name = "C", default_value = "1")]
+    cores: NonZeroUsize,
+    /// Which phases to run
+    #[arg(long, value_delimiter = ',', default_value = "hold,climb,overload,storm")]
+    phases: Vec<Phase>,
+    /// Transfers a second: held, climbed from, returned to after the overload, and resent
+    #[arg(long, value_name = "R", default_value_t = 30_000.0)]
+    rate: f64,
+    /// For how long to hold the rate
+    #[arg(long, value_name = "S", default_value_t = 120, value_parser = clap::value_parser!(u64).range(1..=3600))]
+    seconds: u64,
+    /// The rate that the overload doubles [default: what the climb finds]
+    #[arg(long, value_name = "R")]
+    saturation: Option<f64>,
+    /// Fixes the traffic [default: a random one]
+    #[arg(long, value_name = "K")]
+    seed: Option<u64>,
+    /// The number of funded accounts
+    #[arg(long, value_name = "A", default_value_t = 1_000_000)]
+    accounts: u64,
+    /// Write the network's files under this directory, and remove them afterwards. Each validator
+    /// keeps about 300 bytes a transfer [default: the system's temporary directory]
+    #[arg(long, value_name = "D")]
+    dir: Option<PathBuf>,
+    /// Run this in place of the `keyturn` beside this program
+    #[arg(long, value_name = "FILE")]
+    program: Option<PathBuf>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum Phase {
+    /// One rate for a long time
+    Hold,
+    /// Higher and higher rates, until the p99 wait reaches 1.5 s
+    Climb,
+    /// Twice the rate of saturation, and the recovery from it
+    Overload,
+    /// Every transfer is also resent four times
+    Storm,
+}
+
+#[derive(Default, Serialize)]
+struct Measured {
+    hold: Option<Hold>,
+    climb: Option<Climb>,
+    overload: Option<Overload>,
+    storm: Option<Storm>,
+}
+
+#[derive(Serialize)]
+struct Figures {
+    seed: u64,
+    #[serde(flatten)]
+    measured: Measured,
+    /// Of all phases together.
+    verdict: Verdict,
+}
+
+impl Args {
+    pub fn run(self) -> Result<Report> {
+        let seed = self.seed.unwrap_or_else(rand::random);
+        let cores = Cores::deal(self.validators, self.cores.get())?;
+        cores.make_way()?;
+        let scratch = super::scratch(self.dir.as_deref())?;
+        let init = Init {
+            validators: Some(self.validators),
+            accounts: Some(self.accounts),
+            workers: Some(self.cores),
+            epoch_blocks: Some(10),
+            ..Init::default()
+        };
+        let localnet = Localnet::init(scratch.path(), &init)?;
+        let binary = self.program.clone().unwrap_or_else(|| localnet.binary.clone());
+        let localnet = Owned(localnet.with_binary(binary));
+        progress(format_args!("Seed {seed}: starting {} validators", self.validators));
+        cores.start(&localnet)?;
+        let mut phases = Phases::new(&localnet, seed);
+        let measured = block_on(interruptible(self.drive(&localnet, &mut phases)))?;
+
+        progress("Auditing from genesis");
+        let load = Summary { bad_receipts: phases.bad_receipts, ..Summary::of(&phases.rows) };
+        let url = &localnet.network.validators[0].api;
+        let verdict = Verdict::reach(&localnet.genesis()?, url, &phases.rows, load)?;
+        let is_ok = verdict.is_ok();
+        let figures = Figures { seed, measured, verdict };
+Ok(Report::new(&figures, serde_json::to_string_pretty(&figures)?).ok_if(is_ok))
+    }
+
+    async fn drive(&self, localnet: &Localnet, phases: &mut Phases<'_>) -> Result<Measured> {
+        localnet.wait_until_voting(&localnet.all()).await?;
+        localnet.migrate(Suite::HYBRID, Terms::default()).await?;
+        let mut measured = Measured::default();
+        for phase in &self.phases {
+            match phase {
+                Phase::Hold => measured.hold = Some(phases.hold(self.rate, self.seconds).await?),
+                Phase::Climb => measured.climb = Some(phases.climb(self.rate).await?),
+                Phase::Overload => {
+                    let saturation =
+                        self.saturation.or_else(|| measured.climb.as_ref()?.saturation);
+                    let saturation = saturation.context(
+                        "the overload needs --saturation, or a climb before it whose first step holds",
+                    )?;
+                    measured.overload = Some(phases.overload(saturation, self.rate).await?);
+                }
+                Phase::Storm => measured.storm = Some(phases.storm(self.rate).await?),
+            }
+        }
+        Ok(measured)
+    }
+}

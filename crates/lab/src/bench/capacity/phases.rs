@@ -1,0 +1,134 @@
+//! The phases of a capacity run. Each starts on an idle network.
+
+use std::time::Duration;
+
+use keyturn::failure::Result;
+use keyturn::load::{Load, Outcome, Plan, Progress, Resends, Row, Step, Summary};
+use keyturn::localnet::Localnet;
+use keyturn::output::progress;
+use serde::Serialize;
+
+use super::figures::{Stretch, recovery_s};
+use crate::bench::migration::meter::{self, Usage};
+
+/// How long a sender goes on against "busy".
+const BUSY_PATIENCE: Duration = Duration::from_secs(2);
+/// Each step of the climb, and how much higher it is than the one before.
+const CLIMB_SECONDS: u64 = 10;
+const CLIMB_FACTOR: f64 = 1.15;
+/// Receipts trail their transfers, so a step's first seconds would count too few.
+const SETTLING_SECONDS: u64 = 2;
+const OVERLOAD_SECONDS: u64 = 20;
+const RECOVERY_SECONDS: u64 = 15;
+const STORM_SECONDS: u64 = 10;
+
+#[derive(Serialize)]
+pub struct Hold {
+    #[serde(flatten)]
+    load: Summary,
+    #[serde(flatten)]
+    usage: Usage,
+}
+
+#[derive(Serialize)]
+pub struct Climb {
+    /// The highest rate whose p99 was under 1.5 s.
+    pub saturation: Option<f64>,
+    steps: Vec<Stretch>,
+}
+
+#[derive(Serialize)]
+pub struct Overload {
+    during: Stretch,
+    /// The rate of receipts during the overload, over the rate of saturation.
+    share_kept: f64,
+    after: Stretch,
+    recovery_s: Option<u64>,
+    max_commit_gap_ms: Option<f64>,
+    max_send_lag_ms: f64,
+}
+
+#[derive(Serialize)]
+pub struct Storm {
+    originals: Summary,
+    resends: Resends,
+}
+
+pub struct Phases<'a> {
+    localnet: &'a Localnet,
+    seed: u64,
+    /// All that was sent, to be held against the chain.
+    pub rows: Vec<Row>,
+    pub bad_receipts: u64,
+}
+
+impl<'a> Phases<'a> {
+    pub fn new(localnet: &'a Localnet, seed: u64) -> Self {
+        Self { localnet, seed, rows: Vec::new(), bad_receipts: 0 }
+    }
+
+    pub async fn hold(&mut self, rate: f64, seconds: u64) -> Result<Hold> {
+        let (apis, length) = (self.localnet.network.apis(), Duration::from_secs(seconds));
+        let plan = self.plan([(rate, seconds)]);
+        let (outcome, usage) = tokio::join!(self.offer(plan), meter::measure(&apis, length));
+        let outcome = outcome?;
+        progress(format_args!("Hold: {}", Stretch::of(&outcome.rows, 0..seconds)));
+        Ok(Hold { load: self.keep(outcome), usage: usage? })
+    }
+
+    /// Raises the rate from `rate` until it no longer holds.
+    pub async fn climb(&mut self, mut rate: f64) -> Result<Climb> {
+        let mut climb = Climb { saturation: None, steps: Vec::new() };
+        while climb.steps.last().is_none_or(Stretch::holds) {
+            let outcome = self.offer(self.plan([(rate, CLIMB_SECONDS)])).await?;
+            let step = Stretch::of(&outcome.rows, SETTLING_SECONDS..CLIMB_SECONDS);
+            progress(format_args!("Climb: {step}"));
+            self.keep(outcome);
+            climb.saturation = step.holds().then_some(rate).or(climb.saturation);
+            climb.steps.push(step);
+            rate = (rate * CLIMB_FACTOR).ceil();
+        }
+        Ok(climb)
+    }
+
+    /// Offers twice the rate of `saturation`, and straight after that `rate`.
+    pub async fn overload(&mut self, saturation: f64, rate: f64) -> Result<Overload> {
+        let plan = self.plan([(2.0 * saturation, OVERLOAD_SECONDS), (rate, RECOVERY_SECONDS)]);
+        let outcome = self.offer(plan).await?;
+        let recovery = OVERLOAD_SECONDS..OVERLOAD_SECONDS + RECOVERY_SECONDS;
+        let during = Stretch::of(&outcome.rows, SETTLING_SECONDS..OVERLOAD_SECONDS);
+        let after = Stretch::of(&outcome.rows, recovery.clone());
+        progress(format_args!("Overload: {during}\nAfterwards: {after}"));
+        let recovery_s = recovery_s(&outcome.rows, recovery);
+        let Summary { max_commit_gap_ms, max_send_lag_ms, .. } = self.keep(outcome);
+        let share_kept = (1e3 * during.receipts_per_s / saturation).round() / 1e3;
+        Ok(Overload { during, share_kept, after, recovery_s, max_commit_gap_ms, max_send_lag_ms })
+    }
+
+    /// Offers `rate`, and resends every transfer four times.
+    pub async fn storm(&mut self, rate: f64) -> Result<Storm> {
+        let step = Step { rate, seconds: STORM_SECONDS as f64 };
+        let outcome = self.offer(Plan::Storm { step, seed: self.seed }).await?;
+        progress(format_args!("Storm: {}", Stretch::of(&outcome.rows, 0..STORM_SECONDS)));
+        Ok(Storm { resends: outcome.resends, originals: self.keep(outcome) })
+    }
+
+    fn plan(&self, steps: impl IntoIterator<Item = (f64, u64)>) -> Plan {
+        let step = |(rate, seconds)| Step { rate, seconds: seconds as f64 };
+        Plan::Steps { steps: steps.into_iter().map(step).collect(), seed: self.seed }
+    }
+
+    async fn offer(&self, plan: Plan) -> Result<Outcome> {
+        let load = Load::new(&self.localnet.network_file(), plan)?;
+        Load { busy_patience: Some(BUSY_PATIENCE), ..load }.run(&Progress::default()).await
+    }
+
+    fn keep(&mut self, outcome: Outcome) -> Summary {
+        for cause in outcome.warning.iter().chain(&outcome.first_bad) {
+            progress(format_args!("warning: {cause}"));
+        }
+        self.rows.extend(outcome.rows);
+        self.bad_receipts += outcome.summary.bad_receipts;
+        outcome.summary
+    }
+}
