@@ -53,7 +53,7 @@ pub struct Args {
     dir: Option<PathBuf>,
     /// Run this in place of the `keyturn` beside this program
     #[arg(long, value_name = "FILE")]
-    program: Option<PathBuf>,
+    keyturn: Option<PathBuf>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -99,7 +99,7 @@ impl Args {
             ..Init::default()
         };
         let localnet = Localnet::init(scratch.path(), &init)?;
-        let binary = self.program.clone().unwrap_or_else(|| localnet.binary.clone());
+        let binary = self.keyturn.clone().unwrap_or_else(|| localnet.binary.clone());
         let localnet = Owned(localnet.with_binary(binary));
         progress(format_args!("Seed {seed}: starting {} validators", self.validators));
         cores.start(&localnet)?;
@@ -112,7 +112,7 @@ impl Args {
         let verdict = Verdict::reach(&localnet.genesis()?, url, &phases.rows, load)?;
         let is_ok = verdict.is_ok();
         let figures = Figures { seed, measured, verdict };
-Ok(Report::new(&figures, serde_json::to_string_pretty(&figures)?).ok_if(is_ok))
+        Ok(Report::new(&figures, serde_json::to_string_pretty(&figures)?).ok_if(is_ok))
     }
 
     async fn drive(&self, localnet: &Localnet, phases: &mut Phases<'_>) -> Result<Measured> {
