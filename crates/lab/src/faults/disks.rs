@@ -1,9 +1,9 @@
 //! What can befall the files of a node that is not running.
 
-use std::fs::{self, OpenOptions};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
+use fs_err::{self as fs, OpenOptions};
 use keyturn::failure::Result;
 use keyturn_node::Home;
 use keyturn_store::SigningRecord;
@@ -74,5 +74,5 @@ fn backup(home: &Home) -> PathBuf {
 }
 
 fn paths_in(folder: &Path) -> Result<Vec<PathBuf>> {
-    folder.read_dir()?.map(|entry| Ok(entry?.path())).collect()
+    fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect()
 }

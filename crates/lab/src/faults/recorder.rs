@@ -1,6 +1,5 @@
 //! The only way in which a run's clients talk to nodes, so that nothing is left out of the record.
 
-use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use keyturn::failure::Result;
@@ -9,6 +8,7 @@ use keyturn_api::{CommitQuery, Encoded, Submission, SubmissionAnswer, paths};
 use keyturn_audit::{Depth, NodeSource, Options};
 use keyturn_chain::{Genesis, Height, Transfer};
 use keyturn_client::{Error, Node};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::record::{Answer, Entry, Event, Request};
@@ -51,12 +51,12 @@ impl Recorder {
     }
 
     pub fn note_since(&self, began_ms: u64, event: Event) {
-        let mut entries = self.entries.lock().expect("no holder panics");
+        let mut entries = self.entries.lock();
         entries.push(Entry { began_ms, ended_ms: self.now_ms(), event });
     }
 
     pub fn take_entries(&self) -> Vec<Entry> {
-        std::mem::take(&mut self.entries.lock().expect("no holder panics"))
+        std::mem::take(&mut self.entries.lock())
     }
 
     pub async fn ask(&self, node: usize, request: Request) -> Answer {

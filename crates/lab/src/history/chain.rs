@@ -11,7 +11,6 @@ use keyturn_protocol::storage::EpochStart;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-use super::Sealed;
 use super::signers::{Corruption, Signers};
 
 const NETWORK_NAME: &str = "generated history";
@@ -66,7 +65,7 @@ impl Plan {
         begun.expect("genesis has a committee")
     }
 
-    pub(super) fn seal(&self, epoch: Unsealed, corruption: Option<Corruption>) -> Sealed {
+    pub fn seal(&self, epoch: Unsealed, corruption: Option<Corruption>) -> Sealed {
         let Unsealed { start: EpochStart { parent, earlier_epochs }, headers, last, root } = epoch;
         let (epochs, height) = (self.genesis.epochs(), last.height);
         let epoch = epochs.of(height);
@@ -93,6 +92,14 @@ pub struct Unsealed {
     pub last: Header,
     /// If the epoch is whole.
     root: Option<Hash>,
+}
+
+/// An epoch that is ready to be written.
+pub struct Sealed {
+    pub run: HeaderRun,
+    pub last: Header,
+    pub root: Option<Hash>,
+    pub handover: Option<Handover>,
 }
 
 /// Gives the epochs in order.

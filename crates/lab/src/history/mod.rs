@@ -4,24 +4,25 @@
 
 mod chain;
 mod signers;
+mod sink;
 
 use std::path::PathBuf;
 use std::sync::mpsc;
 use std::thread;
 use std::time::Instant;
 
-use keyturn::failure::{BAD_INPUT, Result, USAGE, WithCode, failure};
+use keyturn::failure::{BAD_INPUT, Result, USAGE, failure};
 use keyturn::files;
 use keyturn::output::{Report, progress};
 use keyturn_audit::Meter;
-use keyturn_chain::{Genesis, Handover, HeaderRun, Height};
-use keyturn_protocol::storage::{Append, ChainReader, ChainWriter, EpochStart};
-use keyturn_store::{Archive, ArchiveWriter, ChainStore};
+use keyturn_chain::Height;
+use keyturn_store::Archive;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use serde_json::json;
 
 use self::chain::{Chain, Plan, Unsealed};
-pub use self::signers::Corruption;
+use self::signers::Corruption;
+use self::sink::Sink;
 
 /// The epochs that are sealed and written together, while the next ones are hashed.
 const GROUP_EPOCHS: usize = 64;
@@ -65,8 +66,16 @@ impl Args {
             return Err(failure(USAGE, "the height of --corrupt is above --blocks"));
         }
         let (plan, accounts) = Plan::new(self.validators, self.epoch_blocks, head, self.seed)?;
-        let (mut sink, dir) = self.open_sink(&plan.genesis, accounts)?;
-        files::write_json(&Archive::genesis_path(&dir), &plan.genesis)?;
+        let dir = self.archive.as_ref().or(self.data.as_ref()).expect("the command line names one");
+        if Archive::genesis_path(dir).exists() {
+            let cause = format_args!("{} holds a history already", dir.display());
+            return Err(failure(BAD_INPUT, cause));
+        }
+        let mut sink = match self.archive {
+            Some(_) => Sink::archive(dir, &plan.genesis)?,
+            None => Sink::store(dir, &plan.genesis, accounts)?,
+        };
+        files::write_json(&Archive::genesis_path(dir), &plan.genesis)?;
 
         let (meter, mut head_hash) = (Meter::new(self.blocks, &progress), plan.genesis.hash());
         thread::scope(|scope| {
@@ -90,67 +99,5 @@ impl Args {
             json!({"blocks": head, "head_hash": head_hash, "eras": eras, "seconds": seconds});
         let text = format!("Wrote {head} blocks to {} in {seconds:.1} s.", dir.display());
         Ok(Report::new(&fields, text))
-    }
-
-    fn open_sink(&self, genesis: &Genesis, accounts: Vec<Vec<u8>>) -> Result<(Sink, PathBuf)> {
-        let dir = self.archive.clone().or(self.data.clone()).expect("the command line names one");
-        if Archive::genesis_path(&dir).exists() {
-            return Err(failure(
-                BAD_INPUT,
-                format_args!("{} holds a history already", dir.display()),
-            ));
-        }
-        if self.archive.is_some() {
-            return Ok((
-                Sink::Archive(ArchiveWriter::open(&dir, genesis).code(BAD_INPUT)?.into()),
-                dir,
-            ));
-        }
-        let mut store = ChainStore::open(&dir, genesis).code(BAD_INPUT)?;
-        if store.extent().headers > Height::GENESIS {
-            return Err(failure(BAD_INPUT, format_args!("{} holds blocks already", dir.display())));
-        }
-        let mut draft = store.draft_snapshot(Height::GENESIS)?;
-        accounts.iter().try_for_each(|part| draft.append(part))?;
-        draft.finish()?;
-        Ok((Sink::Store(store), dir))
-    }
-}
-
-/// An epoch that is ready to be written.
-struct Sealed {
-    run: HeaderRun,
-    last: keyturn_chain::Header,
-    root: Option<keyturn_crypto::Hash>,
-    handover: Option<Handover>,
-}
-
-enum Sink {
-    Archive(Box<ArchiveWriter>),
-    Store(ChainStore),
-}
-
-impl Sink {
-    fn write(&mut self, epochs: impl ParallelIterator<Item = Sealed>) -> std::io::Result<()> {
-        let store = match self {
-            Self::Store(store) => store,
-            Self::Archive(archive) => {
-                return epochs.try_for_each(|Sealed { run, handover, .. }| {
-                    archive.put_run(run)?;
-                    handover.map_or(Ok(()), |handover| archive.put_handover(&handover))
-                });
-            }
-        };
-        for Sealed { run, last, root, handover } in epochs.collect::<Vec<_>>() {
-            handover.map_or(Ok(()), |handover| store.append_handover(&handover))?;
-            store.append_headers(Append {
-                start: EpochStart { parent: run.parent, earlier_epochs: run.earlier_epochs },
-                headers: &run.headers,
-                last: &last,
-                certificate: &run.certificate,
-                epoch_root: root,
-            })?;
-        }
-        store.sync()
     }
 }

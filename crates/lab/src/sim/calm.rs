@@ -8,7 +8,7 @@ use keyturn_protocol::Standing;
 
 use super::judge::{Finding, Verdict, is_quorum, require};
 use super::machine::Machine;
-use super::storm::LONGEST_FAULT;
+use super::storm::LONGEST_FAULT_MS;
 use super::world::trace;
 use super::{Group, Simulation};
 
@@ -21,7 +21,9 @@ const STEP: Duration = Duration::from_millis(500);
 impl Simulation {
     pub(super) fn calm(&mut self) -> Verdict {
         trace!(self, Story, "the storm is over");
-        self.advance(2 * LONGEST_FAULT, |world| world.pending_calls == 0)?;
+        self.advance(Duration::from_millis(2 * LONGEST_FAULT_MS), |world| {
+            world.pending_calls == 0
+        })?;
         self.heal();
         self.kill(self.machines_that(|machine| machine.binary < ProtocolVersion::newest()));
         for machine in &mut self.machines {
@@ -118,9 +120,7 @@ impl Simulation {
     /// Whether every honest node votes, if it is a member, and holds the chain up to `height`.
     fn all_are_back(&self, height: Height) -> bool {
         let committee = self.judge.committee();
-        let votes =
-            |it: &Machine| it.running().is_some_and(|it| it.status.standing == Standing::Voting);
-        let voters = self.honest() & self.machines_that(votes);
+        let voters = self.honest() & self.voters();
         self.honest().all(|index| {
             let machine = &self.machines[index];
             let Some(process) = machine.running() else { return false };
@@ -135,14 +135,11 @@ impl Simulation {
         })
     }
 
-    pub(super) fn honest(&self) -> Group {
-        self.machines_that(Machine::is_honest)
-    }
-
     /// Audits the honest disks of `group`, and looks for every acknowledged payment.
     pub(super) fn verify(&self, group: Group) -> Verdict {
-        self.check_acknowledgements()?;
-        (self.honest() & group)
-            .try_for_each(|machine| self.judge.audit(&self.machines[machine].disk.chain))
+        (self.honest() & group).try_for_each(|machine| {
+            self.judge.audit(&self.machines[machine].disk.chain)?;
+            self.check_acknowledgements(machine)
+        })
     }
 }

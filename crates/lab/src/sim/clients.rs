@@ -1,11 +1,13 @@
 //! Clients that pay and retry, and the nodes' desks at which they wait.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keyturn_chain::{AccountId, Action, Amount, Height, Order, Outcome, Reference, Transfer};
 use keyturn_crypto::Signer;
 use keyturn_ledger::Bundle;
 use keyturn_protocol::keeper::Committed;
+use keyturn_protocol::storage::{ChainReader, Extent, Proofs};
 use keyturn_protocol::{Input, REOFFER_BLOCKS};
 
 use super::judge::{Verdict, require};
@@ -87,7 +89,7 @@ impl Simulation {
 
     fn sign_order(&mut self, owner: usize, order: Order) -> Transfer {
         self.judge.books.authorize(&order);
-        order.sign(&self.judge.hashes()[0], &self.clients.owners[owner].1)
+        order.sign(self.judge.network(), &self.clients.owners[owner].1)
     }
 
     fn serving(&self) -> Group {
@@ -170,11 +172,19 @@ impl Simulation {
         }
     }
 
-    /// The check of P2, against the one chain that every disk is audited to hold.
-    pub(super) fn check_acknowledgements(&self) -> Verdict {
+    /// The check of P2: where the disk of `machine` has bodies, it has what clients were told.
+    pub(super) fn check_acknowledgements(&self, machine: usize) -> Verdict {
+        let chain = &self.machines[machine].disk.chain;
+        let Extent { bodies_from, bodies_end, .. } = chain.extent();
+        let held = (bodies_from.0..bodies_end.0).map(Height).flat_map(|height| {
+            let transfers = chain.body(height).into_iter().flatten().flat_map(|it| it.transfers);
+            transfers.map(move |(it, outcome)| (it.order.reference, (height, outcome)))
+        });
+        let held: BTreeMap<_, _> = held.collect();
         self.clients.acknowledged.iter().try_for_each(|&(reference, height, outcome)| {
-            let is_kept = self.judge.books.outcome_of(&reference) == Some((height, outcome));
-            require!(is_kept, Durability, "{reference} was acknowledged at {height}, and is lost")
+            let is_kept = !(bodies_from..bodies_end).contains(&height)
+                || held.get(&reference) == Some(&(height, outcome));
+            require!(is_kept, Durability, "m{machine} lacks {reference}, acknowledged at {height}")
         })
     }
 }

@@ -49,12 +49,6 @@ impl Dice {
         Duration::from_micros(self.number(0..=most.as_micros() as u64))
     }
 
-    /// Usually up to `usual`, and now and then twenty times that.
-    pub fn lag(&mut self, usual: Duration) -> Duration {
-        let most = if self.percent(2) { 20 * usual } else { usual };
-        self.up_to(most) + Duration::from_micros(1)
-    }
-
     pub fn choose<T>(&mut self, items: impl IntoIterator<Item = T>) -> Option<T> {
         items.into_iter().choose(&mut self.0)
     }

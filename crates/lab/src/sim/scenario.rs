@@ -13,15 +13,14 @@ use super::dice::Dice;
 use super::judge::{Finding, Verdict, is_under_a_third};
 use super::machine::Clock;
 use super::operators::Goal;
+use super::schemes::ML_DSA_87;
 use super::storm::Fault;
 use super::world::trace;
-use super::{Group, Rule, Schemes, Seed, Setup, Simulation, Tactic, Trace};
+use super::{Effect, Group, Rule, Schemes, Seed, Setup, Simulation, Tactic, Trace};
 
 /// One seed in this many uses the real schemes.
 const REAL_SCHEMES_EVERY: u64 = 100;
 const LONGEST_STORM: Duration = Duration::from_secs(120);
-
-const ML_DSA_87: Scheme = Scheme(3);
 
 impl Simulation {
     /// The network of a seed, with no process started.
@@ -40,6 +39,7 @@ impl Simulation {
                 Schemes::StandIn
             },
             latency: Duration::from_millis(dice.one_of([2, 20, 40, 40, 120])),
+            outliers: true,
             trace,
         };
         let mut world = Self::found(seed, setup);
@@ -86,7 +86,7 @@ impl Simulation {
         }
         if self.dice.percent(15) {
             let stale = self.dice.some_of(self.everyone(), 30);
-            self.impose(Rule::new(stale, stale, super::Effect::Sever));
+            self.impose(Rule::new(stale, stale, Effect::Sever));
         }
     }
 

@@ -4,6 +4,8 @@ use keyturn_crypto::registry::{self, Algorithm, Claim, Sign};
 use keyturn_crypto::{Hash, Scheme, Seed};
 use ml_dsa::{ExpandedSigningKey, MlDsa65, MlDsa87, MlDsaParams};
 
+pub const ML_DSA_87: Scheme = Scheme(3);
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Schemes {
     /// A hash of the public key and the message. Anyone could forge it, and no simulated liar does.
@@ -19,7 +21,7 @@ impl Schemes {
             Self::Real => |scheme| match scheme {
                 Scheme::ED25519 => real(scheme),
                 Scheme::ML_DSA_65 => &Repeatable(Scheme::ML_DSA_65, repeatable::<MlDsa65>),
-                _ => &Repeatable(Scheme(3), repeatable::<MlDsa87>),
+                _ => &Repeatable(ML_DSA_87, repeatable::<MlDsa87>),
             },
         }));
     }

@@ -10,7 +10,7 @@ use keyturn_chain::{
 };
 use keyturn_crypto::{ProtocolVersion, Suite};
 use keyturn_protocol::storage::MemoryChain;
-use keyturn_protocol::{Input, Standing, Status};
+use keyturn_protocol::{Standing, Status};
 
 use super::machine::Clock;
 use super::{Counts, Group, Seed, Setup, Simulation};
@@ -92,11 +92,6 @@ impl Simulation {
     /// Has the operators cancel the approved change of suite, and then propose it anew.
     pub fn cancel(&mut self) {
         self.agenda.regrets = true;
-    }
-
-    /// An operator's decision to resume a node that is held back.
-    pub fn overrule(&mut self, group: impl Into<Group>) {
-        group.into().for_each(|machine| self.tell_replica(machine, Input::Resume));
     }
 
     /// `rate` is the microseconds that the clock counts in a second. The machine must be down.

@@ -23,8 +23,10 @@ pub struct Setup {
     pub epoch_blocks: u64,
     pub window_blocks: u64,
     pub schemes: Schemes,
-    /// The longest that a message takes over a sound link, but for rare outliers.
+    /// The longest that a message takes over a sound link, but for outliers.
     pub latency: Duration,
+    /// Whether a message or a thread now and then takes several times as long as usual.
+    pub outliers: bool,
     pub trace: Trace,
 }
 
@@ -64,6 +66,7 @@ impl Setup {
             window_blocks: 30,
             schemes: Schemes::StandIn,
             latency: Duration::from_millis(40),
+            outliers: true,
             trace: Trace::Nothing,
         }
     }

@@ -46,7 +46,7 @@ impl Fault {
 }
 
 /// The longest that a fault lasts.
-pub const LONGEST_FAULT: Duration = Duration::from_secs(30);
+pub const LONGEST_FAULT_MS: u64 = 30_000;
 
 impl Simulation {
     /// Runs to the moment of the next fault: mostly into the rounds about a cut-off or an epoch's
@@ -69,8 +69,8 @@ impl Simulation {
     }
 
     pub(super) fn strike(&mut self, fault: Fault) {
-        let longest = self.dice.one_of([300, 1_500, 1_500, 4_000, 4_000, 10_000, 30_000]);
-        let lasts = self.dice.millis(20..=longest).min(LONGEST_FAULT);
+        let longest = self.dice.one_of([300, 1_500, 1_500, 4_000, 4_000, 10_000, LONGEST_FAULT_MS]);
+        let lasts = self.dice.millis(20..=longest);
         let one = self.dice.index(self.machines.len());
         let share = self.dice.one_of([0, 20, 40]);
         let group = self.dice.some_of(self.everyone(), share) | one.into();
@@ -166,10 +166,7 @@ impl Simulation {
         let (now, next) = (self.judge.committee(), self.judge.state.governance().upcoming());
         let is_safe =
             [now, next].iter().all(|it| is_under_a_third(self.weight_of(doubtful, it), it));
-        let voters = self.machines_that(|it| {
-            it.running().is_some_and(|it| it.status.standing == keyturn_protocol::Standing::Voting)
-        });
-        let moves_on = is_quorum(self.weight_of(voters - machine.into(), now), now);
+        let moves_on = is_quorum(self.weight_of(self.voters() - machine.into(), now), now);
         if is_safe || (moves_on && self.rules.iter().next().is_none() && self.dice.percent(30)) {
             self.dice.one_of([Self::wipe, Self::restore, Self::restore, Self::lose_record])(
                 self, machine,

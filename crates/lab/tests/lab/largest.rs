@@ -11,7 +11,6 @@ use keyturn_chain::{
 };
 use keyturn_crypto::{ProtocolVersion, Scheme, SecretKey, Signer};
 use keyturn_ledger::{Batch, Bundle, State, allocation};
-
 use keyturn_node::Config;
 use keyturn_protocol::keeper::{Input, Keeper, Now, Output, Settings};
 use keyturn_protocol::{Done, Task};
@@ -93,7 +92,6 @@ async fn a_full_block_with_150_signers_of_the_widest_suite_is_stored_synced_and_
     follower.write_config(&Config { validator: None, ..follower.config().unwrap() }).unwrap();
     for home in [&validator, &follower] {
         std::fs::remove_dir_all(home.data_dir()).unwrap();
-
         home.write_genesis(&genesis).unwrap();
     }
     let (data, state) = (validator.data_dir(), State::genesis(&genesis, funds).unwrap());

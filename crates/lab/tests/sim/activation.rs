@@ -1,9 +1,8 @@
 //! Changes of committee on a running network.
 
-use keyturn_chain::Trust;
 use keyturn_chain::control::Change;
 use keyturn_chain::control::view::Ending;
-use keyturn_chain::{Height, ValidatorId};
+use keyturn_chain::{Height, Trust, ValidatorId};
 use keyturn_crypto::{ProtocolVersion, Scheme, Suite};
 use keyturn_lab::sim::{Effect, Kind, Rule, Seed, Setup, Simulation};
 use keyturn_protocol::Standing;

@@ -49,8 +49,7 @@ fn answers(exchange: Exchange, held: &Order) -> bool {
 
 /// A transfer is in no block if it was ever called expired, or if no node ever took it.
 pub fn refusals_are_final(record: &Record, judge: &Judge) -> Verdict {
-    let blocks = (1..=judge.height().0).filter_map(|height| judge.block(Height(height)));
-    let committed: BTreeMap<TransferId, Height> = blocks
+    let committed: BTreeMap<TransferId, Height> = (judge.blocks().iter())
         .flat_map(|(header, body)| body.transfers.iter().map(|it| (it.0.order.id(), header.height)))
         .collect();
     let mut taken = BTreeSet::new();

@@ -62,7 +62,7 @@ pub fn balances_add_up(record: &Record, judge: &Judge) -> Verdict {
     let (accounts, supply) = (&record.preface.accounts, record.preface.genesis.accounts.supply);
     let opening = accounts.iter().map(|(keys, sum)| ((AccountId::of(keys), Height(0)), *sum));
     let mut balances: BTreeMap<_, _> = opening.collect();
-    for (header, body) in (1..=judge.height().0).filter_map(|height| judge.block(Height(height))) {
+    for (header, body) in judge.blocks() {
         balances.extend(body.postings.iter().map(|it| ((it.account, header.height), it.balance)));
     }
     record.exchanges().try_for_each(|exchange| match (exchange.request, exchange.answer) {

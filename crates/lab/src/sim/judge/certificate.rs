@@ -44,7 +44,7 @@ impl Judge {
 
     /// The bytes of a vote, as the specification gives them.
     fn signed_bytes(&self, committee: &Committee, statement: &Statement) -> Vec<u8> {
-        let fields = (self.hashes[0], committee.suite, committee.hash(), statement);
+        let fields = (self.network(), committee.suite, committee.hash(), statement);
         [b"\x0ekeyturn/1/vote".as_slice(), &encode(&fields)].concat()
     }
 }

@@ -8,7 +8,7 @@ use keyturn_chain::{Ballot, Height, Round, Statement, ValidatorId, Vote};
 use keyturn_crypto::Hash;
 use keyturn_protocol::{Consensus, Message};
 
-use super::{Finding, Judge, Verdict, is_quorum, is_under_a_third, require};
+use super::{Finding, Judge, Verdict, is_quorum, is_under_a_third, require, weight_where};
 use crate::sim::describe::describe_statement;
 use crate::sim::disk::MemoryLog;
 
@@ -99,9 +99,7 @@ impl Judge {
         let forgetful = self.conduct.forgetful.entry(height).or_default();
         forgetful.insert(validator);
         let is_faulty = |id| forgetful.contains(&id) || self.conduct.liars.contains(&id);
-        let faulty = committee.members.iter().filter(|member| is_faulty(member.id));
-        let weight = faulty.map(|member| member.weight.0).sum();
-        if is_under_a_third(weight, &committee) {
+        if is_under_a_third(weight_where(&committee, |member| is_faulty(member.id)), &committee) {
             Ok(())
         } else {
             Err(Finding::BeyondBound(height))

@@ -8,7 +8,8 @@ use keyturn_chain::{Body, Committee, Header, Height, Member, ValidatorId};
 use keyturn_crypto::{ProtocolVersion, Scheme, Suite};
 use keyturn_ledger::Governance;
 
-use super::{Verdict, is_quorum, require, total_weight};
+use super::weights::total_weight;
+use super::{Verdict, is_quorum, require, weight_where};
 
 /// What the control messages in blocks have asked for.
 pub struct Mandates {
@@ -78,7 +79,7 @@ impl Mandates {
                     self.cancellations.insert((*name, id));
                     let cancels =
                         |member: &Member| self.cancellations.contains(&(*name, member.id));
-                    if is_quorum(weight_of(committee, cancels), committee) {
+                    if is_quorum(weight_where(committee, cancels), committee) {
                         self.proposals.remove(name);
                     }
                 }
@@ -92,7 +93,7 @@ impl Mandates {
     fn check_change(&mut self, first: Height, old: &Committee, new: &Committee) -> Verdict {
         let is_aligned = first.0.is_multiple_of(self.epoch_blocks) && new.first_height == first;
         require!(is_aligned, Activation, "the committee changes at height {first}")?;
-        let keyed = weight_of(new, |member| member.keys.suite() == Some(new.suite));
+        let keyed = weight_where(new, |member| member.keys.suite() == Some(new.suite));
         require!(is_quorum(keyed, new), Activation, "only weight {keyed} has keys at {first}")?;
         require!(
             follows_ratchet(old.suite, new.suite),
@@ -147,8 +148,8 @@ impl Mandates {
     /// The change that enough of `old` approved, and enough of `new` is ready for.
     fn mandate(&self, first: Height, old: &Committee, new: &Committee) -> Option<&Change> {
         self.proposals.iter().find_map(|(id, (proposal, approvals))| {
-            let approved = weight_of(old, |member| approvals.contains(&member.id));
-            let ready = weight_of(new, |member| {
+            let approved = weight_where(old, |member| approvals.contains(&member.id));
+            let ready = weight_where(new, |member| {
                 let mut reports = self.reports_for(first);
                 reports.any(|(by, report)| by == member.id && report.proposal == Some(*id))
             });
@@ -165,10 +166,6 @@ impl Mandates {
             holds.then_some(&proposal.change)
         })
     }
-}
-
-fn weight_of(committee: &Committee, counts: impl Fn(&Member) -> bool) -> u64 {
-    committee.members.iter().filter(|member| counts(member)).map(|member| member.weight.0).sum()
 }
 
 /// Schemes were given their ids in order of strength.

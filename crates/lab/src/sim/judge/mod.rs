@@ -5,8 +5,10 @@
 
 mod certificate;
 mod conduct;
+mod findings;
 mod handover;
 mod money;
+mod weights;
 
 use std::sync::Arc;
 
@@ -17,74 +19,11 @@ use keyturn_protocol::storage::{ChainReader, MemoryChain, Proofs};
 use keyturn_protocol::{Event, Tip};
 
 use self::conduct::Conduct;
+pub(crate) use self::findings::require;
+pub use self::findings::{Finding, Promise, Verdict};
 use self::handover::Mandates;
 pub use self::money::Books;
-
-/// What ends a run early.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-pub enum Finding {
-    #[error("{0}: {1}")]
-    Violation(Promise, String),
-    /// Liars weigh a third or more, together with the nodes that resumed in a stall with statements
-    /// forgotten.
-    #[error("the faulty weight at height {0} is a third or more, so nothing more is promised")]
-    BeyondBound(Height),
-    /// The honest validators that hold their keys are no quorum, and liars have halted the chain.
-    #[error("height {0} cannot be decided without liars, so no progress is promised")]
-    NoHonestQuorum(Height),
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-pub enum Promise {
-    #[error("P1")]
-    Agreement,
-    #[error("P2")]
-    Durability,
-    #[error("P3")]
-    Replay,
-    #[error("P4")]
-    Activation,
-    #[error("P5")]
-    Progress,
-    #[error("exactly once")]
-    ExactlyOnce,
-    #[error("money")]
-    Money,
-    #[error("voting rules")]
-    Voting,
-    #[error("restarts")]
-    Restarts,
-    /// No node panics, spins, stops without cause or accuses an honest peer.
-    #[error("soundness")]
-    Soundness,
-}
-
-pub type Verdict = Result<(), Finding>;
-
-/// A violation of the promise, unless the condition holds.
-macro_rules! require {
-    ($holds:expr, $promise:ident, $($words:tt)*) => {
-        if $holds {
-            Ok(())
-        } else {
-            let promise = $crate::sim::Promise::$promise;
-            Err($crate::sim::Finding::Violation(promise, format!($($words)*)))
-        }
-    };
-}
-pub(crate) use require;
-
-fn total_weight(committee: &Committee) -> u64 {
-    committee.members.iter().map(|member| member.weight.0).sum()
-}
-
-pub fn is_quorum(weight: u64, committee: &Committee) -> bool {
-    weight > 2 * total_weight(committee) / 3
-}
-
-pub fn is_under_a_third(weight: u64, committee: &Committee) -> bool {
-    weight < total_weight(committee).div_ceil(3)
-}
+pub use self::weights::{is_quorum, is_under_a_third, weight_where};
 
 /// What replicas have reported, summed over all of them.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -148,6 +87,15 @@ impl Judge {
     /// The hash of each height from genesis on.
     pub fn hashes(&self) -> &[Hash] {
         &self.hashes
+    }
+
+    /// The genesis hash, which every signature binds.
+    pub fn network(&self) -> &Hash {
+        &self.hashes[0]
+    }
+
+    pub fn blocks(&self) -> &[(Header, Arc<Body>)] {
+        &self.blocks
     }
 
     pub fn block(&self, height: Height) -> Option<&(Header, Arc<Body>)> {
@@ -254,8 +202,9 @@ impl Judge {
             self.check_certificate(&run.certificate, checked.last().height, checked.last().hash())?;
         }
         (1..=tip.0).map(Height).try_for_each(|height| {
-            let (held, right) = (chain.body(height).ok().flatten(), self.block(height));
-            let is_right = held.is_none_or(|held| right.is_some_and(|(_, right)| held == **right));
+            let held = chain.body(height).map_err(|error| refused(error.to_string()))?;
+            let right = self.block(height).map(|(_, right)| &**right);
+            let is_right = held.is_none_or(|held| right == Some(&held));
             require!(is_right, Durability, "a disk holds another body of block {height}")
         })
     }

@@ -74,12 +74,12 @@ impl Books {
 
     /// `state` must be at the height of the last block entered.
     pub fn agree_with(&self, state: &State) -> Verdict {
-        let mut supply = 0;
         for (id, &balance) in &self.balances {
             let held = state.account(id).map(|account| account.posting.balance.0);
             require!(held == Some(balance), Money, "{id} holds {held:?}, and is owed {balance}")?;
-            supply += held.unwrap_or(0);
         }
+        // The ledger's own total also covers any account that these books do not know.
+        let supply: u64 = state.holdings().values().map(|holding| holding.money.0).sum();
         require!(supply == self.supply, Money, "the supply is {supply}")
     }
 }

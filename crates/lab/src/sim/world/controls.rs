@@ -127,6 +127,11 @@ impl Simulation {
         }
     }
 
+    /// An operator's decision to resume a node that is held back.
+    pub fn overrule(&mut self, group: impl Into<Group>) {
+        group.into().for_each(|machine| self.tell_replica(machine, Input::Resume));
+    }
+
     pub fn back_up(&mut self, machine: usize) {
         trace!(self, Votes, "m{machine} is backed up");
         self.machines[machine].backup = Some(self.machines[machine].disk.backup());

@@ -11,7 +11,6 @@ use keyturn_protocol::{Input, Message, Outgoing, Peer, To, keeper};
 use super::{Event, Simulation, trace};
 use crate::sim::describe::describe;
 use crate::sim::machine::{Machine, Thread};
-
 use crate::sim::{Group, Schemes};
 
 /// As in the node's mesh: a silent link is closed, and an identity outlives its keys for a while.
@@ -186,7 +185,8 @@ impl Simulation {
             }
             for extra in fate.into_iter().flatten() {
                 let half = self.setup.latency / 2;
-                let outlier = if self.dice.percent(1) { self.dice.up_to(6 * half) } else { extra };
+                let is_outlier = self.setup.outliers && self.dice.percent(1);
+                let outlier = if is_outlier { self.dice.up_to(6 * half) } else { extra };
                 let arrival = self.now + half + self.dice.up_to(half) + extra.max(outlier);
                 let message = match self.setup.schemes {
                     Schemes::StandIn => message.clone(),

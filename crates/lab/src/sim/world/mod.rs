@@ -2,24 +2,24 @@
 
 mod controls;
 mod links;
+mod observe;
 mod progress;
 mod threads;
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
 use keyturn_chain::{Committee, Genesis, Height, ValidatorId};
 use keyturn_crypto::{Keyring, ProtocolVersion};
-use keyturn_protocol::Message;
+use keyturn_protocol::{Message, Standing};
 
 use self::links::Mesh;
 use self::progress::Watch;
 use super::clients::Clients;
 use super::dice::Dice;
 use super::disk::{Disk, MemoryLog};
-use super::judge::{Finding, Judge};
+use super::judge::{Finding, Judge, weight_where};
 use super::machine::{Clock, Machine, Process, Thread};
 use super::network::Rules;
 use super::operators::{Agenda, Operator};
@@ -53,7 +53,6 @@ pub struct Simulation {
     pub(super) agenda: Agenda,
     /// The first finding ends the run.
     pub(super) finding: Option<Finding>,
-
     /// The actions that wait for their time.
     pub(super) pending_calls: usize,
     mesh: Mesh,
@@ -73,27 +72,19 @@ enum Event {
 /// Events by time, and then in the order in which they were planned.
 #[derive(Default)]
 struct Timeline {
-    order: BinaryHeap<Reverse<(Duration, u64, usize)>>,
-    slots: Vec<Option<Event>>,
-    free: Vec<usize>,
+    events: BTreeMap<(Duration, u64), Box<Event>>,
     planned: u64,
 }
 
 impl Timeline {
     fn plan(&mut self, time: Duration, event: Event) {
-        let slot = self.free.pop().unwrap_or_else(|| {
-            self.slots.push(None);
-            self.slots.len() - 1
-        });
-        self.slots[slot] = Some(event);
         self.planned += 1;
-        self.order.push(Reverse((time, self.planned, slot)));
+        self.events.insert((time, self.planned), event.into());
     }
 
     fn pop(&mut self) -> (Duration, Event) {
-        let Reverse((time, _, slot)) = self.order.pop().expect("a tick is always planned");
-        self.free.push(slot);
-        (time, self.slots[slot].take().expect("a planned slot is filled"))
+        let ((time, _), event) = self.events.pop_first().expect("a tick is always planned");
+        (time, *event)
     }
 }
 
@@ -114,7 +105,6 @@ impl Simulation {
             rules: Rules::default(),
             agenda: Agenda::default(),
             finding: None,
-
             pending_calls: 0,
             mesh: Mesh::default(),
             watch: Watch::default(),
@@ -211,8 +201,28 @@ impl Simulation {
         (0..self.machines.len()).filter(|&machine| is_so(&self.machines[machine])).collect()
     }
 
+    /// The first machine that runs `validator`.
+    pub(super) fn machine_of(&self, validator: ValidatorId) -> Option<usize> {
+        self.machines.iter().position(|machine| machine.validator == validator)
+    }
+
     pub(super) fn everyone(&self) -> Group {
         (0..self.machines.len()).into()
+    }
+
+    pub(super) fn honest(&self) -> Group {
+        self.machines_that(Machine::is_honest)
+    }
+
+    pub(super) fn liars(&self) -> Group {
+        self.everyone() - self.honest()
+    }
+
+    /// The machines whose running process votes.
+    pub(super) fn voters(&self) -> Group {
+        self.machines_that(|it| {
+            it.running().is_some_and(|it| it.status.standing == Standing::Voting)
+        })
     }
 
     pub(super) fn process(&self, machine: usize) -> Option<&Process> {
@@ -222,7 +232,6 @@ impl Simulation {
     /// The weight in `committee` of the validators that `group` runs. Twins count once.
     pub(super) fn weight_of(&self, group: Group, committee: &Committee) -> u64 {
         let runs = |id| group.into_iter().any(|machine| self.machines[machine].validator == id);
-        let members = committee.members.iter().filter(|member| runs(member.id));
-        members.map(|member| member.weight.0).sum()
+        weight_where(committee, |member| runs(member.id))
     }
 }

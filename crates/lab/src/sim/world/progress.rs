@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keyturn_chain::{Committee, Height};
-use keyturn_protocol::{Input, Standing};
+use keyturn_protocol::Standing;
 
 use super::{Simulation, trace};
 use crate::sim::Group;
@@ -79,7 +79,7 @@ impl Simulation {
         let held: Group = held.filter(has_reason).collect();
         if self.agenda.resumes && !held.is_empty() && self.dice.percent(2) {
             trace!(self, Story, "operators resume {held:?}");
-            held.for_each(|machine| self.tell_replica(machine, Input::Resume));
+            self.overrule(held);
         }
         !held.is_empty()
     }

@@ -1,23 +1,17 @@
 //! The node's shell: what each thread does with its queue.
 
 use std::mem::take;
-use std::sync::Arc;
 use std::time::Duration;
 
-use keyturn_protocol::keeper::{self, Committed, Now, Output};
-use keyturn_protocol::{
-    Check, Consensus, Done, Event as Report, Gated, Input, Message, Outgoing, Ready, Standing, Tip,
-    To, sync,
-};
+use keyturn_protocol::keeper::{self, Now, Output};
+use keyturn_protocol::storage::ChainReader;
+use keyturn_protocol::{Check, Done, Gated, Input, Message, Outgoing, Ready, Released, To, sync};
 
 use super::{Event, Simulation, trace};
-use crate::sim::Group;
-use crate::sim::describe::{describe_block, describe_statement};
-use crate::sim::judge::{Finding, Promise, is_quorum, require};
+use crate::sim::describe::describe_statement;
+use crate::sim::judge::{Finding, Promise, require};
 use crate::sim::machine::{Process, Queues, Thread};
 
-/// A chain that stands still for this long has stalled. A node waits longer before it resumes.
-const STALL: Duration = Duration::from_secs(2);
 const MAX_IDLE_TURNS: u32 = 100;
 
 impl Simulation {
@@ -42,7 +36,13 @@ impl Simulation {
         let most = slow.map_or(thread.usual_delay(), |(_, delay)| delay);
         let due = &mut process.due[thread as usize];
         if due.is_none_or(|due| due > time + most) {
-            let delay = if slow.is_some() { self.dice.up_to(most) } else { self.dice.lag(most) };
+            let delay = if slow.is_some() {
+                self.dice.up_to(most)
+            } else {
+                let is_outlier = self.setup.outliers && self.dice.percent(2);
+                self.dice.up_to(if is_outlier { 20 * most } else { most })
+                    + Duration::from_micros(1)
+            };
             let time = *due.insert(due.unwrap_or(Duration::MAX).min(time + delay));
             self.timeline.plan(time, Event::Run { machine, life: process.life, thread });
         }
@@ -56,7 +56,7 @@ impl Simulation {
         }
     }
 
-    fn live(&mut self, machine: usize) -> &mut Process {
+    pub(super) fn live(&mut self, machine: usize) -> &mut Process {
         self.machines[machine].process.as_mut().expect("a thread runs in a process")
     }
 
@@ -111,65 +111,6 @@ impl Simulation {
         events.into_iter().for_each(|event| self.note_event(machine, &event));
     }
 
-    pub(super) fn note_answer(&mut self, from: usize, to: usize, message: &Message) {
-        if let Message::Consensus(Consensus::Answer(answer)) = message
-            && let Some(process) = &mut self.machines[to].process
-            && answer.report.open_height == process.height.next()
-            && self.now >= process.advanced_at + STALL
-        {
-            process.stalled_with = process.stalled_with | from.into();
-        }
-    }
-
-    /// Whether the chain has stalled for `machine` and, by their answers, for a quorum with it.
-    fn is_stalled(&self, machine: usize) -> bool {
-        self.process(machine).is_some_and(|process| {
-            let committee = self.judge.committee_at(process.height.next());
-            self.now >= process.advanced_at + STALL
-                && is_quorum(
-                    self.weight_of(process.stalled_with | machine.into(), committee),
-                    committee,
-                )
-        })
-    }
-
-    fn note_status(&mut self, machine: usize) {
-        let is_stalled = self.is_stalled(machine);
-        let process = self.live(machine);
-        let status = process.replica.status();
-        let before = std::mem::replace(&mut process.status, status.clone());
-        // A missing key hides the moment at which the node would have resumed.
-        let lacks_key =
-            matches!(status.standing, Standing::MissingKey(_) | Standing::Unregistered(_));
-        process.resumed_in_stall |= is_stalled && lacks_key;
-        if before.standing == status.standing {
-            return;
-        }
-        if matches!(
-            before.standing,
-            Standing::CatchingUp | Standing::Waiting(_) | Standing::HeldBack
-        ) {
-            process.resumed_in_stall |=
-                !matches!(status.standing, Standing::Waiting(_)) && is_stalled;
-        }
-        trace!(self, Story, "m{machine} at height {}: {}", status.open_height, status.standing);
-        let is_wrong = status.standing == Standing::Twin && self.machines[machine].is_honest();
-        self.check(require!(!is_wrong, Restarts, "m{machine} stopped for a twin that it lacks"));
-    }
-
-    fn note_event(&mut self, machine: usize, event: &Report) {
-        if let Report::Misbehaved(peer, what) = *event {
-            let accused = self.receivers(machine, To::One(peer));
-            let is_fair =
-                accused.is_empty() || accused.meets(self.machines_that(|it| !it.is_honest()));
-            self.check(require!(is_fair, Soundness, "m{machine} accuses honest {peer:?}: {what}"));
-        }
-        if !matches!(event, Report::Equivocation(_)) {
-            trace!(self, Votes, "m{machine} {event:?}");
-        }
-        self.judge.counts.note(event);
-    }
-
     fn run_log(&mut self, machine: usize) {
         let Some(gated) = self.live(machine).queues.log.take() else { return };
         let Some(released) = self.persist(machine, gated) else {
@@ -180,11 +121,7 @@ impl Simulation {
     }
 
     /// Writes to the log, and shows the judge what is newly signed there.
-    pub(super) fn persist(
-        &mut self,
-        machine: usize,
-        gated: Gated,
-    ) -> Option<keyturn_protocol::Released> {
+    pub(super) fn persist(&mut self, machine: usize, gated: Gated) -> Option<Released> {
         let released = gated.persist(&mut self.machines[machine].disk.log).ok();
         for vote in take(&mut self.machines[machine].disk.log.fresh) {
             trace!(self, Votes, "m{machine} signs {}", describe_statement(&vote.statement));
@@ -248,53 +185,6 @@ impl Simulation {
         }
     }
 
-    pub(super) fn keeper_stopped(&mut self, machine: usize, stop: &keeper::Stop) {
-        self.learn_from_disk(machine);
-        let host = &self.machines[machine];
-        let has_cause = host.disk.chain.is_failing()
-            || host.binary < self.judge.state.governance().upcoming().version;
-        self.check(require!(has_cause, Soundness, "m{machine} stops with no cause: {stop}"));
-        self.stop_for(machine, stop);
-    }
-
-    fn note_commit(&mut self, machine: usize, block: &Arc<Committed>) {
-        let is_new = block.header.height > self.judge.height();
-        let certificate = block.certificate.as_ref().map(|certificate| &***certificate);
-        let verdict = self.judge.committed(&block.header, &block.body, certificate);
-        if is_new {
-            trace!(
-                self,
-                Story,
-                "m{machine} commits {}",
-                describe_block(&block.header, &block.body)
-            );
-        }
-        self.check(verdict);
-        self.acknowledge(machine, block);
-    }
-
-    /// Shows the judge a block that a process made durable and died before it could announce.
-    pub(super) fn learn_from_disk(&mut self, machine: usize) {
-        let verdict = self.judge.stored(&self.machines[machine].disk.chain.backup());
-        self.check(verdict);
-    }
-
-    fn note_tip(&mut self, machine: usize, tip: &Arc<Tip>) {
-        trace!(self, Votes, "m{machine} advances to {}", tip.height);
-        if tip.height > self.judge.height() {
-            self.learn_from_disk(machine);
-        }
-        let now = self.now;
-        let process = self.live(machine);
-        let before = process.height;
-        if tip.height > before {
-            (process.advanced_at, process.stalled_with) = (now, Group::default());
-        }
-        process.height = tip.height;
-        self.check(require!(tip.height >= before, Agreement, "m{machine} goes back from {before}"));
-        self.check(self.judge.advanced(tip));
-    }
-
     fn run_server(&mut self, machine: usize) {
         for (peer, request) in take(&mut self.live(machine).queues.serve) {
             match sync::serve(&self.machines[machine].disk.chain, request) {
@@ -322,7 +212,7 @@ impl Simulation {
         let host = &self.machines[machine];
         host.disk.chain.prune();
         if let Some(kept) = host.body_blocks {
-            let snapshots = keyturn_protocol::storage::ChainReader::snapshots(&host.disk.chain);
+            let snapshots = host.disk.chain.snapshots();
             let oldest = snapshots.get(1).copied().unwrap_or_default();
             let end = height.back(kept).min(oldest);
             // Operators who opt out rely on one who does not: none prunes the last copy of a body.

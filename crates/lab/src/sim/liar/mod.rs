@@ -1,15 +1,13 @@
 //! Byzantine validators. Each runs a real node, and an adversary that sees every vote edits what
 //! that node sends.
 
+mod forgeries;
+
 use std::sync::Arc;
 
-use keyturn_chain::{
-    Action, Amount, Ballot, Certificate, Height, Order, Reference, Round, Statement, Transfer,
-    Vote, decode, encode,
-};
-use keyturn_crypto::{Hash, Signatures, Signer};
-use keyturn_ledger::{Batch, Bundle};
-use keyturn_protocol::{Answer, BatchRef, Block, Consensus, Message, Proposal};
+use keyturn_chain::{Ballot, Certificate, Round, Statement, Vote};
+use keyturn_crypto::{Hash, Signer};
+use keyturn_protocol::{Consensus, Message, Proposal};
 
 use super::world::trace;
 use super::{Group, Simulation};
@@ -100,7 +98,7 @@ impl Simulation {
     fn vote_by(&self, machine: usize, statement: Statement, signer: &Signer) -> Vote {
         let committee = self.judge.committee_at(statement.height).hash();
         let validator = self.machines[machine].validator;
-        Vote::sign(&self.judge.hashes()[0], committee, statement, validator, signer)
+        Vote::sign(self.judge.network(), committee, statement, validator, signer)
     }
 
     fn uses(&self, machine: usize, tactic: Tactic) -> bool {
@@ -126,6 +124,7 @@ impl Simulation {
             Message::Consensus(Consensus::Vote(_) | Consensus::Proposal(_)) => {
                 Tactic::WithholdVotes
             }
+            // Between its silences, such a liar tells all else to one side only.
             _ => Tactic::Silence,
         };
         if self.uses(from, Tactic::OtherSide) {
@@ -214,31 +213,10 @@ impl Simulation {
             self.everyone() - side,
             &Message::Consensus(Consensus::Proposal(proposal)),
         );
-        for liar in self.machines_that(|machine| !machine.is_honest()) {
+        for liar in self.liars() {
             self.back(liar, statement, block.header.hash(), side);
             self.back(liar, statement, hash, !side);
         }
-    }
-
-    /// An empty block in place of `block`, and now and then an invalid one.
-    fn rival_of(&mut self, block: &Block, round: Round) -> Block {
-        let clock_ms = self.dice.number(0..=2 * self.genesis.time_ms);
-        let execution = self.judge.state.execute(round, clock_ms, BatchRef::hash_all(&[]), &[]);
-        let mut header = keyturn_chain::Header {
-            round,
-            time_ms: execution.time_ms(),
-            next_committee: execution.next_committee().hash(),
-            contents: execution.contents.hash(),
-            state: execution.state_root(),
-            ..block.header.clone()
-        };
-        match self.dice.index(12) {
-            0 => header.state = block.header.parent,
-            1 => header.next_committee = self.judge.committee_at(Height::GENESIS).hash(),
-            2 => header.round = round.next(),
-            _ => {}
-        }
-        Block { header, contents: execution.contents, batches: Vec::new() }
     }
 
     /// Adds the liars' votes to all honest ones on `statement`, and shows one node the result.
@@ -246,7 +224,7 @@ impl Simulation {
         if statement.height != self.judge.height().next() {
             return;
         }
-        for liar in self.machines_that(|machine| !machine.is_honest()) {
+        for liar in self.liars() {
             self.sign_as(liar, statement);
         }
         let votes = self.judge.votes_at(statement.height).iter();
@@ -260,87 +238,5 @@ impl Simulation {
         let certificate = Consensus::Certificate(Arc::new(Certificate { statement, signers }));
         let to = self.dice.index(self.machines.len());
         self.transmit(machine, to, &Message::Consensus(certificate));
-    }
-
-    /// What a liar sends in place of `message`, if anything.
-    fn falsify(&mut self, from: usize, message: &Message) -> Option<Message> {
-        let lie = match message {
-            Message::Response(_) if self.tries(from, Tactic::LieInSync, 60) => {
-                let mut bytes = encode(message);
-                let at = self.dice.index(bytes.len());
-                bytes[at] ^= 1 << self.dice.index(8);
-                return decode(&bytes).ok();
-            }
-            Message::Request(_) | Message::Response(_) => return None,
-            Message::Consensus(consensus) => match consensus {
-                Consensus::Vote(vote) if self.tries(from, Tactic::WrongSuite, 40) => {
-                    Consensus::Vote(self.under_wrong_suite(from, vote)?)
-                }
-                Consensus::Answer(answer) if self.tries(from, Tactic::LieInRecovery, 80) => {
-                    Consensus::Answer(Box::new(self.false_answer(from, answer)?))
-                }
-                Consensus::Presence { height, .. } if self.tries(from, Tactic::LieInSync, 50) => {
-                    let height = *height + self.dice.one_of([1, 5, 1_000, u64::MAX]);
-                    Consensus::Presence { height, voting: true }
-                }
-                Consensus::Batch(batch) if self.tries(from, Tactic::ForgeTransfers, 50) => {
-                    Consensus::Batch(Arc::new(self.forged_batch(batch)))
-                }
-                _ => return None,
-            },
-        };
-        Some(Message::Consensus(lie))
-    }
-
-    fn under_wrong_suite(&mut self, machine: usize, vote: &Vote) -> Option<Vote> {
-        if self.dice.percent(50) {
-            let mut spoiled = vote.clone();
-            let at = self.dice.one_of([0, spoiled.signatures.0.len() - 1]);
-            spoiled.signatures.0[at] ^= 1;
-            return Some(spoiled);
-        }
-        let mut keys = self.machines[machine].keyring.0.clone();
-        keys.retain(|_| self.dice.percent(60));
-        let signer = Signer::new(keys).ok()?;
-        let committee = self.judge.committee_at(vote.statement.height);
-        (signer.suite() != committee.suite).then(|| self.vote_by(machine, vote.statement, &signer))
-    }
-
-    fn false_answer(&mut self, machine: usize, answer: &Answer) -> Option<Answer> {
-        let mut report = answer.report.clone();
-        let true_height = report.open_height.0;
-        let near = true_height.saturating_sub(self.dice.number(0..=3)) + self.dice.number(0..=1);
-        let far = self.dice.number(1..=true_height);
-        report.open_height = Height(self.dice.one_of([true_height, near.max(1), far]));
-        (report.voting, report.record_lost) = (self.dice.percent(90), self.dice.percent(30));
-        let shown_at = Height(self.dice.one_of([true_height, near, far]));
-        let votes = self.judge.votes_at(shown_at).iter();
-        report.shown =
-            votes.filter(|vote| Some(vote.signer) == report.inquiry.about).cloned().collect();
-        report.shown.retain(|_| self.dice.percent(60));
-        let committee = self.judge.committee_at(report.open_height);
-        report.committee = committee.hash();
-        Some(report.sign(&self.judge.hashes()[0], &self.machines[machine].signer_in(committee)?))
-    }
-
-    fn forged_batch(&mut self, batch: &Batch) -> Batch {
-        let mut bundle = Bundle::clone(batch);
-        let earlier = Height(self.dice.number(0..=self.judge.height().0));
-        if let Some((_, body)) = self.judge.block(earlier) {
-            bundle.transfers.extend(body.transfers.iter().map(|(transfer, _)| transfer.clone()));
-            bundle.controls.extend(body.controls.iter().map(|(control, _)| control.clone()));
-        }
-        let account = self.clients.any_account();
-        let order = Order {
-            sender: account,
-            reference: Reference(self.dice.bytes()),
-            last_valid: batch.height() + 5,
-            action: Action::Pay { receiver: account, amount: Amount(1) },
-        };
-        let stolen = bundle.transfers.first().map(|transfer| transfer.signatures.clone());
-        bundle
-            .transfers
-            .push(Transfer { order, signatures: stolen.unwrap_or(Signatures(vec![0])) });
-        Batch::new(batch.lane(), batch.height(), bundle)
     }
 }

@@ -1,0 +1,57 @@
+//! Where a generated history is written: to an archive, or to a node's data directory.
+
+use std::path::Path;
+
+use keyturn::failure::{BAD_INPUT, Result, WithCode, failure};
+use keyturn_chain::{Genesis, Height};
+use keyturn_protocol::storage::{Append, ChainReader, ChainWriter, EpochStart};
+use keyturn_store::{ArchiveWriter, ChainStore};
+use rayon::iter::ParallelIterator;
+
+use super::chain::Sealed;
+
+pub enum Sink {
+    Archive(Box<ArchiveWriter>),
+    Store(ChainStore),
+}
+
+impl Sink {
+    pub fn archive(dir: &Path, genesis: &Genesis) -> Result<Self> {
+        Ok(Self::Archive(ArchiveWriter::open(dir, genesis).code(BAD_INPUT)?.into()))
+    }
+
+    /// `accounts` are the parts of the snapshot of height 0.
+    pub fn store(dir: &Path, genesis: &Genesis, accounts: Vec<Vec<u8>>) -> Result<Self> {
+        let mut store = ChainStore::open(dir, genesis).code(BAD_INPUT)?;
+        if store.extent().headers > Height::GENESIS {
+            return Err(failure(BAD_INPUT, format_args!("{} holds blocks already", dir.display())));
+        }
+        let mut draft = store.draft_snapshot(Height::GENESIS)?;
+        accounts.iter().try_for_each(|part| draft.append(part))?;
+        draft.finish()?;
+        Ok(Self::Store(store))
+    }
+
+    pub fn write(&mut self, epochs: impl ParallelIterator<Item = Sealed>) -> std::io::Result<()> {
+        let store = match self {
+            Self::Store(store) => store,
+            Self::Archive(archive) => {
+                return epochs.try_for_each(|Sealed { run, handover, .. }| {
+                    archive.put_run(run)?;
+                    handover.map_or(Ok(()), |handover| archive.put_handover(&handover))
+                });
+            }
+        };
+        for Sealed { run, last, root, handover } in epochs.collect::<Vec<_>>() {
+            handover.map_or(Ok(()), |handover| store.append_handover(&handover))?;
+            store.append_headers(Append {
+                start: EpochStart { parent: run.parent, earlier_epochs: run.earlier_epochs },
+                headers: &run.headers,
+                last: &last,
+                certificate: &run.certificate,
+                epoch_root: root,
+            })?;
+        }
+        store.sync()
+    }
+}

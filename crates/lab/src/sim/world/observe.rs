@@ -1,0 +1,122 @@
+//! What the judge is shown of a process as its threads run.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyturn_protocol::keeper::{self, Committed};
+use keyturn_protocol::{Consensus, Event, Message, Standing, Tip, To};
+
+use super::{Simulation, trace};
+use crate::sim::Group;
+use crate::sim::describe::describe_block;
+use crate::sim::judge::{is_quorum, require};
+
+/// A chain that stands still for this long has stalled. A node waits longer before it resumes.
+const STALL: Duration = Duration::from_secs(2);
+
+impl Simulation {
+    pub(super) fn note_answer(&mut self, from: usize, to: usize, message: &Message) {
+        if let Message::Consensus(Consensus::Answer(answer)) = message
+            && let Some(process) = &mut self.machines[to].process
+            && answer.report.open_height == process.height.next()
+            && self.now >= process.advanced_at + STALL
+        {
+            process.stalled_with = process.stalled_with | from.into();
+        }
+    }
+
+    /// Whether the chain has stalled for `machine` and, by their answers, for a quorum with it.
+    fn is_stalled(&self, machine: usize) -> bool {
+        self.process(machine).is_some_and(|process| {
+            let committee = self.judge.committee_at(process.height.next());
+            self.now >= process.advanced_at + STALL
+                && is_quorum(
+                    self.weight_of(process.stalled_with | machine.into(), committee),
+                    committee,
+                )
+        })
+    }
+
+    pub(super) fn note_status(&mut self, machine: usize) {
+        let is_stalled = self.is_stalled(machine);
+        let process = self.live(machine);
+        let status = process.replica.status();
+        let before = std::mem::replace(&mut process.status, status.clone());
+        // A missing key hides the moment at which the node would have resumed.
+        let lacks_key =
+            matches!(status.standing, Standing::MissingKey(_) | Standing::Unregistered(_));
+        process.resumed_in_stall |= is_stalled && lacks_key;
+        if before.standing == status.standing {
+            return;
+        }
+        if matches!(
+            before.standing,
+            Standing::CatchingUp | Standing::Waiting(_) | Standing::HeldBack
+        ) {
+            process.resumed_in_stall |=
+                !matches!(status.standing, Standing::Waiting(_)) && is_stalled;
+        }
+        trace!(self, Story, "m{machine} at height {}: {}", status.open_height, status.standing);
+        let is_wrong = status.standing == Standing::Twin && self.machines[machine].is_honest();
+        self.check(require!(!is_wrong, Restarts, "m{machine} stopped for a twin that it lacks"));
+    }
+
+    pub(super) fn note_event(&mut self, machine: usize, event: &Event) {
+        if let Event::Misbehaved(peer, what) = *event {
+            let accused = self.receivers(machine, To::One(peer));
+            let is_fair = accused.is_empty() || accused.meets(self.liars());
+            self.check(require!(is_fair, Soundness, "m{machine} accuses honest {peer:?}: {what}"));
+        }
+        if !matches!(event, Event::Equivocation(_)) {
+            trace!(self, Votes, "m{machine} {event:?}");
+        }
+        self.judge.counts.note(event);
+    }
+
+    pub(super) fn keeper_stopped(&mut self, machine: usize, stop: &keeper::Stop) {
+        self.learn_from_disk(machine);
+        let host = &self.machines[machine];
+        let has_cause = host.disk.chain.is_failing()
+            || host.binary < self.judge.state.governance().upcoming().version;
+        self.check(require!(has_cause, Soundness, "m{machine} stops with no cause: {stop}"));
+        self.stop_for(machine, stop);
+    }
+
+    pub(super) fn note_commit(&mut self, machine: usize, block: &Arc<Committed>) {
+        let is_new = block.header.height > self.judge.height();
+        let certificate = block.certificate.as_ref().map(|certificate| &***certificate);
+        let verdict = self.judge.committed(&block.header, &block.body, certificate);
+        if is_new {
+            trace!(
+                self,
+                Story,
+                "m{machine} commits {}",
+                describe_block(&block.header, &block.body)
+            );
+        }
+        self.check(verdict);
+        self.acknowledge(machine, block);
+    }
+
+    /// Shows the judge a block that a process made durable and died before it could announce.
+    pub(super) fn learn_from_disk(&mut self, machine: usize) {
+        let verdict = self.judge.stored(&self.machines[machine].disk.chain.backup());
+        self.check(verdict);
+    }
+
+    pub(super) fn note_tip(&mut self, machine: usize, tip: &Arc<Tip>) {
+        trace!(self, Votes, "m{machine} advances to {}", tip.height);
+        if tip.height > self.judge.height() {
+            self.learn_from_disk(machine);
+        }
+        let now = self.now;
+        let process = self.live(machine);
+        let before = process.height;
+        if tip.height > before {
+            (process.advanced_at, process.stalled_with) = (now, Group::default());
+        }
+        process.height = tip.height;
+        self.check(require!(tip.height >= before, Agreement, "m{machine} goes back from {before}"));
+        self.check(self.judge.advanced(tip));
+    }
+}
