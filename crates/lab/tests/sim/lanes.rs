@@ -2,29 +2,41 @@
 
 use std::collections::BTreeMap;
 
-use keyturn_chain::Round;
-use keyturn_lab::sim::{Group, Kind, Rule, Tactic};
+use keyturn_chain::{Height, Round};
+use keyturn_lab::sim::{Group, Kind, Rule, Seed, Setup, Simulation, Tactic};
 use keyturn_protocol::{Consensus, Message};
 
 use crate::{running, seconds, tap};
 
 #[test]
 fn a_lane_sends_its_batch_to_everyone_so_that_nobody_pulls_from_the_leader() {
-    let mut network = running(1, 7);
-    let (sent, before) = (tap(&mut network), network.counts());
-    for entry in 0..7 {
-        let payment = network.pay_at(entry);
-        network.wait_for(|network| network.outcome_of(payment).is_some());
-    }
-
-    let mut copies = BTreeMap::new();
-    for message in sent.borrow().iter() {
-        if let Message::Consensus(Consensus::Batch(batch)) = message {
-            *copies.entry(batch.hash()).or_insert(0) += 1;
+    for seed in 0..20 {
+        // A node is right to pull a batch that an outlier has held up, so this network has none.
+        let mut network = Simulation::with(Seed(seed), Setup { outliers: false, ..Setup::new(7) });
+        network.run_until(Height(5));
+        network.wait_until_voting(0..7);
+        let (sent, before) = (tap(&mut network), network.counts());
+        for entry in 0..7 {
+            let payment = network.pay_at(entry);
+            network.wait_for(|network| network.outcome_of(payment).is_some());
         }
+
+        let mut copies = BTreeMap::new();
+        for message in sent.borrow().iter() {
+            if let Message::Consensus(Consensus::Batch(batch)) = message {
+                *copies.entry(batch.hash()).or_insert(0) += 1;
+            }
+        }
+        assert!(
+            copies.len() >= 7 && copies.values().all(|&peers| peers == 6),
+            "seed {seed}: {copies:?}"
+        );
+        assert_eq!(
+            network.counts(),
+            before,
+            "seed {seed}: a batch was pulled, or a round timed out"
+        );
     }
-    assert!(copies.len() >= 7 && copies.values().all(|&peers| peers == 6), "{copies:?}");
-    assert_eq!(network.counts(), before, "nothing was pulled, and no round timed out");
 }
 
 #[test]
