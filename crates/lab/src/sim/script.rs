@@ -182,3 +182,10 @@ impl Simulation {
         self.judge.counts
     }
 }
+
+impl Simulation {
+    /// The keys with which the Byzantine `machine` signs at the open height.
+    pub fn signer_of(&self, machine: usize) -> keyturn_crypto::Signer {
+        self.machines[machine].signer_in(self.judge.committee()).expect("it holds its keys")
+    }
+}

@@ -3,6 +3,7 @@
 
 mod activation;
 mod lanes;
+mod liars;
 mod restarts;
 mod seeds;
 mod voting;

@@ -50,6 +50,7 @@ impl Blocks {
         let fits = block.header.height == height
             && block.batches.len() <= Limits::BATCHES
             && bytes <= limits.block as u64
+            && block.batches.iter().all(|named| named.bytes as usize <= limits.batch())
             && block.header.hash() == hash
             && block.is_whole();
         if fits {

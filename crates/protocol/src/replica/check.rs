@@ -29,6 +29,8 @@ pub(super) enum Valid {
     Vote(Verified<Vote>, Option<Proposed>),
     Certificate(Verified<Certificate>),
     Answer(Testimony),
+    /// Another certificate on the same statement has just proved valid, so this one is not looked at.
+    Superfluous,
 }
 
 /// A signed message that waits to be verified.
@@ -51,7 +53,7 @@ impl Check {
     /// Verifies all of `checks`, the votes among them together.
     pub fn run_all(checks: Vec<Self>) -> Vec<Input> {
         let mut checked = Vec::with_capacity(checks.len());
-        let (mut votes, mut senders) = (Vec::new(), Vec::new());
+        let (mut votes, mut senders, mut certified) = (Vec::new(), Vec::new(), Vec::new());
         // A schedule only grows, so the longest gives each vote the verdict that its own would.
         let schedules = checks.iter().map(|check| &check.schedule);
         let Some(schedule) = schedules.max_by_key(|known| known.committees().len()).cloned() else {
@@ -64,9 +66,13 @@ impl Check {
                     senders.push((from, proposed));
                     continue;
                 }
-                Unchecked::Certificate(certificate) => {
-                    schedule.verify(Arc::unwrap_or_clone(certificate)).map(Valid::Certificate)
+                Unchecked::Certificate(held) if certified.contains(&held.statement) => {
+                    Ok(Valid::Superfluous)
                 }
+                Unchecked::Certificate(held) => schedule
+                    .verify(Arc::unwrap_or_clone(held))
+                    .inspect(|valid| certified.push(valid.statement))
+                    .map(Valid::Certificate),
                 Unchecked::Answer(answer) => answer.verify(&schedule).map(Valid::Answer),
             };
             checked.push(Checked { from, verdict });

@@ -37,7 +37,6 @@ use self::lanes::{Intake, Screening, Shelf};
 use self::pace::Pace;
 use self::peers::Peers;
 use self::pen::{Pen, Seat};
-
 use self::recovery::Recovery;
 use self::repair::Repair;
 use self::rounds::Rounds;

@@ -94,7 +94,9 @@ impl Peers {
 
     /// Notes a vote or proposal, which also implies that the height before it is committed.
     pub fn saw_vote(&mut self, peer: Peer, height: Height, now: Duration) {
-        self.saw_presence(peer, height.back(1), true, now);
+        // A goodbye can overtake a vote that waited for the disk, so only a later height undoes it.
+        let voting = self.get(peer).is_some_and(|link| link.voting || height > link.heard);
+        self.saw_presence(peer, height.back(1), voting, now);
     }
 
     pub fn saw_presence(&mut self, peer: Peer, committed: Height, voting: bool, now: Duration) {
@@ -140,10 +142,13 @@ impl Peers {
         }
     }
 
-    /// Takes one of the peer's places in the queue of checks, if it has one left.
+    /// Takes one of the peer's places in the queue of checks, if it has one left. A peer that is
+    /// gone sends no more, and its last vote may be the one that a quorum needs.
     pub fn start_check(&mut self, peer: Peer) -> bool {
-        let link = self.links.get_mut(&peer).filter(|link| link.checks < MAX_CHECKS);
-        link.map(|link| link.checks += 1).is_some()
+        let Some(link) = self.links.get_mut(&peer) else { return true };
+        let has_room = link.checks < MAX_CHECKS;
+        link.checks += u32::from(has_room);
+        has_room
     }
 
     pub fn end_check(&mut self, peer: Peer) {

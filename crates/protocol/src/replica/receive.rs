@@ -144,8 +144,7 @@ impl Replica {
             return;
         }
         self.cx.peers.saw_claim(peer, answer.report.open_height.back(1), self.cx.fx.now);
-        let open = self.rounds.as_ref().map(|rounds| rounds.poll.height).unwrap_or_default();
-        if let Some(answer) = self.recovery.receive(answer, open) {
+        if let Some(answer) = self.recovery.receive(answer, self.open_height()) {
             self.check(Some(peer), Unchecked::Answer(answer));
         }
     }
@@ -181,10 +180,12 @@ impl Replica {
     }
 
     pub(super) fn check(&mut self, from: Option<Peer>, item: Unchecked) {
-        let Some(rounds) = &self.rounds else { return };
+        let Some(rounds) = &mut self.rounds else { return };
         if from.is_none_or(|peer| self.cx.peers.start_check(peer)) {
             let schedule = rounds.tip.schedule.clone();
             self.cx.fx.ready.checks.push(Check { schedule, from, item });
+        } else {
+            rounds.sieve.distrust(self.cx.fx.now);
         }
     }
 
@@ -195,7 +196,7 @@ impl Replica {
             Ok(Valid::Vote(vote, proposed)) if vote.statement.height == rounds.poll.height => {
                 rounds.on_vote(vote, proposed, cx);
             }
-            Ok(Valid::Vote(..)) => {}
+            Ok(Valid::Vote(..) | Valid::Superfluous) => {}
             Ok(Valid::Certificate(certificate)) => {
                 rounds.on_certificate(certificate, from.is_some(), cx);
             }

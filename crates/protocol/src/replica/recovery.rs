@@ -21,6 +21,10 @@ const STALL: Duration = Duration::from_secs(2);
 const ASK_EVERY: Duration = Duration::from_millis(500);
 /// A node that already votes asks more rarely: it only wants to clear its mark and watch for twins.
 const ASK_WHILE_VOTING_EVERY: Duration = Duration::from_secs(3);
+/// Answers are dear to verify, so a peer may send one for each inquiry, and save up only this many.
+const MAX_OWED: u32 = 4;
+/// A settled node only looks for a twin, which is not worth verifying a long answer for.
+const MAX_SHOWN_ONCE_SETTLED: usize = 32;
 
 #[derive(Debug)]
 pub struct Recovery {
@@ -30,6 +34,7 @@ pub struct Recovery {
     /// mere claim, so the answer waits until sync has proved it.
     unproved: BTreeMap<ValidatorId, Box<Answer>>,
     reports: BTreeMap<ValidatorId, Report>,
+    owed: BTreeMap<ValidatorId, u32>,
     next_ask: Duration,
     moved_at: Duration,
     /// The first asking since the chain stalled. Only answers from then on show that it stalled for
@@ -41,7 +46,6 @@ pub struct Recovery {
     held_back: bool,
     operator_resumes: bool,
     twin: bool,
-
     /// Whether this node has reached the height that its peers were at when it started.
     pub caught_up: bool,
 }
@@ -53,6 +57,7 @@ impl Recovery {
             stall: STALL + 2 * block,
             unproved: BTreeMap::new(),
             reports: BTreeMap::new(),
+            owed: BTreeMap::new(),
             next_ask: Duration::ZERO,
             moved_at: Duration::ZERO,
             stalled_since: None,
@@ -81,7 +86,9 @@ impl Recovery {
         self.operator_resumes = self.held_back;
     }
 
-    pub fn ask(&self, peer: ValidatorId, fx: &mut Effects) {
+    pub fn ask(&mut self, peer: ValidatorId, fx: &mut Effects) {
+        let owed = self.owed.entry(peer).or_default();
+        *owed = (*owed + 1).min(MAX_OWED);
         fx.send(to(peer), Consensus::Inquiry(self.inquiry));
     }
 
@@ -93,9 +100,11 @@ impl Recovery {
     pub fn receive(&mut self, answer: Box<Answer>, open: Height) -> Option<Box<Answer>> {
         let Report { inquiry, signer, open_height, ref shown, .. } = answer.report;
         let asked = Inquiry { attempt: inquiry.attempt.min(self.inquiry.attempt), ..self.inquiry };
-        if inquiry != asked || shown.len() > Report::MAX_SHOWN {
+        let most = if self.is_settled(open) { MAX_SHOWN_ONCE_SETTLED } else { Report::MAX_SHOWN };
+        if inquiry != asked || shown.len() > most {
             return None;
         }
+        *self.owed.get_mut(&signer).filter(|owed| **owed > 0)? -= 1;
         if open_height <= open {
             return Some(answer);
         }

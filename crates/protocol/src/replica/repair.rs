@@ -14,8 +14,11 @@ use super::poll::Certified;
 use super::rounds::Rounds;
 use crate::{Consensus, To, Want};
 
-/// How often a stalled node repeats its votes, and how often it asks one peer for certificates.
+/// A stalled node repeats its votes after this long for each of them. Each goes to every peer, so
+/// at a fixed period a network that is slow for want of bandwidth or CPU would get ever slower.
 const REPEAT_EVERY: Duration = Duration::from_secs(1);
+const MAX_REPEAT_PERIOD: Duration = Duration::from_secs(5);
+/// How often it asks one peer for certificates.
 const ASK_EVERY: Duration = Duration::from_millis(300);
 /// Faulty validators could put off the repair for no longer than this, by sending votes slowly.
 const MAX_TRICKLE: Duration = Duration::from_secs(3);
@@ -50,8 +53,10 @@ impl Repair {
         if (behind || stalled) && cx.fx.every(&mut self.next_ask, ASK_EVERY) {
             self.ask(ahead, rounds, cx);
         }
-        let repeats = cx.fx.reached(stalls_at + REPEAT_EVERY)
-            && cx.fx.every(&mut self.next_repeat, REPEAT_EVERY);
+        let repeats = cx.fx.reached(stalls_at + REPEAT_EVERY) && {
+            let votes = cx.pen.signed_at(rounds.poll.height).len().max(1);
+            cx.fx.every(&mut self.next_repeat, MAX_REPEAT_PERIOD.min(REPEAT_EVERY * votes as u32))
+        };
         if repeats {
             self.served.clear();
         }

@@ -30,6 +30,15 @@ const SILENCE: Duration = Duration::from_millis(30);
 /// A round that starts this long after the block was due follows a timeout.
 const AFTER_TIMEOUT: Duration = Duration::from_millis(100);
 
+#[derive(Debug, Clone, Copy)]
+struct Offered {
+    block: Hash,
+    /// The round whose prepare certificate it names.
+    prepared: Option<Round>,
+    /// When its leader held the block to be due.
+    due: Duration,
+}
+
 #[derive(Debug)]
 pub struct Rounds {
     pub tip: Arc<Tip>,
@@ -44,8 +53,8 @@ pub struct Rounds {
     pub starts: Duration,
     /// Whether a prepare certificate opened the round, so that a commit is likely on its way.
     expects_commit: bool,
-    /// The first valid proposal of each round: its block, and the round that it names.
-    proposals: BTreeMap<Round, (Hash, Option<Round>)>,
+    /// The first valid proposal of each round.
+    proposals: BTreeMap<Round, Offered>,
     /// Certificates that the next signature may rest on, and that are not in the record yet.
     unrecorded: Vec<Record>,
     building: Option<Round>,
@@ -98,6 +107,9 @@ impl Rounds {
         }
         self.heard_at = cx.fx.now;
         let counted = self.poll.count(vote);
+        if counted.conflict.is_some() {
+            self.sieve.distrust(cx.fx.now);
+        }
         cx.fx.ready.events.extend(counted.conflict.map(|both| Event::Equivocation(both.into())));
         if let Some(certificate) = counted.certificate {
             self.on_certificate(certificate, true, cx);
@@ -115,8 +127,7 @@ impl Rounds {
         {
             return;
         }
-        self.proposals.insert(round, (block, prepared));
-        cx.pace.observe_leader(proposed.due);
+        self.proposals.insert(round, Offered { block, prepared, due: proposed.due });
         if round == self.round {
             cx.pace.to_proposal.push(proposed.arrived.saturating_sub(self.starts));
         }
@@ -162,22 +173,23 @@ impl Rounds {
         self.starts = self.starts.max(cx.fx.now);
     }
 
-    /// The block of this round's proposal, if the certificates at hand justify it.
-    pub fn justified(&self) -> Option<Hash> {
-        let &(block, prepared) = self.proposals.get(&self.round)?;
-        self.poll.justifies(self.round, block, prepared).then_some(block)
+    /// This round's proposal, if the certificates at hand justify it.
+    fn justified(&self) -> Option<Offered> {
+        let offered = self.proposals.get(&self.round).copied();
+        offered.filter(|it| self.poll.justifies(self.round, it.block, it.prepared))
     }
 
     /// The leader of a proposal that rests on certificates that this node lacks.
     pub fn leader_ahead(&self) -> Option<ValidatorId> {
-        let (&round, &(block, prepared)) = self.proposals.range(self.round..).next_back()?;
+        let (&round, &Offered { block, prepared, .. }) =
+            self.proposals.range(self.round..).next_back()?;
         (!self.poll.justifies(round, block, prepared)).then(|| self.leader(round))
     }
 
     /// Does all that the height allows now. Without a `seat` the node follows and signs nothing.
     pub fn act(&mut self, seat: Option<&Seat>, cx: &mut Context) {
         if let Some(seat) = seat {
-            self.unrecorded.drain(..).for_each(|record| cx.fx.record(record));
+            self.record_certificates(cx);
             // Even if the height is decided here: with many down, peers need nearly every vote.
             for (round, block) in self.poll.prepared() {
                 self.cast(seat, round, Ballot::Commit(block), cx);
@@ -190,7 +202,7 @@ impl Rounds {
         if let Some(seat) = seat.filter(|_| cx.pen.lost) {
             self.prepare_again(seat, cx);
         }
-        let Some(block) = self.justified() else {
+        let Some(Offered { block, due, .. }) = self.justified() else {
             if let Some((_, block)) = self.poll.prepared().next_back() {
                 self.blocks.gather(block, None, &self.poll, cx);
             }
@@ -200,6 +212,8 @@ impl Rounds {
             }
             return;
         };
+        // A liar leads some later round of most heights, so only a justified proposal sets the pace.
+        cx.pace.observe_leader(due);
         let proposer = self.leader(self.round);
         let valid = self.blocks.execute(block, proposer, seat.is_some(), &self.poll, cx);
         if let Some(seat) = seat {
@@ -226,6 +240,10 @@ impl Rounds {
                 self.cast(seat, round, ballot, cx);
             }
         }
+    }
+
+    fn record_certificates(&mut self, cx: &mut Context) {
+        self.unrecorded.drain(..).for_each(|record| cx.fx.record(record));
     }
 
     fn cast(&self, seat: &Seat, round: Round, ballot: Ballot, cx: &mut Context) {
@@ -300,7 +318,7 @@ impl Rounds {
         let hash = block.header.hash();
         let fits = self.blocks.add(hash, block.clone(), self.poll.height, cx.limits);
         assert!(fits, "a leader builds its block within the limits");
-        self.unrecorded.drain(..).for_each(|record| cx.fx.record(record));
+        self.record_certificates(cx);
         cx.fx.record(Record::Block(block));
         self.cast(seat, self.round, Ballot::Propose { block: hash, prepared }, cx);
     }

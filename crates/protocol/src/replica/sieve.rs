@@ -28,7 +28,7 @@ pub struct Sieve {
     group_due: Option<Duration>,
     spare: BTreeMap<ValidatorId, Vec<Vote>>,
     spare_due: Option<Duration>,
-    /// Whether a signature has proved invalid, so that only a certificate shows a quorum.
+    /// Whether a vote has failed to count, so that only a certificate shows a quorum.
     distrusts: bool,
 }
 
@@ -63,7 +63,7 @@ impl Sieve {
         self.group_due = Some(self.group_due.map_or(due, |earlier| earlier.min(due)));
     }
 
-    /// A vote proved invalid, so a quorum may need the spare ones now, and those yet to come.
+    /// A vote will not count after all, so a quorum may need the spare ones now, and those yet to come.
     pub fn distrust(&mut self, now: Duration) {
         (self.spare_due, self.distrusts) = (Some(now), true);
     }

@@ -31,6 +31,8 @@ pub struct Counts {
     pub equivocations: u64,
     pub timeouts: u64,
     pub pulled_batches: u64,
+    /// Signed messages that they had verified.
+    pub checks: usize,
 }
 
 pub struct Judge {

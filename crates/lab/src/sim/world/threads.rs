@@ -75,7 +75,9 @@ impl Simulation {
         match thread {
             Thread::Net => self.run_replica(machine),
             Thread::Checks => {
-                for input in Check::run_all(take(&mut self.live(machine).queues.checks)) {
+                let checks = take(&mut self.live(machine).queues.checks);
+                self.judge.counts.checks += checks.len();
+                for input in Check::run_all(checks) {
                     self.tell_replica(machine, input);
                 }
             }

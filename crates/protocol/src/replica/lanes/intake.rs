@@ -88,7 +88,7 @@ impl Intake {
         };
         let used = self.forwarded.entry(sender).or_default();
         let admits = *used < limits.share && size(bundle) <= limits.batch();
-        *used += size(bundle);
+        *used += if admits { size(bundle) } else { 0 };
         admits
     }
 

@@ -74,7 +74,7 @@ impl Shelf {
         let lane = self.lanes.entry(batch.lane()).or_default();
         lane.sent_at = batch.height();
         lane.last_bytes = batch.bytes() as usize;
-        if batch.transfers.len() >= BUSY_TRANSFERS {
+        if batch.transfers.len() >= BUSY_TRANSFERS && batch.height() >= self.open {
             lane.busy_at = Some(batch.height());
         }
         let stored: usize = lane.waiting.iter().map(|held| held.bytes() as usize).sum();
@@ -86,8 +86,7 @@ impl Shelf {
             return self.fill(batch);
         }
         lane.waiting.push(batch.clone());
-        let until = if self.is_named(batch) { self.open } else { Height::GENESIS };
-        self.held.insert(batch.hash(), (batch.clone(), until.max(batch.height() + BATCH_LIFE)));
+        self.held.insert(batch.hash(), (batch.clone(), batch.height() + BATCH_LIFE));
         true
     }
 
@@ -179,7 +178,9 @@ impl Shelf {
         candidates.sort_by_key(|(place, batch)| (*place, batch.lane().0.wrapping_sub(me.0)));
         let mut room = limits.block;
         let fits = |batch: &&Arc<Batch>| {
-            room.checked_sub(batch.bytes() as usize).map(|left| room = left).is_some()
+            // The limit on a batch falls when the committee grows.
+            let bytes = batch.bytes() as usize;
+            bytes <= limits.batch() && room.checked_sub(bytes).map(|left| room = left).is_some()
         };
         let chosen = candidates.into_iter().map(|(_, batch)| batch).filter(fits);
         chosen.take(Limits::BATCHES).cloned().collect()
