@@ -3,8 +3,15 @@
 import httpx
 import pytest
 
-from keyturn import Checkpoint, Invalid, NodeError, Verifier, decode_frames, verify_history
-from keyturn.history import HeaderRun
+from keyturn import (
+    Checkpoint,
+    HeaderRun,
+    Invalid,
+    NodeError,
+    Verifier,
+    decode_frames,
+    verify_history,
+)
 
 
 def test_receipts_history_and_checkpoints_span_three_eras(network, client, bank, shop, tmp_path):

@@ -1,12 +1,12 @@
 """A client and verifier for the Keyturn settlement network."""
 
 from .accounts import Entry, Role, Statement
-from .blocks import Header
+from .blocks import Handover, Header
 from .client import Client, Conflict
 from .encoding import decode, decode_frames, encode
 from .errors import Fork, Invalid, KeyFileError, KeyturnError, NodeError, Timeout
 from .genesis import Genesis
-from .history import verify_history
+from .history import HeaderRun, verify_history
 from .keys import Keys, Suite
 from .proofs import Checkpoint, ProofFile
 from .reader import Account, VerifiedReceipt
@@ -24,7 +24,9 @@ __all__ = [
     "Entry",
     "Fork",
     "Genesis",
+    "Handover",
     "Header",
+    "HeaderRun",
     "Invalid",
     "KeyFileError",
     "Keys",

@@ -187,11 +187,9 @@ class Client:
             receipt = reader.verify_receipt(answer.get("first") or answer)
             if order.is_same_payment(receipt.order):
                 return receipt
-            rival = (receipt.order.sender, receipt.order.reference) == (
-                order.sender,
-                order.reference,
-            )
-            require(rival, "the receipt is of another transfer")
+            other = receipt.order
+            is_rival = other.sender == order.sender and other.reference == order.reference
+            require(is_rival, "the receipt is of another transfer")
             if 0 <= order.last_valid - receipt.height <= self.genesis.window_blocks:
                 raise Conflict(receipt)
             # That payment holds the reference for only some of the heights at which ours is valid.

@@ -1,6 +1,5 @@
 """The network's founding file, which is a verifier's root of trust."""
 
-import json
 import re
 from dataclasses import dataclass
 from functools import cached_property
@@ -9,15 +8,10 @@ from typing import Any, Self
 
 from .committee import Committee, Member, is_name
 from .encoding import FORMAT_VERSION, U16, U32, U64, Hash, encode, from_hex
-from .errors import Invalid, require
+from .errors import require
+from .files import read_json
 from .hashing import digest
 from .keys import Keys, Suite
-
-
-def _once_each(fields: list[tuple[str, Any]]) -> dict[str, Any]:
-    """Parsers differ on a repeated field, and would take one file for two networks."""
-    require(len(dict(fields)) == len(fields), "a field appears twice")
-    return dict(fields)
 
 
 @dataclass(frozen=True)
@@ -56,14 +50,7 @@ class Genesis:
     @classmethod
     def load(cls, file: str | Path) -> Self:
         """Reads and verifies a `genesis.json`."""
-        try:
-            genesis = cls._from_json(
-                json.loads(Path(file).read_bytes(), object_pairs_hook=_once_each)
-            )
-            genesis._check()
-        except (Invalid, ValueError, TypeError, KeyError, AttributeError) as error:
-            raise Invalid(f"{file} is not a valid genesis: {error}") from error
-        return genesis
+        return read_json(file, "a valid genesis", cls._from_json)
 
     @classmethod
     def _from_json(cls, fields: Any) -> Self:
@@ -79,7 +66,9 @@ class Genesis:
             **accounts | {"supply": int(accounts["supply"]), "root": from_hex(accounts["root"])}
         )
         suite = Suite.parse(fields["suite"])
-        return cls(**fields | {"suite": suite, "validators": founders, "accounts": allocation})
+        genesis = cls(**fields | {"suite": suite, "validators": founders, "accounts": allocation})
+        genesis._check()
+        return genesis
 
     @cached_property
     def hash(self) -> bytes:

@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 import httpx
 
 from .encoding import decode, from_hex
-from .errors import Invalid, KeyturnError, NodeError, Timeout, require
+from .errors import Invalid, NodeError, Timeout, require
 
 T = TypeVar("T")
 
@@ -100,16 +100,23 @@ class Node:
         return left
 
 
+def _base_url(text: str) -> str:
+    try:
+        url = httpx.URL(text.strip())
+    except httpx.InvalidURL as error:
+        raise Invalid(f"the node {text!r} is not a URL: {error}") from error
+    is_http = url.scheme in ("http", "https") and bool(url.host)
+    require(is_http, f"the node {text!r} is not an http:// or https:// URL")
+    return str(url).rstrip("/")
+
+
 class Nodes:
     """Puts a question to one node after another, starting with the last that answered well."""
 
     def __init__(self, urls: Sequence[str], http: httpx.Client, patience_s: float) -> None:
-        if isinstance(urls, str) or not urls:
-            raise KeyturnError("give a list of at least one node's URL")
-        for url in urls:
-            if not url.startswith(("http://", "https://")):
-                raise KeyturnError(f"the node {url!r} is not an http:// or https:// URL")
-        self._urls = [url.rstrip("/") for url in urls]
+        require(bool(urls) and not isinstance(urls, str), "give a list of at least one node's URL")
+        # One node that is named twice must not outvote another.
+        self._urls = list(dict.fromkeys(map(_base_url, urls)))
         self._http = http
         self._patience_s = patience_s
         self._first = 0

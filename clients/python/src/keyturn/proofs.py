@@ -66,4 +66,8 @@ class ProofFile:
 
     @property
     def header(self) -> Header:
-        return self.subject.header if isinstance(self.subject, Receipt) else self.subject
+        return header_of(self.subject)
+
+
+def header_of(subject: Header | Receipt) -> Header:
+    return subject.header if isinstance(subject, Receipt) else subject

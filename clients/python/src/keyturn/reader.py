@@ -8,7 +8,7 @@ from .encoding import decode, from_hex
 from .errors import NodeError, require
 from .keys import Keys
 from .nodes import Node, encoded_field, field
-from .proofs import ByCertificate, ByCheckpoint, Checkpoint, ProofFile
+from .proofs import ByCertificate, ByCheckpoint, Checkpoint, ProofFile, header_of
 from .transfers import Order, Reason, Receipt
 from .verifier import Verifier
 
@@ -86,7 +86,7 @@ class Reader:
             raise NodeError("catching_up", f"the node is only at height {height}")
 
     def _prove(self, subject: Header | Receipt) -> ProofFile:
-        header = subject.header if isinstance(subject, Receipt) else subject
+        header = header_of(subject)
         network, checkpoint = self.verifier.genesis.hash, self.verifier.checkpoint
         if checkpoint is not None and header.height <= checkpoint.height:
             proof = ProofFile(network, subject, ByCheckpoint(self._path(header, checkpoint)))

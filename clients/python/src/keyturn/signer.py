@@ -8,7 +8,7 @@ from typing import Self
 from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives import serialization
 
-from .errors import KeyFileError
+from .errors import Invalid, KeyFileError
 from .keys import Keys, PublicKey, Suite
 from .schemes import SCHEMES, PrivateKey, find_scheme
 
@@ -38,8 +38,10 @@ class Signer:
 
 
 def public_key(key: PrivateKey) -> PublicKey:
-    scheme = next(scheme for scheme in SCHEMES if isinstance(key, scheme.private_type))
-    return PublicKey(scheme.id, key.public_key().public_bytes_raw())
+    for scheme in SCHEMES:
+        if isinstance(key, scheme.private_type):
+            return PublicKey(scheme.id, key.public_key().public_bytes_raw())
+    raise Invalid(f"{type(key).__name__} is no private key of a Keyturn scheme")
 
 
 def read_key(file: Path, passphrase: str | None) -> PrivateKey:

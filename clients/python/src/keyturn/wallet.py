@@ -1,11 +1,11 @@
 """An account's id with its private keys."""
 
-import json
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
 
 from .encoding import FORMAT_VERSION, U8, U64, Hash, encode, from_hex
-from .errors import Invalid, KeyFileError
+from .errors import Invalid, KeyFileError, require
+from .files import read_json
 from .hashing import digest
 from .keys import Keys, Suite
 from .schemes import ED25519
@@ -17,6 +17,7 @@ class Wallet:
 
     def __init__(self, *signers: Signer, account: bytes | None = None) -> None:
         """Without `account`, it is the one that the first signer's keys open."""
+        require(bool(signers or account), "a wallet needs a signer")
         self.account = account or signers[0].keys.account_id
         self._private_keys = {
             public_key(key): key for signer in signers for key in signer.private_keys
@@ -44,10 +45,12 @@ class Wallet:
 
 
 def _read_hash(file: Path, kind: str, name: str) -> bytes:
-    try:
-        fields = json.loads(file.read_bytes())
-        if (fields["kind"], fields["format"]) != (kind, FORMAT_VERSION):
-            raise KeyFileError(f"{file} is not a {kind} file of format {FORMAT_VERSION}")
+    def convert(fields: Any) -> bytes:
+        require(fields["kind"] == kind, "it is of another kind")
+        require(fields["format"] == FORMAT_VERSION, f"format {fields['format']} is unknown")
         return encode(from_hex(fields[name]), Hash)
-    except (Invalid, OSError, ValueError, KeyError, TypeError) as error:
-        raise KeyFileError(f"cannot read {file}: {error!r}") from error
+
+    try:
+        return read_json(file, f"a {kind} file", convert)
+    except Invalid as error:
+        raise KeyFileError(str(error)) from error
