@@ -6,6 +6,7 @@ mod faults;
 mod guarantees;
 mod history;
 mod largest;
+mod migration;
 
 use std::process::Command;
 

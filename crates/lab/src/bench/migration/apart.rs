@@ -11,11 +11,15 @@ use keyturn::failure::Result;
 use keyturn::files;
 use keyturn::localnet::Localnet;
 use keyturn::output::Report;
-use keyturn::timeout::seconds;
+use keyturn::timeout::{Timeout, seconds};
+use serde::Serialize;
+use tokio::time::Instant;
 
 use super::cast::Cast;
 use super::clients::Record;
-use super::operators::Timetable;
+use super::laggards::Laggards;
+use super::meter::Usage;
+use super::operators::{Intent, Timetable};
 use super::verdict::Verdict;
 use super::waves::Wave;
 use super::{meter, plot};
@@ -40,12 +44,15 @@ pub enum Command {
         /// For how long to measure
         #[arg(long, value_parser = seconds)]
         seconds: Duration,
-        /// Activate hybrid and lattice about this many seconds from now
-        #[arg(long, num_args = 2, value_names = ["HYBRID", "LATTICE"], value_parser = seconds)]
+        /// Activate hybrid and lattice about this many seconds from now, or with one value only hybrid
+        #[arg(long, num_args = 1..=2, value_names = ["HYBRID", "LATTICE"], value_parser = seconds)]
         migrate_at: Option<Vec<Duration>>,
         /// Validators that take no step
         #[arg(long, value_name = "INDEX", value_delimiter = ',')]
         absent: Vec<usize>,
+        /// Validators that register their lattice keys only after the hybrid activation
+        #[arg(long, value_name = "INDEX", value_delimiter = ',', requires = "migrate_at")]
+        laggards: Vec<usize>,
     },
     /// Merges the records of several `load` runs, holds them against the chain, and audits it.
     Judge {
@@ -71,17 +78,13 @@ impl Command {
             Self::Cast { validators, seed, weights } => {
                 let cast = Cast::draw(validators, seed)?;
                 cast.write(&weights)?;
-                table(&serde_json::json!({ "wave_shares": cast.shares() }))
+                table(
+                    &serde_json::json!({ "wave_shares": cast.shares(), "laggards": cast.laggards() }),
+                )
             }
-            Self::Operate { dir, seconds, migrate_at, absent } => {
-                let localnet = Localnet::open(&dir)?;
-                let migrate = async {
-                    let Some(times) = migrate_at else { return Ok(()) };
-                    let timetable = Timetable::new(&localnet, [times[0], times[1]]).await?;
-                    tokio::time::timeout(seconds, timetable.migrate(&localnet, &absent)).await?
-                };
-                let measure = async { meter::measure(&localnet.network.apis(), seconds).await };
-                table(&block_on(async { tokio::try_join!(measure, migrate) })?.0)
+            Self::Operate { dir, seconds, migrate_at, absent, laggards } => {
+                let intent = Intent { times: migrate_at.unwrap_or_default(), absent, laggards };
+                table(&block_on(operate(&Localnet::open(&dir)?, intent, seconds))?)
             }
             Self::Judge { genesis, node, load, plot, waves } => {
                 let records = load.chunks(2).map(|pair| read_record(&pair[0], &pair[1]));
@@ -101,6 +104,27 @@ impl Command {
             }
         }
     }
+}
+
+#[derive(Serialize)]
+struct Operated {
+    #[serde(flatten)]
+    usage: Usage,
+    laggards: Option<Laggards>,
+}
+
+async fn operate(localnet: &Localnet, intent: Intent, length: Duration) -> Result<Operated> {
+    let migrate = async {
+        if intent.times.is_empty() {
+            return Ok(None);
+        }
+        let timetable = Timetable::new(localnet, intent, Instant::now()).await?;
+        timetable.require_within(length)?;
+        Timeout { timeout: length }.wait_for("the migrations", timetable.migrate(localnet)).await
+    };
+    let apis = localnet.network.apis();
+    let (usage, laggards) = tokio::try_join!(meter::measure(&apis, length), migrate)?;
+    Ok(Operated { usage, laggards })
 }
 
 fn read_record(summary: &Path, history: &Path) -> Result<Record> {

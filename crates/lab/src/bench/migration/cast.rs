@@ -71,6 +71,11 @@ impl Cast {
         self.members(|part| part.wave == Some(wave))
     }
 
+    /// Those who lack the lattice key, in a run that has laggards in place of waves.
+    pub fn laggards(&self) -> Vec<usize> {
+        self.wave(0)
+    }
+
     pub fn region(&self, region: usize) -> Vec<usize> {
         self.members(|part| part.region() == region)
     }

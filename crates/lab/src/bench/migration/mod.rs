@@ -3,6 +3,7 @@
 pub mod apart;
 mod cast;
 mod clients;
+mod laggards;
 pub(super) mod meter;
 mod operators;
 mod plot;
@@ -18,19 +19,25 @@ use keyturn::failure::Result;
 use keyturn::load::Plan;
 use keyturn::localnet::{Init, Localnet, Owned};
 use keyturn::output::{Report, progress};
+use keyturn::timeout::{Timeout, seconds};
+use keyturn_node::Config;
+use keyturn_node::home::Retention;
 use serde::Serialize;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
 
 use self::cast::Cast;
 use self::clients::{Clients, Record};
+use self::laggards::Laggards;
 use self::meter::Usage;
-use self::operators::Timetable;
+use self::operators::{Intent, Timetable};
 use self::stage::Stage;
 use self::verdict::Verdict;
 use self::waves::Wave;
 use super::regions::{Carried, Links};
 use super::{scratch, table};
+
+/// With `--prune`. A node keeps every body of the transfer window, whose usual length is a whole run.
+const PRUNED_WINDOW_BLOCKS: u64 = 120;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -52,6 +59,21 @@ pub struct Args {
     /// Keep every validator up
     #[arg(long)]
     no_waves: bool,
+    /// In place of the waves, about 30% of the weight registers its lattice key only after the
+    /// hybrid activation
+    #[arg(long)]
+    laggards: bool,
+    /// Activate hybrid and lattice near these seconds. With one, the run stays hybrid [default: a
+    /// third and two thirds of the run]
+    #[arg(long, num_args = 1..=2, value_names = ["HYBRID", "LATTICE"], value_parser = seconds)]
+    migrate_at: Option<Vec<Duration>>,
+    /// The time between blocks
+    #[arg(long, value_name = "MS", default_value_t = 500)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    block_ms: u32,
+    /// Save disk: transfers expire within 120 blocks, and all validators but one drop older bodies
+    #[arg(long)]
+    prune: bool,
     /// Draw the wait over the run into this SVG file
     #[arg(long, value_name = "FILE")]
     plot: Option<PathBuf>,
@@ -74,9 +96,17 @@ struct Figures {
     #[serde(flatten)]
     verdict: Verdict,
     #[serde(flatten)]
+    course: Course,
+    relay: Option<Carried>,
+}
+
+/// What the validators spent and went through.
+#[derive(Serialize)]
+struct Course {
+    #[serde(flatten)]
     usage: Usage,
     waves: Vec<Wave>,
-    relay: Option<Carried>,
+    laggards: Option<Laggards>,
 }
 
 impl Args {
@@ -90,12 +120,12 @@ impl Args {
             progress(format_args!("Seed {seed}: starting {} validators", self.validators));
             stage.start(&localnet, &localnet.all())?;
             localnet.wait_until_voting(&localnet.all()).await?;
-            let (record, usage, waves) = self.drive(&stage, &localnet, &cast, seed).await?;
+            let (record, course) = self.drive(&stage, &localnet, &cast, seed).await?;
 
             progress("Auditing from genesis");
-            let verdict = self.judge(&localnet, &cast, record, waves.clone()).await?;
+            let verdict = self.judge(&localnet, &cast, record, course.waves.clone()).await?;
             let is_ok = verdict.is_ok();
-            let figures = Figures { seed, verdict, usage, waves, relay: stage.finish()? };
+            let figures = Figures { seed, verdict, course, relay: stage.finish()? };
             Ok(table(&figures)?.ok_if(is_ok))
         }))
     }
@@ -103,15 +133,22 @@ impl Args {
     fn init(&self, scratch: &Path, stage: &Stage, cast: &Cast) -> Result<Owned> {
         let weights = scratch.join("weights.csv");
         cast.write(&weights)?;
+        let blocks = self.seconds * 1000 / u64::from(self.block_ms);
+        let kept = self.prune.then_some(PRUNED_WINDOW_BLOCKS);
         let init = Init {
             weights: Some(weights),
-            epoch_blocks: Some((self.seconds / 15).clamp(10, 40)),
+            epoch_blocks: Some((blocks / 30).clamp(10, 40)),
+            block_ms: Some(self.block_ms),
+            window_blocks: kept,
+            body_blocks: kept,
             accounts: Some(self.accounts),
             hosts: stage.hosts(scratch)?,
             ..Init::default()
         };
         let dir = self.dir.clone().unwrap_or_else(|| scratch.join("network"));
         let localnet = Localnet::init(&dir, &init)?;
+        let witness = localnet.home(cast.witness());
+        witness.write_config(&Config { retention: Retention::default(), ..witness.config()? })?;
         let binary = self.keyturn.clone().unwrap_or_else(|| localnet.binary.clone());
         Ok(Owned(localnet.with_binary(binary)))
     }
@@ -122,29 +159,36 @@ impl Args {
         localnet: &Localnet,
         cast: &Cast,
         seed: u64,
-    ) -> Result<(Record, Usage, Vec<Wave>)> {
+    ) -> Result<(Record, Course)> {
         let length = Duration::from_secs(self.seconds);
         let plan = Plan::Rate { rate: self.rate, seconds: length.as_secs_f64(), seed };
         let sending = self.clients.send(plan, stage, localnet, cast).await?;
         let span = (sending.start, length);
-        let timetable = Timetable::new(localnet, [length / 3, length * 2 / 3]).await?;
+        let intent = Intent {
+            times: self.migrate_at.clone().unwrap_or_else(|| vec![length / 3, length * 2 / 3]),
+            absent: Vec::new(),
+            laggards: if self.laggards { cast.laggards() } else { Vec::new() },
+        };
+        let timetable = Timetable::new(localnet, intent, sending.start).await?;
+        timetable.require_within(length)?;
         // The waves block this task while they stop and start processes, so that an interrupt
         // cannot leave one behind. Whatever keeps time has a task of its own.
-        let (apis, own) = (localnet.network.apis(), localnet.clone());
+        let (apis, own, steps) = (localnet.network.apis(), localnet.clone(), timetable.clone());
         let usage = tokio::spawn(async move { meter::measure(&apis, length).await });
         let migration = tokio::spawn(async move {
-            timeout(length + own.timeout, timetable.migrate(&own, &[])).await?
+            let patience = Timeout { timeout: length + own.timeout };
+            patience.wait_for("the migrations", steps.migrate(&own)).await
         });
         let waves = async {
-            match self.no_waves {
+            match self.no_waves || self.laggards {
                 true => Ok(Vec::new()),
                 false => waves::roll(stage, localnet, cast, &timetable, span).await,
             }
         };
         let (usage, migration) = (async { usage.await? }, async { migration.await? });
-        let (record, usage, waves, ()) =
+        let (record, usage, waves, laggards) =
             tokio::try_join!(sending.record(), usage, waves, migration)?;
-        Ok((record, usage, waves))
+        Ok((record, Course { usage, waves, laggards }))
     }
 
     async fn judge(

@@ -46,7 +46,7 @@ pub async fn roll(
             _ => stage.cut_power(localnet, &members).map(|()| "silent power loss"),
         }?;
         progress(format_args!("{down_s:4.0} s  {} validators go down by {kind}", members.len()));
-        for (_, height) in timetable.activations {
+        for &(_, height) in &timetable.activations {
             let due = timetable.time_of(height);
             if due < until + ACTIVATION_AHEAD {
                 until = until.max(due + ACTIVATION_PAST);
