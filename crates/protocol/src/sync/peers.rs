@@ -197,9 +197,11 @@ impl Peers {
         let pending = flights.clone().filter(|flight| flight.due_at.is_some()).count();
         let mut free_at = source.paused_until.max(self.now);
         if !self.is_trusted(peer) {
-            // Each unanswered request spaces the next one further.
-            let spacing = self.patience(ask) * flights.count() as u32;
-            free_at = free_at.max(source.asked_at.unwrap_or_default() + spacing);
+            // Each unanswered request spaces the next of its kind further. With one spacing for
+            // all, the kind with the least patience would take every turn.
+            let alike = flights.filter(|flight| discriminant(&flight.ask) == discriminant(ask));
+            let last = alike.clone().map(|flight| flight.sent_at).max().unwrap_or_default();
+            free_at = free_at.max(last + self.patience(ask) * alike.count() as u32);
         }
         let (is_guest, number) = match peer {
             Peer::Validator(id) => (false, id.0.into()),
@@ -299,3 +301,22 @@ impl Peers {
 }
 
 type Rank = (Duration, bool, usize, Option<Duration>, u64, Peer);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn requests_that_a_peer_never_answers_do_not_keep_it_from_being_asked_for_the_tip() {
+        let (mut peers, peer) = (Peers::default(), Peer::Guest(1));
+        let old = Ask::Bodies { first: Height(1), count: 1, offset: 0, certificates: false };
+        peers.claim(peer, Height(9));
+        for tenths in 0..50 {
+            peers.begin(Duration::from_millis(100 * tenths), 0);
+            peers.expire();
+            peers.ask(old, Height(1));
+        }
+        assert!(!peers.is_trusted(peer));
+        assert!(peers.ask(Ask::Next { after: Height(8), committees: 1, bodies: 0 }, Height(9)));
+    }
+}
