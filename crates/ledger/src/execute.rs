@@ -79,6 +79,11 @@ impl Execution {
         self.transition.summary.root()
     }
 
+    /// The round in which the block was first proposed.
+    pub fn round(&self) -> Round {
+        self.transition.round
+    }
+
     pub fn time_ms(&self) -> u64 {
         self.transition.clock.time_ms()
     }
@@ -142,6 +147,20 @@ impl State {
         let body = Body { clock_ms, batches: batches_hash, controls, transfers, postings };
         let (contents, paths) = body.contents_and_paths();
         Execution { body: Arc::new(body), contents, paths: Arc::new(paths), transition }
+    }
+
+    /// What [`Self::execute`] gives for the same batches with another clock. No outcome depends on
+    /// the time, so no transfer is executed again.
+    ///
+    /// # Panics
+    /// If the block was executed on another state.
+    pub fn retime(&self, mut execution: Execution, clock_ms: u64) -> Execution {
+        let Execution { body, contents, transition, .. } = &mut execution;
+        assert_eq!(transition.from, self.root(), "an execution belongs to the state that made it");
+        (Arc::make_mut(body).clock_ms, contents.clock_ms) = (clock_ms, clock_ms);
+        transition.clock = self.clock.after(clock_ms);
+        transition.summary.clock = transition.clock.digest();
+        execution
     }
 
     /// Moves past a block.

@@ -14,7 +14,7 @@ pub mod sync;
 mod task;
 
 pub use block::{BatchRef, Block};
-pub use message::{Cargo, Consensus, Message, Outgoing, Peer, Proposal, To, Want};
+pub use message::{Cargo, Consensus, Draft, Message, Outgoing, Peer, Proposal, To, Want};
 pub use ready::{Gated, Log, Ready, Record, Recovered, Released};
 pub use replica::*;
 pub use task::{Done, Task, Tip};

@@ -67,6 +67,17 @@ pub enum Consensus {
         height: Height,
         voting: bool,
     },
+    Draft(Draft),
+}
+
+/// The batches that a leader has begun to build a block from, so that its peers can execute them
+/// meanwhile. It is unsigned and binds nobody: a false one only wastes that execution.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct Draft {
+    pub height: Height,
+    pub round: Round,
+    /// By the first bytes of their hashes.
+    pub batches: Vec<u64>,
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]

@@ -22,6 +22,12 @@ pub enum Task {
         round: Round,
         batches: Vec<Arc<Batch>>,
     },
+    /// Execute these batches now, since a proposal will probably name just them. It is only a hint.
+    Rehearse {
+        height: Height,
+        round: Round,
+        batches: Vec<Arc<Batch>>,
+    },
     /// Execute a whole block's batches, and say whether that gives exactly its header.
     Execute {
         block: Arc<Block>,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use keyturn_chain::{EpochCursor, Genesis, Header, Height, Round};
+use keyturn_chain::{EpochCursor, Genesis, Height, Round};
 use keyturn_crypto::Hash;
 use keyturn_ledger::{Batch, Execution, Screened, State};
 
@@ -25,8 +25,8 @@ pub(super) struct Executor {
     bytes: u64,
     screened: BTreeMap<Hash, Screened>,
     waiting: BTreeMap<Hash, Arc<Batch>>,
-    /// Of the open height, by block hash.
-    executions: VecDeque<(Hash, Execution)>,
+    /// Of the open height, newest first.
+    executions: VecDeque<Execution>,
 }
 
 impl Executor {
@@ -82,8 +82,14 @@ impl Executor {
     ) -> Block {
         let execution = self.run(state, round, clock_ms, batches);
         let (header, contents) = (execution.header(cursor), execution.contents);
-        self.keep(&header, execution);
+        self.keep(execution);
         Block { header, contents, batches: BatchRef::list(batches) }
+    }
+
+    /// Executes `batches` ahead of their proposal, which then only brings the proposer's clock.
+    pub fn rehearse(&mut self, state: &State, round: Round, batches: &[Arc<Batch>]) {
+        let execution = self.run(state, round, 0, batches);
+        self.keep(execution);
     }
 
     /// Whether `batches` give exactly the block's header.
@@ -93,7 +99,7 @@ impl Executor {
         block: &Block,
         batches: &[Arc<Batch>],
     ) -> bool {
-        self.take(open, block, batches).map(|done| self.keep(&block.header, done)).is_some()
+        self.take(open, block, batches).map(|done| self.keep(done)).is_some()
     }
 
     /// The block's execution, if it gives exactly its header.
@@ -103,15 +109,20 @@ impl Executor {
         block: &Block,
         batches: &[Arc<Batch>],
     ) -> Option<Execution> {
-        let hash = block.header.hash();
-        if let Some(kept) = self.executions.iter().position(|(block, _)| *block == hash) {
-            return self.executions.remove(kept).map(|(_, execution)| execution);
-        }
         let execution = self.run(state, block.header.round, block.contents.clock_ms, batches);
         (execution.header(cursor) == block.header).then_some(execution)
     }
 
     fn run(&mut self, state: &State, round: Round, clock_ms: u64, all: &[Arc<Batch>]) -> Execution {
+        let named = BatchRef::hash_all(&BatchRef::list(all));
+        let is_alike = |kept: &Execution| (kept.round(), kept.contents.batches) == (round, named);
+        match self.executions.iter().position(is_alike).and_then(|at| self.executions.remove(at)) {
+            Some(kept) => state.retime(kept, clock_ms),
+            None => state.execute(round, clock_ms, named, &self.screen_all(state, all)),
+        }
+    }
+
+    fn screen_all(&mut self, state: &State, all: &[Arc<Batch>]) -> Vec<Screened> {
         let is_unscreened = |batch: &&Arc<Batch>| !self.screened.contains_key(&batch.hash());
         let late: Vec<_> = all.iter().filter(is_unscreened).cloned().collect();
         late.iter().for_each(|batch| self.hint(batch.clone()));
@@ -126,12 +137,12 @@ impl Executor {
                 self.screened.insert(hash, batch.clone());
             }
         }
-        state.execute(round, clock_ms, BatchRef::hash_all(&BatchRef::list(all)), &screened)
+        screened
     }
 
-    fn keep(&mut self, header: &Header, execution: Execution) {
+    fn keep(&mut self, execution: Execution) {
         self.executions.truncate(MAX_EXECUTIONS - 1);
-        self.executions.push_front((header.hash(), execution));
+        self.executions.push_front(execution);
     }
 
     /// Forgets what is of no use once `height` has committed, with the batches `named` in it.

@@ -117,6 +117,11 @@ impl Keeper {
                     out(Output::Done(Done::Built(Arc::new(block))));
                 }
             }
+            Task::Rehearse { height, round, batches } => {
+                if let Some((state, _)) = self.books.open(height) {
+                    self.executor.rehearse(&state, round, &batches);
+                }
+            }
             Task::Execute { block, batches } => {
                 let height = block.header.height;
                 if let Some((state, cursor)) = self.books.open(height) {

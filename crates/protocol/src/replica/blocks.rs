@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyturn_chain::{Height, ValidatorId};
+use keyturn_chain::{Height, Round, ValidatorId};
 use keyturn_crypto::Hash;
 use keyturn_ledger::Batch;
 
@@ -36,6 +36,8 @@ pub struct Blocks {
     recorded_batches: BTreeSet<Hash>,
     /// The lanes that this node pulled batches of.
     pulled_lanes: BTreeSet<ValidatorId>,
+    /// The last round whose leader's draft was taken up. Each gets one.
+    rehearsed: Option<Round>,
     committing: bool,
 }
 
@@ -136,18 +138,48 @@ impl Blocks {
             return progress.valid;
         }
         let (block, batches) = self.gather(hash, Some(proposer), poll, cx)?;
+        let is_writing = votes && self.record_batches(&batches, poll, cx);
         let progress = self.known.entry(hash).or_default();
-        // The write runs beside the execution, and the prepare vote queues behind it.
-        if votes && !std::mem::replace(&mut progress.recorded, true) {
+        // The write runs beside the execution, and the prepare vote queues behind it. If the
+        // batches are on disk already, the block shares the vote's sync.
+        let is_due = is_writing || (votes && progress.valid == Some(true));
+        if is_due && !std::mem::replace(&mut progress.recorded, true) {
             cx.fx.record(Record::Block(block.clone()));
-            for batch in batches.iter().filter(|batch| self.recorded_batches.insert(batch.hash())) {
-                cx.fx.record(Record::Batch(poll.height, batch.clone()));
-            }
         }
         if !std::mem::replace(&mut progress.executing, true) {
             cx.fx.task(Task::Execute { block, batches });
         }
         progress.valid
+    }
+
+    /// Does the slow part of [`Self::execute`] on `leader`'s draft, while it builds its block.
+    pub fn rehearse(
+        &mut self,
+        leader: ValidatorId,
+        round: Round,
+        votes: bool,
+        poll: &Poll,
+        cx: &mut Context,
+    ) {
+        let height = poll.height;
+        if self.rehearsed < Some(round)
+            && let Some(batches) = cx.drafts.batches(leader, (height, round), &cx.shelf, cx.limits)
+        {
+            self.rehearsed = Some(round);
+            if votes {
+                self.record_batches(&batches, poll, cx);
+            }
+            cx.fx.task(Task::Rehearse { height, round, batches });
+        }
+    }
+
+    /// Returns whether any of them was not in the record yet.
+    fn record_batches(&mut self, batches: &[Arc<Batch>], poll: &Poll, cx: &mut Context) -> bool {
+        let before = self.recorded_batches.len();
+        for batch in batches.iter().filter(|batch| self.recorded_batches.insert(batch.hash())) {
+            cx.fx.record(Record::Batch(poll.height, batch.clone()));
+        }
+        self.recorded_batches.len() > before
     }
 
     pub fn commit(&mut self, hash: Hash, certificate: &Certified, poll: &Poll, cx: &mut Context) {

@@ -33,7 +33,7 @@ use self::cuts::Cuts;
 use self::early::Early;
 use self::effects::{EVERYONE, Effects};
 pub use self::lanes::Limits;
-use self::lanes::{Intake, Screening, Shelf};
+use self::lanes::{Drafts, Intake, Screening, Shelf};
 use self::pace::Pace;
 use self::peers::Peers;
 use self::pen::{Pen, Seat};
@@ -57,6 +57,7 @@ struct Context {
     pace: Pace,
     peers: Peers,
     shelf: Shelf,
+    drafts: Drafts,
     intake: Intake,
     screening: Screening,
     limits: Limits,
@@ -105,6 +106,7 @@ impl Replica {
             pace: Pace::new(block),
             peers: Peers::default(),
             shelf: Shelf::default(),
+            drafts: Drafts::default(),
             intake: Intake::default(),
             screening: Screening::default(),
             limits: Limits::new(genesis.max_block_bytes, &genesis.committee()),

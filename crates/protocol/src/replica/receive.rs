@@ -57,6 +57,7 @@ impl Replica {
                 self.receive_vote(id, vote, Some(Proposed { block, due, arrived: now }));
             }
             (Consensus::Batch(batch), _) => self.receive_batch(id, batch),
+            (Consensus::Draft(draft), _) => self.cx.drafts.note(id, draft, open),
             (Consensus::Answer(answer), _) => self.receive_answer(id, answer),
             (Consensus::Holding { height, batches }, _) if height == open => {
                 self.cx.shelf.note_holder(id, batches);

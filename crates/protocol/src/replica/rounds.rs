@@ -19,7 +19,7 @@ use super::lanes::short;
 use super::pen::Seat;
 use super::poll::{Poll, block_of};
 use super::sieve::Sieve;
-use crate::{Block, Consensus, Event, Input, Peer, Proposal, Record, Task, Tip};
+use crate::{Block, Consensus, Draft, Event, Input, Peer, Proposal, Record, Task, Tip};
 
 /// Votes further ahead than this are dropped. A node so far behind asks for certificates.
 const ROUNDS_AHEAD: u32 = 8;
@@ -206,6 +206,8 @@ impl Rounds {
             if let Some((_, block)) = self.poll.prepared().next_back() {
                 self.blocks.gather(block, None, &self.poll, cx);
             }
+            let leader = self.leader(self.round);
+            self.blocks.rehearse(leader, self.round, seat.is_some(), &self.poll, cx);
             if let Some(seat) = seat {
                 self.propose(seat, cx);
                 self.watch_leader(seat, None, cx);
@@ -296,6 +298,11 @@ impl Rounds {
                 let careful = round > Round(0) && self.entered > cx.pace.due + AFTER_TIMEOUT;
                 let batches = cx.shelf.choose(seat.id, &self.poll.committee, cx.limits, careful);
                 self.building = Some(round);
+                let named = batches.iter().map(|batch| short(batch.hash())).collect();
+                let draft = Draft { height, round, batches: named };
+                if !batches.is_empty() {
+                    cx.fx.send(EVERYONE, Consensus::Draft(draft));
+                }
                 cx.fx.task(Task::Build { height, round, batches });
             }
         }

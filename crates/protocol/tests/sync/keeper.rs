@@ -37,6 +37,21 @@ fn another_node_executes_and_commits_a_built_block() {
 }
 
 #[test]
+fn a_rehearsal_changes_no_verdict_whether_it_guessed_right_or_wrong() {
+    let mut network = Network::new();
+    let batches = vec![network.batch(Vec::new(), 3), network.batch(Vec::new(), 2)];
+    let block = network.build(&batches);
+    for (round, guessed) in [(0, &batches[..]), (1, &batches[..]), (0, &batches[..1])] {
+        let (mut voter, height) = (twin(&network, settings()), Height(1));
+        voter.perform(Task::Rehearse { height, round: Round(round), batches: guessed.to_vec() });
+        let certificate = network.certify(&block);
+        voter.perform(Task::Commit { block: block.clone(), batches: batches.clone(), certificate });
+        assert_eq!(voter.tip().hash, block.header.hash());
+        assert_eq!(voter.committed[0].body.contents(), block.contents);
+    }
+}
+
+#[test]
 fn a_block_whose_batches_give_another_header_is_invalid() {
     let mut network = Network::new();
     let batches = vec![network.batch(Vec::new(), 3)];

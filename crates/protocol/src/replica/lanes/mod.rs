@@ -1,5 +1,6 @@
 //! Lanes: each validator sends its own batch to every peer, and proposals name batches by hash.
 
+mod drafts;
 mod intake;
 mod screening;
 mod shelf;
@@ -8,6 +9,7 @@ mod suspects;
 use keyturn_chain::control::Control;
 use keyturn_chain::{Committee, Transfer};
 
+pub use drafts::Drafts;
 pub use intake::Intake;
 pub use screening::Screening;
 pub use shelf::{Shelf, short};

@@ -1,0 +1,68 @@
+//! What leaders say that they are about to propose.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use keyturn_chain::{Height, Round, ValidatorId};
+use keyturn_ledger::Batch;
+
+use super::{Limits, Shelf, short};
+use crate::Draft;
+
+/// The latest of each validator, since one may come before this node knows who leads its height.
+#[derive(Debug, Default)]
+pub struct Drafts(BTreeMap<ValidatorId, Draft>);
+
+impl Drafts {
+    pub fn note(&mut self, from: ValidatorId, draft: Draft, open: Height) {
+        self.0.retain(|_, held| held.height >= open);
+        if draft.batches.len() <= Limits::BATCHES {
+            self.0.insert(from, draft);
+        }
+    }
+
+    /// The batches of `leader`'s draft for this round, once all are here, if they fit in a block.
+    pub fn batches(
+        &self,
+        leader: ValidatorId,
+        at: (Height, Round),
+        shelf: &Shelf,
+        limits: Limits,
+    ) -> Option<Vec<Arc<Batch>>> {
+        let draft = self.0.get(&leader).filter(|draft| (draft.height, draft.round) == at)?;
+        let held: HashMap<_, _> = shelf.waiting().map(|held| (short(held.hash()), held)).collect();
+        let batches = draft.batches.iter().map(|named| held.get(named).copied().cloned());
+        let batches: Vec<_> = batches.collect::<Option<_>>()?;
+        let bytes: usize = batches.iter().map(|batch| batch.bytes() as usize).sum();
+        (bytes <= limits.block).then_some(batches)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keyturn_ledger::Bundle;
+
+    use super::*;
+
+    const LEADER: ValidatorId = ValidatorId(3);
+    const AT: (Height, Round) = (Height(1), Round(0));
+
+    fn drafted(batch: &Batch, times: usize) -> Drafts {
+        let (mut drafts, batches) = (Drafts::default(), vec![short(batch.hash()); times]);
+        drafts.note(LEADER, Draft { height: AT.0, round: AT.1, batches }, AT.0);
+        drafts
+    }
+
+    #[test]
+    fn a_draft_counts_once_its_batches_are_here_and_only_within_the_limits() {
+        let batch = Arc::new(Batch::new(ValidatorId(0), AT.0, Bundle::default()));
+        let limits = Limits { block: 2 * batch.bytes() as usize, share: 0 };
+        let (drafts, mut shelf) = (drafted(&batch, 1), Shelf::default());
+        assert_eq!(drafts.batches(LEADER, AT, &shelf, limits), None);
+        shelf.push(&batch, limits);
+        assert_eq!(drafts.batches(LEADER, AT, &shelf, limits), Some(vec![batch.clone()]));
+        assert_eq!(drafts.batches(ValidatorId(2), AT, &shelf, limits), None);
+        assert_eq!(drafts.batches(LEADER, (AT.0, Round(1)), &shelf, limits), None);
+        assert_eq!(drafted(&batch, 3).batches(LEADER, AT, &shelf, limits), None);
+    }
+}
