@@ -181,6 +181,10 @@ impl Simulation {
     pub fn counts(&self) -> Counts {
         self.judge.counts
     }
+
+    pub fn checks(&self) -> usize {
+        self.judge.checks
+    }
 }
 
 impl Simulation {

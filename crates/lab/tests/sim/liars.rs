@@ -122,9 +122,9 @@ fn answers_that_nobody_asked_for_cost_little() {
     for _ in 0..64 {
         say(&mut network, 0, 1.into(), Consensus::Answer(answer.clone()));
     }
-    let before = network.counts().checks;
+    let before = network.checks();
     network.run_for(Duration::from_millis(200));
-    let checks = network.counts().checks - before;
+    let checks = network.checks() - before;
     assert!(checks < 16, "{checks} checks between two blocks");
 }
 

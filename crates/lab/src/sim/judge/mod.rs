@@ -31,8 +31,6 @@ pub struct Counts {
     pub equivocations: u64,
     pub timeouts: u64,
     pub pulled_batches: u64,
-    /// Signed messages that they had verified.
-    pub checks: usize,
 }
 
 pub struct Judge {
@@ -46,6 +44,8 @@ pub struct Judge {
     pub state: State,
     pub books: Books,
     pub counts: Counts,
+    /// How many signed messages the replicas have had verified.
+    pub checks: usize,
     mandates: Mandates,
     conduct: Conduct,
 }
@@ -76,6 +76,7 @@ impl Judge {
             state,
             books: Books::new(funds),
             counts: Counts::default(),
+            checks: 0,
             mandates: Mandates::new(genesis.epoch_blocks),
             conduct: Conduct::default(),
         }

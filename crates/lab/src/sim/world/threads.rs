@@ -76,7 +76,7 @@ impl Simulation {
             Thread::Net => self.run_replica(machine),
             Thread::Checks => {
                 let checks = take(&mut self.live(machine).queues.checks);
-                self.judge.counts.checks += checks.len();
+                self.judge.checks += checks.len();
                 for input in Check::run_all(checks) {
                     self.tell_replica(machine, input);
                 }
