@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_chain::control::Control;
 use keyturn_chain::{Format, Genesis, Header, Height, StateSummary, Tree, decode, merkle};
 use keyturn_crypto::Hash;
 
@@ -28,7 +29,25 @@ pub struct Manifest {
     pub(super) governance: Governance,
 }
 
+/// Room for the hashes of 262,144 chunks. That is two billion accounts with Ed25519 keys, or 33
+/// million if every stretch of them has the widest keys.
+const CHUNK_HASHES_BYTES: usize = 8 << 20;
+/// More than the closed proposals take, with the used keys that are in no chunk.
+const PAST_BYTES: usize = 4 << 20;
+/// A member's proposal, everyone's approval of it, and its present, coming and registered keys.
+const MEMBER_BYTES: usize = Control::MAX_BYTES + (24 << 10);
+/// Less than any transfer that gets an outcome.
+const MIN_TRANSFER_BYTES: usize = 128;
+
 impl Manifest {
+    /// The longest encoding that a node must take, with a committee of this many members.
+    pub fn max_bytes(genesis: &Genesis, members: usize) -> usize {
+        let runs_a_block =
+            (genesis.max_block_bytes as usize).div_ceil(MIN_TRANSFER_BYTES * MAX_RUN);
+        let runs_bytes = genesis.window_blocks as usize * runs_a_block * size_of::<RunDigest>();
+        CHUNK_HASHES_BYTES + PAST_BYTES + runs_bytes + members * MEMBER_BYTES
+    }
+
     pub fn height(&self) -> Height {
         self.height
     }

@@ -4,7 +4,8 @@ use keyturn_chain::control::view::{Ending, Stage};
 use keyturn_chain::control::{
     Applicant, Author, Change, Dropped, Membership, Proposal, Refusal, Request, Share,
 };
-use keyturn_chain::{ValidatorId, Weight};
+use keyturn_chain::{ValidatorId, Weight, encode};
+use keyturn_ledger::Manifest;
 
 use crate::chain::*;
 
@@ -118,4 +119,15 @@ fn weights_change_after_ed25519_is_dropped_while_some_lack_lattice_keys() {
     chain.pass(chain.terms(members(&[], &[], &[(7, 30)])));
     chain.run_for(30);
     assert_eq!((chain.pending().state, weights(&chain)[7]), (Stage::Postponed, (7, 12)));
+}
+
+#[test]
+fn a_manifest_has_room_for_the_longest_proposal_of_every_member() {
+    let mut chain = Chain::of(&[(0, 1000), (1, 1000)]);
+    let applicants: Vec<_> = (0..500).map(|_| chain.applicant(1)).collect();
+    let before = encode(&chain.governance).len();
+    chain.propose(0, chain.terms(members(&applicants, &[], &[]))).unwrap();
+    let grown = encode(&chain.governance).len() - before;
+    let [fewer, more] = [1, 2].map(|members| Manifest::max_bytes(&chain.genesis, members));
+    assert!((64_000..more - fewer).contains(&grown), "{grown}");
 }

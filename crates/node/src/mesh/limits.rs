@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use keyturn_chain::Genesis;
 use keyturn_crypto::Scheme;
+use keyturn_ledger::Manifest;
 use keyturn_protocol::{Cargo, Limits, Report};
 
 use super::fault::Fault;
@@ -49,7 +50,7 @@ pub const MAX_SIGNAL_BYTES: usize = 32 << 10;
 /// What a message costs of a link's rate besides its bytes: about the work of handling it.
 pub const MESSAGE_COST_BYTES: usize = 16 << 10;
 
-/// More than a stored header, a vote without its signatures, or a manifest's entry for a block.
+/// More than a stored header, or a vote without its signatures.
 const ITEM_BYTES: usize = 128;
 
 /// What one link may take.
@@ -85,14 +86,15 @@ impl Allowance {
         // The newest committee may not have begun, and a smaller one has larger batches.
         let lanes =
             credentials.committees.iter().map(|of| Limits::new(genesis.max_block_bytes, of));
-        // An epoch's headers, or a manifest with a window's digests and each member's proposal.
-        let blocks = genesis.epoch_blocks.max(genesis.window_blocks) as usize;
-        let members_bytes = 16 * vote_bytes * credentials.newest().members.len();
+        // A snapshot may be of a larger committee than the newest.
+        let members = credentials.committees.iter().map(|of| of.members.len()).fold(0, usize::max);
         Self {
             transfers_bytes: ITEM_BYTES + lanes.map(Limits::batch).fold(0, usize::max),
             // No committee has more members than an answer has votes.
             signatures_bytes: (Report::MAX_SHOWN + 2) * vote_bytes,
-            history_bytes: Self::GUEST.message_bytes + blocks * ITEM_BYTES + members_bytes,
+            // A manifest's room also holds the seals and committees beside an epoch's headers.
+            history_bytes: Manifest::max_bytes(genesis, members)
+                + genesis.epoch_blocks as usize * ITEM_BYTES,
             queue_bytes: 16 << 20,
             bytes_a_second: 64 << 20,
             ..Self::GUEST
