@@ -99,6 +99,18 @@ impl Committee {
         if self.is_quorum(weight) { Ok(()) } else { Err(short) }
     }
 
+    /// A copy in which unchanged keys take no memory beside `old`'s. A schedule keeps every
+    /// committee, and most differ from the last in one key.
+    pub(crate) fn sharing_keys_with(&self, old: &Self) -> Self {
+        let mut copy = self.clone();
+        for member in &mut copy.roster.members {
+            if let Some(same) = old.member(member.id).filter(|old| old.keys == member.keys) {
+                member.keys = same.keys.clone();
+            }
+        }
+        copy
+    }
+
     /// The rules that every committee meets, whatever came before it.
     pub fn check(&self) -> Result<(), Rejection> {
         let require = |holds: bool, rule| holds.then_some(()).ok_or(Rejection::Committee(rule));

@@ -108,14 +108,14 @@ impl Schedule {
     /// Verifies a change of committee and appends it.
     pub fn hand_over(&mut self, handover: &Handover) -> Result<(), Rejection> {
         let header = self.verify_commit(&handover.header, &handover.seal)?;
-        self.append(&header, Arc::new(handover.committee.clone()))
+        self.append(&header, &handover.committee)
     }
 
     /// Appends the committee that the committed `header` names for the next height.
     pub fn append(
         &mut self,
         header: &Verified<Header>,
-        committee: Arc<Committee>,
+        committee: &Committee,
     ) -> Result<(), Rejection> {
         let require = |holds: bool, rule| holds.then_some(()).ok_or(Rejection::Handover(rule));
         require(header.committee == self.newest().hash(), "it is not from the newest committee")?;
@@ -123,7 +123,7 @@ impl Schedule {
         require(self.epochs.is_last(header.height), "it is not at the end of an epoch")?;
         require(committee.first_height == header.height.next(), "the first height is wrong")?;
         committee.check_succeeds(self.newest())?;
-        self.committees.push(committee);
+        self.committees.push(Arc::new(committee.sharing_keys_with(self.newest())));
         Ok(())
     }
 

@@ -1,5 +1,6 @@
 //! Public keys.
 
+use std::sync::Arc;
 use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -57,9 +58,10 @@ impl fmt::Debug for PublicKey {
 }
 
 /// One holder's keys: at most one a scheme and three in all, in order of scheme. It may be empty.
+/// Clones share their memory.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, BorshSerialize, Serialize, Deserialize)]
 #[serde(try_from = "Vec<PublicKey>")]
-pub struct Keys(Vec<PublicKey>);
+pub struct Keys(Arc<[PublicKey]>);
 
 impl Keys {
     /// Takes keys in any order.
@@ -110,7 +112,7 @@ impl Keys {
 
 impl From<PublicKey> for Keys {
     fn from(key: PublicKey) -> Self {
-        Self(vec![key])
+        Self([key].into())
     }
 }
 
@@ -118,7 +120,7 @@ impl TryFrom<Vec<PublicKey>> for Keys {
     type Error = SuiteError;
 
     fn try_from(keys: Vec<PublicKey>) -> Result<Self, SuiteError> {
-        let keys = Self(keys);
+        let keys = Self(keys.into());
         if keys.0.is_empty() || keys.suite().is_some() { Ok(keys) } else { Err(SuiteError::Shape) }
     }
 }

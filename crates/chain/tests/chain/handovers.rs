@@ -1,12 +1,12 @@
 //! What a verifier checks of a committee, even one that every old member has sealed.
 
 use keyturn_chain::{
-    Committee, Era, Genesis, Handover, Header, Height, Rejection, Roster, Schedule, ValidatorId,
-    Weight, check_ratchet,
+    Committee, Era, Genesis, Handover, Header, Height, Member, Rejection, Roster, Schedule,
+    ValidatorId, Weight, check_ratchet,
 };
 use keyturn_crypto::{Keys, ProtocolVersion, Suite};
 
-use crate::world::{SUITES, World, genesis, successor};
+use crate::world::{SUITES, World, genesis, signer, successor};
 
 /// Has the committee of `height` seal `roster` there, and gives the schedule that follows.
 fn hand_over(world: &World, height: u64, roster: Roster) -> Result<Schedule, Rejection> {
@@ -127,4 +127,16 @@ fn a_genesis_of_another_format_is_refused_by_name_whatever_its_fields() {
     let error = serde_json::from_str::<Genesis>(r#"{"format": 2, "new": true}"#).unwrap_err();
     assert!(error.to_string().contains("format version 2 is unknown"), "{error}");
     assert_eq!(keyturn_chain::decode::<Genesis>(&[2, 0]), Err(Rejection::UnknownFormat(2)));
+}
+
+#[test]
+fn a_schedule_holds_a_key_once_however_many_committees_have_it() {
+    let world = World::new(&[1; 6]);
+    let mut roster = successor(world.committee(19), Suite::HYBRID);
+    roster.members[0].keys = signer(99, Suite::HYBRID).keys();
+    let schedule = hand_over(&world, 19, roster).unwrap();
+    let [old, new] = [1, 2].map(|number| &schedule.committees()[number].members);
+    let address = |member: &Member| member.keys.iter().as_slice().as_ptr();
+    let shared: Vec<_> = old.iter().zip(new).map(|(a, b)| address(a) == address(b)).collect();
+    assert_eq!(shared, [false, true, true, true, true, true]);
 }

@@ -36,7 +36,7 @@ use identity::Prover;
 use keyturn_chain::{Committee, Genesis};
 use keyturn_crypto::Keyring;
 use keyturn_protocol::{Message, Peer, To};
-pub use limits::Allowance;
+pub use limits::{Allowance, RECENT_COMMITTEES};
 use limits::{DEAR_STEPS_A_TURN, READ_BYTES};
 use link::{Link, LinkId};
 use mio::net::{TcpListener, TcpStream};

@@ -22,7 +22,7 @@ use tokio::sync::broadcast;
 use watch::Watch;
 use workers::{Parts, Workers};
 
-use crate::mesh::{Credentials, Mesh};
+use crate::mesh::{Credentials, Mesh, RECENT_COMMITTEES};
 use crate::{Counters, Handle, Home, View, http};
 
 /// How far the API's thread may fall behind before it misses some.
@@ -58,7 +58,8 @@ pub fn run(home: &Home) -> Result<()> {
 
     let (counters, origin) = (Arc::<Counters>::default(), Instant::now());
     let mut credentials = Credentials::new(&genesis, validator, keyring);
-    for committee in store.link_committees(1).context("cannot read the schedule")? {
+    let first = store.newest_committee().saturating_sub(RECENT_COMMITTEES as u32);
+    for committee in store.link_committees(first).context("cannot read the schedule")? {
         credentials.push(committee);
     }
     let committee = credentials.newest().number;

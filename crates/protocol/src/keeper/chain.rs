@@ -89,7 +89,7 @@ impl Chain {
         if header.next_committee == committee.hash() {
             require_known(&committee, self.newest_version)?;
         }
-        Arc::make_mut(&mut self.schedule).append(header, committee.clone())?;
+        Arc::make_mut(&mut self.schedule).append(header, &committee)?;
         let (header, committee) = (Header::clone(header), Committee::clone(&committee));
         Ok(self.storage.append_handover(&Handover { header, seal: seal.clone(), committee })?)
     }

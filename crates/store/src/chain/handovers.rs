@@ -41,6 +41,10 @@ impl Handovers {
         is_held.then(|| self.shelf.require(ONLY_FILE, number.into())?.value()).transpose()
     }
 
+    pub fn newest(&self) -> u32 {
+        self.committees.read().len() as u32 - 1
+    }
+
     pub fn committee_hash(&self, height: Height) -> Hash {
         let committees = self.committees.read();
         committees[committees.partition_point(|&(first, _)| first <= height) - 1].1

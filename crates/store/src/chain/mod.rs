@@ -62,6 +62,11 @@ impl ChainStore {
         Ok(store)
     }
 
+    /// The number of the newest committee whose handover is held.
+    pub fn newest_committee(&self) -> u32 {
+        self.0.handovers.newest()
+    }
+
     /// A height from which on every block's own certificate is held. After a start, or when a gap
     /// has been filled, [`Self::maintain`] finds the lowest.
     pub fn earliest_certificate(&self) -> Height {
