@@ -73,6 +73,23 @@ def test_a_proof_that_fails_adds_no_committee():
     assert (verifier.schedule.newest.number, verifier.height) == (2, 25)
 
 
+def test_a_short_proof_needs_a_checkpoint_that_names_its_committee():
+    full = golden("receipt-lattice")
+    for handover in full.handovers:
+        anchor = handover.header
+        short = replace(full, handovers=full.handovers[1:], checkpoint_header=anchor)
+        anchored = Verifier(GENESIS, Checkpoint(anchor.height, anchor.hash))
+        doubters = [Verifier(GENESIS), Verifier(GENESIS, Checkpoint(anchor.height, bytes(32)))]
+        if handover in short.handovers:
+            assert anchored.verify(short) == full.subject
+            assert anchored.schedule.newest.number == 0
+        else:
+            doubters.append(anchored)
+        for verifier in doubters:
+            with pytest.raises(Invalid, match="checkpoint"):
+                verifier.verify(short)
+
+
 @pytest.mark.parametrize("text", ["", "7", "0:" + "0" * 64, "7:abc", "-7:" + "0" * 64])
 def test_a_misshapen_checkpoint_is_refused(text):
     with pytest.raises(Invalid, match="HEIGHT:HASH"):

@@ -47,6 +47,10 @@ pub enum Distrust {
     OtherBlock(Height),
     #[error("the checkpoint's header is needed to tie the committees to it")]
     CheckpointHeaderMissing,
+    #[error(
+        "the proof starts at committee {0}, so it needs a checkpoint that names one of its committees"
+    )]
+    StartsLate(u32),
     #[error("the committees are not those that the checkpoint names: this is another history")]
     OtherHistory,
     #[error(
@@ -126,6 +130,12 @@ impl Trust {
             self.schedule = schedule;
         }
         Ok(())
+    }
+
+    /// One with the same checkpoint, which believes `schedule` and remembers no block.
+    pub(crate) fn with_schedule(&self, schedule: Schedule) -> Self {
+        let (checkpoint_header, remembered) = (self.checkpoint_header.clone(), BTreeMap::new());
+        Self { schedule, checkpoint_header, remembered, newest: None, ..*self }
     }
 
     /// Checks that `header` is committed. Follow it with [`Self::remember`].

@@ -24,7 +24,8 @@ pub struct ProofFile {
     pub network: Hash,
     pub subject: Subject,
     pub support: Support,
-    /// Every change of committee up to the block. A proof by hashes alone has none.
+    /// Every change of committee up to the block, or in a short file those from the one to a
+    /// checkpoint's committee. A proof by hashes alone has none.
     pub handovers: Vec<Handover>,
     /// The header of a checkpoint below the block, for verifiers that know only its hash.
     pub checkpoint_header: Option<Header>,
@@ -50,6 +51,19 @@ impl ProofFile {
         Ok(proof)
     }
 
+    /// Leaves out the handovers before its checkpoint's committee. Its length then no longer grows
+    /// with the chain's age, and only a verifier with that checkpoint or a later one accepts it.
+    pub fn shortened(mut self) -> Self {
+        let named = self.checkpoint_header.as_ref().and_then(|header| self.place_named_by(header));
+        self.handovers.drain(..named.unwrap_or(0));
+        self
+    }
+
+    /// The place of the handover to the committee that follows `header`.
+    fn place_named_by(&self, header: &Header) -> Option<usize> {
+        self.handovers.iter().position(|next| next.committee.hash() == header.next_committee)
+    }
+
     /// Checks the whole proof, and returns the header of the subject's block.
     pub fn verify(&self, trust: &mut Trust) -> Result<Verified<Header>, Distrust> {
         if self.network != *trust.schedule().network() {
@@ -64,6 +78,10 @@ impl ProofFile {
             if let Some(own) = self.checkpoint_header.clone().filter(|_| lacks_header) {
                 trust.learn_checkpoint(own)?;
             }
+            let first = self.handovers.first().map(|handover| handover.committee.number);
+            if let Some(first @ 2..) = first {
+                return self.trust_from_checkpoint(trust, first)?.verify(header, &self.support);
+            }
             let mut schedule = trust.schedule().clone();
             for handover in self.handovers.iter().skip(schedule.newest().number as usize) {
                 schedule.hand_over(handover)?;
@@ -71,5 +89,14 @@ impl ProofFile {
             trust.adopt(schedule)?;
         }
         trust.verify(header, &self.support)
+    }
+
+    /// The trust for a short file alone: its schedule has a gap, so no verifier keeps it.
+    fn trust_from_checkpoint(&self, trust: &Trust, first: u32) -> Result<Trust, Distrust> {
+        let named = trust.checkpoint_header().and_then(|header| self.place_named_by(header));
+        let named = named.ok_or(Distrust::StartsLate(first))?;
+        let mut schedule = trust.schedule().starting_at(&self.handovers[named].committee)?;
+        self.handovers[named + 1..].iter().try_for_each(|next| schedule.hand_over(next))?;
+        Ok(trust.with_schedule(schedule))
     }
 }

@@ -71,6 +71,14 @@ impl Schedule {
         Ok(Self { network: genesis.hash(), epochs: genesis.epochs(), committees })
     }
 
+    /// Goes from genesis straight to `committee`, which a checkpoint vouches for. It is right only
+    /// from that committee's first height on.
+    pub(crate) fn starting_at(&self, committee: &Committee) -> Result<Self, Rejection> {
+        committee.check()?;
+        let committees = vec![Arc::clone(&self.committees[0]), Arc::new(committee.clone())];
+        Ok(Self { committees, ..*self })
+    }
+
     /// The genesis hash, which every signature binds.
     pub fn network(&self) -> &Hash {
         &self.network

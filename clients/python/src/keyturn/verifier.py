@@ -1,9 +1,10 @@
 """Decides, with no network, whether a header is committed."""
 
 from collections import OrderedDict
+from functools import reduce
 from threading import Lock
 
-from .blocks import Evidence, Header
+from .blocks import Evidence, Handover, Header
 from .errors import Fork, Invalid, require
 from .genesis import Genesis
 from .proofs import ByCertificate, ByCheckpoint, Checkpoint, ProofFile
@@ -63,22 +64,36 @@ class Verifier:
         self.checkpoint_header = end
 
     def _verify_by_certificate(self, proof: ProofFile, support: ByCertificate) -> None:
-        schedule = self.schedule
-        for number, handover in enumerate(proof.handovers, 1):
-            require(handover.committee.number == number, "the handovers are not in order")
-            if number > schedule.newest.number:
-                schedule = schedule.add(handover)
         anchor = self.checkpoint_header or proof.checkpoint_header
+        is_short = bool(proof.handovers) and proof.handovers[0].committee.number > 1
+        if is_short:
+            start, later = self._start_at_checkpoint(proof.handovers, anchor)
+        else:
+            numbers = [handover.committee.number for handover in proof.handovers]
+            require(numbers == [*range(1, len(numbers) + 1)], "the handovers are not in order")
+            start, later = self.schedule, proof.handovers[self.schedule.newest.number :]
+        schedule = reduce(Schedule.add, later, start)
         if self.checkpoint is not None:
             _check_descent(self.checkpoint, anchor, schedule, proof.header)
         schedule.check_evidence(Evidence(proof.header, support.via, support.certificate))
 
-        added = schedule.handovers[self.schedule.newest.number :]
         certified = [support.via.descendant] if support.via else []
-        self._remember([proof.header, *certified, *(handover.header for handover in added)])
-        self.schedule = schedule
+        self._remember([proof.header, *certified, *(handover.header for handover in later)])
+        if not is_short:
+            self.schedule = schedule
         if self.checkpoint is not None:
             self.checkpoint_header = anchor
+
+    def _start_at_checkpoint(
+        self, handovers: tuple[Handover, ...], anchor: Header | None
+    ) -> tuple[Schedule, tuple[Handover, ...]]:
+        """A schedule that skips to the committee which `anchor` names, and the later handovers."""
+        if self.checkpoint is not None and anchor is not None:
+            for place, handover in enumerate(handovers):
+                if handover.committee.hash == anchor.next_committee:
+                    handover.committee.check()
+                    return Schedule(self.genesis, (handover,)), handovers[place + 1 :]
+        raise Invalid("a short proof needs a checkpoint that names one of its committees")
 
     def _remember(self, headers: list[Header]) -> None:
         hashes = {self.checkpoint.height: self.checkpoint.hash} if self.checkpoint else {}

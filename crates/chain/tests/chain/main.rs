@@ -4,6 +4,7 @@ mod certificates;
 mod golden;
 mod handovers;
 mod merkle;
+mod proof_files;
 #[path = "../../../crypto/tests/crypto/vectors.rs"]
 mod vectors;
 mod world;

@@ -30,8 +30,9 @@ impl Light {
             let mut trust = self.0.trust.write();
             let verified = saved.verify(&mut trust)?;
             let mut handovers = self.0.handovers.lock();
-            let known = handovers.len();
-            handovers.extend(saved.handovers.iter().skip(known).cloned());
+            // A short file adds no committee to those trusted.
+            let (known, trusted) = (handovers.len(), trust.schedule().newest().number as usize);
+            handovers.extend(saved.handovers.iter().take(trusted).skip(known).cloned());
             verified
         };
         self.remember(&verified)

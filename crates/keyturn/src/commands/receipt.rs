@@ -95,7 +95,9 @@ impl Verify {
         let (proved_by, how) = match proof.support {
             Support::Checkpoint(_) => ("hashes", "by hashes alone".to_owned()),
             Support::Certificate { .. } => {
-                let suite = trust.schedule().committee_at(header.height).suite;
+                let mut carried = proof.handovers.iter().map(|handover| &handover.committee);
+                let own = carried.find(|next| next.hash() == header.committee);
+                let suite = own.unwrap_or(trust.schedule().committee_at(header.height)).suite;
                 fields["suite"] = json!(suite);
                 ("certificate", format!("by a certificate under {suite}"))
             }
@@ -114,7 +116,7 @@ pub async fn report_receipt(light: &Light, receipt: Receipt, out: Option<&Path>)
 pub async fn report_subject(light: &Light, subject: Subject, out: Option<&Path>) -> Result<Report> {
     let (mut fields, mut text) = describe(&subject);
     if let Some(path) = out {
-        let bytes = light.prove(subject).await?.to_bytes();
+        let bytes = light.prove(subject).await?.shortened().to_bytes();
         files::replace(path, &bytes)?;
         text += &format!("\nwrote {} ({} bytes)", path.display(), bytes.len());
         (fields["file"], fields["bytes"]) = (json!(path.to_string_lossy()), json!(bytes.len()));

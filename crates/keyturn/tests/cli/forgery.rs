@@ -94,6 +94,12 @@ fn a_forged_history_with_its_own_migration_fools_only_unanchored_verifiers() {
     ] {
         assert_eq!(sandbox.ok(command)["anchored"], true, "{command}");
     }
+    sandbox.ok(&format!("{PAY} --amount 1 --receipt short {good} --checkpoint anchor"));
+    assert_eq!(
+        sandbox.ok(&format!("receipt verify short --checkpoint {anchor}"))["suite"],
+        "ml-dsa-65"
+    );
+    assert!(sandbox.fails("invalid", "receipt verify short").contains("needs a checkpoint"));
     for command in ["light", "checkpoint take"] {
         sandbox.fails("nodes_disagree", &format!("{command} {good} {bad}"));
     }
