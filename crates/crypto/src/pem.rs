@@ -19,7 +19,7 @@ const MAX_PBKDF2_ROUNDS: u32 = 10_000_000;
 /// No message quotes the file.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum PemError {
-    #[error("it is not a PKCS#8 private key in PEM form")]
+    #[error("it is not a PKCS#8 private key in PEM form, of version 1 or 2")]
     Malformed,
     #[error("the key is under a passphrase, and none was given")]
     NeedsPassphrase,

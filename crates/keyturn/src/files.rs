@@ -4,11 +4,11 @@ use std::io;
 use std::path::Path;
 
 use anyhow::Context;
-use keyturn_chain::{Genesis, ProofFile};
+use keyturn_chain::{Format, Genesis, ProofFile};
 use keyturn_node::home::files;
 pub use keyturn_node::home::files::directory_of;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use crate::failure::{BAD_INPUT, Result, WithCode};
 
@@ -26,6 +26,25 @@ pub fn read_proof(path: &Path) -> Result<ProofFile> {
 /// Reads a JSON file. `kind` completes "it is not ...", as in "a genesis file".
 pub fn read_json<T: DeserializeOwned>(path: &Path, kind: &str) -> Result<T> {
     files::read_json(path, kind).code(BAD_INPUT)
+}
+
+#[derive(Serialize, Deserialize)]
+struct Versioned<T> {
+    format: Format,
+    #[serde(flatten)]
+    content: T,
+}
+
+/// Reads what [`write_versioned`] wrote. Another version is named before any field is misread.
+pub fn read_versioned<T: DeserializeOwned>(path: &Path, kind: &str) -> Result<T> {
+    let file: Versioned<serde_json::Value> = read_json(path, kind)?;
+    let other = || format!("{} is not {kind}", path.display());
+    T::deserialize(&file.content).with_context(other).code(BAD_INPUT)
+}
+
+/// Writes a JSON object with the field `format` before its own.
+pub fn write_versioned(path: &Path, content: &impl Serialize) -> Result<()> {
+    write_json(path, &Versioned { format: Format, content })
 }
 
 /// Reads and checks a genesis file.

@@ -33,7 +33,7 @@ impl Network {
     /// Reads the file `path`. In a copied directory, the genesis beside it stands in for a named
     /// one that is not there.
     pub fn read(path: &Path) -> Result<Self> {
-        let mut network: Self = files::read_json(path, "a network file")?;
+        let mut network: Self = files::read_versioned(path, "a network file")?;
         if network.validators.is_empty() {
             return Err(failure(BAD_INPUT, format_args!("{} lists no validators", path.display())));
         }
@@ -46,7 +46,7 @@ impl Network {
 
     /// Writes `directory/network.json`.
     pub fn write(&self, directory: &Path) -> Result<()> {
-        files::write_json(&directory.join(NETWORK_FILE), self)
+        files::write_versioned(&directory.join(NETWORK_FILE), self)
     }
 
     /// Every validator's base URL.

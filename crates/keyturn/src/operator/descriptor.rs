@@ -2,14 +2,13 @@
 
 use std::path::Path;
 
-use anyhow::Context;
+use keyturn_chain::Founder;
 use keyturn_chain::control::{Applicant, Replacement};
-use keyturn_chain::{Format, Founder};
 use keyturn_crypto::Keys;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use crate::failure::{BAD_INPUT, Result, WithCode, failure};
+use crate::failure::{BAD_INPUT, Result, failure};
 use crate::files;
 use crate::output::Report;
 
@@ -32,18 +31,9 @@ pub enum Descriptor {
     Replacement(Replacement),
 }
 
-#[derive(Serialize, Deserialize)]
-struct Versioned<T> {
-    format: Format,
-    #[serde(flatten)]
-    content: T,
-}
-
 impl Descriptor {
     pub fn read(path: &Path) -> Result<Self> {
-        let file: Versioned<serde_json::Value> = files::read_json(path, "a descriptor")?;
-        let other = || format!("{} is not a descriptor", path.display());
-        Self::deserialize(&file.content).with_context(other).code(BAD_INPUT)
+        files::read_versioned(path, "a descriptor")
     }
 
     /// Writes it, and reports the fingerprint that others will see when they use it.
@@ -52,7 +42,7 @@ impl Descriptor {
             let other = format!("{} exists, and is not a descriptor", path.display());
             return Err(failure("exists", other));
         }
-        files::write_json(path, &Versioned { format: Format, content: self })?;
+        files::write_versioned(path, self)?;
         let (keys, command) = self.keys_and_command();
         let (keys, file) = (keys.fingerprint(), path.display().to_string());
         let text = format!("Wrote {file}, for `keyturn {command}`. It names the keys {keys}");

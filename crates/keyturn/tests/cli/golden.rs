@@ -181,7 +181,10 @@ fn each_file_is_refused_by_name_if_it_is_of_a_later_version() {
     let audit = "audit --genesis genesis.json --archive archive";
     let pay = "transfer --network network.json --from test:0 --amount 1 --to";
     let build = "genesis build --name golden --accounts none.csv --out new.json descriptor.json";
+    let network = Network { genesis: "genesis.json".into(), validators: Vec::new() };
+    network.write(&sandbox.path("")).unwrap();
     for (file, command) in [
+        ("network.json", "light --network network.json"),
         ("genesis.json", audit),
         ("archive/genesis.json", audit),
         ("archive/headers/000000000002.headers", audit),

@@ -101,7 +101,7 @@ pub type Shared = Arc<RwLock<Option<Applied>>>;
 #[derive(Debug, thiserror::Error)]
 pub enum Stop {
     #[error("the chain store failed: {0}")]
-    Storage(#[from] io::Error),
+    Storage(io::Error),
     #[error("the genesis or a stored handover is not valid: {0}")]
     Schedule(Rejection),
     #[error(
@@ -148,6 +148,13 @@ impl From<keyturn_ledger::SnapshotError> for Failure {
 impl From<Stop> for Failure {
     fn from(stop: Stop) -> Self {
         Self::Stop(stop)
+    }
+}
+
+/// Not derived, which would make it the source too, and print it twice.
+impl From<io::Error> for Stop {
+    fn from(error: io::Error) -> Self {
+        Self::Storage(error)
     }
 }
 
