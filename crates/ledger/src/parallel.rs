@@ -15,6 +15,15 @@ pub fn join(items: usize, one: impl FnOnce() + Send, other: impl FnOnce() + Send
     }
 }
 
+/// A length of at most `longest` that cuts `items` into chunks which keep every core equally busy.
+pub fn even_chunks(items: usize, longest: usize) -> usize {
+    if items <= ITEMS_A_JOB {
+        return items;
+    }
+    let cores = rayon::current_num_threads().min(items.div_ceil(ITEMS_A_JOB));
+    items.div_ceil(items.div_ceil(longest).next_multiple_of(cores))
+}
+
 /// Maps `items` in chunks of `chunk_len`, and joins the results in order.
 ///
 /// One chunk stays on the calling thread and never starts the pool. The simulator needs that, since

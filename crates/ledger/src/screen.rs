@@ -10,7 +10,7 @@ use crate::accounts::AccountKeys;
 use crate::{Batch, State, parallel};
 
 /// Larger runs are hardly faster, and one bad signature makes its whole run be checked twice.
-const TRANSFERS_A_RUN: usize = 4096;
+const TRANSFERS_A_RUN: usize = 8192;
 
 /// An account and its keys, as some state had them.
 #[derive(Debug, Clone)]
@@ -86,7 +86,7 @@ pub(crate) fn verify<'a>(
 ) -> Vec<Option<Verdict>> {
     let mut jobs: Vec<_> = jobs.collect();
     let copies = take_copies(&mut jobs);
-    let run_len = jobs.len().div_ceil(jobs.len().div_ceil(TRANSFERS_A_RUN).max(1));
+    let run_len = parallel::even_chunks(jobs.len(), TRANSFERS_A_RUN);
     let mut verdicts = parallel::flat_map(&jobs, run_len, |run| verify_run(network, run));
     copies.into_iter().for_each(|(copy, original)| verdicts[copy] = verdicts[original].clone());
     verdicts

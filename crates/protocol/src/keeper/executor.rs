@@ -14,8 +14,9 @@ const MAX_BLOCKS_OF_BATCHES: u64 = 2;
 const MAX_BATCHES: usize = 16_384;
 /// A batch that no block has named this many heights after its own probably never will be.
 const BATCH_LIFE_BLOCKS: u64 = 4;
-/// How long a proposal may have to wait behind screening, in transfers.
-const SCREEN_SLICE: usize = 512;
+/// How long a task may have to wait behind screening, in transfers. A signature costs a third less
+/// among thousands than among hundreds, and a proposal needs them verified anyway.
+const SCREEN_SLICE: usize = 8192;
 /// Rounds of one height seldom have more different blocks.
 const MAX_EXECUTIONS: usize = 3;
 

@@ -101,9 +101,9 @@ impl Keeper {
         }
         self.client.step(&mut self.chain, &mut self.books, out)?;
         self.announce(&[], out)?;
-        self.executor.screen_some(self.books.state().as_deref());
         let vetted = self.vetting.vet_some(self.books.state().as_deref());
         vetted.into_iter().for_each(|bundle| out(Output::Done(Done::Vetted(bundle))));
+        self.executor.screen_some(self.books.state().as_deref());
         Ok(())
     }
 

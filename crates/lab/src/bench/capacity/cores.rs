@@ -1,7 +1,6 @@
 //! Gives each validator cores of its own, and leaves the others to the load.
 
 use keyturn::failure::{BAD_INPUT, Result, failure};
-use keyturn::localnet::Localnet;
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Cores {
@@ -34,10 +33,10 @@ impl Cores {
     }
 
     /// Starts each validator on its cores, which a process inherits from the thread that starts it.
-    pub fn start(&self, localnet: &Localnet) -> Result<()> {
+    pub fn start(&self, start: impl Fn(usize) -> Result<()>) -> Result<()> {
         for (index, cores) in self.validators.iter().enumerate() {
             system::pin(cores)?;
-            localnet.start(&[index])?;
+            start(index)?;
         }
         self.make_way()
     }

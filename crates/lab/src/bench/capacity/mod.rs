@@ -19,7 +19,10 @@ use serde::Serialize;
 
 use self::cores::Cores;
 use self::phases::{Climb, Hold, Overload, Phases, Storm};
+use super::migration::cast::Cast;
+use super::migration::stage::Stage;
 use super::migration::verdict::Verdict;
+use super::regions::{Carried, Links};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -54,6 +57,8 @@ pub struct Args {
     /// Run this in place of the `keyturn` beside this program
     #[arg(long, value_name = "FILE")]
     keyturn: Option<PathBuf>,
+    #[command(flatten)]
+    links: Links,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -83,6 +88,7 @@ struct Figures {
     measured: Measured,
     /// Of all phases together.
     verdict: Verdict,
+    relay: Option<Carried>,
 }
 
 impl Args {
@@ -90,9 +96,14 @@ impl Args {
         let seed = self.seed.unwrap_or_else(rand::random);
         let cores = Cores::deal(self.validators, self.cores.get())?;
         cores.make_way()?;
+        let cast = Cast::draw(self.validators, seed)?;
+        let stage = Stage::set(self.links, &cast)?;
         let scratch = super::scratch(self.dir.as_deref())?;
+        let weights = scratch.path().join("weights.csv");
+        cast.write(&weights)?;
         let init = Init {
-            validators: Some(self.validators),
+            weights: Some(weights),
+            hosts: stage.hosts(scratch.path())?,
             accounts: Some(self.accounts),
             workers: Some(self.cores),
             epoch_blocks: Some(10),
@@ -102,7 +113,8 @@ impl Args {
         let binary = self.keyturn.clone().unwrap_or_else(|| localnet.binary.clone());
         let localnet = Owned(localnet.with_binary(binary));
         progress(format_args!("Seed {seed}: starting {} validators", self.validators));
-        cores.start(&localnet)?;
+        cores.start(|index| stage.start(&localnet, &[index]))?;
+        stage.enter_client(cast.0[0].region())?;
         let mut phases = Phases::new(&localnet, seed);
         let measured = block_on(interruptible(self.drive(&localnet, &mut phases)))?;
 
@@ -111,7 +123,7 @@ impl Args {
         let url = &localnet.network.validators[0].api;
         let verdict = Verdict::reach(&localnet.genesis()?, url, &phases.rows, load)?;
         let is_ok = verdict.is_ok();
-        let figures = Figures { seed, measured, verdict };
+        let figures = Figures { seed, measured, verdict, relay: stage.finish()? };
         Ok(Report::new(&figures, serde_json::to_string_pretty(&figures)?).ok_if(is_ok))
     }
 

@@ -1,13 +1,13 @@
 //! The migration run: load through both migrations, while waves of operators restart.
 
 pub mod apart;
-mod cast;
+pub(super) mod cast;
 mod clients;
 mod laggards;
 pub(super) mod meter;
 mod operators;
 mod plot;
-mod stage;
+pub(super) mod stage;
 pub(super) mod verdict;
 mod waves;
 
