@@ -20,7 +20,25 @@ The index is never the only copy of anything. A restart or a damaged run just le
 unindexed; a lookup reads a bounded amount of those directly, and beyond that says "busy" rather than
 "not found".
 
-**Cost of the choice.** Runs are never merged, so a search by account or reference opens one file for
-about every 200,000 transfers in its range. A day at 3,000 transfers/s is some 1,300 files, and a year
-half a million (calculated). Statements for a day or a month are cheap; a search over years for a quiet
-account is not. Merging old runs would mend that, at the price of writing them again.
+**Merging.** Unmerged, five years at 3,000 transfers/s are three million files in one directory, and ten
+times that at 30,000 (calculated). Searches over all of them are not rare: the first page of any
+statement looks back to genesis for an earlier entry. So the runs that start within 61,440 heights are
+merged into one, once. An entry's 16-bit offset still reaches, so the format is the same, and the
+number of files no longer depends on traffic.
+
+One trial, on a stretch of 5,000 keys a block (3.1 GB, in the page cache), in CPU time on a busy machine:
+
+| | Unmerged | Merged |
+|---|---|---|
+| Files | 586 | 1 |
+| A search of the stretch | 8.8 ms | 0.030 ms |
+| Opening its files at a start | 5.7 ms | |
+| A search of five years, 5,130 stretches (calculated) | 45 s | 0.16 s |
+
+From a cold disk both are slower: a search takes three reads of a small file, and about ten of a
+merged one. The merge took 39 s of CPU in 9,389 steps. A node takes one step a commit, so that it costs
+about 4 ms a block, unless several merges wait. It holds two files open, and a page of each input.
+
+Several levels of merging would give fewer files still, but need wider offsets and write every entry
+again at each level. A merged run's list of pages has 4.8 MB, too much to read for each lookup. It is
+bisected on disk with no checksum, and the pages, which have one, must then bear it out.

@@ -21,8 +21,7 @@ And every binary must reach the same verdict, also one that has never heard of t
 - *A late proposal is postponed, not refused*, as a late approval is. The default height leaves nine
   blocks before the cut-off for the proposal, the approvals and the reports.
 - *Every key that was ever used is remembered*, as 32 bytes. That one set refuses duplicates, rotation
-  back to an old key, and the keys of a dropped scheme. It grows by one entry a rotation: 42 MB a year
-  if 150 validators rotated every hour, and each block with a registration hashes all of it.
+  back to an old key, and the keys of a dropped scheme. [Growth](growth.md) says how it is kept.
 
 **Cost.** From `cargo run --release -p keyturn-ledger --example governance`, three runs, on one core of a
 32-core machine that other builds were loading heavily:

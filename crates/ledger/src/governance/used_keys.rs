@@ -9,7 +9,8 @@ use std::io;
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_crypto::Hash;
+use keyturn_chain::Committee;
+use keyturn_crypto::{Hash, Suite};
 
 use super::cached::part_hash;
 
@@ -17,6 +18,8 @@ use super::cached::part_hash;
 const LEAF_KEYS: usize = 256;
 /// The most keys in a snapshot's manifest, and in one of its chunks.
 const CHUNK_KEYS: u32 = 16_384;
+// The snapshot of genesis, which nodes and archives pass on, has chunks of accounts alone.
+const _: () = assert!(Committee::MAX_MEMBERS * Suite::MAX_SCHEMES <= CHUNK_KEYS as usize);
 const BITS: usize = 8 * size_of::<Hash>();
 
 /// The whole set, or those of its keys that share their first bits.
