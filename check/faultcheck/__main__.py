@@ -10,11 +10,11 @@ from random import Random
 
 from keyturn.errors import KeyturnError
 
-from .driver import localnet, scenario
+from .driver import loopback, machines, network, scenario
 from .driver.faults import Faults
 from .judge.verdicts import judge
-from .program import Stuck, keyturn
-from .record import TIMELINE, Record
+from .program import Stuck, attempt
+from .record import TIMELINE, Record, now
 from .recorder.session import record
 from .recorder.tap import Tap
 
@@ -22,11 +22,11 @@ BACKGROUND_RUN_S = 10
 
 
 async def _run(args: argparse.Namespace) -> list[Stuck]:
-    async with localnet.running(args.out / "net", args.validators) as net:
+    async with network.running(args.out / "net", args.validators, args.machines, args.prune) as net:
 
         async def inject(tap: Tap) -> None:
             over = asyncio.Event()
-            load = asyncio.create_task(_background(net.directory, args.background_rate, over))
+            load = asyncio.create_task(_background(tap, net.directory, args.background_rate, over))
             try:
                 with (args.out / TIMELINE).open("w", encoding="utf-8") as timeline:
                     await scenario.play(Faults(net, tap, timeline, Random(args.seed)), args.rounds)
@@ -37,35 +37,48 @@ async def _run(args: argparse.Namespace) -> list[Stuck]:
         return await record(net.directory, [], args.out, args.seed, args.rate, inject)
 
 
-async def _background(network: Path, rate: int, over: asyncio.Event) -> None:
-    """Unrecorded load on other accounts, which fills blocks and brings about snapshots."""
-    pace = ("--rate", rate, "--seconds", BACKGROUND_RUN_S)
-    while rate and not over.is_set():
-        await keyturn("load", "--network", network / "network.json", *pace)
+async def _background(tap: Tap, directory: Path, rate: int, over: asyncio.Event) -> None:
+    """Load on other accounts, which fills blocks and brings about snapshots."""
+
+    async def load() -> None:
+        began, pace = now(), ("--rate", rate, "--seconds", BACKGROUND_RUN_S)
+        report = await attempt("load", "--network", directory / "network.json", *pace)
+        tap.report(0, "load", {}, began, report)
+
+    # The next run does not wait for the last one's answers, so a stall does not lift the load.
+    async with asyncio.TaskGroup() as group:
+        while rate and not over.is_set():
+            group.create_task(load())
+            await _wait(over, BACKGROUND_RUN_S)
+
+
+async def _wait(event: asyncio.Event, most_s: float) -> None:
+    with suppress(TimeoutError):
+        await asyncio.wait_for(event.wait(), most_s)
 
 
 async def _record(args: argparse.Namespace) -> list[Stuck]:
     async def wait(_: Tap) -> None:
         over = asyncio.Event()
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, over.set)
-        with suppress(TimeoutError):
-            await asyncio.wait_for(over.wait(), args.seconds)
+        await _wait(over, args.seconds)
 
     return await record(args.network, args.node, args.out, args.seed, args.rate, wait)
 
 
-def _judge(directory: Path, timeline: Path | None, partial: bool) -> bool:
-    verdicts = judge(Record.load(directory, timeline))
+def _judge(directory: Path, timeline: Path | None, partial: bool, timed: bool) -> bool:
+    verdicts = judge(Record.load(directory, timeline), timed)
     print(*verdicts, sep="\n")
-    return all(not v.violations and (v.cases > 0 or partial) for v in verdicts)
+    return all(not v.violations and (v.cases > 0 or partial or not v.applies) for v in verdicts)
 
 
 def _parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(prog="faultcheck")
     commands = parser.add_subparsers(dest="command", required=True)
     run = commands.add_parser("run", help="start a network here, inject faults, record and judge")
-    sizes = range(4, localnet.MAX_VALIDATORS + 1)
-    run.add_argument("--validators", type=int, default=4, choices=sizes)
+    run.add_argument("--validators", type=int, default=4)
+    run.add_argument("--machines", action="store_true", help="own disks and networks; needs root")
+    run.add_argument("--prune", action="store_true", help="every fourth node prunes")
     run.add_argument("--rounds", type=int, default=1, help="how often each episode is played")
     run.add_argument("--background-rate", type=int, default=0, help="of `keyturn load`")
     watch = commands.add_parser("record", help="record a running network")
@@ -80,6 +93,8 @@ def _parser() -> argparse.ArgumentParser:
     verdict.add_argument("out", type=Path)
     verdict.add_argument("--timeline", type=Path, help=f"default: OUT/{TIMELINE}")
     verdict.add_argument("--partial", action="store_true", help="allow rules with no case")
+    for command in (run, verdict):
+        command.add_argument("--timed", action="store_true", help="also hold the limits on speed")
     return parser
 
 
@@ -88,12 +103,18 @@ def main(argv: list[str] | None = None) -> int:
     args = parser.parse_args(argv)
     if args.command != "judge" and args.rate <= 0:
         parser.error("--rate must be above 0")
+    if args.command == "run":
+        most = (machines if args.machines else loopback).MAX_VALIDATORS
+        if not 4 <= args.validators <= most:
+            parser.error(f"--validators must be from 4 to {most} on these hosts")
     try:
         if args.command == "judge":
-            return 0 if _judge(args.out, args.timeline, args.partial) else 1
+            return 0 if _judge(args.out, args.timeline, args.partial, args.timed) else 1
+        if args.command == "run" and args.machines and not machines.is_enclosed():
+            return machines.enclose(sys.argv[1:] if argv is None else argv)
         args.out.mkdir(parents=True)
         failures = asyncio.run(_run(args) if args.command == "run" else _record(args))
-        held = args.command == "record" or _judge(args.out, None, partial=False)
+        held = args.command == "record" or _judge(args.out, None, partial=False, timed=args.timed)
     except (Stuck, OSError, ValueError, KeyturnError) as error:
         print(f"error: {error}", file=sys.stderr)
         return 1
@@ -103,4 +124,9 @@ def main(argv: list[str] | None = None) -> int:
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    # So that the nodes are stopped on either signal.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        sys.exit(main())
+    except KeyboardInterrupt:
+        sys.exit("interrupted")

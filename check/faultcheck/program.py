@@ -1,10 +1,11 @@
-"""Runs the `keyturn` program, and waits for things."""
+"""Runs `keyturn` and other programs, and waits for things."""
 
 import asyncio
 import json
 import os
 import sys
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -20,17 +21,35 @@ def binary() -> Path:
     return Path(os.environ.get("KEYTURN_BIN", default))
 
 
-async def attempt(*arguments: object) -> dict[str, Any]:
-    """The command's JSON, whether it succeeded or not."""
+async def _run(*command: object, text: str = "") -> tuple[int, bytes, str]:
+    """The exit status, the output and the end of the log. Cancelling this kills the program."""
     pipe = asyncio.subprocess.PIPE
     process = await asyncio.create_subprocess_exec(
-        binary(), *map(str, arguments), "--json", stdout=pipe, stderr=pipe
+        *map(str, command), stdin=pipe, stdout=pipe, stderr=pipe
     )
-    out, log = await process.communicate()
+    try:
+        out, log = await process.communicate(text.encode())
+    except asyncio.CancelledError:
+        with suppress(ProcessLookupError):
+            process.kill()
+        await process.wait()
+        raise
+    return await process.wait(), out, log.decode(errors="replace")[-500:]
+
+
+async def tool(*command: object, text: str = "") -> None:
+    status, _, log = await _run(*command, text=text)
+    if status:
+        raise Stuck(f"{' '.join(map(str, command))}: {log.strip()}")
+
+
+async def attempt(*arguments: object) -> dict[str, Any]:
+    """The command's JSON, whether it succeeded or not."""
+    _, out, log = await _run(binary(), *arguments, "--json")
     try:
         return dict(json.loads(out))
     except ValueError:
-        return {"error": {"code": "crashed", "message": log.decode(errors="replace")[-500:]}}
+        return {"error": {"code": "crashed", "message": log}}
 
 
 async def keyturn(*arguments: object) -> dict[str, Any]:

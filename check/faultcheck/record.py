@@ -20,11 +20,18 @@ GENESIS = "genesis.json"
 COMMIT_LIMIT_S = 30.0
 REJOIN_LIMIT_S = 60.0
 
+# Only a timed run is held to these, since they need a release build and spare cores.
+RESUME_LIMIT_S = 10.0
+STOP_LIMIT_S = 1.0
+
 # How long an outside tool may take to inject or undo a fault, unless its timeline says.
 DEFAULT_MARGIN_S = 2.0
 
-RESTARTS = frozenset({"kill", "stop", "power_loss", "old_disk", "empty_disk"})
-KINDS = RESTARTS | {"pause", "partition", "missing_key", "unkeyed", "twin", "unready"}
+LOST_DISKS = frozenset({"old_disk", "empty_disk", "damaged_disk"})
+FAILED_WRITES = frozenset({"full_disk", "failed_disk"})
+RESTARTS = LOST_DISKS | FAILED_WRITES | {"kill", "stop", "power_loss"}
+KEY_FAULTS = frozenset({"missing_key", "unkeyed", "unready", "rotation", "twin"})
+KINDS = RESTARTS | KEY_FAULTS | {"pause", "partition", "held_back"}
 
 _CLOCK_ORIGIN = time.time() - time.monotonic()
 

@@ -6,10 +6,10 @@ from typing import Any
 
 import pytest
 
-from faultcheck.judge import chain, money, nodes, progress
+from faultcheck.judge import chain, disks, money, nodes, progress
 from faultcheck.judge.facts import Facts, parse
 from faultcheck.judge.verdicts import RULES, Rule, apply
-from faultcheck.record import COMMIT_LIMIT_S, Exchange, Fault, Record
+from faultcheck.record import COMMIT_LIMIT_S, RESUME_LIMIT_S, STOP_LIMIT_S, Exchange, Fault, Record
 from keyturn.accounts import StatementPage
 from keyturn.blocks import Certificate, Evidence
 from keyturn.encoding import encode
@@ -210,11 +210,16 @@ def a_node_keeps_the_old_suite(r: Record) -> Record:
 
 
 def locking(record: Record, old: Exchange, activation: int) -> Record:
-    pending = {"state": "locked", "suite": "ml-dsa-65", "activation_height": activation}
+    pending = {
+        "state": "locked",
+        "suite": "ml-dsa-65",
+        "version": 1,
+        "activation_height": activation,
+    }
     return answering(record, old, pending=pending)
 
 
-@breaks(chain.activates_as_locked, "but the eras are")
+@breaks(chain.activates_as_locked, "it locked")
 def a_late_activation(r: Record) -> Record:
     return locking(r, last(r, "schedule"), Facts(r).schedule.eras()[2][0] - 1)
 
@@ -276,6 +281,75 @@ def a_node_exits(r: Record) -> Record:
 @breaks(nodes.stays_up, "it answered 500")
 def an_internal_error(r: Record) -> Record:
     return failing(r, last(r, "block"), 500, "internal")
+
+
+@breaks(disks.outlasts_power_loss, "has no block")
+def a_power_cut_loses_an_acknowledged_block(r: Record) -> Record:
+    cut = settled(r).done + 1
+    return with_fault(an_acknowledged_block_is_lost(r), "power_loss", [0, 1, 2, 3], cut, cut)
+
+
+@breaks(disks.record_is_whole, "its record is lost")
+def a_crash_loses_a_vote(r: Record) -> Record:
+    return answering(r, last(r, "metrics"), record_lost=1)
+
+
+@breaks(disks.held_back, "it said")
+def lost_records_vote_unasked(r: Record) -> Record:
+    return with_fault(r, "held_back", [0, 1], *Facts(r).timeline.calm()[-1])
+
+
+@breaks(disks.exits_with_cause, "its status is 101")
+def a_stop_panics(r: Record) -> Record:
+    return answering(r, last(r, "exit"), status=101)
+
+
+@breaks(disks.exits_with_cause, "it said")
+def a_full_disk_is_not_named(r: Record) -> Record:
+    answer = {"status": 1, "log": "error"}
+    return changed(r, last(r, "exit"), args={"cause": "full_disk"}, answer=answer)
+
+
+@breaks(chain.rotates, "did not change")
+def a_rotation_is_dropped(r: Record) -> Record:
+    end = Facts(r).timeline.whole[1]
+    return with_fault(r, "rotation", [0], end, end)
+
+
+@breaks(money.pays_once, "it left")
+def a_row_is_paid_twice(r: Record) -> Record:
+    old = last(r, "pay")
+    return changed(r, old, args=old.args | {"rest": old.args["rest"] + 1})
+
+
+@breaks(chain.refuses_forgeries, "its verdict is")
+def an_audit_passes_half_a_seal(r: Record) -> Record:
+    return answering(r, last(r, "forgery", lambda e: e.args["forgery"] == "stripped"), ok=True)
+
+
+@breaks(chain.audits_agree, "the audit failed")
+def a_node_that_keeps_all_lacks_a_body(r: Record) -> Record:
+    old = last(r, "audit", lambda e: e.args["depth"] == "transfers")
+    return answering(r, old, ok=False, problem="missing")
+
+
+@breaks(disks.prunes, "pruned nothing")
+def a_node_does_not_prune(r: Record) -> Record:
+    old = last(r, "audit")
+    return changed(r, old, args=old.args | {"prunes": True})
+
+
+@breaks(progress.resumes_in_time, "three blocks took")
+def a_slow_return(r: Record) -> Record:
+    old = last(r, "status", lambda e: not e.closing)
+    late = changed(without(r, lambda e: e.closing), old, done=old.done + RESUME_LIMIT_S + 2)
+    return with_fault(late, "pause", [0, 1], old.done, old.done + 1)
+
+
+@breaks(progress.stops_in_time, "it took")
+def a_slow_stop(r: Record) -> Record:
+    old = last(r, "exit")
+    return changed(r, old, done=old.sent + STOP_LIMIT_S + 1)
 
 
 @pytest.mark.parametrize(("rule", "words", "doctor"), CASES, ids=[c[2].__name__ for c in CASES])

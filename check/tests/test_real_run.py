@@ -1,15 +1,24 @@
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 
 from faultcheck.__main__ import main
-from faultcheck.record import KINDS, Record
+from faultcheck.driver.disk import Disk
+from faultcheck.program import Stuck
+from faultcheck.record import FAILED_WRITES, KINDS, Record
 
 
 def test_every_rule_holds_through_every_fault(real_run: tuple[int, Path], record: Record) -> None:
     status, out = real_run
     assert status == 0, f"see `python -m faultcheck judge {out}`"
-    assert {fault.kind for fault in record.faults} == KINDS - {"power_loss"}
+    assert {fault.kind for fault in record.faults} == KINDS - FAILED_WRITES - {"power_loss"}
+
+
+def test_a_directory_that_is_no_image_is_not_shut_down(tmp_path: Path) -> None:
+    with patch("fcntl.ioctl") as ioctl, pytest.raises(Stuck, match="is not a mounted image"):
+        Disk(tmp_path).shut_down()
+    ioctl.assert_not_called()
 
 
 def test_an_unknown_fault_in_a_timeline_is_named(

@@ -1,8 +1,17 @@
-"""Stories made of faults. Lost disks and twins always weigh under a third."""
+"""Stories made of faults. Except in `held_back`, lost disks and twins weigh under a third."""
 
-from ..program import until
-from ..record import COMMIT_LIMIT_S
+import asyncio
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager
+
+from ..program import attempt, keyturn, until
+from ..record import COMMIT_LIMIT_S, REJOIN_LIMIT_S
+from ..recorder.closing import await_rejoin
 from .faults import Faults
+from .network import EPOCH_BLOCKS
+from .payroll import payroll
+
+Episode = Callable[[Faults], Awaitable[None]]
 
 BLOCKS = 6
 
@@ -52,13 +61,48 @@ async def blackout(f: Faults) -> None:
         await f.linger(0.5, 1.5)
 
 
+async def power_cut(f: Faults) -> None:
+    async with f.down(f.outage, f.net.nodes):
+        await f.linger(0.5, 1.5)
+
+
+async def power_cut_of_a_minority(f: Faults) -> None:
+    async with f.down(f.outage, f.pick(f.spare)):
+        await f.blocks(BLOCKS)
+
+
+async def power_cut_of_the_quorum(f: Faults) -> None:
+    """The rest keep the votes of the open height, and show any that a disk has dropped."""
+    async with f.down(f.outage, f.pick(f.spare + 1)):
+        await f.linger(0.5, 3)
+
+
+async def repeated_power_cuts(f: Faults) -> None:
+    """All fail again during the recovery, and then just as blocks commit again."""
+    await power_cut(f)
+    await f.linger(0, 3)
+    await power_cut(f)
+    await f.blocks(2)
+    await power_cut(f)
+
+
+async def power_cut_with_a_bare_quorum_back(f: Faults) -> None:
+    """What only the absent ones had synced must not be needed."""
+    absent = f.pick(f.spare)
+    await f.net.freeze(f.net.nodes)
+    async with f.down(f.outage, absent):
+        async with f.down(f.outage, f.others(absent)):
+            pass
+        await f.blocks(BLOCKS)
+
+
 async def blackout_with_lost_disks(f: Faults) -> None:
     """The pause makes all die at one instant. The nodes with lost disks are the first back."""
     lost, kind = f.pick(f.spare), f.random.choice(["old_disk", "empty_disk"])
     await f.back_up(lost)
     await f.blocks(2)
-    await f.net.command("pause", *f.net.nodes)
-    async with f.down("kill", f.others(lost)):
+    await f.net.freeze(f.net.nodes)
+    async with f.down(f.outage, f.others(lost)):
         async with f.down(kind, lost, newest=True):
             pass
         await f.linger(0.5, 3)
@@ -77,9 +121,67 @@ async def old_disks(f: Faults) -> None:
         await f.blocks(2)
 
 
-async def empty_disks(f: Faults) -> None:
+async def replaced_machines(f: Faults) -> None:
     async with f.down("empty_disk", f.pick(f.spare)):
         await f.blocks(2)
+
+
+async def damaged_disks(f: Faults) -> None:
+    async with f.down("damaged_disk", f.pick(f.spare)):
+        await f.blocks(2)
+
+
+async def full_disks(f: Faults) -> None:
+    async with f.down("full_disk", f.pick(f.spare)):
+        await f.blocks(2)
+
+
+async def failed_disks(f: Faults) -> None:
+    async with f.down("failed_disk", f.pick(f.spare)):
+        await f.blocks(2)
+
+
+async def failed_disks_of_the_quorum(f: Faults) -> None:
+    """The nodes outlive their disks, so they give away whatever they send before a sync."""
+    async with f.down("failed_disk", f.pick(f.spare + 1)):
+        pass
+
+
+async def every_disk_fails(f: Faults) -> None:
+    async with f.down("failed_disk", f.net.nodes):
+        pass
+
+
+async def held_back(f: Faults) -> None:
+    """Past the fault bound, but the nodes that stay up hold the votes that the disks lose."""
+    lost = f.pick(f.spare + 1)
+
+    def decided() -> bool:
+        voting = any(f.tap.statuses[node].get("voting") for node in lost)
+        return voting or all(f.tap.says(node, "held back") for node in lost)
+
+    @asynccontextmanager
+    async def held() -> AsyncIterator[None]:
+        async with f.down("empty_disk", lost):
+            await until(lambda: not any(f.tap.statuses[n] for n in lost), COMMIT_LIMIT_S, "silence")
+        await until(decided, REJOIN_LIMIT_S, f"nodes {lost} to be held back")
+        yield
+        # Once the first has resumed, the chain moves and the others may refuse.
+        await asyncio.gather(*(attempt("resume", *f.net.home_options([node])) for node in lost))
+
+    async with f.noted("held_back", lost, held()):
+        await f.linger(2, 3)
+
+
+async def rotation(f: Faults) -> None:
+    """The power fails just after the new keys are written, and the nodes must still have them."""
+    nodes = f.pick(f.spare + 1)
+    scheme = f.tap.statuses[nodes[0]]["suite"].split("+")[-1]
+    async with f.noted("rotation", nodes):
+        await keyturn("key", "rotate", *f.net.home_options(nodes), "--scheme", scheme)
+        await power_cut(f)
+        await await_rejoin(f.tap)
+        await f.blocks(3 * EPOCH_BLOCKS)
 
 
 async def old_disks_behind_a_cut(f: Faults) -> None:
@@ -93,15 +195,13 @@ async def old_disks_behind_a_cut(f: Faults) -> None:
 
 async def missing_key(f: Faults) -> None:
     [node] = f.pick(1)
-
-    def says_so() -> bool:
-        return str(f.tap.statuses[node].get("reason")).startswith("missing key")
-
     async with f.without_key(node):
         if f.random.random() < 0.5:
             async with f.down("kill", [node]):
                 pass
-        await until(says_so, COMMIT_LIMIT_S, f"node {node} to miss its key")
+        await until(
+            lambda: f.tap.says(node, "missing key"), COMMIT_LIMIT_S, f"node {node} to miss its key"
+        )
         await f.blocks(2 * BLOCKS)
 
 
@@ -125,8 +225,14 @@ async def twin(f: Faults) -> None:
 
 
 # These need no node to spare, so they can strike while one lacks its key.
-STALLS = [blackout, split_with_no_quorum, freeze_the_quorum, shifting_splits, repeated_kills]
-ALL = [
+STALLS: list[Episode] = [
+    blackout,
+    split_with_no_quorum,
+    freeze_the_quorum,
+    shifting_splits,
+    repeated_kills,
+]
+FAULTS: list[Episode] = [
     *STALLS,
     crash,
     clean_stop,
@@ -134,8 +240,23 @@ ALL = [
     cut_off_a_minority,
     blackout_with_lost_disks,
     old_disks,
-    empty_disks,
+    replaced_machines,
+    damaged_disks,
     old_disks_behind_a_cut,
     missing_key,
     twin,
+]
+# Each has an operator or a client at work, and starts with every node voting.
+TASKS: list[Episode] = [held_back, rotation, payroll]
+# On hosts that share a disk, a power cut is only one more kill.
+NEED_DISKS: list[Episode] = [
+    power_cut,
+    power_cut_of_a_minority,
+    power_cut_of_the_quorum,
+    repeated_power_cuts,
+    power_cut_with_a_bare_quorum_back,
+    full_disks,
+    failed_disks,
+    failed_disks_of_the_quorum,
+    every_disk_fails,
 ]

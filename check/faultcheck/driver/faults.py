@@ -1,6 +1,7 @@
 """Single faults. Each holds for the length of a `with` block, and goes into the timeline."""
 
 import asyncio
+import signal
 from collections.abc import AsyncIterator
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, nullcontext
 from pathlib import Path
@@ -8,20 +9,25 @@ from random import Random
 from typing import TextIO
 
 from ..program import say, until
-from ..record import COMMIT_LIMIT_S, Fault, now, write_line
+from ..record import COMMIT_LIMIT_S, FAILED_WRITES, Fault, now, write_line
 from ..recorder.tap import Tap
-from .localnet import Localnet
+from .disk import fill
+from .network import Network
 
 Held = AbstractAsyncContextManager[None]
 
+BALLAST = "ballast"
+
 
 class Faults:
-    def __init__(self, net: Localnet, tap: Tap, timeline: TextIO, random: Random) -> None:
+    def __init__(self, net: Network, tap: Tap, timeline: TextIO, random: Random) -> None:
         self.net = net
         self.tap = tap
         self.random = random
         self.spare = (len(net.nodes) - 1) // 3
         """How many validators may be faulty."""
+        self.outage = "power_loss" if net.hosts.disks else "kill"
+        """The nearest to a power loss that the hosts can have."""
         self._timeline = timeline
         self._backups: dict[int, list[Path]] = {node: [] for node in net.nodes}
 
@@ -54,38 +60,79 @@ class Faults:
         return self._backups[node][-1] if newest else self.random.choice(self._backups[node])
 
     def down(self, kind: str, nodes: list[int], newest: bool = False) -> Held:
+        """Ends their processes in the way that `kind` names, and starts them again afterwards."""
+
         @asynccontextmanager
         async def held() -> AsyncIterator[None]:
-            await self.net.command("stop" if kind == "stop" else "kill", *nodes)
-            for node in nodes if kind.endswith("_disk") else []:
-                old = self.backup(node, newest) if kind == "old_disk" else None
-                await self.net.replace_disk(node, old)
+            await self._end(kind, nodes)
             try:
                 yield
             finally:
-                await self.net.command("start", *nodes)
+                await self._mend(kind, nodes, newest)
+                self.net.start(nodes)
 
         return self.noted(kind, nodes, held())
+
+    async def _end(self, kind: str, nodes: list[int]) -> None:
+        if kind in ("power_loss", "empty_disk"):
+            await self.net.power_off(nodes)
+        elif kind == "stop" or kind in FAILED_WRITES:
+            await asyncio.gather(*(self._make_exit(kind, node) for node in nodes))
+        else:
+            await self.net.kill(nodes)
+
+    async def _make_exit(self, cause: str, node: int) -> None:
+        began = now()
+        if cause == "stop":
+            self.net.signal([node], signal.SIGTERM)
+        elif cause == "failed_disk":
+            self.net.hosts.disks[node].shut_down()
+
+        def exited() -> bool:
+            if cause == "full_disk":
+                # The node frees room of its own, such as by pruning.
+                fill(self.net.home(node) / BALLAST)
+            return self.net.exit_status(node) is not None
+
+        await until(exited, COMMIT_LIMIT_S, f"node {node} to exit on {cause}")
+        ending = {"status": self.net.exit_status(node), "log": self.net.last_words(node)}
+        self.tap.report(node, "exit", {"cause": cause}, began, ending)
+
+    async def _mend(self, kind: str, nodes: list[int], newest: bool) -> None:
+        if kind in ("power_loss", "empty_disk"):
+            await self.net.hosts.power_on(nodes)
+        for node in nodes:
+            match kind:
+                case "empty_disk":
+                    await self.net.install(node, self.net.home(node), None)
+                case "old_disk":
+                    await self.net.install(node, self.net.home(node), self.backup(node, newest))
+                case "damaged_disk":
+                    await self.net.damage(node, Random(self.random.random()))
+                case "full_disk":
+                    (self.net.home(node) / BALLAST).unlink()
+                case "failed_disk":
+                    await self.net.hosts.disks[node].restart()
 
     def paused(self, nodes: list[int]) -> Held:
         @asynccontextmanager
         async def held() -> AsyncIterator[None]:
-            await self.net.command("pause", *nodes)
+            await self.net.freeze(nodes)
             try:
                 yield
             finally:
-                await self.net.command("resume", *nodes)
+                self.net.signal(nodes, signal.SIGCONT)
 
         return self.noted("pause", nodes, held())
 
     def split(self, sides: list[list[int]], twin_of: int | None = None) -> Held:
         @asynccontextmanager
         async def held() -> AsyncIterator[None]:
-            self.net.relays.cut(sides, reset=self.random.random() < 0.5)
+            await self.net.hosts.cut(sides, reset=self.random.random() < 0.5)
             try:
                 yield
             finally:
-                self.net.relays.heal()
+                await self.net.hosts.heal()
 
         ids = {self.net.twin: twin_of} if twin_of is not None else {}
         validators = [[ids.get(node, node) for node in side] for side in sides]
@@ -97,11 +144,12 @@ class Faults:
         @asynccontextmanager
         async def held() -> AsyncIterator[None]:
             key = max(self.net.home(node).glob("keys/*.key"))
-            hidden = key.rename(self.net.directory / f"hidden-{node}.key")
+            hidden = key.rename(self.net.home(node) / "hidden.key")
             try:
                 yield
             finally:
                 hidden.rename(key)
+                await self.net.hosts.flush(node)
 
         return self.noted("missing_key", [node], held())
 

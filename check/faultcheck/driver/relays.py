@@ -6,7 +6,10 @@ from contextlib import suppress
 from functools import partial
 from itertools import permutations
 
+from ..program import until
+
 HOST = "127.0.0.1"
+CLOSE_LIMIT_S = 30
 
 
 class Relays:
@@ -28,12 +31,13 @@ class Relays:
             relay = partial(self._relay, pair)
             self._servers.append(await asyncio.start_server(relay, HOST, self.port(*pair)))
 
-    def close(self) -> None:
+    async def close(self) -> None:
         for server in self._servers:
             server.close()
         for link in self._links:
             link.transport.abort()
         self.heal()
+        await until(lambda: not self._links, CLOSE_LIMIT_S, "the relays to close")
 
     def cut(self, sides: list[list[int]], reset: bool) -> None:
         """Holds bytes back until `heal`, as a dead route does. `reset` also closes the links."""

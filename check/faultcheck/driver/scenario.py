@@ -1,36 +1,37 @@
-"""The whole run: episodes in three eras, and a fault across each activation."""
+"""The whole run: episodes in three eras, and faults at each cut-off and activation."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
-from typing import Any
 
 from ..program import Stuck, keyturn, say, until
 from ..record import COMMIT_LIMIT_S
 from ..recorder.closing import await_rejoin
 from . import episodes
+from .episodes import Episode
 from .faults import Faults
-from .localnet import EPOCH_BLOCKS
-
-Episode = Callable[[Faults], Awaitable[None]]
+from .network import EPOCH_BLOCKS
 
 MAX_EPOCHS_TO_DECIDE = 20
 
 
 async def play(f: Faults, rounds: int) -> None:
     """Plays each episode `rounds` times. With three rounds, each comes once in every era."""
-    shuffled = f.random.sample(episodes.ALL, len(episodes.ALL))
-    for era, migration in enumerate([_to_hybrid, _to_lattice, None]):
+    playable = episodes.FAULTS + episodes.TASKS + (episodes.NEED_DISKS if f.net.hosts.disks else [])
+    shuffled = f.random.sample(playable, len(playable))
+    for era, migration in enumerate([_to_hybrid, _to_lattice, _to_version_2]):
         await f.back_up(f.net.nodes)
+        await await_rejoin(f.tap)
         for turn in range(rounds):
             for episode in shuffled[(era + turn) % 3 :: 3]:
                 await _play(f, episode)
-        if migration:
-            await _play(f, migration)
+        await _play(f, migration)
 
 
 async def _play(f: Faults, episode: Episode) -> None:
     say(episode.__name__.strip("_").replace("_", " "))
+    # How much an episode draws can depend on timing, which must not change the next one.
+    next_seed = f.random.random()
     await episode(f)
+    f.random.seed(next_seed)
     await await_rejoin(f.tap)
     # A lost record counts as faulty until the chain has passed all that it had signed.
     await f.blocks(3)
@@ -42,11 +43,11 @@ async def _to_hybrid(f: Faults) -> None:
     async with f.noted("unkeyed", late):
         await _register(f, f.others([last, *late]))
         async with f.noted("unready", [last, *late]):
-            await _propose(f, "hybrid", f.net.nodes, "--min-ready", "0.67")
+            await _propose(f, f.net.nodes, "--suite", "hybrid", "--min-ready", "0.67")
             first = await _await_pending(f, last, "postponed")
             await _await_pending(f, last, "postponed", after=first)
         await _register(f, [last])
-        await _strike_at(f, await _await_pending(f, last, "locked"), episodes.STALLS)
+        await _activate(f, last, episodes.STALLS)
         await until(lambda: all(f.tap.statuses[n].get("caught_up") for n in late), 60, "catch-up")
         await _register(f, late)
         await await_rejoin(f.tap)
@@ -57,30 +58,48 @@ async def _to_lattice(f: Faults) -> None:
     dead = f.pick(f.spare)
     alive = f.others(dead)
     async with f.down("kill", dead):
-        await _propose(f, "lattice", alive)
+        await _propose(f, alive, "--suite", "lattice")
         await _await_pending(f, alive[0], "postponed")
-    await _strike_at(f, await _await_pending(f, alive[0], "locked"), episodes.ALL)
+    await _activate(f, alive[0], episodes.FAULTS)
 
 
-async def _strike_at(f: Faults, activation: int, choices: list[Any]) -> None:
-    episode, height = f.random.choice(choices), activation - f.random.randint(1, 2)
-    await until(lambda: f.tap.height >= height, COMMIT_LIMIT_S, f"block {height}")
-    say(f"  {episode.__name__} across the activation at {activation}")
-    await episode(f)
+async def _to_version_2(f: Faults) -> None:
+    await _propose(f, f.net.nodes, "--protocol-version", "2")
+    await _activate(f, f.random.choice(f.net.nodes), episodes.STALLS)
+
+
+async def _activate(f: Faults, node: int, choices: list[Episode]) -> None:
+    """Cuts all power at each cut-off until one locks, and then strikes at the activation."""
+    episode = episodes.power_cut if f.net.hosts.disks else f.random.choice(choices)
+    for _ in range(MAX_EPOCHS_TO_DECIDE):
+        match (await f.tap.ask(node, "schedule")).answer:
+            case {"pending": {"state": "locked"} | None}:
+                break
+            case {"pending": {"activation_height": int(activation)}}:
+                cut_off = activation - EPOCH_BLOCKS // 2
+                await _strike_at(f, cut_off, "cut-off", episodes.power_cut)
+        await f.blocks(1)
+    await _strike_at(f, await _await_pending(f, node, "locked"), "activation", episode)
     await f.blocks(4)
 
 
-def _homes(f: Faults, nodes: list[int]) -> list[object]:
-    return [word for node in nodes for word in ("--home", f.net.home(node))]
+async def _strike_at(f: Faults, height: int, name: str, episode: Episode) -> None:
+    """Strikes just after that block, or one of the two before it, is seen."""
+    seen = height - f.random.randint(0, 2)
+    await until(lambda: f.tap.height >= seen, COMMIT_LIMIT_S, f"block {seen}")
+    say(f"  {episode.__name__} at the {name} at {height}")
+    await episode(f)
 
 
 async def _register(f: Faults, nodes: list[int]) -> None:
-    await keyturn("key", "register", *_homes(f, nodes), "--scheme", "ml-dsa-65")
+    await keyturn("key", "register", *f.net.home_options(nodes), "--scheme", "ml-dsa-65")
 
 
-async def _propose(f: Faults, suite: str, nodes: list[int], *options: str) -> None:
-    made = await keyturn("schedule", "propose", *_homes(f, nodes[:1]), "--suite", suite, *options)
-    await keyturn("schedule", "approve", *_homes(f, nodes[1:]), "--proposal", made["proposal"])
+async def _propose(f: Faults, nodes: list[int], *options: str) -> None:
+    made = await keyturn("schedule", "propose", *f.net.home_options(nodes[:1]), *options)
+    await keyturn(
+        "schedule", "approve", *f.net.home_options(nodes[1:]), "--proposal", made["proposal"]
+    )
 
 
 async def _await_pending(f: Faults, node: int, state: str, after: int = 0) -> int:

@@ -83,11 +83,29 @@ def audits_agree(facts: Facts, tally: Tally) -> None:
         with tally.case(f"node {node}"):
             own = [exchange for exchange in audits if exchange.node == node]
             require(any(e.args["depth"] == "transfers" for e in own), "it was not audited")
-            for report in (exchange.answer for exchange in own):
+            for report in (e.answer for e in own if not _lacks_pruned_bodies(e)):
                 require(report.get("ok") is True, f"the audit failed: {report}")
                 require(report["blocks"] >= last_payment, "it ends before the last payment")
                 facts.require_on_chain(report["blocks"], from_hex(report["head_hash"]))
                 require(report["eras"] == _eras(facts, report["blocks"]), "the eras differ")
+
+
+def _lacks_pruned_bodies(audit: Exchange) -> bool:
+    needs_them = audit.args.get("prunes", False) and audit.args["depth"] == "transfers"
+    return bool(needs_them and audit.answer.get("problem") == "missing")
+
+
+def refuses_forgeries(facts: Facts, tally: Tally) -> None:
+    """An audit refuses a forged seal, and a history that lacks its checkpoint"""
+    for audit in facts.asked("forgery"):
+        with tally.case(audit):
+            report = audit.answer
+            if audit.args["forgery"] == "none":
+                require(report.get("ok") is True, f"it refused the true history: {report}")
+                require(report["anchored"] == ("anchored" in audit.args), "`anchored` is wrong")
+            else:
+                verdict = (report["ok"], report.get("problem"), report.get("first_bad_height"))
+                require(verdict == (False, "bad", audit.args["at"]), f"its verdict is {verdict}")
 
 
 def one_schedule(facts: Facts, tally: Tally) -> None:
@@ -104,13 +122,16 @@ def one_schedule(facts: Facts, tally: Tally) -> None:
 
 
 def activates_as_locked(facts: Facts, tally: Tally) -> None:
-    """A suite starts at exactly the height that was locked in, with a ready quorum"""
+    """A suite or version starts at exactly the height that was locked in, with a ready quorum"""
     eras = [(height, str(suite)) for height, suite in facts.schedule.eras()]
     for exchange, pending in _pending(facts):
         if pending["state"] == "locked" and pending["activation_height"] in facts.headers:
             with tally.case(exchange):
-                locked = (pending["activation_height"], pending["suite"])
-                require(locked in eras, f"it locked {locked}, but the eras are {eras}")
+                height = pending["activation_height"]
+                locked = (pending["suite"], pending["version"])
+                old, new = (facts.schedule.committee(h) for h in (height - 1, height))
+                was, became = ((str(each.suite), each.version) for each in (old, new))
+                require(was != locked == became, f"it locked {locked}, but {was} became {became}")
                 ready = 3 * pending["ready_weight"] > 2 * pending["total_weight"]
                 require(ready, "it locked with no ready quorum")
     if tally.cases:
@@ -130,6 +151,23 @@ def waits_for_keys(facts: Facts, tally: Tally) -> None:
             heights = (facts.known.at(fault.sure_from), facts.known.at(fault.sure_until))
             before, after = (facts.schedule.committee(height).suite for height in heights)
             require(before == after, f"{after} was activated")
+
+
+def rotates(facts: Facts, tally: Tally) -> None:
+    """A rotated key outlasts a crash, enters the committee and signs"""
+    for fault in facts.timeline.of_kind("rotation"):
+        first, last = facts.known.at(fault.start), facts.known.at(fault.end)
+        old, new = (facts.schedule.committee(height).keyed for height in (first, last))
+        for node in fault.nodes:
+            with tally.case(f"node {node} in {fault}"):
+                require(old[node].keys != new[node].keys, "its keys did not change")
+                statuses = facts.statuses_during(fault, node)
+                since = (
+                    s
+                    for s in statuses
+                    if s["height"] + 1 >= facts.schedule.committee(last).first_height
+                )
+                require(any(status["voting"] for status in since), "it did not vote with them")
 
 
 def _eras(facts: Facts, height: int) -> list[dict[str, object]]:

@@ -14,7 +14,7 @@ from keyturn.errors import Invalid, require
 from keyturn.schedule import Schedule
 from keyturn.transfers import Transfer
 
-from ..record import Exchange, Record
+from ..record import Exchange, Fault, Record
 from .tally import MISSHAPEN
 from .timeline import Highest, Timeline
 
@@ -72,6 +72,10 @@ class Facts:
 
     def answered(self, *routes: str) -> Iterator[Exchange]:
         return (exchange for exchange in self.asked(*routes) if exchange.ok)
+
+    def statuses_during(self, fault: Fault, node: int) -> list[dict[str, Any]]:
+        own = (exchange for exchange in self.answered("status") if exchange.node == node)
+        return [e.answer for e in own if fault.sure_from < e.sent and e.done < fault.sure_until]
 
     @cached_property
     def schedule(self) -> Schedule:

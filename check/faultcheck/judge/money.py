@@ -9,7 +9,8 @@ from keyturn.encoding import from_hex
 from keyturn.errors import require
 from keyturn.transfers import Order, Outcome, Pay, Reason, Receipt
 
-from .facts import Facts, parse
+from ..record import Exchange
+from .facts import Facts, Send, parse
 from .tally import Tally
 
 
@@ -18,9 +19,13 @@ def never_lost(facts: Facts, tally: Tally) -> None:
     for send in facts.sends:
         if send.acknowledged:
             with tally.case(send):
-                proved = _proved_order(facts, send.result)
-                require(proved.is_same_payment(send.transfer.order), "it is of another payment")
+                check_acknowledgement(facts, send)
     tally.note = f"{len(facts.payments)} payments"
+
+
+def check_acknowledgement(facts: Facts, send: Send) -> None:
+    proved = _proved_order(facts, send.result)
+    require(proved.is_same_payment(send.transfer.order), "it is of another payment")
 
 
 def at_most_once(facts: Facts, tally: Tally) -> None:
@@ -102,11 +107,11 @@ def right_balances(facts: Facts, tally: Tally) -> None:
     for exchange in facts.answered("account"):
         with tally.case(exchange):
             answer, account = exchange.answer, from_hex(exchange.args["account"])
-            header, proof = parse(Header, answer["header"]), parse(AccountProof, answer["proof"])
-            facts.require_on_chain(answer["height"], header.hash)
-            proof.check(header, account)
-            right = facts.balance(account, header.height)
-            require(int(answer["balance"]) == proof.posting.balance == right, f"it is {right}")
+            proved, right = (
+                _proved_balance(facts, exchange),
+                facts.balance(account, answer["height"]),
+            )
+            require(int(answer["balance"]) == proved == right, f"it is {right}")
 
 
 def whole_statements(facts: Facts, tally: Tally) -> None:
@@ -132,6 +137,33 @@ def right_lookups(facts: Facts, tally: Tally) -> None:
             found = {"id": order.id, "account": order.sender, "reference": order.reference}
             asked = all(found[key].hex() == value for key, value in exchange.args.items())
             require(asked, "it is another transfer")
+
+
+def pays_once(facts: Facts, tally: Tally) -> None:
+    """`keyturn pay` fails over, and after a crash pays each row once"""
+    for run in facts.asked("pay"):
+        with tally.case(run):
+            require(run.answer.get("unpaid") == [], f"it did not pay all: {run.answer}")
+            *_, read = (
+                e for e in facts.answered("payer") if e.args["account"] == run.args["payer"]
+            )
+            balance = _proved_balance(facts, read)
+            require(balance == run.args["rest"], f"it left {balance}")
+    for run in facts.asked("load"):
+        with tally.case(run):
+            # It cannot start while every node is down.
+            if run.answer.get("error", {}).get("code") not in ("unreachable", "timeout"):
+                require(run.answer.get("bad_receipts") == 0, f"the load failed: {run.answer}")
+    settled = sum(run.answer.get("settled", 0) for run in facts.asked("load"))
+    tally.note = f"{settled} background transfers"
+
+
+def _proved_balance(facts: Facts, exchange: Exchange) -> int:
+    answer = exchange.answer
+    header, proof = parse(Header, answer["header"]), parse(AccountProof, answer["proof"])
+    facts.require_on_chain(answer["height"], header.hash)
+    proof.check(header, from_hex(exchange.args["account"]))
+    return proof.posting.balance
 
 
 def _proved_order(facts: Facts, result: dict[str, Any]) -> Order:

@@ -7,14 +7,14 @@ from collections.abc import Iterator
 from keyturn.encoding import from_hex
 from keyturn.errors import require
 
-from ..record import Exchange, Fault
+from ..record import RESTARTS, Exchange, Fault
 from .facts import Facts
 from .tally import Tally
 from .timeline import Highest
 
 Life = tuple[int, int | None]
 
-# `internal` is left out: none of these faults damages a file.
+# `internal` is left out: only a node whose disk has failed may give it.
 ERRORS = {
     400: {"malformed", "forged", "unknown_sender", "expired", "beyond_window"},
     404: {"not_found"},
@@ -59,11 +59,7 @@ def missing_key(facts: Facts, tally: Tally) -> None:
 
 
 def _check_keyless(facts: Facts, fault: Fault, node: int) -> None:
-    statuses = [
-        e.answer
-        for e in facts.answered("status")
-        if e.node == node and fault.sure_from < e.sent and e.done < fault.sure_until
-    ]
+    statuses = facts.statuses_during(fault, node)
     heights = [s["height"] for s in statuses if str(s.get("reason")).startswith("missing key")]
     require(bool(heights), "it never said that a key is missing")
     require(heights[-1] > heights[0], "it did not follow the chain")
@@ -102,20 +98,27 @@ def stays_up(facts: Facts, tally: Tally) -> None:
         first_answer.setdefault(_life(facts, exchange), exchange.done)
     for exchange in facts.record.exchanges:
         if exchange.failure == "refused":
-            restarts = facts.timeline.restarts(exchange.node)
-            meant = any(f.start < exchange.done and exchange.sent < f.end for f in restarts)
+            meant = facts.timeline.overlaps(exchange, RESTARTS)
             was_up = first_answer.get(_life(facts, exchange), exchange.sent) < exchange.sent
             with tally.case(exchange):
                 require(meant or not was_up, "it is down, and nobody stopped it")
         elif exchange.status and not exchange.ok:
             with tally.case(exchange):
-                known = exchange.answer["error"]["code"] in ERRORS.get(exchange.status, ())
+                code = exchange.answer["error"]["code"]
+                known = code in ERRORS.get(exchange.status, ()) or _cannot_read(
+                    facts, exchange, code
+                )
                 require(known, f"it answered {exchange.status} {exchange.answer['error']}")
     for send in facts.sends:
         if send.error and send.exchange.ok:
             with tally.case(send):
                 known = any(send.error in codes for codes in ERRORS.values())
+                known = known or _cannot_read(facts, send.exchange, send.error)
                 require(known, f"its result is {send.result['error']}")
+
+
+def _cannot_read(facts: Facts, exchange: Exchange, code: str) -> bool:
+    return code == "internal" and facts.timeline.overlaps(exchange, ["failed_disk"])
 
 
 def _life(facts: Facts, exchange: Exchange) -> Life:

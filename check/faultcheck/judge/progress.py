@@ -4,20 +4,24 @@ from itertools import pairwise
 
 from keyturn.errors import require
 
-from ..record import COMMIT_LIMIT_S, REJOIN_LIMIT_S
+from ..record import COMMIT_LIMIT_S, REJOIN_LIMIT_S, RESUME_LIMIT_S, STOP_LIMIT_S
 from .facts import Facts
 from .tally import Tally
 
 
 def keeps_committing(facts: Facts, tally: Tally) -> None:
     """Blocks keep committing while a quorum is up, connected and keyed"""
+    tally.note = f"longest gap {_limit_gaps(facts, tally, COMMIT_LIMIT_S):.1f} s"
+
+
+def _limit_gaps(facts: Facts, tally: Tally, limit_s: float) -> float:
     rises, longest_s = facts.known.rises(), 0.0
     for start, end in facts.timeline.with_quorum():
         for before, after in pairwise([start, *(t for t in rises if start < t < end), end]):
             longest_s = max(longest_s, after - before)
             with tally.case(f"height {facts.known.at(before)} from {before:.3f}"):
-                require(after - before <= COMMIT_LIMIT_S, f"no block for {after - before:.1f} s")
-    tally.note = f"longest gap {longest_s:.1f} s"
+                require(after - before <= limit_s, f"no block for {after - before:.1f} s")
+    return longest_s
 
 
 def payments_end(facts: Facts, tally: Tally) -> None:
@@ -49,3 +53,27 @@ def nodes_rejoin(facts: Facts, tally: Tally) -> None:
                 in_time = at is not None and took_s <= REJOIN_LIMIT_S
                 require(in_time, f"it did not vote for {took_s:.1f} s")
     tally.note = f"longest wait {longest_s:.1f} s"
+
+
+def resumes_in_time(facts: Facts, tally: Tally) -> None:
+    """Commits resume within 10 s of a quorum's return, and never pause for longer"""
+    worst_s, returns = 0.0, 0
+    for start, end in facts.timeline.with_quorum():
+        # The first two that are seen may have committed before the quorum was lost.
+        resumed = facts.known.reached(facts.known.at(start) + 3)
+        if start > facts.timeline.whole[0] and (resumed <= end or end - start > RESUME_LIMIT_S):
+            took_s = min(resumed, end) - start
+            worst_s, returns = max(worst_s, took_s), returns + 1
+            with tally.case(f"the return at {start:.3f}"):
+                require(took_s <= RESUME_LIMIT_S, f"three blocks took {took_s:.1f} s")
+    _limit_gaps(facts, tally, RESUME_LIMIT_S)
+    tally.note = f"worst of {returns} returns {worst_s:.1f} s"
+
+
+def stops_in_time(facts: Facts, tally: Tally) -> None:
+    """SIGTERM ends a node within a second"""
+    waits = {str(e): e.done - e.sent for e in facts.asked("exit") if e.args["cause"] == "stop"}
+    for subject, took_s in waits.items():
+        with tally.case(subject):
+            require(took_s <= STOP_LIMIT_S, f"it took {took_s:.2f} s")
+    tally.note = f"longest {max(waits.values(), default=0):.2f} s"

@@ -16,6 +16,8 @@ class Tally:
     cases: int = 0
     violations: list[str] = field(default_factory=list)
     note: str = ""
+    applies: bool = True
+    """False if the run was not set up for this rule, which then needs no case."""
 
     @contextmanager
     def case(self, subject: object) -> Iterator[None]:
@@ -29,7 +31,8 @@ class Tally:
             self.violations.append(f"{subject}: missing or misshapen: {error!r}")
 
     def __str__(self) -> str:
-        word = "VIOLATED" if self.violations else "held" if self.cases else "NO CASE"
+        unseen = "NO CASE" if self.applies else "not run"
+        word = "VIOLATED" if self.violations else "held" if self.cases else unseen
         failed = f", {len(self.violations)} failed" if self.violations else ""
         line = f"{word:9}{self.title} ({self.cases} cases{failed}{self.note and '; '}{self.note})"
         return "\n           ".join([line, *self.violations[:SHOWN_VIOLATIONS]])

@@ -1,6 +1,7 @@
 """What the faults imply about each moment."""
 
-from bisect import bisect_right
+import math
+from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Iterable
 from itertools import accumulate, pairwise
 
@@ -9,7 +10,7 @@ from keyturn.committee import Committee
 from ..record import RESTARTS, Exchange, Fault
 
 Span = tuple[float, float]
-SILENT = RESTARTS | {"pause"}
+SILENT = RESTARTS | {"pause", "held_back"}
 
 
 class Highest:
@@ -22,6 +23,11 @@ class Highest:
 
     def at(self, time: float) -> int:
         return self._heights[bisect_right(self._times, time)]
+
+    def reached(self, height: int) -> float:
+        """When that height or a higher one was first seen."""
+        index = bisect_left(self._heights, height, lo=1)
+        return self._times[index - 1] if index < len(self._heights) else math.inf
 
     def rises(self) -> list[float]:
         steps = zip(self._times, pairwise(self._heights), strict=True)
@@ -43,6 +49,11 @@ class Timeline:
 
     def restarts(self, node: int) -> list[Fault]:
         return self._restarts[node]
+
+    def overlaps(self, exchange: Exchange, kinds: Iterable[str]) -> bool:
+        """Whether the node may have had such a fault during the exchange."""
+        own = (f for f in self.of_kind(*kinds) if exchange.node in f.nodes)
+        return any(f.start < exchange.done and exchange.sent < f.end for f in own)
 
     def life(self, exchange: Exchange) -> int | None:
         """How many restarts came before the process that answered, if that is certain."""

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from ..record import Record
-from . import chain, money, nodes, progress
+from . import chain, disks, money, nodes, progress
 from .facts import Facts
 from .tally import Tally
 
@@ -34,7 +34,18 @@ RULES: list[Rule] = [
     nodes.missing_key,
     nodes.honest_readiness,
     nodes.stays_up,
+    disks.outlasts_power_loss,
+    disks.record_is_whole,
+    disks.held_back,
+    disks.exits_with_cause,
+    chain.rotates,
+    money.pays_once,
+    chain.refuses_forgeries,
+    disks.prunes,
+    progress.resumes_in_time,
+    progress.stops_in_time,
 ]
+TIMED: set[Rule] = {progress.resumes_in_time, progress.stops_in_time}
 
 
 def apply(rule: Rule, facts: Facts) -> Tally:
@@ -43,6 +54,6 @@ def apply(rule: Rule, facts: Facts) -> Tally:
     return tally
 
 
-def judge(record: Record) -> list[Tally]:
+def judge(record: Record, timed: bool) -> list[Tally]:
     facts = Facts(record)
-    return [apply(rule, facts) for rule in RULES]
+    return [apply(rule, facts) for rule in RULES if timed or rule not in TIMED]

@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Any
 
 from ..program import Stuck, attempt, until
-from ..record import REJOIN_LIMIT_S, Exchange, now
+from ..record import REJOIN_LIMIT_S, now
 from .tap import Tap
 
 
@@ -30,12 +30,13 @@ async def read_ledger(tap: Tap, accounts: Iterable[bytes]) -> None:
         await asyncio.gather(*asks)
 
 
-async def await_backfill(tap: Tap, keepers: list[int]) -> None:
-    """`keepers` are the nodes that are set to keep every certificate."""
+async def await_backfill(tap: Tap, retention: list[dict[str, Any]]) -> None:
+    whole = [node for node in tap.nodes if "body_blocks" not in retention[node]]
+    keepers = [node for node in tap.nodes if retention[node].get("keep_certificates")]
     await until(
-        lambda: all(_earliest(tap, node, "bodies") == 1 for node in tap.nodes),
+        lambda: all(_earliest(tap, node, "bodies") == 1 for node in whole),
         REJOIN_LIMIT_S,
-        "every node to hold all bodies",
+        "every node that keeps all bodies to hold them",
     )
     await until(
         lambda: all(_earliest(tap, node, "certificates") == 1 for node in keepers),
@@ -44,13 +45,13 @@ async def await_backfill(tap: Tap, keepers: list[int]) -> None:
     )
 
 
-async def audit(tap: Tap, node: int, genesis: Path) -> None:
-    keeps_all = _earliest(tap, node, "certificates") == 1
+async def audit(tap: Tap, node: int, genesis: Path, retention: dict[str, Any]) -> None:
+    keeps_all = retention.get("keep_certificates") or _earliest(tap, node, "certificates") == 1
     for depth in ("transfers", "certificates" if keeps_all else "seals"):
         sent = now()
         options = ("--genesis", genesis, "--node", tap.urls[node], "--depth", depth)
-        report = await attempt("audit", *options)
-        tap.write(Exchange(node, "audit", {"depth": depth}, sent, now(), 200, report, closing=True))
+        args = {"depth": depth, "prunes": "body_blocks" in retention}
+        tap.report(node, "audit", args, sent, await attempt("audit", *options))
 
 
 async def read_chain(tap: Tap) -> None:

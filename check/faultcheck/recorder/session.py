@@ -7,6 +7,7 @@ import tomllib
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from random import Random
+from typing import Any
 
 import aiohttp
 
@@ -17,6 +18,7 @@ from keyturn.signer import Signer
 from ..program import Stuck, keyturn, say, until
 from ..record import ACCOUNTS, EXCHANGES, GENESIS, REJOIN_LIMIT_S
 from . import closing
+from .forgery import audit_forgeries
 from .payments import FUNDS, Payments
 from .reads import keep_reading
 from .tap import Tap
@@ -37,21 +39,21 @@ async def record(
     urls = [url.rstrip("/") for url in urls or (validator["api"] for validator in validators)]
     if len(urls) != len(validators):
         raise Stuck(f"give a URL for each of the {len(validators)} validators, in order")
-    keepers = [each["index"] for each in validators if _keeps_certificates(Path(each["home"]))]
+    retention = [_retention(Path(validator["home"])) for validator in validators]
     shutil.copy(network / GENESIS, out / GENESIS)
     signers = await asyncio.gather(*(_open(network, urls, out, i) for i in range(len(SUITES))))
     (out / ACCOUNTS).write_text(json.dumps([encode(signer.keys).hex() for signer in signers]))
     with (out / EXCHANGES).open("w", encoding="utf-8") as file:
         async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
             tap = Tap(Genesis.load(out / GENESIS), urls, session, file)
-            return await _record(tap, keepers, signers, out, Random(seed), rate, meanwhile)
+            return await _record(tap, retention, signers, out, Random(seed), rate, meanwhile)
 
 
-def _keeps_certificates(home: Path) -> bool:
-    """Unknown, and so false, for a home on another machine."""
+def _retention(home: Path) -> dict[str, Any]:
+    """Unknown, and so the default, for a home on another machine."""
     config = home / "config.toml"
     settings = tomllib.loads(config.read_text()) if config.exists() else {}
-    return bool(settings.get("retention", {}).get("keep_certificates"))
+    return dict(settings.get("retention", {}))
 
 
 async def _open(network: Path, urls: list[str], out: Path, index: int) -> Signer:
@@ -65,7 +67,7 @@ async def _open(network: Path, urls: list[str], out: Path, index: int) -> Signer
 
 async def _record(
     tap: Tap,
-    keepers: list[int],
+    retention: list[dict[str, Any]],
     signers: list[Signer],
     out: Path,
     random: Random,
@@ -99,9 +101,11 @@ async def _record(
         for task in [*readers, *payments.open]:
             task.cancel()
         await step(closing.await_rejoin(tap))
-        await step(closing.await_backfill(tap, keepers))
+        await step(closing.await_backfill(tap, retention))
         await step(closing.read_ledger(tap, payments.signers))
-        await asyncio.gather(*(closing.audit(tap, node, out / GENESIS) for node in tap.nodes))
+        audits = (closing.audit(tap, node, out / GENESIS, retention[node]) for node in tap.nodes)
+        await asyncio.gather(*audits)
+        await step(audit_forgeries(tap, out / GENESIS))
         for task in watchers:
             task.cancel()
     await step(closing.read_chain(tap))

@@ -2,6 +2,8 @@
 
 import asyncio
 import json
+import re
+from itertools import count
 from typing import Any, TextIO
 
 import aiohttp
@@ -14,6 +16,8 @@ REQUEST_TIMEOUT_S = 5.0
 CLOSING_TIMEOUT_S = 30.0
 STATUS_EVERY_S = 0.1
 STREAM_LINES = 3
+METRICS_EVERY_POLLS = 5
+GAUGES = re.compile(r"^keyturn_(height|voting|record_lost) (\d+)", re.MULTILINE)
 
 # Arguments that a path does not name go into the query.
 PATHS = {
@@ -24,6 +28,8 @@ PATHS = {
     "account": "/v1/accounts/{account}",
     "reference": "/v1/accounts/{account}/references/{reference}",
     "statement": "/v1/accounts/{account}/statement",
+    "payer": "/v1/accounts/{account}",
+    "metrics": "/metrics",
     "supply": "/v1/supply",
     "block": "/v1/blocks/{height}",
     "evidence": "/v1/blocks/{height}/evidence",
@@ -73,9 +79,18 @@ class Tap:
     def write(self, exchange: Exchange) -> None:
         write_line(self._file, exchange)
 
+    def report(self, node: int, what: str, args: dict[str, Any], began: float, result: Any) -> None:
+        """Records what a command printed, or how a process ended."""
+        self.write(Exchange(node, what, args, began, now(), 200, result))
+
+    def says(self, node: int, reason: str) -> bool:
+        return str(self.statuses[node].get("reason")).startswith(reason)
+
     async def watch(self, node: int) -> None:
-        while True:
-            await self.ask(node, "status")
+        for poll in count():
+            status = await self.ask(node, "status")
+            if status.ok and (not status.answer["voting"] or poll % METRICS_EVERY_POLLS == 0):
+                await self.ask(node, "metrics")
             await asyncio.sleep(STATUS_EVERY_S)
 
     def votes_above(self, node: int, height: int) -> bool:
@@ -92,6 +107,9 @@ class Tap:
         async with request as response:
             if route == "commits" and response.ok:
                 return response.status, await _first_lines(response)
+            if route == "metrics" and response.ok:
+                gauges = GAUGES.findall(await response.text())
+                return response.status, {name: int(value) for name, value in gauges}
             return response.status, _parse(await response.read())
 
 

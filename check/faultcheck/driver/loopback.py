@@ -1,0 +1,77 @@
+"""Hosts that need no privileges: loopback ports, and directories on the machine's own disk."""
+
+import asyncio
+import shutil
+import socket
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
+from pathlib import Path
+
+from ..program import until
+from .disk import Disk
+from .relays import HOST, Relays
+
+MAX_VALIDATORS = 12
+PORT_BLOCKS = range(28000, 29000, 200)
+PORT_WAIT_S = 600
+
+
+class Loopback:
+    def __init__(self, homes: list[Path], base_port: int) -> None:
+        self.disks: list[Disk] = []
+        self.relays = Relays(len(homes), base_port)
+        self._homes = homes
+        self._base_port = base_port
+
+    def p2p(self, node: int) -> str:
+        return f"{HOST}:{self._base_port + 2 * node}"
+
+    def api(self, node: int) -> str:
+        return f"{HOST}:{self._base_port + 2 * node + 1}"
+
+    def peer(self, dialer: int, target: int) -> str:
+        return f"{HOST}:{self.relays.port(dialer, target)}"
+
+    def launcher(self, node: int) -> list[str]:
+        return []
+
+    async def cut(self, sides: list[list[int]], reset: bool) -> None:
+        self.relays.cut(sides, reset)
+
+    async def heal(self) -> None:
+        self.relays.heal()
+
+    async def power_off(self, nodes: list[int]) -> None:
+        """Unsynced writes survive here, so the timeline calls this a kill."""
+
+    async def power_on(self, nodes: list[int]) -> None:
+        """Nothing went off."""
+
+    async def new_disk(self, node: int) -> None:
+        if self._homes[node].exists():
+            await asyncio.to_thread(shutil.rmtree, self._homes[node])
+        self._homes[node].mkdir()
+
+    async def flush(self, node: int) -> None:
+        """No write is ever dropped here."""
+
+
+@asynccontextmanager
+async def running(homes: list[Path]) -> AsyncIterator[Loopback]:
+    with socket.socket() as claim:
+        await until(lambda: _claim_ports(claim), PORT_WAIT_S, "other runs to free their ports")
+        hosts = Loopback(homes, claim.getsockname()[1] + 1 - PORT_BLOCKS.step)
+        try:
+            await hosts.relays.start()
+            yield hosts
+        finally:
+            await hosts.relays.close()
+
+
+def _claim_ports(claim: socket.socket) -> bool:
+    """Holding a block's last port keeps other runs out of it."""
+    for base_port in PORT_BLOCKS:
+        with suppress(OSError):
+            claim.bind((HOST, base_port + PORT_BLOCKS.step - 1))
+            return True
+    return False

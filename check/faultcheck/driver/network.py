@@ -1,0 +1,178 @@
+"""A test network's homes and processes, with room for one twin."""
+
+import asyncio
+import json
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+from collections.abc import AsyncIterator
+from contextlib import AsyncExitStack, asynccontextmanager
+from pathlib import Path
+from random import Random
+
+from ..program import Stuck, binary, keyturn, say, until
+from ..record import COMMIT_LIMIT_S
+from . import loopback
+from .hosts import Hosts
+from .machines import Machines
+
+BLOCK_MS = 200
+EPOCH_BLOCKS = 10
+# Bodies inside the window are never pruned, and the default one is longer than a run.
+PRUNING_WINDOW_BLOCKS = 300
+
+
+class Network:
+    def __init__(self, directory: Path, homes: list[Path], hosts: Hosts, prune: bool) -> None:
+        self.directory = directory
+        self.hosts = hosts
+        *self.nodes, self.twin = range(len(homes))
+        self._homes = homes
+        self._prune = prune
+        self._processes: dict[int, subprocess.Popen[bytes]] = {}
+
+    def home(self, node: int) -> Path:
+        return self._homes[node]
+
+    def home_options(self, nodes: list[int]) -> list[object]:
+        return [word for node in nodes for word in ("--home", self.home(node))]
+
+    async def found(self) -> None:
+        # The hosts' own addresses replace those that `init` writes.
+        shape = ["--validators", len(self.nodes), "--accounts", 1000, "--base-port", 7600]
+        pace = ["--block-ms", BLOCK_MS, "--epoch-blocks", EPOCH_BLOCKS]
+        window = ["--window-blocks", PRUNING_WINDOW_BLOCKS] if self._prune else []
+        await keyturn("localnet", "init", "--dir", self.directory, *shape, *pace, *window)
+        (self.directory / "logs").mkdir(exist_ok=True)
+        listing = json.loads((self.directory / "network.json").read_text())
+        for node, validator in enumerate(listing["validators"]):
+            validator |= {"api": f"http://{self.hosts.api(node)}", "p2p": self.hosts.p2p(node)}
+            first = self.home(node).rename(self.directory / "first")
+            await self.install(node, first, first / "data")
+            shutil.rmtree(first)
+        (self.directory / "network.json").write_text(json.dumps(listing))
+
+    def start(self, nodes: list[int]) -> None:
+        for node in nodes:
+            command = [
+                *self.hosts.launcher(node),
+                f"{binary()}",
+                "node",
+                f"--home={self.home(node)}",
+            ]
+            with self._log(node).open("a") as log:
+                self._processes[node] = subprocess.Popen(command, stdout=log, stderr=log)
+
+    def signal(self, nodes: list[int], number: int) -> None:
+        for node in nodes:
+            self._processes[node].send_signal(number)
+
+    def exit_status(self, node: int) -> int | None:
+        return self._processes[node].poll()
+
+    def last_words(self, node: int) -> str:
+        return self._log(node).read_text().splitlines()[-1]
+
+    async def freeze(self, nodes: list[int]) -> None:
+        def stopped(node: int) -> bool:
+            flags = os.WSTOPPED | os.WEXITED | os.WNOHANG | os.WNOWAIT
+            gone = self.exit_status(node) is not None
+            return gone or bool(os.waitid(os.P_PID, self._processes[node].pid, flags))
+
+        self.signal(nodes, signal.SIGSTOP)
+        await until(lambda: all(map(stopped, nodes)), COMMIT_LIMIT_S, f"nodes {nodes} to freeze")
+
+    async def kill(self, nodes: list[int]) -> None:
+        self.signal(nodes, signal.SIGKILL)
+        await until(
+            lambda: None not in map(self.exit_status, nodes), COMMIT_LIMIT_S, f"{nodes} to die"
+        )
+
+    async def power_off(self, nodes: list[int]) -> None:
+        """The signal makes it one instant for all. A write that is under way is not waited for."""
+        self.signal(nodes, signal.SIGSTOP)
+        await self.hosts.power_off(nodes)
+        await self.kill(nodes)
+
+    def close(self) -> None:
+        for node in self._processes.keys() - {self.twin}:
+            if (status := self.exit_status(node)) is not None:
+                say(f"node {node} had exited with status {status}")
+        self.signal(list(self._processes), signal.SIGKILL)
+        for process in self._processes.values():
+            process.wait()
+        shutil.rmtree(self.directory / "backups", ignore_errors=True)
+
+    async def copy_disk(self, node: int, to: Path) -> None:
+        """The node must be paused or down."""
+        await asyncio.to_thread(shutil.copytree, self.home(node) / "data", to)
+
+    async def install(
+        self, node: int, source: Path, data: Path | None, validator: int | None = None
+    ) -> None:
+        """Makes a new home with the keys and genesis of `source`, which may be the old home."""
+        home = self.home(node)
+        with tempfile.TemporaryDirectory(dir=self.directory) as carried:
+            shutil.copytree(source / "keys", Path(carried, "keys"))
+            shutil.copy(source / "genesis.json", carried)
+            await self.hosts.new_disk(node)
+            shutil.copytree(carried, home, dirs_exist_ok=True)
+        if data:
+            await asyncio.to_thread(shutil.copytree, data, home / "data")
+        self._configure(node, node if validator is None else validator)
+        await self.hosts.flush(node)
+
+    async def damage(self, node: int, random: Random) -> None:
+        """Changes a byte in each file that a node is documented to do without."""
+        data = self.home(node) / "data"
+        after_genesis = sorted(data.glob("snapshots/*"))[1:]
+        rebuilt = {*data.glob("index/*"), *data.rglob("*.cache")}
+        for path in [data / "signing.record", *after_genesis[-1:], *sorted(rebuilt)]:
+            if content := bytearray(path.read_bytes()):
+                content[random.randrange(len(content))] ^= 0xFF
+                path.write_bytes(content)
+        await self.hosts.flush(node)
+
+    @asynccontextmanager
+    async def running_twin(self, validator: int, disk: Path) -> AsyncIterator[None]:
+        await self.install(self.twin, self.home(validator), disk, validator)
+        self.start([self.twin])
+        try:
+            yield
+            if (status := self.exit_status(self.twin)) is not None:
+                raise Stuck(f"the twin exited with status {status}")
+        finally:
+            await self.kill([self.twin])
+
+    def _log(self, node: int) -> Path:
+        return self.directory / f"logs/{self.home(node).name}.log"
+
+    def _configure(self, node: int, validator: int) -> None:
+        peers = [self.hosts.peer(node, other) for other in self.nodes if other != validator]
+        prunes = self._prune and validator % 4 == 3
+        retention = f"body_blocks = {EPOCH_BLOCKS}" if prunes else "keep_certificates = true"
+        (self.home(node) / "config.toml").write_text(
+            f'validator = {validator}\np2p = "{self.hosts.p2p(node)}"\n'
+            f'api = "{self.hosts.api(node)}"\npeers = {json.dumps(peers)}\nworkers = 1\n'
+            f"[retention]\n{retention}\n"
+        )
+
+
+@asynccontextmanager
+async def running(
+    directory: Path, count: int, machines: bool, prune: bool
+) -> AsyncIterator[Network]:
+    homes = [*(directory / f"node{node}" for node in range(count)), directory / "twin"]
+    async with AsyncExitStack() as stack:
+        hosts: Hosts
+        if machines:
+            hosts = await Machines.start(homes, directory.parent)
+        else:
+            hosts = await stack.enter_async_context(loopback.running(homes))
+        net = Network(directory, homes, hosts, prune)
+        stack.callback(net.close)
+        await net.found()
+        net.start(net.nodes)
+        yield net

@@ -1,0 +1,90 @@
+"""Rules about what a disk keeps, and what a node does when it does not."""
+
+from keyturn.errors import require
+
+from ..record import LOST_DISKS, Exchange
+from .facts import Facts
+from .money import check_acknowledgement
+from .tally import Tally
+
+# Linux writes dirty pages back after this long, so only later writes depend on a sync.
+WRITEBACK_S = 30.0
+CAUSES = {"full_disk": ["No space left"], "failed_disk": ["Input/output error", "Read-only"]}
+
+
+def outlasts_power_loss(facts: Facts, tally: Tally) -> None:
+    """What was acknowledged just before every disk lost power is still there"""
+    cuts = [
+        f
+        for f in facts.timeline.of_kind("power_loss", "failed_disk")
+        if len(f.nodes) == len(facts.nodes)
+    ]
+    for send in facts.sends:
+        if send.acknowledged and any(
+            0 < f.sure_from - send.exchange.done < WRITEBACK_S for f in cuts
+        ):
+            with tally.case(send):
+                check_acknowledgement(facts, send)
+    tally.applies = bool(cuts)
+    tally.note = f"{len(cuts)} times"
+
+
+def record_is_whole(facts: Facts, tally: Tally) -> None:
+    """A vote is on disk before it is sent: no crash makes a node find its record lost"""
+    excused = 0
+    for node in facts.nodes:
+        losses = [f for f in facts.timeline.of_kind(*LOST_DISKS, "twin") if node in f.nodes]
+        mended = -1
+        for sample in (e for e in facts.answered("metrics") if e.node == node):
+            begun = [fault for fault in losses if fault.start < sample.done]
+            if len(begun) == mended:
+                with tally.case(sample):
+                    require(not sample.answer["record_lost"], "its record is lost")
+            elif _is_past(facts, sample, max((fault.end for fault in begun), default=0)):
+                mended = len(begun)
+            else:
+                excused += sample.answer["record_lost"]
+    tally.note = f"{excused} answers showed a lost disk's mark"
+
+
+def _is_past(facts: Facts, sample: Exchange, time: float) -> bool:
+    """Whether the node votes with a whole record, above all that it may have signed by then."""
+    gauges = sample.answer
+    sound = gauges["voting"] and not gauges["record_lost"]
+    return bool(sound and sample.sent > time and gauges["height"] > facts.known.at(time) + 2)
+
+
+def held_back(facts: Facts, tally: Tally) -> None:
+    """With a third of the records lost in a stall, those nodes wait for their operators"""
+    for fault in facts.timeline.of_kind("held_back"):
+        for node in fault.nodes:
+            with tally.case(f"node {node} in {fault}"):
+                statuses = facts.statuses_during(fault, node)
+                said = {str(s.get("reason") or "voting")[: len("held back")] for s in statuses}
+                require(said == {"held back"}, f"it said {sorted(said)}")
+
+
+def exits_with_cause(facts: Facts, tally: Tally) -> None:
+    """A full or failed disk ends a node with the cause and status 1, and SIGTERM with 0"""
+    for ending in facts.asked("exit"):
+        with tally.case(ending):
+            status, log = ending.answer["status"], ending.answer["log"]
+            causes = CAUSES.get(ending.args["cause"])
+            require(status == (1 if causes else 0), f"its status is {status}: {log}")
+            require(not causes or any(cause in log for cause in causes), f"it said: {log}")
+
+
+def prunes(facts: Facts, tally: Tally) -> None:
+    """A node that is set to prune does, says so, and keeps every header and seal"""
+    pruners = {audit.node for audit in facts.asked("audit") if audit.args.get("prunes")}
+    last = {status.node: status for status in facts.answered("status")}
+    for node in sorted(pruners):
+        with tally.case(f"node {node}"):
+            require(last[node].answer["earliest"]["bodies"] > 1, "it has pruned nothing")
+    for exchange in facts.asked("block", "evidence"):
+        if exchange.node in pruners and exchange.status:
+            with tally.case(exchange):
+                require(exchange.status != 410, "it has pruned a header or its evidence")
+    gone = sum(e.status == 410 and e.node in pruners for e in facts.record.exchanges)
+    tally.applies = bool(pruners)
+    tally.note = f"{gone} answers of 410"
