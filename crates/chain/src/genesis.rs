@@ -131,7 +131,9 @@ impl Genesis {
             }
         }
         if !Member::is_name(&self.name) {
-            return Err(Rejection::Genesis("name must be 1 to 64 bytes of text".to_owned()));
+            return Err(Rejection::Genesis(
+                "name must be 1 to 64 bytes of printable text".to_owned(),
+            ));
         }
         let committee = self.committee();
         committee.check()?;

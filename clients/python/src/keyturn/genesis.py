@@ -4,7 +4,7 @@ import re
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, Self, TypeVar, get_type_hints
 
 from .committee import Committee, Member, is_name
 from .encoding import FORMAT_VERSION, U16, U32, U64, Hash, encode, from_hex
@@ -12,6 +12,16 @@ from .errors import require
 from .files import read_json
 from .hashing import digest
 from .keys import Keys, Suite
+
+T = TypeVar("T")
+
+
+def _build(kind: type[T], fields: dict[str, Any], **parsed: object) -> T:
+    """A dataclass from a JSON object with exactly its fields, of which some are `parsed`."""
+    names = get_type_hints(kind)
+    for name in fields:
+        require(name in names, f"the field {name!r} is unknown")
+    return kind(**{name: fields[name] for name in names} | parsed)
 
 
 @dataclass(frozen=True)
@@ -54,19 +64,19 @@ class Genesis:
 
     @classmethod
     def _from_json(cls, fields: Any) -> Self:
-        require(fields["format"] == FORMAT_VERSION, f"format {fields['format']} is unknown")
+        require(fields["format"] == FORMAT_VERSION, f"format {fields['format']!r} is unknown")
         founders = tuple(
-            Founder(**f | {"keys": Keys.from_json(f["keys"]), "proof": from_hex(f["proof"])})
+            _build(Founder, f, keys=Keys.from_json(f["keys"]), proof=from_hex(f["proof"]))
             for f in fields["validators"]
         )
         accounts = fields["accounts"]
         digits = re.fullmatch(r"\+?[0-9]+", accounts["supply"]) is not None
         require(digits, "the supply is not a decimal string")
-        allocation = Allocation(
-            **accounts | {"supply": int(accounts["supply"]), "root": from_hex(accounts["root"])}
+        allocation = _build(
+            Allocation, accounts, supply=int(accounts["supply"]), root=from_hex(accounts["root"])
         )
         suite = Suite.parse(fields["suite"])
-        genesis = cls(**fields | {"suite": suite, "validators": founders, "accounts": allocation})
+        genesis = _build(cls, fields, suite=suite, validators=founders, accounts=allocation)
         genesis._check()
         return genesis
 

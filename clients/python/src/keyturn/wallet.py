@@ -47,7 +47,7 @@ class Wallet:
 def _read_hash(file: Path, kind: str, name: str) -> bytes:
     def convert(fields: Any) -> bytes:
         require(fields["kind"] == kind, "it is of another kind")
-        require(fields["format"] == FORMAT_VERSION, f"format {fields['format']} is unknown")
+        require(fields["format"] == FORMAT_VERSION, f"format {fields['format']!r} is unknown")
         return encode(from_hex(fields[name]), Hash)
 
     try:

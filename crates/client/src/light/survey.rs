@@ -62,6 +62,8 @@ impl Light {
         for (holder, header) in older {
             within_time(leader, self.require_ancestor(holder, header, leader, newest)).await?;
         }
+        // The checkpoint's own block is trusted with no committee, and callers want its suite.
+        within_time(leader, self.follow_committees(leader, newest)).await?;
         let newest = self.proof_file(Subject::Block(newest.clone().into()), support.clone());
         let tips =
             tips.into_iter().map(|(node, tip)| (node.url().to_owned(), tip.map(|tip| tip.0)));

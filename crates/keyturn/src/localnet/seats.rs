@@ -93,7 +93,7 @@ fn read_weights(path: &Path) -> Result<Vec<(String, Weight)>> {
         if !seen.insert(name.clone()) {
             Err(row.error(format_args!("validator {name:?} is listed twice")))
         } else if !Member::is_name(&operator) {
-            Err(row.error("an operator's name is 1 to 64 bytes of text"))
+            Err(row.error("an operator's name is 1 to 64 bytes of printable text"))
         } else if !weight.is_allowed() {
             Err(row.error(format_args!("weight is {weight}, and must be from 1 to 2^40")))
         } else {

@@ -112,7 +112,7 @@ pub fn read_accounts_of(genesis: &Genesis, path: &Path) -> Result<Vec<(Keys, Amo
     Ok(accounts)
 }
 
-const NOT_A_NAME: &str = "a name is 1 to 64 bytes of text";
+const NOT_A_NAME: &str = "a name is 1 to 64 bytes of printable text";
 const NOT_A_WEIGHT: &str = "a weight is a whole number from 1 to 2^40";
 
 /// Parses the name of an operator or a network.

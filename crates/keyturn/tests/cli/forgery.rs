@@ -126,6 +126,23 @@ fn a_fork_under_one_committee_is_reported_and_remembered() {
 }
 
 #[test]
+fn a_tip_that_is_the_checkpoint_itself_is_reported_with_its_own_suite() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(2));
+    block_on(net.migrate(Suite::HYBRID, Default::default())).unwrap();
+    let activated = height(&net, 0).max(height(&net, 1));
+    until("node 0 is past the activation", || height(&net, 0) >= activated);
+    net.kill(&[1]).unwrap();
+
+    until("the chain stands at a checkpoint", || {
+        let taken = sandbox.ok("checkpoint take --min-nodes 1 --out anchor");
+        let seen = sandbox.ok("light --checkpoint anchor");
+        assert_eq!(seen["suite"], "ed25519+ml-dsa-65");
+        seen["height"] == taken["height"]
+    });
+}
+
+#[test]
 fn no_changed_or_missing_byte_of_a_proof_goes_unnoticed() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(1));
