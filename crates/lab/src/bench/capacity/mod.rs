@@ -14,6 +14,7 @@ use keyturn::load::Summary;
 use keyturn::localnet::{Init, Localnet, Owned};
 use keyturn::operator::Terms;
 use keyturn::output::{Report, progress};
+use keyturn_audit::Depth;
 use keyturn_crypto::Suite;
 use serde::Serialize;
 
@@ -121,7 +122,8 @@ impl Args {
         progress("Auditing from genesis");
         let load = Summary { bad_receipts: phases.bad_receipts, ..Summary::of(&phases.rows) };
         let url = &localnet.network.validators[0].api;
-        let verdict = Verdict::reach(&localnet.genesis()?, url, &phases.rows, load)?;
+        let verdict =
+            Verdict::reach(&localnet.genesis()?, url, Depth::Transfers, &phases.rows, load)?;
         let is_ok = verdict.is_ok();
         let figures = Figures { seed, measured, verdict, relay: stage.finish()? };
         Ok(Report::new(&figures, serde_json::to_string_pretty(&figures)?).ok_if(is_ok))

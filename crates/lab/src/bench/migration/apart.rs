@@ -12,6 +12,7 @@ use keyturn::files;
 use keyturn::localnet::Localnet;
 use keyturn::output::Report;
 use keyturn::timeout::{Timeout, seconds};
+use keyturn_audit::Depth;
 use serde::Serialize;
 use tokio::time::Instant;
 
@@ -89,8 +90,13 @@ impl Command {
             Self::Judge { genesis, node, load, plot, waves } => {
                 let records = load.chunks(2).map(|pair| read_record(&pair[0], &pair[1]));
                 let Record { rows, summary } = Record::merge(records.collect::<Result<_>>()?);
-                let verdict =
-                    Verdict::reach(&files::read_genesis(&genesis)?, &node, &rows, summary)?;
+                let verdict = Verdict::reach(
+                    &files::read_genesis(&genesis)?,
+                    &node,
+                    Depth::Transfers,
+                    &rows,
+                    summary,
+                )?;
                 if let Some(path) = plot {
                     let waves = waves.map(|file| files::read_json::<Vec<Wave>>(&file, "waves"));
                     plot::draw(

@@ -3,6 +3,7 @@
 pub mod apart;
 pub(super) mod cast;
 mod clients;
+mod disk;
 mod laggards;
 pub(super) mod meter;
 mod operators;
@@ -20,6 +21,7 @@ use keyturn::load::Plan;
 use keyturn::localnet::{Init, Localnet, Owned};
 use keyturn::output::{Report, progress};
 use keyturn::timeout::{Timeout, seconds};
+use keyturn_audit::Depth;
 use keyturn_node::Config;
 use keyturn_node::home::Retention;
 use serde::Serialize;
@@ -27,6 +29,7 @@ use tokio::task::spawn_blocking;
 
 use self::cast::Cast;
 use self::clients::{Clients, Record};
+use self::disk::{Appetite, PRUNED_WINDOW_BLOCKS};
 use self::laggards::Laggards;
 use self::meter::Usage;
 use self::operators::{Intent, Timetable};
@@ -35,9 +38,6 @@ use self::verdict::Verdict;
 use self::waves::Wave;
 use super::regions::{Carried, Links};
 use super::{scratch, table};
-
-/// With `--prune`. A node keeps every body of the transfer window, whose usual length is a whole run.
-const PRUNED_WINDOW_BLOCKS: u64 = 120;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -83,6 +83,9 @@ pub struct Args {
     /// Run the validators on this build of `keyturn` [default: the one beside this program]
     #[arg(long, value_name = "FILE")]
     keyturn: Option<PathBuf>,
+    /// How deep the audit goes. A build with other state roots than this one passes only `seals`
+    #[arg(long, value_name = "DEPTH", default_value_t = Depth::Transfers)]
+    audit_depth: Depth,
     /// Where the transfers come from
     #[arg(long, value_enum, default_value_t = Clients::Far, requires = "round_trip_ms")]
     clients: Clients,
@@ -147,6 +150,9 @@ impl Args {
         };
         let dir = self.dir.clone().unwrap_or_else(|| scratch.join("network"));
         let localnet = Localnet::init(&dir, &init)?;
+        let (validators, accounts, is_pruned) = (self.validators, self.accounts, self.prune);
+        let transfers = self.rate * self.seconds as f64;
+        Appetite { validators, accounts, transfers, is_pruned }.require_room(&dir)?;
         let witness = localnet.home(cast.witness());
         witness.write_config(&Config { retention: Retention::default(), ..witness.config()? })?;
         let binary = self.keyturn.clone().unwrap_or_else(|| localnet.binary.clone());
@@ -199,9 +205,9 @@ impl Args {
         waves: Vec<Wave>,
     ) -> Result<Verdict> {
         let url = localnet.network.validators[cast.witness()].api.clone();
-        let (genesis, plot) = (localnet.genesis()?, self.plot.clone());
+        let (genesis, plot, depth) = (localnet.genesis()?, self.plot.clone(), self.audit_depth);
         let judge = move || {
-            let verdict = Verdict::reach(&genesis, &url, &rows, summary)?;
+            let verdict = Verdict::reach(&genesis, &url, depth, &rows, summary)?;
             if let Some(path) = plot {
                 plot::draw(&path, &rows, &verdict.audit.eras, &waves)?;
             }

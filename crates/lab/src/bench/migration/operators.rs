@@ -61,7 +61,7 @@ impl Timetable {
         Ok(Self { intent, start, seen: (Instant::now(), first), block, activations })
     }
 
-    pub fn time_of(&self, height: Height) -> Instant {
+    fn time_of(&self, height: Height) -> Instant {
         self.seen.0 + self.block * height.since(self.seen.1) as u32
     }
 

@@ -36,9 +36,15 @@ struct Books<'a> {
 
 impl Verdict {
     /// `rows` must be all that was ever sent to the test network of `genesis`.
-    pub fn reach(genesis: &Genesis, url: &str, rows: &[Row], load: Summary) -> Result<Self> {
+    pub fn reach(
+        genesis: &Genesis,
+        url: &str,
+        depth: Depth,
+        rows: &[Row],
+        load: Summary,
+    ) -> Result<Self> {
         let source = NodeSource::connect(url, Duration::from_secs(120))?;
-        let options = Options { depth: Depth::Transfers, ..Options::default() };
+        let options = Options { depth, ..Options::default() };
         let audit = keyturn_audit::audit(genesis, &source, options, &|_| ());
         let mut books = Books {
             unmatched: rows.iter().map(|row| (row.id, row)).collect(),

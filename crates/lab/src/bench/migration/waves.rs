@@ -5,16 +5,18 @@ use std::time::Duration;
 use keyturn::failure::Result;
 use keyturn::localnet::Localnet;
 use keyturn::output::progress;
+use keyturn_api::Status;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 
 use super::cast::{Cast, WAVES};
 use super::operators::Timetable;
 use super::stage::Stage;
+use crate::probe::await_status;
 
-/// A wave stays down for an activation that is due within this time, and for a moment after it.
-const ACTIVATION_AHEAD: Duration = Duration::from_secs(8);
-const ACTIVATION_PAST: Duration = Duration::from_millis(1500);
+/// A wave stays down for an activation that is due within this many blocks, and for a few after it.
+const BLOCKS_AHEAD: u64 = 16;
+const BLOCKS_PAST: u64 = 3;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Wave {
@@ -38,7 +40,7 @@ pub async fn roll(
     let (mut waves, now) = (Vec::new(), || start.elapsed().as_secs_f64());
     while start.elapsed() < length * 5 / 6 {
         let (members, down_s) = (cast.wave(waves.len() % WAVES), now());
-        let mut until = Instant::now() + length / 15;
+        let until = Instant::now() + length / 15;
         // Shifting by one each time round gives each wave every kind of failure.
         let kind = match (waves.len() + waves.len() / WAVES) % 3 {
             0 => localnet.stop(&members).map(|_| "clean stop"),
@@ -46,13 +48,13 @@ pub async fn roll(
             _ => stage.cut_power(localnet, &members).map(|()| "silent power loss"),
         }?;
         progress(format_args!("{down_s:4.0} s  {} validators go down by {kind}", members.len()));
-        for &(_, height) in &timetable.activations {
-            let due = timetable.time_of(height);
-            if due < until + ACTIVATION_AHEAD {
-                until = until.max(due + ACTIVATION_PAST);
-            }
-        }
         sleep_until(until).await;
+        // By the chain's height, since a chain that has lost time activates late.
+        for &(_, at) in &timetable.activations {
+            let near = at.back(BLOCKS_AHEAD)..at + BLOCKS_PAST;
+            let is_clear = |status: &Status| !near.contains(&status.height);
+            await_status(localnet, cast.witness(), "passed an activation", is_clear).await?;
+        }
         localnet.kill(&members)?;
         let started_s = now();
         stage.start(localnet, &members)?;

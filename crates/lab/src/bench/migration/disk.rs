@@ -1,0 +1,57 @@
+//! How much disk a migration run takes. Its validators all share one.
+
+use std::path::Path;
+
+use keyturn::failure::{Result, failure};
+
+/// With `--prune`. A node keeps every body of the transfer window, whose usual length is a whole run.
+pub const PRUNED_WINDOW_BLOCKS: u64 = 120;
+/// Measured: a transfer's share of a body, and an account's of a snapshot.
+const TRANSFER_BYTES: f64 = 240.0;
+const ACCOUNT_BYTES: f64 = 120.0;
+const TRANSFERS_A_SNAPSHOT: f64 = 200_000.0;
+/// A node also keeps the bodies since the older one, and writes a third before it drops that.
+const KEPT_SNAPSHOTS: f64 = 2.0;
+
+pub struct Appetite {
+    pub validators: usize,
+    pub accounts: u64,
+    pub transfers: f64,
+    pub is_pruned: bool,
+}
+
+impl Appetite {
+    /// Refuses a run that would fill the disk of `dir` before its end.
+    pub fn require_room(&self, dir: &Path) -> Result<()> {
+        let disk = rustix::fs::statvfs(dir)?;
+        let (needed, free) = (self.least_gb(), disk.f_bavail as f64 * disk.f_frsize as f64 / 1e9);
+        if needed <= free {
+            return Ok(());
+        }
+        let sizes = format!("at least {needed:.0} GB, and {} has {free:.0}", dir.display());
+        let remedy = "use --prune, --dir, or fewer validators, seconds or accounts";
+        Err(failure("disk_full", format_args!("this run needs {sizes}: {remedy}")))
+    }
+
+    /// Bodies and snapshots at their peak.
+    fn least_gb(&self) -> f64 {
+        let snapshots = (self.transfers / TRANSFERS_A_SNAPSHOT).floor().min(KEPT_SNAPSHOTS + 1.0);
+        let most = if self.is_pruned { KEPT_SNAPSHOTS * TRANSFERS_A_SNAPSHOT } else { f64::MAX };
+        let bodies = self.transfers.min(most) * TRANSFER_BYTES;
+        self.validators as f64 * (bodies + snapshots * self.accounts as f64 * ACCOUNT_BYTES) / 1e9
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_endless_run_fits_only_if_it_prunes() {
+        let dir = std::env::temp_dir();
+        let run = |is_pruned| Appetite { validators: 1, accounts: 2, transfers: 1e15, is_pruned };
+        let error = run(false).require_room(&dir).unwrap_err().to_string();
+        assert!(error.contains("use --prune"), "{error}");
+        run(true).require_room(&dir).unwrap();
+    }
+}
