@@ -39,6 +39,10 @@ pub struct Block {
 }
 
 impl Block {
+    pub fn with_batches(&self, batches: Vec<BatchRef>) -> Self {
+        Self { header: self.header.clone(), contents: self.contents, batches }
+    }
+
     /// Whether the header commits to the other fields, so that its hash names all of the block.
     pub fn is_whole(&self) -> bool {
         self.contents.check(&self.header).is_ok()

@@ -71,18 +71,22 @@ pub enum Consensus {
 }
 
 /// The batches that a leader has begun to build a block from, so that its peers can execute them
-/// meanwhile. It is unsigned and binds nobody: a false one only wastes that execution.
+/// meanwhile. It is unsigned and binds nobody: a false one only wastes that execution and a pull.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct Draft {
     pub height: Height,
     pub round: Round,
     /// By the first bytes of their hashes.
     pub batches: Vec<u64>,
+    /// As in a [`Proposal`]. A draft is shorter, so it shows the pace better on a thin link.
+    pub late_us: u32,
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct Proposal {
     pub vote: Vote,
+    /// Right after a [`Draft`], it lacks its list of batches. That list grows with the committee and
+    /// goes to all of it, and the header's hash shows whether the draft gave the right one.
     pub block: Arc<Block>,
     /// How long after its due time the leader sent this. It is unsigned, and only tunes the pace.
     pub late_us: u32,

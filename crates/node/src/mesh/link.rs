@@ -1,5 +1,6 @@
 //! One link: its channel, and all that is known of its far end.
 
+use std::cmp::Reverse;
 use std::net::SocketAddr;
 use std::time::Instant;
 
@@ -15,6 +16,9 @@ use super::identity::{Credentials, End, Identity, Prover, Side};
 use super::limits::{Allowance, HANDSHAKE_TICKS, TICKS_A_SECOND};
 use super::pulse::Pulse;
 use super::tls::{Instance, Tls};
+
+/// Round trips count as alike in steps of this.
+const ALIKE_MS: u128 = 32;
 
 /// Rises with each link, and is its token in the poll.
 pub type LinkId = usize;
@@ -91,6 +95,13 @@ impl Link {
         let session = self.session.as_ref()?;
         let guest = Peer::Guest(session.greeting?.guest);
         Some(session.identity.validator().map_or(guest, Peer::Validator))
+    }
+
+    /// Far peers come first, as near ones have time to spare. Peers alike come in random order, or
+    /// all validators' votes would meet on one peer's link at a time.
+    pub fn place_in_broadcast(&self) -> impl Ord + use<> {
+        let round_trip = self.session.as_ref().map(|session| session.pulse.round_trip());
+        (Reverse(round_trip.map(|time| time.as_millis() / ALIKE_MS)), rand::random::<u16>())
     }
 
     pub fn can_read(&self) -> bool {

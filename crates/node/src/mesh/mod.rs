@@ -160,7 +160,9 @@ impl Mesh {
                 if let Some(first) = first {
                     self.send_to(first..=first, None, message);
                 }
+                let queued = self.to_write.len();
                 self.send_to(..first_guest, first, message);
+                self.to_write[queued..].sort_by_cached_key(|id| self.links[id].place_in_broadcast());
             }
         }
     }

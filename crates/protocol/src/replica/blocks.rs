@@ -22,6 +22,9 @@ const PULL_RETRY: Duration = Duration::from_millis(100);
 #[derive(Debug, Default)]
 struct Progress {
     block: Option<Arc<Block>>,
+    /// The block but for its list of batches, which this leader's draft should give.
+    outline: Option<(Arc<Block>, ValidatorId)>,
+    wanted_since: Option<Duration>,
     /// When to pull next, once this node wants the block. `pulls` counts the attempts.
     pull_at: Option<Duration>,
     pulls: u32,
@@ -56,9 +59,43 @@ impl Blocks {
             && block.header.hash() == hash
             && block.is_whole();
         if fits {
-            self.known.entry(hash).or_default().block = Some(block);
+            let progress = self.known.entry(hash).or_default();
+            if progress.block.replace(block).is_none() {
+                (progress.pull_at, progress.pulls) = (None, 0);
+            }
         }
         fits
+    }
+
+    /// As [`Self::add`], for a block that `leader` proposed, perhaps without its list of batches.
+    pub fn add_proposed(
+        &mut self,
+        hash: Hash,
+        block: Arc<Block>,
+        leader: ValidatorId,
+        poll: &Poll,
+        limits: Limits,
+    ) -> bool {
+        if self.add(hash, block.clone(), poll.height, limits) {
+            return true;
+        }
+        let is_outline = block.batches.is_empty() && block.header.hash() == hash;
+        if is_outline {
+            self.known.entry(hash).or_default().outline = Some((block, leader));
+        }
+        is_outline
+    }
+
+    /// Completes the outline of the block `hash`, once all the batches of its draft are here.
+    fn fill_in(&mut self, hash: Hash, poll: &Poll, cx: &Context) {
+        let Some(Progress { block: None, outline, .. }) = self.known.get_mut(&hash) else { return };
+        let Some((block, leader)) = outline else { return };
+        let at = (poll.height, block.header.round);
+        if let Some(batches) = cx.drafts.batches(*leader, at, &cx.shelf, cx.limits) {
+            let block = Arc::new(block.with_batches(BatchRef::list(&batches)));
+            *outline = None;
+            self.add(hash, block, poll.height, cx.limits);
+        }
     }
 
     /// Whether this node has asked for the block `hash`.
@@ -89,6 +126,7 @@ impl Blocks {
         poll: &Poll,
         cx: &mut Context,
     ) -> Option<(Arc<Block>, Vec<Arc<Batch>>)> {
+        self.fill_in(hash, poll, cx);
         let progress = self.known.entry(hash).or_default();
         if let Some(block) = &progress.block
             && let Some(batches) = cx.shelf.all_of(block)
@@ -101,10 +139,13 @@ impl Blocks {
         if let Some(block) = &progress.block {
             cx.shelf.name(block);
         }
-        // A batch from a lane that is linked is probably on its way.
-        let on_its_way = missing.iter().all(|named| cx.peers.validator(named.lane).is_some());
+        // A batch from a lane that is linked is probably on its way. An outline does not tell the
+        // lanes, and its block is fetched at once so that a batch that is lost takes no longer.
+        let on_its_way = missing.iter().all(|named| cx.peers.validator(named.lane).is_some())
+            && (progress.block.is_some() || proposer.is_none());
+        let since = *progress.wanted_since.get_or_insert(cx.fx.now);
         let grace = || PULL_GRACE.max(cx.pace.to_proposal.typical()) * u32::from(on_its_way);
-        let pull_at = *progress.pull_at.get_or_insert_with(|| cx.fx.now + grace());
+        let pull_at = *progress.pull_at.get_or_insert_with(|| since + grace());
         if !cx.fx.reached(pull_at) {
             return None;
         }

@@ -1,8 +1,10 @@
 //! When, within a height, this node's lane spreads its excess and sends its batch.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_chain::ValidatorId;
+use keyturn_ledger::{Batch, Bundle};
 
 use super::Context;
 use super::rounds::Rounds;
@@ -59,7 +61,10 @@ impl Cuts {
 }
 
 fn send_batch(lane: ValidatorId, rounds: &Rounds, cx: &mut Context) {
-    if let Some(batch) = cx.intake.cut(lane, rounds.poll.height, cx.limits) {
+    let bundle = cx.intake.cut(cx.limits);
+    // The leader waits for a lane that was busy, so that one sends even an empty batch.
+    if bundle != Bundle::default() || cx.shelf.awaited().any(|awaited| awaited == lane) {
+        let batch = Arc::new(Batch::new(lane, rounds.poll.height, bundle));
         // Everyone gets it. If only the leader did, all would pull from it and it would time out.
         let everyone = To::Validators { first: Some(rounds.leader(rounds.round)) };
         cx.fx.send(everyone, Consensus::Batch(batch.clone()));

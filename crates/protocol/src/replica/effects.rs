@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keyturn_chain::ValidatorId;
 
-use crate::{Consensus, Event, Gated, Message, Outgoing, Peer, Ready, Record, Task, To};
+use crate::{Consensus, Event, Gated, Input, Message, Outgoing, Peer, Ready, Record, Task, To};
 
 pub const EVERYONE: To = To::Validators { first: None };
 
@@ -45,6 +45,13 @@ impl Effects {
     /// Sends once all that was recorded so far is on disk.
     pub fn send_after_sync(&mut self, to: To, message: Consensus) {
         self.gated().outbox.push(Outgoing { to, message: Message::Consensus(message) });
+    }
+
+    /// Sends a recorded statement of `me` to everyone. This node too counts it only once it is on
+    /// disk, or it could leave inside a certificate before that.
+    pub fn publish(&mut self, me: ValidatorId, statement: Consensus) {
+        self.send_after_sync(EVERYONE, statement.clone());
+        self.gated().own.push(Input::Message(Peer::Validator(me), statement));
     }
 
     pub fn record(&mut self, record: Record) {

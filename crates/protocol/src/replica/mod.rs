@@ -107,7 +107,7 @@ impl Replica {
             peers: Peers::default(),
             shelf: Shelf::default(),
             drafts: Drafts::default(),
-            intake: Intake::default(),
+            intake: Intake::new(me),
             screening: Screening::default(),
             limits: Limits::new(genesis.max_block_bytes, &genesis.committee()),
             lead: Duration::ZERO,
@@ -256,7 +256,8 @@ impl Replica {
         let Some(rounds) = self.rounds.as_mut().filter(|_| self.was_voting) else { return };
         for vote in self.cx.pen.signed_at(rounds.poll.height) {
             rounds.enter(vote.statement.round, false, &self.cx);
-            rounds.publish(vote, &mut self.cx);
+            let (me, message) = (vote.signer, rounds.message(vote, &self.cx));
+            self.cx.fx.publish(me, message);
         }
     }
 

@@ -83,6 +83,10 @@ impl Pace {
         }
     }
 
+    pub fn late_us(&self, now: Duration) -> u32 {
+        now.saturating_sub(self.due).as_micros().try_into().unwrap_or(u32::MAX)
+    }
+
     pub fn observe_leader(&mut self, due: Duration) {
         self.leader_due.get_or_insert(due);
     }

@@ -92,6 +92,12 @@ impl Peers {
         all.get(all.len() * 2 / 3).map_or(Duration::ZERO, |round_trip| *round_trip / 2)
     }
 
+    /// The time `before_us` before `peer` sent what arrives `now`.
+    pub fn time_there(&self, peer: Peer, before_us: u32, now: Duration) -> Duration {
+        let way = self.get(peer).map_or(Duration::ZERO, |link| link.round_trip / 2);
+        now.saturating_sub(way + Duration::from_micros(before_us.into()))
+    }
+
     /// Notes a vote or proposal, which also implies that the height before it is committed.
     pub fn saw_vote(&mut self, peer: Peer, height: Height, now: Duration) {
         // A goodbye can overtake a vote that waited for the disk, so only a later height undoes it.

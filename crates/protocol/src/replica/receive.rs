@@ -51,13 +51,15 @@ impl Replica {
         match (message, &mut self.rounds) {
             (Consensus::Vote(vote), _) => self.receive_vote(id, vote, None),
             (Consensus::Proposal(Proposal { vote, block, late_us }), _) => {
-                let way = self.cx.peers.get(from).map_or(Duration::ZERO, |l| l.round_trip / 2);
-                let due = now.saturating_sub(way + Duration::from_micros(late_us.into()));
+                let due = self.cx.peers.time_there(from, late_us, now);
                 self.cx.pace.glimpse(vote.statement.height, due);
                 self.receive_vote(id, vote, Some(Proposed { block, due, arrived: now }));
             }
             (Consensus::Batch(batch), _) => self.receive_batch(id, batch),
-            (Consensus::Draft(draft), _) => self.cx.drafts.note(id, draft, open),
+            (Consensus::Draft(draft), _) => {
+                let due = self.cx.peers.time_there(from, draft.late_us, now);
+                self.cx.drafts.note(id, draft, due, open);
+            }
             (Consensus::Answer(answer), _) => self.receive_answer(id, answer),
             (Consensus::Holding { height, batches }, _) if height == open => {
                 self.cx.shelf.note_holder(id, batches);

@@ -19,7 +19,7 @@ use super::lanes::short;
 use super::pen::Seat;
 use super::poll::{Poll, block_of};
 use super::sieve::Sieve;
-use crate::{Block, Consensus, Draft, Event, Input, Peer, Proposal, Record, Task, Tip};
+use crate::{Block, Consensus, Draft, Event, Proposal, Record, Task, Tip};
 
 /// Votes further ahead than this are dropped. A node so far behind asks for certificates.
 const ROUNDS_AHEAD: u32 = 8;
@@ -121,13 +121,16 @@ impl Rounds {
             return;
         };
         let is_new_here = prepared.is_some() || proposed.block.header.round == round;
+        let leader = self.leader(round);
         if self.proposals.contains_key(&round)
             || !is_new_here
-            || !self.blocks.add(block, proposed.block, self.poll.height, cx.limits)
+            || !self.blocks.add_proposed(block, proposed.block, leader, &self.poll, cx.limits)
         {
             return;
         }
-        self.proposals.insert(round, Offered { block, prepared, due: proposed.due });
+        let drafted = cx.drafts.due(leader, (self.poll.height, round));
+        let due = proposed.due.min(drafted.unwrap_or(Duration::MAX));
+        self.proposals.insert(round, Offered { block, prepared, due });
         if round == self.round {
             cx.pace.to_proposal.push(proposed.arrived.saturating_sub(self.starts));
         }
@@ -250,9 +253,14 @@ impl Rounds {
 
     fn cast(&self, seat: &Seat, round: Round, ballot: Ballot, cx: &mut Context) {
         let statement = Statement { height: self.poll.height, round, ballot };
-        if let Some(vote) = cx.pen.sign(seat, statement, &mut cx.fx) {
-            self.publish(vote, cx);
+        let Some(vote) = cx.pen.sign(seat, statement, &mut cx.fx) else { return };
+        let mut message = self.message(vote, cx);
+        if let (Consensus::Proposal(drafted), Ballot::Propose { prepared: None, .. }) =
+            (&mut message, ballot)
+        {
+            drafted.block = Arc::new(drafted.block.with_batches(Vec::new()));
         }
+        cx.fx.publish(seat.id, message);
     }
 
     /// This node's own statement as a message. A proposal goes with its block, if that is at hand.
@@ -261,21 +269,11 @@ impl Rounds {
             Ballot::Propose { block, .. } => self.blocks.get(&block).cloned(),
             _ => None,
         };
-        let late = cx.fx.now.saturating_sub(cx.pace.due).as_micros();
-        let late_us = late.try_into().unwrap_or(u32::MAX);
+        let late_us = cx.pace.late_us(cx.fx.now);
         match block {
             Some(block) => Consensus::Proposal(Proposal { vote, block, late_us }),
             None => Consensus::Vote(vote),
         }
-    }
-
-    /// Sends a recorded statement to everyone. This node too counts it only once it is on disk, or
-    /// it could leave inside a certificate before that.
-    pub fn publish(&self, vote: Vote, cx: &mut Context) {
-        let me = Peer::Validator(vote.signer);
-        let message = self.message(vote, cx);
-        cx.fx.send_after_sync(EVERYONE, message.clone());
-        cx.fx.gated().own.push(Input::Message(me, message));
     }
 
     fn propose(&mut self, seat: &Seat, cx: &mut Context) {
@@ -299,10 +297,8 @@ impl Rounds {
                 let batches = cx.shelf.choose(seat.id, &self.poll.committee, cx.limits, careful);
                 self.building = Some(round);
                 let named = batches.iter().map(|batch| short(batch.hash())).collect();
-                let draft = Draft { height, round, batches: named };
-                if !batches.is_empty() {
-                    cx.fx.send(EVERYONE, Consensus::Draft(draft));
-                }
+                let late_us = cx.pace.late_us(cx.fx.now);
+                cx.fx.send(EVERYONE, Consensus::Draft(Draft { height, round, batches: named, late_us }));
                 cx.fx.task(Task::Build { height, round, batches });
             }
         }

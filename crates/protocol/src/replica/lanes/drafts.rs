@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
+use std::time::Duration;
 
 use keyturn_chain::{Height, Round, ValidatorId};
 use keyturn_ledger::Batch;
@@ -11,14 +12,23 @@ use crate::Draft;
 
 /// The latest of each validator, since one may come before this node knows who leads its height.
 #[derive(Debug, Default)]
-pub struct Drafts(BTreeMap<ValidatorId, Draft>);
+pub struct Drafts(BTreeMap<ValidatorId, (Draft, Duration)>);
 
 impl Drafts {
-    pub fn note(&mut self, from: ValidatorId, draft: Draft, open: Height) {
-        self.0.retain(|_, held| held.height >= open);
+    /// `due` is when its sender held the block to be due, by this node's clock.
+    pub fn note(&mut self, from: ValidatorId, draft: Draft, due: Duration, open: Height) {
+        self.0.retain(|_, (held, _)| held.height >= open);
         if draft.batches.len() <= Limits::BATCHES {
-            self.0.insert(from, draft);
+            self.0.insert(from, (draft, due));
         }
+    }
+
+    fn get(&self, leader: ValidatorId, at: (Height, Round)) -> Option<&(Draft, Duration)> {
+        self.0.get(&leader).filter(|(draft, _)| (draft.height, draft.round) == at)
+    }
+
+    pub fn due(&self, leader: ValidatorId, at: (Height, Round)) -> Option<Duration> {
+        self.get(leader, at).map(|(_, due)| *due)
     }
 
     /// The batches of `leader`'s draft for this round, once all are here, if they fit in a block.
@@ -29,7 +39,7 @@ impl Drafts {
         shelf: &Shelf,
         limits: Limits,
     ) -> Option<Vec<Arc<Batch>>> {
-        let draft = self.0.get(&leader).filter(|draft| (draft.height, draft.round) == at)?;
+        let (draft, _) = self.get(leader, at)?;
         let held: HashMap<_, _> = shelf.waiting().map(|held| (short(held.hash()), held)).collect();
         let batches = draft.batches.iter().map(|named| held.get(named).copied().cloned());
         let batches: Vec<_> = batches.collect::<Option<_>>()?;
@@ -49,7 +59,8 @@ mod tests {
 
     fn drafted(batch: &Batch, times: usize) -> Drafts {
         let (mut drafts, batches) = (Drafts::default(), vec![short(batch.hash()); times]);
-        drafts.note(LEADER, Draft { height: AT.0, round: AT.1, batches }, AT.0);
+        let draft = Draft { height: AT.0, round: AT.1, batches, late_us: 0 };
+ drafts.note(LEADER, draft, Duration::ZERO, AT.0);
         drafts
     }
 

@@ -1,13 +1,12 @@
 //! This node's own lane: what waits for its next batch, and what it passes on to other lanes.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::BorshSerialize;
 use keyturn_chain::control::Control;
 use keyturn_chain::{Height, Transfer, ValidatorId};
-use keyturn_ledger::{Batch, Bundle};
+use keyturn_ledger::Bundle;
 
 use super::{Limits, Shelf};
 use crate::replica::effects::{Effects, to};
@@ -15,9 +14,9 @@ use crate::replica::peers::Peers;
 use crate::{Consensus, Peer};
 
 /// A lane spreads only what would cost it more than this to send to all of its peers.
-const CHEAP_EGRESS_BYTES: usize = 600_000;
+const CHEAP_EGRESS_BYTES: usize = 200_000;
 /// The least that is worth a message of its own to another lane.
-const MIN_PORTION_BYTES: usize = 2048;
+const MIN_PORTION_BYTES: usize = 1024;
 
 fn size(item: &impl BorshSerialize) -> usize {
     borsh::object_length(item).expect("measuring writes nothing")
@@ -74,6 +73,11 @@ pub struct Intake {
 }
 
 impl Intake {
+    /// Each validator starts at another helper, or all that are busy would fill the same lanes.
+    pub fn new(me: Option<ValidatorId>) -> Self {
+        Self { turn: me.map_or(0, |me| me.0 as usize), ..Self::default() }
+    }
+
     pub fn offer(&mut self, bundle: Bundle, stays: bool, limits: Limits) {
         self.controls.extend(bundle.controls, limits.block / 4);
         let queue = if stays { &mut self.staying } else { &mut self.fresh };
@@ -100,8 +104,8 @@ impl Intake {
         !self.staying.items.is_empty()
     }
 
-    /// The next batch, if anything waits.
-    pub fn cut(&mut self, lane: ValidatorId, open: Height, limits: Limits) -> Option<Arc<Batch>> {
+    /// What goes in the next batch.
+    pub fn cut(&mut self, limits: Limits) -> Bundle {
         let controls = self.controls.take(&mut { limits.share });
         // Half of the room is kept for this node's own clients, whatever peers forward.
         let mut room = limits.share - self.fresh.bytes.min(limits.share / 2);
@@ -109,8 +113,7 @@ impl Intake {
         let mut transfers = self.staying.take(&mut room);
         let ran_over = transfers.iter().map(size).sum::<usize>() > limits.share;
         transfers.extend(self.fresh.take(&mut if ran_over { 0 } else { room + kept }));
-        let bundle = Bundle { controls, transfers };
-        (bundle != Bundle::default()).then(|| Arc::new(Batch::new(lane, open, bundle)))
+        Bundle { controls, transfers }
     }
 
     /// Passes what this lane holds beyond a fair size to lanes with spare room, no further away
@@ -131,14 +134,15 @@ impl Intake {
         if excess == 0 {
             return;
         }
-        let helpers: Vec<_> = live_lanes(peers, open)
-            .filter(|&(id, round_trip)| {
-                round_trip / 2 <= reach
-                    && shelf.recent_bytes(id) <= 2 * fair
-                    && !shelf.suspects.contains(id)
-            })
+        let mut helpers: Vec<_> = live_lanes(peers, open)
+            .filter(|&(id, round_trip)| round_trip / 2 <= reach && !shelf.suspects.contains(id))
             .map(|(id, _)| id)
             .collect();
+        // The fullest third probably have an excess of their own.
+        let mut sizes: Vec<_> = helpers.iter().map(|&id| shelf.recent_bytes(id)).collect();
+        sizes.sort_unstable();
+        let usual = sizes.get(sizes.len() * 2 / 3).copied().unwrap_or_default();
+        helpers.retain(|&id| shelf.recent_bytes(id) <= usual.clamp(fair, 2 * fair));
         // It passes on more than the excess, to leave room for what comes in before the cut.
         let mut left = excess + fair / 2;
         let portion =
