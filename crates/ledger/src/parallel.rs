@@ -16,12 +16,14 @@ pub fn join(items: usize, one: impl FnOnce() + Send, other: impl FnOnce() + Send
 }
 
 /// A length of at most `longest` that cuts `items` into chunks which keep every core equally busy.
+/// Up to half of that stay in one chunk.
 pub fn even_chunks(items: usize, longest: usize) -> usize {
-    if items <= ITEMS_A_JOB {
+    if items <= longest / 2 {
         return items;
     }
-    let cores = rayon::current_num_threads().min(items.div_ceil(ITEMS_A_JOB));
-    items.div_ceil(items.div_ceil(longest).next_multiple_of(cores))
+    items
+        .div_ceil(items.div_ceil(longest).next_multiple_of(rayon::current_num_threads()))
+        .max(ITEMS_A_JOB)
 }
 
 /// Maps `items` in chunks of `chunk_len`, and joins the results in order.
