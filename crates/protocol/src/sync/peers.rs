@@ -84,7 +84,7 @@ impl Source {
     }
 
     /// Whether it may hold what `ask` is for, given that `height` is needed for that.
-    fn suits(&self, ask: &Ask, height: Height) -> bool {
+    pub fn suits(&self, ask: &Ask, height: Height) -> bool {
         let lacks = self.holdings.as_ref().is_some_and(|(holdings, _)| match ask {
             Ask::Bodies { first, .. } => *first < holdings.extent.bodies_from,
             Ask::Part { height, .. } => !holdings.snapshots.contains(height),
@@ -172,7 +172,7 @@ impl Peers {
         height: Height,
         among: impl Fn(Peer) -> bool,
     ) -> Option<Peer> {
-        let is_bulk = matches!(ask, Ask::Runs { .. } | Ask::Bodies { .. } | Ask::Part { .. });
+        let is_bulk = ask.is_bulk();
         if is_bulk && self.pending().count() + self.backoff >= MAX_WINDOW {
             return None;
         }
@@ -197,9 +197,9 @@ impl Peers {
         let pending = flights.clone().filter(|flight| flight.due_at.is_some()).count();
         let mut free_at = source.paused_until.max(self.now);
         if !self.is_trusted(peer) {
-            // Each unanswered request spaces the next of its kind further. With one spacing for
-            // all, the kind with the least patience would take every turn.
-            let alike = flights.filter(|flight| discriminant(&flight.ask) == discriminant(ask));
+            // Each unanswered request spaces the next one further. Bulk ones are spaced apart from
+            // the others, or they could take every turn from those for the tip.
+            let alike = flights.filter(|flight| flight.ask.is_bulk() == is_bulk);
             let last = alike.clone().map(|flight| flight.sent_at).max().unwrap_or_default();
             free_at = free_at.max(last + self.patience(ask) * alike.count() as u32);
         }

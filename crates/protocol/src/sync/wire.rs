@@ -88,6 +88,10 @@ pub struct Piece {
 }
 
 impl Ask {
+    pub(super) fn is_bulk(&self) -> bool {
+        matches!(self, Self::Runs { .. } | Self::Bodies { .. } | Self::Part { .. })
+    }
+
     pub(super) fn bodies(&self) -> Option<Range<Height>> {
         let Self::Bodies { first, count, .. } = *self else { return None };
         Some(first..first + count.into())
