@@ -5,9 +5,10 @@ use std::sync::atomic::AtomicU64;
 
 use keyturn_chain::{Genesis, ValidatorId};
 use keyturn_ledger::Bundle;
-use keyturn_protocol::keeper::{Committed, Shared};
+use keyturn_protocol::keeper::{Committed, Reached, Shared};
 use keyturn_protocol::{Event, Input, Status};
 use keyturn_store::ChainStore;
+use parking_lot::RwLock;
 use tokio::sync::{broadcast, watch};
 
 use crate::Config;
@@ -46,6 +47,7 @@ pub struct Handle {
     pub genesis: Arc<Genesis>,
     pub config: Arc<Config>,
     pub ledger: Shared,
+    pub reached: Arc<RwLock<Reached>>,
     pub store: ChainStore,
     pub view: watch::Receiver<View>,
     pub counters: Arc<Counters>,

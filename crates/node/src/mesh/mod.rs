@@ -162,7 +162,8 @@ impl Mesh {
                 }
                 let queued = self.to_write.len();
                 self.send_to(..first_guest, first, message);
-                self.to_write[queued..].sort_by_cached_key(|id| self.links[id].place_in_broadcast());
+                self.to_write[queued..]
+                    .sort_by_cached_key(|id| self.links[id].place_in_broadcast());
             }
         }
     }

@@ -72,6 +72,7 @@ pub fn run(home: &Home) -> Result<()> {
         genesis: genesis.clone(),
         config: config.clone(),
         ledger: keeper.ledger(),
+        reached: keeper.reached(),
         store: store.clone(),
         view: view.subscribe(),
         counters: counters.clone(),

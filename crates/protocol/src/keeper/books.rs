@@ -5,16 +5,18 @@ use std::sync::Arc;
 
 use keyturn_chain::{Body, Certificate, EpochCursor, Genesis, Header, Height, History, Verified};
 use keyturn_ledger::{Execution, Mismatch, State};
-use parking_lot::{MappedRwLockReadGuard, RwLockReadGuard};
+use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 
 use super::snapshots::{self, Snapshots};
-use super::{Applied, Chain, Committed, Failure, Output, Shared, Stop};
+use super::{Applied, Chain, Committed, Failure, Output, Reached, Shared, Stop};
 use crate::storage::Proofs;
 
 pub(crate) struct Books {
     pub genesis: Genesis,
     pub snapshots: Snapshots,
     shared: Shared,
+    /// It rises before the state shows a block, so that no reader of the state is ahead of it.
+    pub reached: Arc<RwLock<Reached>>,
     /// After the state's block. It trails the chain's while the node catches up.
     position: Option<History>,
     /// Blocks that are applied, and not yet known to be durable.
@@ -31,6 +33,7 @@ impl Books {
             genesis: genesis.clone(),
             snapshots: Snapshots::new(snapshot_work),
             shared: Shared::default(),
+            reached: Arc::new(RwLock::new(Reached::genesis(genesis))),
             position: None,
             unsettled: Vec::new(),
             stored: Range::default(),
@@ -77,8 +80,10 @@ impl Books {
         let (hash, header) = (position.cursor().parent(), chain.header_of_state(height)?);
         self.snapshots.take(chain, &state);
         self.position = Some(position);
+        let applied = Applied { state, height, hash, header, schedule };
+        self.reached.write().raise_to(&applied);
         // The old state is freed only once the lock is.
-        let _old = self.shared.write().replace(Applied { state, height, hash, header, schedule });
+        let _old = self.shared.write().replace(applied);
         Ok(())
     }
 
@@ -168,6 +173,7 @@ impl Books {
         applied.state.apply(execution);
         (applied.height, applied.hash, applied.header) = (header.height, hash, Some(header));
         applied.schedule = chain.schedule().clone();
+        self.reached.write().raise_to(applied);
         self.snapshots.count(chain, &applied.state, work);
         work
     }

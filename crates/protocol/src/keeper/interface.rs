@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use keyturn_chain::merkle::Levels;
 use keyturn_chain::{
-    Body, Certificate, Contents, Header, Height, Rejection, Schedule, ValidatorId, Verified,
+    Body, Certificate, Contents, Genesis, Header, Height, Rejection, Schedule, ValidatorId,
+    Verified,
 };
-use keyturn_crypto::{Hash, Keyring, ProtocolVersion};
+use keyturn_crypto::{Hash, Keyring, ProtocolVersion, Suite};
 use keyturn_ledger::{Mismatch, State};
 use parking_lot::RwLock;
 
@@ -92,6 +93,34 @@ pub struct Applied {
     pub header: Option<Header>,
     /// While the node catches up, it may hold committees that have yet to begin at `height`.
     pub schedule: Arc<Schedule>,
+}
+
+/// The highest block that this process has applied. Unlike the state, which may be freed for a
+/// snapshot and built up again, it never goes back.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Reached {
+    pub height: Height,
+    pub hash: Hash,
+    pub suite: Suite,
+    pub time_ms: u64,
+    /// The number of the next block's committee.
+    pub committee: u32,
+}
+
+impl Reached {
+    pub(super) fn genesis(genesis: &Genesis) -> Self {
+        let Genesis { suite, time_ms, .. } = *genesis;
+        Self { height: Height::GENESIS, hash: genesis.hash(), suite, time_ms, committee: 0 }
+    }
+
+    pub(super) fn raise_to(&mut self, applied: &Applied) {
+        let Applied { height, hash, ref state, ref schedule, .. } = *applied;
+        if height > self.height {
+            let (suite, committee) =
+                (schedule.committee_at(height).suite, state.committee().number);
+            *self = Self { height, hash, suite, time_ms: state.time_ms(), committee };
+        }
+    }
 }
 
 /// `None` until the node has a state. Commits wait for readers, so hold it briefly.

@@ -17,10 +17,11 @@ pub(crate) use books::Books;
 pub(crate) use chain::Chain;
 use executor::Executor;
 pub(crate) use interface::Failure;
-pub use interface::{Applied, Committed, Input, Now, Output, Settings, Shared, Stop};
+pub use interface::{Applied, Committed, Input, Now, Output, Reached, Settings, Shared, Stop};
 use keyturn_chain::{Certificate, Genesis, Height, Verified};
 use keyturn_crypto::ProtocolVersion;
 use keyturn_ledger::{Batch, Mismatch, Reporter};
+use parking_lot::RwLock;
 pub(crate) use snapshots::BLOCK_WORK;
 pub use snapshots::Job;
 use vetting::Vetting;
@@ -69,6 +70,11 @@ impl Keeper {
     /// The state, for other threads to read.
     pub fn ledger(&self) -> Shared {
         self.books.shared().clone()
+    }
+
+    /// The highest block so far, for other threads to read.
+    pub fn reached(&self) -> Arc<RwLock<Reached>> {
+        Arc::clone(&self.books.reached)
     }
 
     /// When [`Self::handle`] is next due, if no input comes first. It may be in the past.

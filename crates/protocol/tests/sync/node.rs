@@ -62,6 +62,12 @@ impl Node {
         read(&self.keeper.ledger().read().as_ref().unwrap().state)
     }
 
+    /// The height that it reports, and that of its state.
+    pub fn heights(&self) -> (Height, Option<Height>) {
+        let state = self.keeper.ledger().read().as_ref().map(|applied| applied.height);
+        (self.keeper.reached().read().height, state)
+    }
+
     pub fn link(&mut self, disk: &MemoryChain) {
         self.link_with(disk, disk.extent().headers, Some);
     }

@@ -8,9 +8,9 @@ use axum::http::header::{CONTENT_SECURITY_POLICY, X_CONTENT_TYPE_OPTIONS};
 use axum::response::{Html, IntoResponse, Response};
 use axum::{Extension, Json};
 use keyturn_api::{Earliest, ErrorCode, Health, Status, paths};
-use keyturn_chain::{Genesis, Height};
+use keyturn_chain::Genesis;
 use keyturn_protocol::Standing;
-use keyturn_protocol::keeper::Applied;
+use keyturn_protocol::keeper::Reached;
 use keyturn_protocol::storage::ChainReader;
 use utoipa::openapi::OpenApi;
 
@@ -87,19 +87,20 @@ pub async fn page() -> Response {
 
 impl App {
     pub fn status(&self) -> Status {
-        let (genesis, store) = (&self.handle.genesis, &self.handle.store);
+        let store = &self.handle.store;
         let replica = self.handle.view.borrow().status.clone();
         let voting = replica.standing == Standing::Voting;
         // The store is read second, since it is never behind the ledger.
-        let (tip, extent) = (self.reader.tip().unwrap_or_default(), store.extent());
-        let mut status = Status {
+        let Reached { height, hash, suite, time_ms, committee } = *self.handle.reached.read();
+        let extent = store.extent();
+        Status {
             network: self.network,
-            height: Height::GENESIS,
-            hash: self.network,
-            suite: genesis.suite,
-            time: genesis.time_ms,
+            height,
+            hash,
+            suite,
+            time: time_ms,
             headers: extent.headers,
-            committee: 0,
+            committee,
             voting,
             reason: (!voting).then(|| replica.standing.to_string()),
             caught_up: replica.caught_up,
@@ -108,16 +109,8 @@ impl App {
             record_lost: replica.record_lost,
             earliest: Earliest {
                 certificates: store.earliest_certificate(),
-                bodies: extent.earliest_body(tip),
+                bodies: extent.earliest_body(height),
             },
-        };
-        // Until the ledger is loaded, genesis is all that the node can vouch for.
-        if let Some(Applied { height, hash, header, schedule, .. }) = &*self.handle.ledger.read() {
-            (status.height, status.hash) = (*height, *hash);
-            status.suite = schedule.committee_at(*height).suite;
-            status.committee = schedule.committee_at(height.next()).number;
-            status.time = header.as_ref().map_or(genesis.time_ms, |header| header.time_ms);
         }
-        status
     }
 }
