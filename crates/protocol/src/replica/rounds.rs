@@ -298,7 +298,10 @@ impl Rounds {
                 self.building = Some(round);
                 let named = batches.iter().map(|batch| short(batch.hash())).collect();
                 let late_us = cx.pace.late_us(cx.fx.now);
-                cx.fx.send(EVERYONE, Consensus::Draft(Draft { height, round, batches: named, late_us }));
+                cx.fx.send(
+                    EVERYONE,
+                    Consensus::Draft(Draft { height, round, batches: named, late_us }),
+                );
                 cx.fx.task(Task::Build { height, round, batches });
             }
         }

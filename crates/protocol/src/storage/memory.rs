@@ -219,6 +219,11 @@ impl ChainReader for MemoryChain {
         Ok(self.0.lock().certificates.get(&height).map(|held| Certificate::clone(held)))
     }
 
+    fn certificate_gap(&self) -> Option<Height> {
+        let disk = self.0.lock();
+        (1..=disk.tip().0).rev().map(Height).find(|height| !disk.certificates.contains_key(height))
+    }
+
     fn body_bytes(&self, height: Height) -> io::Result<Option<Vec<u8>>> {
         Ok(self.0.lock().bodies.get(&height).map(|bytes| bytes.to_vec()))
     }

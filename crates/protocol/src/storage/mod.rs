@@ -90,6 +90,9 @@ pub trait ChainReader {
     /// The block's own commit certificate. Seals and the last header's are always held.
     fn certificate(&self, height: Height) -> io::Result<Option<Certificate>>;
 
+    /// The highest block whose own certificate was missing when the store last looked.
+    fn certificate_gap(&self) -> Option<Height>;
+
     /// The canonical encoding of the block's body.
     fn body_bytes(&self, height: Height) -> io::Result<Option<Vec<u8>>>;
 

@@ -1,49 +1,79 @@
-//! Fetches, for an archive, the own certificates that the senders of bodies did not have.
+//! Fetches, for an archive, the own certificates that the senders of bodies did not have, and
+//! those that a crash took.
 
 use std::collections::BTreeMap;
-use std::io;
+use std::time::Duration;
 
 use keyturn_chain::{Certificate, Height};
 
 use super::Ask;
 use super::peers::{Peers, Worth};
+use crate::Peer;
 use crate::keeper::{Chain, Failure};
 
-/// A peer has none for blocks that it synced itself, so several are asked, and then no more.
-const TRIES: u8 = 8;
+/// A peer has none for blocks that it synced itself, so several are asked, and then none for a while.
+const TRIES: usize = 8;
 /// Beyond this many, the oldest are given up, which peers are the most likely to have pruned.
 const MAX_LACKING: usize = 1 << 16;
 const WINDOW: usize = 2;
+/// How many heights are looked into at the top of a gap.
+const GAP_BLOCKS: u64 = 256;
+/// The pause before peers are asked again for one that none of those asked had.
+const RETRY: Duration = Duration::from_secs(5);
 
-/// The heights that lack one, each with the tries that are left.
 #[derive(Debug, Default)]
-pub(super) struct Certificates(BTreeMap<Height, u8>);
+pub(super) struct Certificates {
+    /// The heights that may lack one, each with the peers that were asked for it.
+    tries: BTreeMap<Height, Vec<Peer>>,
+    /// The top of the gap that was last looked into, and when.
+    last_gap: Option<(Height, Duration)>,
+}
 
 impl Certificates {
     pub fn note(&mut self, height: Height) {
-        self.0.insert(height, TRIES);
-        if self.0.len() > MAX_LACKING {
-            self.0.pop_first();
+        self.tries.insert(height, Vec::new());
+        if self.tries.len() > MAX_LACKING {
+            self.tries.pop_first();
         }
     }
 
-    pub fn plan(&mut self, chain: &Chain, peers: &mut Peers) -> io::Result<()> {
-        let newest: Vec<_> = self.0.keys().rev().take(WINDOW).copied().collect();
+    /// Notes the highest gap among the blocks whose bodies are held. Others come with their bodies.
+    fn note_gap(&mut self, chain: &Chain, peers: &Peers) {
+        let Some(top) = chain.storage.certificate_gap() else { return };
+        let lowest = match self.last_gap.filter(|&(last, _)| last == top) {
+            Some((_, since)) if peers.now() < since + RETRY => return,
+            Some(_) => top,
+            None => top.back(GAP_BLOCKS - 1),
+        };
+        let first_body = chain.storage.extent().bodies_from;
+        if top >= first_body && peers.anyone_suits(&Ask::Certificate { height: top }, top) {
+            (lowest.max(first_body).0..=top.0).for_each(|height| self.note(Height(height)));
+            self.last_gap = Some((top, peers.now()));
+        }
+    }
+
+    pub fn plan(&mut self, chain: &Chain, peers: &mut Peers) {
+        if self.tries.is_empty() {
+            self.note_gap(chain, peers);
+        }
+        let newest: Vec<_> = self.tries.keys().rev().take(WINDOW).copied().collect();
         for (height, ask) in newest.into_iter().map(|at| (at, Ask::Certificate { height: at })) {
-            let tries = self.0.entry(height).or_default();
+            let asked = self.tries.entry(height).or_default();
             if peers.is_pending(&ask) {
                 continue;
             }
-            // It may have come with its header.
-            let is_held = *tries == TRIES && chain.storage.certificate(height)?.is_some();
-            if is_held || *tries == 0 || !peers.anyone_suits(&ask, height) {
-                self.0.remove(&height);
+            // It may have come with its header. One that is damaged cannot be replaced.
+            let is_held =
+                asked.is_empty() && !matches!(chain.storage.certificate(height), Ok(None));
+            let is_new = |peer| !asked.contains(&peer);
+            let has_hope = peers.sources().any(|(peer, it)| is_new(peer) && it.suits(&ask, height));
+            if is_held || asked.len() == TRIES || !has_hope {
+                self.tries.remove(&height);
                 peers.wake_by(peers.now());
-            } else if peers.ask(ask, height) {
-                *tries -= 1;
+            } else if let Some(peer) = peers.ask_among(ask, height, is_new) {
+                asked.push(peer);
             }
         }
-        Ok(())
     }
 
     pub fn on_certificate(
@@ -52,11 +82,11 @@ impl Certificates {
         height: Height,
         certificate: Certificate,
     ) -> Result<Worth, Failure> {
-        if !self.0.contains_key(&height) {
+        if !self.tries.contains_key(&height) {
             return Ok(Worth::Stale);
         }
         chain.own_certificate(&chain.header(height)?, Some(certificate))?;
-        self.0.remove(&height);
+        self.tries.remove(&height);
         Ok(Worth::Useful)
     }
 }

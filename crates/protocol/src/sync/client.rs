@@ -157,7 +157,9 @@ impl Client {
         }
         if books.height() == Some(chain.height()) {
             self.backfill.step((chain, books), &mut self.peers, &mut self.bodies, out)?;
-            self.bodies.lacking.plan(chain, &mut self.peers)?;
+            if self.archive {
+                self.bodies.lacking.plan(chain, &mut self.peers);
+            }
         }
         if before != (chain.height(), books.height()) {
             self.plan(chain, books, out);

@@ -1,9 +1,12 @@
 //! Starting from a disk that is intact, torn or damaged.
 
+use std::time::Duration;
+
 use keyturn_chain::Height;
+use keyturn_protocol::keeper::Settings;
 use keyturn_protocol::storage::{ChainReader, ChainWriter, MemoryChain, Proofs};
 
-use crate::network::{LONG, settings};
+use crate::network::{LONG, Network, settings};
 use crate::node::Node;
 
 #[test]
@@ -70,4 +73,39 @@ fn a_crash_at_any_point_of_sync_leaves_a_disk_that_catches_up() {
         restarted.catch_up_with(source);
         restarted.fill_in_from(source);
     }
+}
+
+#[test]
+fn the_reported_height_never_falls_while_a_snapshot_replaces_the_state() {
+    let mut network = Network::new();
+    network.grow_to(15);
+    let mut node = Node::start(&network.genesis, network.node.disk.backup(), settings());
+    network.grow_to(300);
+    node.link(&network.node.disk);
+    let mut seen = vec![node.heights()];
+    while node.step().unwrap() {
+        seen.push(node.heights());
+    }
+    assert!(seen.iter().any(|(_, state)| state.is_none()), "the old state was freed");
+    assert!(seen.is_sorted_by_key(|(reported, _)| reported), "{seen:?}");
+    assert!(seen.iter().all(|&(reported, state)| state.is_none_or(|state| state == reported)));
+    assert_eq!(node.heights().0, Height(300));
+}
+
+#[test]
+fn an_archive_that_starts_with_a_gap_fills_it_once_any_peer_can() {
+    let (genesis, source) = &*LONG;
+    let mut synced = Node::start(genesis, MemoryChain::new(genesis), settings());
+    synced.link(source);
+    synced.fill_in_from(source);
+
+    let mut node =
+        Node::start(genesis, synced.disk.backup(), Settings { archive: true, ..settings() });
+    node.link(&synced.disk);
+    while node.step().unwrap() {}
+    assert_eq!(node.disk.certificate_gap(), Some(Height(204)));
+    node.now += Duration::from_secs(10);
+    node.link(source);
+    while node.step().unwrap() {}
+    assert_eq!(node.disk.certificate_gap(), None);
 }

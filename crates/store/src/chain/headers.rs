@@ -72,6 +72,8 @@ pub(super) struct Headers {
     oldest_certified: AtomicU64,
     /// From this height on, no own certificate is missing unless it was pruned.
     gapless_from: AtomicU64,
+    /// The height at which the last survey ended, or 0 if it did not.
+    gap: AtomicU64,
     /// The tip at the last sync.
     synced: AtomicU64,
     open: RwLock<Expanded>,
@@ -101,6 +103,7 @@ impl Headers {
             certificates,
             oldest_certified: files.first().map_or(epoch, |&first| first.min(epoch)).into(),
             gapless_from: 1.into(),
+            gap: 0.into(),
             synced: 0.into(),
             open: RwLock::new(Expanded::new(epoch)),
             expanded: Mutex::default(),
@@ -168,7 +171,13 @@ impl Headers {
         // The writer may have left a newer gap meanwhile, which then stands.
         let (lower, relaxed) = (from - held as u64, Ordering::Relaxed);
         let moved = self.gapless_from.compare_exchange(from, lower, relaxed, relaxed).is_ok();
+        let gap = if held < MAX_SURVEYED { self.earliest_certificate().0 - 1 } else { 0 };
+        self.gap.store(gap, relaxed);
         moved && held == MAX_SURVEYED
+    }
+
+    pub fn certificate_gap(&self) -> Option<Height> {
+        Some(Height(self.gap.load(Ordering::Relaxed))).filter(|&gap| gap > Height::GENESIS)
     }
 
     pub fn roots(&self) -> Vec<Hash> {

@@ -122,6 +122,10 @@ impl ChainReader for ChainStore {
         self.0.headers.certificate(height)
     }
 
+    fn certificate_gap(&self) -> Option<Height> {
+        self.0.headers.certificate_gap()
+    }
+
     fn body_bytes(&self, height: Height) -> io::Result<Option<Vec<u8>>> {
         self.0.bodies.bytes(height)
     }

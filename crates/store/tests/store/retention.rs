@@ -113,8 +113,10 @@ fn the_earliest_certificate_lies_above_every_gap() {
 
     let mut store = chain.open(data.path());
     assert_eq!(earliest(&store), 6);
+    assert_eq!(store.certificate_gap(), Some(Height(5)));
     store.put_certificate(&chain.certificate(5)).unwrap();
     assert_eq!(earliest(&store), 1);
+    assert_eq!(store.certificate_gap(), None);
     maintain(&store, Retention::default());
     assert_eq!(earliest(&store), 40);
 }

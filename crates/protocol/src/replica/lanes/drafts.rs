@@ -60,7 +60,7 @@ mod tests {
     fn drafted(batch: &Batch, times: usize) -> Drafts {
         let (mut drafts, batches) = (Drafts::default(), vec![short(batch.hash()); times]);
         let draft = Draft { height: AT.0, round: AT.1, batches, late_us: 0 };
- drafts.note(LEADER, draft, Duration::ZERO, AT.0);
+        drafts.note(LEADER, draft, Duration::ZERO, AT.0);
         drafts
     }
 
