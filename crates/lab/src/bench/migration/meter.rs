@@ -41,8 +41,8 @@ pub struct Usage {
 pub async fn measure(apis: &[String], length: Duration) -> Result<Usage> {
     let (http, start) = (Reading::client()?, Instant::now());
     let spread = |index: usize| PERIOD.mul_f64(index as f64 / apis.len() as f64);
-    let watch = |(index, api)| watch(&http, api, start + spread(index), start + length);
-    let nodes = join_all(apis.iter().enumerate().map(watch)).await;
+    let watch = |index: usize| watch(&http, &apis[index], start + spread(index), start + length);
+    let nodes = join_all((0..apis.len()).map(watch)).await;
 
     let (mut overall, mut by_suite) = (Reading::default(), BTreeMap::<_, Reading>::new());
     for pair in nodes.iter().flat_map(|readings| readings.windows(2)) {
@@ -73,12 +73,7 @@ pub async fn measure(apis: &[String], length: Duration) -> Result<Usage> {
 }
 
 /// One reading a period. That of a node which does not answer is empty.
-async fn watch(
-    http: &reqwest::Client,
-    api: &String,
-    mut at: Instant,
-    end: Instant,
-) -> Vec<Reading> {
+async fn watch(http: &reqwest::Client, api: &str, mut at: Instant, end: Instant) -> Vec<Reading> {
     let mut readings = Vec::new();
     while at <= end {
         sleep_until(at).await;
