@@ -1,6 +1,6 @@
 //! How transfers get into blocks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use keyturn_chain::{Height, Round};
 use keyturn_lab::sim::{Group, Kind, Rule, Seed, Setup, Simulation, Tactic};
@@ -77,6 +77,26 @@ fn a_busy_entry_node_spreads_its_excess_and_loses_nothing() {
     let height = network.height();
     network.run_until(height + 10);
     assert!(payments.iter().all(|&payment| network.outcome_of(payment).is_some()));
-    let is_forward = |message| matches!(message, &Message::Consensus(Consensus::Forward(_)));
     assert!(sent.borrow().iter().any(is_forward));
+}
+
+#[test]
+fn what_was_spread_to_a_lane_that_falls_silent_is_in_the_next_block() {
+    let mut network = running(4, 7);
+    let height = network.height();
+    let next_leaders = [0, 1].map(|round| network.leader(Round(round)));
+    let mut others = (0..7).filter(|node| !next_leaders.contains(node));
+    let (entry, helper) = (others.next().unwrap(), others.next().unwrap());
+    network.impose(Rule::lose(entry, helper).only(is_forward));
+    let sent = tap(&mut network);
+    let payments: Vec<_> = (0..600).map(|_| network.pay_at(entry)).collect();
+
+    network.run_until(height + 4);
+    assert!(sent.borrow().iter().any(is_forward));
+    let heights = payments.iter().filter_map(|&payment| Some(network.outcome_of(payment)?.0));
+    assert_eq!(BTreeSet::from_iter(heights), [height + 1, height + 2].into());
+}
+
+fn is_forward(message: &Message) -> bool {
+    matches!(message, Message::Consensus(Consensus::Forward(_)))
 }

@@ -16,6 +16,8 @@ use crate::{BatchRef, Block, Consensus, Event, Record, Task, Want};
 
 /// How long a batch may trail its proposal, at the least, before it is pulled.
 const PULL_GRACE: Duration = Duration::from_millis(30);
+/// The same before the block of an outline is pulled. A lost batch takes a second pull after that.
+const OUTLINE_GRACE: Duration = Duration::from_millis(15);
 /// How long a pull may take, beyond the way there and back, before another peer is asked.
 const PULL_RETRY: Duration = Duration::from_millis(100);
 
@@ -103,6 +105,10 @@ impl Blocks {
         self.known.get(hash).is_some_and(|progress| progress.block.is_none())
     }
 
+    pub fn is_gathered(&self, hash: &Hash) -> bool {
+        self.known.get(hash).is_some_and(|progress| progress.executing)
+    }
+
     pub fn on_executed(&mut self, hash: Hash, valid: bool) {
         self.known.entry(hash).and_modify(|progress| progress.valid = Some(valid));
     }
@@ -139,12 +145,13 @@ impl Blocks {
         if let Some(block) = &progress.block {
             cx.shelf.name(block);
         }
-        // A batch from a lane that is linked is probably on its way. An outline does not tell the
-        // lanes, and its block is fetched at once so that a batch that is lost takes no longer.
-        let on_its_way = missing.iter().all(|named| cx.peers.validator(named.lane).is_some())
-            && (progress.block.is_some() || proposer.is_none());
+        // A batch from a lane that is linked is probably on its way.
+        let on_its_way = missing.iter().all(|named| cx.peers.validator(named.lane).is_some());
         let since = *progress.wanted_since.get_or_insert(cx.fx.now);
-        let grace = || PULL_GRACE.max(cx.pace.to_proposal.typical()) * u32::from(on_its_way);
+        let grace = || match (&progress.block, proposer) {
+            (None, Some(_)) => OUTLINE_GRACE,
+            _ => PULL_GRACE.max(cx.pace.to_proposal.typical()) * u32::from(on_its_way),
+        };
         let pull_at = *progress.pull_at.get_or_insert_with(|| since + grace());
         if !cx.fx.reached(pull_at) {
             return None;

@@ -206,7 +206,9 @@ impl Rounds {
             self.prepare_again(seat, cx);
         }
         let Some(Offered { block, due, .. }) = self.justified() else {
-            if let Some((_, block)) = self.poll.prepared().next_back() {
+            let prepared = self.poll.prepared().next_back();
+            if let Some((_, block)) = prepared.filter(|(_, block)| !self.blocks.is_gathered(block))
+            {
                 self.blocks.gather(block, None, &self.poll, cx);
             }
             let leader = self.leader(self.round);

@@ -69,6 +69,8 @@ pub struct Intake {
     staying: Queue<Transfer>,
     /// The bytes that each peer has forwarded at this height. All guests share one entry.
     forwarded: BTreeMap<Option<ValidatorId>, usize>,
+    /// What this lane has spread at this height, and to whom.
+    lent: Vec<(ValidatorId, Vec<Transfer>)>,
     turn: usize,
 }
 
@@ -96,8 +98,14 @@ impl Intake {
         admits
     }
 
-    pub fn advance(&mut self) {
+    /// Takes back what it spread to lanes that then sent no batch, since those have probably died.
+    pub fn advance(&mut self, shelf: &Shelf, limits: Limits) {
         self.forwarded.clear();
+        for (helper, transfers) in self.lent.drain(..) {
+            if shelf.recent_bytes(helper) == 0 {
+                self.staying.extend(transfers, limits.block / 4);
+            }
+        }
     }
 
     pub fn has_staying(&self) -> bool {
@@ -150,7 +158,9 @@ impl Intake {
         for _ in 0..helpers.len() {
             let transfers = self.fresh.take(&mut portion.min(left));
             left = left.saturating_sub(transfers.iter().map(size).sum());
-            self.forward(&helpers, Bundle { controls: Vec::new(), transfers }, fx);
+            let bundle = Bundle { controls: Vec::new(), transfers: transfers.clone() };
+            let helper = self.forward(&helpers, bundle, fx);
+            self.lent.extend(helper.map(|helper| (helper, transfers)));
         }
     }
 
@@ -169,11 +179,18 @@ impl Intake {
         }
     }
 
-    fn forward(&mut self, helpers: &[ValidatorId], bundle: Bundle, fx: &mut Effects) {
-        if bundle != Bundle::default() {
+    fn forward(
+        &mut self,
+        helpers: &[ValidatorId],
+        bundle: Bundle,
+        fx: &mut Effects,
+    ) -> Option<ValidatorId> {
+        (bundle != Bundle::default()).then(|| {
             self.turn += 1;
-            fx.send(to(helpers[self.turn % helpers.len()]), Consensus::Forward(bundle));
-        }
+            let helper = helpers[self.turn % helpers.len()];
+            fx.send(to(helper), Consensus::Forward(bundle));
+            helper
+        })
     }
 }
 
