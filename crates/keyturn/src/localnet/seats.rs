@@ -2,7 +2,10 @@
 
 use std::collections::HashSet;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::ops::Range;
 use std::path::Path;
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use anyhow::Context;
 use keyturn_chain::{Committee, Member, Weight};
@@ -127,8 +130,14 @@ fn read_hosts(path: &Path) -> Result<Vec<String>> {
 /// The first of `count` loopback ports in a row that are free now. They lie below the ephemeral
 /// range, where no outgoing connection can take one while its node is down.
 pub fn free_ports(count: u16) -> Result<u16> {
+    const PORTS: Range<u16> = 10_000..32_768;
     let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
-    let mut bases = (0..200).map(|_| rand::random_range(10_000..32_768 - count));
+    // A port looks free until its node has started, so one process hands them out in turn.
+    static NEXT: LazyLock<AtomicU32> = LazyLock::new(|| u32::from(rand::random::<u16>()).into());
+    let next =
+        || NEXT.fetch_add(count.into(), Ordering::Relaxed) % u32::from(PORTS.end - PORTS.start);
+    let bases = (0..200).map(|_| PORTS.start + next() as u16);
+    let mut bases = bases.filter(|base| base + count <= PORTS.end);
     let base = bases.find(|&base| (base..base + count).all(is_free));
     base.with_context(|| format!("found no {count} free ports in a row; give --base-port"))
 }
