@@ -50,6 +50,10 @@ pub enum Done {
     /// What is left of a [`Task::Vet`].
     Vetted(Bundle),
     Built(Arc<Block>),
+    Rehearsed {
+        height: Height,
+        round: Round,
+    },
     Executed {
         height: Height,
         block: Hash,

@@ -126,6 +126,7 @@ impl Keeper {
             Task::Rehearse { height, round, batches } => {
                 if let Some((state, _)) = self.books.open(height) {
                     self.executor.rehearse(&state, round, &batches);
+                    out(Output::Done(Done::Rehearsed { height, round }));
                 }
             }
             Task::Execute { block, batches } => {

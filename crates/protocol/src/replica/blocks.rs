@@ -43,6 +43,8 @@ pub struct Blocks {
     pulled_lanes: BTreeSet<ValidatorId>,
     /// The last round whose leader's draft was taken up. Each gets one.
     rehearsed: Option<Round>,
+    /// When the keeper was done with that draft.
+    rehearsed_at: Option<Duration>,
     committing: bool,
 }
 
@@ -213,12 +215,23 @@ impl Blocks {
         if self.rehearsed < Some(round)
             && let Some(batches) = cx.drafts.batches(leader, (height, round), &cx.shelf, cx.limits)
         {
-            self.rehearsed = Some(round);
+            (self.rehearsed, self.rehearsed_at) = (Some(round), None);
             if votes {
                 self.record_batches(&batches, poll, cx);
             }
             cx.fx.task(Task::Rehearse { height, round, batches });
         }
+    }
+
+    pub fn on_rehearsed(&mut self, round: Round, now: Duration) {
+        if self.rehearsed == Some(round) {
+            self.rehearsed_at = Some(now);
+        }
+    }
+
+    /// If `round` has a draft: when this node had executed it, or never if it is still doing so.
+    pub fn rehearsal_end(&self, round: Round) -> Option<Duration> {
+        (self.rehearsed == Some(round)).then(|| self.rehearsed_at.unwrap_or(Duration::MAX))
     }
 
     /// Returns whether any of them was not in the record yet.

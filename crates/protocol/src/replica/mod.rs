@@ -304,7 +304,10 @@ impl Replica {
             (Done::Executed { block, valid, .. }, Some(rounds)) => {
                 rounds.blocks.on_executed(block, valid);
             }
-            (Done::Built(_) | Done::Executed { .. }, None) => {}
+            (Done::Rehearsed { height, round }, Some(rounds)) if height == rounds.poll.height => {
+                rounds.blocks.on_rehearsed(round, cx.fx.now);
+            }
+            (Done::Built(_) | Done::Rehearsed { .. } | Done::Executed { .. }, _) => {}
         }
     }
 

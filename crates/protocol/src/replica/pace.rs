@@ -148,6 +148,12 @@ impl Pace {
         self.backed_off(self.to_proposal.typical() * 2 + PROPOSAL_SLACK)
     }
 
+    /// The same, for a block that took this node until `work` after that start to execute. A block
+    /// far larger than the last few would otherwise time out, and make the next one larger still.
+    pub fn timeout_with_work(&self, work: Duration) -> Duration {
+        work.saturating_add(PROPOSAL_SLACK).clamp(self.proposal_timeout(), self.round_timeout())
+    }
+
     /// How long after its start a round may take in all.
     pub fn round_timeout(&self) -> Duration {
         self.backed_off(self.stall_after()).max(self.proposal_timeout())
@@ -215,6 +221,14 @@ mod tests {
         let mut pace = in_step();
         pace.to_prepared.push(ms(60_000));
         assert!(pace.round_timeout() < ms(4_000));
+    }
+
+    #[test]
+    fn a_leader_gets_the_time_that_its_block_takes_but_no_more_than_a_round() {
+        let pace = in_step();
+        assert_eq!(pace.timeout_with_work(ms(20)), pace.proposal_timeout());
+        assert_eq!(pace.timeout_with_work(ms(900)), ms(900) + PROPOSAL_SLACK);
+        assert_eq!(pace.timeout_with_work(Duration::MAX), pace.round_timeout());
     }
 
     #[test]

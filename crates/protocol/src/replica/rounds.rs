@@ -339,7 +339,9 @@ impl Rounds {
         }
         let is_fast = self.round < Leaders::FAST_ROUNDS;
         let timeout = if is_fast && !self.proposals.contains_key(&self.round) {
-            cx.pace.proposal_timeout()
+            let is_building = self.building == Some(self.round);
+            let built = self.blocks.rehearsal_end(self.round).or(is_building.then_some(Duration::MAX));
+            cx.pace.timeout_with_work(built.unwrap_or_default().saturating_sub(self.starts))
         } else {
             cx.pace.round_timeout()
         };
