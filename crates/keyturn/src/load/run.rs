@@ -112,7 +112,7 @@ impl Run {
             let answers = rows.iter_mut().zip(&mut is_open).map(async |(row, is_open)| {
                 let answer = row.pending.answer().await;
                 *is_open = false;
-                self.record(row, Some(answer));
+                self.record(row, Ok(answer));
             });
             let is_over = tokio::select! {
                 () = FuturesUnordered::from_iter(answers).collect::<()>() => return,
@@ -120,30 +120,37 @@ impl Run {
                 _ = give_up.changed() => true,
             };
             let mut is_open = is_open.into_iter();
-            rows.retain(|_| is_open.next() == Some(true));
-            let given_up = rows.extract_if(.., |row| is_over || row.pending.only_busy());
-            given_up.for_each(|row| self.record(&row, None));
+            rows.retain(|row| {
+                let is_open = is_open.next() == Some(true);
+                let fate = if row.pending.only_busy() { Fate::Busy } else { Fate::Unanswered };
+                let gives_up = is_open && (is_over || fate == Fate::Busy);
+                if gives_up {
+                    self.record(row, Err(fate));
+                }
+                is_open && !gives_up
+            });
         }
     }
 
-    fn record(&self, Sent { planned, order, pending }: &Sent, answer: Option<Answer>) {
+    /// Ends a row with its answer, or with the fate of one that got none.
+    fn record(&self, Sent { planned, order, .. }: &Sent, answer: Result<Answer, Fate>) {
         let (done_ms, id, (_, to, amount)) =
             (millis(self.start.elapsed()), order.id(), order.effect());
         let mut log = self.progress.0.log.lock();
         let (outcome, height) = match answer {
-            Some(Answer::Committed(receipt)) => {
+            Ok(Answer::Committed(receipt)) => {
                 let settled = receipt.outcome == Verdict::Settled;
                 (if settled { Fate::Settled } else { Fate::Rejected }, Some(receipt.header.height))
             }
-            Some(Answer::Conflict(_)) => {
+            Ok(Answer::Conflict(_)) => {
                 log.note_bad(format_args!("another payment holds the fresh reference of {id}"));
                 (Fate::Unanswered, None)
             }
-            Some(Answer::Refused(error)) => {
+            Ok(Answer::Refused(error)) => {
                 log.first_refusal.get_or_insert_with(|| error.to_string());
                 (Fate::Unanswered, None)
             }
-            None => (if pending.only_busy() { Fate::Busy } else { Fate::Unanswered }, None),
+            Err(fate) => (fate, None),
         };
         if let Some((original, height)) = planned.original.zip(height)
             && log.shared.insert(original, height).is_some_and(|other| other != height)

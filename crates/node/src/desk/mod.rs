@@ -2,6 +2,7 @@
 //! answers with receipts.
 
 mod lookup;
+mod shares;
 #[cfg(test)]
 mod tests;
 mod waiting;
@@ -19,6 +20,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use self::lookup::Lookups;
+pub use self::shares::Client;
 use self::waiting::{Request, Ticket, Waiting, busy};
 use self::window::{Load, Window};
 use crate::Handle;
@@ -47,28 +49,32 @@ impl Desk {
         (window.outstanding(), window.size())
     }
 
-    pub fn require_room(&self) -> Result<(), ApiError> {
-        if self.waiting.lock().window.has_room() { Ok(()) } else { Err(busy()) }
+    pub fn require_room(&self, client: Client) -> Result<(), ApiError> {
+        if self.waiting.lock().window.has_room(client) { Ok(()) } else { Err(busy()) }
     }
 
     /// Takes as many of `transfers` as fit. `reply` gets one result for each, and is then dropped.
     pub fn submit(
         &self,
+        client: Client,
         transfers: Vec<(u32, Transfer)>,
         reply: impl Fn(Progress) + Send + Sync + 'static,
     ) {
-        let request = Request { deadline: Instant::now() + COMMIT_TIMEOUT, reply: Box::new(reply) };
+        let request =
+            Request { client, deadline: Instant::now() + COMMIT_TIMEOUT, reply: Box::new(reply) };
         self.waiting.lock().register(request, transfers);
         self.has_unchecked.notify_one();
     }
 
     /// Takes in the next block, with the time from when it was due to its commit, if that is known.
     pub fn commit(&self, block: &Committed, delay: Option<Duration>) {
+        let lanes = self.reader.ledger(|ledger| ledger.state.committee().members.len());
         let mut waiting = self.waiting.lock();
         let transfers = waiting.commit(block);
-        if let Some(delay) = delay {
+        if let Some((delay, lanes)) = delay.zip(lanes.ok()) {
             let signatures = block.body.transfers.iter().map(|(sent, _)| sent.signatures.0.len());
-            let load = Load { transfers: signatures.len(), signature_bytes: signatures.sum() };
+            let load =
+                Load { transfers: signatures.len(), signature_bytes: signatures.sum(), lanes };
             waiting.window.adapt(load, delay);
         }
         self.offer(transfers, true);

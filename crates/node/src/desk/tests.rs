@@ -49,7 +49,8 @@ impl Table {
         let sent: Vec<_> = transfers.iter().map(|&transfer| transfer.clone()).collect();
         let (sender, progress) = channel();
         let reply = Box::new(move |next| drop(sender.send(next)));
-        let request = Request { deadline: Instant::now(), reply };
+        let request =
+            Request { client: Client::at([192, 0, 2, 1].into()), deadline: Instant::now(), reply };
         self.waiting.register(request, (0..).zip(sent.clone()).collect());
         Call { sent, progress }
     }

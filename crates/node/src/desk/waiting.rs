@@ -10,6 +10,7 @@ use keyturn_chain::{AccountId, Action, Height, Outcome, Reference, Transfer};
 use keyturn_protocol::REOFFER_BLOCKS;
 use keyturn_protocol::keeper::Committed;
 
+use super::shares::Client;
 use super::window::Window;
 
 /// A resend is compared with only this many attempts, so that a flood of variants stays cheap.
@@ -17,6 +18,7 @@ const COMPARED_ATTEMPTS: usize = 8;
 
 /// One call of a client. Its answer ends when the last of its waiters is gone.
 pub struct Request {
+    pub client: Client,
     pub deadline: Instant,
     pub reply: Box<dyn Fn(Progress) + Send + Sync>,
 }
@@ -74,11 +76,11 @@ impl Waiting {
         self.last_number += 1;
         let request_number = self.last_number;
         let mut transfers = transfers.into_iter();
-        while self.window.has_room()
+        while self.window.has_room(request.client)
             && let Some((index, transfer)) = transfers.next()
         {
             let bytes = borsh::object_length(&transfer).expect("counting takes every write");
-            self.window.take(bytes);
+            self.window.take(request.client, bytes);
             let waiter = Waiter { request: request.clone(), request_number, index };
             let key = key_of(&transfer);
             let attempts = self.attempts.entry(key).or_insert_with(|| Vec::with_capacity(1));
@@ -266,7 +268,7 @@ impl<T: Clone> Results<T> {
         result: &T,
     ) {
         for Waiter { request, request_number, index } in waiters {
-            window.release(bytes);
+            window.release(request.client, bytes);
             let (_, results) = self.0.entry(request_number).or_insert((request, Vec::new()));
             results.push((index, result.clone()));
         }

@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use super::shares::{Client, Places, Shares};
+
 /// The window of an idle network: a burst of this size is taken whole.
 const RESTING: usize = 8192;
 const SMALLEST: usize = 32;
@@ -18,35 +20,40 @@ const LARGE_BLOCK_SIGNATURE_BYTES: usize = 2 << 20;
 /// The share of the block time after which a commit is late. Up to here the pace holds, so an
 /// earlier "busy" would turn away what the network can carry.
 const LATE: f64 = 1.0;
-/// Below this share there is plenty of room.
-const EARLY: f64 = 0.5;
+/// The least and the most that the window grows by with one block.
+const GROWTH: (f64, f64) = (1.03, 1.5);
+/// The most while it is wary: if it is not full, and if it is.
+const WARY_GROWTH: (f64, f64) = (1.06, 1.25);
 
 /// For how many blocks a late one is remembered. A very late block takes all that was outstanding,
 /// so the next few are small and quick however bad the overload.
 const WARY_BLOCKS: u32 = 6;
 
-/// An amount of transfers.
+/// What a block carried.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Load {
     pub transfers: usize,
     pub signature_bytes: usize,
+    /// The validators that could have added to it.
+    pub lanes: usize,
 }
 
 #[derive(Debug)]
 pub struct Window {
     block_time: Duration,
     size: usize,
-    outstanding: usize,
-    outstanding_bytes: usize,
+    shares: Shares,
     /// The most that was outstanding since the last block.
     peak: usize,
+    /// The share of the block time that the last block took, if the load had to do with that.
+    last_strain: f64,
     wary_blocks: u32,
 }
 
 impl Window {
     pub fn new(block_time: Duration) -> Self {
-        let size = RESTING;
-        Self { block_time, size, outstanding: 0, outstanding_bytes: 0, peak: 0, wary_blocks: 0 }
+        let (size, shares) = (RESTING, Shares::default());
+        Self { block_time, size, shares, peak: 0, last_strain: 0.0, wary_blocks: 0 }
     }
 
     pub fn size(&self) -> usize {
@@ -54,22 +61,20 @@ impl Window {
     }
 
     pub fn outstanding(&self) -> usize {
-        self.outstanding
+        self.shares.total.transfers
     }
 
-    pub fn has_room(&self) -> bool {
-        self.outstanding < self.size && self.outstanding_bytes < MAX_BYTES
+    pub fn has_room(&self, client: Client) -> bool {
+        self.shares.has_room(client, Places { transfers: self.size, bytes: MAX_BYTES })
     }
 
-    pub fn take(&mut self, bytes: usize) {
-        self.outstanding += 1;
-        self.outstanding_bytes += bytes;
-        self.peak = self.peak.max(self.outstanding);
+    pub fn take(&mut self, client: Client, bytes: usize) {
+        self.shares.take(client, bytes);
+        self.peak = self.peak.max(self.outstanding());
     }
 
-    pub fn release(&mut self, bytes: usize) {
-        self.outstanding -= 1;
-        self.outstanding_bytes -= bytes;
+    pub fn release(&mut self, client: Client, bytes: usize) {
+        self.shares.release(client, bytes);
     }
 
     /// Adapts to a block that committed `delay` after it was due.
@@ -77,24 +82,36 @@ impl Window {
         let share = delay.div_duration_f64(self.block_time);
         let is_large = block.transfers >= LARGE_BLOCK_TRANSFERS
             || block.signature_bytes >= LARGE_BLOCK_SIGNATURE_BYTES;
+        let is_full = self.peak >= self.size;
         let is_wary = self.wary_blocks > 0;
+        // Full windows make large and small blocks take turns, so two are judged together.
+        let strain = if is_large || is_full { share } else { 0.0 };
+        let strain = strain.max(std::mem::replace(&mut self.last_strain, strain));
         if is_large && share > LATE {
             // One late block is what a dead leader leaves behind. Overload makes more.
             if is_wary {
-                let used = self.size.min(self.peak.max(self.size / 4));
-                self.size =
-                    ((used as f64 * (LATE / share).clamp(0.25, 0.9)) as usize).max(SMALLEST);
+                // What came in before the last cut is still in the peak, so that a backlog which
+                // takes several blocks does not cut the window several times over. An idle node
+                // is cut from a lane's share, or it would have no room when its clients come.
+                let used = self.peak.max(block.transfers / block.lanes.max(1)) as f64;
+                let cut = (used * (LATE / share).clamp(0.25, 0.9)) as usize;
+                self.size = cut.clamp(SMALLEST, self.size);
             }
             self.wary_blocks = WARY_BLOCKS;
         } else {
-            let is_near_the_limit = share > EARLY && (is_large || self.peak >= self.size);
-            let step = if is_wary || is_near_the_limit { self.size / 16 } else { self.size / 2 };
+            // A step shows only in the block after the next, so each goes half of the way.
+            let most = match (is_wary, is_full) {
+                (true, false) => WARY_GROWTH.0,
+                (true, true) => WARY_GROWTH.1,
+                (false, _) => GROWTH.1,
+            };
+            let grown = (self.size as f64 * (LATE / strain).sqrt().clamp(GROWTH.0, most)).ceil();
             // A window that is not used says nothing about what the network could take.
             let ceiling = (2 * self.peak).max(self.size).clamp(RESTING, LARGEST);
-            self.size = (self.size + step).min(ceiling);
+            self.size = (grown as usize).min(ceiling);
             self.wary_blocks = self.wary_blocks.saturating_sub(1);
         }
-        self.peak = self.outstanding;
+        self.peak = self.outstanding();
     }
 }
 
@@ -107,17 +124,21 @@ mod tests {
     /// The transfers of a block that takes exactly one block time to commit.
     const CAPACITY: usize = 30_000;
 
+    fn client() -> Client {
+        Client::at([192, 0, 2, 1].into())
+    }
+
     /// Runs a block in which each of many like nodes is offered `offered`. Returns its transfers.
     fn block(window: &mut Window, offered: usize) -> usize {
         let mut taken = 0;
-        while taken < offered && window.has_room() {
-            window.take(100);
+        while taken < offered && window.has_room(client()) {
+            window.take(client(), 100);
             taken += 1;
         }
-        (0..taken).for_each(|_| window.release(100));
+        (0..taken).for_each(|_| window.release(client(), 100));
         let transfers = taken * NODES;
         let delay = BLOCK_TIME.mul_f64(0.3 + 0.7 * transfers as f64 / CAPACITY as f64);
-        window.adapt(Load { transfers, signature_bytes: 0 }, delay);
+        window.adapt(Load { transfers, signature_bytes: 0, lanes: NODES }, delay);
         transfers
     }
 
@@ -143,7 +164,8 @@ mod tests {
     fn neither_small_late_blocks_nor_one_large_one_shrink_it() {
         let mut window = Window::new(BLOCK_TIME);
         for transfers in [1500, 1500, 1500, 9000, 1500] {
-            window.adapt(Load { transfers, signature_bytes: 64 * transfers }, 3 * BLOCK_TIME);
+            let load = Load { transfers, signature_bytes: 64 * transfers, lanes: NODES };
+            window.adapt(load, 3 * BLOCK_TIME);
             assert_eq!(window.size(), RESTING);
         }
     }
@@ -159,9 +181,17 @@ mod tests {
     }
 
     #[test]
+    fn an_idle_node_keeps_about_a_lanes_share_through_an_overload() {
+        let mut window = Window::new(BLOCK_TIME);
+        let load = Load { transfers: CAPACITY, signature_bytes: 0, lanes: NODES };
+        (0..20).for_each(|_| window.adapt(load, 2 * BLOCK_TIME));
+        assert_eq!(window.size(), CAPACITY / NODES / 2);
+    }
+
+    #[test]
     fn large_transfers_fill_it_by_their_bytes() {
         let mut window = Window::new(BLOCK_TIME);
-        (0..512).for_each(|_| window.take(32 << 10));
-        assert!(!window.has_room());
+        (0..512).for_each(|_| window.take(client(), 32 << 10));
+        assert!(!window.has_room(client()));
     }
 }

@@ -15,6 +15,7 @@ use prometheus_client::metrics::counter::Counter;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
+use crate::desk::Client;
 use crate::reader::Turn;
 
 const MAX_CONNECTIONS: usize = 2048;
@@ -31,6 +32,7 @@ pub struct Connections {
 
 pub struct Connection {
     id: u64,
+    pub client: Client,
     all: Arc<Connections>,
     held: AtomicUsize,
     active_at: Mutex<Instant>,
@@ -51,13 +53,14 @@ struct Charged {
 }
 
 impl Connections {
-    pub fn accept(self: &Arc<Self>) -> Arc<Connection> {
+    pub fn accept(self: &Arc<Self>, client: Client) -> Arc<Connection> {
         let mut open = self.open.lock();
         if open.len() >= MAX_CONNECTIONS {
             self.evict(&mut open, |connection| Reverse(*connection.active_at.lock()));
         }
         let connection = Arc::new(Connection {
             id: self.accepted.inc(),
+            client,
             all: self.clone(),
             held: AtomicUsize::new(0),
             active_at: Mutex::new(Instant::now()),
@@ -168,6 +171,10 @@ mod tests {
 
     use super::*;
 
+    fn client() -> Client {
+        Client::at([192, 0, 2, 1].into())
+    }
+
     fn is_closed(connection: &Connection) -> bool {
         connection.supervise(pending::<()>()).now_or_never().is_some()
     }
@@ -175,7 +182,7 @@ mod tests {
     #[tokio::test]
     async fn the_connection_that_holds_most_is_closed_and_no_other() {
         let all = Arc::new(Connections::default());
-        let (stalled, honest) = (all.accept(), all.accept());
+        let (stalled, honest) = (all.accept(client()), all.accept(client()));
         let _small = honest.charge(1000);
         let unread = stalled.charge(MAX_HELD_BYTES);
         assert!(!is_closed(&stalled));
@@ -188,17 +195,17 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_newcomer_takes_the_place_of_the_quietest_connection() {
         let all = Arc::new(Connections::default());
-        let (oldest, quietest) = (all.accept(), all.accept());
+        let (oldest, quietest) = (all.accept(client()), all.accept(client()));
         tokio::time::advance(IDLE_TIMEOUT / 2).await;
         oldest.charge(1);
-        let others: Vec<_> = (1..MAX_CONNECTIONS).map(|_| all.accept()).collect();
+        let others: Vec<_> = (1..MAX_CONNECTIONS).map(|_| all.accept(client())).collect();
         assert!(is_closed(&quietest) && !is_closed(&oldest));
         assert!(!others.iter().any(|connection| is_closed(connection)));
     }
 
     #[tokio::test(start_paused = true)]
     async fn traffic_puts_off_the_idle_timeout() {
-        let connection = Arc::new(Connections::default()).accept();
+        let connection = Arc::new(Connections::default()).accept(client());
         let start = Instant::now();
         let one_request = async {
             tokio::time::sleep(IDLE_TIMEOUT / 2).await;

@@ -19,6 +19,7 @@ use keyturn_api::limits::MAX_REQUEST_BYTES;
 use tokio::net::TcpListener;
 
 use super::connections::{Connection, Connections};
+use crate::desk::Client;
 
 const MAX_HEAD_BYTES: u32 = 16 << 10;
 const MAX_STREAMS: u32 = 8192;
@@ -30,8 +31,8 @@ pub async fn run(listener: TcpListener, router: Router, connections: Arc<Connect
     let builder = Arc::new(builder());
     let router = TowerToHyperService::new(router);
     loop {
-        let socket = match listener.accept().await {
-            Ok((socket, _)) => socket,
+        let (socket, address) = match listener.accept().await {
+            Ok(accepted) => accepted,
             Err(error) => {
                 // The usual cause is the limit on open files, which the stores need room under.
                 tracing::warn!(%error, "cannot accept an HTTP connection");
@@ -43,7 +44,8 @@ pub async fn run(listener: TcpListener, router: Router, connections: Arc<Connect
         if socket.set_nodelay(true).is_err() {
             continue;
         }
-        let (builder, router, connection) = (builder.clone(), router.clone(), connections.accept());
+        let connection = connections.accept(Client::at(address.ip()));
+        let (builder, router) = (builder.clone(), router.clone());
         tokio::spawn(async move {
             let service = service_fn(|request| answer(&router, connection.clone(), request));
             connection.supervise(builder.serve_connection(TokioIo::new(socket), service)).await;

@@ -340,7 +340,8 @@ impl Rounds {
         let is_fast = self.round < Leaders::FAST_ROUNDS;
         let timeout = if is_fast && !self.proposals.contains_key(&self.round) {
             let is_building = self.building == Some(self.round);
-            let built = self.blocks.rehearsal_end(self.round).or(is_building.then_some(Duration::MAX));
+            let built =
+                self.blocks.rehearsal_end(self.round).or(is_building.then_some(Duration::MAX));
             cx.pace.timeout_with_work(built.unwrap_or_default().saturating_sub(self.starts))
         } else {
             cx.pace.round_timeout()

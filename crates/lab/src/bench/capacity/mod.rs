@@ -42,7 +42,7 @@ pub struct Args {
     /// For how long to hold the rate
     #[arg(long, value_name = "S", default_value_t = 120, value_parser = clap::value_parser!(u64).range(1..=3600))]
     seconds: u64,
-    /// The rate that the overload doubles [default: what the climb finds]
+    /// The rate that the overload doubles, and with no climb also the peak [default: what the climb finds]
     #[arg(long, value_name = "R")]
     saturation: Option<f64>,
     /// Fixes the traffic [default: a random one]
@@ -143,7 +143,8 @@ impl Args {
                     let saturation = saturation.context(
                         "the overload needs --saturation, or a climb before it whose first step holds",
                     )?;
-                    measured.overload = Some(phases.overload(saturation, self.rate).await?);
+                    let peak = measured.climb.as_ref().map_or(saturation, |climb| climb.peak);
+                    measured.overload = Some(phases.overload(saturation, peak, self.rate).await?);
                 }
                 Phase::Storm => measured.storm = Some(phases.storm(self.rate).await?),
             }

@@ -34,13 +34,15 @@ pub struct Hold {
 pub struct Climb {
     /// The highest rate whose p99 was under 1.5 s.
     pub saturation: Option<f64>,
+    /// The highest rate of receipts, which the last step may have reached with longer waits.
+    pub peak: f64,
     steps: Vec<Stretch>,
 }
 
 #[derive(Serialize)]
 pub struct Overload {
     during: Stretch,
-    /// The rate of receipts during the overload, over the rate of saturation.
+    /// The rate of receipts during the overload, over the peak.
     share_kept: f64,
     after: Stretch,
     recovery_s: Option<u64>,
@@ -78,13 +80,14 @@ impl<'a> Phases<'a> {
 
     /// Raises the rate from `rate` until it no longer holds.
     pub async fn climb(&mut self, mut rate: f64) -> Result<Climb> {
-        let mut climb = Climb { saturation: None, steps: Vec::new() };
+        let mut climb = Climb { saturation: None, peak: 0.0, steps: Vec::new() };
         while climb.steps.last().is_none_or(Stretch::holds) {
             let outcome = self.offer(self.plan([(rate, CLIMB_SECONDS)])).await?;
             let step = Stretch::of(&outcome.rows, SETTLING_SECONDS..CLIMB_SECONDS);
             progress(format_args!("Climb: {step}"));
             self.keep(outcome);
             climb.saturation = step.holds().then_some(rate).or(climb.saturation);
+            climb.peak = climb.peak.max(step.receipts_per_s);
             climb.steps.push(step);
             rate = (rate * CLIMB_FACTOR).ceil();
         }
@@ -92,7 +95,7 @@ impl<'a> Phases<'a> {
     }
 
     /// Offers twice the rate of `saturation`, and straight after that `rate`.
-    pub async fn overload(&mut self, saturation: f64, rate: f64) -> Result<Overload> {
+    pub async fn overload(&mut self, saturation: f64, peak: f64, rate: f64) -> Result<Overload> {
         let plan = self.plan([(2.0 * saturation, OVERLOAD_SECONDS), (rate, RECOVERY_SECONDS)]);
         let outcome = self.offer(plan).await?;
         let recovery = OVERLOAD_SECONDS..OVERLOAD_SECONDS + RECOVERY_SECONDS;
@@ -101,7 +104,7 @@ impl<'a> Phases<'a> {
         progress(format_args!("Overload: {during}\nAfterwards: {after}"));
         let recovery_s = recovery_s(&outcome.rows, recovery);
         let Summary { max_commit_gap_ms, max_send_lag_ms, .. } = self.keep(outcome);
-        let share_kept = (1e3 * during.receipts_per_s / saturation).round() / 1e3;
+        let share_kept = (1e3 * during.receipts_per_s / peak).round() / 1e3;
         Ok(Overload { during, share_kept, after, recovery_s, max_commit_gap_ms, max_send_lag_ms })
     }
 

@@ -36,7 +36,7 @@ use crate::reader::Reader;
 )]
 pub async fn submit(State(app): State<Arc<App>>, payload: Payload) -> Answer {
     app.require_caught_up()?;
-    app.desk.require_room()?;
+    app.desk.require_room(payload.connection.client)?;
     match payload.form {
         Form::Binary => submit_binary(&app, payload),
         Form::Json => submit_json(&app, payload).await,
@@ -48,8 +48,9 @@ fn submit_binary(app: &App, Payload { bytes, connection, .. }: Payload) -> Answe
     let transfers: Vec<Transfer> = decode(&bytes).map_err(malformed)?;
     // No more than one frame a transfer goes in, and the connection is charged for each.
     let (frames, mut unsent) = unbounded_channel();
+    let client = connection.client;
     let reply = move |progress| drop(frames.send(connection.hold(frame(&progress).into())));
-    app.desk.submit((0..).zip(transfers).collect(), reply);
+    app.desk.submit(client, (0..).zip(transfers).collect(), reply);
     let frames = stream::poll_fn(move |context| {
         unsent.poll_recv(context).map(|frame| frame.map(Ok::<_, Infallible>))
     });
@@ -78,7 +79,9 @@ async fn settle(app: &App, payload: &Payload, texts: &[String]) -> Answer<Vec<Tr
     let parsed: Vec<_> = texts.iter().map(|text| parse(text)).collect();
     let transfers = (0..).zip(&parsed).filter_map(|(at, one)| Some((at, one.clone().ok()?)));
     let (sender, mut progress) = unbounded_channel();
-    app.desk.submit(transfers.collect(), move |next| drop(sender.send(next)));
+    app.desk.submit(payload.connection.client, transfers.collect(), move |next| {
+        drop(sender.send(next))
+    });
     let failure = |error| TransferResult::Failed { error, first: None };
     let mut results: Vec<_> = parsed.iter().map(|one| one.clone().err().map(failure)).collect();
     let mut charge = payload.connection.charge(0);

@@ -1,0 +1,115 @@
+//! Who holds the window's places, so that one client cannot keep the others out.
+
+use std::collections::HashMap;
+use std::net::{IpAddr, Ipv6Addr};
+
+/// Where a request comes from. Connections cost nothing, so they do not count as clients.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Client(IpAddr);
+
+impl Client {
+    /// One IPv6 host usually has a whole /64.
+    pub fn at(address: IpAddr) -> Self {
+        Self(match address.to_canonical() {
+            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+            address => address,
+        })
+    }
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Places {
+    pub transfers: usize,
+    pub bytes: usize,
+}
+
+impl Places {
+    /// Whether these are fewer than `parts` in `whole` of `limit`, in both measures.
+    fn are_under(self, limit: Self, parts: usize, whole: usize) -> bool {
+        self.transfers * whole < limit.transfers * parts && self.bytes * whole < limit.bytes * parts
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Shares {
+    pub total: Places,
+    /// Only of clients that hold any.
+    each: HashMap<Client, Places>,
+}
+
+impl Shares {
+    /// Anyone may fill the window. Beyond it, and up to as much again, only a client with less than
+    /// an equal share gets in, so those with more shrink to theirs as their transfers commit.
+    pub fn has_room(&self, client: Client, window: Places) -> bool {
+        let is_owed = || {
+            let own = self.each.get(&client);
+            own.is_none_or(|own| own.are_under(window, 1, self.each.len()))
+        };
+        self.total.are_under(window, 1, 1) || (self.total.are_under(window, 2, 1) && is_owed())
+    }
+
+    pub fn take(&mut self, client: Client, bytes: usize) {
+        for places in [&mut self.total, self.each.entry(client).or_default()] {
+            places.transfers += 1;
+            places.bytes += bytes;
+        }
+    }
+
+    pub fn release(&mut self, client: Client, bytes: usize) {
+        let own = self.each.get_mut(&client).expect("only what was taken is released");
+        for places in [&mut self.total, &mut *own] {
+            places.transfers -= 1;
+            places.bytes -= bytes;
+        }
+        if own.transfers == 0 {
+            self.each.remove(&client);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const WINDOW: Places = Places { transfers: 100, bytes: 100_000 };
+
+    fn client(number: u8) -> Client {
+        Client::at([192, 0, 2, number].into())
+    }
+
+    /// Takes all that it may, and returns how many transfers that is.
+    fn fill(shares: &mut Shares, client: Client, bytes: usize) -> usize {
+        let take = |_: &usize| {
+            shares.has_room(client, WINDOW).then(|| shares.take(client, bytes)).is_some()
+        };
+        (0..1000).take_while(take).count()
+    }
+
+    #[test]
+    fn a_client_that_keeps_the_window_full_shrinks_to_half_when_another_comes() {
+        let (mut shares, greedy, other) = (Shares::default(), client(1), client(2));
+        assert_eq!([greedy, other].map(|client| fill(&mut shares, client, 1)), [100, 50]);
+        (0..100).for_each(|_| shares.release(greedy, 1));
+        assert_eq!([greedy, other].map(|client| fill(&mut shares, client, 1)), [50, 0]);
+    }
+
+    #[test]
+    fn large_transfers_use_up_a_share_by_their_bytes() {
+        let mut shares = Shares::default();
+        assert_eq!([1, 2].map(|number| fill(&mut shares, client(number), 10_000)), [10, 5]);
+    }
+
+    #[test]
+    fn many_clients_hold_no_more_than_twice_the_window() {
+        let mut shares = Shares::default();
+        assert_eq!((0..50).map(|number| fill(&mut shares, client(number), 1)).sum::<usize>(), 200);
+    }
+
+    #[test]
+    fn the_addresses_of_one_host_are_one_client() {
+        let at = |address: &str| Client::at(address.parse().unwrap());
+        assert_eq!(at("2001:db8::1"), at("2001:db8::2"));
+        assert_ne!(at("2001:db8::1"), at("2001:db8:0:1::1"));
+        assert_eq!(at("::ffff:192.0.2.1"), client(1));
+    }
+}
