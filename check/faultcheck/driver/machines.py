@@ -69,9 +69,10 @@ class Machines:
         await self._switch.heal()
 
     async def power_off(self, nodes: list[int]) -> None:
+        # A busy process takes a moment to freeze, in which it must not tell of its dead disk.
+        await self._switch.unplug(nodes)
         for node in nodes:
             self.disks[node].shut_down()
-        await self._switch.unplug(nodes)
 
     async def power_on(self, nodes: list[int]) -> None:
         dropped = await asyncio.gather(*(self.disks[node].restart() for node in nodes))
