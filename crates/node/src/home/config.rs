@@ -26,6 +26,8 @@ pub struct Config {
     pub workers: NonZeroUsize,
     /// The most that it sends to peers that are catching up, all together.
     pub sync_mbit_s: NonZeroU32,
+    /// The rate of a link that is too thin for bursts. All that it sends to peers is paced to it.
+    pub uplink_mbit_s: Option<NonZeroU32>,
     pub retention: Retention,
 }
 
@@ -48,12 +50,19 @@ impl Default for Config {
             peers: Vec::new(),
             workers: available_parallelism().unwrap_or(NonZeroUsize::MIN).min(USUAL_WORKERS),
             sync_mbit_s: const { NonZeroU32::new(400).unwrap() },
+            uplink_mbit_s: None,
             retention: Retention::default(),
         }
     }
 }
 
 impl Config {
+    /// The rate of sync, which leaves most of the uplink to consensus.
+    pub fn sync_rate(&self) -> NonZeroU32 {
+        let third = |uplink: NonZeroU32| uplink.div_ceil(const { NonZeroU32::new(3).unwrap() });
+        self.sync_mbit_s.min(self.uplink_mbit_s.map_or(NonZeroU32::MAX, third))
+    }
+
     /// The base URL at which this machine reaches the node's API.
     pub fn api_url(&self) -> String {
         let mut address = self.api;

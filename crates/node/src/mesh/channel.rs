@@ -7,7 +7,6 @@ use rustls::Connection;
 
 use super::fault::Fault;
 use super::frame::{Deframer, Incoming};
-use super::limits::WRITE_BYTES;
 use super::outbox::Outbox;
 
 pub struct Channel {
@@ -79,10 +78,10 @@ impl Channel {
         self.writable && !self.is_flushed()
     }
 
-    /// Writes for one turn, and returns the number of bytes.
-    pub fn write(&mut self) -> io::Result<usize> {
+    /// Writes until it has passed `room`, and returns the number of bytes.
+    pub fn write(&mut self, room: usize) -> io::Result<usize> {
         let mut total = 0;
-        while self.can_write() && total < WRITE_BYTES {
+        while self.can_write() && total < room {
             if !self.tls.wants_write() {
                 self.outbox.write_next(&mut self.tls.writer())?;
             }

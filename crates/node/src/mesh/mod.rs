@@ -18,9 +18,11 @@ mod session;
 mod tests;
 mod tls;
 mod upkeep;
+mod uplink;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::ops::RangeBounds;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -37,11 +39,12 @@ use keyturn_chain::{Committee, Genesis};
 use keyturn_crypto::Keyring;
 use keyturn_protocol::{Message, Peer, To};
 pub use limits::{Allowance, RECENT_COMMITTEES};
-use limits::{DEAR_STEPS_A_TURN, READ_BYTES};
+use limits::{DEAR_STEPS_A_TURN, READ_BYTES, WRITE_BYTES};
 use link::{Link, LinkId};
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token, Waker};
 use tls::Tls;
+use uplink::Uplink;
 
 use crate::Counters;
 use crate::home::PeerAddress;
@@ -67,6 +70,7 @@ pub struct Mesh {
     port: u16,
     tls: Tls,
     dialer: Dialer,
+    uplink: Uplink,
     genesis: Arc<Genesis>,
     credentials: Credentials,
     prover: Option<Prover>,
@@ -78,7 +82,7 @@ pub struct Mesh {
     /// The links that carry what is sent to each peer: one for each of its processes.
     routes: BTreeMap<Peer, Vec<LinkId>>,
     to_read: BTreeSet<LinkId>,
-    to_write: Vec<LinkId>,
+    to_write: VecDeque<LinkId>,
     to_prove: Vec<LinkId>,
     has_callers: bool,
     accepts_left: usize,
@@ -116,10 +120,11 @@ impl Mesh {
             links: BTreeMap::new(),
             last_link: dialer.tokens(),
             dialer,
+            uplink: Uplink::new(None, Instant::now()),
             hellos: 0,
             routes: BTreeMap::new(),
             to_read: BTreeSet::new(),
-            to_write: Vec::new(),
+            to_write: VecDeque::new(),
             to_prove: Vec::new(),
             has_callers: false,
             accepts_left: limits::MAX_HANDSHAKES,
@@ -129,6 +134,10 @@ impl Mesh {
             incoming: Vec::new(),
             news: Vec::new(),
         })
+    }
+
+    pub fn set_uplink(&mut self, mbit_s: Option<NonZeroU32>) {
+        self.uplink = Uplink::new(mbit_s, Instant::now());
     }
 
     /// Ends a [`Self::poll`] from another thread.
@@ -162,7 +171,7 @@ impl Mesh {
                 }
                 let queued = self.to_write.len();
                 self.send_to(..first_guest, first, message);
-                self.to_write[queued..]
+                self.to_write.make_contiguous()[queued..]
                     .sort_by_cached_key(|id| self.links[id].place_in_broadcast());
             }
         }
@@ -174,7 +183,7 @@ impl Mesh {
         for id in routes.flat_map(|(_, ids)| ids) {
             let link = self.links.get_mut(id).expect("a route names a link");
             if !link.channel.can_write() {
-                self.to_write.push(*id);
+                self.to_write.push_back(*id);
             }
             let is_taken = link.channel.outbox.push(message, link.allowance.queue_bytes);
             *if is_taken { &mut sent } else { &mut dropped } += 1;
@@ -183,18 +192,22 @@ impl Mesh {
         self.counters.dropped_messages.fetch_add(dropped, Relaxed);
     }
 
-    /// Gives each link with something to send one turn at its socket.
+    /// Gives each link with something to send one turn at its socket, while the uplink has room.
     pub fn flush(&mut self) {
         let mut total = 0;
-        for id in mem::take(&mut self.to_write) {
+        for _ in 0..self.to_write.len() {
+            let now = Instant::now();
+            let room = self.uplink.room(now);
+            let Some(id) = self.to_write.pop_front_if(|_| room > 0) else { break };
             let Some(link) = self.links.get_mut(&id) else { continue };
-            match link.channel.write() {
+            match link.channel.write(room) {
                 Ok(0) => {}
                 Ok(bytes) => {
                     total += bytes as u64;
-                    link.first_write.get_or_insert_with(Instant::now);
+                    self.uplink.spend(bytes, now);
+                    link.first_write.get_or_insert(now);
                     if link.channel.can_write() {
-                        self.to_write.push(id);
+                        self.to_write.push_back(id);
                     }
                 }
                 Err(error) => self.close(id, error.into()),
@@ -218,10 +231,11 @@ impl Mesh {
     /// Flushes, waits at most `patience` for anything to happen, and gives each socket one turn.
     pub fn poll(&mut self, patience: Duration, news: &mut Vec<News>) -> io::Result<()> {
         self.flush();
-        let is_idle = self.to_read.len() + self.to_write.len() + self.to_prove.len() == 0
-            && self.news.is_empty();
-        let to_tick = self.next_tick.saturating_duration_since(Instant::now());
-        let timeout = if is_idle { patience.min(to_tick) } else { Duration::ZERO };
+        let is_idle = self.to_read.len() + self.to_prove.len() + self.news.len() == 0;
+        let now = Instant::now();
+        let to_tick = self.next_tick.saturating_duration_since(now);
+        let to_turn = if self.to_write.is_empty() { to_tick } else { self.uplink.pause(now) };
+        let timeout = if is_idle { patience.min(to_tick).min(to_turn) } else { Duration::ZERO };
         match self.poll.poll(&mut self.events, Some(timeout)) {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
             _ => self.note_events(),
@@ -251,7 +265,7 @@ impl Mesh {
                     self.to_read.insert(id);
                 }
                 if link.channel.can_write() && !could_write {
-                    self.to_write.push(id);
+                    self.to_write.push_back(id);
                 }
             }
         }
@@ -286,7 +300,7 @@ impl Mesh {
             self.to_read.insert(id);
         }
         if link.channel.can_write() && !could_write {
-            self.to_write.push(id);
+            self.to_write.push_back(id);
         }
     }
 
@@ -299,7 +313,7 @@ impl Mesh {
         match Link::open(socket, remote, dialed, &self.tls, self.poll.registry(), self.last_link) {
             Ok(link) => {
                 self.links.insert(self.last_link, Box::new(link));
-                self.to_write.push(self.last_link);
+                self.to_write.push_back(self.last_link);
             }
             Err(fault) => {
                 tracing::debug!(%remote, %fault, "cannot open a link");
@@ -319,7 +333,7 @@ impl Mesh {
         const WARNING_GAP: Duration = Duration::from_secs(5);
         let Some(mut link) = self.links.remove(&id) else { return false };
         // A peer with another genesis or format learns the cause from this node's hello.
-        let _ = link.channel.write();
+        let _ = link.channel.write(WRITE_BYTES);
         let (remote, peer) = (link.remote, link.peer());
         if let Some(index) = link.dialed {
             self.dialer.closed(index, link.age_ticks, peer.is_some());

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use super::fault::Fault;
-use super::limits::{DEAD_TICKS, MAX_PING_GAP_TICKS, PONG_PATIENCE, QUIET_TICKS, TICKS_A_SECOND};
+use super::limits::{DEAD_TICKS, MAX_PING_GAP_TICKS, PONG_PATIENCE, QUIET_TICKS};
 
 pub struct Pulse {
     /// The newest samples. Queues and busy processors only ever add to one, so the least counts.
@@ -16,7 +16,8 @@ pub struct Pulse {
 
 impl Pulse {
     pub fn new(first_sample: Duration) -> Self {
-        let gap = TICKS_A_SECOND;
+        // The handshake of a node that has just started is slow, so better samples follow at once.
+        let gap = 1;
         let samples = [first_sample; 4];
         Self { samples, pinged_at: None, quiet_ticks: 0, ping_gap_ticks: gap, ticks_to_ping: gap }
     }

@@ -63,7 +63,8 @@ pub fn run(home: &Home) -> Result<()> {
         credentials.push(committee);
     }
     let committee = credentials.newest().number;
-    let mesh = Mesh::new(p2p, &config.peers, genesis.clone(), credentials, counters.clone())?;
+    let mut mesh = Mesh::new(p2p, &config.peers, genesis.clone(), credentials, counters.clone())?;
+    mesh.set_uplink(config.uplink_mbit_s);
     let inbox = Inbox::new(mesh.waker());
     let view = tokio::sync::watch::Sender::new(View { status: replica.status(), voters: vec![] });
     let (events, commits) =

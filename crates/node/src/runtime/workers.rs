@@ -51,7 +51,7 @@ impl Workers {
             keep_certificates: config.retention.keep_certificates,
             body_blocks: config.retention.body_blocks,
         };
-        let (reader, tended, rate) = (store.clone(), store.clone(), config.sync_mbit_s);
+        let (reader, tended, rate) = (store.clone(), store.clone(), config.sync_rate());
         let upkeep = worker("upkeep", Priority::Low, inbox, move |jobs, _| {
             run_upkeep(&tended, retention, &jobs)
         })?;

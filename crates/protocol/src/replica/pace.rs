@@ -24,9 +24,19 @@ const MAX_BACKOFF: u32 = 200;
 /// How much of that growth outlasts its height. It wears off by one step a height.
 const MAX_CARRIED_BACKOFF: u32 = 3;
 
+/// For this many blocks after it has caught up, a node takes its due time from the leaders alone.
+const NEWCOMER_BLOCKS: u32 = 3;
+
 /// The last few measures of one delay.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Recent(VecDeque<Duration>);
+
+/// The guess outvotes the first few measures, which a node takes before it is in step.
+impl Default for Recent {
+    fn default() -> Self {
+        Self([FIRST_GUESS; 3].into())
+    }
+}
 
 impl Recent {
     /// An outage is not a delay, and after a start it could be the only measure. So none counts for
@@ -43,7 +53,7 @@ impl Recent {
     pub fn typical(&self) -> Duration {
         let mut sorted = Vec::from(self.0.clone());
         sorted.sort();
-        sorted.get(sorted.len() / 2).copied().unwrap_or(FIRST_GUESS)
+        sorted[sorted.len() / 2]
     }
 }
 
@@ -58,6 +68,7 @@ pub struct Pace {
     glimpse: Option<(Height, Duration)>,
     /// Whether `due` has been in step with the leaders since the last jump.
     in_step: bool,
+    newcomer_blocks: u32,
     /// How much later than this node the last few leaders were.
     lags: VecDeque<Duration>,
     backoff: u32,
@@ -75,6 +86,7 @@ impl Pace {
             leader_due: None,
             glimpse: None,
             in_step: false,
+            newcomer_blocks: 0,
             lags: VecDeque::new(),
             backoff: 0,
             timed_out: false,
@@ -105,6 +117,9 @@ impl Pace {
             Some(leader_due) => self.follow(leader_due),
             None => self.in_step = false,
         }
+        if blocks > 1 {
+            self.newcomer_blocks = NEWCOMER_BLOCKS;
+        }
         let last_due = match self.glimpse {
             _ if self.in_step => self.due,
             Some((height, due)) if height.next() == open => due,
@@ -122,8 +137,10 @@ impl Pace {
     /// Delays only ever make a leader look late. So an early leader is believed at once, and late
     /// ones only when several in a row agree; otherwise every block would slow the pace a little.
     fn follow(&mut self, leader_due: Duration) {
-        if !std::mem::replace(&mut self.in_step, true) {
-            self.due = self.due.min(leader_due);
+        let is_newcomer = self.newcomer_blocks > 0;
+        self.newcomer_blocks -= u32::from(is_newcomer);
+        if !std::mem::replace(&mut self.in_step, true) || is_newcomer {
+            self.due = if is_newcomer { leader_due } else { self.due.min(leader_due) };
             self.lags.clear();
             return;
         }
@@ -214,6 +231,13 @@ mod tests {
     #[test]
     fn a_node_that_runs_early_falls_back_in_step() {
         assert_eq!(run(&mut in_step(), 20, |_| ms(200)), ms(10_200) - UNSEEN_DELAY);
+    }
+
+    #[test]
+    fn a_node_that_caught_up_too_early_is_in_step_after_one_block() {
+        let mut pace = Pace::new(ms(500));
+        pace.advance(ms(0), Height(9), 9, ms(50));
+        assert_eq!(run(&mut pace, 1, |_| ms(140)), ms(640));
     }
 
     #[test]

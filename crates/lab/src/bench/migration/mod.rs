@@ -153,8 +153,14 @@ impl Args {
         let (validators, accounts, is_pruned) = (self.validators, self.accounts, self.prune);
         let transfers = self.rate * self.seconds as f64;
         Appetite { validators, accounts, transfers, is_pruned }.require_room(&dir)?;
-        let witness = localnet.home(cast.witness());
-        witness.write_config(&Config { retention: Retention::default(), ..witness.config()? })?;
+        for index in 0..validators {
+            let (home, uplink_mbit_s) = (localnet.home(index), self.links.uplink_mbit_s());
+            let mut config = Config { uplink_mbit_s, ..home.config()? };
+            if index == cast.witness() {
+                config.retention = Retention::default();
+            }
+            home.write_config(&config)?;
+        }
         let binary = self.keyturn.clone().unwrap_or_else(|| localnet.binary.clone());
         Ok(Owned(localnet.with_binary(binary)))
     }

@@ -5,6 +5,7 @@ mod machine;
 mod relay;
 mod wire;
 
+use std::num::NonZeroU32;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -34,6 +35,9 @@ pub struct Links {
     #[arg(long, value_name = "MS", default_value_t = 200, requires = "round_trip_ms")]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=10_000))]
     queue_ms: u64,
+    /// Tell the validators the rate of their links, as `uplink_mbit_s`
+    #[arg(long, requires = "round_trip_ms")]
+    paced: bool,
 }
 
 /// Machines are known by their indexes in the list of places.
@@ -43,9 +47,13 @@ pub struct Regions {
 }
 
 impl Links {
+    pub fn uplink_mbit_s(self) -> Option<NonZeroU32> {
+        NonZeroU32::new(self.mbit).filter(|_| self.paced)
+    }
+
     /// Boots a machine at each place, unless the run is on loopback.
     pub fn emulate(self, places: &[Place]) -> Result<Option<Regions>> {
-        let Self { round_trip_ms: Some(round_trip_ms), mbit, mtu, queue_ms } = self else {
+        let Self { round_trip_ms: Some(round_trip_ms), mbit, mtu, queue_ms, .. } = self else {
             return Ok(None);
         };
         let machines = (0..places.len()).map(|index| Machine::boot(index, mtu));

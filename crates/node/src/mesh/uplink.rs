@@ -1,0 +1,68 @@
+//! Holds all links together to the rate of this machine's uplink.
+//!
+//! TCP paces each connection alone, so a broadcast leaves as one burst. A thin uplink drops the end
+//! of it, and a lost message that nothing follows waits for a retransmission timeout.
+
+use std::num::NonZeroU32;
+use std::time::{Duration, Instant};
+
+use super::limits::WRITE_BYTES;
+
+/// The rest of the rate is for packet headers, acknowledgements and HTTP.
+const PAYLOAD_SHARE: f64 = 0.85;
+/// Writing stops once the uplink has this much to do, and goes on when half of it is left.
+const BACKLOG: Duration = Duration::from_millis(4);
+
+pub struct Uplink {
+    bytes_a_second: f64,
+    /// When it will have carried all that was written.
+    free_at: Instant,
+}
+
+impl Uplink {
+    /// With no rate, it never holds anything back.
+    pub fn new(mbit_s: Option<NonZeroU32>, now: Instant) -> Self {
+        let bytes = |mbit_s: NonZeroU32| f64::from(mbit_s.get()) * 125_000.0 * PAYLOAD_SHARE;
+        Self { bytes_a_second: mbit_s.map_or(f64::INFINITY, bytes), free_at: now }
+    }
+
+    /// The most that one link should write `now`.
+    pub fn room(&self, now: Instant) -> usize {
+        let left = (now + BACKLOG).saturating_duration_since(self.free_at).min(BACKLOG);
+        WRITE_BYTES.min((left.as_secs_f64() * self.bytes_a_second) as usize)
+    }
+
+    pub fn spend(&mut self, bytes: usize, now: Instant) {
+        let time = Duration::from_secs_f64(bytes as f64 / self.bytes_a_second);
+        self.free_at = self.free_at.max(now) + time;
+    }
+
+    /// How long until it is worth writing again.
+    pub fn pause(&self, now: Instant) -> Duration {
+        self.free_at.saturating_duration_since(now + BACKLOG / 2)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How long it takes to write 149 hybrid votes.
+    fn broadcast(mbit_s: u32) -> Duration {
+        let start = Instant::now();
+        let (mut uplink, mut now) = (Uplink::new(NonZeroU32::new(mbit_s), start), start);
+        for _ in 0..149 {
+            if uplink.room(now) == 0 {
+                now += uplink.pause(now);
+            }
+            uplink.spend(3450, now);
+        }
+        now - start
+    }
+
+    #[test]
+    fn a_broadcast_takes_as_long_as_the_uplink_needs() {
+        assert!((43..49).contains(&broadcast(100).as_millis()), "{:?}", broadcast(100));
+        assert_eq!((broadcast(10_000), broadcast(0)), (Duration::ZERO, Duration::ZERO));
+    }
+}
