@@ -55,7 +55,8 @@ class Relays:
     async def _relay(self, pair: tuple[int, int], reader: StreamReader, near: StreamWriter) -> None:
         self._links[near] = pair
         try:
-            with suppress(OSError):
+            # Python 3.11 prints a traceback for each handler that an interrupt cancels.
+            with suppress(OSError, asyncio.CancelledError):
                 answers, far = await asyncio.open_connection(HOST, self._base_port + 2 * pair[1])
                 await asyncio.gather(self._pump(pair, reader, far), self._pump(pair, answers, near))
         finally:
