@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyturn_chain::ValidatorId;
+use keyturn_chain::{Ballot, ValidatorId};
 use keyturn_ledger::{Batch, Bundle};
 
 use super::Context;
@@ -14,6 +14,9 @@ use crate::{Consensus, To};
 const MARGIN: Duration = Duration::from_millis(20);
 /// Lanes this close can still take a share of what came in just before the cut.
 const NEAR: Duration = Duration::from_millis(5);
+/// A block is large from this part of the limit on. By default that is about 6,000 transfers, for
+/// which an early batch saves more time than its messages take.
+const LARGE_BLOCK_PART: usize = 32;
 
 /// How long before the due time a lane sends its batch, so that it gets to the leader just in time.
 pub fn lead(one_way: Duration, block: Duration) -> Duration {
@@ -27,6 +30,9 @@ pub enum Cuts {
     Cut,
     /// What a peer forwarded just too late for the batch still gets one of its own.
     Straggler,
+    /// After a large block, what has come in since goes out while the votes travel, so that peers
+    /// verify it in that idle time and not before the next proposal.
+    Early,
     Done,
 }
 
@@ -55,6 +61,16 @@ impl Cuts {
             if cx.fx.now < cx.pace.due {
                 send_batch(lane, rounds, cx);
             }
+            *self = Self::Early;
+        }
+        if matches!(self, Self::Straggler | Self::Early)
+            && cx.shelf.last_block_bytes >= cx.limits.block / LARGE_BLOCK_PART
+            && has_prepared(lane, rounds)
+        {
+            let bundle = cx.intake.cut_early(&cx.shelf, &cx.peers, cx.limits);
+            if bundle != Bundle::default() {
+                broadcast(lane, bundle, rounds, cx);
+            }
             *self = Self::Done;
         }
     }
@@ -64,11 +80,21 @@ fn send_batch(lane: ValidatorId, rounds: &Rounds, cx: &mut Context) {
     let bundle = cx.intake.cut(cx.limits);
     // The leader waits for a lane that was busy, so that one sends even an empty batch.
     if bundle != Bundle::default() || cx.shelf.awaited().any(|awaited| awaited == lane) {
-        let batch = Arc::new(Batch::new(lane, rounds.poll.height, bundle));
-        // Everyone gets it. If only the leader did, all would pull from it and it would time out.
-        let everyone = To::Validators { first: Some(rounds.leader(rounds.round)) };
-        cx.fx.send(everyone, Consensus::Batch(batch.clone()));
-        cx.shelf.push(&batch, cx.limits);
-        cx.screening.add(batch, &mut cx.fx);
+        broadcast(lane, bundle, rounds, cx);
     }
+}
+
+/// Whether this node's prepare vote has left, so that no batch can hold it up.
+fn has_prepared(lane: ValidatorId, rounds: &Rounds) -> bool {
+    let votes = rounds.poll.statements_of(lane);
+    votes.iter().any(|vote| matches!(vote.statement.ballot, Ballot::Prepare(_)))
+}
+
+fn broadcast(lane: ValidatorId, bundle: Bundle, rounds: &Rounds, cx: &mut Context) {
+    let batch = Arc::new(Batch::new(lane, rounds.poll.height, bundle));
+    // Everyone gets it. If only the leader did, all would pull from it and it would time out.
+    let everyone = To::Validators { first: Some(rounds.leader(rounds.round)) };
+    cx.fx.send(everyone, Consensus::Batch(batch.clone()));
+    cx.shelf.push(&batch, cx.limits);
+    cx.screening.add(batch, &mut cx.fx);
 }

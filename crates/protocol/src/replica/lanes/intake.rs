@@ -124,6 +124,13 @@ impl Intake {
         Bundle { controls, transfers }
     }
 
+    /// The transfers of an early batch: no more than a lane's mean, since the rest may be spread.
+    pub fn cut_early(&mut self, shelf: &Shelf, peers: &Peers, limits: Limits) -> Bundle {
+        let mean = shelf.last_block_bytes / (peers.validators().count() + 1);
+        let mut room = mean.min(limits.share);
+        Bundle { controls: Vec::new(), transfers: self.fresh.take(&mut room) }
+    }
+
     /// Passes what this lane holds beyond a fair size to lanes with spare room, no further away
     /// than `reach`. A batch goes to every peer, so one big batch would clog this node's link.
     pub fn spread(

@@ -13,7 +13,7 @@ use crate::{BatchRef, Block};
 
 /// A batch that no block has named this many heights after its own is dropped.
 const BATCH_LIFE: u64 = 2;
-/// A lane sends at most two batches a height, and a peer may be a little ahead.
+/// A lane sends at most three batches a height, and a peer may be a little ahead.
 const MAX_WAITING: usize = 8;
 /// A lane that sent this many transfers for one block will almost surely send some for the next.
 const BUSY_TRANSFERS: usize = 5;
