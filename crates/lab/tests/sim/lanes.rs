@@ -107,7 +107,8 @@ fn only_after_a_large_block_does_a_transfer_travel_during_the_votes_on_the_next(
         let block: Vec<_> = (0..payments).map(|turn| network.pay_at(turn % 4)).collect();
         network.wait_for(|network| network.outcome_of(block[0]).is_some());
         let (open, sent) = (network.height().next(), tap(&mut network));
-        let is_proposal = |sent: &Message| matches!(sent, Message::Consensus(Consensus::Proposal(_)));
+        let is_proposal =
+            |sent: &Message| matches!(sent, Message::Consensus(Consensus::Proposal(_)));
         network.wait_for(|_| sent.borrow().iter().any(is_proposal));
         sent.borrow_mut().clear();
         let payment = network.pay_at((network.leader(Round(0)) + 1) % 4);

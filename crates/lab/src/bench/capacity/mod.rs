@@ -107,6 +107,7 @@ impl Args {
             hosts: stage.hosts(scratch.path())?,
             accounts: Some(self.accounts),
             workers: Some(self.cores),
+            uplink_mbit_s: self.links.uplink_mbit_s(),
             epoch_blocks: Some(10),
             ..Init::default()
         };

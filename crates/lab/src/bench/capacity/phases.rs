@@ -1,5 +1,7 @@
-//! The phases of a capacity run. Each starts on an idle network.
+//! The phases of a capacity run. Each starts on an idle network, whose connections and admission
+//! windows are small, so all but the storm first rise to their rate.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use keyturn::failure::Result;
@@ -7,6 +9,7 @@ use keyturn::load::{Load, Outcome, Plan, Progress, Resends, Row, Step, Summary};
 use keyturn::localnet::Localnet;
 use keyturn::output::progress;
 use serde::Serialize;
+use tokio::time::sleep;
 
 use super::figures::{Stretch, recovery_s};
 use crate::bench::migration::meter::{self, Usage};
@@ -14,18 +17,18 @@ use crate::bench::migration::meter::{self, Usage};
 /// How long a sender goes on against "busy".
 const BUSY_PATIENCE: Duration = Duration::from_secs(2);
 /// Each step of the climb, and how much higher it is than the one before.
-const CLIMB_SECONDS: u64 = 10;
+const CLIMB_SECONDS: u64 = 8;
 const CLIMB_FACTOR: f64 = 1.15;
-/// Receipts trail their transfers, so a step's first seconds would count too few.
-const SETTLING_SECONDS: u64 = 2;
+const RISE_SECONDS: u64 = 5;
 const OVERLOAD_SECONDS: u64 = 20;
 const RECOVERY_SECONDS: u64 = 15;
 const STORM_SECONDS: u64 = 10;
 
 #[derive(Serialize)]
 pub struct Hold {
-    #[serde(flatten)]
-    load: Summary,
+    held: Stretch,
+    /// With the rise.
+    whole: Summary,
     #[serde(flatten)]
     usage: Usage,
 }
@@ -70,20 +73,24 @@ impl<'a> Phases<'a> {
     }
 
     pub async fn hold(&mut self, rate: f64, seconds: u64) -> Result<Hold> {
-        let (apis, length) = (self.localnet.network.apis(), Duration::from_secs(seconds));
-        let plan = self.plan([(rate, seconds)]);
-        let (outcome, usage) = tokio::join!(self.offer(plan), meter::measure(&apis, length));
-        let outcome = outcome?;
-        progress(format_args!("Hold: {}", Stretch::of(&outcome.rows, 0..seconds)));
-        Ok(Hold { load: self.keep(outcome), usage: usage? })
+        let (apis, held) = (self.localnet.network.apis(), after_rise(seconds));
+        let usage = async {
+            sleep(Duration::from_secs(held.start)).await;
+            meter::measure(&apis, Duration::from_secs(seconds)).await
+        };
+        let plan = self.rise_to(rate, [(rate, seconds)]);
+        let (outcome, usage) = tokio::try_join!(self.offer(plan), usage)?;
+        let held = Stretch::of(&outcome.rows, held);
+        progress(format_args!("Hold: {held}"));
+        Ok(Hold { held, whole: self.keep(outcome), usage })
     }
 
     /// Raises the rate from `rate` until it no longer holds.
     pub async fn climb(&mut self, mut rate: f64) -> Result<Climb> {
         let mut climb = Climb { saturation: None, peak: 0.0, steps: Vec::new() };
         while climb.steps.last().is_none_or(Stretch::holds) {
-            let outcome = self.offer(self.plan([(rate, CLIMB_SECONDS)])).await?;
-            let step = Stretch::of(&outcome.rows, SETTLING_SECONDS..CLIMB_SECONDS);
+            let outcome = self.offer(self.rise_to(rate, [(rate, CLIMB_SECONDS)])).await?;
+            let step = Stretch::of(&outcome.rows, after_rise(CLIMB_SECONDS));
             progress(format_args!("Climb: {step}"));
             self.keep(outcome);
             climb.saturation = step.holds().then_some(rate).or(climb.saturation);
@@ -96,10 +103,11 @@ impl<'a> Phases<'a> {
 
     /// Offers twice the rate of `saturation`, and straight after that `rate`.
     pub async fn overload(&mut self, saturation: f64, peak: f64, rate: f64) -> Result<Overload> {
-        let plan = self.plan([(2.0 * saturation, OVERLOAD_SECONDS), (rate, RECOVERY_SECONDS)]);
-        let outcome = self.offer(plan).await?;
-        let recovery = OVERLOAD_SECONDS..OVERLOAD_SECONDS + RECOVERY_SECONDS;
-        let during = Stretch::of(&outcome.rows, SETTLING_SECONDS..OVERLOAD_SECONDS);
+        let steps = [(2.0 * saturation, OVERLOAD_SECONDS), (rate, RECOVERY_SECONDS)];
+        let outcome = self.offer(self.rise_to(rate, steps)).await?;
+        let overload = after_rise(OVERLOAD_SECONDS);
+        let recovery = overload.end..overload.end + RECOVERY_SECONDS;
+        let during = Stretch::of(&outcome.rows, overload);
         let after = Stretch::of(&outcome.rows, recovery.clone());
         progress(format_args!("Overload: {during}\nAfterwards: {after}"));
         let recovery_s = recovery_s(&outcome.rows, recovery);
@@ -116,9 +124,12 @@ impl<'a> Phases<'a> {
         Ok(Storm { resends: outcome.resends, originals: self.keep(outcome) })
     }
 
-    fn plan(&self, steps: impl IntoIterator<Item = (f64, u64)>) -> Plan {
-        let step = |(rate, seconds)| Step { rate, seconds: seconds as f64 };
-        Plan::Steps { steps: steps.into_iter().map(step).collect(), seed: self.seed }
+    /// Rises evenly to `rate`, and then takes `steps` of a rate and its seconds.
+    fn rise_to(&self, rate: f64, steps: impl IntoIterator<Item = (f64, u64)>) -> Plan {
+        let rise = (1..=RISE_SECONDS).map(|second| (rate * second as f64 / RISE_SECONDS as f64, 1));
+        let step =
+            |(rate, seconds): (f64, u64)| Step { rate: rate.ceil(), seconds: seconds as f64 };
+        Plan::Steps { steps: rise.chain(steps).map(step).collect(), seed: self.seed }
     }
 
     async fn offer(&self, plan: Plan) -> Result<Outcome> {
@@ -134,4 +145,8 @@ impl<'a> Phases<'a> {
         self.bad_receipts += outcome.summary.bad_receipts;
         outcome.summary
     }
+}
+
+fn after_rise(seconds: u64) -> Range<u64> {
+    RISE_SECONDS..RISE_SECONDS + seconds
 }

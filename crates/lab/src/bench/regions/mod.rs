@@ -103,7 +103,8 @@ mod tests {
 
     #[test]
     fn root_gets_a_far_machine_that_dies_silently_and_others_get_an_error() {
-        let links = Links { round_trip_ms: Some(80), mbit: 1000, mtu: 1500, queue_ms: 200 };
+        let links =
+            Links { round_trip_ms: Some(80), mbit: 1000, mtu: 1500, queue_ms: 200, paced: false };
         let regions = match links.emulate(&[Place::Node(0), Place::Client(1)]) {
             Err(error) => return assert_eq!(code_of(&error), "not_root", "{error:#}"),
             Ok(regions) => regions.unwrap(),
