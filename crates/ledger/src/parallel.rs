@@ -28,8 +28,7 @@ pub fn even_chunks(items: usize, longest: usize) -> usize {
 
 /// Maps `items` in chunks of `chunk_len`, and joins the results in order.
 ///
-/// One chunk stays on the calling thread and never starts the pool. The simulator needs that, since
-/// its stand-in schemes exist on one thread only.
+/// One chunk stays on the calling thread and never starts the pool.
 pub fn flat_map<T: Sync, U: Send>(
     items: &[T],
     chunk_len: usize,

@@ -1,12 +1,14 @@
 //! `keyturn-lab sim`.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Instant;
+use std::{iter, thread};
 
 use keyturn::failure::Result;
 use keyturn::output::{Report, progress};
-use rayon::prelude::*;
+use parking_lot::Mutex;
 use serde::Serialize;
 
 use super::{Finding, Promise, Schemes, Seed, Simulation, Trace};
@@ -103,17 +105,27 @@ impl Run {
     }
 }
 
+/// On plain threads: one of a pool could take up another seed, and its schemes, while it waits.
+fn run_all(seeds: Range<u64>, trace: Trace, threads: usize) -> BTreeMap<u64, Run> {
+    let (seeds, runs) = (Mutex::new(seeds), Mutex::new(BTreeMap::new()));
+    let work = || {
+        for seed in iter::from_fn(|| seeds.lock().next()) {
+            let run = Run::of(Seed(seed), trace);
+            runs.lock().insert(seed, run);
+        }
+    };
+    thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+    runs.into_inner()
+}
+
 impl Summary {
     /// Runs `seeds` on this many threads, or with 0 on one for each core.
     pub fn of(seeds: Range<u64>, trace: Trace, threads: usize) -> Result<Self> {
-        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build()?;
+        let threads = if threads == 0 { thread::available_parallelism()?.get() } else { threads };
         let (mut summary, mut fingerprint) = (Self::default(), 0_u64);
         for first in seeds.clone().step_by(PROGRESS_EVERY as usize) {
             let part = first..seeds.end.min(first.saturating_add(PROGRESS_EVERY));
-            let run = |seed| (seed, Run::of(Seed(seed), trace));
-            let mut runs: Vec<_> = pool.install(|| part.clone().par_bridge().map(run).collect());
-            runs.sort_by_key(|(seed, _)| *seed);
-            for (seed, run) in runs {
+            for (seed, run) in run_all(part.clone(), trace, threads) {
                 fingerprint = fingerprint.rotate_left(1) ^ run.fingerprint;
                 summary.add(seed, run);
             }

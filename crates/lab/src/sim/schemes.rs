@@ -15,7 +15,14 @@ pub enum Schemes {
 }
 
 impl Schemes {
+    /// No other thread has them, so this one also keeps all the work that it would give to rayon.
     pub fn use_on_this_thread(self) {
+        if rayon::current_thread_index().is_none() {
+            let pool = rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build();
+            // It serves this thread until that ends.
+            std::mem::forget(pool.expect("this thread is in no pool"));
+        }
+        assert_eq!(rayon::current_num_threads(), 1, "a simulation shares no pool of threads");
         registry::simulate_on_this_thread(Some(match self {
             Self::StandIn => |scheme| &STAND_INS[usize::from(scheme.0) % STAND_INS.len()],
             Self::Real => |scheme| match scheme {
@@ -102,5 +109,21 @@ impl<P: MlDsaParams> Sign for RepeatableKey<P> {
     fn sign(&self, message: &[u8]) -> Vec<u8> {
         let signature = self.0.sign_deterministic(message, &[]).expect("the context is empty");
         signature.encode().to_vec()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::thread;
+
+    use rayon::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn parallel_work_stays_on_the_thread_that_has_the_schemes() {
+        Schemes::StandIn.use_on_this_thread();
+        let own = thread::current().id();
+        assert!((0..100_000).into_par_iter().all(|_| thread::current().id() == own));
     }
 }
