@@ -253,6 +253,20 @@ mod tests {
         }
     }
 
+    /// The golden files have too few keys to split. These two values were worked out apart from this
+    /// code, and never change: the hash is in the state root, and the outline in snapshots.
+    #[test]
+    fn a_large_set_has_the_hash_and_the_outline_of_format_1() {
+        let set: UsedKeys = (0..40_000).map(key).collect();
+        assert_eq!(
+            [set.hash(), Hash::raw(&encode(&set))].map(|hash| hash.to_string()),
+            [
+                "f711b277d982d1c03a4c9082f5a4aeae11eaeca5076dd5de2bdb16aafa1ebdbc",
+                "206ed37a453e27a3f7cec264121b9e244cd5a040034ea3ed7e43990cb85a47e8",
+            ]
+        );
+    }
+
     #[test]
     fn keys_that_were_ground_to_share_their_first_bits_fill_no_chunk_past_its_limit() {
         let ground = |number| {

@@ -69,6 +69,19 @@ fn a_stretch_becomes_one_run_with_the_same_answers_while_lookups_go_on() {
     assert!(find(&index, 1, BUSY_KEY).unwrap().into_iter().eq(1..=RUNS_A_STRETCH * BLOCKS));
 }
 
+/// The golden files have no merged run, and none of more than a page. This hash never changes.
+#[test]
+fn a_merged_run_has_the_bytes_of_format_1() {
+    let (_data, index) = written(RUNS_A_STRETCH, 1);
+    merge_all(&index);
+    assert_eq!(file_count(&index), 1);
+    let hash = Hash::raw(&fs::read(index.folder.path(1)).unwrap());
+    assert_eq!(
+        hash.to_string(),
+        "82c3f3c878d98598e1854b5921efc7ab0530ddb77dfdc867169c755a24b11897"
+    );
+}
+
 #[test]
 fn damage_to_a_long_list_is_noticed_and_never_hides_a_key() {
     let (data, index) = written(RUNS_A_STRETCH, KEYS_A_BLOCK);
