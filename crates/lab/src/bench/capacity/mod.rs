@@ -16,6 +16,7 @@ use keyturn::operator::Terms;
 use keyturn::output::{Report, progress};
 use keyturn_audit::Depth;
 use keyturn_crypto::Suite;
+use keyturn_node::Config;
 use serde::Serialize;
 
 use self::cores::Cores;
@@ -107,11 +108,14 @@ impl Args {
             hosts: stage.hosts(scratch.path())?,
             accounts: Some(self.accounts),
             workers: Some(self.cores),
-            uplink_mbit_s: self.links.uplink_mbit_s(),
             epoch_blocks: Some(10),
             ..Init::default()
         };
         let localnet = Localnet::init(scratch.path(), &init)?;
+        for home in localnet.all().into_iter().map(|index| localnet.home(index)) {
+            let uplink_mbit_s = self.links.uplink_mbit_s();
+            home.write_config(&Config { uplink_mbit_s, ..home.config()? })?;
+        }
         let binary = self.keyturn.clone().unwrap_or_else(|| localnet.binary.clone());
         let localnet = Owned(localnet.with_binary(binary));
         progress(format_args!("Seed {seed}: starting {} validators", self.validators));
