@@ -4,12 +4,12 @@ mod cores;
 mod figures;
 mod phases;
 
-use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use keyturn::commands::{block_on, interruptible};
-use keyturn::failure::Result;
+use keyturn::failure::{Result, USAGE, failure};
 use keyturn::load::Summary;
 use keyturn::localnet::{Init, Localnet, Owned};
 use keyturn::operator::Terms;
@@ -22,6 +22,7 @@ use serde::Serialize;
 use self::cores::Cores;
 use self::phases::{Climb, Hold, Overload, Phases, Storm};
 use super::migration::cast::Cast;
+use super::migration::disk::Appetite;
 use super::migration::stage::Stage;
 use super::migration::verdict::Verdict;
 use super::regions::{Carried, Links};
@@ -29,8 +30,8 @@ use super::regions::{Carried, Links};
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// Each is a process of its own, in the hybrid era
-    #[arg(long, value_name = "N", default_value_t = 16)]
-    validators: usize,
+    #[arg(long, value_name = "N", default_value_t = 16, value_parser = clap::value_parser!(u16).range(4..=1024))]
+    validators: u16,
     /// The cores of each validator. The load takes all that are left
     #[arg(long, value_name = "C", default_value = "1")]
     cores: NonZeroUsize,
@@ -38,14 +39,14 @@ pub struct Args {
     #[arg(long, value_delimiter = ',', default_value = "hold,climb,overload,storm")]
     phases: Vec<Phase>,
     /// Transfers a second: held, climbed from, returned to after the overload, and resent
-    #[arg(long, value_name = "R", default_value_t = 30_000.0)]
-    rate: f64,
+    #[arg(long, value_name = "R", default_value = "30000")]
+    rate: NonZeroU32,
     /// For how long to hold the rate
     #[arg(long, value_name = "S", default_value_t = 120, value_parser = clap::value_parser!(u64).range(1..=3600))]
     seconds: u64,
     /// The rate that the overload doubles, and with no climb also the peak [default: what the climb finds]
     #[arg(long, value_name = "R")]
-    saturation: Option<f64>,
+    saturation: Option<NonZeroU32>,
     /// Fixes the traffic [default: a random one]
     #[arg(long, value_name = "K")]
     seed: Option<u64>,
@@ -95,29 +96,18 @@ struct Figures {
 
 impl Args {
     pub fn run(self) -> Result<Report> {
+        let first =
+            self.phases.iter().find(|phase| matches!(phase, Phase::Climb | Phase::Overload));
+        if first == Some(&Phase::Overload) && self.saturation.is_none() {
+            return Err(failure(USAGE, "the overload needs --saturation, or a climb before it"));
+        }
         let seed = self.seed.unwrap_or_else(rand::random);
-        let cores = Cores::deal(self.validators, self.cores.get())?;
+        let cores = Cores::deal(self.validators.into(), self.cores.get())?;
         cores.make_way()?;
-        let cast = Cast::draw(self.validators, seed)?;
+        let cast = Cast::draw(self.validators.into(), seed)?;
         let stage = Stage::set(self.links, &cast)?;
         let scratch = super::scratch(self.dir.as_deref())?;
-        let weights = scratch.path().join("weights.csv");
-        cast.write(&weights)?;
-        let init = Init {
-            weights: Some(weights),
-            hosts: stage.hosts(scratch.path())?,
-            accounts: Some(self.accounts),
-            workers: Some(self.cores),
-            epoch_blocks: Some(10),
-            ..Init::default()
-        };
-        let localnet = Localnet::init(scratch.path(), &init)?;
-        for home in localnet.all().into_iter().map(|index| localnet.home(index)) {
-            let uplink_mbit_s = self.links.uplink_mbit_s();
-            home.write_config(&Config { uplink_mbit_s, ..home.config()? })?;
-        }
-        let binary = self.keyturn.clone().unwrap_or_else(|| localnet.binary.clone());
-        let localnet = Owned(localnet.with_binary(binary));
+        let localnet = self.init(scratch.path(), &stage, &cast)?;
         progress(format_args!("Seed {seed}: starting {} validators", self.validators));
         cores.start(|index| stage.start(&localnet, &[index]))?;
         stage.enter_client(cast.0[0].region())?;
@@ -134,24 +124,50 @@ impl Args {
         Ok(Report::new(&figures, serde_json::to_string_pretty(&figures)?).ok_if(is_ok))
     }
 
+    fn init(&self, scratch: &Path, stage: &Stage, cast: &Cast) -> Result<Owned> {
+        let seconds = if self.phases.contains(&Phase::Hold) { self.seconds } else { 0 };
+        let transfers = f64::from(self.rate.get()) * seconds as f64;
+        let (validators, accounts) = (self.validators.into(), self.accounts);
+        Appetite { validators, accounts, transfers, is_pruned: false }
+            .require_room(scratch, "use --dir, or fewer validators, seconds or accounts")?;
+        let weights = scratch.join("weights.csv");
+        cast.write(&weights)?;
+        let init = Init {
+            weights: Some(weights),
+            hosts: stage.hosts(scratch)?,
+            accounts: Some(self.accounts),
+            workers: Some(self.cores),
+            epoch_blocks: Some(10),
+            ..Init::default()
+        };
+        let localnet = Localnet::init(scratch, &init)?;
+        for home in localnet.all().into_iter().map(|index| localnet.home(index)) {
+            let uplink_mbit_s = self.links.uplink_mbit_s();
+            home.write_config(&Config { uplink_mbit_s, ..home.config()? })?;
+        }
+        let binary = self.keyturn.clone().unwrap_or_else(|| localnet.binary.clone());
+        Ok(Owned(localnet.with_binary(binary)))
+    }
+
     async fn drive(&self, localnet: &Localnet, phases: &mut Phases<'_>) -> Result<Measured> {
         localnet.wait_until_voting(&localnet.all()).await?;
         localnet.migrate(Suite::HYBRID, Terms::default()).await?;
-        let mut measured = Measured::default();
+        let (mut measured, rate) = (Measured::default(), f64::from(self.rate.get()));
         for phase in &self.phases {
             match phase {
-                Phase::Hold => measured.hold = Some(phases.hold(self.rate, self.seconds).await?),
-                Phase::Climb => measured.climb = Some(phases.climb(self.rate).await?),
+                Phase::Hold => measured.hold = Some(phases.hold(rate, self.seconds).await?),
+                Phase::Climb => measured.climb = Some(phases.climb(rate).await?),
                 Phase::Overload => {
+                    let saturation = self
+                        .saturation
+                        .map(|given| given.get().into())
+                        .or_else(|| measured.climb.as_ref()?.saturation);
                     let saturation =
-                        self.saturation.or_else(|| measured.climb.as_ref()?.saturation);
-                    let saturation = saturation.context(
-                        "the overload needs --saturation, or a climb before it whose first step holds",
-                    )?;
+                        saturation.context("the climb found no rate that holds: lower --rate")?;
                     let peak = measured.climb.as_ref().map_or(saturation, |climb| climb.peak);
-                    measured.overload = Some(phases.overload(saturation, peak, self.rate).await?);
+                    measured.overload = Some(phases.overload(saturation, peak, rate).await?);
                 }
-                Phase::Storm => measured.storm = Some(phases.storm(self.rate).await?),
+                Phase::Storm => measured.storm = Some(phases.storm(rate).await?),
             }
         }
         Ok(measured)

@@ -1,4 +1,4 @@
-//! How much disk a migration run takes. Its validators all share one.
+//! How much disk a run takes. Its validators all share one.
 
 use std::path::Path;
 
@@ -21,15 +21,14 @@ pub struct Appetite {
 }
 
 impl Appetite {
-    /// Refuses a run that would fill the disk of `dir` before its end.
-    pub fn require_room(&self, dir: &Path) -> Result<()> {
+    /// Refuses a run that would fill the disk of `dir` before its end, and advises `remedy`.
+    pub fn require_room(&self, dir: &Path, remedy: &str) -> Result<()> {
         let disk = rustix::fs::statvfs(dir)?;
         let (needed, free) = (self.least_gb(), disk.f_bavail as f64 * disk.f_frsize as f64 / 1e9);
         if needed <= free {
             return Ok(());
         }
         let sizes = format!("at least {needed:.0} GB, and {} has {free:.0}", dir.display());
-        let remedy = "use --prune, --dir, or fewer validators, seconds or accounts";
         Err(failure("disk_full", format_args!("this run needs {sizes}: {remedy}")))
     }
 
@@ -50,8 +49,8 @@ mod tests {
     fn an_endless_run_fits_only_if_it_prunes() {
         let dir = std::env::temp_dir();
         let run = |is_pruned| Appetite { validators: 1, accounts: 2, transfers: 1e15, is_pruned };
-        let error = run(false).require_room(&dir).unwrap_err().to_string();
+        let error = run(false).require_room(&dir, "use --prune").unwrap_err().to_string();
         assert!(error.contains("use --prune"), "{error}");
-        run(true).require_room(&dir).unwrap();
+        run(true).require_room(&dir, "use --prune").unwrap();
     }
 }

@@ -3,7 +3,7 @@
 pub mod apart;
 pub(super) mod cast;
 mod clients;
-mod disk;
+pub(super) mod disk;
 mod laggards;
 pub(super) mod meter;
 mod operators;
@@ -152,7 +152,8 @@ impl Args {
         let localnet = Localnet::init(&dir, &init)?;
         let (validators, accounts, is_pruned) = (self.validators, self.accounts, self.prune);
         let transfers = self.rate * self.seconds as f64;
-        Appetite { validators, accounts, transfers, is_pruned }.require_room(&dir)?;
+        let remedy = "use --prune, --dir, or fewer validators, seconds or accounts";
+        Appetite { validators, accounts, transfers, is_pruned }.require_room(&dir, remedy)?;
         for index in 0..validators {
             let (home, uplink_mbit_s) = (localnet.home(index), self.links.uplink_mbit_s());
             let mut config = Config { uplink_mbit_s, ..home.config()? };
