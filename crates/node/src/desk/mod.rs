@@ -71,7 +71,7 @@ impl Desk {
         let lanes = self.reader.ledger(|ledger| ledger.state.committee().members.len());
         let mut waiting = self.waiting.lock();
         let transfers = waiting.commit(block);
-        if let Some((delay, lanes)) = delay.zip(lanes.ok()) {
+        if let Ok(lanes) = lanes {
             let signatures = block.body.transfers.iter().map(|(sent, _)| sent.signatures.0.len());
             let load =
                 Load { transfers: signatures.len(), signature_bytes: signatures.sum(), lanes };

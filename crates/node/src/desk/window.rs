@@ -20,6 +20,8 @@ const LARGE_BLOCK_SIGNATURE_BYTES: usize = 2 << 20;
 /// The share of the block time after which a commit is late. Up to here the pace holds, so an
 /// earlier "busy" would turn away what the network can carry.
 const LATE: f64 = 1.0;
+/// The share that a block counts for if a loaded node has fallen behind its peers.
+const BEHIND: f64 = 2.0;
 /// The least and the most that the window grows by with one block.
 const GROWTH: (f64, f64) = (1.03, 1.5);
 /// The most while it is wary: if it is not full, and if it is.
@@ -77,9 +79,15 @@ impl Window {
         self.shares.release(client, bytes);
     }
 
-    /// Adapts to a block that committed `delay` after it was due.
-    pub fn adapt(&mut self, block: Load, delay: Duration) {
-        let share = delay.div_duration_f64(self.block_time);
+    /// Adapts to a block that committed `delay` after it was due, or that came by sync.
+    pub fn adapt(&mut self, block: Load, delay: Option<Duration>) {
+        // A node that trails its peers finds each block decided before it is due. If that is for
+        // serving its own clients, the network has room and they are better off elsewhere.
+        let share = match delay.filter(|delay| !delay.is_zero()) {
+            Some(delay) => delay.div_duration_f64(self.block_time),
+            None if self.peak >= LARGE_BLOCK_TRANSFERS => BEHIND,
+            None => 0.0,
+        };
         let is_large = block.transfers >= LARGE_BLOCK_TRANSFERS
             || block.signature_bytes >= LARGE_BLOCK_SIGNATURE_BYTES;
         let is_full = self.peak >= self.size;
@@ -138,7 +146,7 @@ mod tests {
         (0..taken).for_each(|_| window.release(client(), 100));
         let transfers = taken * NODES;
         let delay = BLOCK_TIME.mul_f64(0.3 + 0.7 * transfers as f64 / CAPACITY as f64);
-        window.adapt(Load { transfers, signature_bytes: 0, lanes: NODES }, delay);
+        window.adapt(Load { transfers, signature_bytes: 0, lanes: NODES }, Some(delay));
         transfers
     }
 
@@ -165,7 +173,7 @@ mod tests {
         let mut window = Window::new(BLOCK_TIME);
         for transfers in [1500, 1500, 1500, 9000, 1500] {
             let load = Load { transfers, signature_bytes: 64 * transfers, lanes: NODES };
-            window.adapt(load, 3 * BLOCK_TIME);
+            window.adapt(load, Some(3 * BLOCK_TIME));
             assert_eq!(window.size(), RESTING);
         }
     }
@@ -184,8 +192,20 @@ mod tests {
     fn an_idle_node_keeps_about_a_lanes_share_through_an_overload() {
         let mut window = Window::new(BLOCK_TIME);
         let load = Load { transfers: CAPACITY, signature_bytes: 0, lanes: NODES };
-        (0..20).for_each(|_| window.adapt(load, 2 * BLOCK_TIME));
+        (0..20).for_each(|_| window.adapt(load, Some(2 * BLOCK_TIME)));
         assert_eq!(window.size(), CAPACITY / NODES / 2);
+    }
+
+    #[test]
+    fn a_node_that_falls_behind_shrinks_it_only_if_it_has_many_clients() {
+        for (outstanding, size) in [(400, RESTING), (8000, 4000)] {
+            let mut window = Window::new(BLOCK_TIME);
+            (0..outstanding).for_each(|_| window.take(client(), 100));
+            let load = Load { transfers: CAPACITY, signature_bytes: 0, lanes: NODES };
+            window.adapt(load, Some(Duration::ZERO));
+            window.adapt(load, None);
+            assert_eq!(window.size(), size);
+        }
     }
 
     #[test]
