@@ -9,8 +9,8 @@ use anyhow::Context;
 use keyturn_crypto::Suite;
 
 use super::block_on;
-use crate::failure::{BAD_INPUT, Result, failure};
-use crate::load::{Load, Plan, Progress, Row, nearest_rank};
+use crate::failure::{BAD_INPUT, Result, USAGE, failure};
+use crate::load::{Load, Plan, Progress, Resends, Row, Step, nearest_rank};
 use crate::output::{Report, progress};
 use crate::timeout::seconds;
 
@@ -23,17 +23,27 @@ pub struct Args {
     /// The test network's network.json
     #[arg(long, value_name = "FILE")]
     network: PathBuf,
-    /// Transfers a second
-    #[arg(long, requires = "seconds", required_unless_present = "trace", value_parser = rate)]
-    rate: Option<f64>,
-    /// For how long to send at that rate
-    #[arg(long, requires = "rate", value_parser = seconds)]
-    seconds: Option<Duration>,
+    /// Transfers a second. Several rates, separated by commas, follow one another
+    #[arg(long, requires = "seconds", required_unless_present = "trace")]
+    #[arg(value_delimiter = ',', value_parser = rate)]
+    rate: Vec<f64>,
+    /// For how long to send at each rate
+    #[arg(long, requires = "rate", value_delimiter = ',', value_parser = seconds)]
+    seconds: Vec<Duration>,
+    /// Also resend each transfer through random nodes, at once and after 0.3, 1 and 3 seconds
+    #[arg(long, requires = "rate")]
+    storm: bool,
+    /// Send only the rows that enter at these validators. Runs with the same seed can send the rest
+    #[arg(long, value_name = "INDEX", value_delimiter = ',')]
+    entries: Option<Vec<usize>>,
+    /// Give up a row that has heard nothing but "busy" for this long [default: never]
+    #[arg(long, value_name = "SECONDS", value_parser = pause)]
+    give_up: Option<Duration>,
     /// Fixes the accounts, amounts and entry nodes [default: a random one]
     #[arg(long, requires = "rate")]
     seed: Option<u64>,
     /// Send the rows of this CSV file: at_ms,from,to,amount,entry,resend_of
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["rate", "seconds", "seed"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["rate", "seconds", "seed", "storm"])]
     trace: Option<PathBuf>,
     /// Write one JSON line for each row to this file
     #[arg(long, value_name = "FILE")]
@@ -54,6 +64,13 @@ fn rate(text: &str) -> Result<f64, &'static str> {
     rate.ok_or("expected a number above 0")
 }
 
+fn pause(text: &str) -> Result<Duration, &'static str> {
+    seconds(text)
+        .ok()
+        .filter(|pause| !pause.is_zero())
+        .ok_or("expected a number of seconds above 0")
+}
+
 impl Args {
     pub fn run(self) -> Result<Report> {
         let load = self.load()?;
@@ -70,6 +87,10 @@ impl Args {
         if let Some(file) = history {
             write_history(file, &outcome.rows).context("cannot write the history")?;
         }
+        let Resends { sent, answered } = outcome.resends;
+        if sent > 0 {
+            progress(format_args!("{answered} of {sent} planned resends got a receipt"));
+        }
         if let Some(warning) = outcome.warning {
             progress(format_args!("warning: {warning}"));
         }
@@ -79,15 +100,26 @@ impl Args {
         Ok(Report::new(&outcome.summary, &outcome.summary).ok_if(outcome.first_bad.is_none()))
     }
 
+    fn plan(&self) -> Result<Plan> {
+        if let Some(path) = &self.trace {
+            return Ok(Plan::Trace(path.clone()));
+        }
+        if self.rate.len() != self.seconds.len() {
+            return Err(failure(USAGE, "--rate and --seconds must have equally many values"));
+        }
+        let step = |(&rate, time): (_, &Duration)| Step { rate, seconds: time.as_secs_f64() };
+        let steps = self.rate.iter().zip(&self.seconds).map(step).collect();
+        let seed = self.seed.unwrap_or_else(rand::random);
+        Ok(if self.storm { Plan::Storm { steps, seed } } else { Plan::Steps { steps, seed } })
+    }
+
     fn load(&self) -> Result<Load> {
-        let plan = match self.rate.zip(self.seconds) {
-            Some((rate, seconds)) => {
-                let seed = self.seed.unwrap_or_else(rand::random);
-                Plan::Rate { rate, seconds: seconds.as_secs_f64(), seed }
-            }
-            None => Plan::Trace(self.trace.clone().expect("clap requires a rate or a trace")),
-        };
-        let mut load = Load::new(&self.network, plan)?;
+        let mut load = Load::new(&self.network, self.plan()?)?;
+        let nodes = load.nodes.len();
+        if let Some(index) = self.entries.iter().flatten().find(|&&index| index >= nodes) {
+            let cause = format!("--entries has {index}, but there are {nodes} validators, from 0");
+            return Err(failure(BAD_INPUT, cause));
+        }
         let funded = load.accounts.count;
         let default = if self.suite == Suite::CLASSICAL { funded } else { DEFAULT_OPENED_ACCOUNTS };
         if self.accounts.is_some_and(|wanted| wanted > funded) {
@@ -95,7 +127,8 @@ impl Args {
         }
         load.accounts.count = self.accounts.unwrap_or(default.min(funded));
         Ok(Load {
-            entries: None,
+            entries: self.entries.clone(),
+            busy_patience: self.give_up,
             suite: self.suite,
             keep_rows: self.history.is_some(),
             patience: self.timeout,

@@ -82,11 +82,7 @@ impl Load {
 
     /// Runs to the end of the plan, or until `progress` is stopped.
     pub async fn run(self, progress: &Progress) -> Result<Outcome> {
-        let mut rows = self.plan.rows(self.accounts.count, self.nodes.len())?;
-        if let Some(entries) = self.entries {
-            rows =
-                Box::new(rows.filter(move |row| row.entry.is_some_and(|n| entries.contains(&n))));
-        }
+        let rows = self.plan.rows(self.accounts.count, self.nodes.len(), self.entries)?;
         let client = Client::start(Light::new(self.genesis, None, &self.nodes)?);
         // A network that is down is a result, not an error: its rows are unanswered.
         tokio::select! {

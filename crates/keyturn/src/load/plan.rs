@@ -31,8 +31,8 @@ pub enum Plan {
     Rate { rate: f64, seconds: f64, seed: u64 },
     /// The same, at one rate after another.
     Steps { steps: Vec<Step>, seed: u64 },
-    /// One step, in which each transfer is also resent through four random nodes.
-    Storm { step: Step, seed: u64 },
+    /// Steps in which each transfer is also resent through four random nodes.
+    Storm { steps: Vec<Step>, seed: u64 },
     /// The rows of a CSV file.
     Trace(PathBuf),
 }
@@ -78,15 +78,34 @@ impl Planned {
 pub(super) type Rows = Box<dyn Iterator<Item = Planned> + Send>;
 
 impl Plan {
-    pub(super) fn rows(&self, accounts: u64, nodes: usize) -> Result<Rows> {
+    /// With `entries`, only the rows that enter there. A storm's resends go with their original,
+    /// since no other run has its bytes.
+    pub(super) fn rows(
+        &self,
+        accounts: u64,
+        nodes: usize,
+        entries: Option<Vec<usize>>,
+    ) -> Result<Rows> {
+        let mut rows = self.listed(accounts, nodes)?;
+        if let Some(entries) = entries {
+            rows =
+                Box::new(rows.filter(move |row| row.entry.is_some_and(|n| entries.contains(&n))));
+        }
+        Ok(match *self {
+            Self::Storm { seed, .. } => {
+                Box::new(with_resends(rows.collect(), seed, nodes).into_iter())
+            }
+            _ => rows,
+        })
+    }
+
+    fn listed(&self, accounts: u64, nodes: usize) -> Result<Rows> {
         match *self {
             Self::Rate { rate, seconds, seed } => {
                 drawn(vec![Step { rate, seconds }], seed, accounts, nodes)
             }
-            Self::Steps { ref steps, seed } => drawn(steps.clone(), seed, accounts, nodes),
-            Self::Storm { step, seed } => {
-                let originals = drawn(vec![step], seed, accounts, nodes)?;
-                Ok(Box::new(with_resends(originals.collect(), seed, nodes).into_iter()))
+            Self::Steps { ref steps, seed } | Self::Storm { ref steps, seed } => {
+                drawn(steps.clone(), seed, accounts, nodes)
             }
             Self::Trace(ref path) => Ok(Box::new(traced(path, accounts, nodes)?.into_iter())),
         }
@@ -123,10 +142,12 @@ fn drawn(steps: Vec<Step>, seed: u64, accounts: u64, nodes: usize) -> Result<Row
 
 fn with_resends(mut rows: Vec<Planned>, seed: u64, nodes: usize) -> Vec<Planned> {
     let mut random = StdRng::seed_from_u64(seed);
+    let mut row = rows.last().map_or(0, |last| last.row);
     for at in 0..rows.len() {
         rows[at].original = Some(rows[at].row);
         for delay in RESENDS_MS.map(Duration::from_millis) {
-            let (row, entry) = (rows.len() as u64, Some(random.random_range(0..nodes)));
+            row += 1;
+            let entry = Some(random.random_range(0..nodes));
             rows.push(Planned { row, entry, due: rows[at].due + delay, ..rows[at] });
         }
     }
@@ -199,7 +220,7 @@ mod tests {
     #[test]
     fn drawn_rows_are_skewed_as_documented() {
         let plan = Plan::Rate { rate: 1000.0, seconds: 100.0, seed: 7 };
-        let rows: Vec<_> = plan.rows(1_000_000, 150).unwrap().collect();
+        let rows: Vec<_> = plan.rows(1_000_000, 150, None).unwrap().collect();
         let share = |count: usize| count as f64 / rows.len() as f64;
         let through = |node| rows.iter().filter(|row| row.entry == Some(node)).count();
         let busiest_entry = share((0..150).map(through).max().unwrap());
@@ -214,15 +235,15 @@ mod tests {
     #[test]
     fn each_step_begins_where_the_last_one_ended() {
         let steps = vec![Step { rate: 4.0, seconds: 1.0 }, Step { rate: 1.0, seconds: 2.0 }];
-        let rows = Plan::Steps { steps, seed: 7 }.rows(10, 4).unwrap();
+        let rows = Plan::Steps { steps, seed: 7 }.rows(10, 4, None).unwrap();
         let dues: Vec<_> = rows.map(|row| row.due.as_millis()).collect();
         assert_eq!(dues, [0, 250, 500, 750, 1000, 2000]);
     }
 
     #[test]
     fn a_storm_resends_each_payment_four_times_and_stays_in_order() {
-        let plan = Plan::Storm { step: Step { rate: 10.0, seconds: 5.0 }, seed: 7 };
-        let rows: Vec<_> = plan.rows(10, 4).unwrap().collect();
+        let plan = Plan::Storm { steps: vec![Step { rate: 10.0, seconds: 5.0 }], seed: 7 };
+        let rows: Vec<_> = plan.rows(10, 4, None).unwrap().collect();
         assert!(rows.is_sorted_by_key(|row| row.due));
         assert_eq!(rows.iter().filter(|row| row.is_original()).count(), 50);
         for first in rows.iter().filter(|row| row.is_original()) {

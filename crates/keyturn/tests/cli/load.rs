@@ -78,6 +78,37 @@ fn a_trace_pays_identical_rows_apart_and_a_resend_once() {
 }
 
 #[test]
+fn two_runs_share_out_a_storm_by_entry_node_and_pay_each_row_once() {
+    let sandbox = Sandbox::new();
+    sandbox.network(&quick(2));
+    let storm = format!("{LOAD} --rate 20,80 --seconds 1,0.5 --storm --seed 1");
+    let rows = [0, 1].map(|entry| {
+        sandbox.ok(&format!("{storm} --entries {entry} --history rows"));
+        history(&sandbox, "rows")
+    });
+    let rows = rows.concat();
+    assert_eq!(rows.iter().map(|row| row.row).collect::<HashSet<_>>(), (0..60).collect());
+    assert!(rows.len() == 60 && rows.iter().all(|row| row.outcome == Fate::Settled));
+    let account = sandbox.ok("account show test:0");
+    let is_involved = |row: &&Row| [row.from, row.to].iter().any(|id| account["id"] == json!(id));
+    assert_eq!(account["entries"], rows.iter().filter(is_involved).count());
+}
+
+#[test]
+fn rows_that_hear_only_busy_are_given_up_long_before_the_timeout() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    let busy = Fault::Refuse(ErrorCode::Busy);
+    let relay = Relay::new(&net.network.validators[0].api, paths::TRANSFERS, busy);
+    copy_network(&sandbox, &net, &relay.url);
+    let load = "load --network copy/network.json --rate 20 --seconds 1 --give-up 1 --timeout 600";
+    let summary = sandbox.ok(load);
+    assert_eq!(counts(&summary), [20, 0, 0, 20, 0]);
+    // Until the timeout, each row would have been sent hundreds of times.
+    assert!(summary["resent"].as_u64().unwrap() < 2000, "{summary}");
+}
+
+#[test]
 fn accounts_of_other_suites_are_opened_and_pay() {
     let sandbox = Sandbox::new();
     sandbox.network(&quick(1));

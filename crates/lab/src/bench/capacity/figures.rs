@@ -22,6 +22,9 @@ pub struct Stretch {
     pub p99_ms: Option<f64>,
     /// Of the rows that got a receipt.
     pub answered_p99_ms: Option<f64>,
+    /// From this far into the stretch on, the p99 of each second was under the limit. `None` if
+    /// that of the last one was not.
+    pub recovery_s: Option<u64>,
 }
 
 impl Stretch {
@@ -30,6 +33,7 @@ impl Stretch {
         let span = seconds.start as f64 * 1e3..seconds.end as f64 * 1e3;
         let per_s = |count: usize| (count as f64 * 1e3 / (span.end - span.start)).round();
         let receipts = rows.iter().filter_map(|row| row.done_ms).filter(|at| span.contains(at));
+        let recovery_s = recovery_s(rows, seconds.clone());
         let rows = due_in(rows, seconds);
         let count = |fate| rows.iter().filter(|row| row.outcome == fate).count();
         let mut waits = waits(rows);
@@ -43,6 +47,7 @@ impl Stretch {
             p50_ms,
             p99_ms,
             answered_p99_ms: nearest_rank(&mut waits, 99),
+            recovery_s,
         }
     }
 
@@ -51,9 +56,7 @@ impl Stretch {
     }
 }
 
-/// How far into `seconds` the p99 came under the limit, to stay there in each second that followed.
-/// `None` if the last one was still slow.
-pub fn recovery_s(rows: &[Row], seconds: Range<u64>) -> Option<u64> {
+fn recovery_s(rows: &[Row], seconds: Range<u64>) -> Option<u64> {
     let p99 = |second: u64| nearest_rank(&mut waits(due_in(rows, second..second + 1)), 99);
     let quick = seconds.clone().rev().take_while(|&second| is_quick(p99(second)));
     quick.last().map(|first| first - seconds.start)

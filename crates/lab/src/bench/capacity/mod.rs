@@ -20,6 +20,7 @@ use keyturn_node::Config;
 use serde::Serialize;
 
 use self::cores::Cores;
+pub use self::figures::Stretch;
 use self::phases::{Climb, Hold, Overload, Phases, Storm};
 use super::migration::cast::Cast;
 use super::migration::disk::Appetite;

@@ -11,7 +11,7 @@ use keyturn::output::progress;
 use serde::Serialize;
 use tokio::time::sleep;
 
-use super::figures::{Stretch, recovery_s};
+use super::figures::Stretch;
 use crate::bench::migration::meter::{self, Usage};
 
 /// How long a sender goes on against "busy".
@@ -48,7 +48,6 @@ pub struct Overload {
     /// The rate of receipts during the overload, over the peak.
     share_kept: f64,
     after: Stretch,
-    recovery_s: Option<u64>,
     max_commit_gap_ms: Option<f64>,
     max_send_lag_ms: f64,
 }
@@ -108,18 +107,17 @@ impl<'a> Phases<'a> {
         let overload = after_rise(OVERLOAD_SECONDS);
         let recovery = overload.end..overload.end + RECOVERY_SECONDS;
         let during = Stretch::of(&outcome.rows, overload);
-        let after = Stretch::of(&outcome.rows, recovery.clone());
+        let after = Stretch::of(&outcome.rows, recovery);
         progress(format_args!("Overload: {during}\nAfterwards: {after}"));
-        let recovery_s = recovery_s(&outcome.rows, recovery);
         let Summary { max_commit_gap_ms, max_send_lag_ms, .. } = self.keep(outcome);
         let share_kept = (1e3 * during.receipts_per_s / peak).round() / 1e3;
-        Ok(Overload { during, share_kept, after, recovery_s, max_commit_gap_ms, max_send_lag_ms })
+        Ok(Overload { during, share_kept, after, max_commit_gap_ms, max_send_lag_ms })
     }
 
     /// Offers `rate`, and resends every transfer four times.
     pub async fn storm(&mut self, rate: f64) -> Result<Storm> {
-        let step = Step { rate, seconds: STORM_SECONDS as f64 };
-        let outcome = self.offer(Plan::Storm { step, seed: self.seed }).await?;
+        let steps = vec![Step { rate, seconds: STORM_SECONDS as f64 }];
+        let outcome = self.offer(Plan::Storm { steps, seed: self.seed }).await?;
         progress(format_args!("Storm: {}", Stretch::of(&outcome.rows, 0..STORM_SECONDS)));
         Ok(Storm { resends: outcome.resends, originals: self.keep(outcome) })
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use keyturn::commands::block_on;
-use keyturn::failure::Result;
+use keyturn::failure::{Result, USAGE, failure};
 use keyturn::files;
 use keyturn::localnet::Localnet;
 use keyturn::output::Report;
@@ -24,6 +24,7 @@ use super::operators::{Intent, Timetable};
 use super::verdict::Verdict;
 use super::waves::Wave;
 use super::{meter, plot};
+use crate::bench::capacity::Stretch;
 use crate::bench::table;
 
 #[derive(Debug, clap::Subcommand)]
@@ -70,6 +71,9 @@ pub enum Command {
         /// A JSON list of the waves to mark on it, as `bench migration` prints them
         #[arg(long, value_name = "FILE", requires = "plot")]
         waves: Option<PathBuf>,
+        /// Also give the figures of each stretch between these seconds of the run
+        #[arg(long, value_name = "S", value_delimiter = ',')]
+        stretches: Vec<u64>,
     },
 }
 
@@ -87,9 +91,12 @@ impl Command {
                 let intent = Intent { times: migrate_at.unwrap_or_default(), absent, laggards };
                 table(&block_on(operate(&Localnet::open(&dir)?, intent, seconds))?)
             }
-            Self::Judge { genesis, node, load, plot, waves } => {
+            Self::Judge { genesis, node, load, plot, waves, stretches } => {
+                if !stretches.is_sorted_by(|a, b| a < b) {
+                    return Err(failure(USAGE, "the seconds of --stretches must rise"));
+                }
                 let records = load.chunks(2).map(|pair| read_record(&pair[0], &pair[1]));
-                let Record { rows, summary } = Record::merge(records.collect::<Result<_>>()?);
+                let Record { mut rows, summary } = Record::merge(records.collect::<Result<_>>()?);
                 let verdict = Verdict::reach(
                     &files::read_genesis(&genesis)?,
                     &node,
@@ -106,10 +113,22 @@ impl Command {
                         &waves.transpose()?.unwrap_or_default(),
                     )?;
                 }
-                Ok(table(&verdict)?.ok_if(verdict.is_ok()))
+                rows.sort_by(|a, b| a.due_ms.total_cmp(&b.due_ms));
+                let spans = stretches.windows(2).map(|pair| pair[0]..pair[1]);
+                let stretches = spans.map(|seconds| Stretch::of(&rows, seconds)).collect();
+                let is_ok = verdict.is_ok();
+                Ok(table(&Judged { verdict, stretches })?.ok_if(is_ok))
             }
         }
     }
+}
+
+#[derive(Serialize)]
+struct Judged {
+    #[serde(flatten)]
+    verdict: Verdict,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    stretches: Vec<Stretch>,
 }
 
 #[derive(Serialize)]
