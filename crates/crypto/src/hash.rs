@@ -76,42 +76,25 @@ impl Hash {
     }
 
     fn written(write: impl FnOnce(&mut Hasher) -> io::Result<()>) -> Self {
-        let mut hasher = Hasher { state: ManuallyDrop::default(), buffer: [0; _], held: 0 };
+        let mut hasher = Hasher(ManuallyDrop::default());
         write(&mut hasher).expect("a hasher takes every write");
-        hasher.drain();
-        Self(hasher.state.finalize_reset().into())
+        Self(hasher.0.finalize_reset().into())
     }
 }
 
-/// Gathers the many small writes of an encoding, which cost more one by one than their hashing.
-struct Hasher {
-    /// Dropping it would only wipe it, which adds a fifth to the cost of hashing public data.
-    state: ManuallyDrop<Sha256>,
-    buffer: [u8; 256],
-    held: usize,
-}
-
-impl Hasher {
-    fn drain(&mut self) {
-        self.state.update(&self.buffer[..std::mem::take(&mut self.held)]);
-    }
-}
+/// Dropping the state would only wipe it, which adds a fifth to the cost of hashing public data.
+struct Hasher(ManuallyDrop<Sha256>);
 
 impl io::Write for Hasher {
     #[inline]
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.write_all(bytes).map(|()| bytes.len())
+        self.0.update(bytes);
+        Ok(bytes.len())
     }
 
     #[inline]
     fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
-        if let Some(room) = self.buffer[self.held..].get_mut(..bytes.len()) {
-            room.copy_from_slice(bytes);
-            self.held += bytes.len();
-        } else {
-            self.drain();
-            self.state.update(bytes);
-        }
+        self.0.update(bytes);
         Ok(())
     }
 
