@@ -38,9 +38,26 @@ rules. We took 1.0 by argument: up to there the pace holds, and a real network s
 block time on round trips and votes before it executes anything. At 0.8, 16 validators on four cores
 were turning away part of 6,000/s while their mean delay was 0.7 to 1.0 block times.
 
-In the chosen run the window was back at 8,192 within 4 s of the end of the overload, and 2,000/s
-from then on met no "busy" and had a p99 of 823 ms. These runs do not show whether the network keeps
-80% of its peak; that takes machines that do nothing else.
+## Holding the peak
+
+Later runs had cores of their own: `keyturn-lab bench capacity` with sixteen validators, 80 ms between
+regions, and twice the rate of saturation for 20 s. Builds shared the machine, most of all in the second
+row, and each figure is one run.
+
+| Rule | Offered/s | Receipts/s | Longest gap |
+|---|---|---|---|
+| Grow by a half or a sixteenth; cut from the smaller of the window and what was outstanding | 100,000 | 45,800 | 2.9 s |
+| Grow by the root of the block time over the delay, and [wait for a leader that is at work](throughput.md) | 112,000 | 31,000, 32,700 | 1.9, 1.6 s |
+| **Also cut from what was outstanding, and grow faster while wary if the window is full** | 116,000 | 63,700, 58,500 | 1.0, 1.6 s |
+
+A trace of each node's window showed the fault. One backlog takes three blocks to drain, and each of them
+cut the window again, to a fifth of what the network could carry. It then grew by a sixteenth a block
+while the cores were half idle. Cutting from what is outstanding gives the same answer each time.
+
+The same traces showed two more faults. A node with no clients was cut to nothing and never got its share
+back, so a cut now starts from a lane's share of the block at least. And the busiest entry node, once it
+fell behind its peers, saw blocks commit before they were due and opened its window to the maximum. It now
+takes that for lateness. In the step where it fell behind, the p99 went from 4.4 s to 2.1 s.
 
 ## Wrong guesses
 
@@ -63,5 +80,11 @@ holds most is closed. Refusing newcomers would have let one stalled client lock 
 500 uploads stalled just short of 4 MiB and then 3,500 stalled request heads, a node of 20 MB peaked
 at 176 MB and kept committing.
 
-The window itself is not shared out by client. One client that keeps it full makes that node busy for
-the others, who then go to another node.
+## Sharing the window
+
+One client that kept the window full made the node busy for all others. A fixed quota for each would
+turn away a bank's burst at an idle node, and taking transfers back from the greedy one would make
+"busy" untrue, since they may be in a batch already. So anyone may fill the window, and a client with
+less than an equal share may go beyond it, up to twice its size. The greedy one then gets nothing until
+it is down to its share. A client is an address, since connections cost nothing. Clients behind one proxy
+therefore count as one, and whoever has many addresses gets many shares.

@@ -30,7 +30,7 @@ refusal is zebra's. A test gives both the same small-order, mixed-order and non-
 unreduced scalars. It costs about a hundred more crates to build. It detects the processor by itself, so
 its batches do not need the flag for zebra's IFMA backend, which `cargo install` from a git URL does not read.
 
-Transfers are verified in runs of up to 4,096, across lanes. A run that fails is checked again in groups of
+Transfers are verified in runs of up to 8,192, across lanes. A run that fails is checked again in groups of
 64, and only a failed group one by one. A hundred forgeries in one lane raised screening from 9.3 to 17.1 µs.
 Identical copies in one call are verified once.
 

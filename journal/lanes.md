@@ -35,7 +35,8 @@ would have let one peer fill every honest lane with forgeries.
 | Also every 125 ms | 848 | 262 | 74 |
 | Once, when the block is due | 1,203 | 114 | 50 |
 
-Sending more often gains nothing, because a transfer waits for the next proposal anyway. Sending late is
+At this rate sending more often gains nothing, because a transfer waits for the next proposal anyway; at
+high rates [it does](throughput.md). Sending late is
 worst: the leader waits 50 ms for busy lanes, and what misses that waits a whole block.
 
 ## Thin links
