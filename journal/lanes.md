@@ -1,4 +1,4 @@
-# Busy lanes, batch timing and thin links
+# Busy lanes and batch timing
 
 **Problem.** A lane sends its batch to every peer. The busiest entry node takes a fifth of the traffic,
 so at 3,000 transfers/s and 150 validators it would push 7.6 MB a block, which is 61 ms of a 1 Gbit/s
@@ -23,7 +23,8 @@ well, but its second hop comes after the cut, on the way to the commit, while sp
 before the cut. The relay also adds a message to every peer for each busy lane. The rival rows ran at a higher
 machine load than the default, which may account for part of the gap.
 
-The price of spreading: what was passed to a lane that then dies is offered again only two blocks later.
+The price of spreading: what was passed to a lane that then dies misses its block. At first it missed two, until the
+entry node offered it again; a lane now takes it back as soon as its helper has sent no batch.
 A forwarded transfer is also verified once more. The first plan took forwarded transfers unchecked, which
 would have let one peer fill every honest lane with forgeries.
 
@@ -38,12 +39,3 @@ would have let one peer fill every honest lane with forgeries.
 At this rate sending more often gains nothing, because a transfer waits for the next proposal anyway; at
 high rates [it does](throughput.md). Sending late is
 worst: the leader waits 50 ms for busy lanes, and what misses that waits a whole block.
-
-## Thin links
-
-The bare exchange had a p99 of 2.4 s with 150 validators at 100 Mbit/s, for no known cause. **It is still not
-found.** With 40 validators at 100 Mbit/s the product holds two hybrid blocks a second at a p99 of 890 ms, but
-that is a quarter of the votes on each link. With 150 it managed 1.81 blocks a second at a p99 of 4.7 s, but the
-validators and the relay then also used up the machine's cores, so the links cannot be blamed alone. One lead is open: the kernel used
-here defaults to BBR, which paces each connection by a bandwidth estimate, and a mesh of mostly idle
-connections gives it poor ones. The comparison with CUBIC was not run, as the kernel did not permit the switch.

@@ -3,8 +3,8 @@
 **Problem.** A block is due every 500 ms, but wall clocks may not matter. Lanes must still agree on the due
 time to within about 20 ms, or their batches miss the proposal and wait a whole block.
 
-**Choice.** Each node keeps its own due time and adds 500 ms a block. A proposal says how late its leader sent
-it, so its arrival, less half the round trip, shows the leader's due time. Delays only make a leader look
+**Choice.** Each node keeps its own due time and adds 500 ms a block. A leader's draft and proposal say how late they
+were sent, so their arrival, less half the round trip, shows the leader's due time. Delays only make a leader look
 late. So a node moves earlier at once, and later only when four leaders in a row agree. Following every
 observation would slow the chain by the queueing delay at each block.
 
@@ -36,4 +36,14 @@ p99. Nothing here prevents that; it is bounded by the proposal timeout, twice th
   the leader always looks late, and the pace fell from 1.97 to 1.94 blocks a second. It now only moves earlier.
 - **Repeating votes at a fixed time after the due time** turned a slow network into a congested one: 150
   validators short of CPU sent 6.2 MB a hybrid block. A node now repeats itself only once votes have stopped coming.
+- **Even then, repeats could feed on themselves.** After three seconds a node repeated every vote of the height each
+  second, whatever it heard. With 150 validators on about a sixth of the machine, single heights took 30 to 62 s. The
+  period now grows with the number of votes. That run was an accident of other work and was not staged again.
+- **A returning node ran early, and timed out on live leaders.** It takes its first round trips from handshakes, which
+  are slow when it makes 149 at once, and subtracts half of one from a proposal's arrival. With 150 validators, up to
+  ten of a wave skipped a live leader just as the next wave needed their commit votes. A link now pings at once, and
+  a node that has caught up takes the leaders' time in either direction for three blocks.
+- **One liar could steer everyone.** The first proposal of any round set the pace, and a liar leads some later round of
+  most heights. In the simulator, one of seven made 40 blocks take 17.8 s and cause six timeouts. Only a justified
+  proposal counts now.
 - **Timeouts that grew by a factor** outlasted the outage that had caused them; see [simulator.md](simulator.md).
