@@ -100,7 +100,8 @@ pub enum Want {
         prepared: Vec<Round>,
         skipped: Vec<Round>,
     },
-    Block(Hash),
+    /// With those of its batches that a draft named by these first bytes, and the asker lacks.
+    Block(Hash, Vec<u64>),
     Batches(Vec<Hash>),
 }
 

@@ -199,9 +199,10 @@ impl Request {
             let due = admitted_at + blocks;
             let _ = heights.wait_for(|&height| height >= due).await.map(drop);
             sleep(patience).await;
-            // One block may go by without a lane, so at first any sign of life will do.
-            let working = member.delivered() >= due.back(u64::from(blocks > USUAL_BLOCKS))
-                || (blocks == USUAL_BLOCKS && member.heard_within(patience));
+            // One block may go by without a lane, so at first a sign of life makes up for that one.
+            // It makes up for no more, since a node that is cut off from its peers still answers.
+            let is_excused = blocks > USUAL_BLOCKS || member.heard_within(patience);
+            let working = member.delivered() >= due.back(is_excused.into());
             if !working && light.pool().suspect(member) {
                 return;
             }

@@ -178,3 +178,21 @@ fn each_vote_goes_once_to_each_peer_and_no_certificate_travels() {
     let floor = 20 * VALIDATORS * (VALIDATORS - 1) * 2 * HYBRID_VOTE_BYTES;
     assert!(bytes < floor * 6 / 5, "{bytes} against {floor}");
 }
+
+#[test]
+fn a_leader_that_dies_with_its_proposal_half_sent_costs_less_than_a_whole_round() {
+    let mut network = running(1, 7);
+    network.run_until(Height(16));
+    let (began, leader) = (network.now(), network.leader(Round(0)));
+    let next = [1, 2].map(|round| network.leader(Round(round)));
+    let mut others = (0..7).filter(|node| *node != leader && !next.contains(node));
+    // Four prepare and one skips, so neither is a quorum, and the one is under a third.
+    network.kill(others.next().unwrap());
+    network.impose(Rule::lose(leader, others.next().unwrap()).of_kinds([Kind::Proposal]));
+    network.impose(Rule::lose(leader, ALL).only(|message| vote_in(message).is_some()));
+
+    network.run_until(Height(17));
+    assert_eq!(network.header_at(Height(17)).round, Round(1));
+    let took = network.now() - began;
+    assert!(took < Duration::from_millis(1050), "{took:?}");
+}

@@ -16,7 +16,7 @@ use crate::{BatchRef, Block, Consensus, Event, Record, Task, Want};
 
 /// How long a batch may trail its proposal, at the least, before it is pulled.
 const PULL_GRACE: Duration = Duration::from_millis(30);
-/// The same before the block of an outline is pulled. A lost batch takes a second pull after that.
+/// The same for an outline, which does not tell whose batches are missing.
 const OUTLINE_GRACE: Duration = Duration::from_millis(15);
 /// How long a pull may take, beyond the way there and back, before another peer is asked.
 const PULL_RETRY: Duration = Duration::from_millis(100);
@@ -26,7 +26,6 @@ struct Progress {
     block: Option<Arc<Block>>,
     /// The block but for its list of batches, which this leader's draft should give.
     outline: Option<(Arc<Block>, ValidatorId)>,
-    wanted_since: Option<Duration>,
     /// When to pull next, once this node wants the block. `pulls` counts the attempts.
     pull_at: Option<Duration>,
     pulls: u32,
@@ -90,6 +89,16 @@ impl Blocks {
         is_outline
     }
 
+    /// As [`Self::add`], for a block that was asked for. Batches that were asked for with it follow.
+    pub fn add_pulled(&mut self, hash: Hash, block: Arc<Block>, height: Height, cx: &mut Context) {
+        if self.add(hash, block.clone(), height, cx.limits) {
+            cx.shelf.name(&block);
+            self.known.entry(hash).or_default().outline = None;
+            let missing = block.batches.iter().filter(|named| cx.shelf.get(&named.hash).is_none());
+            self.pulled_lanes.extend(missing.map(|named| named.lane));
+        }
+    }
+
     /// Completes the outline of the block `hash`, once all the batches of its draft are here.
     fn fill_in(&mut self, hash: Hash, poll: &Poll, cx: &Context) {
         let Some(Progress { block: None, outline, .. }) = self.known.get_mut(&hash) else { return };
@@ -149,12 +158,11 @@ impl Blocks {
         }
         // A batch from a lane that is linked is probably on its way.
         let on_its_way = missing.iter().all(|named| cx.peers.validator(named.lane).is_some());
-        let since = *progress.wanted_since.get_or_insert(cx.fx.now);
-        let grace = || match (&progress.block, proposer) {
-            (None, Some(_)) => OUTLINE_GRACE,
-            _ => PULL_GRACE.max(cx.pace.to_proposal.typical()) * u32::from(on_its_way),
+        let grace = || match progress.outline {
+            Some(_) => OUTLINE_GRACE,
+            None => PULL_GRACE.max(cx.pace.to_proposal.typical()) * u32::from(on_its_way),
         };
-        let pull_at = *progress.pull_at.get_or_insert_with(|| since + grace());
+        let pull_at = *progress.pull_at.get_or_insert_with(|| cx.fx.now + grace());
         if !cx.fx.reached(pull_at) {
             return None;
         }
@@ -163,8 +171,11 @@ impl Blocks {
         progress.pulls += 1;
         let retry = round_trip.unwrap_or_default() + PULL_RETRY * progress.pulls.min(10);
         cx.fx.reached(*progress.pull_at.insert(cx.fx.now + retry));
+        let lacking = |(block, leader): &(Arc<Block>, _)| {
+            cx.drafts.lacking(*leader, (poll.height, block.header.round), &cx.shelf)
+        };
         let want = match progress.block {
-            None => Want::Block(hash),
+            None => Want::Block(hash, progress.outline.iter().flat_map(lacking).collect()),
             Some(_) => Want::Batches(missing.iter().map(|named| named.hash).collect()),
         };
         cx.fx.send(to(source?), Consensus::Want(want));

@@ -176,6 +176,13 @@ impl Pace {
         self.backed_off(self.stall_after()).max(self.proposal_timeout())
     }
 
+    /// The same once a peer has skipped the round. Its leader may have died with the proposal half
+    /// sent, and then neither side is a quorum.
+    pub fn contested_timeout(&self) -> Duration {
+        self.backed_off(self.to_prepared.typical() * 2 + PROPOSAL_SLACK)
+            .max(self.proposal_timeout())
+    }
+
     /// How long after it was due a block may stay undecided before messages count as lost.
     pub fn stall_after(&self) -> Duration {
         self.to_prepared.typical() * 3 + ROUND_SLACK

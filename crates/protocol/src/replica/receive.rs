@@ -68,7 +68,7 @@ impl Replica {
                 self.announce(to(id));
             }
             // The block has probably committed here, and sync will bring it.
-            (Consensus::Want(Want::Block(hash)), Some(rounds))
+            (Consensus::Want(Want::Block(hash, _)), Some(rounds))
                 if rounds.blocks.get(&hash).is_none() =>
             {
                 self.announce(to(id));
@@ -84,7 +84,7 @@ impl Replica {
             (Consensus::Block(block), Some(rounds)) => {
                 let hash = block.header.hash();
                 if rounds.blocks.is_wanted(&hash) {
-                    rounds.blocks.add(hash, block, open, self.cx.limits);
+                    rounds.blocks.add_pulled(hash, block, open, &mut self.cx);
                 }
             }
             _ => {}

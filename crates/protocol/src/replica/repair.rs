@@ -9,6 +9,7 @@ use keyturn_crypto::Hash;
 
 use super::Context;
 use super::effects::to;
+use super::lanes::{Limits, short};
 use super::peers::Costly;
 use super::poll::Certified;
 use super::rounds::Rounds;
@@ -86,16 +87,19 @@ impl Repair {
             Want::Certificates { height, prepared, skipped } => {
                 send_certificates(asker, height, &prepared, &skipped, rounds, cx);
             }
-            Want::Block(hash) => {
-                let block = rounds.blocks.get(&hash);
-                if let Some(block) =
-                    block.filter(|_| self.served.entry(hash).or_default().insert(asker))
-                {
+            Want::Block(hash, lacking) => {
+                let Some(block) = rounds.blocks.get(&hash) else { return };
+                if self.served.entry(hash).or_default().insert(asker) {
                     cx.fx.send(to(asker), Consensus::Block(block.clone()));
+                    let lacking: BTreeSet<_> = lacking.into_iter().take(Limits::BATCHES).collect();
+                    for named in block.batches.iter().filter(|it| lacking.contains(&short(it.hash)))
+                    {
+                        self.send_batch(asker, named.hash, rounds, cx);
+                    }
                 }
             }
             Want::Batches(hashes) => {
-                for hash in hashes.into_iter().take(super::lanes::Limits::BATCHES) {
+                for hash in hashes.into_iter().take(Limits::BATCHES) {
                     self.send_batch(asker, hash, rounds, cx);
                 }
             }

@@ -338,17 +338,19 @@ impl Rounds {
             return;
         }
         let is_fast = self.round < Leaders::FAST_ROUNDS;
+        let skips = self.poll.weight_on(self.round, Ballot::Skip);
         let timeout = if is_fast && !self.proposals.contains_key(&self.round) {
             let is_building = self.building == Some(self.round);
             let built =
                 self.blocks.rehearsal_end(self.round).or(is_building.then_some(Duration::MAX));
             cx.pace.timeout_with_work(built.unwrap_or_default().saturating_sub(self.starts))
+        } else if is_fast && skips.0 > 0 {
+            cx.pace.contested_timeout()
         } else {
             cx.pace.round_timeout()
         };
         // With a third gone to skip, no commit certificate can form in this round. In a later round
         // an honest node among them has waited its full time, so nobody waits for the most patient.
-        let skips = self.poll.weight_on(self.round, Ballot::Skip);
         let is_lost = !skips.is_under_a_third_of(self.poll.committee.total_weight());
         let timed_out = cx.fx.reached(self.starts + timeout) || (is_lost && !is_fast);
         if timed_out || is_lost || (is_fast && self.is_hopeless(seat, proposal, cx)) {
@@ -369,7 +371,9 @@ impl Rounds {
         };
         // A live validator voted at the last height, and in any round of this one that is over.
         let expected = if self.round == Round(0) { self.tip.height } else { self.poll.height };
-        link.heard < expected && cx.fx.reached(self.entered + link.round_trip / 2 + SILENCE)
+        let may_trail = link.heard.next() == expected;
+        let patience = (link.round_trip / 2 + SILENCE) * u32::from(may_trail);
+        link.heard < expected && cx.fx.reached(self.entered + patience)
     }
 
     /// Skips every round so far in which this node has not sent commit. Skipping only the current

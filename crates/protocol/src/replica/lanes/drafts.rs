@@ -1,6 +1,6 @@
 //! What leaders say that they are about to propose.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,6 +29,13 @@ impl Drafts {
 
     pub fn due(&self, leader: ValidatorId, at: (Height, Round)) -> Option<Duration> {
         self.get(leader, at).map(|(_, due)| *due)
+    }
+
+    /// What `leader`'s draft for this round names, and is not here.
+    pub fn lacking(&self, leader: ValidatorId, at: (Height, Round), shelf: &Shelf) -> Vec<u64> {
+        let held: HashSet<_> = shelf.waiting().map(|held| short(held.hash())).collect();
+        let named = self.get(leader, at).into_iter().flat_map(|(draft, _)| &draft.batches);
+        named.filter(|named| !held.contains(named)).copied().collect()
     }
 
     /// The batches of `leader`'s draft for this round, once all are here, if they fit in a block.
