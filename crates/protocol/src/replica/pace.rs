@@ -31,10 +31,11 @@ const NEWCOMER_BLOCKS: u32 = 3;
 #[derive(Debug)]
 pub struct Recent(VecDeque<Duration>);
 
-/// The guess outvotes the first few measures, which a node takes before it is in step.
+/// The guess outvotes only the first measure, which a node takes before it is in step. Any longer,
+/// and a wave that has just returned would be slow to skip the leaders of the next.
 impl Default for Recent {
     fn default() -> Self {
-        Self([FIRST_GUESS; 3].into())
+        Self([FIRST_GUESS].into())
     }
 }
 
@@ -245,6 +246,15 @@ mod tests {
         let mut pace = Pace::new(ms(500));
         pace.advance(ms(0), Height(9), 9, ms(50));
         assert_eq!(run(&mut pace, 1, |_| ms(140)), ms(640));
+    }
+
+    #[test]
+    fn two_measures_replace_the_first_guess() {
+        let mut pace = in_step();
+        pace.to_proposal.push(ms(0));
+        assert_eq!(pace.to_proposal.typical(), FIRST_GUESS);
+        pace.to_proposal.push(ms(60));
+        assert_eq!(pace.to_proposal.typical(), ms(60));
     }
 
     #[test]
