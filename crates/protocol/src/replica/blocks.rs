@@ -1,6 +1,7 @@
 //! The blocks of one height: pulling what is missing, and having the keeper execute and commit.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::f64::consts::GOLDEN_RATIO;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -169,7 +170,7 @@ impl Blocks {
         let source = source(hash, proposer, progress.pulls, poll, cx);
         let round_trip = source.and_then(|id| cx.peers.validator(id)).map(|link| link.round_trip);
         progress.pulls += 1;
-        let retry = round_trip.unwrap_or_default() + PULL_RETRY * progress.pulls.min(10);
+        let retry = round_trip.unwrap_or_default() + PULL_RETRY * (progress.pulls / 2).clamp(1, 10);
         cx.fx.reached(*progress.pull_at.insert(cx.fx.now + retry));
         let lacking = |(block, leader): &(Arc<Block>, _)| {
             cx.drafts.lacking(*leader, (poll.height, block.header.round), &cx.shelf)
@@ -265,6 +266,7 @@ impl Blocks {
 }
 
 /// Whom to pull from. Nodes start at different holders, so that they do not all fall on the leader.
+/// Each attempt jumps far, since neighbours tend to have one operator and to die together.
 fn source(
     block: Hash,
     proposer: Option<ValidatorId>,
@@ -276,8 +278,7 @@ fn source(
     holders.extend(proposer.filter(|proposer| !holders.contains(proposer)));
     holders.retain(|holder| cx.peers.validator(*holder).is_some());
     let turn = u64::from(cx.me.map_or(0, |me| me.0)) + u64::from(attempt);
-    match turn.checked_rem(holders.len() as u64) {
-        Some(index) => Some(holders[index as usize]),
-        None => cx.peers.in_turn(turn),
-    }
+    let point = (turn as f64 * GOLDEN_RATIO).fract();
+    let holder = holders.get((point * holders.len() as f64) as usize).copied();
+    holder.or_else(|| cx.peers.in_turn(turn))
 }
