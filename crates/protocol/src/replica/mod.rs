@@ -156,6 +156,9 @@ impl Replica {
         self.cx.fx.now = now;
         self.cx.fx.wake_at = Duration::MAX;
         if let Some(rounds) = &self.rounds {
+            if self.is_far_behind() {
+                self.recovery.doubt_stall();
+            }
             self.recovery.act(
                 &rounds.poll,
                 &self.cx.peers,
@@ -179,13 +182,7 @@ impl Replica {
 
     pub fn status(&self) -> Status {
         let open_height = self.open_height();
-        let far_behind = self.rounds.as_ref().is_none_or(|rounds| {
-            let weight = rounds
-                .poll
-                .committee
-                .weight_of(self.cx.peers.claiming(open_height + FAR_BEHIND_BLOCKS));
-            !weight.is_under_a_third_of(rounds.poll.committee.total_weight())
-        });
+        let far_behind = self.is_far_behind();
         Status {
             standing: if far_behind { Standing::CatchingUp } else { self.standing() },
             caught_up: self.recovery.caught_up && !far_behind,
@@ -204,6 +201,13 @@ impl Replica {
         voters.extend(self.cx.me.filter(|_| self.was_voting));
         voters.sort();
         voters
+    }
+
+    fn is_far_behind(&self) -> bool {
+        self.rounds.as_ref().is_none_or(|Rounds { poll, .. }| {
+            let ahead = self.cx.peers.claiming(poll.height + FAR_BEHIND_BLOCKS);
+            !poll.committee.weight_of(ahead).is_under_a_third_of(poll.committee.total_weight())
+        })
     }
 
     fn open_height(&self) -> Height {

@@ -86,6 +86,12 @@ impl Recovery {
         self.operator_resumes = self.held_back;
     }
 
+    /// The chain has moved on without this node, so answers that showed a stall are out of date.
+    pub fn doubt_stall(&mut self) {
+        let next = self.inquiry.attempt + 1;
+        self.stalled_since = self.stalled_since.map(|_| next);
+    }
+
     pub fn ask(&mut self, peer: ValidatorId, fx: &mut Effects) {
         let owed = self.owed.entry(peer).or_default();
         *owed = (*owed + 1).min(MAX_OWED);
