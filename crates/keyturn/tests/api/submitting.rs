@@ -110,7 +110,10 @@ async fn a_transfer_that_expires_while_it_waits_is_told_so_and_may_be_signed_aga
     let net = Net::up(&settings(4)).await;
     let mut settled = 0;
     // One that is valid only in the next block may also make it, or be too late to be taken.
+    let mut pauses_ms = (0..100).step_by(7).cycle();
     let expired = until("a transfer that just misses its block", async || {
+        // Each answer comes with a commit, so without this every try would meet the same moment.
+        tokio::time::sleep(std::time::Duration::from_millis(pauses_ms.next().unwrap())).await;
         let order = Order { last_valid: net.height(0).await.next(), ..net.order(0, 1, 1, settled) };
         let reply = net.submit(0, &net.sign(0, order.clone())).await;
         if reply.status == 200 {
