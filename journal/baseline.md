@@ -13,8 +13,7 @@ EPYC machine without AVX-512. One run a row.
 | With waves | 0.91 | 19.7 s | 8.0 s | 196 | 2.11 | 186 | 0 |
 
 It lost nothing and passed the audit, but **it did not hold two blocks a second** on that machine, which allows
-107 ms of CPU a validator a block. It did with 100 validators; [the performance page](../docs/performance.md) has
-those runs.
+107 ms of CPU a validator a block. It did with 100 validators.
 
 ## What the profile showed
 
@@ -32,4 +31,6 @@ Votes are now also verified in groups, and only as many as a quorum needs.
 
 **What did not help.** Without AVX-512 the faster verifier is not used, and those changes cut the CPU a block by
 only 2 to 8%. In the alternating runs on that machine, the p99 under waves came out *worse* than the baseline's.
-One cause was the pace fault told in [pace.md](pace.md), fixed since; whether it was the only one is not known.
+One cause was the pace fault told in [pace.md](pace.md), fixed since. Commit `d10aaf0` then had a p99 of 1,722, 1,511
+and 1,535 ms against the baseline's 1,925, 1,512 and 1,740, with 100 validators. With 50 in regions it was again worse, for
+[two more causes](separate-machines.md#wrong-guesses). [The performance page](../docs/performance.md) has the newest runs.

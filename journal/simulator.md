@@ -54,3 +54,9 @@ gave no violation; 588 of those runs ended early beyond the fault bound, and 271
   then blamed nodes for repeating votes that their peers had shown them.
 - The calm demanded every body of every node that keeps them, even where one validator was a quorum by
   itself, ran alone and pruned. Simulated operators now prune only what a node that keeps all bodies holds.
+
+## A stall that was over
+
+Seed 4020 on `eeccb5a` paused a restored node between asking its peers and reading their answers. The answers showed a
+stall, so it resumed, while later messages in the same read showed the chain six blocks on. It signed at the old height
+with a status of "catching up". A node that sees a third of the weight far ahead now asks again before it resumes.

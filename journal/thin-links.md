@@ -32,8 +32,8 @@ needing only two thirds, nor the leader from being first.
 - **The node paces the sum**, if `uplink_mbit_s` says to what. That cures both faults. Far peers go first, and those
   alike in random order.
 - **A proposal leaves out its list of batches.** The list was 6 KB at 150 validators, or 72 ms of the leader's link, and
-  grows with the square of the committee. The draft has already named the batches in 8 bytes each. The price is a second
-  pull for a node that really lacks one.
+  grows with the square of the committee. The draft has already named the batches in 8 bytes each. A node that really
+  lacks one must pull the list too, which [at first took a round trip of its own](separate-machines.md).
 - **The pace follows the draft.** A proposal took 90 ms longer than half a round trip, so every leader looked late. The
   due times spread over 200 ms, 8% of batches missed their block, and the chain slowed to 1.95 blocks a second.
 - **Lanes spread from 200 KB of egress on**, not 600 KB, and busy lanes no longer choose the same helpers.
@@ -41,8 +41,22 @@ needing only two thirds, nor the leader from being first.
 The rate is a setting because a node cannot see it: its sockets take a whole burst at once. An estimate from the spread
 of incoming votes was considered and not built, since faulty peers would have a say in it.
 
+## On 150 machines it is not solved
+
+At 100 Mbit/s and 3,000 transfers/s, one run of 25 s each:
+
+| | Median and p99 wait | Due to commit | Blocks/s |
+|---|---|---|---|
+| Not paced | 961 and 2,737 ms | 439 ms | 1.8 |
+| Paced | 835 ms, and 1,745 of 75,000 had no receipt 10 s after the end | 359 ms | 2.0 |
+
+Paced, the slowest waits grew all through the run, so something kept a backlog. The cause was not traced. The suspect is
+the busiest entry node: transfers that are offered again stay in its own lane, so each batch that misses its block makes
+the next one larger, and a paced node queues what an unpaced link would drop.
+
 ## Wrong guesses
 
+- The scale model was taken to stand for 150 validators. It matches their votes, but its busiest lane has a third of the traffic.
 - The first suspect was BBR's estimate of bandwidth on idle connections. It costs milliseconds, not seconds.
 - The first emulator had a 200 ms queue that slowed the sender down, and 60 KB packets. It could show neither fault, so
   40 validators looked fine on it.
