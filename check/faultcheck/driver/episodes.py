@@ -116,29 +116,20 @@ async def repeated_kills(f: Faults) -> None:
         await f.linger(0, 1)
 
 
-async def old_disks(f: Faults) -> None:
-    async with f.down("old_disk", f.pick(f.spare)):
-        await f.blocks(2)
+def _disk_episode(name: str, kind: str) -> Episode:
+    async def episode(f: Faults) -> None:
+        async with f.down(kind, f.pick(f.spare)):
+            await f.blocks(2)
+
+    episode.__name__ = name
+    return episode
 
 
-async def replaced_machines(f: Faults) -> None:
-    async with f.down("empty_disk", f.pick(f.spare)):
-        await f.blocks(2)
-
-
-async def damaged_disks(f: Faults) -> None:
-    async with f.down("damaged_disk", f.pick(f.spare)):
-        await f.blocks(2)
-
-
-async def full_disks(f: Faults) -> None:
-    async with f.down("full_disk", f.pick(f.spare)):
-        await f.blocks(2)
-
-
-async def failed_disks(f: Faults) -> None:
-    async with f.down("failed_disk", f.pick(f.spare)):
-        await f.blocks(2)
+old_disks = _disk_episode("old_disks", "old_disk")
+replaced_machines = _disk_episode("replaced_machines", "empty_disk")
+damaged_disks = _disk_episode("damaged_disks", "damaged_disk")
+full_disks = _disk_episode("full_disks", "full_disk")
+failed_disks = _disk_episode("failed_disks", "failed_disk")
 
 
 async def failed_disks_of_the_quorum(f: Faults) -> None:
