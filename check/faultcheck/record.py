@@ -15,6 +15,8 @@ EXCHANGES = "exchanges.jsonl"
 TIMELINE = "timeline.jsonl"
 ACCOUNTS = "accounts.json"
 GENESIS = "genesis.json"
+# Empty, and written last: without its closing reads, a sound record fails most rules.
+FINISHED = "finished"
 
 # The docs bound neither time. These are far above what a busy machine needs.
 COMMIT_LIMIT_S = 30.0
@@ -106,6 +108,11 @@ class Record:
 
     @classmethod
     def load(cls, directory: Path, timeline: Path | None = None) -> Self:
+        if directory.is_dir() and not (directory / FINISHED).exists():
+            raise ValueError(
+                f"the record in {directory} is unfinished: it has no file {FINISHED!r}. "
+                "Wait for its recorder to exit, or record again if that was cut short"
+            )
         listed = json.loads((directory / ACCOUNTS).read_text())
         accounts = [decode(Keys, bytes.fromhex(keys)) for keys in listed]
         return cls(

@@ -1,3 +1,4 @@
+import shutil
 from pathlib import Path
 from unittest.mock import patch
 
@@ -6,7 +7,7 @@ import pytest
 from faultcheck.__main__ import main
 from faultcheck.driver.disk import Disk
 from faultcheck.program import Stuck
-from faultcheck.record import FAILED_WRITES, KINDS, Record
+from faultcheck.record import EXCHANGES, FAILED_WRITES, FINISHED, KINDS, Record
 
 
 def test_every_rule_holds_through_every_fault(real_run: tuple[int, Path], record: Record) -> None:
@@ -28,3 +29,21 @@ def test_an_unknown_fault_in_a_timeline_is_named(
     timeline.write_text('{"kind": "flood", "nodes": [0], "start": 1, "end": 9}\n')
     assert main(["judge", str(real_run[1]), "--timeline", str(timeline)]) == 1
     assert "the fault 'flood' is none of" in capsys.readouterr().err
+
+
+def test_a_record_is_finished_only_after_its_last_exchange(real_run: tuple[int, Path]) -> None:
+    out = real_run[1]
+    assert (out / FINISHED).stat().st_mtime_ns >= (out / EXCHANGES).stat().st_mtime_ns
+
+
+def test_an_unfinished_record_is_refused_with_no_verdict(
+    real_run: tuple[int, Path], tmp_path: Path, capsys: pytest.CaptureFixture[str]
+) -> None:
+    out = tmp_path / "run"
+    shutil.copytree(real_run[1], out, ignore=shutil.ignore_patterns("net", FINISHED))
+    exchanges = (out / EXCHANGES).read_text()
+    (out / EXCHANGES).write_text(exchanges[: exchanges.index("\n", len(exchanges) // 2)])
+    assert main(["judge", str(out), "--partial"]) == 1
+    verdicts, error = capsys.readouterr()
+    assert f"the record in {out} is unfinished" in error
+    assert not verdicts

@@ -16,7 +16,7 @@ from keyturn.genesis import Genesis
 from keyturn.signer import Signer
 
 from ..program import Stuck, keyturn, say, until
-from ..record import ACCOUNTS, EXCHANGES, GENESIS, REJOIN_LIMIT_S
+from ..record import ACCOUNTS, EXCHANGES, FINISHED, GENESIS, REJOIN_LIMIT_S
 from . import closing
 from .forgery import audit_forgeries
 from .payments import FUNDS, Payments
@@ -46,7 +46,9 @@ async def record(
     with (out / EXCHANGES).open("w", encoding="utf-8") as file:
         async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
             tap = Tap(Genesis.load(out / GENESIS), urls, session, file)
-            return await _record(tap, retention, signers, out, Random(seed), rate, meanwhile)
+            failures = await _record(tap, retention, signers, out, Random(seed), rate, meanwhile)
+    (out / FINISHED).touch()
+    return failures
 
 
 def _retention(home: Path) -> dict[str, Any]:
