@@ -7,9 +7,9 @@ use keyturn_crypto::{Scheme, Suite};
 use keyturn_lab::sim::{Kind, Rule, Seed, Simulation, Tactic};
 use keyturn_protocol::storage::ChainReader;
 use keyturn_protocol::sync::{Ask, Request};
-use keyturn_protocol::{Message, Standing};
+use keyturn_protocol::{Consensus, Message, Standing};
 
-use crate::{ALL, is_commit, running, seconds, skip};
+use crate::{ALL, is_commit, running, seconds, skip, tap};
 
 /// Less than a restarted node waits before it takes the chain to have stalled.
 const BEFORE_THE_STALL: Duration = Duration::from_millis(2500);
@@ -84,6 +84,37 @@ fn restored_nodes_do_not_vouch_for_each_other() {
     network.lift(cut);
     network.start(1..6);
     network.run_while(BEFORE_THE_STALL, |network| (1..6).all(|node| is_catching_up(network, node)));
+}
+
+#[test]
+fn a_paused_node_does_not_resume_on_a_stall_that_is_long_over() {
+    let mut network = running(16, 4);
+    network.kill(3);
+    network.run_until(Height(10));
+    let open = network.height().next();
+    let stall = network.impose(Rule::lose(ALL, ALL).of_kinds([Kind::Commit]));
+    network.start(3);
+    network.run_for(BEFORE_THE_STALL);
+    assert_eq!(network.status(3).open_height, open);
+
+    // It asks whether the others have stalled too, and is paused before they all say so.
+    let sent = tap(&mut network);
+    let is_inquiry = |sent: &Message| matches!(sent, Message::Consensus(Consensus::Inquiry(_)));
+    let is_yes = |sent: &&Message| matches!(sent, Message::Consensus(Consensus::Answer(answer)) if answer.report.open_height == open);
+    network.wait_for(|_| sent.borrow().iter().any(is_inquiry));
+    network.pause(3);
+    network.wait_for(|_| sent.borrow().iter().filter(is_yes).count() >= 3);
+
+    // Beside those answers it finds votes from far ahead, and nothing that would move its chain.
+    network.impose(Rule::lose(ALL, 3).of_kinds([Kind::Commit, Kind::Certificate, Kind::Sync]));
+    network.lift(stall);
+    network.run_until(open + 5);
+    network.resume(3);
+    network.wait_for(|network| is_catching_up(network, 3));
+    network.run_while(seconds(10), |network| network.signed_by(3, open).is_empty());
+
+    network.heal();
+    network.wait_until_voting(3);
 }
 
 #[test]
