@@ -44,7 +44,7 @@ fn a_full_disk_stops_the_node_with_the_cause_and_loses_no_acknowledged_transfer(
     });
     assert_eq!(node.wait().unwrap().code(), Some(1));
     let stop = fs::read_to_string(sandbox.path("stop.json")).unwrap();
-    assert!(stop.contains("No space left on device"), "{stop}");
+    assert_eq!(stop.matches("No space left on device").count(), 1, "{stop}");
 
     block_on(net.up()).unwrap();
     for receipt in receipts {
