@@ -133,6 +133,23 @@ async fn a_transfer_that_expires_while_it_waits_is_told_so_and_may_be_signed_aga
 }
 
 #[tokio::test]
+async fn a_transfer_that_makes_its_last_valid_block_is_not_called_expired() {
+    let net = Net::up(&Init { block_ms: Some(500), ..settings(1) }).await;
+    until("a transfer that just makes its block", async || {
+        let order = Order { last_valid: net.height(0).await.next(), ..net.order(0, 1, 1, 1) };
+        let reply = net.submit(0, &net.sign(0, order.clone())).await;
+        if reply.status != 200 {
+            reply.assert_error(400, "expired");
+            net.get(0, &fill(paths::TRANSFER, order.id())).await.assert_error(404, "not_found");
+            return None;
+        }
+        assert_eq!(reply.body["height"], json!(order.last_valid));
+        Some(())
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_node_that_has_pruned_a_transfer_says_so_and_does_not_guess() {
     let net = Net::up(&Init { window_blocks: Some(40), body_blocks: Some(1), ..settings(1) }).await;
     let last_valid = net.height(0).await + 40;
