@@ -2,6 +2,7 @@
 
 use std::hash::{BuildHasher, Hash};
 
+use hashbrown::hash_table::Entry;
 use hashbrown::{DefaultHashBuilder, HashTable};
 
 /// Growing one table of millions of slots would stall a block, and briefly triple its memory.
@@ -30,26 +31,31 @@ fn spread(fingerprint: u32) -> u64 {
 }
 
 impl Index {
-    /// Indexes keys with their numbers, or gives the number of one that is `same` as an earlier one.
+    /// Indexes about `count` keys with their numbers, or gives the number of one that is `same` as an
+    /// earlier one.
     pub fn new(
         entries: impl Iterator<Item = (impl Hash, u32)>,
+        count: u32,
         same: impl Fn(u32, u32) -> bool,
     ) -> Result<Self, u32> {
         let mut index = Self { hasher: DefaultHashBuilder::default(), shards: Vec::new() };
         // Filled one at a time, a shard stays in the cache.
-        let mut sorted = vec![Vec::new(); SHARDS];
+        let room = count as usize / SHARDS * 9 / 8;
+        let mut sorted: Vec<_> = (0..SHARDS).map(|_| Vec::with_capacity(room)).collect();
         for (key, number) in entries {
             let (shard, fingerprint) = index.locate(&key);
             sorted[shard].push(Slot { fingerprint, number });
         }
-        for (shard, slots) in sorted.into_iter().enumerate() {
-            index.shards.push(HashTable::with_capacity(slots.len()));
-            for Slot { fingerprint, number } in slots {
-                if index.find_at((shard, fingerprint), |earlier| same(earlier, number)).is_some() {
-                    return Err(number);
+        for slots in sorted {
+            let mut shard = HashTable::with_capacity(slots.len());
+            for slot @ Slot { fingerprint, number } in slots {
+                let is_it = |old: &Slot| old.fingerprint == fingerprint && same(old.number, number);
+                match shard.entry(spread(fingerprint), is_it, |slot| spread(slot.fingerprint)) {
+                    Entry::Occupied(_) => return Err(number),
+                    Entry::Vacant(vacant) => drop(vacant.insert(slot)),
                 }
-                index.insert_at((shard, fingerprint), number);
             }
+            index.shards.push(shard);
         }
         Ok(index)
     }

@@ -1,6 +1,7 @@
 //! The references that are held, which make every payment happen at most once.
 
 use std::collections::VecDeque;
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -8,6 +9,7 @@ use keyturn_chain::{Height, Reference};
 use keyturn_crypto::{Domain, Hash};
 
 use crate::index::Index;
+use crate::snapshot::encode_sized;
 
 /// The most references in one run, and in one chunk of a snapshot.
 pub const MAX_RUN: usize = 32_768;
@@ -20,10 +22,29 @@ pub struct Place {
 }
 
 /// A reference, and the number of the account that used it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshDeserialize)]
 pub struct Held {
     pub sender: u32,
     pub reference: Reference,
+}
+
+/// As it would be derived, but in one write. A snapshot is mostly these when traffic is heavy.
+impl BorshSerialize for Held {
+    #[inline]
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let mut bytes = [0; 20];
+        bytes[..4].copy_from_slice(&self.sender.to_le_bytes());
+        bytes[4..].copy_from_slice(&self.reference.0);
+        writer.write_all(&bytes)
+    }
+}
+
+/// Words hash several times faster than bytes do.
+impl std::hash::Hash for Held {
+    #[inline]
+    fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
+        (self.sender, u128::from_le_bytes(self.reference.0)).hash(hasher);
+    }
 }
 
 /// Stands for the references of consecutive transfers of one block.
@@ -40,9 +61,18 @@ pub struct Run {
     pub held: Arc<[Held]>,
 }
 
+/// An encoding that is ready, which hashes twice as fast as it does piece by piece.
+struct InOnePiece<'a>(&'a [u8]);
+
+impl BorshSerialize for InOnePiece<'_> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(self.0)
+    }
+}
+
 impl Run {
     pub fn new(first: Place, held: &[Held]) -> Self {
-        let hash = Hash::of(Domain::new("keyturn/1/run"), held);
+        let hash = Hash::of(Domain::new("keyturn/1/run"), &InOnePiece(&encode_sized(held)));
         Self { digest: RunDigest { first, count: held.len() as u32, hash }, held: held.into() }
     }
 }
@@ -101,7 +131,8 @@ impl References {
         const FIRST_SERIAL: u32 = u32::MAX - 8;
         let span = Span::new(released, runs.iter().map(|run| &run.digest));
         let held = runs.iter().flat_map(|run| &*run.held).zip(serials(FIRST_SERIAL));
-        let index = Index::new(held, |_, _| false).expect("no two are taken for the same");
+        let count = runs.iter().map(|run| run.digest.count).sum();
+        let index = Index::new(held, count, |_, _| false).expect("no two are taken for the same");
         let mut references = Self { runs: VecDeque::new(), next_serial: FIRST_SERIAL, index, span };
         runs.into_iter().for_each(|run| references.push(run));
         references

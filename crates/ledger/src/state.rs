@@ -49,14 +49,7 @@ impl State {
         governance: Governance,
         clock: Clock,
     ) -> Self {
-        let summary = StateSummary {
-            height,
-            accounts: accounts.summary(),
-            key_widths: accounts.widths.digest(),
-            references: references.span().digest(),
-            governance: governance.digest(),
-            clock: clock.digest(),
-        };
+        let summary = summarize(height, &accounts, &references, &governance, &clock);
         let (network, window_blocks) = (genesis.hash(), genesis.window_blocks);
         Self { network, window_blocks, summary, accounts, references, governance, clock }
     }
@@ -109,7 +102,24 @@ impl State {
     }
 
     /// The accounts and money on each suite that has any accounts.
-    pub fn holdings(&self) -> &BTreeMap<Suite, Holding> {
-        &self.accounts.holdings
+    pub fn holdings(&self) -> BTreeMap<Suite, Holding> {
+        self.accounts.holdings.by_suite()
+    }
+}
+
+pub(crate) fn summarize(
+    height: Height,
+    accounts: &Accounts,
+    references: &References,
+    governance: &Governance,
+    clock: &Clock,
+) -> StateSummary {
+    StateSummary {
+        height,
+        accounts: accounts.summary(),
+        key_widths: accounts.widths.digest(),
+        references: references.span().digest(),
+        governance: governance.digest(),
+        clock: clock.digest(),
     }
 }

@@ -17,8 +17,11 @@ use keyturn_crypto::Suite;
 use serde::Serialize;
 use tokio::time::sleep;
 
+use super::migration::cast::Cast;
+use super::migration::stage::Stage;
+use super::regions::Links;
 use super::{scratch, table};
-use crate::probe::{await_status, peak_rss_mb};
+use crate::probe::{Reading, await_status, peak_rss_mb};
 
 /// Longer than any run, which ends the load itself.
 const LOAD_SECONDS: f64 = 7200.0;
@@ -28,7 +31,14 @@ pub struct Args {
     /// Remove the validator's data directory while it is down
     #[arg(long)]
     wipe: bool,
-    /// The load between the second activation and the kill
+    /// Stay in the hybrid era
+    #[arg(long)]
+    hybrid: bool,
+    /// Start the validator again with this program, such as another build or a script that pins it
+    /// to a core [default: the `keyturn` beside this one]
+    #[arg(long, value_name = "FILE")]
+    keyturn: Option<PathBuf>,
+    /// The load between the last activation and the kill
     #[arg(long, value_name = "S", default_value_t = 10)]
     warm_seconds: u64,
     #[arg(long, value_name = "S", default_value_t = 40)]
@@ -47,6 +57,8 @@ pub struct Args {
     dir: Option<PathBuf>,
     #[command(flatten)]
     network: Init,
+    #[command(flatten)]
+    links: Links,
 }
 
 /// Seconds count from the start of the validator's new process.
@@ -54,9 +66,11 @@ pub struct Args {
 struct Rejoining {
     killed_at_height: Height,
     votes_at_height: Height,
-    /// Until it has a state past genesis: a snapshot, or the first block replayed.
+    /// Until it has a state past genesis.
     state_seconds: f64,
     voting_seconds: f64,
+    /// The processor time of all its threads until it votes.
+    cpu_seconds: f64,
     backfill_seconds: Option<f64>,
     peak_rss_mb: u64,
     /// The most of any validator that stayed up.
@@ -75,10 +89,13 @@ impl Args {
     pub fn run(self) -> Result<Report> {
         let dir = scratch(self.dir.as_deref())?;
         progress("making the network");
-        let localnet = Localnet::init(dir.path(), &self.network)?;
+        let stage = Stage::set(self.links, &Cast::draw(self.network.validators.unwrap_or(4), 0)?)?;
+        let hosts = stage.hosts(dir.path())?.or_else(|| self.network.hosts.clone());
+        let localnet = Localnet::init(dir.path(), &Init { hosts, ..self.network.clone() })?;
         let localnet = Owned(Localnet { timeout: Duration::from_secs(600), ..localnet });
         block_on(async {
-            localnet.up().await?;
+            stage.start(&localnet, &localnet.all())?;
+            localnet.wait_until_voting(&localnet.all()).await?;
             let plan =
                 Plan::Rate { rate: self.rate.into(), seconds: LOAD_SECONDS, seed: self.seed };
             let load = Load { keep_rows: false, ..Load::new(&localnet.network_file(), plan)? };
@@ -86,15 +103,15 @@ impl Args {
             let watched = running.clone();
             // Signalling and starting processes blocks, which the load must not feel.
             let load = std::thread::spawn(move || block_on(load.run(&watched)));
-            let rejoining = self.rejoin(&localnet).await;
+            let rejoining = self.rejoin(&stage, &localnet).await;
             running.stop();
             let load = load.join().expect("the load does not panic")?.summary;
             table(&Figures { rejoining: rejoining?, load })
         })
     }
 
-    async fn rejoin(&self, localnet: &Localnet) -> Result<Rejoining> {
-        for suite in [Suite::HYBRID, Suite::LATTICE] {
+    async fn rejoin(&self, stage: &Stage, localnet: &Localnet) -> Result<Rejoining> {
+        for suite in [Suite::HYBRID].into_iter().chain((!self.hybrid).then_some(Suite::LATTICE)) {
             let height = localnet.migrate(suite, Terms::default()).await?;
             progress(format_args!("{suite} from height {height}"));
         }
@@ -110,14 +127,17 @@ impl Args {
         progress(format_args!("validator {index} is down, at height {killed_at_height}"));
         sleep(Duration::from_secs(self.down_seconds)).await;
 
+        let binary = self.keyturn.as_ref().unwrap_or(&localnet.binary);
         let start = Instant::now();
-        localnet.start(&[index])?;
+        stage.start(&localnet.clone().with_binary(binary), &[index])?;
         let wait = async |what, is_done: fn(&Status) -> bool| {
             let status = await_status(localnet, index, what, is_done).await?;
             Result::<_>::Ok((status.height, start.elapsed().as_secs_f64()))
         };
         let (_, state_seconds) = wait("got a state", |now| now.height > Height::GENESIS).await?;
         let (votes_at_height, voting_seconds) = wait("voted", |now| now.voting).await?;
+        let api = &localnet.network.validators[index].api;
+        let cpu_seconds = Reading::take(&Reading::client()?, api).await?.get("cpu_seconds_total");
         let backfill_seconds = match self.backfill {
             true => Some(wait("filled in", |now| now.earliest.bodies <= Height(1)).await?.1),
             false => None,
@@ -128,6 +148,7 @@ impl Args {
             votes_at_height,
             state_seconds,
             voting_seconds,
+            cpu_seconds,
             backfill_seconds,
             peak_rss_mb: peak_rss_mb(localnet, index).await?,
             others_peak_rss_mb: peaks.into_iter().max(),

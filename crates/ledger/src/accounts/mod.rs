@@ -1,22 +1,23 @@
 //! All accounts, numbered in order of opening.
 
 mod allocation;
+mod holdings;
 mod pages;
 mod record;
 mod tree;
 mod widths;
 
-use std::collections::BTreeMap;
-
 pub(crate) use allocation::allocation_root;
 pub use allocation::{AllocationError, allocation};
+pub use holdings::Holding;
+use holdings::Holdings;
 use keyturn_chain::merkle::Levels;
 use keyturn_chain::{AccountId, Amount, Tree};
-use keyturn_crypto::{Hash, Suite};
+use keyturn_crypto::Hash;
 pub(crate) use pages::Pages;
 pub(crate) use record::{AccountKeys, Record};
 pub(crate) use tree::{GROUP_ACCOUNTS, Subtree, group_roots};
-use tree::{Patch, group_of};
+use tree::{Group, Patch, group_of};
 pub(crate) use widths::{KeyWidths, STRETCH_ACCOUNTS};
 
 use crate::index::Index;
@@ -24,20 +25,15 @@ use crate::parallel;
 
 /// So few that their records stay in the cache between being fetched and being hashed.
 const GROUPS_AT_A_TIME: usize = 128;
-
-/// The accounts of one suite, and the money that rests on it.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct Holding {
-    pub accounts: u64,
-    pub money: Amount,
-}
+/// So few that a repair's patch takes little memory.
+const GROUPS_A_REPAIR: usize = 8192;
 
 #[derive(Debug, Clone)]
 pub(crate) struct Accounts {
     pub records: Pages,
     pub tree: Levels,
     pub widths: KeyWidths,
-    pub holdings: BTreeMap<Suite, Holding>,
+    pub holdings: Holdings,
     numbers: Index,
 }
 
@@ -61,20 +57,38 @@ impl Accounts {
     pub fn new(records: Pages, tree: Levels, widths: KeyWidths) -> Result<Self, AllocationError> {
         let id =
             |number| records.get(number).map(|record| record.posting.account).unwrap_or_default();
-        let ids = records.iter().map(|record| &record.posting.account).zip(0..);
-        let numbers = Index::new(ids, |one, other| id(one) == id(other));
+        let (mut holdings, mut supply) = (Holdings::default(), 0_u128);
+        let ids = records.iter().map(|record| {
+            holdings.count_in(record);
+            supply += u128::from(record.posting.balance.0);
+            key(&record.posting.account)
+        });
+        let numbers = Index::new(ids.zip(0..), records.len(), |one, other| id(one) == id(other));
         let numbers = numbers.map_err(|number| AllocationError::Repeated(id(number)))?;
-        let (mut holdings, mut supply) = (BTreeMap::new(), 0_u64);
-        for record in records.iter() {
-            supply = supply.checked_add(record.posting.balance.0).ok_or(AllocationError::Supply)?;
-            count_in(&mut holdings, record);
-        }
+        u64::try_from(supply).map_err(|_| AllocationError::Supply)?;
         Ok(Self { records, tree, widths, holdings, numbers })
+    }
+
+    /// Replaces or adds a record, and leaves the tree to [`Self::repair`].
+    pub fn overwrite(&mut self, number: u32, record: Record) {
+        write(&mut self.records, &mut self.numbers, &mut self.holdings, number, record);
+    }
+
+    /// Catches up with [`Self::overwrite`] of `numbers`, which are in order.
+    pub fn repair(&mut self, numbers: &[u32]) {
+        let size = self.records.len();
+        let mut groups: Vec<_> = numbers.iter().map(|number| number / GROUP_ACCOUNTS).collect();
+        groups.dedup();
+        // The tree may be wrong elsewhere meanwhile: each node is last hashed after its children.
+        for groups in groups.chunks(GROUPS_A_REPAIR) {
+            let groups: Vec<_> = groups.iter().map(|&group| (group, &[][..])).collect();
+            self.patch(&groups, size).apply(&mut self.tree);
+        }
     }
 
     #[inline]
     pub fn number(&self, id: &AccountId) -> Option<u32> {
-        self.numbers.find(id, |number| self.record(number).posting.account == *id)
+        self.numbers.find(&key(id), |number| self.record(number).posting.account == *id)
     }
 
     /// [`Self::number`] of each id. A look-up waits for memory three times over, and doing each
@@ -83,7 +97,7 @@ impl Accounts {
         &self,
         ids: impl Iterator<Item = &'a AccountId> + Clone,
     ) -> Vec<Option<u32>> {
-        let guesses = self.numbers.guesses(ids.clone());
+        let guesses = self.numbers.guesses(ids.clone().map(key));
         let confirm = |(id, guess): (&AccountId, Option<u32>)| match guess? {
             number if self.record(number).posting.account == *id => Some(number),
             _ => self.number(id),
@@ -98,9 +112,7 @@ impl Accounts {
 
     /// Brings records into the cache, all at once, ahead of slower work on one after the other.
     pub fn warm(&self, numbers: impl Iterator<Item = u32>) {
-        for Record { posting, keys } in numbers.filter_map(|number| self.records.get(number)) {
-            std::hint::black_box((posting.account.0[0], posting.entries, keys.suite()));
-        }
+        numbers.for_each(|number| self.records.warm(number));
     }
 
     pub fn summary(&self) -> Tree {
@@ -108,7 +120,7 @@ impl Accounts {
     }
 
     pub fn supply(&self) -> Amount {
-        Amount(self.holdings.values().map(|holding| holding.money.0).sum())
+        Amount(self.holdings.by_suite().values().map(|holding| holding.money.0).sum())
     }
 
     /// The change that gives accounts these `records`. New ones follow the old with no gap.
@@ -117,20 +129,23 @@ impl Accounts {
         let mut widths = self.widths.clone();
         records.iter().for_each(|(number, record)| widths.note(*number, &record.keys));
         let size = self.records.len().max(records.last().map_or(0, |(last, _)| last + 1));
-        let groups: Vec<_> = records.chunk_by(|a, b| group_of(a) == group_of(b)).collect();
-        let hash = |groups: &[&[_]]| {
-            let roots = groups.chunks(GROUPS_AT_A_TIME).map(|some| self.group_roots(some, size));
-            roots.flatten().collect()
-        };
-        Change { patch: Patch::new(&self.tree, size, &groups, hash), records, widths }
+        let groups = records.chunk_by(|a, b| group_of(a) == group_of(b));
+        let groups: Vec<_> = groups.map(|new| (group_of(&new[0]), new)).collect();
+        Change { patch: self.patch(&groups, size), records, widths }
     }
 
-    /// The new roots of groups, each given by its new records, when there are `count` accounts.
-    fn group_roots(&self, groups: &[&[(u32, Record)]], count: u32) -> Vec<Hash> {
-        let members = |changed: &[_]| tree::members(group_of(&changed[0]), count);
-        self.warm(groups.iter().flat_map(|changed| members(changed)));
-        tree::group_roots(groups.iter().flat_map(|changed| {
-            members(changed).map(|number| {
+    fn patch(&self, groups: &[Group<'_>], size: u32) -> Patch {
+        Patch::new(&self.tree, size, groups, |groups| {
+            let roots = groups.chunks(GROUPS_AT_A_TIME).map(|some| self.group_roots(some, size));
+            roots.flatten().collect()
+        })
+    }
+
+    /// The new roots of groups, when there are `count` accounts.
+    fn group_roots(&self, groups: &[Group<'_>], count: u32) -> Vec<Hash> {
+        self.warm(groups.iter().flat_map(|&(group, _)| tree::members(group, count)));
+        tree::group_roots(groups.iter().flat_map(|&(group, changed)| {
+            tree::members(group, count).map(move |number| {
                 let new = changed.iter().find(|(changed, _)| *changed == number);
                 new.map_or_else(|| self.record(number), |(_, record)| record)
             })
@@ -145,28 +160,26 @@ impl Accounts {
         let Self { records, tree, holdings, numbers, .. } = self;
         let count = new.len();
         let replace = || {
-            // The old balances leave the totals first, so that none exceeds the supply meanwhile.
-            for old in new.iter().filter_map(|(number, _)| records.get(*number)) {
-                let holding = holdings.get_mut(&old.keys.suite()).expect("it was counted in");
-                holding.accounts -= 1;
-                holding.money.0 -= old.posting.balance.0;
-            }
-            for (number, record) in new {
-                count_in(holdings, &record);
-                if number == records.len() {
-                    numbers.insert(&record.posting.account, number);
-                }
-                records.set(number, record);
-            }
+            new.into_iter().for_each(|(at, record)| write(records, numbers, holdings, at, record));
         };
         parallel::join(count, replace, || patch.apply(tree));
-        self.holdings.retain(|_, holding| holding.accounts > 0);
         self.widths = widths;
     }
 }
 
-fn count_in(holdings: &mut BTreeMap<Suite, Holding>, record: &Record) {
-    let holding = holdings.entry(record.keys.suite()).or_default();
-    holding.accounts += 1;
-    holding.money.0 += record.posting.balance.0;
+#[inline]
+fn write(all: &mut Pages, numbers: &mut Index, holdings: &mut Holdings, number: u32, new: Record) {
+    match all.get(number) {
+        Some(old) => holdings.count_out(old),
+        None => numbers.insert(&key(&new.posting.account), number),
+    }
+    holdings.count_in(&new);
+    all.set(number, new);
+}
+
+/// An id as two words, which hash several times faster than its bytes do.
+#[inline]
+fn key(id: &AccountId) -> (u128, u128) {
+    let (halves, _) = id.0.as_chunks();
+    (u128::from_le_bytes(halves[0]), u128::from_le_bytes(halves[1]))
 }

@@ -1,6 +1,6 @@
 //! The compact form of one account.
 
-use std::io;
+use std::io::{self, Read};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -24,6 +24,7 @@ impl AccountKeys {
         Some(inline.map_or_else(|| Self::Other(suite, Arc::new(keys.clone())), Self::Ed25519))
     }
 
+    #[inline]
     pub fn suite(&self) -> Suite {
         match self {
             Self::Ed25519(_) => Suite::CLASSICAL,
@@ -51,20 +52,30 @@ impl AccountKeys {
     }
 }
 
+/// How the encoding of a lone Ed25519 key starts: the count of keys, the scheme and the length. No
+/// encoding of any keys is shorter.
+const LONE_ED25519: [u8; 9] = [1, 0, 0, 0, Scheme::ED25519.0, 32, 0, 0, 0];
+
 impl BorshSerialize for AccountKeys {
     #[inline]
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         match self {
-            Self::Ed25519(key) => [(Scheme::ED25519, key.as_slice())].as_slice().serialize(writer),
+            Self::Ed25519(key) => (LONE_ED25519, key).serialize(writer),
             Self::Other(_, keys) => keys.serialize(writer),
         }
     }
 }
 
 impl BorshDeserialize for AccountKeys {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+    #[inline]
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let start = <[u8; LONE_ED25519.len()]>::deserialize_reader(reader)?;
+        if start == LONE_ED25519 {
+            return BorshDeserialize::deserialize_reader(reader).map(Self::Ed25519);
+        }
+        let keys = Keys::deserialize_reader(&mut start.chain(reader))?;
         let empty = || io::Error::new(io::ErrorKind::InvalidData, "an account has no keys");
-        Self::new(&Keys::deserialize_reader(reader)?).ok_or_else(empty)
+        Self::new(&keys).ok_or_else(empty)
     }
 }
 

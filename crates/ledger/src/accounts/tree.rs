@@ -18,6 +18,9 @@ pub const GROUP_ACCOUNTS: u32 = 1 << GROUP_HEIGHT;
 /// How many levels at the top are hashed in one go. The subtrees below them are separate jobs.
 const TOP_LEVELS: u32 = 6;
 
+/// A group's index, and those of its records that are new and not yet in the array.
+pub type Group<'a> = (u32, &'a [(u32, Record)]);
+
 /// The root of each group, given the records of whole groups and perhaps then of the last one.
 pub fn group_roots<'a>(records: impl IntoIterator<Item = &'a Record>) -> Vec<Hash> {
     (0..GROUP_HEIGHT).fold(merkle::leaves(records), |level, _| merkle::parents(&level))
@@ -82,18 +85,18 @@ impl Changed {
 }
 
 impl Patch {
-    /// Works out what `groups`, each given by its new records and in order, do to `tree`, which then
-    /// is over `size` accounts. `hash` gives the new roots of some groups.
+    /// Works out what `groups`, which are in order, do to `tree`, which then is over `size` accounts.
+    /// `hash` gives the new roots of some groups.
     pub fn new(
         tree: &Levels,
         size: u32,
-        groups: &[&[(u32, Record)]],
-        hash: impl Fn(&[&[(u32, Record)]]) -> Vec<Hash> + Sync,
+        groups: &[Group<'_>],
+        hash: impl Fn(&[Group<'_>]) -> Vec<Hash> + Sync,
     ) -> Self {
         let width = size.div_ceil(GROUP_ACCOUNTS);
         let height = width.next_power_of_two().ilog2();
         let split = height.saturating_sub(TOP_LEVELS);
-        let index = |group: &&[_]| group_of(&group[0]);
+        let index = |group: &Group<'_>| group.0;
         let subtrees: Vec<_> =
             groups.chunk_by(|a, b| index(a) >> split == index(b) >> split).collect();
         let job_len = subtrees.len().div_ceil(groups.len().div_ceil(ITEMS_A_JOB).max(1));

@@ -3,7 +3,7 @@
 use keyturn_chain::{Format, encode};
 use keyturn_crypto::Hash;
 
-use super::Manifest;
+use super::{Manifest, encode_sized};
 use crate::State;
 use crate::accounts::Pages;
 use crate::references::{Held, Run};
@@ -62,10 +62,10 @@ impl Frozen {
         let lengths = manifest.account_chunks().map(|chunk| chunk.accounts.len() as u32);
         let accounts = records.split(lengths.collect::<Vec<_>>().into_iter());
         let references = manifest.run_chunks().into_iter().map(move |chunk| {
-            encode(&runs[chunk].iter().map(|run| &*run.held).collect::<Vec<_>>())
+            encode_sized(&runs[chunk].iter().map(|run| &*run.held).collect::<Vec<_>>())
         });
         let keys = manifest.key_chunks().into_iter().map(|chunk| encode(&chunk.keys()));
-        let accounts = accounts.map(|records| encode(&records.iter().collect::<Vec<_>>()));
+        let accounts = accounts.map(|records| encode_sized(&records.iter().collect::<Vec<_>>()));
         accounts.chain(references).chain(keys)
     }
 }

@@ -4,6 +4,7 @@ mod freeze;
 mod manifest;
 mod restore;
 
+use borsh::BorshSerialize;
 pub use freeze::Frozen;
 use keyturn_chain::Rejection;
 pub use manifest::Manifest;
@@ -25,4 +26,11 @@ pub enum SnapshotError {
     Missing(u32),
     #[error("the snapshot's accounts are not valid: {0}")]
     Accounts(#[from] AllocationError),
+}
+
+/// Encodes a long list without growing its buffer over and over.
+pub(crate) fn encode_sized<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(borsh::object_length(value).expect("it has a length"));
+    value.serialize(&mut bytes).expect("a vector takes every write");
+    bytes
 }

@@ -3,6 +3,7 @@
 mod bank;
 mod genesis;
 mod model;
+mod redo;
 mod replay;
 mod snapshots;
 mod specification;

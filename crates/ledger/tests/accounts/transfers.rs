@@ -167,7 +167,7 @@ fn new_keys_count_from_the_next_block_whenever_a_batch_was_screened() {
 
     let holding = |money| Holding { accounts: 1, money: Amount(money) };
     let holdings = [(Suite::CLASSICAL, holding(111)), (Suite::HYBRID, holding(89))];
-    assert_eq!(*bank.state.holdings(), holdings.into());
+    assert_eq!(bank.state.holdings(), holdings.into());
 }
 
 #[test]

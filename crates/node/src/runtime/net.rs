@@ -110,6 +110,9 @@ impl Net {
 
     fn publish(&mut self) {
         let status = self.replica.status();
+        if status.caught_up {
+            self.workers.begin_upkeep();
+        }
         self.view.send_if_modified(|view| {
             if view.status == status {
                 return false;

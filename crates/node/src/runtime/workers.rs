@@ -23,6 +23,9 @@ use crate::{Config, Counters};
 /// The most that waits for the keeper of what peers can send at will.
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
 
+/// The longest that upkeep stands back for a node that is starting.
+const MAX_HEAD_START: Duration = Duration::from_secs(5);
+
 /// What the threads work on.
 pub struct Parts {
     pub keeper: Keeper,
@@ -42,6 +45,8 @@ pub struct Workers {
     keeper: Sender<(keeper::Input, usize)>,
     backlog_bytes: Arc<AtomicUsize>,
     serve: Sender<(Peer, sync::Request)>,
+    /// Upkeep begins when this is dropped.
+    head_start: Option<Sender<()>>,
 }
 
 impl Workers {
@@ -52,7 +57,9 @@ impl Workers {
             body_blocks: config.retention.body_blocks,
         };
         let (reader, tended, rate) = (store.clone(), store.clone(), config.sync_rate());
+        let (head_start, ended) = mpsc::channel();
         let upkeep = worker("upkeep", Priority::Low, inbox, move |jobs, _| {
+            let _ = ended.recv_timeout(MAX_HEAD_START);
             run_upkeep(&tended, retention, &jobs)
         })?;
         let backlog_bytes = Arc::<AtomicUsize>::default();
@@ -73,11 +80,17 @@ impl Workers {
                 shell.run(keeper, &inputs, inbox)
             })?,
             backlog_bytes,
+            head_start: Some(head_start),
             serve: worker("serve", Priority::Low, inbox, move |requests, inbox| {
                 serve::run(&reader, rate, &requests, inbox);
                 Ok(())
             })?,
         })
+    }
+
+    /// Indexing and writing snapshots would take the core and the disk from a node that catches up.
+    pub fn begin_upkeep(&mut self) {
+        self.head_start = None;
     }
 
     pub fn dispatch(&self, gated: Option<Gated>, checks: Vec<Check>, tasks: Vec<Task>) {

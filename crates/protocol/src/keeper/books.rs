@@ -7,6 +7,7 @@ use keyturn_chain::{Body, Certificate, EpochCursor, Genesis, Header, Height, His
 use keyturn_ledger::{Execution, Mismatch, State};
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 
+use super::loading::{Loading, Progress, damage_or_stop};
 use super::snapshots::{self, Snapshots};
 use super::{Applied, Chain, Committed, Failure, Output, Reached, Shared, Stop};
 use crate::storage::Proofs;
@@ -19,6 +20,7 @@ pub(crate) struct Books {
     pub reached: Arc<RwLock<Reached>>,
     /// After the state's block. It trails the chain's while the node catches up.
     position: Option<History>,
+    loading: Option<Loading>,
     /// Blocks that are applied, and not yet known to be durable.
     unsettled: Vec<Arc<Committed>>,
     /// The highest run of bodies that was on disk at the load. Lower ones may be there too.
@@ -35,6 +37,7 @@ impl Books {
             shared: Shared::default(),
             reached: Arc::new(RwLock::new(Reached::genesis(genesis))),
             position: None,
+            loading: None,
             unsettled: Vec::new(),
             stored: Range::default(),
             not_stored: Height::GENESIS,
@@ -60,11 +63,30 @@ impl Books {
         RwLockReadGuard::try_map(self.shared.read(), |held| Some(&held.as_ref()?.state)).ok()
     }
 
-    /// Starts from the newest usable snapshot on disk, if there is one.
-    pub fn load(&mut self, chain: &mut Chain) -> Result<(), Stop> {
+    /// Starts to build the state from the disk, which [`Self::load_some`] carries on.
+    pub fn load(&mut self, chain: &Chain) {
         let extent = chain.storage.extent();
         (self.stored, self.not_stored) = (extent.bodies_from..extent.bodies_end, Height::GENESIS);
-        snapshots::load(&self.genesis, chain)?.map_or(Ok(()), |state| self.install(chain, state))
+        self.loading = Loading::start(chain, self.stored.end);
+    }
+
+    pub fn is_loading(&self) -> bool {
+        self.loading.is_some()
+    }
+
+    /// Whether the disk may hold more than the state has taken from it.
+    pub fn is_reading_disk(&self) -> bool {
+        self.is_loading() || self.next_stored().is_some()
+    }
+
+    pub fn load_some(&mut self, chain: &mut Chain) -> Result<(), Stop> {
+        let Some(loading) = self.loading.take() else { return Ok(()) };
+        match loading.step(&self.genesis, chain, &mut self.snapshots)? {
+            Progress::Going(loading) => self.loading = Some(loading),
+            Progress::Loaded(state) => self.show(chain, *state)?,
+            Progress::NoSnapshot => {}
+        }
+        Ok(())
     }
 
     /// Frees the state, to make room for another. [`Self::load`] brings it back.
@@ -75,10 +97,15 @@ impl Books {
 
     /// Takes a state that was checked against the chain, in place of any other.
     pub fn install(&mut self, chain: &Chain, state: State) -> Result<(), Stop> {
+        self.loading = None;
+        self.snapshots.take(chain, &state);
+        self.show(chain, state)
+    }
+
+    fn show(&mut self, chain: &Chain, state: State) -> Result<(), Stop> {
         let (height, schedule) = (state.height(), chain.schedule().clone());
         let position = chain.storage.history(*schedule.network(), height)?;
         let (hash, header) = (position.cursor().parent(), chain.header_of_state(height)?);
-        self.snapshots.take(chain, &state);
         self.position = Some(position);
         let applied = Applied { state, height, hash, header, schedule };
         self.reached.write().raise_to(&applied);
@@ -87,18 +114,27 @@ impl Books {
         Ok(())
     }
 
+    /// The height of the state, or of the snapshot that is being loaded.
+    pub fn base(&self) -> Option<Height> {
+        self.height().or(self.loading.as_ref().map(|loading| loading.from))
+    }
+
     /// The next height, if its body may be on disk.
     pub fn next_stored(&self) -> Option<Height> {
-        let next = self.height()?.next();
-        (next < self.stored.end && next != self.not_stored).then_some(next)
+        self.height().map(Height::next).filter(|&next| self.may_be_stored(next))
+    }
+
+    fn may_be_stored(&self, height: Height) -> bool {
+        height < self.stored.end && height != self.not_stored
     }
 
     /// The first height whose body must come from peers, once that is known.
     pub fn next_to_fetch(&self) -> Option<Height> {
-        match self.next_stored() {
-            Some(next) => self.stored.contains(&next).then_some(self.stored.end),
-            None => self.height().map(Height::next),
+        let next = self.base()?.next();
+        if self.may_be_stored(next) {
+            return self.stored.contains(&next).then_some(self.stored.end);
         }
+        Some(next)
     }
 
     /// Applies the stored body of `height`, and returns its work. Peers make up for a bad one.
@@ -107,7 +143,7 @@ impl Books {
         let replayed = match chain.storage.body(height) {
             Ok(None) => return Ok(0),
             Ok(Some(body)) => self.replay(chain, height, body),
-            Err(error) => Err(snapshots::damage_or_stop(error)),
+            Err(error) => Err(damage_or_stop(error)),
         };
         let mut work = 0;
         let applied = replayed.map(|(header, done)| work = self.apply(chain, header, done));
@@ -174,7 +210,9 @@ impl Books {
         (applied.height, applied.hash, applied.header) = (header.height, hash, Some(header));
         applied.schedule = chain.schedule().clone();
         self.reached.write().raise_to(applied);
-        self.snapshots.count(chain, &applied.state, work);
+        if self.snapshots.count(work, applied.state.approximate_bytes()) {
+            self.snapshots.take(chain, &applied.state);
+        }
         work
     }
 

@@ -7,6 +7,7 @@ mod books;
 mod chain;
 mod executor;
 mod interface;
+mod loading;
 mod snapshots;
 mod vetting;
 
@@ -38,7 +39,6 @@ pub struct Keeper {
     vetting: Vetting,
     client: Client,
     reporter: Reporter,
-    is_loaded: bool,
     /// The tip that the replica was last told of.
     announced: Option<Height>,
     /// The unknown version, and its height, that the operator was last warned of.
@@ -46,20 +46,21 @@ pub struct Keeper {
 }
 
 impl Keeper {
-    /// Opens the chain. The state is loaded by the first call to [`Self::handle`].
+    /// Opens the chain. The state is loaded by the first calls to [`Self::handle`].
     pub fn new(
         genesis: &Genesis,
         settings: Settings,
         storage: impl ChainWriter + Send + 'static,
     ) -> Result<Self, Stop> {
         let chain = Chain::open(genesis, Box::new(storage), settings.newest_version)?;
+        let mut books = Books::new(genesis, settings.snapshot_work);
+        books.load(&chain);
         Ok(Self {
-            books: Books::new(genesis, settings.snapshot_work),
+            books,
             executor: Executor::new(genesis),
             vetting: Vetting::new(genesis),
             client: Client::new(genesis, &settings),
             reporter: Reporter::default(),
-            is_loaded: false,
             announced: None,
             warned: None,
             chain,
@@ -79,7 +80,8 @@ impl Keeper {
 
     /// When [`Self::handle`] is next due, if no input comes first. It may be in the past.
     pub fn wake_at(&self) -> Duration {
-        let is_busy = !self.is_loaded || self.executor.has_work() || self.vetting.has_work();
+        let is_busy =
+            self.books.is_loading() || self.executor.has_work() || self.vetting.has_work();
         if is_busy { Duration::ZERO } else { self.client.wake_at() }
     }
 
@@ -90,9 +92,6 @@ impl Keeper {
         inputs: Vec<Input>,
         out: &mut dyn FnMut(Output),
     ) -> Result<(), Stop> {
-        if !std::mem::replace(&mut self.is_loaded, true) {
-            self.books.load(&mut self.chain)?;
-        }
         self.client.begin(now);
         let mut responses = Vec::new();
         for input in inputs {
@@ -171,7 +170,7 @@ impl Keeper {
         out: &mut dyn FnMut(Output),
     ) -> Result<(), Stop> {
         // A start announces nothing until it has replayed what it has on disk.
-        let is_starting = self.announced.is_none() && self.books.next_stored().is_some();
+        let is_starting = self.announced.is_none() && self.books.is_reading_disk();
         if self.books.height() <= self.announced || is_starting {
             return Ok(());
         }

@@ -1,14 +1,14 @@
-//! When snapshots are taken, and how they are written and loaded.
+//! When snapshots are taken, and how they are written.
 //!
 //! Their heights are a function of the chain, so every node can serve parts of the same one.
 
 use std::sync::Arc;
 use std::{fmt, io, iter};
 
-use keyturn_chain::{Body, Genesis, Height, decode};
-use keyturn_ledger::{Frozen, Restore, SnapshotError, State};
+use keyturn_chain::{Body, Height};
+use keyturn_ledger::{Frozen, State};
 
-use super::{Chain, Failure, Stop};
+use super::Chain;
 use crate::storage::SnapshotDraft;
 
 /// The cost of replaying a block and a control message, where a transfer's is 1.
@@ -17,6 +17,10 @@ const CONTROL_WORK: u64 = 50;
 /// A snapshot is due once there was a unit of work for this many bytes of state. So writing
 /// snapshots takes a fixed share of the time, whatever the state's size.
 const STATE_BYTES_A_WORK: u64 = 1000;
+/// Within this many blocks of the last, it takes several times that work: a busy node has no time
+/// to spare, and redoing a stored block is that much cheaper than executing it.
+const BUSY_BLOCKS: u64 = 128;
+const BUSY_SHARES: u64 = 3;
 /// After this many blocks, half of that work is enough: a node that is not busy has the time, and
 /// a wiped one has less to replay.
 const CALM_BLOCKS: u64 = 400;
@@ -40,7 +44,7 @@ impl Snapshots {
         Self { least_work, work: 0, blocks: 0, due: None, writing: Arc::default() }
     }
 
-    /// The most work from one snapshot to the next.
+    /// The usual work from one snapshot to the next.
     pub fn interval(&self, state: &State) -> u64 {
         self.least_work.max(state.approximate_bytes() / STATE_BYTES_A_WORK)
     }
@@ -49,13 +53,16 @@ impl Snapshots {
         self.due.is_some() || Arc::strong_count(&self.writing) > 1
     }
 
-    /// Counts the block that led to `state`.
-    pub(super) fn count(&mut self, chain: &Chain, state: &State, work: u64) {
+    /// Counts a block that led to a state of `state_bytes`, and says whether a snapshot is due.
+    pub(super) fn count(&mut self, work: u64, state_bytes: u64) -> bool {
         (self.work, self.blocks) = (self.work + work, self.blocks + 1);
-        let interval = self.interval(state) / if self.blocks < CALM_BLOCKS { 1 } else { 2 };
-        if self.work >= interval.max(self.least_work) {
-            self.take(chain, state);
-        }
+        let share = state_bytes / STATE_BYTES_A_WORK;
+        let due_at = match self.blocks {
+            ..BUSY_BLOCKS => BUSY_SHARES * share,
+            BUSY_BLOCKS..CALM_BLOCKS => share,
+            CALM_BLOCKS.. => share / 2,
+        };
+        self.work >= due_at.max(self.least_work)
     }
 
     /// A frozen state grows as the live one changes, so a slow disk makes a node skip snapshots.
@@ -112,42 +119,18 @@ impl fmt::Debug for Job {
     }
 }
 
-/// The state of the newest snapshot that matches the chain. Newer ones are removed.
-pub(super) fn load(genesis: &Genesis, chain: &mut Chain) -> Result<Option<State>, Stop> {
-    for height in chain.storage.snapshots().into_iter().rev() {
-        match restore(genesis, chain, height) {
-            Ok(state) => {
-                tracing::info!(%height, "loaded a snapshot");
-                return Ok(Some(state));
-            }
-            Err(Failure::Stop(stop)) => return Err(stop),
-            Err(Failure::Lie(why)) => tracing::warn!(%height, "a snapshot is unusable: {why}"),
-        }
-        chain.storage.remove_snapshot(height)?;
-    }
-    Ok(None)
-}
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-fn restore(genesis: &Genesis, chain: &Chain, height: Height) -> Result<State, Failure> {
-    if height > chain.height() {
-        return Err(SnapshotError::Manifest.into());
-    }
-    let part = |index| {
-        let part = chain.storage.snapshot_part(height, index).map_err(damage_or_stop)?;
-        Ok::<_, Failure>(part.ok_or(SnapshotError::Missing(index))?)
-    };
-    let header = chain.header_of_state(height)?;
-    let mut restore = Restore::new(genesis, decode(&part(0)?)?, header.as_ref())?;
-    for chunk in 0..restore.manifest().chunks() {
-        restore.add(chunk, &part(chunk + 1)?)?;
-    }
-    Ok(restore.finish()?)
-}
-
-/// Peers can replace damaged data. Any other failure to read stops the node.
-pub(super) fn damage_or_stop(error: io::Error) -> Failure {
-    match error.kind() {
-        io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof => Failure::Lie(error.into()),
-        _ => error.into(),
+    #[test]
+    fn heavy_traffic_spaces_snapshots_out_and_light_traffic_does_not() {
+        let blocks_apart = |transfers: u64, state_bytes| {
+            let mut snapshots = Snapshots::new(200_000);
+            (1..).find(|_| snapshots.count(BLOCK_WORK + transfers, state_bytes)).unwrap()
+        };
+        assert_eq!(blocks_apart(15_000, 481_000_000), 96);
+        assert_eq!(blocks_apart(1_500, 157_000_000), 130);
+        assert_eq!(blocks_apart(1_500, 1_240_000_000), 400);
     }
 }

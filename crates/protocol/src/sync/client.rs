@@ -151,7 +151,9 @@ impl Client {
         let before = (chain.height(), books.height());
         self.headers.work(chain, &mut self.peers)?;
         self.exchange_state(chain, books)?;
-        let is_unfinished = self.replay(chain, books)?;
+        let was_loading = books.is_loading();
+        books.load_some(chain)?;
+        let is_unfinished = was_loading || self.replay(chain, books)?;
         if is_unfinished || self.headers.has_work(chain) {
             self.peers.wake_by(Duration::ZERO);
         }
@@ -193,7 +195,7 @@ impl Client {
                 self.has_unloaded = true;
             }
         } else if std::mem::take(&mut self.has_unloaded) {
-            books.load(chain)?;
+            books.load(chain);
         }
         Ok(())
     }
@@ -206,7 +208,7 @@ impl Client {
         };
         self.headers.plan(chain, &mut self.peers, with_headers);
         self.bodies.retain(|height| is_ahead(chain, books, height) || self.backfill.wants(height));
-        if books.next_stored().is_none() {
+        if !books.is_reading_disk() {
             let is_wanted = self.is_stuck(chain, books) || self.is_far(chain, books);
             let is_wanted = is_wanted && !self.headers.are_far(chain);
             self.snapshot.plan(chain, books, &mut self.peers, is_wanted);
@@ -272,5 +274,5 @@ impl Client {
 
 /// Whether `height` has a stored header, and lies ahead of the state.
 fn is_ahead(chain: &Chain, books: &Books, height: Height) -> bool {
-    books.height().is_some_and(|state| state < height) && height <= chain.height()
+    books.base().is_some_and(|state| state < height) && height <= chain.height()
 }

@@ -34,7 +34,16 @@ pub fn peer(index: usize) -> Peer {
 impl Node {
     /// A node that has replayed all that is on `disk`.
     pub fn start(genesis: &Genesis, disk: MemoryChain, settings: Settings) -> Self {
-        let mut node = Self {
+        let mut node = Self::open(genesis, disk, settings);
+        while node.keeper.wake_at() <= node.now {
+            node.handle(Vec::new()).unwrap();
+        }
+        node
+    }
+
+    /// A node that has yet to read its state from `disk`.
+    pub fn open(genesis: &Genesis, disk: MemoryChain, settings: Settings) -> Self {
+        Self {
             keeper: Keeper::new(genesis, settings, disk.clone()).unwrap(),
             disk,
             now: Duration::from_secs(1),
@@ -43,11 +52,7 @@ impl Node {
             tips: Vec::new(),
             peers: Vec::new(),
             responses: VecDeque::new(),
-        };
-        while node.keeper.wake_at() <= node.now {
-            node.handle(Vec::new()).unwrap();
         }
-        node
     }
 
     pub fn height(&self) -> Option<Height> {

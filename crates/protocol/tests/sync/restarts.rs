@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use keyturn_chain::Height;
+use keyturn_ledger::{Redo, State};
 use keyturn_protocol::keeper::Settings;
 use keyturn_protocol::storage::{ChainReader, ChainWriter, MemoryChain, Proofs};
+use keyturn_protocol::sync::Ask;
 
 use crate::network::{LONG, Network, settings};
-use crate::node::Node;
+use crate::node::{Node, ROUND_TRIP};
 
 #[test]
 fn a_start_replays_what_is_stored_and_announces_only_the_end() {
@@ -16,6 +18,42 @@ fn a_start_replays_what_is_stored_and_announces_only_the_end() {
     assert_eq!(node.tips.len(), 1);
     assert_eq!(node.tip().hash, source.header(Height(205)).unwrap().unwrap().hash());
     assert!(node.committed.is_empty());
+}
+
+/// A start would hide a failure of this, by executing the bodies instead.
+#[test]
+fn redoing_carries_a_state_through_changes_of_keys_and_suites() {
+    let (genesis, source) = &*LONG;
+    let disk = MemoryChain::new(genesis);
+    let parts = (0..).map_while(|index| source.snapshot_part(Height::GENESIS, index).unwrap());
+    disk.put_snapshot(Height::GENESIS, parts);
+    let mut redo = Redo::new(Node::start(genesis, disk, settings()).with_state(State::clone));
+    for height in (1..=205).map(Height) {
+        let round = source.header(height).unwrap().unwrap().round;
+        redo.add(round, &source.body(height).unwrap().unwrap());
+    }
+    redo.finish(source.header(Height(205)).unwrap().as_ref()).unwrap();
+}
+
+#[test]
+fn the_missed_blocks_are_asked_for_before_the_disk_has_given_a_state() {
+    let mut network = Network::new();
+    network.grow_to(15);
+    let mut node = Node::open(&network.genesis, network.node.disk.backup(), settings());
+    network.grow_to(30);
+    node.link(&network.node.disk);
+    node.take_steps(1);
+    // The load is as slow as a round trip.
+    node.now += ROUND_TRIP;
+    node.take_steps(1);
+    assert_eq!(node.heights().1, None);
+    let bodies = node.asked.iter().filter_map(|(_, ask)| match ask {
+        Ask::Bodies { first, .. } => Some(*first),
+        _ => None,
+    });
+    assert_eq!(bodies.min(), Some(Height(16)));
+    node.catch_up_with(&network.node.disk);
+    assert_eq!(node.committed_heights(), (16..=30).collect::<Vec<_>>());
 }
 
 #[test]

@@ -1,0 +1,123 @@
+//! Brings a state past blocks that this node has executed before, by what their bodies record.
+
+use keyturn_chain::{AccountId, Action, Amount, Body, Header, Height, Outcome, Round};
+
+use crate::accounts::{AccountKeys, Record};
+use crate::references::Held;
+use crate::state::summarize;
+use crate::{Mismatch, State};
+
+/// How many accounts are fetched from memory together.
+const LOOK_AHEAD: usize = 256;
+
+/// A state that has taken in bodies unchecked, and can be had only by matching a header's root.
+///
+/// Like a snapshot, it proves the state and not the way there. So it is for a node's own blocks, and
+/// those of peers go through [`State::replay`].
+#[derive(Debug)]
+pub struct Redo {
+    /// Its tree and summary are out of date.
+    state: State,
+    height: Height,
+    /// The accounts that were written, by number.
+    is_written: Vec<bool>,
+}
+
+impl Redo {
+    pub fn new(state: State) -> Self {
+        let is_written = vec![false; state.accounts.records.len() as usize];
+        Self { height: state.height(), state, is_written }
+    }
+
+    /// The height of the last body.
+    pub fn height(&self) -> Height {
+        self.height
+    }
+
+    /// As [`State::approximate_bytes`].
+    pub fn approximate_bytes(&self) -> u64 {
+        self.state.approximate_bytes()
+    }
+
+    /// Takes in the next body, whose header records `round`. What makes no sense in it is passed
+    /// over, for [`Self::finish`] to judge the result.
+    pub fn add(&mut self, round: Round, body: &Body) {
+        self.height = self.height.next();
+        let senders = self.senders(body);
+        self.change_keys(body, &senders);
+        self.post(body);
+        let State { references, governance, clock, window_blocks, .. } = &mut self.state;
+        let used = body.transfers.iter().zip(senders).filter_map(|((transfer, _), sender)| {
+            Some(Held { sender: sender?, reference: transfer.order.reference })
+        });
+        let used: Vec<_> = used.collect();
+        references.apply(references.change(self.height, *window_blocks, &used));
+        governance.run(round, body.controls.iter().map(|(control, _)| control));
+        *clock = clock.after(body.clock_ms);
+    }
+
+    /// The state, if it is the one that the committed `header` names. Genesis has none.
+    pub fn finish(self, header: Option<&Header>) -> Result<State, Mismatch> {
+        let Self { mut state, height, is_written } = self;
+        let root = header.map_or_else(|| state.root(), |header| header.state);
+        let State { accounts, references, governance, clock, summary, .. } = &mut state;
+        let written = (0..).zip(is_written).filter_map(|(number, is)| is.then_some(number));
+        accounts.repair(&written.collect::<Vec<_>>());
+        *summary = summarize(height, accounts, references, governance, clock);
+        if state.root() == root { Ok(state) } else { Err(Mismatch::Header("state root")) }
+    }
+
+    fn senders(&self, body: &Body) -> Vec<Option<u32>> {
+        let senders = body.transfers.iter().map(|(transfer, _)| &transfer.order.sender);
+        self.state.accounts.numbers(senders)
+    }
+
+    fn change_keys(&mut self, body: &Body, senders: &[Option<u32>]) {
+        let mut changed = Vec::new();
+        for ((transfer, outcome), sender) in body.transfers.iter().zip(senders) {
+            let accounts = &self.state.accounts;
+            let new = match (&transfer.order.action, outcome) {
+                (Action::Pay { .. }, _) | (_, Outcome::Rejected(_)) => None,
+                (Action::Open { keys, .. }, Outcome::Settled) => {
+                    AccountKeys::new(keys).map(|new| {
+                        (accounts.records.len(), Record::new(AccountId::of(keys), new, Amount(0)))
+                    })
+                }
+                (Action::Rekey { keys, .. }, Outcome::Settled) => {
+                    let rekeyed = |(number, keys)| {
+                        (number, Record { posting: accounts.record(number).posting, keys })
+                    };
+                    sender.zip(AccountKeys::new(keys)).map(rekeyed)
+                }
+            };
+            if let Some((number, record)) = new {
+                self.write(number, record);
+                changed.push(number);
+            }
+        }
+        // Only the keys that a block leaves count, and not those that it replaces again.
+        let accounts = &mut self.state.accounts;
+        for number in changed {
+            let keys = accounts.record(number).keys.clone();
+            accounts.widths.note(number, &keys);
+        }
+    }
+
+    fn post(&mut self, body: &Body) {
+        for postings in body.postings.chunks(LOOK_AHEAD) {
+            let numbers = self.state.accounts.numbers(postings.iter().map(|it| &it.account));
+            self.state.accounts.warm(numbers.iter().flatten().copied());
+            for (&posting, number) in postings.iter().zip(numbers) {
+                let Some(number) = number else { continue };
+                let keys = self.state.accounts.record(number).keys.clone();
+                self.write(number, Record { posting, keys });
+            }
+        }
+    }
+
+    fn write(&mut self, number: u32, record: Record) {
+        self.state.accounts.overwrite(number, record);
+        self.is_written.resize(self.state.accounts.records.len() as usize, false);
+        self.is_written[number as usize] = true;
+    }
+}
