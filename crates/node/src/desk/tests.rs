@@ -164,7 +164,7 @@ fn a_lost_transfer_is_offered_again_until_it_expires() {
     let call = table.send(&[&pay(1, 5)]);
     table.admit_all();
     let offers: Vec<_> = (1..10).map(|_| table.commit(&[]).len()).collect();
-    assert_eq!(offers, [0, 1, 0, 1, 0, 1, 0, 1, 0]);
+    assert_eq!(offers, [0, 0, 1, 0, 0, 1, 0, 0, 1]);
     assert_eq!(call.results(), []);
     assert_eq!(table.commit(&[]), []);
     assert_eq!(call.results(), [(0, Err(ErrorCode::Expired))]);

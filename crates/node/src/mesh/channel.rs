@@ -83,7 +83,7 @@ impl Channel {
         let mut total = 0;
         while self.can_write() && total < room {
             if !self.tls.wants_write() {
-                self.outbox.write_next(&mut self.tls.writer())?;
+                self.outbox.write_next(&mut self.tls.writer(), room - total)?;
             }
             match self.tls.write_tls(&mut self.socket) {
                 Ok(count) => total += count,

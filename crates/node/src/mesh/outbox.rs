@@ -46,13 +46,17 @@ impl Outbox {
         self.bulk.bytes
     }
 
-    /// Hands the next group of frames to `sink`, which must take all that it is given.
-    pub fn write_next(&mut self, sink: &mut impl Write) -> io::Result<()> {
+    /// Hands the next frames to `sink`, which must take all that it is given. Past the first, they
+    /// stop at `enough` bytes.
+    pub fn write_next(&mut self, sink: &mut impl Write, enough: usize) -> io::Result<()> {
         if !self.urgent.items.is_empty() {
             let (mut slices, mut room) = ([IoSlice::new(&[]); GROUP], GROUP_BYTES);
             for (slice, frame) in slices.iter_mut().zip(&self.urgent.items) {
                 *slice = IoSlice::new(&frame[..frame.len().min(room)]);
                 room -= slice.len();
+                if GROUP_BYTES - room >= enough {
+                    break;
+                }
             }
             let written = sink.write_vectored(&slices[..self.urgent.items.len().min(GROUP)])?;
             self.urgent.advance(written);

@@ -12,6 +12,9 @@ use super::limits::WRITE_BYTES;
 const PAYLOAD_SHARE: f64 = 0.85;
 /// Writing stops once the uplink has this much to do, and goes on when half of it is left.
 const BACKLOG: Duration = Duration::from_millis(4);
+/// On a thin uplink a turn is one message. Otherwise a vote would go along with the proposal before
+/// it, and hold that up for all the peers that follow.
+const TURN: Duration = Duration::from_micros(100);
 
 pub struct Uplink {
     bytes_a_second: f64,
@@ -26,10 +29,10 @@ impl Uplink {
         Self { bytes_a_second: mbit_s.map_or(f64::INFINITY, bytes), free_at: now }
     }
 
-    /// The most that one link should write `now`.
+    /// The bytes after which one link's turn should end `now`.
     pub fn room(&self, now: Instant) -> usize {
-        let left = (now + BACKLOG).saturating_duration_since(self.free_at).min(BACKLOG);
-        WRITE_BYTES.min((left.as_secs_f64() * self.bytes_a_second) as usize)
+        let left = (now + BACKLOG).saturating_duration_since(self.free_at).min(TURN);
+        WRITE_BYTES.min((left.as_secs_f64() * self.bytes_a_second).ceil() as usize)
     }
 
     pub fn spend(&mut self, bytes: usize, now: Instant) {

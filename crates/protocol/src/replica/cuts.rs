@@ -7,6 +7,7 @@ use keyturn_chain::{Ballot, ValidatorId};
 use keyturn_ledger::{Batch, Bundle};
 
 use super::Context;
+use super::lanes::Occasion;
 use super::rounds::Rounds;
 use crate::{Consensus, To};
 
@@ -39,21 +40,30 @@ pub enum Cuts {
 impl Cuts {
     pub fn act(&mut self, lane: ValidatorId, rounds: &Rounds, cx: &mut Context) {
         let cut_at = cx.pace.due.saturating_sub(cx.lead);
+        let is_large = cx.shelf.last_block_bytes >= cx.limits.block / LARGE_BLOCK_PART;
         for (stage, reach, next) in [
             (Self::SpreadFar, cx.lead.saturating_sub(MARGIN) + NEAR, Self::SpreadNear),
             (Self::SpreadNear, NEAR, Self::Cut),
         ] {
             if *self == stage && cx.fx.reached(cut_at.saturating_sub(reach + MARGIN)) {
-                let Context { intake, shelf, peers, limits, fx, .. } = cx;
-                intake.spread(rounds.poll.height, reach, shelf, peers, *limits, fx);
+                // After a late block, there is no time to reach the far lanes.
+                let left = cut_at.saturating_sub(cx.fx.now + MARGIN / 2).max(NEAR);
+                spread(Occasion::InTime(reach.min(left)), cx);
                 *self = next;
             }
+        }
+        // Large blocks leave little idle time, so their transfers move on as they come in.
+        if is_large && *self == Self::SpreadFar {
+            spread(Occasion::Ahead(rounds.poll.height), cx);
+        } else if is_large && cx.fx.now >= cx.pace.due {
+            spread(Occasion::Ahead(rounds.poll.height.next()), cx);
         }
         if *self == Self::Cut && cx.fx.reached(cut_at) {
             // A leader names a suspect lane's batch only once enough nodes say that they hold it.
             if cx.shelf.waiting().any(|batch| batch.height() < rounds.poll.height) {
                 rounds.tell_holding(rounds.round, cx);
             }
+            spread(Occasion::Overflow, cx);
             send_batch(lane, rounds, cx);
             *self = Self::Straggler;
         }
@@ -63,17 +73,18 @@ impl Cuts {
             }
             *self = Self::Early;
         }
-        if matches!(self, Self::Straggler | Self::Early)
-            && cx.shelf.last_block_bytes >= cx.limits.block / LARGE_BLOCK_PART
-            && has_prepared(lane, rounds)
-        {
-            let bundle = cx.intake.cut_early(&cx.shelf, &cx.peers, cx.limits);
+        if matches!(self, Self::Straggler | Self::Early) && is_large && has_prepared(lane, rounds) {
+            let bundle = cx.intake.cut_early();
             if bundle != Bundle::default() {
                 broadcast(lane, bundle, rounds, cx);
             }
             *self = Self::Done;
         }
     }
+}
+
+fn spread(occasion: Occasion, Context { intake, shelf, peers, limits, fx, .. }: &mut Context) {
+    intake.spread(occasion, shelf, peers, *limits, fx);
 }
 
 fn send_batch(lane: ValidatorId, rounds: &Rounds, cx: &mut Context) {
@@ -92,6 +103,7 @@ fn has_prepared(lane: ValidatorId, rounds: &Rounds) -> bool {
 
 fn broadcast(lane: ValidatorId, bundle: Bundle, rounds: &Rounds, cx: &mut Context) {
     let batch = Arc::new(Batch::new(lane, rounds.poll.height, bundle));
+    tracing::trace!(height = %batch.height(), bytes = batch.bytes(), "sent a batch");
     // Everyone gets it. If only the leader did, all would pull from it and it would time out.
     let everyone = To::Validators { first: Some(rounds.leader(rounds.round)) };
     cx.fx.send(everyone, Consensus::Batch(batch.clone()));

@@ -28,7 +28,7 @@ pub enum Input {
     Checked(Checked),
     Done(Done),
     /// Clients' transfers and control messages. Lanes may lose them, so whoever waits for an outcome
-    /// offers them `again` after [`REOFFER_BLOCKS`]; those are never passed on to another lane.
+    /// offers them `again` after [`REOFFER_BLOCKS`]. This node's own lane prefers those.
     Offer {
         bundle: Bundle,
         again: bool,
@@ -41,8 +41,9 @@ pub enum Input {
     Goodbye,
 }
 
-/// The number of commits after which an offer with no outcome counts as lost.
-pub const REOFFER_BLOCKS: u64 = 2;
+/// The number of commits after which an offer with no outcome counts as lost. One that comes after
+/// a cut needs two. With none to spare, each late batch would be sent twice, and make the next late.
+pub const REOFFER_BLOCKS: u64 = 3;
 
 /// Whether a node votes, and if not, why.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]

@@ -230,7 +230,7 @@ impl Replica {
         };
         match cx.me.filter(|_| self.has_lane) {
             Some(lane) => self.cuts.act(lane, rounds, cx),
-            None => cx.intake.hand_over(open, &cx.peers, cx.limits, &mut cx.fx),
+            None => cx.intake.hand_over(&cx.peers, cx.limits, &mut cx.fx),
         }
         rounds.act(self.seat.as_ref().ok().filter(|_| voting), cx);
         if !rounds.blocks.is_committing() {
@@ -295,10 +295,10 @@ impl Replica {
         let cx = &mut self.cx;
         match (done, &mut self.rounds) {
             (Done::Advanced(tip), _) => self.advance(tip),
-            (Done::Vetted(bundle), _) => cx.intake.offer(bundle, true, cx.limits),
+            (Done::Vetted(bundle), _) => cx.intake.carry(bundle, cx.limits),
             (Done::Offer(control), _) => {
                 let bundle = Bundle { controls: vec![control], transfers: Vec::new() };
-                cx.intake.offer(bundle, true, cx.limits);
+                cx.intake.carry(bundle, cx.limits);
             }
             (Done::Built(block), Some(rounds)) => {
                 if let Some(seat) = self.seat.as_ref().ok().filter(|_| voting) {
@@ -326,12 +326,12 @@ impl Replica {
         let closed = self.rounds.take().filter(|_| blocks == 1);
         let committed = closed.as_ref().and_then(|closed| closed.blocks.get(&tip.hash));
         cx.shelf.advance(open, committed.map(Arc::as_ref));
-        cx.intake.advance(&cx.shelf, cx.limits);
         cx.screening = Screening::default();
         if open.0 % REMIND_BLOCKS < blocks {
             cx.peers.remind_keeper(open, &mut cx.fx);
         }
         cx.limits = Limits::new(self.max_block_bytes, tip.schedule.committee_at(open));
+        cx.intake.advance(open, &cx.shelf, &cx.peers, cx.limits);
         cx.lead = cuts::lead(cx.peers.one_way(), cx.pace.block);
         cx.pace.advance(cx.fx.now, open, blocks, cx.lead);
         self.rounds = Some(Rounds::new(tip, cx));

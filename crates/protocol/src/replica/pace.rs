@@ -116,7 +116,8 @@ impl Pace {
         self.in_step &= now > self.due;
         match self.leader_due.take().filter(|_| blocks == 1) {
             Some(leader_due) => self.follow(leader_due),
-            None => self.in_step = false,
+            // On a thin link, the proposal can come after the votes on it.
+            None => self.in_step &= blocks == 1,
         }
         if blocks > 1 {
             self.newcomer_blocks = NEWCOMER_BLOCKS;

@@ -154,7 +154,7 @@ fn stream() -> Vec<u8> {
         assert!(outbox.push(&frame, usize::MAX));
     }
     while !outbox.is_empty() {
-        outbox.write_next(&mut stream).unwrap();
+        outbox.write_next(&mut stream, usize::MAX).unwrap();
     }
     stream
 }

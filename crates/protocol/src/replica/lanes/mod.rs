@@ -2,6 +2,7 @@
 
 mod drafts;
 mod intake;
+mod queue;
 mod screening;
 mod shelf;
 mod suspects;
@@ -10,7 +11,7 @@ use keyturn_chain::control::Control;
 use keyturn_chain::{Committee, Transfer};
 
 pub use drafts::Drafts;
-pub use intake::Intake;
+pub use intake::{Intake, Occasion};
 pub use screening::Screening;
 pub use shelf::{Shelf, short};
 
