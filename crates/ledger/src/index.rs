@@ -7,6 +7,8 @@ use hashbrown::{DefaultHashBuilder, HashTable};
 
 /// Growing one table of millions of slots would stall a block, and briefly triple its memory.
 const SHARDS: usize = 64;
+/// So few that their slots stay in the cache between being fetched and being changed.
+const LOOK_AHEAD: usize = 128;
 
 /// Maps keys to the numbers under which their owner keeps them, in nine bytes a slot.
 ///
@@ -47,7 +49,8 @@ impl Index {
             sorted[shard].push(Slot { fingerprint, number });
         }
         for slots in sorted {
-            let mut shard = HashTable::with_capacity(slots.len());
+            // With no room to spare, the next few blocks would make every shard grow.
+            let mut shard = HashTable::with_capacity(slots.len() + slots.len() / 8);
             for slot @ Slot { fingerprint, number } in slots {
                 let is_it = |old: &Slot| old.fingerprint == fingerprint && same(old.number, number);
                 match shard.entry(spread(fingerprint), is_it, |slot| spread(slot.fingerprint)) {
@@ -78,12 +81,34 @@ impl Index {
         self.insert_at(self.locate(key), number);
     }
 
-    #[inline]
-    pub fn remove(&mut self, key: &impl Hash, number: u32) {
-        let (shard, fingerprint) = self.locate(key);
-        let is_it = |slot: &Slot| *slot == Slot { fingerprint, number };
-        let found = self.shards[shard].find_entry(spread(fingerprint), is_it);
-        found.expect("only indexed keys are removed").remove();
+    /// [`Self::insert`] of each.
+    pub fn insert_all(&mut self, entries: impl Iterator<Item = (impl Hash, u32)>) {
+        self.change_all(entries, Self::insert_at);
+    }
+
+    pub fn remove_all(&mut self, entries: impl Iterator<Item = (impl Hash, u32)>) {
+        self.change_all(entries, |index, (shard, fingerprint), number| {
+            let is_it = |slot: &Slot| *slot == Slot { fingerprint, number };
+            let found = index.shards[shard].find_entry(spread(fingerprint), is_it);
+            found.expect("only indexed keys are removed").remove();
+        });
+    }
+
+    /// A loop that only reads lets the processor overlap the cache misses of the changes after it.
+    fn change_all(
+        &mut self,
+        entries: impl Iterator<Item = (impl Hash, u32)>,
+        change: impl Fn(&mut Self, (usize, u32), u32),
+    ) {
+        let places: Vec<_> = entries.map(|(key, number)| (self.locate(&key), number)).collect();
+        for some in places.chunks(LOOK_AHEAD) {
+            for &((shard, fingerprint), _) in some {
+                let table = &self.shards[shard];
+                let bucket = fingerprint as usize & table.num_buckets().wrapping_sub(1);
+                std::hint::black_box(table.get_bucket(bucket).copied());
+            }
+            some.iter().for_each(|&(place, number)| change(self, place, number));
+        }
     }
 
     #[inline]

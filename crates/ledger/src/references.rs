@@ -183,11 +183,10 @@ impl References {
 
     pub fn apply(&mut self, change: Change) {
         for (first, run) in self.runs.drain(..change.released_runs) {
-            run.held.iter().zip(serials(first)).for_each(|(held, at)| self.index.remove(held, at));
+            self.index.remove_all(run.held.iter().zip(serials(first)));
         }
         for run in change.added {
-            let numbered = run.held.iter().zip(serials(self.next_serial));
-            numbered.for_each(|(held, serial)| self.index.insert(held, serial));
+            self.index.insert_all(run.held.iter().zip(serials(self.next_serial)));
             self.push(run);
         }
         self.span = change.span;

@@ -12,6 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use fs_err::os::unix::fs::FileExt;
 use fs_err::{File, OpenOptions};
 
+use crate::cache;
 use crate::durable::{self, MAX_UNSYNCED_BYTES};
 use crate::frame::{Head, Preamble, damaged};
 
@@ -35,6 +36,16 @@ impl Place {
 
     pub fn value<T: BorshDeserialize>(&self) -> io::Result<T> {
         borsh::from_slice(&self.bytes()?).map_err(|error| damaged(self.file.path(), error))
+    }
+
+    /// Has the system read this frame in the background.
+    pub fn read_ahead(&self) {
+        cache::read_ahead(&self.file, self.start..self.end());
+    }
+
+    /// Has the system free its copy of the file, up to the end of this frame.
+    pub fn evict_up_to_here(&self) {
+        cache::evict(&self.file, 0..self.end());
     }
 
     fn end(&self) -> u64 {

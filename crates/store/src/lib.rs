@@ -4,6 +4,7 @@
 //! frames. Damage is reported as [`std::io::ErrorKind::InvalidData`].
 
 mod archive;
+mod cache;
 mod chain;
 mod durable;
 mod frame;

@@ -6,21 +6,29 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use fs_err::File;
 use keyturn_chain::{Genesis, Height};
 use keyturn_crypto::Hash;
 use keyturn_protocol::storage::SnapshotDraft;
 use parking_lot::Mutex;
 
-use crate::durable;
-use crate::frame_file::FrameFile;
+use crate::frame_file::{FrameFile, Place};
 use crate::layout::{Folder, SNAPSHOTS};
 use crate::shelf::Shelf;
+use crate::{cache, durable};
 
 /// The newest snapshots are kept, so that a peer finds one that several nodes hold.
 const KEPT: usize = 2;
 /// This many older ones stay while they are being read. With no limit, a guest could fill the disk.
 const KEPT_WHILE_SERVED: usize = 2;
 const SERVED_FOR: Duration = Duration::from_secs(60);
+/// How far the disk works ahead of a load.
+const PARTS_AHEAD: u32 = 8;
+
+/// The nodes of a test network share one file of genesis accounts.
+fn is_own(height: Height) -> bool {
+    height > Height::GENESIS
+}
 
 #[derive(Debug)]
 pub(crate) struct Snapshots {
@@ -53,6 +61,25 @@ impl Snapshots {
             None => return Ok(None),
         }
         self.shelf.get(height.0, index.into())
+    }
+
+    /// [`Self::part`], for a load that reads them all in order.
+    ///
+    /// It frees the system's copies of this snapshot and the older ones as it goes, and the state
+    /// then grows into that memory. On a virtual machine, any other can cost ten times as much.
+    pub fn load_part(&self, height: Height, index: u32) -> io::Result<Option<Vec<u8>>> {
+        let place = |index: u32| self.shelf.place(height.0, index.into());
+        if index == 0 {
+            let older = self.heights().into_iter().filter(|&it| is_own(it) && it < height);
+            let files = older.filter_map(|it| File::open(self.shelf.folder.path(it.0)).ok());
+            for file in files {
+                cache::evict(&file, 0..file.metadata()?.len());
+            }
+        }
+        place(index.saturating_add(PARTS_AHEAD))?.inspect(Place::read_ahead);
+        let part = self.part(height, index)?;
+        place(index)?.filter(|_| is_own(height)).inspect(Place::evict_up_to_here);
+        Ok(part)
     }
 
     pub fn draft(self: &Arc<Self>, height: Height) -> io::Result<Draft> {
@@ -140,7 +167,7 @@ pub fn link_genesis_accounts(from: &Path, to: &Path) -> io::Result<()> {
     let draft = to.with_extension(durable::DRAFT);
     if fs_err::hard_link(&from, &draft).is_err() {
         fs_err::copy(&from, &draft)?;
-        fs_err::File::open(&draft)?.sync_data()?;
+        File::open(&draft)?.sync_data()?;
     }
     durable::publish(&draft, &to)
 }

@@ -69,7 +69,7 @@ impl Loading {
     ) -> Result<Progress, Failure> {
         let Self { from, end, stage } = self;
         let part = |index| {
-            let part = chain.storage.snapshot_part(from, index).map_err(damage_or_stop)?;
+            let part = chain.storage.load_snapshot_part(from, index).map_err(damage_or_stop)?;
             Ok::<_, Failure>(part.ok_or(SnapshotError::Missing(index))?)
         };
         let stage = match stage {

@@ -125,6 +125,11 @@ pub trait ChainWriter: ChainReader {
     /// is durable by now.
     fn draft_snapshot(&mut self, height: Height) -> io::Result<Box<dyn SnapshotDraft>>;
 
+    /// [`ChainReader::snapshot_part`], for a load that reads each part once and in order.
+    fn load_snapshot_part(&self, height: Height, index: u32) -> io::Result<Option<Vec<u8>>> {
+        self.snapshot_part(height, index)
+    }
+
     /// Forgets a snapshot that proved unusable, so that it is served no more.
     fn remove_snapshot(&mut self, height: Height) -> io::Result<()>;
 }

@@ -167,6 +167,10 @@ impl ChainWriter for ChainStore {
         Ok(Box::new(self.0.snapshots.draft(height)?))
     }
 
+    fn load_snapshot_part(&self, height: Height, index: u32) -> io::Result<Option<Vec<u8>>> {
+        self.0.snapshots.load_part(height, index)
+    }
+
     fn remove_snapshot(&mut self, height: Height) -> io::Result<()> {
         self.0.snapshots.remove(height)
     }

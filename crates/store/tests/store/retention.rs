@@ -69,6 +69,18 @@ fn old_snapshots_go_but_for_genesis_and_a_few_that_are_being_read() {
 }
 
 #[test]
+fn a_load_leaves_every_snapshot_readable() {
+    let (data, chain) = (tempdir().unwrap(), Chain::new(2));
+    let mut store = chain.open(data.path());
+    chain.commit(&mut store, 2);
+    (0..=2).for_each(|height| snapshot(&mut store, height));
+    for height in [2_u64, 1, 0, 2] {
+        let part = |index| store.load_snapshot_part(Height(height), index).unwrap();
+        assert_eq!((part(0), part(u32::MAX)), (Some(height.to_le_bytes().to_vec()), None));
+    }
+}
+
+#[test]
 fn an_unfinished_snapshot_leaves_nothing() {
     let (data, chain) = (tempdir().unwrap(), Chain::new(1));
     let mut store = chain.open(data.path());
