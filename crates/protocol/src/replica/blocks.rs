@@ -41,10 +41,9 @@ pub struct Blocks {
     recorded_batches: BTreeSet<Hash>,
     /// The lanes that this node pulled batches of.
     pulled_lanes: BTreeSet<ValidatorId>,
-    /// The last round whose leader's draft was taken up. Each gets one.
-    rehearsed: Option<Round>,
-    /// When the keeper was done with that draft.
-    rehearsed_at: Option<Duration>,
+    /// The last round whose leader's draft was taken up, and when the keeper was done with it.
+    /// Each round gets one.
+    rehearsed: Option<(Round, Duration)>,
     committing: bool,
 }
 
@@ -64,6 +63,7 @@ impl Blocks {
             && block.is_whole();
         if fits {
             let progress = self.known.entry(hash).or_default();
+            progress.outline = None;
             if progress.block.replace(block).is_none() {
                 (progress.pull_at, progress.pulls) = (None, 0);
             }
@@ -93,10 +93,7 @@ impl Blocks {
     /// As [`Self::add`], for a block that was asked for. Batches that were asked for with it follow.
     pub fn add_pulled(&mut self, hash: Hash, block: Arc<Block>, height: Height, cx: &mut Context) {
         if self.add(hash, block.clone(), height, cx.limits) {
-            cx.shelf.name(&block);
-            self.known.entry(hash).or_default().outline = None;
-            let missing = block.batches.iter().filter(|named| cx.shelf.get(&named.hash).is_none());
-            self.pulled_lanes.extend(missing.map(|named| named.lane));
+            self.pulled_lanes.extend(cx.shelf.await_missing(&block).iter().map(|named| named.lane));
         }
     }
 
@@ -107,6 +104,7 @@ impl Blocks {
         let at = (poll.height, block.header.round);
         if let Some(batches) = cx.drafts.batches(*leader, at, &cx.shelf, cx.limits) {
             let block = Arc::new(block.with_batches(BatchRef::list(&batches)));
+            // A draft that does not give the block is not tried twice.
             *outline = None;
             self.add(hash, block, poll.height, cx.limits);
         }
@@ -151,12 +149,7 @@ impl Blocks {
         {
             return Some((block.clone(), batches));
         }
-        let lacks = |named: &&BatchRef| cx.shelf.get(&named.hash).is_none();
-        let named = progress.block.iter().flat_map(|block| &block.batches);
-        let missing: Vec<_> = named.filter(lacks).copied().collect();
-        if let Some(block) = &progress.block {
-            cx.shelf.name(block);
-        }
+        let missing = progress.block.as_ref().map_or(Vec::new(), |it| cx.shelf.await_missing(it));
         // A batch from a lane that is linked is probably on its way.
         let on_its_way = missing.iter().all(|named| cx.peers.validator(named.lane).is_some());
         let grace = || match progress.outline {
@@ -224,10 +217,10 @@ impl Blocks {
         cx: &mut Context,
     ) {
         let height = poll.height;
-        if self.rehearsed < Some(round)
+        if self.rehearsed.is_none_or(|(last, _)| last < round)
             && let Some(batches) = cx.drafts.batches(leader, (height, round), &cx.shelf, cx.limits)
         {
-            (self.rehearsed, self.rehearsed_at) = (Some(round), None);
+            self.rehearsed = Some((round, Duration::MAX));
             if votes {
                 self.record_batches(&batches, poll, cx);
             }
@@ -236,14 +229,14 @@ impl Blocks {
     }
 
     pub fn on_rehearsed(&mut self, round: Round, now: Duration) {
-        if self.rehearsed == Some(round) {
-            self.rehearsed_at = Some(now);
+        if self.rehearsal_end(round).is_some() {
+            self.rehearsed = Some((round, now));
         }
     }
 
     /// If `round` has a draft: when this node had executed it, or never if it is still doing so.
     pub fn rehearsal_end(&self, round: Round) -> Option<Duration> {
-        (self.rehearsed == Some(round)).then(|| self.rehearsed_at.unwrap_or(Duration::MAX))
+        self.rehearsed.filter(|(last, _)| *last == round).map(|(_, end)| end)
     }
 
     /// Returns whether any of them was not in the record yet.

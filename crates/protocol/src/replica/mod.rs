@@ -8,6 +8,7 @@ mod early;
 mod effects;
 mod interface;
 mod lanes;
+mod opening;
 mod pace;
 mod peers;
 mod pen;
@@ -18,17 +19,15 @@ mod repair;
 mod rounds;
 mod sieve;
 
-use std::sync::Arc;
 use std::time::Duration;
 
 pub use answer::{Answer, Inquiry, Report};
 pub use check::{Check, Checked};
 pub use interface::{Event, Input, REOFFER_BLOCKS, Settings, Standing, Status};
 use keyturn_chain::{Genesis, Height, ValidatorId};
-use keyturn_crypto::{Keyring, MissingKey};
+use keyturn_crypto::Keyring;
 use keyturn_ledger::Bundle;
 
-use self::check::Unchecked;
 use self::cuts::Cuts;
 use self::early::Early;
 use self::effects::{EVERYONE, Effects};
@@ -40,14 +39,10 @@ use self::pen::{Pen, Seat};
 use self::recovery::Recovery;
 use self::repair::Repair;
 use self::rounds::Rounds;
-use crate::{Consensus, Done, Peer, Ready, Record, Recovered, Task, Tip, To};
+use crate::{Consensus, Done, Peer, Ready, Record, Recovered, Task, To};
 
-/// A voter asks one peer this often whether another process signs with its keys.
-const TWIN_PROBE_BLOCKS: u64 = 4;
 /// A node that a third of the weight has left this far behind is catching up again.
 const FAR_BEHIND_BLOCKS: u64 = 4;
-/// How often the keeper hears of the peers that are not ahead.
-const REMIND_BLOCKS: u64 = 16;
 
 /// What outlasts a height and is shared by the replica's parts.
 struct Context {
@@ -313,89 +308,5 @@ impl Replica {
             }
             (Done::Built(_) | Done::Rehearsed { .. } | Done::Executed { .. }, _) => {}
         }
-    }
-
-    /// Opens the height after `tip`.
-    fn advance(&mut self, tip: Arc<Tip>) {
-        let open = tip.height.next();
-        let blocks = open.since(self.open_height());
-        if blocks == 0 {
-            return;
-        }
-        let cx = &mut self.cx;
-        let closed = self.rounds.take().filter(|_| blocks == 1);
-        let committed = closed.as_ref().and_then(|closed| closed.blocks.get(&tip.hash));
-        cx.shelf.advance(open, committed.map(Arc::as_ref));
-        cx.screening = Screening::default();
-        if open.0 % REMIND_BLOCKS < blocks {
-            cx.peers.remind_keeper(open, &mut cx.fx);
-        }
-        cx.limits = Limits::new(self.max_block_bytes, tip.schedule.committee_at(open));
-        cx.intake.advance(open, &cx.shelf, &cx.peers, cx.limits);
-        cx.lead = cuts::lead(cx.peers.one_way(), cx.pace.block);
-        cx.pace.advance(cx.fx.now, open, blocks, cx.lead);
-        self.rounds = Some(Rounds::new(tip, cx));
-        self.previous = closed;
-        (self.repair, self.cuts) = (Repair::default(), Cuts::SpreadFar);
-        self.take_seat();
-        self.restore_record();
-        for (vote, proposed) in self.early.take(open) {
-            self.consider(vote, proposed);
-        }
-        for answer in self.recovery.advance(open, &mut self.cx.fx) {
-            let from = Peer::Validator(answer.report.signer);
-            self.check(Some(from), Unchecked::Answer(Box::new(answer)));
-        }
-        self.announce(To::Guests);
-        self.probe_for_twin(open);
-    }
-
-    fn probe_for_twin(&mut self, open: Height) {
-        let Some(me) = self.cx.me.filter(|_| self.was_voting) else { return };
-        // Validators probe at different heights and start at different peers.
-        let turn = open.0 + u64::from(me.0);
-        if turn.is_multiple_of(TWIN_PROBE_BLOCKS)
-            && let Some(peer) = self.cx.peers.in_turn(turn / TWIN_PROBE_BLOCKS + u64::from(me.0))
-        {
-            self.recovery.ask(peer, &mut self.cx.fx);
-        }
-    }
-
-    /// Takes up what an earlier life of this node stored for the open height.
-    fn restore_record(&mut self) {
-        let open = self.open_height();
-        let reached: Vec<_> =
-            self.recorded.extract_if(.., |entry| entry.height() <= open).collect();
-        for entry in reached.into_iter().filter(|entry| entry.height() == open) {
-            match (entry, &mut self.rounds) {
-                (Record::Certificate(held), _) => self.check(None, Unchecked::Certificate(held)),
-                (Record::Batch(_, batch), _) => self.cx.shelf.restore(batch),
-                (Record::Block(block), Some(rounds)) => {
-                    rounds.blocks.add(block.header.hash(), block, open, self.cx.limits);
-                }
-                (Record::Block(_) | Record::Signed(_), _) => {}
-            }
-        }
-    }
-
-    /// Works out which keys this node can use at the open height.
-    fn take_seat(&mut self) {
-        let Some(Rounds { poll, .. }) = &self.rounds else { return };
-        let Some(member) = self.cx.me.and_then(|me| poll.committee.member(me)) else {
-            (self.seat, self.has_lane) = (Err(Standing::NotAMember), false);
-            return;
-        };
-        let signer = self.keyring.signer(&member.keys);
-        self.has_lane = signer.is_ok();
-        let mut schemes = poll.committee.suite.schemes().iter();
-        self.seat = match (schemes.find(|&&scheme| member.keys.get(scheme).is_none()), signer) {
-            (Some(&scheme), _) => Err(Standing::Unregistered(scheme)),
-            (None, Err(MissingKey::Private(key))) => Err(Standing::MissingKey(key.scheme)),
-            (None, Err(MissingKey::NoneRegistered)) => unreachable!("a suite has a scheme"),
-            (None, Ok(signer)) => {
-                let (network, committee) = (*poll.schedule.network(), poll.committee.hash());
-                Ok(Seat { id: member.id, network, committee, signer })
-            }
-        };
     }
 }

@@ -1,13 +1,13 @@
 //! What leaders say that they are about to propose.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_chain::{Height, Round, ValidatorId};
 use keyturn_ledger::Batch;
 
-use super::{Limits, Shelf, short};
+use super::{Limits, Shelf};
 use crate::Draft;
 
 /// The latest of each validator, since one may come before this node knows who leads its height.
@@ -33,9 +33,8 @@ impl Drafts {
 
     /// What `leader`'s draft for this round names, and is not here.
     pub fn lacking(&self, leader: ValidatorId, at: (Height, Round), shelf: &Shelf) -> Vec<u64> {
-        let held: HashSet<_> = shelf.waiting().map(|held| short(held.hash())).collect();
         let named = self.get(leader, at).into_iter().flat_map(|(draft, _)| &draft.batches);
-        named.filter(|named| !held.contains(named)).copied().collect()
+        named.copied().filter(|&named| shelf.waiting_as(named).is_none()).collect()
     }
 
     /// The batches of `leader`'s draft for this round, once all are here, if they fit in a block.
@@ -47,8 +46,7 @@ impl Drafts {
         limits: Limits,
     ) -> Option<Vec<Arc<Batch>>> {
         let (draft, _) = self.get(leader, at)?;
-        let held: HashMap<_, _> = shelf.waiting().map(|held| (short(held.hash()), held)).collect();
-        let batches = draft.batches.iter().map(|named| held.get(named).copied().cloned());
+        let batches = draft.batches.iter().map(|&named| shelf.waiting_as(named).cloned());
         let batches: Vec<_> = batches.collect::<Option<_>>()?;
         let bytes: usize = batches.iter().map(|batch| batch.bytes() as usize).sum();
         (bytes <= limits.block).then_some(batches)
@@ -60,6 +58,7 @@ mod tests {
     use keyturn_ledger::Bundle;
 
     use super::*;
+    use crate::replica::lanes::short;
 
     const LEADER: ValidatorId = ValidatorId(3);
     const AT: (Height, Round) = (Height(1), Round(0));

@@ -241,7 +241,7 @@ mod tests {
         let (sender, reference) = (AccountId([1; 32]), Reference([2; 16]));
         let action = Action::Pay { receiver: sender, amount: Amount(1) };
         let order = Order { sender, reference, last_valid: OPEN, action };
-        let transfer = Transfer { order, signatures: Signatures(vec![0; 64].into()) };
+        let transfer = Transfer { order, signatures: Signatures(vec![0; 64]) };
         Bundle { controls: Vec::new(), transfers: vec![transfer; count] }
     }
 

@@ -42,6 +42,8 @@ pub struct Shelf {
     /// applies to those but the block's.
     named: BTreeSet<(Hash, u32)>,
     lanes: BTreeMap<ValidatorId, Lane>,
+    /// The lanes' waiting batches, as drafts name them.
+    by_short: HashMap<u64, Arc<Batch>>,
     /// What peers say that they hold.
     holders: BTreeMap<ValidatorId, BTreeSet<u64>>,
     pub suspects: Suspects,
@@ -86,6 +88,7 @@ impl Shelf {
             return self.fill(batch);
         }
         lane.waiting.push(batch.clone());
+        self.by_short.insert(short(batch.hash()), batch.clone());
         self.held.insert(batch.hash(), (batch.clone(), batch.height() + BATCH_LIFE));
         true
     }
@@ -104,8 +107,10 @@ impl Shelf {
         self.held.entry(batch.hash()).or_insert((batch, self.open));
     }
 
-    pub fn name(&mut self, block: &Block) {
+    /// The batches of `block` that are not here. From now on they are taken from anyone.
+    pub fn await_missing(&mut self, block: &Block) -> Vec<BatchRef> {
         self.named.extend(block.batches.iter().map(|named| (named.hash, named.bytes)));
+        block.batches.iter().filter(|named| self.get(&named.hash).is_none()).copied().collect()
     }
 
     /// Moves to the height `open`. `committed` is the block just below it, if this node has it.
@@ -126,6 +131,7 @@ impl Shelf {
         for lane in self.lanes.values_mut() {
             lane.waiting.retain(|batch| batch.height() >= oldest && !done.contains(&batch.hash()));
         }
+        self.by_short = self.waiting().map(|batch| (short(batch.hash()), batch.clone())).collect();
         if let Some(block) = committed {
             self.last_block_bytes = block.batches.iter().map(|named| named.bytes as usize).sum();
         }
@@ -133,6 +139,10 @@ impl Shelf {
 
     pub fn waiting(&self) -> impl Iterator<Item = &Arc<Batch>> {
         self.lanes.values().flat_map(|lane| &lane.waiting)
+    }
+
+    pub fn waiting_as(&self, short: u64) -> Option<&Arc<Batch>> {
+        self.by_short.get(&short)
     }
 
     /// The lanes that were busy a block ago and have sent nothing for this one.
@@ -205,7 +215,7 @@ mod tests {
             batches: vec![BatchRef { bytes: 1, ..BatchRef::to(&batch) }],
         };
         let mut shelf = Shelf::default();
-        shelf.name(&block);
+        shelf.await_missing(&block);
         assert!(!shelf.fill(&batch));
         shelf.restore(batch);
         assert_eq!(shelf.all_of(&block), None);

@@ -3,32 +3,26 @@
 //! A commit certificate in round r rules out a skip certificate there, since no honest validator
 //! signs both. So every later justified proposal carries the same block.
 
+mod leading;
+mod skipping;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_chain::{Ballot, Certificate, Round, Statement, ValidatorId, Verified, Vote};
 use keyturn_crypto::Hash;
-use keyturn_ledger::Leaders;
 
 use super::Context;
 use super::blocks::Blocks;
 use super::check::Proposed;
-use super::effects::{EVERYONE, to};
-use super::lanes::short;
 use super::pen::Seat;
 use super::poll::{Poll, block_of};
 use super::sieve::Sieve;
-use crate::{Block, Consensus, Draft, Event, Proposal, Record, Task, Tip};
+use crate::{Consensus, Event, Proposal, Record, Tip};
 
 /// Votes further ahead than this are dropped. A node so far behind asks for certificates.
 const ROUNDS_AHEAD: u32 = 8;
-/// How long a leader waits past the due time for the batches of busy lanes.
-const LANE_PATIENCE: Duration = Duration::from_millis(50);
-/// How long a live leader's last vote may trail those of the quorum, beyond the way from there.
-const SILENCE: Duration = Duration::from_millis(30);
-/// A round that starts this long after the block was due follows a timeout.
-const AFTER_TIMEOUT: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Clone, Copy)]
 struct Offered {
@@ -275,128 +269,6 @@ impl Rounds {
         match block {
             Some(block) => Consensus::Proposal(Proposal { vote, block, late_us }),
             None => Consensus::Vote(vote),
-        }
-    }
-
-    fn propose(&mut self, seat: &Seat, cx: &mut Context) {
-        let (height, round) = (self.poll.height, self.round);
-        if self.leader(round) != seat.id
-            || self.building == Some(round)
-            || cx.pen.has_signed(height, round, |ballot| matches!(ballot, Ballot::Propose { .. }))
-            || !cx.fx.reached(self.starts)
-        {
-            return;
-        }
-        let justifies = |&(earlier, block): &_| self.poll.justifies(round, block, Some(earlier));
-        let at_hand = |(earlier, hash)| Some((earlier, self.blocks.get(&hash)?.clone()));
-        let again = self.poll.prepared().rev().filter(justifies).find_map(at_hand);
-        if let Some((earlier, block)) = again {
-            self.sign_proposal(seat, block, Some(earlier), cx);
-        } else if self.poll.skips_between(None, round) {
-            let awaits = cx.shelf.awaited().any(|lane| cx.peers.validator(lane).is_some());
-            if !awaits || cx.fx.reached(cx.pace.due + LANE_PATIENCE) {
-                let careful = round > Round(0) && self.entered > cx.pace.due + AFTER_TIMEOUT;
-                let batches = cx.shelf.choose(seat.id, &self.poll.committee, cx.limits, careful);
-                self.building = Some(round);
-                let named = batches.iter().map(|batch| short(batch.hash())).collect();
-                let late_us = cx.pace.late_us(cx.fx.now);
-                cx.fx.send(
-                    EVERYONE,
-                    Consensus::Draft(Draft { height, round, batches: named, late_us }),
-                );
-                cx.fx.task(Task::Build { height, round, batches });
-            }
-        }
-    }
-
-    pub fn on_built(&mut self, block: Arc<Block>, seat: &Seat, cx: &mut Context) {
-        let built = (block.header.height, block.header.round);
-        if built == (self.poll.height, self.round) && self.building == Some(self.round) {
-            self.sign_proposal(seat, block, None, cx);
-        }
-    }
-
-    fn sign_proposal(
-        &mut self,
-        seat: &Seat,
-        block: Arc<Block>,
-        prepared: Option<Round>,
-        cx: &mut Context,
-    ) {
-        let hash = block.header.hash();
-        let fits = self.blocks.add(hash, block.clone(), self.poll.height, cx.limits);
-        assert!(fits, "a leader builds its block within the limits");
-        self.record_certificates(cx);
-        cx.fx.record(Record::Block(block));
-        self.cast(seat, self.round, Ballot::Propose { block: hash, prepared }, cx);
-    }
-
-    /// Skips the round once it times out, or sooner if its leader is known to be of no use.
-    /// `proposal` says whether the justified proposal, if there is one, may still prove valid.
-    fn watch_leader(&mut self, seat: &Seat, proposal: Option<bool>, cx: &mut Context) {
-        if self.gave_up == Some(self.round) {
-            return;
-        }
-        let is_fast = self.round < Leaders::FAST_ROUNDS;
-        let skips = self.poll.weight_on(self.round, Ballot::Skip);
-        let timeout = if is_fast && !self.proposals.contains_key(&self.round) {
-            let is_building = self.building == Some(self.round);
-            let built =
-                self.blocks.rehearsal_end(self.round).or(is_building.then_some(Duration::MAX));
-            cx.pace.timeout_with_work(built.unwrap_or_default().saturating_sub(self.starts))
-        } else if is_fast && skips.0 > 0 {
-            cx.pace.contested_timeout()
-        } else {
-            cx.pace.round_timeout()
-        };
-        // With a third gone to skip, no commit certificate can form in this round. In a later round
-        // an honest node among them has waited its full time, so nobody waits for the most patient.
-        let is_lost = !skips.is_under_a_third_of(self.poll.committee.total_weight());
-        let timed_out = cx.fx.reached(self.starts + timeout) || (is_lost && !is_fast);
-        if timed_out || is_lost || (is_fast && self.is_hopeless(seat, proposal, cx)) {
-            self.skip(seat, timed_out, cx);
-        }
-    }
-
-    fn is_hopeless(&self, seat: &Seat, proposal: Option<bool>, cx: &mut Context) -> bool {
-        let leader = self.leader(self.round);
-        if proposal.is_some() || leader == seat.id {
-            return proposal == Some(false);
-        }
-        if self.expects_commit && !cx.fx.reached(self.starts) {
-            return false;
-        }
-        let Some(link) = cx.peers.validator(leader).filter(|link| link.voting) else {
-            return true;
-        };
-        // A live validator voted at the last height, and in any round of this one that is over.
-        let expected = if self.round == Round(0) { self.tip.height } else { self.poll.height };
-        let may_trail = link.heard.next() == expected;
-        let patience = (link.round_trip / 2 + SILENCE) * u32::from(may_trail);
-        link.heard < expected && cx.fx.reached(self.entered + patience)
-    }
-
-    /// Skips every round so far in which this node has not sent commit. Skipping only the current
-    /// one could leave an earlier round with no certificate, and then no proposal is ever justified.
-    fn skip(&mut self, seat: &Seat, timed_out: bool, cx: &mut Context) {
-        let (height, round) = (self.poll.height, self.round);
-        self.gave_up = Some(round);
-        if timed_out {
-            cx.pace.time_out();
-        }
-        cx.fx.event(Event::Skipped { height, round, leader: self.leader(round), timed_out });
-        if cx.fx.now >= cx.pace.due {
-            self.tell_holding(round.next(), cx);
-        }
-        (0..=round.0).for_each(|earlier| self.cast(seat, Round(earlier), Ballot::Skip, cx));
-    }
-
-    /// Tells the leader of `round` which batches wait here.
-    pub fn tell_holding(&self, round: Round, cx: &mut Context) {
-        let batches = cx.shelf.waiting().map(|batch| short(batch.hash())).collect();
-        let holding = Consensus::Holding { height: self.poll.height, batches };
-        if Some(self.leader(round)) != cx.me {
-            cx.fx.send(to(self.leader(round)), holding);
         }
     }
 }
