@@ -4,8 +4,8 @@
 //! clients take turns.
 
 mod loaded;
+mod newest;
 
-use std::collections::VecDeque;
 use std::io;
 use std::sync::{Arc, OnceLock};
 
@@ -20,9 +20,12 @@ use tokio::runtime::{self, Runtime};
 use tokio::sync::{Semaphore, watch};
 
 use self::loaded::{Loaded, LoadedBlock};
+use self::newest::{Newest, bytes_in_memory};
 use crate::Handle;
 
-const RECENT_BLOCKS: usize = 4;
+/// Resends come for a few seconds, and each old block that they need must be read and hashed again.
+const RECENT_BLOCKS: usize = 16;
+const RECENT_BYTES: usize = 96 << 20;
 const READ_THREADS: usize = 2;
 /// Against a thread of consensus, a read gets a quarter of a busy core.
 const READ_NICENESS: i32 = 5;
@@ -38,7 +41,7 @@ pub type Turn = Arc<tokio::sync::Mutex<()>>;
 
 struct Shared {
     handle: Handle,
-    recent: Mutex<VecDeque<Arc<Recent>>>,
+    recent: Mutex<Newest<Arc<Recent>>>,
     loaded: Mutex<Loaded>,
     committed: watch::Sender<()>,
     /// Only its blocking pool is used.
@@ -72,7 +75,7 @@ impl Reader {
     pub fn new(handle: Handle, threads: &Runtime) -> Self {
         let shared = Shared {
             handle,
-            recent: Mutex::default(),
+            recent: Mutex::new(Newest::new(RECENT_BLOCKS, RECENT_BYTES)),
             loaded: Mutex::default(),
             committed: watch::Sender::new(()),
             threads: threads.handle().clone(),
@@ -86,9 +89,9 @@ impl Reader {
     }
 
     pub fn push(&self, block: Arc<Committed>) {
-        let mut recent = self.shared.recent.lock();
-        recent.truncate(RECENT_BLOCKS - 1);
-        recent.push_front(Arc::new(Recent { block, evidence: OnceLock::new() }));
+        let bytes = bytes_in_memory(&block.body);
+        let recent = Arc::new(Recent { block, evidence: OnceLock::new() });
+        self.shared.recent.lock().push(recent, bytes);
         self.shared.committed.send_replace(());
     }
 

@@ -40,7 +40,6 @@ pub enum Cuts {
 impl Cuts {
     pub fn act(&mut self, lane: ValidatorId, rounds: &Rounds, cx: &mut Context) {
         let cut_at = cx.pace.due.saturating_sub(cx.lead);
-        let is_large = cx.shelf.last_block_bytes >= cx.limits.block / LARGE_BLOCK_PART;
         for (stage, reach, next) in [
             (Self::SpreadFar, cx.lead.saturating_sub(MARGIN) + NEAR, Self::SpreadNear),
             (Self::SpreadNear, NEAR, Self::Cut),
@@ -52,11 +51,15 @@ impl Cuts {
                 *self = next;
             }
         }
-        // Large blocks leave little idle time, so their transfers move on as they come in.
-        if is_large && *self == Self::SpreadFar {
-            spread(Occasion::Ahead(rounds.poll.height), cx);
-        } else if is_large && cx.fx.now >= cx.pace.due {
-            spread(Occasion::Ahead(rounds.poll.height.next()), cx);
+        // With little idle time between blocks, transfers move on as they come in.
+        if follows_large_block(cx) || cx.peers.opened + cx.pace.block / 2 > cx.pace.due {
+            let open = rounds.poll.height;
+            if matches!(self, Self::SpreadFar | Self::SpreadNear) {
+                let left = cut_at.saturating_sub(cx.fx.now + 2 * MARGIN).max(NEAR);
+                spread(Occasion::Ahead(left, open), cx);
+            } else if cx.fx.now >= cx.pace.due {
+                spread(Occasion::Ahead(Duration::MAX, open.next()), cx);
+            }
         }
         if *self == Self::Cut && cx.fx.reached(cut_at) {
             // A leader names a suspect lane's batch only once enough nodes say that they hold it.
@@ -73,10 +76,19 @@ impl Cuts {
             }
             *self = Self::Early;
         }
-        if matches!(self, Self::Straggler | Self::Early) && is_large && has_prepared(lane, rounds) {
+    }
+
+    /// Call it once this node has voted, so that an early batch shares its prepare vote's packets.
+    pub fn follow_votes(&mut self, lane: ValidatorId, rounds: &Rounds, cx: &mut Context) {
+        let is_prepare = |ballot: Ballot| matches!(ballot, Ballot::Prepare(_));
+        if matches!(self, Self::Straggler | Self::Early)
+            && follows_large_block(cx)
+            && cx.pen.has_signed(rounds.poll.height, rounds.round, is_prepare)
+        {
             let bundle = cx.intake.cut_early();
             if bundle != Bundle::default() {
-                broadcast(lane, bundle, rounds, cx);
+                let (to, batch) = seal(lane, bundle, rounds, cx);
+                cx.fx.send_after_sync(to, batch);
             }
             *self = Self::Done;
         }
@@ -91,22 +103,22 @@ fn send_batch(lane: ValidatorId, rounds: &Rounds, cx: &mut Context) {
     let bundle = cx.intake.cut(cx.limits);
     // The leader waits for a lane that was busy, so that one sends even an empty batch.
     if bundle != Bundle::default() || cx.shelf.awaited().any(|awaited| awaited == lane) {
-        broadcast(lane, bundle, rounds, cx);
+        let (to, batch) = seal(lane, bundle, rounds, cx);
+        cx.fx.send(to, batch);
     }
 }
 
-/// Whether this node's prepare vote has left, so that no batch can hold it up.
-fn has_prepared(lane: ValidatorId, rounds: &Rounds) -> bool {
-    let votes = rounds.poll.statements_of(lane);
-    votes.iter().any(|vote| matches!(vote.statement.ballot, Ballot::Prepare(_)))
+fn follows_large_block(cx: &Context) -> bool {
+    cx.shelf.last_block_bytes >= cx.limits.block / LARGE_BLOCK_PART
 }
 
-fn broadcast(lane: ValidatorId, bundle: Bundle, rounds: &Rounds, cx: &mut Context) {
+/// Makes `bundle` this lane's next batch, and says to whom that goes.
+fn seal(lane: ValidatorId, bundle: Bundle, rounds: &Rounds, cx: &mut Context) -> (To, Consensus) {
     let batch = Arc::new(Batch::new(lane, rounds.poll.height, bundle));
     tracing::trace!(height = %batch.height(), bytes = batch.bytes(), "sent a batch");
+    cx.shelf.push(&batch, cx.limits);
+    cx.screening.add(batch.clone(), &mut cx.fx);
     // Everyone gets it. If only the leader did, all would pull from it and it would time out.
     let everyone = To::Validators { first: Some(rounds.leader(rounds.round)) };
-    cx.fx.send(everyone, Consensus::Batch(batch.clone()));
-    cx.shelf.push(&batch, cx.limits);
-    cx.screening.add(batch, &mut cx.fx);
+    (everyone, Consensus::Batch(batch))
 }

@@ -223,11 +223,13 @@ impl Replica {
         let Some(rounds) = &mut self.rounds else {
             return cx.peers.tell_keeper(open, Duration::ZERO, &mut cx.fx);
         };
-        match cx.me.filter(|_| self.has_lane) {
+        let lane = cx.me.filter(|_| self.has_lane);
+        match lane {
             Some(lane) => self.cuts.act(lane, rounds, cx),
             None => cx.intake.hand_over(&cx.peers, cx.limits, &mut cx.fx),
         }
         rounds.act(self.seat.as_ref().ok().filter(|_| voting), cx);
+        lane.into_iter().for_each(|lane| self.cuts.follow_votes(lane, rounds, cx));
         if !rounds.blocks.is_committing() {
             let takes_part = self.has_lane && self.recovery.caught_up;
             let patience = if takes_part { cx.pace.commit_wait() } else { Duration::ZERO };

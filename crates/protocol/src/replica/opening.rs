@@ -31,6 +31,7 @@ impl Replica {
         let closed = self.rounds.take().filter(|_| blocks == 1);
         let committed = closed.as_ref().and_then(|closed| closed.blocks.get(&tip.hash));
         cx.shelf.advance(open, committed.map(Arc::as_ref));
+        cx.peers.opened = cx.fx.now;
         cx.screening = Screening::default();
         if open.0 % REMIND_BLOCKS < blocks {
             cx.peers.remind_keeper(open, &mut cx.fx);

@@ -12,6 +12,8 @@ use crate::{Peer, Task};
 const MAX_CHECKS: u32 = 64;
 /// The least time between two costly answers of one kind to one peer.
 const ANSWER_GAP: Duration = Duration::from_millis(100);
+/// A node that is no more than this many blocks behind holds their batches.
+const NEAR_BLOCKS: u64 = 2;
 /// Keeps a wild measure from upsetting the pace.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
 
@@ -42,6 +44,8 @@ pub struct Peers {
     /// Claims that the keeper has not heard yet, with the time at which each was made.
     untold: BTreeMap<Peer, (Height, Duration)>,
     highest_claim: Height,
+    /// When the open height was opened.
+    pub opened: Duration,
 }
 
 impl Peers {
@@ -126,15 +130,18 @@ impl Peers {
         }
     }
 
-    /// Passes on to the keeper the claims that reach the `open` height. One that goes no further
-    /// waits for `patience`, since this node is then usually about to commit by its own votes.
+    /// Passes on to the keeper the claims that reach the `open` height. One that goes little further
+    /// waits for `patience`, since this node then usually holds the votes and batches, and sync
+    /// would fetch and verify it all again.
     pub fn tell_keeper(&mut self, open: Height, patience: Duration, fx: &mut Effects) {
         self.untold.retain(|&peer, &mut (height, since)| {
-            let tell = height > open || (height == open && fx.reached(since + patience));
+            let is_near = height < open + NEAR_BLOCKS;
+            let tell =
+                height >= open && (!is_near || fx.reached(since.max(self.opened) + patience));
             if tell {
                 fx.task(Task::PeerAt(peer, height));
             }
-            !tell && height == open
+            !tell && height >= open
         });
     }
 

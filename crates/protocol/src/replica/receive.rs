@@ -11,6 +11,7 @@ use super::check::{Check, Checked, Proposed, Unchecked, Valid};
 use super::effects::to;
 use super::lanes::Limits;
 use super::peers::Costly;
+use super::repair::send_certificates;
 use super::{Replica, Standing};
 use crate::{Consensus, Event, Peer, Proposal, Task, To, Want};
 
@@ -67,14 +68,21 @@ impl Replica {
             (Consensus::Want(Want::Certificates { height, .. }), _) if height < open => {
                 self.announce(to(id));
             }
-            // The block has probably committed here, and sync will bring it.
-            (Consensus::Want(Want::Block(hash, _)), Some(rounds))
-                if rounds.blocks.get(&hash).is_none() =>
-            {
-                self.announce(to(id));
+            (Consensus::Want(Want::Block(hash, lacking)), Some(rounds)) => {
+                let previous = || self.previous.as_ref()?.blocks.get(&hash);
+                match rounds.blocks.get(&hash).or_else(previous) {
+                    Some(block) => self.repair.send_block(id, block, lacking, rounds, &mut self.cx),
+                    // It has probably committed here, and sync will bring it.
+                    None => self.announce(to(id)),
+                }
             }
-            (Consensus::Want(want), Some(rounds)) => {
-                self.repair.answer(id, want, rounds, &mut self.cx);
+            (Consensus::Want(Want::Batches(hashes)), Some(rounds)) => {
+                for hash in hashes.into_iter().take(Limits::BATCHES) {
+                    self.repair.send_batch(id, hash, rounds, &mut self.cx);
+                }
+            }
+            (Consensus::Want(Want::Certificates { height, prepared, skipped }), Some(rounds)) => {
+                send_certificates(id, height, &prepared, &skipped, rounds, &mut self.cx);
             }
             (Consensus::Certificate(certificate), Some(rounds))
                 if rounds.poll.lacks_certificate(&certificate.statement) =>

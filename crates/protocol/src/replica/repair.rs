@@ -13,7 +13,7 @@ use super::lanes::{Limits, short};
 use super::peers::Costly;
 use super::poll::Certified;
 use super::rounds::Rounds;
-use crate::{Consensus, To, Want};
+use crate::{Block, Consensus, To, Want};
 
 /// A stalled node repeats its votes after this long for each of them. Each goes to every peer, so
 /// at a fixed period a network that is slow for want of bandwidth or CPU would get ever slower.
@@ -82,31 +82,31 @@ impl Repair {
         }
     }
 
-    pub fn answer(&mut self, asker: ValidatorId, want: Want, rounds: &Rounds, cx: &mut Context) {
-        match want {
-            Want::Certificates { height, prepared, skipped } => {
-                send_certificates(asker, height, &prepared, &skipped, rounds, cx);
-            }
-            Want::Block(hash, lacking) => {
-                let Some(block) = rounds.blocks.get(&hash) else { return };
-                if self.served.entry(hash).or_default().insert(asker) {
-                    cx.fx.send(to(asker), Consensus::Block(block.clone()));
-                    let lacking: BTreeSet<_> = lacking.into_iter().take(Limits::BATCHES).collect();
-                    for named in block.batches.iter().filter(|it| lacking.contains(&short(it.hash)))
-                    {
-                        self.send_batch(asker, named.hash, rounds, cx);
-                    }
-                }
-            }
-            Want::Batches(hashes) => {
-                for hash in hashes.into_iter().take(Limits::BATCHES) {
-                    self.send_batch(asker, hash, rounds, cx);
-                }
+    /// Sends `block`, and those of its batches whose short hashes are `lacking`.
+    pub fn send_block(
+        &mut self,
+        asker: ValidatorId,
+        block: &Arc<Block>,
+        lacking: Vec<u64>,
+        rounds: &Rounds,
+        cx: &mut Context,
+    ) {
+        if self.served.entry(block.header.hash()).or_default().insert(asker) {
+            cx.fx.send(to(asker), Consensus::Block(block.clone()));
+            let lacking: BTreeSet<_> = lacking.into_iter().take(Limits::BATCHES).collect();
+            for named in block.batches.iter().filter(|it| lacking.contains(&short(it.hash))) {
+                self.send_batch(asker, named.hash, rounds, cx);
             }
         }
     }
 
-    fn send_batch(&mut self, asker: ValidatorId, hash: Hash, rounds: &Rounds, cx: &mut Context) {
+    pub fn send_batch(
+        &mut self,
+        asker: ValidatorId,
+        hash: Hash,
+        rounds: &Rounds,
+        cx: &mut Context,
+    ) {
         let Some(batch) = cx.shelf.get(&hash).cloned() else { return };
         let served = self.served.entry(hash).or_default();
         if served.insert(asker) {
@@ -122,7 +122,7 @@ impl Repair {
     }
 }
 
-fn send_certificates(
+pub fn send_certificates(
     asker: ValidatorId,
     height: Height,
     prepared: &[Round],

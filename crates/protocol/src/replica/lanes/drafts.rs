@@ -34,7 +34,7 @@ impl Drafts {
     /// What `leader`'s draft for this round names, and is not here.
     pub fn lacking(&self, leader: ValidatorId, at: (Height, Round), shelf: &Shelf) -> Vec<u64> {
         let named = self.get(leader, at).into_iter().flat_map(|(draft, _)| &draft.batches);
-        named.copied().filter(|&named| shelf.waiting_as(named).is_none()).collect()
+        named.copied().filter(|&named| shelf.get_short(named).is_none()).collect()
     }
 
     /// The batches of `leader`'s draft for this round, once all are here, if they fit in a block.
@@ -46,7 +46,7 @@ impl Drafts {
         limits: Limits,
     ) -> Option<Vec<Arc<Batch>>> {
         let (draft, _) = self.get(leader, at)?;
-        let batches = draft.batches.iter().map(|&named| shelf.waiting_as(named).cloned());
+        let batches = draft.batches.iter().map(|&named| shelf.get_short(named).cloned());
         let batches: Vec<_> = batches.collect::<Option<_>>()?;
         let bytes: usize = batches.iter().map(|batch| batch.bytes() as usize).sum();
         (bytes <= limits.block).then_some(batches)

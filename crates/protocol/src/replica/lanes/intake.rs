@@ -4,7 +4,7 @@
 //! transfers are then offered again. So nothing may make a lane's batch much larger than the mean,
 //! and least of all a late block.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keyturn_chain::control::Control;
@@ -29,8 +29,8 @@ const MIN_PORTION_BYTES: usize = 1024;
 pub enum Occasion {
     /// Before the cut, to the lanes that are no further away than this.
     InTime(Duration),
-    /// Long before the cut of this height, in whole portions as they come in.
-    Ahead(Height),
+    /// The same, for the cut of this height, in whole portions as they come in.
+    Ahead(Duration, Height),
     /// At the cut, what the lane cannot bear. That gets into the next block.
     Overflow,
 }
@@ -64,6 +64,8 @@ pub struct Intake {
     forwarded: BTreeMap<Option<ValidatorId>, usize>,
     loans: Vec<Loan>,
     open: Height,
+    /// The lanes whose votes came before the last commit. The others would carry a loan late.
+    prompt: BTreeSet<ValidatorId>,
     sizes: Sizes,
     turn: usize,
 }
@@ -110,6 +112,7 @@ impl Intake {
         let fair = (mean * 3 / 2).max(CHEAP_EGRESS_BYTES / others.max(1)).min(limits.share);
         let bearable = fair.max(BEARABLE_EGRESS_BYTES / others.max(1)).min(limits.share);
         (self.open, self.sizes) = (open, Sizes { mean, fair, bearable });
+        self.prompt = live_lanes(peers, open).map(|(id, _)| id).collect();
         self.forwarded.clear();
         let ended = self.loans.extract_if(.., |loan| loan.due < open);
         let lost = ended.filter(|loan| shelf.recent_bytes(loan.helper) == 0);
@@ -157,7 +160,7 @@ impl Intake {
         // It passes on more than the excess, to leave room for what comes in before the cut.
         let (from, down_to, reach, due) = match occasion {
             Occasion::InTime(reach) => (fair, fair / 2, reach, self.open),
-            Occasion::Ahead(due) => (fair / 2 + least, fair / 2, Duration::MAX, due),
+            Occasion::Ahead(reach, due) => (fair / 2 + least, fair / 2, reach, due),
             Occasion::Overflow => (bearable, bearable, Duration::MAX, self.open.next()),
         };
         if self.fresh.bytes() <= from {
@@ -166,7 +169,7 @@ impl Intake {
         let helpers = self.helpers(reach, shelf, peers);
         let excess = self.fresh.bytes() - down_to;
         let portion = (excess / helpers.len().max(1) + 1).max(least).min(limits.share / 2);
-        let smallest = if let Occasion::Ahead(_) = occasion { portion } else { 0 };
+        let smallest = if let Occasion::Ahead(..) = occasion { portion } else { 0 };
         for _ in 0..helpers.len() {
             let left = self.fresh.bytes().saturating_sub(down_to);
             let transfers =
@@ -181,6 +184,7 @@ impl Intake {
         let mut helpers: Vec<_> = live_lanes(peers, self.open)
             .filter(|&(id, round_trip)| round_trip / 2 <= reach && !shelf.suspects.contains(id))
             .map(|(id, _)| id)
+            .filter(|id| self.prompt.contains(id))
             .collect();
         // The fullest third probably have an excess of their own.
         let mut sizes: Vec<_> = helpers.iter().map(|&id| shelf.recent_bytes(id)).collect();

@@ -42,7 +42,8 @@ pub struct Shelf {
     /// applies to those but the block's.
     named: BTreeSet<(Hash, u32)>,
     lanes: BTreeMap<ValidatorId, Lane>,
-    /// The lanes' waiting batches, as drafts name them.
+    /// What lanes have sent of that, as drafts name it. A jump takes nothing from it that the next
+    /// block may name, or a node that fell behind once would need sync for every block.
     by_short: HashMap<u64, Arc<Batch>>,
     /// What peers say that they hold.
     holders: BTreeMap<ValidatorId, BTreeSet<u64>>,
@@ -126,12 +127,12 @@ impl Shelf {
             self.held.entry(*hash).and_modify(|(_, until)| *until = open.max(*until));
         }
         self.held.retain(|_, (_, until)| *until >= open);
+        self.by_short.retain(|_, batch| self.held.contains_key(&batch.hash()));
         // After a jump there is no telling which of the older batches the skipped blocks named.
         let oldest = if committed.is_some() { open.back(BATCH_LIFE) } else { open };
         for lane in self.lanes.values_mut() {
             lane.waiting.retain(|batch| batch.height() >= oldest && !done.contains(&batch.hash()));
         }
-        self.by_short = self.waiting().map(|batch| (short(batch.hash()), batch.clone())).collect();
         if let Some(block) = committed {
             self.last_block_bytes = block.batches.iter().map(|named| named.bytes as usize).sum();
         }
@@ -141,7 +142,7 @@ impl Shelf {
         self.lanes.values().flat_map(|lane| &lane.waiting)
     }
 
-    pub fn waiting_as(&self, short: u64) -> Option<&Arc<Batch>> {
+    pub fn get_short(&self, short: u64) -> Option<&Arc<Batch>> {
         self.by_short.get(&short)
     }
 
