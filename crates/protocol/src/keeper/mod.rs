@@ -113,6 +113,10 @@ impl Keeper {
     }
 
     fn perform(&mut self, now: Now, task: Task, out: &mut dyn FnMut(Output)) -> Result<(), Stop> {
+        // A task that needs the state waits for the rest of a load.
+        while self.books.is_loading() && !matches!(task, Task::PeerAt(..) | Task::PeerGone(_)) {
+            self.books.load_some(&mut self.chain)?;
+        }
         match task {
             Task::Screen(batch) => self.executor.hint(batch),
             Task::Vet(bundle) => self.vetting.push(bundle),
