@@ -28,3 +28,52 @@ have reached; when it stalls, resume from the record merged with what peers show
   member. The node then asks again.
 - A node that is cut off also sees no commits. So only answers to a question asked after the stall
   began count toward resuming in a stall.
+
+## Voting again sooner
+
+**Problem.** After 40 s down, with a million accounts at 3,000 transfers/s, a validator on one slow core took 4.4 to 8.2 s
+to vote, against a target of 5.
+
+**Where the time went.** One core of a busy EPYC virtual machine, 16 hybrid validators, 26 to 92 own blocks after the
+snapshot and 83 missed ones. Means of 6 and 9 restarts, old and new builds side by side. Single ones vary by a fifth.
+
+| | Before | After |
+|---|---|---|
+| Snapshot loaded, with the process's start | 0.63 s | 0.62 s, with the missed blocks fetched meanwhile |
+| An own block | 7.9 ms | 1.8 ms |
+| A missed block | 8.5 ms | 6.7 ms |
+| Caught up | 1.8 s | 1.3 s |
+| Processor time until the vote | 1.9 s | 1.3 s |
+| Resident memory | 343 to 416 MB | 329 to 347 MB |
+
+With 32 validators, round trips of 80 ms and 110 own blocks, one run each of `keyturn-lab bench rejoin` gave 2.5 and 2.0 s
+to the vote. The aim was a third of the processor time, and it was missed: no part of what is left stands out.
+
+These figures are with memory that the machine had used before. **Memory that it had not cost 11 µs a page**, against 1.7,
+since the host must find it first, and doubled the first restart measured. A guest gives free memory back within seconds, so on
+a small machine a node that was down for 40 s probably pays that for all of its state.
+
+| Option | Result |
+|---|---|
+| **Redo own blocks**: write the recorded postings, and hash the tree once | Taken. The node has executed them before, and the certified root checks the result |
+| **Load in slices**, and ask peers meanwhile | Taken. Headers and bodies are there when the state is |
+| **Set writes aside** while a snapshot shares the pages | Taken. One falls due in most catch-ups, and the writes then copied up to 80 MB of pages |
+| **Evict the cached snapshots** as the load reads | Taken. In a test program with huge pages, the next 128 MB cost 0.1 µs a page in place of 11. It could not be shown on a node: the machine had too much used memory free |
+| **Upkeep waits** until the node has caught up | Taken. Indexing took a tenth of the core, even at low priority |
+| Redo the missed blocks too | Not taken, though it would save about 0.3 s. The node would no longer notice a certified block that mints money or that it executes differently |
+| Execute them, but hash the tree once | Not taken. The tree is about a third of their cost, and the roots in between would go unchecked |
+| Huge pages | No clear gain: a hundredth of the faults, but each waits for the host to find 2 MB |
+| Link-time optimisation | Perhaps a tenth, within the noise, for a build of four minutes |
+
+**Snapshots under heavy load.** Redoing is four times cheaper than executing, so a busy node takes a third as many snapshots
+and restarts no later. At 30,000 transfers/s, with snapshots of about 200 MB, a node wrote 27 MB/s in place of 42, and upkeep
+took 3.0% of its core in place of 4.2%. A wiped node now has up to three times as many blocks to execute after a snapshot.
+
+**Wrong guesses.**
+
+- That replay verifies transfers' signatures. It never did.
+- That decoding was most of the load. Without its three allocations an account, the load is still hashing, page faults
+  and two indexes in about equal parts.
+
+**Left.** A start verifies each stored handover again, at 7 ms. Only a certificate or a checkpoint can add a committee to a
+`Schedule`, and trusting the disk would be a third way.
