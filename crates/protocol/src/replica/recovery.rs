@@ -4,10 +4,10 @@
 //! moves, the node signs from a height that no earlier life of it can have reached. If the chain
 //! stalls, it resumes from its record, merged with the statements that its peers show.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use keyturn_chain::{Height, Schedule, ValidatorId, Verified, Vote, Weight};
+use keyturn_chain::{Height, ValidatorId, Verified, Vote, Weight};
 
 use super::answer::{Answer, Inquiry, Report, Testimony};
 use super::effects::{Effects, to};
@@ -166,7 +166,10 @@ impl Recovery {
     ) {
         let open = poll.height;
         if self.fresh_from.is_none() {
-            self.fresh_from = self.fresh_height(&poll.schedule, open);
+            // Any quorum of answers will do, and the earliest lets this node sign soonest.
+            let heights = BTreeSet::from_iter(self.reports.values().map(|it| it.open_height));
+            self.fresh_from =
+                heights.into_iter().find_map(|highest| self.fresh_height(highest, poll));
         }
         self.caught_up |= self.fresh_from.is_some();
         if self.is_settled(open) {
@@ -190,12 +193,13 @@ impl Recovery {
 
     /// If an earlier life signed at height X, a quorum had reached X - 1, and an honest member of it
     /// is among any quorum of answers. Other restarted nodes may have forgotten, so only answers of
-    /// voters count.
-    fn fresh_height(&self, schedule: &Schedule, open: Height) -> Option<Height> {
-        let voting = || self.reports.values().filter(|report| report.voting);
-        let highest = voting().map(|report| report.open_height).max()?;
+    /// voters count. This goes by the answers up to the `highest` height.
+    fn fresh_height(&self, highest: Height, poll: &Poll) -> Option<Height> {
+        let (schedule, open) = (&poll.schedule, poll.height);
+        let reports = self.reports.values().filter(|report| report.open_height <= highest);
+        let voting = reports.filter(|report| report.voting);
         let committee = schedule.committee_at(highest);
-        let alike = voting().filter(|report| report.committee == committee.hash());
+        let alike = voting.filter(|report| report.committee == committee.hash());
         let weight = committee.weight_of(alike.map(|report| report.signer));
         // The quorums meet only if the next height has the same committee. Otherwise ask again.
         let stays = (open > highest || !schedule.epochs().is_last(highest))
