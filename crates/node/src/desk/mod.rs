@@ -81,6 +81,10 @@ impl Desk {
         self.has_unchecked.notify_one();
     }
 
+    pub fn trail(&self, trails: bool) {
+        self.waiting.lock().window.trail(trails);
+    }
+
     pub fn time_out(&self) {
         let now = Instant::now();
         self.waiting.lock().give_up(|request| request.deadline <= now, "no commit came in time");

@@ -20,8 +20,10 @@ const LARGE_BLOCK_SIGNATURE_BYTES: usize = 2 << 20;
 /// The share of the block time after which a commit is late. Up to here the pace holds, so an
 /// earlier "busy" would turn away what the network can carry.
 const LATE: f64 = 1.0;
-/// The share that a block counts for if a loaded node has fallen behind its peers.
-const BEHIND: f64 = 2.0;
+/// A node with this many outstanding may trail its peers for serving its own clients.
+const HEAVY: usize = 1024;
+/// For how many blocks the window of such a node then grows by the least.
+const SPARING_BLOCKS: u32 = 60;
 /// The least and the most that the window grows by with one block.
 const GROWTH: (f64, f64) = (1.03, 1.5);
 /// The most while it is wary: if it is not full, and if it is.
@@ -50,12 +52,15 @@ pub struct Window {
     /// The share of the block time that the last block took, if the load had to do with that.
     last_strain: f64,
     wary_blocks: u32,
+    sparing_blocks: u32,
+    trails: bool,
 }
 
 impl Window {
     pub fn new(block_time: Duration) -> Self {
         let (size, shares) = (RESTING, Shares::default());
-        Self { block_time, size, shares, peak: 0, last_strain: 0.0, wary_blocks: 0 }
+        let (peak, last_strain, wary_blocks, sparing_blocks, trails) = Default::default();
+        Self { block_time, size, shares, peak, last_strain, wary_blocks, sparing_blocks, trails }
     }
 
     pub fn size(&self) -> usize {
@@ -67,7 +72,8 @@ impl Window {
     }
 
     pub fn has_room(&self, client: Client) -> bool {
-        self.shares.has_room(client, Places { transfers: self.size, bytes: MAX_BYTES })
+        !self.trails
+            && self.shares.has_room(client, Places { transfers: self.size, bytes: MAX_BYTES })
     }
 
     pub fn take(&mut self, client: Client, bytes: usize) {
@@ -79,15 +85,18 @@ impl Window {
         self.shares.release(client, bytes);
     }
 
+    /// A node that trails its peers takes nothing, since any of them would answer sooner.
+    pub fn trail(&mut self, trails: bool) {
+        if trails && !self.trails && self.peak >= HEAVY {
+            self.size = self.size.min(self.peak / 2);
+            self.sparing_blocks = SPARING_BLOCKS;
+        }
+        self.trails = trails;
+    }
+
     /// Adapts to a block that committed `delay` after it was due, or that came by sync.
     pub fn adapt(&mut self, block: Load, delay: Option<Duration>) {
-        // A node that trails its peers finds each block decided before it is due. If that is for
-        // serving its own clients, the network has room and they are better off elsewhere.
-        let share = match delay.filter(|delay| !delay.is_zero()) {
-            Some(delay) => delay.div_duration_f64(self.block_time),
-            None if self.peak >= LARGE_BLOCK_TRANSFERS => BEHIND,
-            None => 0.0,
-        };
+        let share = delay.unwrap_or_default().div_duration_f64(self.block_time);
         let is_large = block.transfers >= LARGE_BLOCK_TRANSFERS
             || block.signature_bytes >= LARGE_BLOCK_SIGNATURE_BYTES;
         let is_full = self.peak >= self.size;
@@ -109,6 +118,7 @@ impl Window {
         } else {
             // A step shows only in the block after the next, so each goes half of the way.
             let most = match (is_wary, is_full) {
+                _ if is_large && self.sparing_blocks > 0 && self.size >= HEAVY / 2 => GROWTH.0,
                 (true, false) => WARY_GROWTH.0,
                 (true, true) => WARY_GROWTH.1,
                 (false, _) => GROWTH.1,
@@ -119,6 +129,7 @@ impl Window {
             self.size = (grown as usize).min(ceiling);
             self.wary_blocks = self.wary_blocks.saturating_sub(1);
         }
+        self.sparing_blocks = self.sparing_blocks.saturating_sub(1);
         self.peak = self.outstanding();
     }
 }
@@ -197,14 +208,17 @@ mod tests {
     }
 
     #[test]
-    fn a_node_that_falls_behind_shrinks_it_only_if_it_has_many_clients() {
-        for (outstanding, size) in [(400, RESTING), (8000, 4000)] {
+    fn a_node_that_trails_takes_nothing_and_then_less_only_if_it_had_many_clients() {
+        for (outstanding, sizes) in [(400, RESTING..=RESTING), (8000, 4000..=6000)] {
             let mut window = Window::new(BLOCK_TIME);
             (0..outstanding).for_each(|_| window.take(client(), 100));
+            window.trail(true);
+            (0..outstanding).for_each(|_| window.release(client(), 100));
+            assert!(!window.has_room(client()));
+            window.trail(false);
             let load = Load { transfers: CAPACITY, signature_bytes: 0, lanes: NODES };
-            window.adapt(load, Some(Duration::ZERO));
-            window.adapt(load, None);
-            assert_eq!(window.size(), size);
+            (0..10).for_each(|_| window.adapt(load, Some(BLOCK_TIME / 2)));
+            assert!(window.has_room(client()) && sizes.contains(&window.size()), "{window:?}");
         }
     }
 

@@ -34,7 +34,7 @@ pub async fn follow(app: &App) {
             event = events.recv() => event.into_iter().for_each(|event| note(app, event)),
             block = blocks.recv() => block.into_iter().for_each(|block| commit(app, block)),
             changed = view.changed() => match changed.map(|()| app.require_caught_up()) {
-                Ok(Ok(())) => {}
+                Ok(Ok(())) => app.desk.trail(view.borrow().status.trails),
                 Ok(Err(error)) => app.desk.close(&error.message),
                 Err(_) => return,
             },

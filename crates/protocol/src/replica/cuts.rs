@@ -29,7 +29,8 @@ pub enum Cuts {
     SpreadFar,
     SpreadNear,
     Cut,
-    /// What a peer forwarded just too late for the batch still gets one of its own.
+    /// What a peer forwarded just too late for the batch still gets one of its own, unless an
+    /// early batch follows.
     Straggler,
     /// After a large block, what has come in since goes out while the votes travel, so that peers
     /// verify it in that idle time and not before the next proposal.
@@ -68,7 +69,7 @@ impl Cuts {
             }
             spread(Occasion::Overflow, cx);
             send_batch(lane, rounds, cx);
-            *self = Self::Straggler;
+            *self = if follows_large_block(cx) { Self::Early } else { Self::Straggler };
         }
         if *self == Self::Straggler && cx.intake.has_staying() {
             if cx.fx.now < cx.pace.due {
@@ -108,7 +109,7 @@ fn send_batch(lane: ValidatorId, rounds: &Rounds, cx: &mut Context) {
     }
 }
 
-fn follows_large_block(cx: &Context) -> bool {
+pub fn follows_large_block(cx: &Context) -> bool {
     cx.shelf.last_block_bytes >= cx.limits.block / LARGE_BLOCK_PART
 }
 

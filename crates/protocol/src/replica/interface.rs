@@ -76,6 +76,8 @@ pub struct Status {
     pub standing: Standing,
     /// Until this is true, clients are told "catching up".
     pub caught_up: bool,
+    /// Whether blocks are large and this node has lately been a block behind most of its peers.
+    pub trails: bool,
     pub record_lost: bool,
     pub open_height: Height,
     pub round: Round,

@@ -36,6 +36,7 @@ use self::lanes::{Drafts, Intake, Screening, Shelf};
 use self::pace::Pace;
 use self::peers::Peers;
 use self::pen::{Pen, Seat};
+use self::poll::Poll;
 use self::recovery::Recovery;
 use self::repair::Repair;
 use self::rounds::Rounds;
@@ -43,6 +44,8 @@ use crate::{Consensus, Done, Peer, Ready, Record, Recovered, Task, To};
 
 /// A node that a third of the weight has left this far behind is catching up again.
 const FAR_BEHIND_BLOCKS: u64 = 4;
+/// A node that was behind at one height trails until it has opened this many more.
+const TRAILING_BLOCKS: u64 = 2;
 
 /// What outlasts a height and is shared by the replica's parts.
 struct Context {
@@ -79,6 +82,7 @@ pub struct Replica {
     /// Whether peers take this node for a validator, which needs no whole suite of keys.
     has_lane: bool,
     was_voting: bool,
+    trails_until: Height,
     stopping: bool,
 }
 
@@ -121,6 +125,7 @@ impl Replica {
             seat: Err(Standing::CatchingUp),
             has_lane: false,
             was_voting: false,
+            trails_until: Height::GENESIS,
             stopping: false,
         }
     }
@@ -154,6 +159,9 @@ impl Replica {
             if self.is_far_behind() {
                 self.recovery.doubt_stall();
             }
+            if cuts::follows_large_block(&self.cx) && self.most_have_committed(&rounds.poll) {
+                self.trails_until = rounds.poll.height + TRAILING_BLOCKS;
+            }
             self.recovery.act(
                 &rounds.poll,
                 &self.cx.peers,
@@ -181,6 +189,7 @@ impl Replica {
         Status {
             standing: if far_behind { Standing::CatchingUp } else { self.standing() },
             caught_up: self.recovery.caught_up && !far_behind,
+            trails: open_height < self.trails_until,
             record_lost: self.cx.pen.lost,
             open_height,
             round: self.rounds.as_ref().map(|rounds| rounds.round).unwrap_or_default(),
@@ -203,6 +212,10 @@ impl Replica {
             let ahead = self.cx.peers.claiming(poll.height + FAR_BEHIND_BLOCKS);
             !poll.committee.weight_of(ahead).is_under_a_third_of(poll.committee.total_weight())
         })
+    }
+
+    fn most_have_committed(&self, Poll { committee, height, .. }: &Poll) -> bool {
+        2 * committee.weight_of(self.cx.peers.claiming(*height)).0 > committee.total_weight().0
     }
 
     fn open_height(&self) -> Height {
