@@ -37,7 +37,7 @@ pub fn prove(reader: &Reader, id: &AccountId) -> Result<(AccountProof, Option<He
 /// All money, by the suite of the keys that hold it.
 #[utoipa::path(get, path = paths::SUPPLY, tag = "accounts", responses((status = OK, body = Supply)))]
 pub async fn supply(reader: Reader) -> Answer<Json<Supply>> {
-    let (height, holdings) = reader.ledger(|at| (at.height, at.state.holdings().clone()))?;
+    let (height, holdings) = reader.ledger(|at| (at.height, at.state.holdings()))?;
     let suites: Vec<_> = (holdings.into_iter())
         .map(|(suite, held)| Holding { suite, accounts: held.accounts, balance: held.money })
         .collect();
