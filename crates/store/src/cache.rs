@@ -1,4 +1,7 @@
 //! Hints to the system's cache of files. None changes what is read, so a failure is ignored.
+//!
+//! A page that a virtual machine has not used lately can cost ten times as much as one that it has.
+//! So large files are evicted as they are written, and the next write takes the same pages.
 
 pub(crate) use system::{evict, read_ahead};
 
@@ -19,7 +22,10 @@ mod system {
     }
 
     fn advise(file: &File, bytes: Range<u64>, advice: Advice) {
-        fadvise(file.file(), bytes.start, NonZeroU64::new(bytes.end - bytes.start), advice).ok();
+        // No length would mean the whole file.
+        if let Some(len) = NonZeroU64::new(bytes.end - bytes.start) {
+            fadvise(file.file(), bytes.start, Some(len), advice).ok();
+        }
     }
 }
 

@@ -48,6 +48,10 @@ impl Place {
         cache::evict(&self.file, 0..self.end());
     }
 
+    pub fn payload_bytes(&self) -> u64 {
+        self.head.len.into()
+    }
+
     fn end(&self) -> u64 {
         self.start + self.head.frame_bytes()
     }
@@ -116,6 +120,11 @@ impl FrameFile {
     /// In rising order.
     pub fn keys(&self) -> Vec<u64> {
         self.places.keys().copied().collect()
+    }
+
+    /// Has the system free its copy of all that is synced.
+    pub fn evict_synced(&self) {
+        cache::evict(&self.file, 0..self.end - self.unsynced.unwrap_or(self.end));
     }
 
     pub fn drop_torn_tail(&mut self) -> io::Result<()> {

@@ -82,11 +82,12 @@ impl Snapshots {
         Ok(part)
     }
 
-    pub fn draft(self: &Arc<Self>, height: Height) -> io::Result<Draft> {
+    /// With `evicts` it is cheaper to write, and a restart must read it from the disk.
+    pub fn draft(self: &Arc<Self>, height: Height, evicts: bool) -> io::Result<Draft> {
         // Two drafts of one height may exist at once: one taken, and one fetched.
         let path = self.shelf.folder.draft_path(height.0);
         let file = FrameFile::open(&path, self.shelf.folder.preamble, true)?;
-        Ok(Draft { snapshots: Arc::clone(self), height, path, file, parts: 0 })
+        Ok(Draft { snapshots: Arc::clone(self), height, path, file, parts: 0, evicts })
     }
 
     pub fn remove(&self, height: Height) -> io::Result<()> {
@@ -117,12 +118,16 @@ pub(crate) struct Draft {
     path: PathBuf,
     file: FrameFile,
     parts: u64,
+    evicts: bool,
 }
 
 impl SnapshotDraft for Draft {
     fn append(&mut self, part: &[u8]) -> io::Result<()> {
         self.file.append(self.parts, part)?;
         self.parts += 1;
+        if self.evicts {
+            self.file.evict_synced();
+        }
         Ok(())
     }
 
@@ -144,7 +149,7 @@ impl Drop for Draft {
 /// Starts the snapshot of height 0 in a data directory or archive that is not in use.
 pub(crate) fn draft_genesis(root: &Path, network: Hash) -> io::Result<Box<dyn SnapshotDraft>> {
     let snapshots = Arc::new(Snapshots::open(root, network, Height::GENESIS)?);
-    Ok(Box::new(snapshots.draft(Height::GENESIS)?))
+    Ok(Box::new(snapshots.draft(Height::GENESIS, false)?))
 }
 
 /// Writes the parts of the snapshot of height 0 into the data directory of a node that is stopped.

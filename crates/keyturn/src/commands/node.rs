@@ -44,11 +44,20 @@ impl Run {
             LogFormat::Text => logs.with_ansi(io::stderr().is_terminal()).with_target(false).init(),
             LogFormat::Json => logs.json().flatten_event(true).init(),
         }
+        keep_freed_memory();
         match keyturn_node::run(&Home::new(self.home)) {
             Ok(()) => Ok(Report::new(&json!({"stopped": true}), "Stopped")),
             Err(error) if error.is::<HomeError>() => Err(error).code(BAD_INPUT),
             Err(error) => Err(error),
         }
+    }
+}
+
+/// Every block frees megabytes that the next one needs again, and on a virtual machine a page that
+/// was given back is dear to get. The allocator waits four times this long, so a minute.
+fn keep_freed_memory() {
+    if std::env::var_os("MIMALLOC_PURGE_DELAY").is_none() {
+        mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 15_000);
     }
 }
 

@@ -9,8 +9,10 @@ use keyturn_crypto::Hash;
 use parking_lot::{Mutex, RwLock};
 use rangemap::RangeSet;
 
+use super::cached::Cached;
 use crate::durable;
 use crate::frame::Preamble;
+use crate::frame_file::Place;
 use crate::layout::{BODIES, Folder};
 use crate::shelf::Shelf;
 
@@ -22,6 +24,7 @@ pub(crate) struct Bodies {
     /// What was held at the last sync.
     synced: Mutex<RangeSet<u64>>,
     whole: Mutex<WholeEpochs>,
+    cached: Mutex<Cached>,
 }
 
 impl Bodies {
@@ -41,7 +44,7 @@ impl Bodies {
         // A crash may have kept a body and lost its header.
         held.remove(tip.next().0..u64::MAX);
         let (synced, whole) = (Mutex::new(held.clone()), Mutex::new(whole));
-        Ok(Self { epochs, shelf, held: RwLock::new(held), synced, whole })
+        Ok(Self { epochs, shelf, held: RwLock::new(held), synced, whole, cached: Mutex::default() })
     }
 
     pub fn held(&self) -> RangeSet<u64> {
@@ -72,8 +75,24 @@ impl Bodies {
         if !self.holds(height) {
             self.shelf.append(self.epochs.of(height), height.0, body)?;
             self.held.write().insert(height.0..height.next().0);
+            self.evict_older(height)?;
         }
         Ok(())
+    }
+
+    fn evict_older(&self, newest: Height) -> io::Result<()> {
+        let place = |height: Height| self.shelf.place(self.epochs.of(height), height.0);
+        let mut cached = self.cached.lock();
+        cached.push(newest, place(newest)?.map_or(0, |place| place.payload_bytes()));
+        while let Some(height) = cached.pop_excess() {
+            place(height)?.inspect(Place::evict_up_to_here);
+        }
+        Ok(())
+    }
+
+    /// Whether the newest bodies are so large that the node has no time to spare.
+    pub fn is_busy(&self) -> bool {
+        self.cached.lock().is_busy()
     }
 
     pub fn sync(&self) -> io::Result<()> {

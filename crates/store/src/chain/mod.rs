@@ -1,6 +1,7 @@
 //! The chain store: a node's committed blocks and snapshots.
 
 mod bodies;
+mod cached;
 mod handovers;
 mod headers;
 mod sealed;
@@ -164,7 +165,7 @@ impl ChainWriter for ChainStore {
     }
 
     fn draft_snapshot(&mut self, height: Height) -> io::Result<Box<dyn SnapshotDraft>> {
-        Ok(Box::new(self.0.snapshots.draft(height)?))
+        Ok(Box::new(self.0.snapshots.draft(height, self.0.bodies.is_busy())?))
     }
 
     fn load_snapshot_part(&self, height: Height, index: u32) -> io::Result<Option<Vec<u8>>> {

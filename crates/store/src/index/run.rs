@@ -11,6 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use fs_err::File;
 use fs_err::os::unix::fs::FileExt;
 
+use crate::cache;
 use crate::durable::{self, MAX_UNSYNCED_BYTES};
 use crate::frame::{Head, Preamble, damaged};
 use crate::layout::Folder;
@@ -90,9 +91,11 @@ impl Draft {
         self.first_keys.push(first.key);
         self.folder.preamble.framing().push(&mut bytes, number, &self.page)?;
         self.page.clear();
-        self.file.write_all_at(&bytes, listed_at(self.pages) + number * PAGE_BYTES)?;
+        let start = listed_at(self.pages) + number * PAGE_BYTES;
+        self.file.write_all_at(&bytes, start)?;
         if (number + 1).is_multiple_of(MAX_UNSYNCED_BYTES / PAGE_BYTES) {
             self.file.sync_data()?;
+            cache::evict(&self.file, 0..start);
         }
         Ok(())
     }
