@@ -39,3 +39,34 @@ would have let one peer fill every honest lane with forgeries.
 At this rate sending more often gains nothing, because a transfer waits for the next proposal anyway; at
 high rates [it does](throughput.md). Sending late is
 worst: the leader waits 50 ms for busy lanes, and what misses that waits a whole block.
+
+## What lying lanes cost
+
+**Problem.** In the simulator, with two lanes of seven that withhold and forge, an honest payment took
+over 3 s on one seed in twenty, and up to 5.4 s.
+
+**Cause.** Those seconds were the client's. One simulated payment in thirty is valid for a single block. If
+it misses that block it expires, and its client signs again after 3 s. So the figure to lower is how often a
+payment misses the next block. Liars raised it in three ways:
+
+- An entry node that was still pulling a withheld batch when the others moved on was too late for the next cut.
+- Its pulls went to the lane that had withheld the batch, and to the same holder again.
+- After a timeout the leader asked that half of all the weight hold a batch, but it proposes on a quorum of
+  skips. If two of those five had not yet said what they held, the block was empty.
+
+Each row is 960 seeds of 30 payments, each made just as a block commits.
+
+| Design | Missed the next block | Seeds with a wait over 3 s | Mean wait, ms |
+|---|---|---|---|
+| Before | 1,403 | 49 | 572 |
+| A held-up node sends its batch at once, and asks likely holders first, each once | 427 | 14 | 542 |
+| **Also, half of those that have told the leader suffice, unless the lane is suspect** | 380 | 12 | 542 |
+| The same with no liar | 227 | 10 | 502 |
+
+**What is left.** The simulated network holds up one message in a hundred, and a batch that it holds up
+misses its leader with or without liars. Only an earlier cut, a leader that waits for every lane, or an extra
+batch for a transfer on its last block would help, and each costs a calm network time or messages. The longest
+wait under 3 s is 2.4 s. With every payment valid for 30 blocks, the longest of all is 2.2 s, and was 2.6 s before.
+
+**Wrong guess.** Offering a lost transfer again after three blocks, and not two, was not the cause: an expired
+transfer gains nothing from being offered again.

@@ -6,7 +6,7 @@ use keyturn_chain::{Height, Round};
 use keyturn_lab::sim::{Group, Kind, Rule, Seed, Setup, Simulation, Tactic};
 use keyturn_protocol::{Consensus, Message};
 
-use crate::{running, seconds, tap};
+use crate::{ALL, running, seconds, tap};
 
 #[test]
 fn a_lane_sends_its_batch_to_everyone_so_that_nobody_pulls_from_the_leader() {
@@ -69,6 +69,56 @@ fn lanes_that_withhold_and_forge_harm_only_themselves() {
 }
 
 #[test]
+fn lying_lanes_seldom_keep_an_honest_payment_out_of_the_next_block() {
+    let mut late = 0;
+    for seed in 0..60 {
+        let mut network = running(seed, 7);
+        for liar in 0..2 {
+            network.corrupt(liar, [Tactic::WithholdBatches, Tactic::ForgeTransfers]);
+        }
+        network.set_load(100);
+        for turn in 0..30 {
+            let (open, payment) = (network.height().next(), network.pay_at(2 + turn % 5));
+            network.run_until(open);
+            late += usize::from(network.outcome_of(payment).is_none());
+        }
+    }
+    // With no liar, the network's outliers alone make nearly one in a hundred late.
+    assert!(late <= 36, "{late} of 1,800 payments missed their block");
+}
+
+#[test]
+fn a_node_that_a_pull_holds_up_still_gets_its_payments_into_the_next_block() {
+    let mut network = steady(6, 7);
+    let (open, leader) = (network.height().next(), network.leader(Round(0)));
+    let (lane, entry) = ((leader + 1) % 7, (leader + 2) % 7);
+    network.impose(Rule::lose(ALL, entry).of_kinds([Kind::Batch, Kind::Sync]));
+    network.pay_at(lane);
+    network.run_until(open);
+    let payment = network.pay_at(entry);
+
+    network.run_until(open + 1);
+    assert_eq!(network.status(entry).open_height, open);
+    assert_eq!(network.outcome_of(payment).map(|(height, _)| height), Some(open + 1));
+}
+
+#[test]
+fn validators_that_skip_and_do_not_say_what_they_hold_cannot_empty_a_block() {
+    let mut network = steady(6, 7);
+    let (open, next_leader) = (network.height().next(), network.leader(Round(1)));
+    let others: Vec<_> = (0..7).filter(|&node| node != next_leader).collect();
+    let is_holding = |sent: &Message| matches!(sent, Message::Consensus(Consensus::Holding { .. }));
+    // The leader hears from no more than the honest part of a quorum: itself and two others.
+    network.impose(Rule::lose(Group::from_iter(others[2..].to_vec()), ALL).only(is_holding));
+    network.impose(Rule::lose(network.leader(Round(0)), ALL).of_kinds([Kind::Proposal]));
+    let payment = network.pay_at(others[0]);
+
+    network.run_until(open);
+    assert_eq!(network.header_at(open).round, Round(1));
+    assert!(network.outcome_of(payment).is_some());
+}
+
+#[test]
 fn a_busy_entry_node_spreads_its_excess_and_loses_nothing() {
     let mut network = running(4, 7);
     let sent = tap(&mut network);
@@ -118,6 +168,15 @@ fn only_after_a_large_block_does_a_transfer_travel_during_the_votes_on_the_next(
         let first = sent.borrow().iter().find_map(loaded_batch_height);
         assert_eq!(first, Some(if is_early { open } else { open + 1 }));
     }
+}
+
+/// As [`running`], with no outliers.
+fn steady(seed: u64, validators: usize) -> Simulation {
+    let setup = Setup { outliers: false, ..Setup::new(validators) };
+    let mut network = Simulation::with(Seed(seed), setup);
+    network.run_until(Height(5));
+    network.wait_until_voting(0..validators);
+    network
 }
 
 fn loaded_batch_height(message: &Message) -> Option<Height> {

@@ -30,6 +30,7 @@ struct Progress {
     /// When to pull next, once this node wants the block. `pulls` counts the attempts.
     pull_at: Option<Duration>,
     pulls: u32,
+    asked: BTreeSet<ValidatorId>,
     recorded: bool,
     executing: bool,
     valid: Option<bool>,
@@ -115,6 +116,10 @@ impl Blocks {
         self.known.get(hash).is_some_and(|progress| progress.block.is_none())
     }
 
+    pub fn is_pulling(&self, hash: &Hash) -> bool {
+        !self.committing && self.known.get(hash).is_some_and(|progress| !progress.asked.is_empty())
+    }
+
     pub fn is_gathered(&self, hash: &Hash) -> bool {
         self.known.get(hash).is_some_and(|progress| progress.executing)
     }
@@ -160,7 +165,9 @@ impl Blocks {
         if !cx.fx.reached(pull_at) {
             return None;
         }
-        let source = source(hash, proposer, progress.pulls, poll, cx);
+        let mut holders = poll.preparers(hash);
+        holders.extend(proposer.filter(|proposer| !holders.contains(proposer)));
+        let source = progress.next_source(holders, &missing, cx);
         let round_trip = source.and_then(|id| cx.peers.validator(id)).map(|link| link.round_trip);
         progress.pulls += 1;
         let retry = round_trip.unwrap_or_default() + PULL_RETRY * (progress.pulls / 2).clamp(1, 10);
@@ -258,20 +265,32 @@ impl Blocks {
     }
 }
 
-/// Whom to pull from. Nodes start at different holders, so that they do not all fall on the leader.
-/// Each attempt jumps far, since neighbours tend to have one operator and to die together.
-fn source(
-    block: Hash,
-    proposer: Option<ValidatorId>,
-    attempt: u32,
-    poll: &Poll,
-    cx: &Context,
-) -> Option<ValidatorId> {
-    let mut holders = poll.preparers(block);
-    holders.extend(proposer.filter(|proposer| !holders.contains(proposer)));
-    holders.retain(|holder| cx.peers.validator(*holder).is_some());
-    let turn = u64::from(cx.me.map_or(0, |me| me.0)) + u64::from(attempt);
-    let point = (turn as f64 * GOLDEN_RATIO).fract();
-    let holder = holders.get((point * holders.len() as f64) as usize).copied();
-    holder.or_else(|| cx.peers.in_turn(turn))
+impl Progress {
+    /// Whom to pull from. Every holder is asked once before any is asked again, and last those that
+    /// are suspect or whose own batch is `missing`. Nodes start at different holders, so that they do
+    /// not all fall on the leader. Each attempt jumps far, since neighbours tend to have one operator
+    /// and to die together.
+    fn next_source(
+        &mut self,
+        mut holders: Vec<ValidatorId>,
+        missing: &[BatchRef],
+        cx: &Context,
+    ) -> Option<ValidatorId> {
+        holders.retain(|holder| cx.peers.validator(*holder).is_some());
+        if holders.iter().all(|holder| self.asked.contains(holder)) {
+            self.asked.clear();
+        }
+        holders.retain(|holder| !self.asked.contains(holder));
+        let lanes: BTreeSet<_> = missing.iter().map(|named| named.lane).collect();
+        let is_likely = |id: &ValidatorId| !lanes.contains(id) && !cx.shelf.suspects.contains(*id);
+        if holders.iter().any(is_likely) {
+            holders.retain(is_likely);
+        }
+        let turn = u64::from(cx.me.map_or(0, |me| me.0)) + u64::from(self.pulls);
+        let point = (turn as f64 * GOLDEN_RATIO).fract();
+        let holder = holders.get((point * holders.len() as f64) as usize).copied();
+        let source = holder.or_else(|| cx.peers.in_turn(turn));
+        self.asked.extend(source);
+        source
+    }
 }

@@ -33,7 +33,8 @@ pub enum Cuts {
     /// early batch follows.
     Straggler,
     /// After a large block, what has come in since goes out while the votes travel, so that peers
-    /// verify it in that idle time and not before the next proposal.
+    /// verify it in that idle time and not before the next proposal. So it does if a pull holds this
+    /// node up while the others move on, since it may then be too late for the next cut.
     Early,
     Done,
 }
@@ -82,10 +83,10 @@ impl Cuts {
     /// Call it once this node has voted, so that an early batch shares its prepare vote's packets.
     pub fn follow_votes(&mut self, lane: ValidatorId, rounds: &Rounds, cx: &mut Context) {
         let is_prepare = |ballot: Ballot| matches!(ballot, Ballot::Prepare(_));
-        if matches!(self, Self::Straggler | Self::Early)
-            && follows_large_block(cx)
-            && cx.pen.has_signed(rounds.poll.height, rounds.round, is_prepare)
-        {
+        let is_idle = follows_large_block(cx)
+            && cx.pen.has_signed(rounds.poll.height, rounds.round, is_prepare);
+        let is_held_up = cx.intake.has_transfers() && rounds.is_held_up();
+        if matches!(self, Self::Straggler | Self::Early) && (is_idle || is_held_up) {
             let bundle = cx.intake.cut_early();
             if bundle != Bundle::default() {
                 let (to, batch) = seal(lane, bundle, rounds, cx);

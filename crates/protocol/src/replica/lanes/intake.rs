@@ -120,6 +120,10 @@ impl Intake {
         self.offer(Bundle { controls: Vec::new(), transfers }, true, limits);
     }
 
+    pub fn has_transfers(&self) -> bool {
+        self.has_staying() || self.fresh.bytes() > 0
+    }
+
     pub fn has_staying(&self) -> bool {
         self.staying.bytes() > 0
     }

@@ -164,10 +164,18 @@ impl Shelf {
         self.holders.insert(holder, batches.into_iter().take(2 * Limits::BATCHES).collect());
     }
 
+    /// Whether more than half of the weight holds `batch`. For a lane that is not suspect, those that
+    /// have said what they hold stand for all, since a round can start before the rest have. The
+    /// honest part of a quorum then suffices, whatever liars say or leave unsaid.
     fn is_widely_held(&self, batch: &Batch, me: ValidatorId, committee: &Committee) -> bool {
         let holders = self.holders.iter().filter(|(_, held)| held.contains(&short(batch.hash())));
         let weight = committee.weight_of(holders.map(|(id, _)| *id).chain([me]));
-        2 * weight.0 > committee.total_weight().0
+        let among = if self.suspects.contains(batch.lane()) {
+            committee.total_weight()
+        } else {
+            committee.weight_of(self.holders.keys().copied().chain([me]))
+        };
+        2 * weight.0 > among.0
     }
 
     /// The batches for a new block. Every lane gets its oldest in before any gets a second. A suspect

@@ -183,6 +183,12 @@ impl Rounds {
         (!self.poll.justifies(round, block, prepared)).then(|| self.leader(round))
     }
 
+    /// Whether the height is decided, and this node is still pulling a part of the block.
+    pub fn is_held_up(&self) -> bool {
+        let decided = self.poll.committed().and_then(|held| block_of(&held.statement));
+        decided.is_some_and(|block| self.blocks.is_pulling(&block))
+    }
+
     /// Does all that the height allows now. Without a `seat` the node follows and signs nothing.
     pub fn act(&mut self, seat: Option<&Seat>, cx: &mut Context) {
         if let Some(seat) = seat {
