@@ -53,6 +53,8 @@ pub struct Entry {
 }
 
 impl Entry {
+    const DOMAIN: Domain = Domain::new("keyturn/1/entry");
+
     /// The entries of one transfer with their accounts, the sender's first. Their balances are zero,
     /// since only the account knows them.
     pub fn of_transfer(
@@ -114,7 +116,12 @@ impl Entry {
 
     /// The account's running hash after this entry. Before the first entry it is all zeros.
     pub fn hash_after(&self, before: &Hash) -> Hash {
-        Hash::of(Domain::new("keyturn/1/entry"), &(before, self))
+        Hash::of(Self::DOMAIN, &(before, self))
+    }
+
+    /// [`Self::hash_after`] of each, faster than one by one.
+    pub fn hashes_after<'a>(each: impl Iterator<Item = (&'a Hash, &'a Self)>) -> Vec<Hash> {
+        Hash::of_each(Self::DOMAIN, each)
     }
 }
 

@@ -1,5 +1,7 @@
 //! Transfers: everything that an account signs.
 
+use std::borrow::Cow;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_crypto::{Domain, Hash, Keys, Signable, Signatures, Signer, hex_bytes};
 use serde::{Deserialize, Serialize};
@@ -80,18 +82,31 @@ impl Signable for Order {
 }
 
 impl Order {
+    const ID_DOMAIN: Domain = Domain::new("keyturn/1/transfer-id");
+
     pub fn id(&self) -> TransferId {
-        let Self { sender, reference, last_valid, action } = self;
-        let domain = Domain::new("keyturn/1/transfer-id");
-        let Hash(mut id) = match action {
-            // A proof is a signature, and no id depends on one.
-            Action::Rekey { keys, .. } => {
-                let bare = Action::Rekey { keys: keys.clone(), proof: Signatures::default() };
-                Hash::of(domain, &(sender, reference, last_valid, bare))
-            }
-            _ => Hash::of(domain, self),
-        };
-        id[..8].copy_from_slice(&last_valid.0.to_be_bytes());
+        self.id_from(Hash::of(Self::ID_DOMAIN, &self.without_proof()))
+    }
+
+    /// [`Self::id`] of each, faster than one by one.
+    pub fn ids<'a>(
+        orders: impl Iterator<Item = &'a Self> + Clone,
+    ) -> impl Iterator<Item = TransferId> {
+        let hashes = Hash::of_each(Self::ID_DOMAIN, orders.clone().map(Self::without_proof));
+        orders.zip(hashes).map(|(order, hash)| order.id_from(hash))
+    }
+
+    /// A proof is a signature, and no id depends on one.
+    #[inline]
+    fn without_proof(&self) -> Cow<'_, Self> {
+        let Action::Rekey { keys, .. } = &self.action else { return Cow::Borrowed(self) };
+        let action = Action::Rekey { keys: keys.clone(), proof: Signatures::default() };
+        Cow::Owned(Self { action, ..*self })
+    }
+
+    #[inline]
+    fn id_from(&self, Hash(mut id): Hash) -> TransferId {
+        id[..8].copy_from_slice(&self.last_valid.0.to_be_bytes());
         TransferId(id)
     }
 

@@ -27,6 +27,7 @@ impl Domain {
         Self(name)
     }
 
+    #[inline]
     pub(crate) fn write(self, to: &mut impl io::Write) -> io::Result<()> {
         to.write_all(&[self.0.len() as u8])?;
         to.write_all(self.0.as_bytes())
@@ -44,11 +45,26 @@ impl Hash {
         Self::written(|hasher| (prefix, value).serialize(hasher))
     }
 
-    /// [`Self::prefixed`] of each value. Where the processor can hash sixteen of one length side by
-    /// side, this is twice as fast.
+    /// [`Self::of`] each value. Where the processor can hash sixteen of one length side by side,
+    /// this is twice as fast.
+    pub fn of_each<T: BorshSerialize>(
+        domain: Domain,
+        values: impl IntoIterator<Item = T>,
+    ) -> Vec<Self> {
+        Self::each_written(values, |value, to| domain.write(to).and_then(|()| value.serialize(to)))
+    }
+
+    /// [`Self::prefixed`] of each value, as fast as [`Self::of_each`].
     pub fn each_prefixed<T: BorshSerialize>(
         prefix: u8,
         values: impl IntoIterator<Item = T>,
+    ) -> Vec<Self> {
+        Self::each_written(values, |value, to| (prefix, value).serialize(to))
+    }
+
+    fn each_written<T>(
+        values: impl IntoIterator<Item = T>,
+        write: impl Fn(T, &mut Vec<u8>) -> io::Result<()>,
     ) -> Vec<Self> {
         const AT_A_TIME: usize = 128;
         let mut values = values.into_iter();
@@ -57,7 +73,7 @@ impl Hash {
         loop {
             for value in values.by_ref().take(AT_A_TIME) {
                 let start = bytes.len();
-                (prefix, value).serialize(&mut bytes).expect("a vector takes every write");
+                write(value, &mut bytes).expect("a vector takes every write");
                 spans.push(start..bytes.len());
             }
             let messages: Vec<_> = spans.drain(..).map(|span| &bytes[span]).collect();

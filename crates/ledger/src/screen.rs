@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hashbrown::HashMap;
-use keyturn_chain::{Action, Rekeying, Transfer, TransferId};
+use keyturn_chain::{Action, Order, Rekeying, Transfer, TransferId};
 use keyturn_crypto::{Checks, Hash, SignatureError};
 
 use crate::accounts::AccountKeys;
@@ -120,10 +120,12 @@ fn verify_run(network: &Hash, jobs: &[(&Transfer, Option<Sender>)]) -> Vec<Optio
     }
     let mut results = checks.run().into_iter();
     let mut next = || results.next().expect("one result for each queued check");
+    let checked = jobs.iter().filter(|(_, sender)| sender.is_some());
+    let mut ids = Order::ids(checked.map(|(transfer, _)| &transfer.order));
     let verdict = |(transfer, sender): &(&Transfer, Option<Sender>)| {
         let (keys, signed) = (sender.as_ref()?.keys.clone(), next());
         let proved = !matches!(transfer.order.action, Action::Rekey { .. }) || next().is_ok();
-        Some(Verdict { keys, signed, proved, id: transfer.order.id() })
+        Some(Verdict { keys, signed, proved, id: ids.next().expect("one id for each sender") })
     };
     jobs.iter().map(verdict).collect()
 }

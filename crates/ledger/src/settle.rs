@@ -1,15 +1,16 @@
 //! The rules that give a block's transfers their outcomes.
 
+use std::cmp::Reverse;
+
 use hashbrown::{HashMap, HashSet};
 use keyturn_chain::{
     AccountId, Action, Amount, Entry, Height, Order, Outcome, Reason, Role, TransferId,
 };
-use keyturn_crypto::{Keys, ProtocolVersion};
+use keyturn_crypto::{Hash, Keys, ProtocolVersion};
 
-use crate::State;
 use crate::accounts::{AccountKeys, Accounts, Record};
-use crate::parallel::{self, ITEMS_A_JOB};
 use crate::references::Held;
+use crate::{State, parallel};
 
 /// How many transfers' accounts are fetched from memory together. They must then stay in the cache.
 const LOOK_AHEAD: usize = 128;
@@ -88,17 +89,27 @@ impl<'a> Settlement<'a> {
         let mut places: Vec<_> = (0..).zip(&self.entries).map(place).collect();
         places.sort_unstable();
         let accounts: Vec<_> = places.chunk_by(|a, b| a.0 == b.0).collect();
-        let hash = |places: &&[(u32, u32)]| {
-            let slot = places[0].0.reverse_bits() as usize;
-            let entries = places.iter().map(|(_, at)| &self.entries[*at as usize].1);
-            let before = self.touched[slot].1.posting.entries_hash;
-            (slot, entries.fold(before, |hash, entry| entry.hash_after(&hash)))
-        };
-        let hashes =
-            parallel::flat_map(&accounts, ITEMS_A_JOB, |some| some.iter().map(hash).collect());
+        let job_len = parallel::share(accounts.len());
+        let hashes = parallel::flat_map(&accounts, job_len, |some| self.hash_side_by_side(some));
         hashes
             .into_iter()
             .for_each(|(slot, hash)| self.touched[slot].1.posting.entries_hash = hash);
+    }
+
+    /// Hashes the first entry of every account, then every second one, and so on.
+    fn hash_side_by_side(&self, accounts: &[&[(u32, u32)]]) -> Vec<(usize, Hash)> {
+        let mut accounts = accounts.to_vec();
+        accounts.sort_by_key(|places| Reverse(places.len()));
+        let slots = accounts.iter().map(|places| places[0].0.reverse_bits() as usize);
+        let before = |slot: usize| self.touched[slot].1.posting.entries_hash;
+        let mut hashes: Vec<_> = slots.clone().map(before).collect();
+        for nth in 0..accounts.first().map_or(0, |busiest| busiest.len()) {
+            let places = accounts.iter().map_while(|places| places.get(nth));
+            let entries = places.map(|(_, at)| &self.entries[*at as usize].1);
+            let next = Entry::hashes_after(hashes.iter().zip(entries));
+            hashes[..next.len()].copy_from_slice(&next);
+        }
+        slots.zip(hashes).collect()
     }
 
     /// `receiver` is the number that a payment's receiver had before the block.

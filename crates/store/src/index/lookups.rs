@@ -17,20 +17,23 @@ use crate::ChainStore;
 const MAX_UNINDEXED_BYTES: usize = 128 << 20;
 const MAX_UNINDEXED_BLOCKS: usize = 16_384;
 
+const REFERENCE_KEY: Domain = Domain::new("keyturn/1/reference-key");
+
 /// Ids are hashes, so any eight of their bytes serve. A transfer's first eight are a height.
 fn key(id: &[u8; 32]) -> u64 {
     u64::from_le_bytes(*id.last_chunk().expect("an id has 32 bytes"))
 }
 
 fn reference_key(sender: &AccountId, reference: &Reference) -> u64 {
-    key(&Hash::of(Domain::new("keyturn/1/reference-key"), &(sender, reference)).0)
+    key(&Hash::of(REFERENCE_KEY, &(sender, reference)).0)
 }
 
 pub(super) fn keys(body: &Body) -> Vec<u64> {
-    let of_order =
-        |order: &Order| [key(&order.id().0), reference_key(&order.sender, &order.reference)];
-    let transfers = body.transfers.iter().flat_map(|(transfer, _)| of_order(&transfer.order));
-    transfers.chain(body.postings.iter().map(|posting| key(&posting.account.0))).collect()
+    let orders = body.transfers.iter().map(|(transfer, _)| &transfer.order);
+    let references = orders.clone().map(|order| (&order.sender, &order.reference));
+    let references = Hash::of_each(REFERENCE_KEY, references).into_iter().map(|hash| hash.0);
+    let accounts = body.postings.iter().map(|posting| posting.account.0);
+    Order::ids(orders).map(|id| id.0).chain(references).chain(accounts).map(|id| key(&id)).collect()
 }
 
 fn still_building() -> io::Error {

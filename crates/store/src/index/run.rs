@@ -54,7 +54,8 @@ pub(super) fn write(folder: &Folder, first: u64, blocks: &[&[u64]]) -> io::Resul
     for (offset, keys) in (0..).zip(blocks) {
         entries.extend(keys.iter().map(|&key| Entry { key, offset: 0 }.moved(offset)));
     }
-    entries.sort_unstable();
+    // This sort merges the blocks, each of which is in order.
+    entries.sort();
     let mut draft = Draft::new(folder, first..first + blocks.len() as u64, entries.len() as u64)?;
     entries.into_iter().try_for_each(|entry| draft.push(entry))?;
     draft.finish()
