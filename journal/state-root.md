@@ -32,6 +32,15 @@ cost more than SHA-256 did: a look-up misses the cache three times in a row, and
 kept the processor from overlapping them. Doing each step for many transfers in one short loop, and hashing
 sixteen nodes at a time, took execution from 4.2 to 2.4 µs with a million accounts in the calmest pair of runs.
 
+**Later gains**, with a million accounts and 15,000 transfers a block. The ledger's figures are from three
+alternating runs on one core, which vary by a fifth. A node's are from networks of four, side by side.
+
+| Change | Result | Kept |
+|---|---|---|
+| Hash the nth statement entry of all accounts side by side, and so too ids and index keys | Execution took 2.0, 2.1 and 2.8 µs against 2.4, 2.5 and 2.7. Screening did not change. A node took 217 ms a block against 220 | Yes |
+| Thin link-time optimisation with one code unit | A node took 207 and 210 ms a block against 219 and 222, and in an earlier pair 214 against 220. Building the workspace's crates takes two minutes in place of one | Yes |
+| Skip the second look-up of a sender if the same state screened its batch | About 0.2 µs, within the noise, and for only the two thirds of transfers that are screened at their own height. It needs a third kind of verdict | No |
+
 **Snapshots.** The array is in pages of 32 accounts, which a frozen copy shares until they are written. Freezing
 ten million took 9 to 22 ms. Chunks must stay near 1 MB although a lattice key is sixty times an Ed25519 key. If
 the manifest chose the cuts, a liar could offer a valid one that no honest peer can serve. So the state root

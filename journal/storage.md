@@ -44,3 +44,21 @@ are complete, spare a start from visiting every epoch. Either can be lost.
 that a range can be copied or repaired by name. A node packs about 262,000 blocks into one, since with
 epochs of 20 blocks a fast sync would otherwise make thousands of files a second. A node also drops a
 bad tail quietly, where an audit must report it.
+
+**Large files leave the cache as they are written.** On one-core virtual machines at 30,000 transfers/s,
+page faults took 13% of the core: free memory goes back to the host within seconds, and a page then
+costs 11 µs. So a node caches only its newest 64 MB of bodies, evicts index runs at each sync, and has
+the allocator keep freed memory for up to a minute. A snapshot is evicted only while blocks average a
+megabyte, since a restart then has to read it from the disk. One node of four, on ext4 and a machine
+whose pages are cheap, after 200 s at 30,000/s with a million accounts. Both builds ran side by side, once:
+
+| | Before | After |
+|---|---|---|
+| Bodies, snapshots and index in the cache | 2,026 MB | 221 MB |
+| Page faults | 477,000 | 171,000 |
+| Time in the kernel | 9.1 s | 5.9 s |
+| Resident memory in the third minute | 568 MB | 602 MB |
+| From a restart to voting, after 10 s down | 2.2 s | 3.1 s |
+| The same at 3,000/s | 0.76 s | 0.85 s |
+
+With ten million accounts the peak was 2,185 MB against 2,156, and the restart took 7.6 s against 7.2.
