@@ -3,6 +3,7 @@
 
 mod activation;
 mod lanes;
+mod leaders;
 mod liars;
 mod restarts;
 mod seeds;

@@ -15,9 +15,6 @@ use crate::{Consensus, To};
 const MARGIN: Duration = Duration::from_millis(20);
 /// Lanes this close can still take a share of what came in just before the cut.
 const NEAR: Duration = Duration::from_millis(5);
-/// A block is large from this part of the limit on. By default that is about 6,000 transfers, for
-/// which an early batch saves more time than its messages take.
-const LARGE_BLOCK_PART: usize = 32;
 
 /// How long before the due time a lane sends its batch, so that it gets to the leader just in time.
 pub fn lead(one_way: Duration, block: Duration) -> Duration {
@@ -54,7 +51,7 @@ impl Cuts {
             }
         }
         // With little idle time between blocks, transfers move on as they come in.
-        if follows_large_block(cx) || cx.peers.opened + cx.pace.block / 2 > cx.pace.due {
+        if cx.follows_large_block() || cx.is_pressed() {
             let open = rounds.poll.height;
             if matches!(self, Self::SpreadFar | Self::SpreadNear) {
                 let left = cut_at.saturating_sub(cx.fx.now + 2 * MARGIN).max(NEAR);
@@ -70,7 +67,7 @@ impl Cuts {
             }
             spread(Occasion::Overflow, cx);
             send_batch(lane, rounds, cx);
-            *self = if follows_large_block(cx) { Self::Early } else { Self::Straggler };
+            *self = if cx.follows_large_block() { Self::Early } else { Self::Straggler };
         }
         if *self == Self::Straggler && cx.intake.has_staying() {
             if cx.fx.now < cx.pace.due {
@@ -83,7 +80,7 @@ impl Cuts {
     /// Call it once this node has voted, so that an early batch shares its prepare vote's packets.
     pub fn follow_votes(&mut self, lane: ValidatorId, rounds: &Rounds, cx: &mut Context) {
         let is_prepare = |ballot: Ballot| matches!(ballot, Ballot::Prepare(_));
-        let is_idle = follows_large_block(cx)
+        let is_idle = cx.follows_large_block()
             && cx.pen.has_signed(rounds.poll.height, rounds.round, is_prepare);
         let is_held_up = cx.intake.has_transfers() && rounds.is_held_up();
         if matches!(self, Self::Straggler | Self::Early) && (is_idle || is_held_up) {
@@ -108,10 +105,6 @@ fn send_batch(lane: ValidatorId, rounds: &Rounds, cx: &mut Context) {
         let (to, batch) = seal(lane, bundle, rounds, cx);
         cx.fx.send(to, batch);
     }
-}
-
-pub fn follows_large_block(cx: &Context) -> bool {
-    cx.shelf.last_block_bytes >= cx.limits.block / LARGE_BLOCK_PART
 }
 
 /// Makes `bundle` this lane's next batch, and says to whom that goes.

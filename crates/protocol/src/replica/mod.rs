@@ -46,6 +46,9 @@ use crate::{Consensus, Done, Peer, Ready, Record, Recovered, Task, To};
 const FAR_BEHIND_BLOCKS: u64 = 4;
 /// A node that was behind at one height trails until it has opened this many more.
 const TRAILING_BLOCKS: u64 = 2;
+/// A block is large from this part of the limit on. By default that is about 6,000 transfers, for
+/// which an early batch saves more time than its messages take.
+const LARGE_BLOCK_PART: usize = 32;
 
 /// What outlasts a height and is shared by the replica's parts.
 struct Context {
@@ -61,6 +64,17 @@ struct Context {
     limits: Limits,
     /// How long before the open height's due time batches are sent.
     lead: Duration,
+}
+
+impl Context {
+    fn follows_large_block(&self) -> bool {
+        self.shelf.last_block_bytes >= self.limits.block / LARGE_BLOCK_PART
+    }
+
+    /// Whether the last block left little idle time before this one.
+    fn is_pressed(&self) -> bool {
+        self.peers.opened + self.pace.block / 2 > self.pace.due
+    }
 }
 
 /// Times are monotonic, from any fixed origin. It waits for the keeper's first `Done::Advanced`.
@@ -159,7 +173,7 @@ impl Replica {
             if self.is_far_behind() {
                 self.recovery.doubt_stall();
             }
-            if cuts::follows_large_block(&self.cx) && self.most_have_committed(&rounds.poll) {
+            if self.cx.follows_large_block() && self.most_have_committed(&rounds.poll) {
                 self.trails_until = rounds.poll.height + TRAILING_BLOCKS;
             }
             self.recovery.act(

@@ -154,6 +154,11 @@ impl Shelf {
         lanes.filter(|id| !self.suspects.contains(*id))
     }
 
+    /// The lanes that have sent a batch for this block.
+    pub fn heard(&self) -> impl Iterator<Item = ValidatorId> {
+        self.lanes.iter().filter(|(_, lane)| lane.sent_at >= self.open).map(|(id, _)| *id)
+    }
+
     /// The size of the lane's batch for the last block or this one.
     pub fn recent_bytes(&self, lane: ValidatorId) -> usize {
         let recent = self.lanes.get(&lane).filter(|lane| lane.sent_at.next() >= self.open);

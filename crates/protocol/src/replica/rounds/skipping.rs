@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keyturn_chain::{Ballot, Round};
+use keyturn_chain::{Ballot, Round, ValidatorId};
 use keyturn_ledger::Leaders;
 
 use super::Rounds;
@@ -58,7 +58,22 @@ impl Rounds {
         let expected = if self.round == Round(0) { self.tip.height } else { self.poll.height };
         let may_trail = link.heard.next() == expected;
         let patience = (link.round_trip / 2 + SILENCE) * u32::from(may_trail);
-        link.heard < expected && cx.fx.reached(self.entered + patience)
+        // One that had not executed a large block by its prepare certificate would be late with this.
+        let is_slow =
+            link.prepared < self.tip.height && cx.follows_large_block() && cx.is_pressed();
+        (link.heard < expected && cx.fx.reached(self.entered + patience))
+            || (self.round == Round(0) && (is_slow || self.fell_with_many(leader, cx)))
+    }
+
+    /// Whether the leader's lane is one of many that have just fallen silent, while others have not.
+    /// One late batch alone is more likely a hiccup, and a skip that only some send costs a round.
+    fn fell_with_many(&self, leader: ValidatorId, cx: &mut Context) -> bool {
+        let committee = &self.poll.committee;
+        cx.fx.reached(self.starts + cx.lead + SILENCE)
+            && cx.shelf.awaited().any(|lane| lane == leader)
+            && cx.drafts.due(leader, (self.poll.height, self.round)).is_none()
+            && cx.shelf.awaited().count() > (committee.members.len() / 10).max(1)
+            && !committee.weight_of(cx.shelf.heard()).is_under_a_third_of(committee.total_weight())
     }
 
     /// Skips every round so far in which this node has not sent commit. Skipping only the current

@@ -1,0 +1,68 @@
+//! Leaders that are skipped before their time is up.
+
+use std::time::Duration;
+
+use keyturn_chain::{Ballot, Height, Round};
+use keyturn_lab::sim::{Rule, Seed, Setup, Simulation};
+use keyturn_protocol::Message;
+
+use crate::{ALL, vote_in};
+
+fn steady(seed: u64, setup: Setup) -> Simulation {
+    let validators = setup.weights.len();
+    let mut network = Simulation::with(Seed(seed), Setup { outliers: false, ..setup });
+    network.run_until(Height(5));
+    network.wait_until_voting(0..validators);
+    network
+}
+
+fn pay_everywhere(network: &mut Simulation, validators: usize, each: usize) {
+    (0..validators * each).for_each(|turn| _ = network.pay_at(turn % validators));
+}
+
+#[test]
+fn a_leader_that_falls_silent_with_many_lanes_costs_no_timeout_but_alone_it_gets_its_time() {
+    for (seed, fallen) in (0..10).flat_map(|seed| [(seed, 1), (seed, 3)]) {
+        let mut network = steady(seed, Setup::new(10));
+        for _ in 0..3 {
+            pay_everywhere(&mut network, 10, 8);
+            network.run_until(network.height().next());
+        }
+        pay_everywhere(&mut network, 10, 8);
+        network.run_for(Duration::from_millis(100));
+        let (open, before) = (network.height().next(), network.counts().timeouts);
+        let [leader, next] = [0, 1].map(|round| network.leader(Round(round)));
+        let others = (0..10).filter(|node| ![leader, next].contains(node));
+        [leader].into_iter().chain(others).take(fallen).for_each(|node| network.pause(node));
+
+        network.run_until(open);
+        assert_eq!(network.header_at(open).round, Round(1), "seed {seed}");
+        assert_eq!(network.counts().timeouts > before, fallen == 1, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_leader_that_did_not_prepare_the_last_block_is_skipped_only_while_blocks_are_large() {
+    for (each, round) in [(5, Round(0)), (100, Round(1))] {
+        let mut network = steady(1, Setup { latency: Duration::from_millis(200), ..Setup::new(4) });
+        let is_prepare = |message: &Message| {
+            vote_in(message).is_some_and(|vote| matches!(vote.statement.ballot, Ballot::Prepare(_)))
+        };
+        let run_block = |network: &mut Simulation| {
+            pay_everywhere(network, 4, each);
+            network.run_until(network.height().next());
+        };
+        (0..3).for_each(|_| run_block(&mut network));
+        let slow = network.leader(Round(1));
+        network.impose(Rule::lose(slow, ALL).only(is_prepare));
+        let gets_turn = |_| {
+            run_block(&mut network);
+            network.leader(Round(0)) == slow
+        };
+        assert!((0..20).any(gets_turn));
+        let (open, before) = (network.height().next(), network.counts().timeouts);
+
+        network.run_until(open);
+        assert_eq!((network.header_at(open).round, network.counts().timeouts), (round, before));
+    }
+}
