@@ -2,11 +2,8 @@
 
 use std::time::Duration;
 
-use keyturn_chain::{Ballot, Height, Round};
-use keyturn_lab::sim::{Rule, Seed, Setup, Simulation};
-use keyturn_protocol::Message;
-
-use crate::{ALL, vote_in};
+use keyturn_chain::{Height, Round};
+use keyturn_lab::sim::{Seed, Setup, Simulation};
 
 fn steady(seed: u64, setup: Setup) -> Simulation {
     let validators = setup.weights.len();
@@ -38,31 +35,5 @@ fn a_leader_that_falls_silent_with_many_lanes_costs_no_timeout_but_alone_it_gets
         network.run_until(open);
         assert_eq!(network.header_at(open).round, Round(1), "seed {seed}");
         assert_eq!(network.counts().timeouts > before, fallen == 1, "seed {seed}");
-    }
-}
-
-#[test]
-fn a_leader_that_did_not_prepare_the_last_block_is_skipped_only_while_blocks_are_large() {
-    for (each, round) in [(5, Round(0)), (100, Round(1))] {
-        let mut network = steady(1, Setup { latency: Duration::from_millis(200), ..Setup::new(4) });
-        let is_prepare = |message: &Message| {
-            vote_in(message).is_some_and(|vote| matches!(vote.statement.ballot, Ballot::Prepare(_)))
-        };
-        let run_block = |network: &mut Simulation| {
-            pay_everywhere(network, 4, each);
-            network.run_until(network.height().next());
-        };
-        (0..3).for_each(|_| run_block(&mut network));
-        let slow = network.leader(Round(1));
-        network.impose(Rule::lose(slow, ALL).only(is_prepare));
-        let gets_turn = |_| {
-            run_block(&mut network);
-            network.leader(Round(0)) == slow
-        };
-        assert!((0..20).any(gets_turn));
-        let (open, before) = (network.height().next(), network.counts().timeouts);
-
-        network.run_until(open);
-        assert_eq!((network.header_at(open).round, network.counts().timeouts), (round, before));
     }
 }

@@ -25,8 +25,6 @@ pub struct Link {
     pub voting: bool,
     /// The last height at which it gave a sign of life.
     pub heard: Height,
-    /// The last height at which it sent a prepare vote.
-    pub prepared: Height,
     /// The highest height that it claims to have committed.
     pub claimed: Height,
     checks: u32,
@@ -109,10 +107,6 @@ impl Peers {
         // A goodbye can overtake a vote that waited for the disk, so only a later height undoes it.
         let voting = self.get(peer).is_some_and(|link| link.voting || height > link.heard);
         self.saw_presence(peer, height.back(1), voting, now);
-    }
-
-    pub fn saw_prepare(&mut self, peer: Peer, height: Height) {
-        self.links.entry(peer).and_modify(|link| link.prepared = link.prepared.max(height));
     }
 
     pub fn saw_presence(&mut self, peer: Peer, committed: Height, voting: bool, now: Duration) {

@@ -108,9 +108,6 @@ impl Replica {
             return self.cx.fx.event(Event::Misbehaved(from, "an oversized or relayed vote"));
         }
         self.cx.peers.saw_vote(from, vote.statement.height, self.cx.fx.now);
-        if let Ballot::Prepare(_) = vote.statement.ballot {
-            self.cx.peers.saw_prepare(from, vote.statement.height);
-        }
         self.consider(vote, proposed);
     }
 

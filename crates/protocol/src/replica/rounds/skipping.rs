@@ -58,11 +58,8 @@ impl Rounds {
         let expected = if self.round == Round(0) { self.tip.height } else { self.poll.height };
         let may_trail = link.heard.next() == expected;
         let patience = (link.round_trip / 2 + SILENCE) * u32::from(may_trail);
-        // One that had not executed a large block by its prepare certificate would be late with this.
-        let is_slow =
-            link.prepared < self.tip.height && cx.follows_large_block() && cx.is_pressed();
         (link.heard < expected && cx.fx.reached(self.entered + patience))
-            || (self.round == Round(0) && (is_slow || self.fell_with_many(leader, cx)))
+            || (self.round == Round(0) && self.fell_with_many(leader, cx))
     }
 
     /// Whether the leader's lane is one of many that have just fallen silent, while others have not.
