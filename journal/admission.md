@@ -56,8 +56,9 @@ while the cores were half idle. Cutting from what is outstanding gives the same 
 
 The same traces showed two more faults. A node with no clients was cut to nothing and never got its share
 back, so a cut now starts from a lane's share of the block at least. And the busiest entry node, once it
-fell behind its peers, saw blocks commit before they were due and opened its window to the maximum. It now
-takes that for lateness. In the step where it fell behind, the p99 went from 4.4 s to 2.1 s.
+fell behind its peers, saw blocks commit before they were due and opened its window to the maximum. It then
+took that for lateness. In the step where it fell behind, the p99 went from 4.4 s to 2.1 s. On 150 machines
+small nodes fell behind too, so now [any node that trails](late-blocks.md) takes nothing.
 
 ## Wrong guesses
 

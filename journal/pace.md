@@ -24,6 +24,11 @@ they show a direction and no more. The rival designs are in commit `42ff6c7`.
 Benching stays: each skip is one more vote to every peer, and [leaders.md](leaders.md) counts half as many
 with it. A leader that is slow but inside the timeout is never benched, and its delay goes straight into the
 p99. Nothing here prevents that; it is bounded by the proposal timeout, twice the usual delay and 170 ms.
+[Skipping it](late-blocks.md#a-slow-leader) was tried, and gained nothing.
+
+A leader that loses power between two blocks cost a whole timeout: on 150 machines one such block made nearly half of the
+hybrid era's waits over 950 ms. Its batch is overdue 200 ms before its proposal is, so that now skips it, if a tenth of the
+lanes have fallen silent with it. One late batch alone is no reason, since with 30% down a skip that only some send costs a round.
 
 ## What went wrong
 

@@ -63,7 +63,11 @@ a small machine a node that was down for 40 s probably pays that for all of its 
 | Redo the missed blocks too | Not taken, though it would save about 0.3 s. The node would no longer notice a certified block that mints money or that it executes differently |
 | Execute them, but hash the tree once | Not taken. The tree is about a third of their cost, and the roots in between would go unchecked |
 | Huge pages | No clear gain: a hundredth of the faults, but each waits for the host to find 2 MB |
-| Link-time optimisation | Perhaps a tenth, within the noise, for a build of four minutes |
+| Link-time optimisation | Perhaps a tenth, within the noise. It was taken later, [for the cost of a transfer](state-root.md) |
+
+A node also signs from the earliest quorum of answers, not the latest answer: a peer of the same wave answers late, and had put
+that off by a block or two. On 150 machines the medians were then 4.3 to 5.3 s, of which the snapshot took 2.7 to 4.2 s in the
+four logs that were read.
 
 **Snapshots under heavy load.** Redoing is four times cheaper than executing, so a busy node takes a third as many snapshots
 and restarts no later. At 30,000 transfers/s, with snapshots of about 200 MB, a node wrote 27 MB/s in place of 42, and upkeep

@@ -61,4 +61,4 @@ whose pages are cheap, after 200 s at 30,000/s with a million accounts. Both bui
 | From a restart to voting, after 10 s down | 2.2 s | 3.1 s |
 | The same at 3,000/s | 0.76 s | 0.85 s |
 
-With ten million accounts the peak was 2,185 MB against 2,156, and the restart took 7.6 s against 7.2.
+With ten million accounts the peak was 2,185 MB against 2,142, and the restart took 7.6 s against 7.2.

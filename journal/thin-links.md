@@ -41,18 +41,20 @@ needing only two thirds, nor the leader from being first.
 The rate is a setting because a node cannot see it: its sockets take a whole burst at once. An estimate from the spread
 of incoming votes was considered and not built, since faulty peers would have a say in it.
 
-## On 150 machines it is not solved
+## On 150 machines
 
-At 100 Mbit/s and 3,000 transfers/s, one run of 25 s each:
+At 100 Mbit/s and 3,000 transfers/s, in the hybrid era, one run of 25 to 60 s each:
 
-| | Median and p99 wait | Due to commit | Blocks/s |
+| Build | p99 not paced, ms | p99 paced, ms | Blocks/s |
 |---|---|---|---|
-| Not paced | 961 and 2,737 ms | 439 ms | 1.8 |
-| Paced | 835 ms, and 1,745 of 75,000 had no receipt 10 s after the end | 359 ms | 2.0 |
+| With the changes above | 2,737 | 2.3% had no receipt 10 s after the end | 1.8 and 2.0 |
+| A lane's batch stays small; a paced link writes one message a turn (`f8a4b0f`) | 1,415 | 1,439 | 1.98 and 1.99 |
+| **After a late block, transfers are spread as they come in** (`07e7e28`) | 1,241 | 1,160 | 1.99 |
 
-Paced, the slowest waits grew all through the run, so something kept a backlog. The cause was not traced. The suspect is
-the busiest entry node: transfers that are offered again stay in its own lane, so each batch that misses its block makes
-the next one larger, and a paced node queues what an unpaced link would drop.
+The first row's backlog was [a loop at the busiest entry node](late-blocks.md). In the second, about 30 lanes sent a
+second batch in many blocks. The last commit had come so late that only near lanes could be reached, and those just after
+their cut. What is left is the link: a block commits 330 ms after it is due, against 200 at 1 Gbit/s, since the proposal and
+two votes each hold it for about 50 ms. Pacing gains little on these machines, whose links seem to queue a burst and not drop it.
 
 ## Wrong guesses
 
@@ -60,4 +62,6 @@ the next one larger, and a paced node queues what an unpaced link would drop.
 - The first suspect was BBR's estimate of bandwidth on idle connections. It costs milliseconds, not seconds.
 - The first emulator had a 200 ms queue that slowed the sender down, and 60 KB packets. It could show neither fault, so
   40 validators looked fine on it.
+- A paced link wrote all that waited for a peer at once. So the leader's vote went along with its proposal, and in a model of
+  a thinner link the last peers got that after the votes on it, and fell out of step.
 - A lead that adapts to missed blocks was planned next. Once the uplink was paced, no batch in 1,813 reached its leader late.
