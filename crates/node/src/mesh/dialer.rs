@@ -7,7 +7,7 @@ use std::sync::mpsc;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 
-use super::limits::{CONNECT_TICKS, DEAD_TICKS, MAX_REDIAL_TICKS};
+use super::limits::{CONNECT_TICKS, DEAD_TICKS, DIALS_A_TICK, MAX_REDIAL_TICKS};
 use super::tls::Instance;
 use crate::home::PeerAddress;
 
@@ -43,13 +43,14 @@ enum State {
 
 impl Dialer {
     pub fn new(addresses: &[PeerAddress]) -> io::Result<Self> {
+        let spread = (addresses.len() as u32 / DIALS_A_TICK).min(MAX_REDIAL_TICKS);
         let target = |address: &PeerAddress| Target {
             resolved: address.as_str().parse().into_iter().collect(),
             address: address.clone(),
             is_resolving: false,
             instance: None,
             failures: 0,
-            state: State::Waiting { ticks_left: 0 },
+            state: State::Waiting { ticks_left: rand::random_range(0..=spread) },
         };
         let targets: Vec<_> = addresses.iter().map(target).collect();
         let has_names = targets.iter().any(|target| target.resolved.is_empty());

@@ -24,6 +24,9 @@ pub const MAX_PING_GAP_TICKS: u32 = 320;
 /// A peer that talks but does not read is closed when a ping has waited this long.
 pub const PONG_PATIENCE: Duration = Duration::from_secs(20);
 pub const MAX_REDIAL_TICKS: u32 = 20;
+/// A node that starts spreads its first dials at about this rate, within the longest redial. When a
+/// wave returns, its handshakes would otherwise all fall on one block of the nodes that stayed up.
+pub const DIALS_A_TICK: u32 = 8;
 /// How long an identity outlives the keys that proved it.
 pub const GRACE_TICKS: u32 = 300;
 /// The committees whose keys still earn a guest a slot of its own.

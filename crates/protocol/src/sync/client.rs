@@ -17,6 +17,9 @@ use crate::keeper::{BLOCK_WORK, Books, Chain, Failure, Now, Output, Settings, St
 const SLICE_WORK: u64 = 10_000;
 /// Up to this many bodies come with their headers. More are better fetched from several peers.
 const BODIES_WITH_HEADERS: u8 = 4;
+/// Bodies are of no use before the state is loaded, so they come at leisure. A whole wave that asked
+/// for all of them at once would slow the blocks of those who serve it.
+const REQUESTS_WHILE_LOADING: usize = 2;
 /// A snapshot is quicker than replaying this many intervals between snapshots.
 const FAR_INTERVALS: u64 = 4;
 /// About what a transfer adds to a body.
@@ -215,7 +218,8 @@ impl Client {
         }
         if let Some(first) = books.next_to_fetch() {
             let heights = (first.0..=chain.height().0).map(Height);
-            self.bodies.plan(&mut self.peers, heights, usize::MAX);
+            let window = if books.is_loading() { REQUESTS_WHILE_LOADING } else { usize::MAX };
+            self.bodies.plan(&mut self.peers, heights, window);
         }
         self.send(out);
     }
