@@ -63,6 +63,8 @@ pub struct Intake {
     /// The bytes that each peer has forwarded at this height. All guests share one entry.
     forwarded: BTreeMap<Option<ValidatorId>, usize>,
     loans: Vec<Loan>,
+    /// How much has been lent at this height.
+    lent_bytes: usize,
     open: Height,
     /// The lanes whose votes came before the last commit. The others would carry a loan late.
     prompt: BTreeSet<ValidatorId>,
@@ -114,6 +116,7 @@ impl Intake {
         (self.open, self.sizes) = (open, Sizes { mean, fair, bearable });
         self.prompt = live_lanes(peers, open).map(|(id, _)| id).collect();
         self.forwarded.clear();
+        self.lent_bytes = 0;
         let ended = self.loans.extract_if(.., |loan| loan.due < open);
         let lost = ended.filter(|loan| shelf.recent_bytes(loan.helper) == 0);
         let transfers = lost.flat_map(|loan| loan.transfers).collect();
@@ -167,7 +170,8 @@ impl Intake {
             Occasion::Ahead(reach, due) => (fair / 2 + least, fair / 2, reach, due),
             Occasion::Overflow => (bearable, bearable, Duration::MAX, self.open.next()),
         };
-        if self.fresh.bytes() <= from {
+        // Helpers admit less than a block in all, and a stalled height would keep loans for ever.
+        if self.fresh.bytes() <= from || self.lent_bytes >= limits.block {
             return;
         }
         let helpers = self.helpers(reach, shelf, peers);
@@ -180,6 +184,7 @@ impl Intake {
                 self.fresh.take(&mut if left < smallest { 0 } else { portion.min(left) });
             let bundle = Bundle { controls: Vec::new(), transfers: transfers.clone() };
             let Some(helper) = self.forward(&helpers, bundle, fx) else { break };
+            self.lent_bytes += size(&transfers);
             self.loans.push(Loan { helper, due, transfers });
         }
     }
@@ -312,5 +317,20 @@ mod tests {
         assert_eq!(lane.cut(), 0);
         lane.advance(OPEN + 2);
         assert_eq!(lane.spread(Occasion::InTime(Duration::MAX)) + lane.cut(), overflow);
+    }
+
+    #[test]
+    fn clients_that_resend_through_a_stall_do_not_pile_up_loans() {
+        let mut lane = Lane::new();
+        let ahead = Occasion::Ahead(Duration::MAX, OPEN + 1);
+        for _ in 0..200 {
+            lane.0.offer(payments(3000), false, LIMITS);
+            lane.spread(ahead);
+        }
+        let lent: usize = lane.0.loans.iter().flat_map(|loan| &loan.transfers).map(size).sum();
+        assert!(lent < 2 * LIMITS.block, "{lent}");
+
+        lane.advance(OPEN + 1);
+        assert!(lane.spread(Occasion::InTime(Duration::MAX)) > 0);
     }
 }
