@@ -39,3 +39,33 @@ impl<T> Newest<T> {
         self.items.iter().map(|(item, _)| item)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// What is left of items of these sizes, with room for three of them and for 100 bytes.
+    fn kept(sizes: &[usize]) -> Vec<usize> {
+        let mut newest = Newest::new(3, 100);
+        sizes.iter().for_each(|&bytes| newest.push(bytes, bytes));
+        newest.iter().copied().collect()
+    }
+
+    #[test]
+    fn the_oldest_go_when_there_are_too_many() {
+        assert_eq!(kept(&[1, 2, 3, 4, 5]), [5, 4, 3]);
+    }
+
+    #[test]
+    fn the_oldest_go_when_the_bytes_run_out() {
+        assert_eq!(kept(&[20, 30, 50]), [50, 30, 20]);
+        assert_eq!(kept(&[20, 30, 51]), [51, 30]);
+        assert_eq!(kept(&[1, 60, 50]), [50]);
+    }
+
+    #[test]
+    fn one_that_is_too_large_stays_only_while_it_is_the_newest() {
+        assert_eq!(kept(&[1, 500]), [500]);
+        assert_eq!(kept(&[1, 500, 2]), [2]);
+    }
+}
