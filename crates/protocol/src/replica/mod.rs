@@ -83,7 +83,7 @@ pub struct Replica {
     max_block_bytes: u32,
     keyring: Keyring,
     recovery: Recovery,
-    /// The open height, and the votes of the one before.
+    /// The open height, and the votes and blocks of the one before.
     rounds: Option<Rounds>,
     previous: Option<Rounds>,
     repair: Repair,

@@ -42,8 +42,8 @@ pub struct Shelf {
     /// applies to those but the block's.
     named: BTreeSet<(Hash, u32)>,
     lanes: BTreeMap<ValidatorId, Lane>,
-    /// What lanes have sent of that, as drafts name it. A jump takes nothing from it that the next
-    /// block may name, or a node that fell behind once would need sync for every block.
+    /// The held batches that their own lanes sent, as drafts name them. Unlike a lane's waiting ones
+    /// they outlast a jump, or a node that fell behind once would need sync for every block.
     by_short: HashMap<u64, Arc<Batch>>,
     /// What peers say that they hold.
     holders: BTreeMap<ValidatorId, BTreeSet<u64>>,
