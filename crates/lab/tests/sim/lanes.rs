@@ -6,7 +6,7 @@ use keyturn_chain::{Height, Round};
 use keyturn_lab::sim::{Group, Kind, Rule, Seed, Setup, Simulation, Tactic};
 use keyturn_protocol::{Consensus, Message};
 
-use crate::{ALL, running, seconds, tap};
+use crate::{ALL, running, seconds, steady, tap};
 
 #[test]
 fn a_lane_sends_its_batch_to_everyone_so_that_nobody_pulls_from_the_leader() {
@@ -168,15 +168,6 @@ fn only_after_a_large_block_does_a_transfer_travel_during_the_votes_on_the_next(
         let first = sent.borrow().iter().find_map(loaded_batch_height);
         assert_eq!(first, Some(if is_early { open } else { open + 1 }));
     }
-}
-
-/// As [`running`], with no outliers.
-fn steady(seed: u64, validators: usize) -> Simulation {
-    let setup = Setup { outliers: false, ..Setup::new(validators) };
-    let mut network = Simulation::with(Seed(seed), setup);
-    network.run_until(Height(5));
-    network.wait_until_voting(0..validators);
-    network
 }
 
 fn loaded_batch_height(message: &Message) -> Option<Height> {

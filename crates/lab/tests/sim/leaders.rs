@@ -2,16 +2,10 @@
 
 use std::time::Duration;
 
-use keyturn_chain::{Height, Round};
-use keyturn_lab::sim::{Seed, Setup, Simulation};
+use keyturn_chain::Round;
+use keyturn_lab::sim::Simulation;
 
-fn steady(seed: u64, setup: Setup) -> Simulation {
-    let validators = setup.weights.len();
-    let mut network = Simulation::with(Seed(seed), Setup { outliers: false, ..setup });
-    network.run_until(Height(5));
-    network.wait_until_voting(0..validators);
-    network
-}
+use crate::steady;
 
 fn pay_everywhere(network: &mut Simulation, validators: usize, each: usize) {
     (0..validators * each).for_each(|turn| _ = network.pay_at(turn % validators));
@@ -20,7 +14,7 @@ fn pay_everywhere(network: &mut Simulation, validators: usize, each: usize) {
 #[test]
 fn a_leader_that_falls_silent_with_many_lanes_costs_no_timeout_but_alone_it_gets_its_time() {
     for (seed, fallen) in (0..10).flat_map(|seed| [(seed, 1), (seed, 3)]) {
-        let mut network = steady(seed, Setup::new(10));
+        let mut network = steady(seed, 10);
         for _ in 0..3 {
             pay_everywhere(&mut network, 10, 8);
             network.run_until(network.height().next());

@@ -14,7 +14,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use keyturn_chain::{Ballot, Height, Round, Statement, Vote};
-use keyturn_lab::sim::{Group, Rule, Seed, Simulation};
+use keyturn_lab::sim::{Group, Rule, Seed, Setup, Simulation};
 use keyturn_protocol::{Consensus, Message};
 
 const ALL: Group = Group::ALL;
@@ -26,6 +26,15 @@ fn seconds(count: u64) -> Duration {
 /// A network in which every node has just committed height 5.
 fn running(seed: u64, validators: usize) -> Simulation {
     let mut network = Simulation::new(Seed(seed), validators);
+    network.run_until(Height(5));
+    network.wait_until_voting(0..validators);
+    network
+}
+
+/// As [`running`], with no outliers.
+fn steady(seed: u64, validators: usize) -> Simulation {
+    let setup = Setup { outliers: false, ..Setup::new(validators) };
+    let mut network = Simulation::with(Seed(seed), setup);
     network.run_until(Height(5));
     network.wait_until_voting(0..validators);
     network
