@@ -10,7 +10,6 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use keyturn::commands::{block_on, interruptible};
 use keyturn::failure::{Result, USAGE, failure};
-use keyturn::load::Summary;
 use keyturn::localnet::{Init, Localnet, Owned};
 use keyturn::operator::Terms;
 use keyturn::output::{Report, progress};
@@ -23,6 +22,7 @@ use self::cores::Cores;
 pub use self::figures::Stretch;
 use self::phases::{Climb, Hold, Overload, Phases, Storm};
 use super::migration::cast::Cast;
+use super::migration::clients::Record;
 use super::migration::disk::Appetite;
 use super::migration::stage::Stage;
 use super::migration::verdict::Verdict;
@@ -116,10 +116,9 @@ impl Args {
         let measured = block_on(interruptible(self.drive(&localnet, &mut phases)))?;
 
         progress("Auditing from genesis");
-        let load = Summary { bad_receipts: phases.bad_receipts, ..Summary::of(&phases.rows) };
+        let Record { rows, summary } = Record::merge(phases.records);
         let url = &localnet.network.validators[0].api;
-        let verdict =
-            Verdict::reach(&localnet.genesis()?, url, Depth::Transfers, &phases.rows, load)?;
+        let verdict = Verdict::reach(&localnet.genesis()?, url, Depth::Transfers, &rows, summary)?;
         let is_ok = verdict.is_ok();
         let figures = Figures { seed, measured, verdict, relay: stage.finish()? };
         Ok(Report::new(&figures, serde_json::to_string_pretty(&figures)?).ok_if(is_ok))

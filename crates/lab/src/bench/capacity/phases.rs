@@ -5,13 +5,14 @@ use std::ops::Range;
 use std::time::Duration;
 
 use keyturn::failure::Result;
-use keyturn::load::{Load, Outcome, Plan, Progress, Resends, Row, Step, Summary};
+use keyturn::load::{Load, Outcome, Plan, Progress, Resends, Step, Summary};
 use keyturn::localnet::Localnet;
 use keyturn::output::progress;
 use serde::Serialize;
 use tokio::time::sleep;
 
 use super::figures::Stretch;
+use crate::bench::migration::clients::Record;
 use crate::bench::migration::meter::{self, Usage};
 
 /// How long a sender goes on against "busy".
@@ -62,13 +63,12 @@ pub struct Phases<'a> {
     localnet: &'a Localnet,
     seed: u64,
     /// All that was sent, to be held against the chain.
-    pub rows: Vec<Row>,
-    pub bad_receipts: u64,
+    pub records: Vec<Record>,
 }
 
 impl<'a> Phases<'a> {
     pub fn new(localnet: &'a Localnet, seed: u64) -> Self {
-        Self { localnet, seed, rows: Vec::new(), bad_receipts: 0 }
+        Self { localnet, seed, records: Vec::new() }
     }
 
     pub async fn hold(&mut self, rate: f64, seconds: u64) -> Result<Hold> {
@@ -139,8 +139,7 @@ impl<'a> Phases<'a> {
         for cause in outcome.warning.iter().chain(&outcome.first_bad) {
             progress(format_args!("warning: {cause}"));
         }
-        self.rows.extend(outcome.rows);
-        self.bad_receipts += outcome.summary.bad_receipts;
+        self.records.push(Record { rows: outcome.rows, summary: outcome.summary.clone() });
         outcome.summary
     }
 }
