@@ -148,7 +148,10 @@ impl Books {
         let mut work = 0;
         let applied = replayed.map(|(header, done)| work = self.apply(chain, header, done));
         if let Some(damage) = Failure::lie(applied)? {
-            tracing::warn!(%height, "a stored body is unusable, so peers are asked: {damage}");
+            tracing::warn!(
+                height = height.0,
+                "a stored body is unusable, so peers are asked: {damage}"
+            );
         }
         Ok(work)
     }

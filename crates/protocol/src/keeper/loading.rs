@@ -54,7 +54,7 @@ impl Loading {
             Ok(progress) => Ok(progress),
             Err(Failure::Stop(stop)) => Err(stop),
             Err(Failure::Lie(why)) => {
-                tracing::warn!(%height, "a snapshot is unusable: {why}");
+                tracing::warn!(height = height.0, "a snapshot is unusable: {why}");
                 chain.storage.remove_snapshot(height)?;
                 Ok(Self::start(chain, end).map_or(Progress::NoSnapshot, Progress::Going))
             }
@@ -80,7 +80,7 @@ impl Loading {
             }
             Stage::Chunks(restore) if restore.is_complete() => {
                 let state = restore.finish()?;
-                tracing::info!(height = %from, "loaded a snapshot");
+                tracing::info!(height = from.0, "loaded a snapshot");
                 snapshots.take(chain, &state);
                 return Ok(Self::redo_from(state, from, end));
             }
@@ -128,7 +128,10 @@ impl Loading {
         }
         let height = redo.height();
         let Ok(state) = redo.finish(chain.header_of_state(height)?.as_ref()) else {
-            tracing::warn!(%height, "the stored bodies do not give the state, so each is executed");
+            tracing::warn!(
+                height = height.0,
+                "the stored bodies do not give the state, so each is executed"
+            );
             return Ok(Progress::Going(Self { from, end: from, stage: Stage::Manifest }));
         };
         if is_due {

@@ -184,7 +184,7 @@ impl Keeper {
             let (height, hash, schedule) = (*height, *hash, schedule.clone());
             let tip = Tip { height, hash, schedule, leaders: state.leaders() };
             out(Output::Done(Done::Advanced(Arc::new(tip))));
-            tracing::trace!(%height, "advanced");
+            tracing::trace!(height = height.0, "advanced");
             self.executor.advance(height, named);
             if height == self.chain.height() {
                 self.look_ahead(state.governance(), out);

@@ -108,7 +108,7 @@ impl Job {
     pub fn run(mut self) -> io::Result<()> {
         self.parts.try_for_each(|part| self.draft.append(&part))?;
         self.draft.finish()?;
-        tracing::debug!(height = %self.height, "wrote a snapshot");
+        tracing::debug!(height = self.height.0, "wrote a snapshot");
         Ok(())
     }
 }

@@ -110,7 +110,7 @@ fn send_batch(lane: ValidatorId, rounds: &Rounds, cx: &mut Context) {
 /// Makes `bundle` this lane's next batch, and says to whom that goes.
 fn seal(lane: ValidatorId, bundle: Bundle, rounds: &Rounds, cx: &mut Context) -> (To, Consensus) {
     let batch = Arc::new(Batch::new(lane, rounds.poll.height, bundle));
-    tracing::trace!(height = %batch.height(), bytes = batch.bytes(), "sent a batch");
+    tracing::trace!(height = batch.height().0, bytes = batch.bytes(), "sent a batch");
     cx.shelf.push(&batch, cx.limits);
     cx.screening.add(batch.clone(), &mut cx.fx);
     // Everyone gets it. If only the leader did, all would pull from it and it would time out.

@@ -188,7 +188,7 @@ impl Client {
     /// far behind is freed while the other comes, and loaded again if that fails.
     fn exchange_state(&mut self, chain: &mut Chain, books: &mut Books) -> Result<(), Stop> {
         if let Some(state) = self.snapshot.finish(self.peers.now()) {
-            tracing::info!(height = %state.height(), "restored the state from a snapshot");
+            tracing::info!(height = state.height().0, "restored the state from a snapshot");
             books.install(chain, state)?;
             self.backfill.reset();
             self.has_unloaded = false;

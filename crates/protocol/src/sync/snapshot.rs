@@ -93,7 +93,8 @@ impl Snapshot {
             (None, None) => {
                 let header = chain.header_of_state(height)?;
                 let restore = Restore::new(&books.genesis, decode(part)?, header.as_ref())?;
-                tracing::info!(%height, chunks = restore.manifest().chunks(), "taking a snapshot");
+                let chunks = restore.manifest().chunks();
+                tracing::info!(height = height.0, chunks, "fetching a snapshot");
                 fetching.restore = Some(restore);
             }
             (Some(restore), Some(chunk)) if restore.missing().any(|missing| missing == chunk) => {
