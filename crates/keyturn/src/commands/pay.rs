@@ -17,6 +17,11 @@ use crate::wallet::{self, Party};
 const PROGRESS_ROWS: usize = 10_000;
 /// The most unpaid rows that the text lists. The JSON and `--results` have all.
 const LISTED_ROWS: usize = 20;
+/// The most digits of a number that a spreadsheet keeps.
+const EXACT_DIGITS: usize = 15;
+const HEX_DIGITS: usize = 32;
+const MONTHS: &str =
+    "january february march april may june july august september october november december";
 const RESULT_COLUMNS: [&str; 9] =
     ["line", "reference", "reference_hex", "to", "amount", "outcome", "reason", "height", "id"];
 
@@ -107,6 +112,12 @@ fn read(path: &Path) -> Result<Vec<(Line, Payment)>> {
         let (to, amount, text): (_, Amount, String) =
             (row.get("to")?, row.get("amount")?, row.get("reference")?);
         let reference = wallet::reference(&text).map_err(|cause| row.error(cause))?;
+        if !outlasts_a_spreadsheet(&text) {
+            return Err(row.error(format_args!(
+                "a spreadsheet takes the reference {text:?} for a number or a date and saves it \
+                 changed, so the row could be paid twice. Give references a prefix such as PAY-"
+            )));
+        }
         if amount == Amount(0) {
             return Err(row.error("the amount is zero"));
         }
@@ -116,6 +127,19 @@ fn read(path: &Path) -> Result<Vec<(Line, Payment)>> {
         let payment = Payment { reference, action: Action::Pay { receiver: to, amount } };
         Ok((Line { number: row.line, reference: text, to, amount }, payment))
     })
+}
+
+/// Whether a spreadsheet saves this reference either unchanged, or in a form that fails this test.
+fn outlasts_a_spreadsheet(text: &str) -> bool {
+    if text.bytes().all(|byte| byte.is_ascii_digit()) {
+        // Hex can be all digits by chance. A number that long is saved with an exponent.
+        let is_hex = text.len() == HEX_DIGITS && !text.starts_with("00000000");
+        return is_hex || text == "0" || (text.len() <= EXACT_DIGITS && !text.starts_with('0'));
+    }
+    let mantissa = text.split_once("E+").map_or(text, |(mantissa, _)| mantissa);
+    let letters = mantissa.to_ascii_lowercase().replace(|c: char| !c.is_ascii_alphabetic(), "");
+    let is_month = letters.len() >= 3 && MONTHS.split(' ').any(|month| month.starts_with(&letters));
+    !letters.is_empty() && !is_month
 }
 
 fn result(line: &Line, payment: &Payment, paid: &Paid) -> Value {
@@ -134,4 +158,23 @@ fn result(line: &Line, payment: &Payment, paid: &Paid) -> Value {
         "line": line.number, "reference": line.reference, "reference_hex": payment.reference,
         "to": line.to, "amount": line.amount, "outcome": outcome, "reason": reason, "height": height, "id": id,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn references_that_a_spreadsheet_changes_are_told_from_those_that_it_keeps() {
+        let (hex, counter) = ("07".repeat(16), format!("{:032x}", 5));
+        for kept in ["0", "123", "123456789012345", "INV-0012", "SIZE+1", "PAY-MAR-27", "0a", &hex]
+        {
+            assert!(outlasts_a_spreadsheet(kept), "{kept}");
+        }
+        let numbers =
+            ["00123", "1234567890123456", "1.10", "+5", "1.23457E+15", "1,2E+15", &counter];
+        for changed in numbers.into_iter().chain(["2027-01-06", "1/2", "10:30", "MAR-27"]) {
+            assert!(!outlasts_a_spreadsheet(changed), "{changed}");
+        }
+    }
 }

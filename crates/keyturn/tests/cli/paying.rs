@@ -88,7 +88,7 @@ fn each_row_gets_its_outcome_and_text_stays_text() {
     sandbox.ok("transfer --from test:0 --to test:2 --amount 9 --reference used");
     let nobody = "0".repeat(64);
     let rows = format!(
-        "To;Amount;Reference\r\n{receiver};5;=1+1\r\n{nobody};5;b\r\n{receiver};5;used\r\n"
+        "To;Amount;Reference\r\n{receiver};5;=A1+1\r\n{nobody};5;b\r\n{receiver};5;used\r\n"
     );
     fs::write(sandbox.path("day.csv"), rows).unwrap();
 
@@ -99,7 +99,7 @@ fn each_row_gets_its_outcome_and_text_stays_text() {
         (status, unpaid),
         (1, vec!["3 \"rejected\"".to_owned(), "4 \"conflict\"".to_owned()])
     );
-    assert!(fs::read_to_string(sandbox.path("out.csv")).unwrap().contains("\n2,'=1+1,"));
+    assert!(fs::read_to_string(sandbox.path("out.csv")).unwrap().contains("\n2,'=A1+1,"));
 
     fs::write(
         sandbox.path("day.csv"),
@@ -111,6 +111,10 @@ fn each_row_gets_its_outcome_and_text_stays_text() {
             .fails("bad_input", "pay day.csv --from test:0")
             .contains("line 3: line 2 has the same")
     );
+    let renumbered = format!("to,amount,reference\n{receiver},1,d\n{receiver},2,00123\n");
+    fs::write(sandbox.path("day.csv"), renumbered).unwrap();
+    let error = sandbox.fails("bad_input", "pay day.csv --from test:0");
+    assert!(error.contains("line 3: a spreadsheet"), "{error}");
     assert_eq!(sandbox.ok("account show test:0")["entries"], 3);
 }
 
