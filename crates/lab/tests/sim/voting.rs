@@ -3,12 +3,12 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use keyturn_chain::{Ballot, Height, Round, Statement, encode};
+use keyturn_chain::{Ballot, Height, Round, Statement, Vote, encode};
 use keyturn_crypto::{Hash, Scheme, Suite};
 use keyturn_lab::sim::{Kind, Rule, Schemes, Seed, Setup, Simulation, Tactic};
 use keyturn_protocol::{Consensus, Message};
 
-use crate::{ALL, is_commit, running, seconds, skip, tap, vote_in};
+use crate::{ALL, is_commit, running, seconds, skip, steady, tap, vote_in};
 
 #[test]
 fn a_timeout_skips_the_earlier_rounds_too() {
@@ -102,6 +102,29 @@ fn a_node_that_holds_an_equivocators_other_votes_takes_the_whole_certificate() {
     network.run_until(open);
     assert_eq!(network.header_at(open).round, Round(0));
     assert!(network.counts().equivocations > 0);
+}
+
+#[test]
+fn a_node_that_dying_voters_left_without_a_certificate_fetches_it_before_the_height_stalls() {
+    for seed in 0..10 {
+        let mut network = steady(seed, 7);
+        network.run_until(Height(12));
+        let (open, start) = (network.height().next(), network.now());
+        let dying = [0, 1].map(|round| network.leader(Round(round)));
+        let left_out = (0..7).find(|node| !dying.contains(node)).unwrap();
+        let is_open = move |vote: &Vote| vote.statement.height == open;
+        network.impose(Rule::lose(dying, left_out));
+        network.impose(Rule::lose(dying, ALL).only(move |message| {
+            let vote = vote_in(message).filter(|vote| is_open(vote));
+            vote.is_some_and(|vote| !matches!(vote.statement.ballot, Ballot::Prepare(_)))
+        }));
+        network.wait_for(|network| network.signed_by(dying[1], open).iter().any(is_commit));
+        dying.into_iter().for_each(|node| network.pause(node));
+
+        network.run_until(open);
+        let took = network.now() - start;
+        assert!(took < Duration::from_millis(1500), "seed {seed}: {took:?}");
+    }
 }
 
 #[test]

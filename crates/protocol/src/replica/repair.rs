@@ -51,7 +51,11 @@ impl Repair {
         let quiet_from = rounds.heard_at.clamp(cx.pace.due, cx.pace.due + MAX_TRICKLE);
         let stalls_at = quiet_from + cx.pace.stall_after();
         let stalled = cx.fx.reached(stalls_at);
-        if (behind || stalled) && cx.fx.every(&mut self.next_ask, ASK_EVERY) {
+        // Validators that die in mid-vote can complete a certificate for some of their peers only.
+        let left_out = cx.fx.reached(quiet_from + cx.pace.to_prepared.typical())
+            && rounds.poll.committed().is_none()
+            && !rounds.poll.signers_ahead(rounds.round).is_empty();
+        if (behind || stalled || left_out) && cx.fx.every(&mut self.next_ask, ASK_EVERY) {
             self.ask(ahead, rounds, cx);
         }
         let repeats = cx.fx.reached(stalls_at + REPEAT_EVERY) && {
