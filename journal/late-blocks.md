@@ -46,6 +46,9 @@ saved, and a quarter of the next leaders are slow too.
 The core is full. A profile of one whole machine at 20,000 to 25,000/s gave the node 65%, and the tunnel that carries its traffic 22%. The
 hosts took another 5 to 19% away, and six of the machines stayed a block or more behind. At 30,000/s the node alone needs over half.
 
+The hosts matter as much as any change here. On quieter ones, where a block at 3,000/s cost 62 ms in place of 73, nearly the same code
+had a p99 of 1,337 ms at 20,000/s, and settled 33,600/s of 40,000.
+
 ## Wrong guesses
 
 - That the retries after "busy" used up the core. HTTP was 2 to 3% of a node. The retries were an effect.

@@ -14,6 +14,10 @@ All are 600 s of the run that [the performance page](../docs/performance.md) des
 | `d10aaf0` | 150 | 892 | 873, 1,053, 857 | 2,191 | 1,694 |
 | `d10aaf0` | 150 | 899 | 848, 1,013, 891 | 1,890 | 958 |
 | `eeccb5a`, with the changes below | 150 | 930 | 910, 980, 903 | 1,533 | 1,029 |
+| `07e7e28`, with [quicker restarts](restarts.md) and [no feedback from late blocks](late-blocks.md) | 150 | 883 | 858, 941, 875 | 1,471 | 1,137 |
+| `a1b7fbd`, which skips a leader that fell silent with many | 150 | 898 | 868, 958, 896 | 1,267 | 892 |
+| `af16733`, which spreads a wave's return | 150 | 893 | 861, 935, 880 | 1,222 | 890 |
+| `fa0db80` | 150 | 854 | 836, 903, 846 | 2,423 | 1,969 |
 
 The stretched model had predicted a p99 of 890 ms, a worst ten seconds of 1,150 and a gap of 720. It was right about the
 first and too kind about the others.
@@ -41,17 +45,22 @@ but delivers nothing.
 
 ## What stands in the way
 
-- **The hybrid p99 against the classical.** The hybrid era lies wholly within the waves, and has four to the classical
-  era's two or three. Its p99 allows two seconds of slow traffic, and each silent wave uses up a good part of that. In calm
-  blocks the hybrid commit is only about 15 ms later.
-- **A restart within 5 s.** The same snapshot of a million accounts loaded in 0.9 s on one machine and 4.5 s on another,
-  and then about 160 blocks are replayed. Both are bound by the processor. Nothing was tried against this.
+- **The hybrid p99 against the classical.** It is 1.08 to 1.10 times as long, at the edge of the target. The hybrid era lies
+  wholly within the waves, and has four to the classical era's two or three. Its p99 allows two seconds of slow traffic, and
+  each silent wave uses up a good part of that. With no waves the ratio is 1.03.
+- **A wave that falls silent in mid-vote.** It took [a fourth run](half-certified.md) to meet one.
+- **A restart within 5 s.** [The start is now quicker](restarts.md#voting-again-sooner), and the median meets the target on
+  quiet hosts. The slowest of 44 takes 7 to 11 s, and most of a start is the snapshot's load into memory that the host must find.
 - **A p99 of 825 ms.** Calm seconds have 810 to 850 ms, of which 80 are the client's way to another region and back.
+- **30,000 transfers/s.** [Three feedback loops](late-blocks.md) held it at 12,000. Now the core is full.
+- **300 validators.** They ran only two to a one-core machine, and made 1.1 blocks a second. Each block cost a validator
+  112 ms, so two and their tunnel should just have fitted. But a node timed out at 8% of the heights, and pulled twice a block.
 
-- **30,000 transfers/s.** Sixteen one-core validators hold it on half a core, so 150 were expected to. They held 9,000/s,
-  and settled about 12,000/s of 30,000. That came last, when a block at 3,000/s cost 99 ms in place of 64, and there was no
-  time to profile. One lead: at overload a validator sent 4.4 to 7.6 MB a block, and the client resent each transfer five
-  times, so copies in several lanes and answers of "busy" may take much of the core.
+## When a wave returns
+
+The nodes that stayed up get 44 handshakes and serve 6 to 8 MB each within half a second, which delays two or three blocks.
+A returning node now spreads its dials, and asks for only two ranges of bodies at once while it loads (`af16733`). That made
+slow waits at a return somewhat fewer, and seemed to cost a restart half a second. Both effects are within what hosts vary by.
 
 ## Wrong guesses
 
@@ -63,3 +72,7 @@ but delivers nothing.
   could begin before the last one voted again. The third run leaves 53 s.
 - The short proposal of [thin-links.md](thin-links.md) was thought to cost little, since lost batches are rare. They are
   rare except in the one moment that makes the tail.
+- Two runs were spoiled by reusing a network. One was judged on a chain that also held an aborted load, and failed with 65,289
+  unexpected transfers, about as many as that load had sent. A run on a fresh chain passed. In the other, all nodes were wiped
+  and given the same genesis and keys again, not quite at once. One node then got no further than 559 headers, and called its
+  peers' bodies wrong. It had most likely taken those from a peer that still ran the old chain. Each run needs a new genesis.
