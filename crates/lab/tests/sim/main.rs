@@ -25,15 +25,16 @@ fn seconds(count: u64) -> Duration {
 
 /// A network in which every node has just committed height 5.
 fn running(seed: u64, validators: usize) -> Simulation {
-    let mut network = Simulation::new(Seed(seed), validators);
-    network.run_until(Height(5));
-    network.wait_until_voting(0..validators);
-    network
+    running_with(seed, Setup::new(validators))
 }
 
 /// As [`running`], with no outliers.
 fn steady(seed: u64, validators: usize) -> Simulation {
-    let setup = Setup { outliers: false, ..Setup::new(validators) };
+    running_with(seed, Setup { outliers: false, ..Setup::new(validators) })
+}
+
+fn running_with(seed: u64, setup: Setup) -> Simulation {
+    let validators = setup.weights.len();
     let mut network = Simulation::with(Seed(seed), setup);
     network.run_until(Height(5));
     network.wait_until_voting(0..validators);

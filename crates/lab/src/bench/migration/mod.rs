@@ -2,7 +2,7 @@
 
 pub mod apart;
 pub(super) mod cast;
-pub mod clients;
+pub(super) mod clients;
 pub(super) mod disk;
 mod laggards;
 pub(super) mod meter;
