@@ -3,6 +3,7 @@
 mod init;
 mod process;
 mod seats;
+mod waiting;
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -17,7 +18,7 @@ pub use process::Process;
 use rustix::process::Signal;
 pub use seats::free_ports;
 
-use crate::failure::{BAD_INPUT, Result, TIMEOUT, failure};
+use crate::failure::{BAD_INPUT, Result, failure};
 use crate::files;
 use crate::network::{GENESIS_FILE, NETWORK_FILE, Network};
 use crate::operator::{self, Steward, Terms};
@@ -119,7 +120,7 @@ impl Localnet {
         results.into_iter().collect::<Result<()>>().map(|()| started)
     }
 
-    /// Starts all and waits until all vote. If that fails, it stops those that it started.
+    /// Starts all and waits until all vote and are ready. If that fails, it stops those that it started.
     pub async fn up(&self) -> Result<()> {
         let mut stopped = Vec::new();
         for index in self.all() {
@@ -127,40 +128,9 @@ impl Localnet {
         }
         let result = async {
             self.start(&stopped)?;
-            self.wait_until_voting(&self.all()).await
+            self.wait_until_ready(&self.all()).await
         };
         result.await.or_else(|error| self.kill(&stopped).and(Err(error)))
-    }
-
-    pub async fn wait_until_voting(&self, indexes: &[usize]) -> Result<()> {
-        const POLL: Duration = Duration::from_millis(50);
-        const ANSWER: Duration = Duration::from_secs(5);
-        let (deadline, network) = (Instant::now() + self.timeout, self.genesis()?.hash());
-        for &index in indexes {
-            let node = self.node(index)?;
-            loop {
-                let reason = match tokio::time::timeout(ANSWER, node.status()).await {
-                    Ok(Ok(status)) if status.network != network => {
-                        "another node has its port".into()
-                    }
-                    Ok(Ok(status)) if status.voting => break,
-                    Ok(Ok(status)) => status.reason.unwrap_or_default(),
-                    Ok(Err(error)) => error.to_string(),
-                    Err(_) => "it does not answer".into(),
-                };
-                for process in indexes.iter().map(|&index| self.process(index)) {
-                    process.is_running()?.then_some(()).ok_or_else(|| process.exited())?;
-                }
-                if Instant::now() > deadline {
-                    return Err(failure(
-                        TIMEOUT,
-                        format!("validator {index} is not voting: {reason}"),
-                    ));
-                }
-                tokio::time::sleep(POLL).await;
-            }
-        }
-        Ok(())
     }
 
     /// Stops them cleanly, also if paused, and waits for their exits. Returns those that ran.

@@ -131,7 +131,8 @@ async fn until_it_has_caught_up_a_node_answers_only_about_itself() {
     }
     let transfer = net.pay(0, 1, 1, 1);
     net.submit(0, &transfer).await.assert_error(503, "catching_up");
-    net.localnet.up().await.unwrap();
+    net.localnet.start(&net.localnet.all()).unwrap();
+    net.localnet.wait_until_voting(&net.localnet.all()).await.unwrap();
     assert_eq!(net.submit(0, &transfer).await.ok()["outcome"], "settled");
 }
 

@@ -3,10 +3,9 @@
 use std::fs;
 use std::process::{Command, Stdio};
 
-use keyturn::commands::block_on;
 use keyturn::localnet::Localnet;
 
-use crate::support::{BINARY, Sandbox, quick, reason, until};
+use crate::support::{BINARY, Sandbox, quick, reason, start_until_voting, until};
 
 const MOUNT: &str = "mkdir -p small && mount -t tmpfs -o size=8m tmpfs small";
 /// Runs the node on the small disk, fills that when its input ends, and then saves what is left.
@@ -46,7 +45,7 @@ fn a_full_disk_stops_the_node_with_the_cause_and_loses_no_acknowledged_transfer(
     let stop = fs::read_to_string(sandbox.path("stop.json")).unwrap();
     assert_eq!(stop.matches("No space left on device").count(), 1, "{stop}");
 
-    block_on(net.up()).unwrap();
+    start_until_voting(&net);
     for receipt in receipts {
         let found = sandbox.ok(&format!("receipt get {}", receipt["id"].as_str().unwrap()));
         assert_eq!(found, receipt);

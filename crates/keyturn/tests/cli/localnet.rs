@@ -1,6 +1,8 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 
+use keyturn::commands::block_on;
+use keyturn::localnet::Init;
 use keyturn_node::Home;
 use serde_json::json;
 
@@ -75,4 +77,22 @@ fn a_copy_of_a_running_network_acts_only_on_itself_and_runs_where_it_lies() {
     let network = sandbox.ok("localnet up --dir copy");
     assert_eq!(network["genesis"], json!(sandbox.path("copy/genesis.json")));
     wait_blocks(&net, 3, 3);
+}
+
+#[test]
+fn every_node_is_ready_when_up_returns() {
+    let sandbox = Sandbox::new();
+    // Slow blocks leave a long time between a node's start and its first commit.
+    let net = sandbox.network(&Init { block_ms: Some(2000), ..quick(4) });
+    let ask_all = async || {
+        for index in net.all() {
+            net.node(index)?.ready().await?;
+        }
+        Ok(())
+    };
+    block_on(ask_all()).unwrap();
+
+    net.stop(&net.all()).unwrap();
+    sandbox.ok("localnet up --dir net");
+    block_on(ask_all()).unwrap();
 }

@@ -12,7 +12,9 @@ use keyturn_protocol::{Consensus, Message, Peer};
 use serde_json::Value;
 
 use crate::peer::TestPeer;
-use crate::support::{BINARY, Sandbox, height, quick, reason, until, wait_blocks};
+use crate::support::{
+    BINARY, Sandbox, height, quick, reason, start_until_voting, until, wait_blocks,
+};
 
 #[test]
 fn a_bad_file_gets_an_error_that_names_it_and_the_cause() {
@@ -64,7 +66,7 @@ fn a_failed_write_stops_the_node_with_the_cause_and_it_recovers() {
     assert_eq!(output.status.code(), Some(1));
     assert!(error["error"]["message"].as_str().unwrap().contains("File too large"), "{error}");
 
-    block_on(net.up()).unwrap();
+    start_until_voting(&net);
     let audit =
         format!("audit --genesis net/genesis.json --node {}", net.network.validators[3].api);
     until("it has every body", || sandbox.run(&format!("{audit} --depth transfers")).0 == 0);

@@ -11,7 +11,7 @@ use keyturn::localnet::Localnet;
 use keyturn::operator::Terms;
 use keyturn_crypto::Suite;
 
-use crate::support::{Sandbox, height, quick, reason, until, wait_blocks};
+use crate::support::{Sandbox, height, quick, reason, start_until_voting, until, wait_blocks};
 
 /// Runs `faults` under load. Then validator 3 must be needed for a quorum, hold every transfer
 /// that was acknowledged, and pass an audit.
@@ -25,7 +25,7 @@ fn survives(faults: impl FnOnce(&Sandbox, &Localnet)) {
     until("a transfer settles", || progress.counts().settled > 0);
 
     faults(&sandbox, &net);
-    block_on(net.up()).unwrap();
+    start_until_voting(&net);
     net.kill(&[0]).unwrap();
     wait_blocks(&net, 3, 5);
     progress.stop();
@@ -79,7 +79,7 @@ fn a_restored_backup_from_an_earlier_era_catches_up_before_it_votes() {
         let left_at = height(net, 0);
         fs::remove_dir_all(&data).unwrap();
         fs::rename(sandbox.path("backup"), &data).unwrap();
-        block_on(net.up()).unwrap();
+        start_until_voting(net);
         assert!(height(net, 3) >= left_at);
     });
 }

@@ -117,6 +117,12 @@ pub fn until(what: &str, mut holds: impl FnMut() -> bool) {
     }
 }
 
+/// Starts the stopped nodes. It returns as soon as all vote, which may be before the next commit.
+pub fn start_until_voting(net: &Localnet) {
+    net.start(&net.all()).unwrap();
+    block_on(net.wait_until_voting(&net.all())).unwrap();
+}
+
 /// The height of validator `index`, or 0 if it does not answer.
 pub fn height(net: &Localnet, index: usize) -> u64 {
     block_on(async { Ok(net.node(index)?.status().await?.height.0) }).unwrap_or(0)
