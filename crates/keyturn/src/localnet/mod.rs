@@ -1,6 +1,7 @@
 //! A test network whose keys are all in one directory, with one process a validator.
 
 mod init;
+mod ports;
 mod process;
 mod seats;
 mod waiting;
@@ -14,9 +15,9 @@ use keyturn_chain::{Genesis, Height};
 use keyturn_client::Node;
 use keyturn_crypto::Suite;
 use keyturn_node::Home;
+pub use ports::free_ports;
 pub use process::Process;
 use rustix::process::Signal;
-pub use seats::free_ports;
 
 use crate::failure::{BAD_INPUT, Result, failure};
 use crate::files;

@@ -1,17 +1,14 @@
 //! Who a test network's validators are, and where they listen.
 
 use std::collections::HashSet;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
-use std::ops::Range;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
-use std::sync::LazyLock;
-use std::sync::atomic::{AtomicU32, Ordering};
 
 use anyhow::Context;
 use keyturn_chain::{Committee, Member, Weight};
 use keyturn_node::home::PeerAddress;
 
-use super::Init;
+use super::{Init, free_ports};
 use crate::failure::{BAD_INPUT, Result, USAGE, WithCode, failure};
 use crate::{files, table};
 
@@ -125,19 +122,4 @@ fn read_hosts(path: &Path) -> Result<Vec<String>> {
     let text = files::read_text(path)?;
     let lines = (1..).zip(text.lines().map(str::trim));
     lines.filter(|(_, line)| !line.is_empty() && !line.starts_with('#')).map(host).collect()
-}
-
-/// The first of `count` loopback ports in a row that are free now. They lie below the ephemeral
-/// range, where no outgoing connection can take one while its node is down.
-pub fn free_ports(count: u16) -> Result<u16> {
-    const PORTS: Range<u16> = 10_000..32_768;
-    let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
-    // A port looks free until its node has started, so one process hands them out in turn.
-    static NEXT: LazyLock<AtomicU32> = LazyLock::new(|| u32::from(rand::random::<u16>()).into());
-    let next =
-        || NEXT.fetch_add(count.into(), Ordering::Relaxed) % u32::from(PORTS.end - PORTS.start);
-    let bases = (0..200).map(|_| PORTS.start + next() as u16);
-    let mut bases = bases.filter(|base| base + count <= PORTS.end);
-    let base = bases.find(|&base| (base..base + count).all(is_free));
-    base.with_context(|| format!("found no {count} free ports in a row; give --base-port"))
 }

@@ -1,0 +1,78 @@
+//! Choosing loopback ports for nodes that have not started yet.
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
+use std::ops::Range;
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use anyhow::Context;
+use socket2::{Domain, Socket, Type};
+
+use crate::failure::Result;
+
+/// Below the ephemeral range, so no outgoing connection can take a port while its node is down.
+const PORTS: Range<u16> = 10_000..32_768;
+
+/// The first of `count` free loopback ports in a row. Other callers, in any process, avoid them
+/// for about a minute.
+pub fn free_ports(count: u16) -> Result<u16> {
+    // A node may be down for longer than a claim lasts, so one process hands ports out in turn.
+    static NEXT: LazyLock<AtomicU32> = LazyLock::new(|| u32::from(rand::random::<u16>()).into());
+    let next =
+        || NEXT.fetch_add(count.into(), Ordering::Relaxed) % u32::from(PORTS.end - PORTS.start);
+    // Claimed ports cluster, so go round the whole range. Further tries find gaps for a large count.
+    let tries = PORTS.len() / usize::from(count) + 200;
+    let bases = (0..tries).map(|_| PORTS.start + next() as u16);
+    let mut bases = bases.filter(|base| base + count <= PORTS.end);
+    let base = bases.find(|&base| claim_all(base..base + count).is_ok());
+    base.with_context(|| format!("found no {count} free ports in a row; give --base-port"))
+}
+
+/// It looks first, so that a row which is partly taken uses up no ports.
+fn claim_all(mut ports: Range<u16>) -> io::Result<()> {
+    ports.clone().try_for_each(|port| bind(port).map(drop))?;
+    ports.try_for_each(claim)
+}
+
+/// Leaves a closed connection on `port`, in `TIME_WAIT`. That refuses the next claim, which binds
+/// without `SO_REUSEADDR`, but not a node, which binds with it.
+fn claim(port: u16) -> io::Result<()> {
+    let listener = bind(port)?;
+    // Linux lets the node bind only if the closed connection had the option too.
+    listener.set_reuse_address(true)?;
+    listener.listen(1)?;
+    let _caller = TcpStream::connect((Ipv4Addr::LOCALHOST, port))?;
+    // The side that closes first is the one that waits.
+    listener.accept().map(drop)
+}
+
+fn bind(port: u16) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
+    socket.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, port)).into())?;
+    Ok(socket)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[test]
+    fn a_chosen_port_is_refused_to_the_next_chooser_but_not_to_a_server() {
+        let base = free_ports(3).unwrap();
+        for port in base..base + 3 {
+            assert_eq!(claim(port).unwrap_err().kind(), io::ErrorKind::AddrInUse);
+            TcpListener::bind((Ipv4Addr::LOCALHOST, port)).unwrap();
+        }
+    }
+
+    #[test]
+    fn the_search_gets_past_a_long_row_of_claimed_ports() {
+        let next = free_ports(1).unwrap() + 1;
+        // One that is refused is taken already, which serves as well.
+        (next..PORTS.end.min(next + 500)).for_each(|port| drop(claim(port)));
+        free_ports(1).unwrap();
+    }
+}
