@@ -1,5 +1,7 @@
 //! The routes that read, and the errors of all.
 
+use std::fs;
+
 use keyturn::operator::Terms;
 use keyturn_api::limits::{MAX_REQUEST_BYTES, MAX_TRANSFERS};
 use keyturn_api::paths::{self, fill};
@@ -131,6 +133,7 @@ async fn until_it_has_caught_up_a_node_answers_only_about_itself() {
     }
     let transfer = net.pay(0, 1, 1, 1);
     net.submit(0, &transfer).await.assert_error(503, "catching_up");
+    // Not `up`: a node must take a transfer as soon as it votes.
     net.localnet.start(&net.localnet.all()).unwrap();
     net.localnet.wait_until_voting(&net.localnet.all()).await.unwrap();
     assert_eq!(net.submit(0, &transfer).await.ok()["outcome"], "settled");
@@ -193,4 +196,21 @@ async fn the_archive_routes_prove_the_chain_from_genesis() {
         schedule.verify_commit(&path.header.0, &certificate).unwrap();
         body.contents().check(&path.header.0).unwrap();
     }
+}
+
+#[tokio::test]
+async fn a_failed_read_names_its_file_in_the_log_and_not_to_the_client() {
+    let net = Net::up(&settings(1)).await;
+    net.reach(0, Height(35)).await;
+    let file = net.localnet.home(0).data_dir().join("bodies/000000000001.bodies");
+    let mut bytes = fs::read(&file).unwrap();
+    let half = bytes.len() / 2;
+    bytes[half..].iter_mut().for_each(|byte| *byte ^= 1);
+    fs::write(&file, bytes).unwrap();
+
+    let reply = net.get(0, &format!("{}?from=10&to=19", paths::BODIES)).await;
+    reply.assert_error(500, "internal");
+    assert!(!reply.body.to_string().contains(".bodies"), "{}", reply.body);
+    let log = fs::read_to_string(net.localnet.process(0).log).unwrap();
+    assert!(log.contains(file.to_str().unwrap()), "{log}");
 }

@@ -130,7 +130,8 @@ impl Reader {
                 return ErrorCode::CatchingUp.because(error);
             }
             tracing::error!(%error, "a read for the API failed");
-            ErrorCode::Internal.because(format!("the node cannot read its chain: {error}"))
+            // The cause names local files, which are no business of a client.
+            ErrorCode::Internal.because("the node cannot read its chain; its log has the cause")
         })
     }
 
