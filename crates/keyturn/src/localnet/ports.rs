@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use socket2::{Domain, Socket, Type};
 
 use crate::failure::Result;
@@ -21,12 +21,16 @@ pub fn free_ports(count: u16) -> Result<u16> {
     static NEXT: LazyLock<AtomicU32> = LazyLock::new(|| u32::from(rand::random::<u16>()).into());
     let next =
         || NEXT.fetch_add(count.into(), Ordering::Relaxed) % u32::from(PORTS.end - PORTS.start);
-    // Claimed ports cluster, so go round the whole range. Further tries find gaps for a large count.
+    // Claimed ports cluster, so go round the whole range. More tries find gaps for a large count.
     let tries = PORTS.len() / usize::from(count) + 200;
     let bases = (0..tries).map(|_| PORTS.start + next() as u16);
-    let mut bases = bases.filter(|base| base + count <= PORTS.end);
-    let base = bases.find(|&base| claim_all(base..base + count).is_ok());
-    base.with_context(|| format!("found no {count} free ports in a row; give --base-port"))
+    for base in bases.filter(|base| base + count <= PORTS.end) {
+        match claim_all(base..base + count) {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse => {}
+            claimed => return claimed.map(|()| base).context("cannot try a loopback port"),
+        }
+    }
+    bail!("found no {count} free ports in a row; give --base-port")
 }
 
 /// It looks first, so that a row which is partly taken uses up no ports.
