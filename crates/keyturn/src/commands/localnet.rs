@@ -16,7 +16,7 @@ use crate::timeout::Timeout;
 pub enum Command {
     /// Write a genesis, a home for each validator, funded test accounts and network.json
     Init(New),
-    /// Init if needed, start one detached process a validator, and return once all vote and are ready
+    /// Init if needed, start one detached process a validator, and return once all are ready
     Up(New),
     /// Stop validators cleanly (SIGTERM), and wait for their exits
     Stop(Chosen),

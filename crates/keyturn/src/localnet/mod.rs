@@ -121,7 +121,7 @@ impl Localnet {
         results.into_iter().collect::<Result<()>>().map(|()| started)
     }
 
-    /// Starts all and waits until all vote and are ready. If that fails, it stops those that it started.
+    /// Starts all, and waits until all vote and are ready. A failure stops those that it started.
     pub async fn up(&self) -> Result<()> {
         let mut stopped = Vec::new();
         for index in self.all() {

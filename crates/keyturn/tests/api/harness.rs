@@ -92,7 +92,6 @@ impl Net {
     pub async fn up(init: &Init) -> Self {
         let net = Self::stopped(init);
         net.localnet.up().await.unwrap();
-        net.reach(0, Height(1)).await;
         net
     }
 

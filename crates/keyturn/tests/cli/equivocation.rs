@@ -13,7 +13,7 @@ use crate::support::{Sandbox, height, quick, until};
 #[test]
 fn an_equivocation_is_reported_with_both_signed_votes() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&quick(4));
+    let net = sandbox.voting_network(&quick(4));
     let report = || -> Equivocations {
         block_on(async { Ok(net.node(0)?.get(paths::EQUIVOCATIONS, &()).await?) }).unwrap()
     };

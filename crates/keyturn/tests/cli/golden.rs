@@ -5,7 +5,6 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use keyturn::commands::block_on;
 use keyturn::localnet::{Localnet, free_ports};
 use keyturn::network::{Network, Validator};
 use keyturn_chain::{Weight, encode};
@@ -13,7 +12,7 @@ use keyturn_crypto::Hash;
 use keyturn_node::{Config, Home};
 use serde_json::{Value, json};
 
-use crate::support::{BINARY, Sandbox};
+use crate::support::{BINARY, Sandbox, start_until_voting};
 
 const HEAD_HASH: &str = "b141382654e603433a751b779feab64fa066e56915e71aa50e96df510b0636ed";
 const DEPTHS: [&str; 3] = ["seals", "certificates", "transfers"];
@@ -80,7 +79,7 @@ fn start(sandbox: &Sandbox) -> Localnet {
     };
     Network { genesis, validators: vec![validator] }.write(&dir).unwrap();
     let net = Localnet::open(&dir).unwrap().with_binary(BINARY);
-    block_on(net.up()).unwrap();
+    start_until_voting(&net);
     net
 }
 

@@ -37,7 +37,7 @@ fn metric(net: &Localnet, index: usize, name: &str) -> u64 {
 /// has reached `dose`. The other three are all needed for each commit.
 fn withstands<A: FnMut()>(dose: (&str, u64), attack: impl FnOnce(&Localnet) -> A + Send) {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&Init { accounts: Some(20_000), ..quick(4) });
+    let net = sandbox.voting_network(&Init { accounts: Some(20_000), ..quick(4) });
     net.stop(&[3]).unwrap();
     let is_over = AtomicBool::new(false);
     thread::scope(|scope| {

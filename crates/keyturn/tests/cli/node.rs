@@ -57,7 +57,7 @@ fn a_second_node_in_one_home_is_refused() {
 #[test]
 fn a_failed_write_stops_the_node_with_the_cause_and_it_recovers() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&quick(4));
+    let net = sandbox.voting_network(&quick(4));
     net.stop(&[3]).unwrap();
     sandbox.ok("load --network net/network.json --rate 1000 --seconds 1");
     let limited = "ulimit -f 64 && exec keyturn node --home net/node3 --json";
@@ -75,7 +75,7 @@ fn a_failed_write_stops_the_node_with_the_cause_and_it_recovers() {
 #[test]
 fn a_clean_stop_says_goodbye_before_it_closes_and_exits_with_zero() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&quick(4));
+    let net = sandbox.voting_network(&quick(4));
     net.stop(&[0]).unwrap();
     let mut child = net.process(0).spawn(BINARY.as_ref()).unwrap();
     until("it votes", || height(&net, 0) > 0 && reason(&net, 0).is_none());

@@ -41,9 +41,20 @@ impl Sandbox {
 
     /// Starts a network in `net`. Commands then use it unless they name another.
     pub fn network(&self, init: &Init) -> Localnet {
-        let net = Localnet::init(&self.path("net"), init).unwrap().with_binary(BINARY);
+        let net = self.stopped_network(init);
         block_on(net.up()).unwrap();
         net
+    }
+
+    /// As [`Self::network`], but it returns early enough for a fault before the first commit.
+    pub fn voting_network(&self, init: &Init) -> Localnet {
+        let net = self.stopped_network(init);
+        start_until_voting(&net);
+        net
+    }
+
+    fn stopped_network(&self, init: &Init) -> Localnet {
+        Localnet::init(&self.path("net"), init).unwrap().with_binary(BINARY)
     }
 
     /// `program`, run in this directory with `keyturn` on its path and none of the user's settings.

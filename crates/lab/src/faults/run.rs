@@ -47,7 +47,9 @@ impl Run<'_> {
             genesis: localnet.genesis()?,
             accounts: owners.iter().map(|owner| (owner.keys(), BALANCE)).collect(),
         };
-        localnet.up().await?;
+        // Not `up`, so that a fault can strike before the first commit.
+        localnet.start(&localnet.all())?;
+        localnet.wait_until_voting(&localnet.all()).await?;
         let recorder = Arc::new(Recorder::new(localnet)?);
         let clients = Clients { recorder: recorder.clone(), owners };
         let ended = async {
