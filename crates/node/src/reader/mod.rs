@@ -127,7 +127,7 @@ impl Reader {
         });
         result.await.map_err(io::Error::other).flatten().map_err(|error| {
             if error.kind() == io::ErrorKind::WouldBlock {
-                return ErrorCode::CatchingUp.because(error);
+                return ErrorCode::CatchingUp.because("the index is still being built");
             }
             tracing::error!(%error, "a read for the API failed");
             // The cause names local files, which are no business of a client.
