@@ -11,11 +11,13 @@ mod frame;
 mod frame_file;
 mod index;
 mod layout;
+mod probe;
 mod record;
 mod shelf;
 mod snapshots;
 
 pub use archive::{Archive, ArchiveWriter, EpochWriter, Items};
 pub use chain::{ChainStore, Retention};
+pub use probe::DiskProbe;
 pub use record::SigningRecord;
 pub use snapshots::{link_genesis_accounts, write_genesis_accounts};

@@ -9,7 +9,9 @@ use keyturn::operator::Terms;
 use keyturn_crypto::Suite;
 use keyturn_node::{Config, Home};
 use keyturn_protocol::{Consensus, Message, Peer};
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::Value;
+use std::process::Stdio;
 
 use crate::peer::TestPeer;
 use crate::support::{
@@ -70,6 +72,25 @@ fn a_failed_write_stops_the_node_with_the_cause_and_it_recovers() {
     let audit =
         format!("audit --genesis net/genesis.json --node {}", net.network.validators[3].api);
     until("it has every body", || sandbox.run(&format!("{audit} --depth transfers")).0 == 0);
+}
+
+#[test]
+fn a_node_with_nothing_to_write_still_stops_when_its_disk_fails() {
+    let sandbox = Sandbox::new();
+    let net = Localnet::init(&sandbox.path("net"), &quick(4)).unwrap();
+    // Alone, it has no quorum.
+    let mut command = sandbox.command(BINARY);
+    command.args(["node", "--home", "net/node0", "--json"]);
+    let mut node = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    until("it runs", || reason(&net, 0).as_deref() == Some("catching up"));
+
+    let no_bytes = Rlimit { current: Some(0), maximum: Some(0) };
+    prlimit(Some(Pid::from_child(&node)), Resource::Fsize, no_bytes).unwrap();
+    until("it stops", || node.try_wait().unwrap().is_some());
+    let output = node.wait_with_output().unwrap();
+    let error: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    assert!(error["error"]["message"].as_str().unwrap().contains("File too large"), "{error}");
 }
 
 #[test]

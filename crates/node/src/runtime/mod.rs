@@ -15,7 +15,7 @@ pub(crate) use inbox::{Command, Inbox};
 use keyturn_protocol::keeper::{self, Keeper};
 use keyturn_protocol::storage::Proofs;
 use keyturn_protocol::{Replica, Settings};
-use keyturn_store::{ChainStore, SigningRecord};
+use keyturn_store::{ChainStore, DiskProbe, SigningRecord};
 use net::Net;
 use process::Priority;
 use tokio::sync::broadcast;
@@ -44,6 +44,7 @@ pub fn run(home: &Home) -> Result<()> {
     let store = ChainStore::open(&home.data_dir(), &genesis).context("cannot open the chain")?;
     let (record, recovered) =
         SigningRecord::open(&home.data_dir()).context("cannot open the signing record")?;
+    let probe = DiskProbe::new(&home.data_dir()).context("cannot write to the disk")?;
     let (validator, keyring) = (config.validator, watch.keyring());
     let settings = keeper::Settings {
         validator,
@@ -90,8 +91,16 @@ pub fn run(home: &Home) -> Result<()> {
     );
     process::spawn("api", Priority::Normal, &inbox, |_| http::serve(handle, api))?;
     process::spawn("watch", Priority::Normal, &inbox, |inbox| watch.run(inbox))?;
-    let parts =
-        Parts { keeper, committee, store, record, commits, counters: counters.clone(), origin };
+    let parts = Parts {
+        keeper,
+        committee,
+        store,
+        record,
+        probe,
+        commits,
+        counters: counters.clone(),
+        origin,
+    };
     let workers = Workers::start(parts, &config, &inbox)?;
     Net { mesh, replica, inbox, workers, view, events, counters, origin, stopping_since: None }
         .run()

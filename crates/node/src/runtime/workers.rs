@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use keyturn_protocol::keeper::{self, Committed, Job, Keeper, Now, Output};
 use keyturn_protocol::storage::Proofs;
 use keyturn_protocol::{Check, Gated, Input, Message, Peer, Task, To, sync};
-use keyturn_store::{ChainStore, Retention, SigningRecord};
+use keyturn_store::{ChainStore, DiskProbe, Retention, SigningRecord};
 use tokio::sync::broadcast;
 
 use super::inbox::{Command, Inbox};
@@ -26,6 +26,10 @@ const MAX_BACKLOG_BYTES: usize = 64 << 20;
 /// The longest that upkeep stands back for a node that is starting.
 const MAX_HEAD_START: Duration = Duration::from_secs(5);
 
+/// With no commits a node may have nothing to write, and so would not notice that its disk has
+/// failed. It then tests the disk this often.
+const PROBE_PAUSE: Duration = Duration::from_secs(2);
+
 /// What the threads work on.
 pub struct Parts {
     pub keeper: Keeper,
@@ -33,6 +37,7 @@ pub struct Parts {
     pub committee: u32,
     pub store: ChainStore,
     pub record: SigningRecord,
+    pub probe: DiskProbe,
     pub commits: broadcast::Sender<Arc<Committed>>,
     pub counters: Arc<Counters>,
     pub origin: Instant,
@@ -51,7 +56,7 @@ pub struct Workers {
 
 impl Workers {
     pub fn start(parts: Parts, config: &Config, inbox: &Inbox) -> Result<Self> {
-        let Parts { keeper, committee, store, record, commits, counters, origin } = parts;
+        let Parts { keeper, committee, store, record, probe, commits, counters, origin } = parts;
         let retention = Retention {
             keep_certificates: config.retention.keep_certificates,
             body_blocks: config.retention.body_blocks,
@@ -60,7 +65,7 @@ impl Workers {
         let (head_start, ended) = mpsc::channel();
         let upkeep = worker("upkeep", Priority::Low, inbox, move |jobs, _| {
             let _ = ended.recv_timeout(MAX_HEAD_START);
-            run_upkeep(&tended, retention, &jobs)
+            run_upkeep(&tended, retention, &probe, &jobs)
         })?;
         let backlog_bytes = Arc::<AtomicUsize>::default();
         let shell = KeeperShell {
@@ -172,17 +177,22 @@ fn run_checks(requests: Receiver<Vec<Check>>, inbox: &Inbox) -> Result<()> {
     Ok(())
 }
 
-/// Writes snapshots, and after each commit (`None`) indexes and prunes.
+/// Writes snapshots, and after each commit (`None`) indexes and prunes. When idle, tests the disk.
 fn run_upkeep(
     store: &ChainStore,
     retention: Retention,
+    probe: &DiskProbe,
     jobs: &Receiver<Option<Job>>,
 ) -> Result<()> {
     let mut patience = Duration::ZERO;
     while let Some(jobs) = take_all(jobs, patience) {
+        if jobs.is_empty() && patience == PROBE_PAUSE {
+            probe.test().context("cannot write to the disk")?;
+            continue;
+        }
         jobs.into_iter().flatten().try_for_each(Job::run).context("cannot write a snapshot")?;
         let has_more = store.maintain(retention).context("cannot index or prune the chain")?;
-        patience = if has_more { Duration::ZERO } else { Duration::MAX };
+        patience = if has_more { Duration::ZERO } else { PROBE_PAUSE };
     }
     Ok(())
 }
