@@ -18,6 +18,12 @@ enum Goal {
 }
 
 impl Localnet {
+    /// Starts all and waits until all vote. Unlike [`Self::up`], it may return before a commit.
+    pub async fn start_until_voting(&self) -> Result<()> {
+        self.start(&self.all())?;
+        self.wait_until_voting(&self.all()).await
+    }
+
     pub async fn wait_until_voting(&self, indexes: &[usize]) -> Result<()> {
         self.wait_until(Goal::Voting, indexes).await
     }

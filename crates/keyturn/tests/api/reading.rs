@@ -134,8 +134,7 @@ async fn until_it_has_caught_up_a_node_answers_only_about_itself() {
     let transfer = net.pay(0, 1, 1, 1);
     net.submit(0, &transfer).await.assert_error(503, "catching_up");
     // Not `up`: a node must take a transfer as soon as it votes.
-    net.localnet.start(&net.localnet.all()).unwrap();
-    net.localnet.wait_until_voting(&net.localnet.all()).await.unwrap();
+    net.localnet.start_until_voting().await.unwrap();
     assert_eq!(net.submit(0, &transfer).await.ok()["outcome"], "settled");
 }
 

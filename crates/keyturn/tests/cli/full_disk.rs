@@ -3,9 +3,7 @@
 use std::fs;
 use std::process::{Command, Stdio};
 
-use keyturn::localnet::Localnet;
-
-use crate::support::{BINARY, Sandbox, quick, reason, start_until_voting, until};
+use crate::support::{Sandbox, quick, reason, start_until_voting, until};
 
 const MOUNT: &str = "mkdir -p small && mount -t tmpfs -o size=8m tmpfs small";
 /// Runs the node on the small disk, fills that when its input ends, and then saves what is left.
@@ -28,7 +26,7 @@ fn a_full_disk_stops_the_node_with_the_cause_and_loses_no_acknowledged_transfer(
     if !with_own_mounts(&sandbox, MOUNT).status().is_ok_and(|status| status.success()) {
         return eprintln!("skipped: this system does not let a test mount a small disk");
     }
-    let net = Localnet::init(&sandbox.path("net"), &quick(1)).unwrap().with_binary(BINARY);
+    let net = sandbox.stopped_network(&quick(1));
     let mut script = with_own_mounts(&sandbox, &format!("{MOUNT} && {RUN}"));
     let mut node = script.stdin(Stdio::piped()).spawn().unwrap();
     until("it votes", || reason(&net, 0).is_none());

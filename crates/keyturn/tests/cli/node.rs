@@ -2,6 +2,7 @@
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
+use std::process::Stdio;
 
 use keyturn::commands::block_on;
 use keyturn::localnet::{Localnet, Process, free_ports};
@@ -11,7 +12,6 @@ use keyturn_node::{Config, Home};
 use keyturn_protocol::{Consensus, Message, Peer};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::Value;
-use std::process::Stdio;
 
 use crate::peer::TestPeer;
 use crate::support::{
@@ -77,7 +77,7 @@ fn a_failed_write_stops_the_node_with_the_cause_and_it_recovers() {
 #[test]
 fn a_node_with_nothing_to_write_still_stops_when_its_disk_fails() {
     let sandbox = Sandbox::new();
-    let net = Localnet::init(&sandbox.path("net"), &quick(4)).unwrap();
+    let net = sandbox.stopped_network(&quick(4));
     // Alone, it has no quorum.
     let mut command = sandbox.command(BINARY);
     command.args(["node", "--home", "net/node0", "--json"]);

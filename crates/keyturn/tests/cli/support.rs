@@ -53,7 +53,7 @@ impl Sandbox {
         net
     }
 
-    fn stopped_network(&self, init: &Init) -> Localnet {
+    pub fn stopped_network(&self, init: &Init) -> Localnet {
         Localnet::init(&self.path("net"), init).unwrap().with_binary(BINARY)
     }
 
@@ -128,10 +128,8 @@ pub fn until(what: &str, mut holds: impl FnMut() -> bool) {
     }
 }
 
-/// Starts the stopped nodes. It returns as soon as all vote, which may be before the next commit.
 pub fn start_until_voting(net: &Localnet) {
-    net.start(&net.all()).unwrap();
-    block_on(net.wait_until_voting(&net.all())).unwrap();
+    block_on(net.start_until_voting()).unwrap();
 }
 
 /// The height of validator `index`, or 0 if it does not answer.

@@ -48,8 +48,7 @@ impl Run<'_> {
             accounts: owners.iter().map(|owner| (owner.keys(), BALANCE)).collect(),
         };
         // Not `up`, so that a fault can strike before the first commit.
-        localnet.start(&localnet.all())?;
-        localnet.wait_until_voting(&localnet.all()).await?;
+        localnet.start_until_voting().await?;
         let recorder = Arc::new(Recorder::new(localnet)?);
         let clients = Clients { recorder: recorder.clone(), owners };
         let ended = async {
