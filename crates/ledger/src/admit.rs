@@ -4,13 +4,13 @@ use keyturn_chain::{Action, Height, Transfer};
 use keyturn_crypto::{Hash, SignatureError, Suite};
 
 use crate::parallel::{self, ITEMS_A_JOB};
+use crate::pre_verify::{self, Sender};
 use crate::references::Held;
-use crate::screen::{self, Sender};
 use crate::{Place, State};
 
 /// What the open height would do with a transfer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Admission {
+pub enum Admissibility {
     /// It would get an outcome.
     Fit,
     /// The transfer at this place has used its reference. Nothing else was checked, since a resend
@@ -37,25 +37,28 @@ pub enum Refusal {
 #[derive(Debug)]
 pub struct Admitting {
     network: Hash,
-    senders: Vec<Result<Sender, Admission>>,
+    senders: Vec<Result<Sender, Admissibility>>,
 }
 
 impl Admitting {
     /// One answer for each of `transfers`, which must be those given to [`State::admit_many`].
-    pub fn verify<'a>(self, transfers: impl IntoIterator<Item = &'a Transfer>) -> Vec<Admission> {
+    pub fn verify<'a>(
+        self,
+        transfers: impl IntoIterator<Item = &'a Transfer>,
+    ) -> Vec<Admissibility> {
         let senders = self.senders.iter().map(|sender| sender.as_ref().ok().cloned());
-        let verdicts = screen::verify(&self.network, transfers.into_iter().zip(senders));
+        let verdicts = pre_verify::verify(&self.network, transfers.into_iter().zip(senders));
         assert_eq!(verdicts.len(), self.senders.len(), "these are the transfers that were given");
-        let answer = |(sender, verdict): (Result<_, _>, Option<screen::Verdict>)| {
+        let answer = |(sender, verdict): (Result<_, _>, Option<pre_verify::Verdict>)| {
             let forged = verdict.and_then(|verdict| verdict.signed.err()).map(Refusal::Signature);
-            sender.err().or(forged.map(Admission::Refused)).unwrap_or(Admission::Fit)
+            sender.err().or(forged.map(Admissibility::Refused)).unwrap_or(Admissibility::Fit)
         };
         self.senders.into_iter().zip(verdicts).map(answer).collect()
     }
 }
 
 impl State {
-    pub fn admit(&self, transfer: &Transfer) -> Admission {
+    pub fn admit(&self, transfer: &Transfer) -> Admissibility {
         self.admit_many([transfer]).verify([transfer])[0]
     }
 
@@ -66,11 +69,11 @@ impl State {
     }
 
     /// For each transfer, any reason to drop it but its signatures, or else its sender.
-    pub(crate) fn gate(&self, transfers: &[&Transfer]) -> Vec<Result<Sender, Admission>> {
+    pub(crate) fn gate(&self, transfers: &[&Transfer]) -> Vec<Result<Sender, Admissibility>> {
         parallel::flat_map(transfers, ITEMS_A_JOB, |some| self.gate_some(some))
     }
 
-    fn gate_some(&self, transfers: &[&Transfer]) -> Vec<Result<Sender, Admission>> {
+    fn gate_some(&self, transfers: &[&Transfer]) -> Vec<Result<Sender, Admissibility>> {
         let senders = self.senders(transfers.iter().copied());
         let held = |(transfer, sender): (&&Transfer, &Option<Sender>)| {
             Some(Held { sender: sender.as_ref()?.number, reference: transfer.order.reference })
@@ -78,9 +81,10 @@ impl State {
         let held: Vec<_> = transfers.iter().zip(&senders).filter_map(held).collect();
         let mut places = self.references.find_each(&held);
         let judge = |(transfer, sender): (&&Transfer, Option<Sender>)| {
-            let sender = sender.ok_or(Admission::Refused(Refusal::UnknownSender))?;
-            let repeat = places.next().flatten().map(Admission::Repeat);
-            let refusal = || self.refusal(transfer, sender.keys.suite()).map(Admission::Refused);
+            let sender = sender.ok_or(Admissibility::Refused(Refusal::UnknownSender))?;
+            let repeat = places.next().flatten().map(Admissibility::Repeat);
+            let refusal =
+                || self.refusal(transfer, sender.keys.suite()).map(Admissibility::Refused);
             repeat.or_else(refusal).map_or(Ok(sender), Err)
         };
         transfers.iter().zip(senders).map(judge).collect()

@@ -11,9 +11,9 @@ use keyturn_chain::{
 use keyturn_crypto::Hash;
 
 use crate::clock::Clock;
-use crate::screen::{self, Sender, Verdict};
+use crate::pre_verify::{self, Sender, Verdict};
 use crate::settle::{Cleared, Settlement};
-use crate::{Governance, Mismatch, Screened, State, accounts, parallel, references};
+use crate::{Governance, Mismatch, PreVerified, State, accounts, parallel, references};
 
 /// A block that has been executed, and has not yet changed the state.
 #[derive(Debug, Clone)]
@@ -42,7 +42,7 @@ pub(crate) struct Transition {
 #[derive(Clone, Copy)]
 pub(crate) enum Authority<'a> {
     /// It is verified now, unless this verdict still stands.
-    Screened(Option<&'a Verdict>),
+    PreVerified(Option<&'a Verdict>),
     /// A certificate vouches for its signatures, and for whether its proof of new keys is valid.
     Certified { proved: bool },
 }
@@ -51,7 +51,9 @@ impl Authority<'_> {
     /// Itself, if it stands for a sender that has these keys now.
     fn on(self, sender: &Sender) -> Option<Self> {
         let stands = match self {
-            Self::Screened(verdict) => verdict.is_some_and(|verdict| verdict.keys == sender.keys),
+            Self::PreVerified(verdict) => {
+                verdict.is_some_and(|verdict| verdict.keys == sender.keys)
+            }
             Self::Certified { .. } => true,
         };
         stands.then_some(self)
@@ -130,14 +132,17 @@ impl State {
         round: Round,
         clock_ms: u64,
         batches_hash: Hash,
-        batches: &[Screened],
+        batches: &[PreVerified],
     ) -> Execution {
-        let offered = || batches.iter().flat_map(Screened::transfers);
+        let offered = || batches.iter().flat_map(PreVerified::transfers);
         let Results { controls, outcomes, postings, transition } = self.run(Inputs {
             round,
             clock_ms,
-            controls: batches.iter().flat_map(|screened| &screened.batch().controls).collect(),
-            transfers: offered().map(|(sent, seen)| (sent, Authority::Screened(seen))).collect(),
+            controls: batches
+                .iter()
+                .flat_map(|pre_verified| &pre_verified.batch().controls)
+                .collect(),
+            transfers: offered().map(|(sent, seen)| (sent, Authority::PreVerified(seen))).collect(),
         });
         let kept = |((transfer, _), outcome): ((&Transfer, _), Option<_>)| {
             outcome.map(|outcome| (transfer.clone(), outcome))
@@ -216,7 +221,7 @@ impl State {
                 Some((transfer, Some(sender.clone())))
             };
         let unverified = transfers.iter().zip(&senders).filter_map(unverified);
-        let mut fresh = screen::verify(&self.network, unverified).into_iter().flatten();
+        let mut fresh = pre_verify::verify(&self.network, unverified).into_iter().flatten();
         let clear =
             |(&(transfer, authority), sender): (&(&'a Transfer, Authority), Result<_, _>)| {
                 let (order, sender): (_, Sender) = (&transfer.order, sender.ok()?);
@@ -224,7 +229,7 @@ impl State {
                 let by = |seen: &Verdict| seen.signed.ok().map(|()| cleared(seen.id, seen.proved));
                 match authority.on(&sender) {
                     Some(Authority::Certified { proved }) => Some(cleared(order.id(), proved)),
-                    Some(Authority::Screened(verdict)) => by(verdict?),
+                    Some(Authority::PreVerified(verdict)) => by(verdict?),
                     None => by(&fresh.next().expect("a verdict for each that had none")),
                 }
             };

@@ -7,7 +7,7 @@ use keyturn_chain::{Body, Contents, Header, Outcome, Reason};
 use keyturn_crypto::Hash;
 
 use crate::execute::{Authority, Inputs, Results};
-use crate::screen::{self, Sender, Verdict};
+use crate::pre_verify::{self, Sender, Verdict};
 use crate::{Execution, State};
 
 /// Why a body does not give its header.
@@ -58,7 +58,7 @@ impl Unaudited {
     /// Verifies the signatures and hashes the body. Blocks can take this step in any order.
     pub fn verify(self) -> Audited {
         let transfers = self.body.transfers.iter().map(|(transfer, _)| transfer);
-        let verdicts = screen::verify(&self.network, transfers.zip(self.senders));
+        let verdicts = pre_verify::verify(&self.network, transfers.zip(self.senders));
         Audited { body: Hashed::new(self.body), verdicts }
     }
 }
@@ -95,7 +95,7 @@ impl State {
     ) -> Result<Execution, Mismatch> {
         contents.check(header).map_err(|_| Mismatch::Header("contents"))?;
         let authority = |position: usize, outcome: Outcome| match verdicts {
-            Some(verdicts) => Authority::Screened(verdicts[position].as_ref()),
+            Some(verdicts) => Authority::PreVerified(verdicts[position].as_ref()),
             None => Authority::Certified { proved: outcome != Outcome::Rejected(Reason::BadProof) },
         };
         let recorded = || body.transfers.iter().enumerate();

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU64;
 
 use keyturn_chain::{Genesis, ValidatorId};
 use keyturn_ledger::Bundle;
-use keyturn_protocol::keeper::{Committed, Reached, Shared};
+use keyturn_protocol::executor::{Committed, Reached, Shared};
 use keyturn_protocol::{Event, Input, Status};
 use keyturn_store::ChainStore;
 use parking_lot::RwLock;

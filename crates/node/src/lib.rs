@@ -1,6 +1,6 @@
 //! A Keyturn node: the sockets, disks, timers and HTTP API around the protocol's state machines.
 
-mod desk;
+mod admission;
 mod handle;
 pub mod home;
 pub mod http;

@@ -40,7 +40,7 @@ pub enum Message {
     Consensus(Consensus),
     /// For the sync server.
     Request(sync::Request),
-    /// For the keeper.
+    /// For the executor.
     Response(sync::Response),
 }
 

@@ -1,55 +1,11 @@
 //! What the replica asks of its shell, and the one path from a signature to the network.
 
 use std::io;
-use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_chain::{Certificate, Height, Vote};
-use keyturn_ledger::Batch;
+use keyturn_chain::Height;
+use keyturn_storage::{Log, Record};
 
-use crate::{Block, Check, Event, Input, Outgoing, Task};
-
-/// One entry of the signing record.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Record {
-    /// A vote or proposal of this validator.
-    Signed(Vote),
-    Certificate(Arc<Certificate>),
-    Block(Arc<Block>),
-    /// A batch that a block of this height names.
-    Batch(Height, Arc<Batch>),
-}
-
-impl Record {
-    pub fn height(&self) -> Height {
-        match self {
-            Self::Signed(vote) => vote.statement.height,
-            Self::Certificate(certificate) => certificate.statement.height,
-            Self::Block(block) => block.header.height,
-            Self::Batch(height, _) => *height,
-        }
-    }
-}
-
-/// The signing record as a start finds it.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub struct Recovered {
-    /// In the order of writing. Some may be below the height that was last discarded to.
-    pub records: Vec<Record>,
-    /// A record that was missing or damaged is marked as lost, durably, before it is handed over.
-    pub lost: bool,
-}
-
-/// The durable signing record. Any error stops the node.
-pub trait Log {
-    fn append_and_sync(&mut self, records: &[Record]) -> io::Result<()>;
-
-    /// Sets or clears the mark of a lost record, durably.
-    fn set_lost(&mut self, lost: bool) -> io::Result<()>;
-
-    /// Allows the records below `height` to go, now or later.
-    fn discard_below(&mut self, height: Height) -> io::Result<()>;
-}
+use crate::{Check, Event, Input, Outgoing, Task};
 
 /// The replica's requests since the last time that they were taken.
 #[derive(Debug, Default)]
@@ -60,7 +16,7 @@ pub struct Ready {
     pub outbox: Vec<Outgoing>,
     /// For [`Check::run_all`], in any order and on any thread.
     pub checks: Vec<Check>,
-    /// For the keeper, in order.
+    /// For the executor, in order.
     pub tasks: Vec<Task>,
     /// For logs and metrics.
     pub events: Vec<Event>,

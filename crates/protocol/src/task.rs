@@ -1,4 +1,4 @@
-//! What the replica and the keeper say to each other.
+//! What the replica and the executor say to each other.
 
 use std::sync::Arc;
 
@@ -9,11 +9,11 @@ use keyturn_ledger::{Batch, Bundle, Leaders};
 
 use crate::{Block, Peer};
 
-/// From the replica to the keeper. A task for a height that is not the open one is ignored.
+/// From the replica to the executor. A task for a height that is not the open one is ignored.
 #[derive(Debug, Clone)]
 pub enum Task {
     /// Verify this batch's signatures now, since a block will probably name it. It is only a hint.
-    Screen(Arc<Batch>),
+    PreVerify(Arc<Batch>),
     /// Drop from a peer's forwarded bundle all that this node would not admit from a client.
     Vet(Bundle),
     /// Execute these batches into a new block, with this node's wall clock.
@@ -23,7 +23,7 @@ pub enum Task {
         batches: Vec<Arc<Batch>>,
     },
     /// Execute these batches now, since a proposal will probably name just them. It is only a hint.
-    Rehearse {
+    Speculate {
         height: Height,
         round: Round,
         batches: Vec<Arc<Batch>>,
@@ -44,13 +44,13 @@ pub enum Task {
     PeerGone(Peer),
 }
 
-/// From the keeper to the replica.
+/// From the executor to the replica.
 #[derive(Debug, Clone)]
 pub enum Done {
     /// What is left of a [`Task::Vet`].
     Vetted(Bundle),
     Built(Arc<Block>),
-    Rehearsed {
+    Speculated {
         height: Height,
         round: Round,
     },

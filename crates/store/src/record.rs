@@ -16,7 +16,7 @@ use fs_err::os::unix::fs::FileExt;
 use fs_err::{File, OpenOptions};
 use keyturn_chain::Height;
 use keyturn_crypto::Hash;
-use keyturn_protocol::{Log, Record, Recovered};
+use keyturn_storage::{Log, Record, Recovered};
 
 use crate::durable;
 use crate::frame::{Framing, Kind, Preamble};

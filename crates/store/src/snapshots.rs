@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use fs_err::File;
 use keyturn_chain::{Genesis, Height};
 use keyturn_crypto::Hash;
-use keyturn_protocol::storage::SnapshotDraft;
+use keyturn_storage::SnapshotDraft;
 use parking_lot::Mutex;
 
 use crate::frame_file::{FrameFile, Place};

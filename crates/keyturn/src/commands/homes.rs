@@ -7,7 +7,7 @@ use futures_util::future::join_all;
 
 use super::block_on;
 use crate::failure::Result;
-use crate::operator::Steward;
+use crate::operator::OperatorClient;
 use crate::output::progress;
 use crate::timeout::Timeout;
 
@@ -34,16 +34,16 @@ impl Homes {
     pub fn each<T>(
         &self,
         awaited: &str,
-        step: impl AsyncFn(&Steward) -> Result<T>,
+        step: impl AsyncFn(&OperatorClient) -> Result<T>,
     ) -> Result<Vec<T>> {
-        let open = |home: &PathBuf| Steward::open(home, self.via.node.as_deref());
-        let mut stewards = self.homes.iter().map(open).collect::<Result<Vec<_>>>()?;
-        stewards.sort_by_key(Steward::validator);
-        stewards.dedup_by_key(|steward| steward.validator());
+        let open = |home: &PathBuf| OperatorClient::open(home, self.via.node.as_deref());
+        let mut operator_clients = self.homes.iter().map(open).collect::<Result<Vec<_>>>()?;
+        operator_clients.sort_by_key(OperatorClient::validator);
+        operator_clients.dedup_by_key(|operator_client| operator_client.validator());
         let results = block_on(async {
-            let steps = stewards.iter().map(async |steward| {
-                let result = self.via.timeout.wait_for(awaited, step(steward)).await;
-                result.with_context(|| format!("validator {}", steward.validator()))
+            let steps = operator_clients.iter().map(async |operator_client| {
+                let result = self.via.timeout.wait_for(awaited, step(operator_client)).await;
+                result.with_context(|| format!("validator {}", operator_client.validator()))
             });
             Ok(join_all(steps).await)
         })?;

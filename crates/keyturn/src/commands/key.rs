@@ -12,7 +12,7 @@ use serde_json::json;
 use super::block_on;
 use super::homes::{Homes, Via};
 use crate::failure::{BAD_INPUT, Result, WithCode};
-use crate::operator::{Descriptor, Link, Outcome, Steward};
+use crate::operator::{Descriptor, Link, OperatorClient, Outcome};
 use crate::output::{Report, progress};
 
 #[derive(Debug, clap::Subcommand)]
@@ -91,12 +91,13 @@ struct With<T> {
 impl Command {
     pub fn run(self) -> Result<Report> {
         match self {
-            Self::Register(enrol) => enrol.run(Steward::register),
-            Self::Rotate(enrol) => enrol.run(Steward::rotate),
+            Self::Register(enrol) => enrol.run(OperatorClient::register),
+            Self::Rotate(enrol) => enrol.run(OperatorClient::rotate),
             Self::List { home, via } => list(&Home::new(home), &via),
             Self::Replace { home, out, via } => {
-                let steward = Steward::open(&home, via.node.as_deref())?;
-                let new = block_on(via.timeout.wait_for("the node", steward.replacement()))?;
+                let operator_client = OperatorClient::open(&home, via.node.as_deref())?;
+                let new =
+                    block_on(via.timeout.wait_for("the node", operator_client.replacement()))?;
                 Descriptor::Replacement(new).publish(&out)
             }
             Self::Retire { homes, scheme, number } => {
@@ -114,13 +115,13 @@ impl Command {
 impl Enrol {
     fn run(
         self,
-        step: impl AsyncFn(&Steward, Scheme) -> Result<(KeyFile, Outcome)>,
+        step: impl AsyncFn(&OperatorClient, Scheme) -> Result<(KeyFile, Outcome)>,
     ) -> Result<Report> {
         let awaited = if self.wait { "the key to enter the committee" } else { "the commit" };
-        let keys = self.homes.each(awaited, async |steward| {
-            let (file, outcome) = step(steward, self.scheme).await?;
+        let keys = self.homes.each(awaited, async |operator_client| {
+            let (file, outcome) = step(operator_client, self.scheme).await?;
             if self.wait {
-                steward.until_active(&file).await?;
+                operator_client.until_active(&file).await?;
             }
             Ok(With { key: Listed::new(&file), more: outcome })
         })?;

@@ -22,7 +22,7 @@ use rustix::process::Signal;
 use crate::failure::{BAD_INPUT, Result, failure};
 use crate::files;
 use crate::network::{GENESIS_FILE, NETWORK_FILE, Network};
-use crate::operator::{self, Steward, Terms};
+use crate::operator::{self, OperatorClient, Terms};
 
 #[derive(Debug, Clone)]
 pub struct Localnet {
@@ -163,10 +163,11 @@ impl Localnet {
     /// Takes every operator's steps to `suite`, and returns the height at which it activated.
     pub async fn migrate(&self, suite: Suite, terms: Terms) -> Result<Height> {
         let validators = self.network.validators.iter();
-        let stewards = validators.map(|each| Steward::open(&each.home, Some(&each.api)));
-        let stewards = stewards.collect::<Result<Vec<_>>>()?;
+        let operator_clients =
+            validators.map(|each| OperatorClient::open(&each.home, Some(&each.api)));
+        let operator_clients = operator_clients.collect::<Result<Vec<_>>>()?;
         let timeout = crate::timeout::Timeout { timeout: self.timeout };
-        timeout.wait_for("the activation", operator::migrate(&stewards, suite, terms)).await
+        timeout.wait_for("the activation", operator::migrate(&operator_clients, suite, terms)).await
     }
 
     fn signal(&self, indexes: &[usize], signal: Signal) -> Result<Vec<usize>> {

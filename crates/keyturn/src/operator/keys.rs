@@ -5,10 +5,10 @@ use keyturn_chain::control::{Refusal, Replacement};
 use keyturn_crypto::{Scheme, SecretKey, Signer};
 use keyturn_node::home::KeyFile;
 
-use super::{Outcome, REFUSED, Steward};
+use super::{OperatorClient, Outcome, REFUSED};
 use crate::failure::{BAD_INPUT, Result, WithCode, code_of, failure};
 
-impl Steward {
+impl OperatorClient {
     /// Registers a key of `scheme`, unless one that this home holds is registered.
     pub async fn register(&self, scheme: Scheme) -> Result<(KeyFile, Outcome)> {
         let view = self.view().await?;

@@ -4,16 +4,16 @@
 //! under a [`Timeout`](crate::timeout::Timeout).
 
 pub mod ceremony;
+mod client;
 mod descriptor;
 mod keys;
 mod link;
 mod migration;
-mod steward;
 
+pub use client::{OperatorClient, Outcome, Proposed, Terms};
 pub use descriptor::Descriptor;
 pub use link::Link;
 pub use migration::migrate;
-pub use steward::{Outcome, Proposed, Steward, Terms};
 
 /// The error code of a step that the chain's rules refuse.
 pub const REFUSED: &str = "refused";

@@ -2,7 +2,7 @@
 
 use axum::routing::get;
 use axum::{Json, Router};
-use keyturn::operator::{Steward, Terms, migrate};
+use keyturn::operator::{OperatorClient, Terms, migrate};
 use keyturn_api::{Health, paths};
 use keyturn_crypto::Suite;
 use tokio::net::TcpListener;
@@ -21,8 +21,8 @@ async fn a_migration_passes_over_a_node_that_has_not_seen_the_last_one() {
     tokio::spawn(axum::serve(listener, lagging).into_future());
     let hybrid = net.localnet.migrate(Suite::HYBRID, Terms::default()).await.unwrap();
 
-    let stewards = [(0, Some(url.as_str())), (1, None)]
-        .map(|(index, url)| Steward::open(net.localnet.home(index).dir(), url).unwrap());
-    let lattice = migrate(&stewards, Suite::LATTICE, Terms::default()).await.unwrap();
+    let operator_clients = [(0, Some(url.as_str())), (1, None)]
+        .map(|(index, url)| OperatorClient::open(net.localnet.home(index).dir(), url).unwrap());
+    let lattice = migrate(&operator_clients, Suite::LATTICE, Terms::default()).await.unwrap();
     assert!(lattice > hybrid);
 }

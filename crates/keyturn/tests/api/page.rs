@@ -4,7 +4,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use keyturn::localnet::Init;
-use keyturn::operator::{Steward, Terms};
+use keyturn::operator::{OperatorClient, Terms};
 use keyturn_api::paths;
 use keyturn_chain::control::Change;
 use keyturn_crypto::{Scheme, Suite};
@@ -48,13 +48,14 @@ async fn the_page_names_whom_to_chase_and_keeps_names_as_text() {
     let mut weights = NamedTempFile::new().unwrap();
     write!(weights, "validator,operator,weight\n0,North,40\n1,South,40\n2,{MARKUP},20\n").unwrap();
     let net = Net::up(&Init { weights: Some(weights.path().into()), ..settings(3) }).await;
-    let steward = |index| Steward::open(net.localnet.home(index).dir(), None).unwrap();
+    let operator_client =
+        |index| OperatorClient::open(net.localnet.home(index).dir(), None).unwrap();
     for index in [0, 1] {
-        steward(index).register(Scheme::ML_DSA_65).await.unwrap();
+        operator_client(index).register(Scheme::ML_DSA_65).await.unwrap();
     }
     let proposed =
-        steward(0).propose(Change::Suite(Suite::HYBRID), Terms::default()).await.unwrap();
-    steward(1).approve(proposed.proposal).await.unwrap();
+        operator_client(0).propose(Change::Suite(Suite::HYBRID), Terms::default()).await.unwrap();
+    operator_client(1).approve(proposed.proposal).await.unwrap();
     until("a postponement", async || {
         (net.get(0, paths::SCHEDULE).await.ok()["pending"]["state"] == "postponed").then_some(())
     })

@@ -46,10 +46,10 @@ pub struct Args {
 /// Microseconds a transfer are medians over the blocks.
 #[derive(Debug, Serialize)]
 struct Figures {
-    screen_us: f64,
+    pre_verify_us: f64,
     execute_us: f64,
     apply_us: f64,
-    /// In place of screening and execution, for a node that catches up.
+    /// In place of pre-verifying and execution, for a node that catches up.
     replay_us: f64,
     transfers_per_s: f64,
     slowest_apply_ms: f64,
@@ -102,34 +102,34 @@ impl Bench {
         let (mut steps, mut tip) = ([const { Vec::new() }; 4], None);
         for _ in 0..self.args.blocks {
             let batches = self.batches(state.height(), &mut rng)?;
-            let (screened, screen) = self.time(|| state.screen(&batches));
+            let (pre_verified, pre_verify) = self.time(|| state.pre_verify(&batches));
             let (block, execute) =
-                self.time(|| state.execute(Round(0), 0, Hash::default(), &screened));
+                self.time(|| state.execute(Round(0), 0, Hash::default(), &pre_verified));
             let header = block.header(history.cursor());
             let (replayed, replay) = self.time(|| state.replay(&header, block.body.clone()));
             let replayed = replayed?;
             let ((), apply) = self.time(|| state.apply(replayed));
             steps
                 .iter_mut()
-                .zip([screen, execute, apply, replay])
+                .zip([pre_verify, execute, apply, replay])
                 .for_each(|(all, ms)| all.push(ms));
             history.push(header.hash());
             tip = Some(header);
         }
         steps.iter_mut().for_each(|step| step.sort_by(f64::total_cmp));
         let each_us = |step: &Vec<f64>| step[step.len() / 2] * 1e3 / f64::from(self.args.transfers);
-        let [screen_us, execute_us, apply_us, replay_us] = steps.each_ref().map(each_us);
+        let [pre_verify_us, execute_us, apply_us, replay_us] = steps.each_ref().map(each_us);
         let rss_mb =
             keyturn_node::Memory::of_this_process().map(|memory| memory.resident_bytes / 1_000_000);
         let (snapshot_mb, [freeze_ms, chunks_ms, restore_ms]) =
             self.snapshot(state, tip.as_ref())?;
         let round = |value: f64| (value * 100.0).round() / 100.0;
         Ok(Figures {
-            screen_us: round(screen_us),
+            pre_verify_us: round(pre_verify_us),
             execute_us: round(execute_us),
             apply_us: round(apply_us),
             replay_us: round(replay_us),
-            transfers_per_s: (1e6 / (screen_us + execute_us + apply_us)).round(),
+            transfers_per_s: (1e6 / (pre_verify_us + execute_us + apply_us)).round(),
             slowest_apply_ms: round(steps[2].last().copied().unwrap_or_default()),
             rss_mb,
             snapshot_mb,

@@ -17,8 +17,8 @@ use keyturn_crypto::Suite;
 use serde::Serialize;
 use tokio::time::sleep;
 
-use super::migration::cast::Cast;
 use super::migration::stage::Stage;
+use super::migration::topology::Topology;
 use super::regions::Links;
 use super::{scratch, table};
 use crate::probe::{Reading, await_status, peak_rss_mb};
@@ -89,7 +89,8 @@ impl Args {
     pub fn run(self) -> Result<Report> {
         let dir = scratch(self.dir.as_deref())?;
         progress("making the network");
-        let stage = Stage::set(self.links, &Cast::draw(self.network.validators.unwrap_or(4), 0)?)?;
+        let stage =
+            Stage::set(self.links, &Topology::draw(self.network.validators.unwrap_or(4), 0)?)?;
         let hosts = stage.hosts(dir.path())?.or_else(|| self.network.hosts.clone());
         let localnet = Localnet::init(dir.path(), &Init { hosts, ..self.network.clone() })?;
         let localnet = Owned(Localnet { timeout: Duration::from_secs(600), ..localnet });

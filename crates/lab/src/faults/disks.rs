@@ -8,7 +8,7 @@ use keyturn::failure::Result;
 use keyturn_node::Home;
 use keyturn_store::SigningRecord;
 
-use crate::sim::dice::Dice;
+use crate::sim::rng::SimRng;
 
 const HIDDEN: &str = "hidden";
 
@@ -26,23 +26,23 @@ pub fn wipe(home: &Home) -> Result<()> {
 
 /// Ends the newest bodies and certificates with a write that never finished, and cuts the signing
 /// record anywhere.
-pub fn tear(home: &Home, dice: &mut Dice) -> Result<()> {
+pub fn tear(home: &Home, rng: &mut SimRng) -> Result<()> {
     let data = home.data_dir();
     for folder in ["bodies", "certificates"] {
         let Some(newest) = paths_in(&data.join(folder))?.into_iter().max() else { continue };
         let bytes = fs::read(&newest)?;
-        let stump = &bytes[dice.index(bytes.len() + 1)..];
+        let stump = &bytes[rng.index(bytes.len() + 1)..];
         OpenOptions::new().append(true).open(newest)?.write_all(stump)?;
     }
     let record = OpenOptions::new().write(true).open(SigningRecord::path(&data))?;
-    Ok(record.set_len(dice.number(0..=record.metadata()?.len()))?)
+    Ok(record.set_len(rng.number(0..=record.metadata()?.len()))?)
 }
 
 /// Hides one of its key files.
-pub fn hide_key(home: &Home, dice: &mut Dice) -> Result<()> {
+pub fn hide_key(home: &Home, rng: &mut SimRng) -> Result<()> {
     let mut paths = home.keys()?.paths()?;
     paths.sort();
-    let path = &paths[dice.index(paths.len())];
+    let path = &paths[rng.index(paths.len())];
     Ok(fs::rename(path, path.with_extension(HIDDEN))?)
 }
 

@@ -21,7 +21,7 @@ use super::recorder::Recorder;
 use super::storm::Storm;
 use super::wires::Wires;
 use crate::probe::await_status;
-use crate::sim::dice::{Dice, Seed};
+use crate::sim::rng::{Seed, SimRng};
 
 /// How long after their time the migrations may still be under way.
 const MIGRATION_PATIENCE: Duration = Duration::from_secs(600);
@@ -68,11 +68,11 @@ impl Run<'_> {
         clients: Clients,
         operators: Operators,
     ) -> Result<()> {
-        let (mut dice, end) = (Dice::new(Seed(self.seed)), Instant::now() + self.length);
+        let (mut rng, end) = (SimRng::new(Seed(self.seed)), Instant::now() + self.length);
         let stop = watch::Sender::new(false);
-        let clients = tokio::spawn(clients.run(self.rate, dice.fork(), stop.subscribe()));
+        let clients = tokio::spawn(clients.run(self.rate, rng.fork(), stop.subscribe()));
         let migrations = tokio::spawn(operators.migrate(self.length));
-        let mut storm = Storm::new(self.localnet, recorder, wires, dice);
+        let mut storm = Storm::new(self.localnet, recorder, wires, rng);
         while Instant::now() < end || !migrations.is_finished() || !storm.has_dealt_every_kind() {
             let is_late = !migrations.is_finished() && end.elapsed() > MIGRATION_PATIENCE;
             ensure!(!is_late, "the migrations never ended");

@@ -18,7 +18,7 @@ use super::record::{Event, Harm, Outage};
 use super::recorder::Recorder;
 use super::wires::Wires;
 use crate::probe::await_status;
-use crate::sim::dice::Dice;
+use crate::sim::rng::SimRng;
 
 const HARMS: [Harm; 9] = {
     use Harm::*;
@@ -30,7 +30,7 @@ pub struct Storm<'a> {
     localnet: &'a Localnet,
     recorder: &'a Recorder,
     wires: &'a Wires,
-    dice: Dice,
+    rng: SimRng,
     /// Kinds of fault are dealt like cards, so that even a short run has them all.
     harms: Vec<Harm>,
     outages: Vec<Option<Outage>>,
@@ -49,10 +49,10 @@ impl<'a> Storm<'a> {
         localnet: &'a Localnet,
         recorder: &'a Recorder,
         wires: &'a Wires,
-        dice: Dice,
+        rng: SimRng,
     ) -> Self {
         let (harms, outages, dealt, victims) = Default::default();
-        Self { localnet, recorder, wires, dice, harms, outages, dealt, victims }
+        Self { localnet, recorder, wires, rng, harms, outages, dealt, victims }
     }
 
     pub fn has_dealt_every_kind(&self) -> bool {
@@ -60,9 +60,9 @@ impl<'a> Storm<'a> {
     }
 
     pub async fn episode(&mut self) -> Result<()> {
-        let nodes = self.dice.shuffled(self.localnet.all());
+        let nodes = self.rng.shuffled(self.localnet.all());
         for &node in &nodes[..(nodes.len() - 1) / 3] {
-            let harm = deal(&mut self.harms, HARMS, &mut self.dice);
+            let harm = deal(&mut self.harms, HARMS, &mut self.rng);
             self.dealt.0 += 1;
             self.tell(format_args!("node {node}: {harm:?}"));
             self.recorder.note(Event::Harmed { node, harm });
@@ -71,11 +71,11 @@ impl<'a> Storm<'a> {
         }
         self.await_blocks().await?;
         self.dealt.1 += 1;
-        if let Some(outage) = deal(&mut self.outages, OUTAGES, &mut self.dice) {
+        if let Some(outage) = deal(&mut self.outages, OUTAGES, &mut self.rng) {
             self.tell(format_args!("all: {outage:?}"));
             self.outage(outage).await?;
             // Otherwise the victims return into the stall.
-            if self.dice.percent(50) {
+            if self.rng.percent(50) {
                 self.await_blocks().await?;
             }
         }
@@ -96,7 +96,7 @@ impl<'a> Storm<'a> {
     /// Faults last for blocks and not for seconds, so one that halts the chain cannot pass unseen.
     async fn await_blocks(&mut self) -> Result<()> {
         let mut heights = self.recorder.height.subscribe();
-        let goal = *heights.borrow() + self.dice.number(2..=self.recorder.genesis.epoch_blocks + 4);
+        let goal = *heights.borrow() + self.rng.number(2..=self.recorder.genesis.epoch_blocks + 4);
         let reached = timeout(self.localnet.timeout, heights.wait_for(|&height| height >= goal));
         let reached = reached.await.map(drop);
         self.require_no_exits()?;
@@ -130,10 +130,10 @@ impl<'a> Storm<'a> {
         match harm {
             Harm::Kill | Harm::Stop => disks::back_up(&home),
             Harm::OldDisk => disks::restore(&home),
-            Harm::TornDisk => disks::tear(&home, &mut self.dice),
+            Harm::TornDisk => disks::tear(&home, &mut self.rng),
             Harm::EmptyDisk => disks::wipe(&home),
             Harm::MissingKey => {
-                disks::hide_key(&home, &mut self.dice)?;
+                disks::hide_key(&home, &mut self.rng)?;
                 self.start(&[node])
             }
             Harm::Pause | Harm::CutOff | Harm::Muted => Ok(()),
@@ -142,8 +142,8 @@ impl<'a> Storm<'a> {
 
     async fn outage(&mut self, outage: Outage) -> Result<()> {
         let (began_ms, mut nodes) =
-            (self.recorder.now_ms(), self.dice.shuffled(self.localnet.all()));
-        let length = self.dice.millis(200..=4000);
+            (self.recorder.now_ms(), self.rng.shuffled(self.localnet.all()));
+        let length = self.rng.millis(200..=4000);
         match outage {
             Outage::KillAll => {
                 block_in_place(|| self.localnet.kill(&nodes))?;
@@ -196,9 +196,9 @@ impl<'a> Storm<'a> {
     }
 }
 
-fn deal<T, const N: usize>(deck: &mut Vec<T>, kinds: [T; N], dice: &mut Dice) -> T {
+fn deal<T, const N: usize>(deck: &mut Vec<T>, kinds: [T; N], rng: &mut SimRng) -> T {
     if deck.is_empty() {
-        *deck = dice.shuffled(kinds);
+        *deck = rng.shuffled(kinds);
     }
     deck.pop().expect("there is at least one kind")
 }

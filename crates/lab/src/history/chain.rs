@@ -7,7 +7,7 @@ use keyturn_chain::{
 };
 use keyturn_crypto::{Hash, Suite};
 use keyturn_ledger::State;
-use keyturn_protocol::storage::EpochStart;
+use keyturn_storage::EpochStart;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 

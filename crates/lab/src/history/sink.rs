@@ -4,7 +4,7 @@ use std::path::Path;
 
 use keyturn::failure::{BAD_INPUT, Result, WithCode, failure};
 use keyturn_chain::{Genesis, Height};
-use keyturn_protocol::storage::{Append, ChainReader, ChainWriter, EpochStart};
+use keyturn_storage::{Append, ChainReader, ChainWriter, EpochStart};
 use keyturn_store::{ArchiveWriter, ChainStore};
 use rayon::iter::ParallelIterator;
 

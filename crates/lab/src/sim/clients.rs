@@ -1,4 +1,4 @@
-//! Clients that pay and retry, and the nodes' desks at which they wait.
+//! Clients that pay and retry, and the nodes' admissions at which they wait.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -6,9 +6,9 @@ use std::time::Duration;
 use keyturn_chain::{AccountId, Action, Amount, Height, Order, Outcome, Reference, Transfer};
 use keyturn_crypto::Signer;
 use keyturn_ledger::Bundle;
-use keyturn_protocol::keeper::Committed;
-use keyturn_protocol::storage::{ChainReader, Extent, Proofs};
+use keyturn_protocol::executor::Committed;
 use keyturn_protocol::{Input, REOFFER_BLOCKS};
+use keyturn_storage::{ChainReader, Extent, Proofs};
 
 use super::judge::{Verdict, require};
 use super::setup::{BALANCE, Founding};
@@ -33,11 +33,11 @@ struct Payment {
     first_signed: Height,
     transfer: Transfer,
     retry_at: Duration,
-    desks: Vec<Desk>,
+    admissions: Vec<Admission>,
 }
 
 /// A process that holds a waiter for a payment, and its height when it last offered it.
-struct Desk {
+struct Admission {
     machine: usize,
     life: u64,
     offered: Height,
@@ -67,21 +67,21 @@ impl Clients {
 impl Simulation {
     /// Starts a payment at `machine`. Its client retries elsewhere until it has an outcome.
     pub fn pay_at(&mut self, machine: usize) -> Reference {
-        let owner = self.dice.index(self.clients.owners.len());
-        let receiver = match self.dice.choose(&self.clients.owners) {
-            Some((known, _)) if self.dice.percent(97) => *known,
-            _ => AccountId(self.dice.bytes()),
+        let owner = self.rng.index(self.clients.owners.len());
+        let receiver = match self.rng.choose(&self.clients.owners) {
+            Some((known, _)) if self.rng.percent(97) => *known,
+            _ => AccountId(self.rng.bytes()),
         };
-        let (reference, first_signed) = (Reference(self.dice.bytes()), self.judge.height());
+        let (reference, first_signed) = (Reference(self.rng.bytes()), self.judge.height());
         let order = Order {
             sender: self.clients.owners[owner].0,
             reference,
-            last_valid: first_signed + self.dice.number(1..=self.genesis.window_blocks),
-            action: Action::Pay { receiver, amount: Amount(self.dice.number(0..=BALANCE.0 / 2)) },
+            last_valid: first_signed + self.rng.number(1..=self.genesis.window_blocks),
+            action: Action::Pay { receiver, amount: Amount(self.rng.number(0..=BALANCE.0 / 2)) },
         };
         let transfer = self.sign_order(owner, order);
         let mut payment =
-            Payment { owner, first_signed, transfer, retry_at: self.now, desks: Vec::new() };
+            Payment { owner, first_signed, transfer, retry_at: self.now, admissions: Vec::new() };
         self.submit(&mut payment, machine);
         self.clients.waiting.push(payment);
         reference
@@ -97,8 +97,8 @@ impl Simulation {
     }
 
     pub(super) fn tend_clients(&mut self) {
-        if self.dice.percent(self.clients.percent)
-            && let Some(machine) = self.dice.choose(self.serving())
+        if self.rng.percent(self.clients.percent)
+            && let Some(machine) = self.rng.choose(self.serving())
         {
             self.pay_at(machine);
         }
@@ -117,9 +117,10 @@ impl Simulation {
             return false;
         }
         // Nothing is promised to a client that only ever tries liars.
-        let has_tried = payment.desks.iter().any(|desk| self.machines[desk.machine].is_honest());
+        let has_tried =
+            payment.admissions.iter().any(|admission| self.machines[admission.machine].is_honest());
         let nodes = if has_tried { self.serving() } else { self.serving() & self.honest() };
-        let Some(machine) = self.dice.choose(nodes) else { return true };
+        let Some(machine) = self.rng.choose(nodes) else { return true };
         if order.last_valid < last_chance {
             let order = Order { last_valid: last_chance, ..order.clone() };
             payment.transfer = self.sign_order(payment.owner, order);
@@ -133,8 +134,8 @@ impl Simulation {
     fn submit(&mut self, payment: &mut Payment, machine: usize) {
         payment.retry_at = self.now + PATIENCE;
         let Some(process) = self.process(machine) else { return };
-        payment.desks.retain(|desk| desk.machine != machine);
-        payment.desks.push(Desk { machine, life: process.life, offered: process.height });
+        payment.admissions.retain(|admission| admission.machine != machine);
+        payment.admissions.push(Admission { machine, life: process.life, offered: process.height });
         self.offer_transfers(machine, vec![payment.transfer.clone()], false);
     }
 
@@ -143,27 +144,29 @@ impl Simulation {
         self.tell_replica(machine, Input::Offer { bundle, again });
     }
 
-    /// The desk of `machine` answers the waiters whose payments are in `block`, and offers again
+    /// admission of `machine` answers the waiters whose payments are in `block`, and offers again
     /// what has waited too long.
     pub(super) fn acknowledge(&mut self, machine: usize, block: &Committed) {
         let (height, life) = (block.header.height, self.process(machine).map(|it| it.life));
         let (mut overdue, mut answered) = (Vec::new(), Vec::new());
         for payment in &mut self.clients.waiting {
-            let is_here = |desk: &&mut Desk| desk.machine == machine && Some(desk.life) == life;
-            let Some(desk) = payment.desks.iter_mut().find(is_here) else { continue };
+            let is_here = |admission: &&mut Admission| {
+                admission.machine == machine && Some(admission.life) == life
+            };
+            let Some(admission) = payment.admissions.iter_mut().find(is_here) else { continue };
             let reference = payment.transfer.order.reference;
             let mut transfers = block.body.transfers.iter();
             if let Some((_, outcome)) = transfers.find(|(it, _)| it.order.reference == reference) {
                 answered.push((reference, height, *outcome));
-            } else if height >= desk.offered + REOFFER_BLOCKS {
-                desk.offered = height;
+            } else if height >= admission.offered + REOFFER_BLOCKS {
+                admission.offered = height;
                 overdue.push(payment.transfer.clone());
             }
         }
         for answer @ (reference, ..) in answered {
             self.clients.acknowledged.push(answer);
             // The answer is sometimes lost on its way, and then the client pays again.
-            if self.dice.percent(85) {
+            if self.rng.percent(85) {
                 self.clients.waiting.retain(|it| it.transfer.order.reference != reference);
             }
         }

@@ -3,8 +3,8 @@
 use std::io;
 
 use keyturn_chain::{Ballot, Genesis, Height, Statement, Vote};
-use keyturn_protocol::storage::MemoryChain;
 use keyturn_protocol::{Log, Record, Recovered};
+use keyturn_storage::MemoryChain;
 
 pub struct Disk {
     pub log: MemoryLog,

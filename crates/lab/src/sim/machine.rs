@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use keyturn_chain::{Committee, Height, ValidatorId};
 use keyturn_crypto::{Keyring, ProtocolVersion, Signer};
-use keyturn_protocol::keeper::{self, Job, Keeper};
-use keyturn_protocol::storage::ChainReader;
+use keyturn_protocol::executor::{self, Executor, Job};
 use keyturn_protocol::{Check, Gated, Input, Peer, Replica, Status, sync};
+use keyturn_storage::ChainReader;
 
 use super::Group;
 use super::disk::Disk;
@@ -45,7 +45,7 @@ pub enum Thread {
     Net,
     Checks,
     Log,
-    Keeper,
+    Executor,
     Serve,
     Background,
 }
@@ -57,12 +57,12 @@ pub struct Process {
     pub started: Duration,
     pub paused: bool,
     pub replica: Replica,
-    pub keeper: Keeper,
+    pub executor: Executor,
     pub queues: Queues,
     /// When each thread next runs.
     pub due: [Option<Duration>; Thread::ALL.len()],
     pub status: Status,
-    /// The last height that its keeper announced.
+    /// The last height that its executor announced.
     pub height: Height,
     /// The committees by whose keys it proves itself and knows its peers.
     pub committees: Vec<Committee>,
@@ -80,7 +80,7 @@ pub struct Queues {
     pub net: Vec<Input>,
     pub checks: Vec<Check>,
     pub log: Option<Gated>,
-    pub keeper: Vec<keeper::Input>,
+    pub executor: Vec<executor::Input>,
     pub serve: Vec<(Peer, sync::Request)>,
     pub background: Vec<Job>,
 }
@@ -129,13 +129,13 @@ impl Clock {
 
 impl Thread {
     pub const ALL: [Self; 6] =
-        [Self::Net, Self::Checks, Self::Log, Self::Keeper, Self::Serve, Self::Background];
+        [Self::Net, Self::Checks, Self::Log, Self::Executor, Self::Serve, Self::Background];
 
     pub fn usual_delay(self) -> Duration {
         Duration::from_micros(match self {
             Self::Net => 500,
             Self::Checks => 3_000,
-            Self::Log | Self::Keeper | Self::Serve => 8_000,
+            Self::Log | Self::Executor | Self::Serve => 8_000,
             Self::Background => 400_000,
         })
     }

@@ -1,13 +1,12 @@
 //! The deterministic simulator.
 //!
-//! A [`Simulation`] is the shell around real replicas, keepers and ledgers: it stands in for their
+//! A [`Simulation`] is the shell around real replicas, executors and ledgers: it stands in for their
 //! threads, disks, clocks and links. A seed draws a whole [`Run`] from it, or a test scripts one.
 
 mod calm;
 mod clients;
 mod command;
 mod describe;
-pub(crate) mod dice;
 mod disk;
 mod group;
 pub(crate) mod judge;
@@ -15,6 +14,7 @@ mod liar;
 mod machine;
 mod network;
 mod operators;
+pub(crate) mod rng;
 mod scenario;
 mod schemes;
 mod script;
@@ -23,11 +23,11 @@ mod storm;
 mod world;
 
 pub use command::{Args, Run, Summary};
-pub use dice::Seed;
 pub use group::Group;
 pub use judge::{Counts, Finding, Promise};
 pub use liar::Tactic;
 pub use network::{Effect, Kind, Rule, RuleId};
+pub use rng::Seed;
 pub use schemes::Schemes;
 pub use setup::{Setup, Trace};
 pub use world::Simulation;

@@ -9,7 +9,7 @@ use keyturn_chain::{Ballot, Statement};
 use keyturn_protocol::{Consensus, Message};
 
 use super::Group;
-use super::dice::Dice;
+use super::rng::SimRng;
 
 /// A fault of the network, from some machines to others.
 #[derive(Clone)]
@@ -169,15 +169,15 @@ impl Rules {
         &self,
         (from, to): (usize, usize),
         message: &Message,
-        dice: &mut Dice,
+        rng: &mut SimRng,
     ) -> [Option<Duration>; 2] {
         let (mut delay, mut repeat) = (Duration::ZERO, None);
         for rule in self.iter().filter(|rule| rule.covers(from, to) && rule.matches(message)) {
             match rule.effect {
-                Effect::Lose(chance) if !dice.percent(chance) => {}
+                Effect::Lose(chance) if !rng.percent(chance) => {}
                 Effect::Sever | Effect::Lose(_) => return [None, None],
-                Effect::Delay(most) => delay += dice.up_to(most),
-                Effect::Repeat(most) => repeat = Some(dice.up_to(most)),
+                Effect::Delay(most) => delay += rng.up_to(most),
+                Effect::Repeat(most) => repeat = Some(rng.up_to(most)),
             }
         }
         [Some(delay), repeat]

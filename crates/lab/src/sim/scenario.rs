@@ -7,12 +7,12 @@ use keyturn_chain::Height;
 use keyturn_chain::control::Share;
 use keyturn_crypto::{ProtocolVersion, Scheme, Suite};
 use keyturn_protocol::Standing;
-use keyturn_protocol::storage::ChainReader;
+use keyturn_storage::ChainReader;
 
-use super::dice::Dice;
 use super::judge::{Finding, Verdict, is_under_a_third};
 use super::machine::Clock;
 use super::operators::Goal;
+use super::rng::SimRng;
 use super::schemes::ML_DSA_87;
 use super::storm::Fault;
 use super::world::trace;
@@ -25,26 +25,26 @@ const LONGEST_STORM: Duration = Duration::from_secs(120);
 impl Simulation {
     /// The network of a seed, with no process started.
     pub(super) fn draw(seed: Seed, trace: Trace) -> Self {
-        let mut dice = Dice::new(seed).fork();
-        let validators = dice.one_of([4, 4, 4, 5, 6, 7, 7, 10]);
-        let heaviest = dice.one_of([1, 1, 3, 7]);
+        let mut rng = SimRng::new(seed).fork();
+        let validators = rng.one_of([4, 4, 4, 5, 6, 7, 7, 10]);
+        let heaviest = rng.one_of([1, 1, 3, 7]);
         let setup = Setup {
-            weights: (0..validators).map(|_| dice.number(1..=heaviest)).collect(),
-            operators: dice.one_of([validators, validators, validators.div_ceil(2)]),
-            epoch_blocks: dice.one_of([10, 10, 10, 11, 14]),
-            window_blocks: dice.one_of([20, 40]),
+            weights: (0..validators).map(|_| rng.number(1..=heaviest)).collect(),
+            operators: rng.one_of([validators, validators, validators.div_ceil(2)]),
+            epoch_blocks: rng.one_of([10, 10, 10, 11, 14]),
+            window_blocks: rng.one_of([20, 40]),
             schemes: if seed.0 % REAL_SCHEMES_EVERY == REAL_SCHEMES_EVERY - 1 {
                 Schemes::Real
             } else {
                 Schemes::StandIn
             },
-            latency: Duration::from_millis(dice.one_of([2, 20, 40, 40, 120])),
+            latency: Duration::from_millis(rng.one_of([2, 20, 40, 40, 120])),
             outliers: true,
             trace,
         };
         let mut world = Self::found(seed, setup);
         trace!(world, Story, "{:?}", world.setup);
-        if world.dice.percent(65) {
+        if world.rng.percent(65) {
             world.draw_liars();
         }
         world.draw_machines();
@@ -55,13 +55,13 @@ impl Simulation {
     /// As much weight as stays under a third.
     fn draw_liars(&mut self) {
         let (committee, mut liars) = (self.judge.committee().clone(), Group::default());
-        for machine in self.dice.shuffled(self.everyone()) {
+        for machine in self.rng.shuffled(self.everyone()) {
             if is_under_a_third(self.weight_of(liars | machine.into(), &committee), &committee) {
                 liars = liars | machine.into();
                 let mut tactics = Tactic::ALL.to_vec();
-                tactics.retain(|_| self.dice.percent(35));
-                if self.dice.percent(20) {
-                    tactics = vec![Tactic::WithholdVotes, self.dice.one_of(Tactic::ALL)];
+                tactics.retain(|_| self.rng.percent(35));
+                if self.rng.percent(20) {
+                    tactics = vec![Tactic::WithholdVotes, self.rng.one_of(Tactic::ALL)];
                     let twin = self.add_twin(machine);
                     self.corrupt(twin, [Tactic::OtherSide]);
                 }
@@ -72,50 +72,50 @@ impl Simulation {
 
     /// Skewed clocks, short retention, slow operators, and address lists that lack each other.
     fn draw_machines(&mut self) {
-        for machine in self.dice.some_of(self.everyone(), 30) {
-            let wall_offset_ms = self.dice.number(0..=200_000_000) as i64 - 100_000_000;
+        for machine in self.rng.some_of(self.everyone(), 30) {
+            let wall_offset_ms = self.rng.number(0..=200_000_000) as i64 - 100_000_000;
             self.machines[machine].clock =
-                Clock { rate: self.dice.number(900_000..=1_100_000), wall_offset_ms };
+                Clock { rate: self.rng.number(900_000..=1_100_000), wall_offset_ms };
         }
         let archivist = self.machines.iter().position(|machine| machine.is_honest());
-        for machine in self.dice.some_of(self.everyone(), 10) - archivist.into_iter().collect() {
+        for machine in self.rng.some_of(self.everyone(), 10) - archivist.into_iter().collect() {
             self.machines[machine].body_blocks = Some(15);
         }
-        for machine in self.dice.some_of(self.everyone(), 15) {
+        for machine in self.rng.some_of(self.everyone(), 15) {
             self.machines[machine].operator.lags = true;
         }
-        if self.dice.percent(15) {
-            let stale = self.dice.some_of(self.everyone(), 30);
+        if self.rng.percent(15) {
+            let stale = self.rng.some_of(self.everyone(), 30);
             self.impose(Rule::new(stale, stale, Effect::Sever));
         }
     }
 
     fn draw_goals(&mut self) {
         let mut goals = vec![Goal::Suite(Suite::HYBRID), Goal::Suite(Suite::LATTICE)];
-        if ProtocolVersion::newest() > ProtocolVersion::FIRST && self.dice.percent(20) {
-            goals.insert(self.dice.index(3), Goal::Version(ProtocolVersion::newest()));
-            if self.dice.percent(40) {
+        if ProtocolVersion::newest() > ProtocolVersion::FIRST && self.rng.percent(20) {
+            goals.insert(self.rng.index(3), Goal::Version(ProtocolVersion::newest()));
+            if self.rng.percent(40) {
                 let both = Suite::new([Scheme::ML_DSA_65, ML_DSA_87]).expect("they are in order");
                 goals.extend([Goal::Suite(both), Goal::Suite(Suite::single(ML_DSA_87))]);
             }
-            for machine in self.dice.some_of(self.everyone(), 30) {
+            for machine in self.rng.some_of(self.everyone(), 30) {
                 self.machines[machine].binary = ProtocolVersion::FIRST;
             }
         }
-        if self.dice.percent(30) {
-            goals.insert(self.dice.index(goals.len() + 1), Goal::Members);
+        if self.rng.percent(30) {
+            goals.insert(self.rng.index(goals.len() + 1), Goal::Members);
         }
         let is_tidy = self.machines.iter().all(|it| it.is_honest() && !it.operator.lags);
-        self.agenda.min_ready = (!is_tidy || self.dice.percent(50)).then_some(Share::LEAST_READY);
+        self.agenda.min_ready = (!is_tidy || self.rng.percent(50)).then_some(Share::LEAST_READY);
         self.agenda.goals = goals.into();
-        self.agenda.sloth = self.dice.one_of([0, 60, 90]);
-        self.agenda.regrets = self.dice.percent(20);
+        self.agenda.sloth = self.rng.one_of([0, 60, 90]);
+        self.agenda.regrets = self.rng.percent(20);
         (self.agenda.tends_keys, self.agenda.resumes) = (true, true);
     }
 
     /// Runs the seed's whole story, and holds it against every promise.
     pub(super) fn play(&mut self) -> Verdict {
-        self.clients.percent = self.dice.one_of([5, 20, 40]);
+        self.clients.percent = self.rng.one_of([5, 20, 40]);
         self.start(self.everyone());
         match self.storm().and_then(|()| self.calm()) {
             Ok(()) => self.verify(Group::ALL),
@@ -131,23 +131,23 @@ impl Simulation {
 
     /// Each run has only some kinds of fault, so that no kind always hides another.
     fn storm(&mut self) -> Verdict {
-        let mut faults = self.dice.shuffled(Fault::ALL);
-        faults.truncate(self.dice.one_of([2, 3, 5, 8, Fault::ALL.len()]));
-        let longest_gap = Duration::from_secs(self.dice.one_of([1, 3, 6, 12]));
-        let end = self.dice.up_to(LONGEST_STORM / 2) + LONGEST_STORM / 2;
-        let mut loses_keys = self.dice.percent(15);
+        let mut faults = self.rng.shuffled(Fault::ALL);
+        faults.truncate(self.rng.one_of([2, 3, 5, 8, Fault::ALL.len()]));
+        let longest_gap = Duration::from_secs(self.rng.one_of([1, 3, 6, 12]));
+        let end = self.rng.up_to(LONGEST_STORM / 2) + LONGEST_STORM / 2;
+        let mut loses_keys = self.rng.percent(15);
         while self.now < end && !self.agenda.is_done() {
             self.take_aim(longest_gap)?;
             let (fault, machine) =
-                (self.dice.index(faults.len()), self.dice.index(self.machines.len()));
+                (self.rng.index(faults.len()), self.rng.index(self.machines.len()));
             self.back_up(machine);
             self.strike(faults[fault]);
-            if loses_keys && self.dice.percent(10) && self.machines[machine].is_honest() {
+            if loses_keys && self.rng.percent(10) && self.machines[machine].is_honest() {
                 self.lose_keys(machine);
                 self.agenda.goals.push_back(Goal::Keys(machine));
                 loses_keys = false;
             }
-            if self.dice.percent(20) {
+            if self.rng.percent(20) {
                 self.revive(machine.into());
             }
         }

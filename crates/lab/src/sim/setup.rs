@@ -7,7 +7,7 @@ use keyturn_crypto::{Keys, Scheme, SecretKey, Signer};
 use keyturn_ledger::{State, allocation};
 
 use super::Schemes;
-use super::dice::Dice;
+use super::rng::SimRng;
 
 pub const ACCOUNTS: usize = 5;
 pub const BALANCE: Amount = Amount(1_000);
@@ -71,8 +71,8 @@ impl Setup {
         }
     }
 
-    pub(super) fn found(&self, dice: &mut Dice) -> Founding {
-        let mut key = || SecretKey::from_seed(Scheme::ED25519, &dice.bytes());
+    pub(super) fn found(&self, rng: &mut SimRng) -> Founding {
+        let mut key = || SecretKey::from_seed(Scheme::ED25519, &rng.bytes());
         let validators: Vec<_> = self.weights.iter().map(|_| key()).collect();
         let accounts: Vec<Signer> = (0..ACCOUNTS).map(|_| key().into()).collect();
         let founder = |(index, (key, &weight)): (usize, (&SecretKey, _))| {

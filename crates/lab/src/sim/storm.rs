@@ -52,9 +52,9 @@ impl Simulation {
     /// Runs to the moment of the next fault: mostly into the rounds about a cut-off or an epoch's
     /// start, and otherwise for a random while.
     pub(super) fn take_aim(&mut self, longest_gap: Duration) -> Verdict {
-        let (gap, blocks) = (self.dice.up_to(longest_gap), self.genesis.epoch_blocks);
-        if self.dice.percent(60) {
-            let early = self.dice.number(0..=2);
+        let (gap, blocks) = (self.rng.up_to(longest_gap), self.genesis.epoch_blocks);
+        if self.rng.percent(60) {
+            let early = self.rng.number(0..=2);
             let is_near = |world: &Self| {
                 let offset = (world.judge.height().0 + early) % blocks;
                 offset == 0 || offset == blocks / 2
@@ -64,31 +64,31 @@ impl Simulation {
             self.advance(gap, |_| false)?;
         }
         // Most events are votes, so this mostly stops within a round.
-        let mut events = self.dice.index(16 * self.machines.len().pow(2));
+        let mut events = self.rng.index(16 * self.machines.len().pow(2));
         self.advance(gap, |_| events.checked_sub(1).map(|left| events = left).is_none()).map(drop)
     }
 
     pub(super) fn strike(&mut self, fault: Fault) {
-        let longest = self.dice.one_of([300, 1_500, 1_500, 4_000, 4_000, 10_000, LONGEST_FAULT_MS]);
-        let lasts = self.dice.millis(20..=longest);
-        let one = self.dice.index(self.machines.len());
-        let share = self.dice.one_of([0, 20, 40]);
-        let group = self.dice.some_of(self.everyone(), share) | one.into();
-        let others = self.dice.some_of(self.everyone(), 80);
+        let longest = self.rng.one_of([300, 1_500, 1_500, 4_000, 4_000, 10_000, LONGEST_FAULT_MS]);
+        let lasts = self.rng.millis(20..=longest);
+        let one = self.rng.index(self.machines.len());
+        let share = self.rng.one_of([0, 20, 40]);
+        let group = self.rng.some_of(self.everyone(), share) | one.into();
+        let others = self.rng.some_of(self.everyone(), 80);
         match fault {
             Fault::Partition => self.impose_for(lasts, Rule::partition(group)),
             Fault::OneWay => {
-                let (from, to) = self.dice.one_of([(group, !group), (!group, group)]);
-                let effect = self.dice.one_of([Effect::Sever, Effect::Lose(100)]);
+                let (from, to) = self.rng.one_of([(group, !group), (!group, group)]);
+                let effect = self.rng.one_of([Effect::Sever, Effect::Lose(100)]);
                 self.impose_for(lasts, Rule::new(from, to, effect));
             }
             Fault::Loss => {
-                let effect = Effect::Lose(self.dice.number(2..=60));
+                let effect = Effect::Lose(self.rng.number(2..=60));
                 self.impose_for(lasts, Rule::new(others, others, effect));
             }
             Fault::Delay => {
-                let most = self.dice.millis(100..=3_000);
-                let effect = self.dice.one_of([Effect::Delay(most), Effect::Repeat(4 * most)]);
+                let most = self.rng.millis(100..=3_000);
+                let effect = self.rng.one_of([Effect::Delay(most), Effect::Repeat(4 * most)]);
                 self.impose_for(lasts, Rule::new(others, group, effect).both_ways());
             }
             Fault::Censor => self.censor(group, lasts),
@@ -97,25 +97,25 @@ impl Simulation {
                 self.after(lasts, move |world| world.resume(group));
             }
             Fault::SlowThread => {
-                let slow = (self.dice.one_of(Thread::ALL), self.dice.millis(100..=2_000));
+                let slow = (self.rng.one_of(Thread::ALL), self.rng.millis(100..=2_000));
                 trace!(self, Story, "{group:?} slow down: {slow:?}");
                 group.for_each(|machine| self.machines[machine].slow = Some(slow));
                 self.after(lasts, move |world| group.for_each(|it| world.machines[it].slow = None));
             }
             Fault::Restart => {
-                self.dice.one_of([Self::stop, Self::kill, Self::cut_power])(self, group);
+                self.rng.one_of([Self::stop, Self::kill, Self::cut_power])(self, group);
                 self.after(lasts + Duration::from_millis(60), move |world| world.start(group));
             }
             Fault::PowerCut => {
                 self.cut_power(self.everyone());
                 for machine in self.everyone() {
-                    let dark = self.dice.up_to(lasts);
+                    let dark = self.rng.up_to(lasts);
                     self.after(dark, move |world| world.start(machine));
                 }
             }
             Fault::FailedWrite => {
-                let (disk, writes) = (&mut self.machines[one].disk, self.dice.index(4));
-                if self.dice.percent(50) {
+                let (disk, writes) = (&mut self.machines[one].disk, self.rng.index(4));
+                if self.rng.percent(50) {
                     disk.log.tear_after = Some(writes);
                 } else {
                     disk.chain.fail_after(writes);
@@ -123,13 +123,13 @@ impl Simulation {
             }
             Fault::LostDisk => group.for_each(|machine| self.lose_disk(machine, lasts)),
             Fault::MissingKey => {
-                let scheme = self.dice.one_of([Scheme::ED25519, Scheme::ML_DSA_65]);
+                let scheme = self.rng.one_of([Scheme::ED25519, Scheme::ML_DSA_65]);
                 self.withhold_keys(group, scheme);
                 self.after(lasts, move |world| world.return_keys(group));
             }
             Fault::Rotation => {
                 let schemes = self.judge.committee().suite;
-                let scheme = *self.dice.choose(schemes.schemes()).expect("a suite has a scheme");
+                let scheme = *self.rng.choose(schemes.schemes()).expect("a suite has a scheme");
                 self.register_keys(group, scheme);
             }
         }
@@ -144,10 +144,10 @@ impl Simulation {
     fn censor(&mut self, favoured: Group, lasts: Duration) {
         use Kind::{Batch, Certificate, Commit, Prepare, Proposal, Recovery, Skip, Sync};
         let mut kinds =
-            vec![self.dice.one_of([Proposal, Prepare, Prepare, Commit, Commit, Skip, Batch])];
+            vec![self.rng.one_of([Proposal, Prepare, Prepare, Commit, Commit, Skip, Batch])];
         let more = [Certificate, Sync, Recovery, Commit];
-        kinds.extend(more.into_iter().filter(|_| self.dice.percent(50)));
-        let starved = self.dice.one_of([!favoured, !favoured, favoured, Group::ALL]);
+        kinds.extend(more.into_iter().filter(|_| self.rng.percent(50)));
+        let starved = self.rng.one_of([!favoured, !favoured, favoured, Group::ALL]);
         self.impose_for(lasts, Rule::lose(Group::ALL, starved).of_kinds(kinds));
     }
 
@@ -167,8 +167,8 @@ impl Simulation {
         let is_safe =
             [now, next].iter().all(|it| is_under_a_third(self.weight_of(doubtful, it), it));
         let moves_on = is_quorum(self.weight_of(self.voters() - machine.into(), now), now);
-        if is_safe || (moves_on && self.rules.iter().next().is_none() && self.dice.percent(30)) {
-            self.dice.one_of([Self::wipe, Self::restore, Self::restore, Self::lose_record])(
+        if is_safe || (moves_on && self.rules.iter().next().is_none() && self.rng.percent(30)) {
+            self.rng.one_of([Self::wipe, Self::restore, Self::restore, Self::lose_record])(
                 self, machine,
             );
             self.after(down / 4, move |world| world.start(machine));

@@ -12,7 +12,7 @@ use keyturn_chain::{
 use keyturn_crypto::{ProtocolVersion, Scheme, SecretKey, Signer};
 use keyturn_ledger::{Batch, Bundle, State, allocation};
 use keyturn_node::Config;
-use keyturn_protocol::keeper::{Input, Keeper, Now, Output, Settings};
+use keyturn_protocol::executor::{Executor, Input, Now, Output, Settings};
 use keyturn_protocol::{Done, Task};
 use keyturn_store::{ChainStore, write_genesis_accounts};
 use rayon::prelude::*;
@@ -38,19 +38,19 @@ fn full_batch(genesis: &Genesis, payer: &Signer) -> Batch {
     Batch::new(ValidatorId(0), FIRST, Bundle { controls: Vec::new(), transfers })
 }
 
-fn perform(keeper: &mut Keeper, task: Task) -> Vec<Output> {
+fn perform(executor: &mut Executor, task: Task) -> Vec<Output> {
     let (now, mut outputs) = (Now { monotonic: Duration::ZERO, wall_ms: 0 }, Vec::new());
-    keeper.handle(now, vec![Input::Task(task)], &mut |output| outputs.push(output)).unwrap();
+    executor.handle(now, vec![Input::Task(task)], &mut |output| outputs.push(output)).unwrap();
     outputs
 }
 
 /// Commits `batch` as the first block, with the signatures of all.
 fn commit(genesis: &Genesis, store: ChainStore, batch: Batch, signers: &[Signer]) {
-    let mut keeper = Keeper::new(genesis, Settings::default(), store).unwrap();
+    let mut executor = Executor::new(genesis, Settings::default(), store).unwrap();
     let (round, batches) = (Round(0), vec![Arc::new(batch)]);
     let build = Task::Build { height: FIRST, round, batches: batches.clone() };
-    let Output::Done(Done::Built(block)) = perform(&mut keeper, build).remove(0) else {
-        panic!("the keeper builds the block first");
+    let Output::Done(Done::Built(block)) = perform(&mut executor, build).remove(0) else {
+        panic!("the executor builds the block first");
     };
     let statement = Statement { height: FIRST, round, ballot: Ballot::Commit(block.header.hash()) };
     let (network, committee) = (genesis.hash(), genesis.committee().hash());
@@ -62,7 +62,7 @@ fn commit(genesis: &Genesis, store: ChainStore, batch: Batch, signers: &[Signer]
     };
     let certificate = Certificate { statement, signers: (0..).zip(signers).map(entry).collect() };
     let certificate = Arc::new(Schedule::new(genesis).unwrap().verify(certificate).unwrap());
-    perform(&mut keeper, Task::Commit { block, batches, certificate });
+    perform(&mut executor, Task::Commit { block, batches, certificate });
 }
 
 #[tokio::test]

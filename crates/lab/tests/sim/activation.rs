@@ -6,7 +6,7 @@ use keyturn_chain::{Height, Trust, ValidatorId};
 use keyturn_crypto::{ProtocolVersion, Scheme, Suite};
 use keyturn_lab::sim::{Effect, Kind, Rule, Seed, Setup, Simulation};
 use keyturn_protocol::Standing;
-use keyturn_protocol::storage::{ChainReader, Proofs};
+use keyturn_storage::{ChainReader, Proofs};
 
 use crate::{running, seconds};
 

@@ -5,9 +5,9 @@ use std::time::Duration;
 use keyturn_chain::{Height, Round};
 use keyturn_crypto::{Scheme, Suite};
 use keyturn_lab::sim::{Kind, Rule, Seed, Simulation, Tactic};
-use keyturn_protocol::storage::ChainReader;
 use keyturn_protocol::sync::{Ask, Request};
 use keyturn_protocol::{Consensus, Message, Standing};
+use keyturn_storage::ChainReader;
 
 use crate::{ALL, is_commit, running, seconds, skip, tap};
 

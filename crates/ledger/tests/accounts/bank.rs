@@ -7,7 +7,7 @@ use keyturn_chain::{
     Reference, Rekeying, Round, Transfer, ValidatorId, Weight,
 };
 use keyturn_crypto::{Hash, Keys, SecretKey, Signer, Suite};
-use keyturn_ledger::{Batch, Bundle, Execution, Screened, State, allocation};
+use keyturn_ledger::{Batch, Bundle, Execution, PreVerified, State, allocation};
 
 pub const WINDOW: u64 = 10;
 pub const BALANCE: u64 = 100;
@@ -99,7 +99,7 @@ impl Bank {
         Action::Rekey { proof: new.sign(&self.genesis.hash(), &rekeying), keys }
     }
 
-    pub fn execute(&self, batches: &[Screened]) -> (Header, Execution) {
+    pub fn execute(&self, batches: &[PreVerified]) -> (Header, Execution) {
         let clock_ms = 1_000 + 500 * self.state.height().next().0;
         let execution = self.state.execute(Round(0), clock_ms, Hash::default(), batches);
         (execution.header(self.history.cursor()), execution)
@@ -107,14 +107,14 @@ impl Bank {
 
     /// Commits a block, and returns the outcomes of the transfers that it did not drop.
     pub fn commit(&mut self, transfers: &[Transfer]) -> Vec<Outcome> {
-        self.commit_screened(&self.state.screen(&[batch(transfers)]))
+        self.commit_pre_verified(&self.state.pre_verify(&[batch(transfers)]))
     }
 
-    pub fn commit_screened(&mut self, batches: &[Screened]) -> Vec<Outcome> {
+    pub fn commit_pre_verified(&mut self, batches: &[PreVerified]) -> Vec<Outcome> {
         let (header, execution) = self.execute(batches);
         let body = execution.body.clone();
-        let unscreened: Vec<_> = batches.iter().map(|seen| seen.batch().clone().into()).collect();
-        assert_eq!(self.execute(&unscreened).0, header, "screening changes no result");
+        let unverified: Vec<_> = batches.iter().map(|seen| seen.batch().clone().into()).collect();
+        assert_eq!(self.execute(&unverified).0, header, "pre-verifying changes no result");
         self.state.replay(&header, body.clone()).unwrap();
         self.state.audit(&header, self.state.prepare_audit(body.clone()).verify()).unwrap();
         self.apply(header, execution);

@@ -137,14 +137,14 @@ fn the_ledger_agrees_with_the_model_through_late_batches_and_restores() {
                 let count = rng.random_range(0..20);
                 let offers: Vec<_> = (0..count).map(|_| offer(&bank, &mut rng)).collect();
                 let transfers: Vec<_> = offers.iter().map(|sent| sent.transfer.clone()).collect();
-                waiting.push((offers, bank.state.screen(&[batch(&transfers)]).remove(0)));
+                waiting.push((offers, bank.state.pre_verify(&[batch(&transfers)]).remove(0)));
             }
             // A batch may come late, twice or never.
             let named = waiting.iter().filter(|_| rng.random_bool(0.4)).cloned();
-            let (offers, screened): (Vec<_>, Vec<_>) = named.unzip();
+            let (offers, pre_verified): (Vec<_>, Vec<_>) = named.unzip();
             waiting.retain(|_| rng.random_bool(0.6));
             let expected = model.block(bank.state.height().next(), &offers.concat());
-            assert_eq!(bank.commit_screened(&screened), expected);
+            assert_eq!(bank.commit_pre_verified(&pre_verified), expected);
             if rng.random_bool(0.2) {
                 bank.state = restore(&bank, bank.state.freeze());
                 assert_agree(&bank, &model);

@@ -1,7 +1,7 @@
 use keyturn_chain::Outcome::{Rejected, Settled};
 use keyturn_chain::{Action, Amount, Entry, Height, Order, Reason, Receipt, Transfer, Tree};
 use keyturn_crypto::{Hash, Keys, PublicKey, Scheme, SignatureError, Signatures, Suite};
-use keyturn_ledger::Admission::{Fit, Refused, Repeat};
+use keyturn_ledger::Admissibility::{Fit, Refused, Repeat};
 use keyturn_ledger::{Holding, Place, Refusal};
 
 use crate::bank::{BALANCE, Bank, WINDOW, batch, id, open, pay, reference, signer, signer_of};
@@ -143,25 +143,25 @@ fn a_payment_to_oneself_settles_even_with_the_whole_supply() {
 fn a_new_account_receives_at_once_and_sends_from_the_next_block() {
     let mut bank = Bank::new(1);
     let spend = bank.transfer(7, 1, pay(0, 15));
-    let early = bank.state.screen(&[batch(std::slice::from_ref(&spend))]);
+    let early = bank.state.pre_verify(&[batch(std::slice::from_ref(&spend))]);
     let again = bank.transfer(0, 3, open(&signer(7), 1));
     let block =
         [bank.transfer(0, 1, open(&signer(7), 10)), bank.transfer(0, 2, pay(7, 5)), spend, again];
     assert_eq!(bank.commit(&block), [Settled, Settled, Rejected(Reason::AccountExists)]);
-    assert_eq!(bank.commit_screened(&early), [Settled]);
+    assert_eq!(bank.commit_pre_verified(&early), [Settled]);
 }
 
 #[test]
-fn new_keys_count_from_the_next_block_whenever_a_batch_was_screened() {
+fn new_keys_count_from_the_next_block_whenever_a_batch_was_pre_verified() {
     let mut bank = Bank::new(2);
     let new = signer_of(Suite::HYBRID, 50);
     let by_old = |number| bank.transfer(0, number, pay(1, 1));
     let by_new = |number| bank.sign(bank.order(0, number, pay(1, 10)), &new);
-    let early = bank.state.screen(&[batch(&[by_old(4)]), batch(&[by_new(5)])]);
+    let early = bank.state.pre_verify(&[batch(&[by_old(4)]), batch(&[by_new(5)])]);
     let block = [bank.transfer(0, 1, bank.rekey(0, 1, &new)), by_old(2), by_new(3)];
     assert_eq!(bank.commit(&block), [Settled, Settled]);
     assert_eq!(bank.balance(0), 99);
-    assert_eq!(bank.commit_screened(&early), [Settled]);
+    assert_eq!(bank.commit_pre_verified(&early), [Settled]);
     assert_eq!(bank.balance(0), 89);
     assert_eq!(bank.state.admit(&block[0]), Repeat(FIRST), "a resend still finds its receipt");
 
@@ -179,7 +179,7 @@ fn forgeries_in_one_lane_drop_nothing_else_in_a_large_block() {
     let forged = [0, 700, 701, 2_499];
     forged.iter().for_each(|&at| transfers[at].signatures.0[40] ^= 1);
     let batches: Vec<_> = transfers.chunks(17).map(batch).collect();
-    assert_eq!(bank.commit_screened(&bank.state.screen(&batches)).len(), 2_496);
+    assert_eq!(bank.commit_pre_verified(&bank.state.pre_verify(&batches)).len(), 2_496);
     assert!(forged.iter().all(|&at| bank.state.find(&id(0), &reference(at as u32)).is_none()));
 }
 

@@ -15,7 +15,7 @@ use prometheus_client::metrics::counter::Counter;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
-use crate::desk::Client;
+use crate::admission::Client;
 use crate::reader::Turn;
 
 const MAX_CONNECTIONS: usize = 2048;

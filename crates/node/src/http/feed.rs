@@ -1,4 +1,4 @@
-//! Carries blocks and the replica's events to the desk, the streams and the metrics.
+//! Carries blocks and the replica's events to admission, the streams and the metrics.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -6,11 +6,11 @@ use std::time::{Duration, Instant};
 
 use keyturn_chain::{Height, ValidatorId, Vote};
 use keyturn_protocol::Event;
-use keyturn_protocol::keeper::Committed;
+use keyturn_protocol::executor::Committed;
 
 use super::App;
 
-/// How closely the desk keeps its deadlines.
+/// How closely admission keeps its deadlines.
 const TIME_OUT_EVERY: Duration = Duration::from_secs(2);
 
 /// What the API remembers of the feed.
@@ -22,7 +22,7 @@ pub struct Seen {
     decided: Option<(Height, Duration)>,
 }
 
-/// Runs until the node stops. A block that it is too slow for shows as a gap, which the desk notices.
+/// Runs until the node stops. A block that it is too slow for shows as a gap, which admission notices.
 pub async fn follow(app: &App) {
     let (mut blocks, mut events) = (app.handle.commits.subscribe(), app.handle.events.subscribe());
     let mut view = app.handle.view.clone();
@@ -34,11 +34,11 @@ pub async fn follow(app: &App) {
             event = events.recv() => event.into_iter().for_each(|event| note(app, event)),
             block = blocks.recv() => block.into_iter().for_each(|block| commit(app, block)),
             changed = view.changed() => match changed.map(|()| app.require_caught_up()) {
-                Ok(Ok(())) => app.desk.trail(view.borrow().status.trails),
-                Ok(Err(error)) => app.desk.close(&error.message),
+                Ok(Ok(())) => app.admission.trail(view.borrow().status.trails),
+                Ok(Err(error)) => app.admission.close(&error.message),
                 Err(_) => return,
             },
-            _ = clock.tick() => app.desk.time_out(),
+            _ = clock.tick() => app.admission.time_out(),
         }
     }
 }
@@ -58,10 +58,10 @@ fn note(app: &App, event: Event) {
 fn commit(app: &App, block: Arc<Committed>) {
     let mut seen = app.seen.lock();
     seen.last_commit = Some(Instant::now());
-    // A keeper that runs behind consensus gets the newest delay, which is the one that matters.
+    // A executor that runs behind consensus gets the newest delay, which is the one that matters.
     let decided = seen.decided.filter(|(height, _)| *height >= block.header.height);
     drop(seen);
-    app.desk.commit(&block, decided.map(|(_, delay)| delay));
+    app.admission.commit(&block, decided.map(|(_, delay)| delay));
     app.metrics.count_block(&block);
     app.reader.push(block);
 }

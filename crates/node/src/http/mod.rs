@@ -21,7 +21,7 @@ use self::connections::Connections;
 use self::feed::Seen;
 use self::metrics::Metrics;
 use crate::Handle;
-use crate::desk::Desk;
+use crate::admission::Admission;
 use crate::reader::{Reader, read_threads};
 
 /// What all requests share.
@@ -31,7 +31,7 @@ struct App {
     network: Hash,
     started: Instant,
     reader: Reader,
-    desk: Arc<Desk>,
+    admission: Arc<Admission>,
     connections: Arc<Connections>,
     metrics: Metrics,
     seen: Mutex<Seen>,
@@ -44,7 +44,7 @@ pub fn serve(handle: Handle, listener: TcpListener) -> anyhow::Result<()> {
     let app = Arc::new(App {
         started: Instant::now(),
         network: handle.genesis.hash(),
-        desk: Arc::new(Desk::new(handle.clone(), reader.clone())),
+        admission: Arc::new(Admission::new(handle.clone(), reader.clone())),
         handle,
         reader,
         connections: Arc::default(),
@@ -63,7 +63,7 @@ pub fn serve(handle: Handle, listener: TcpListener) -> anyhow::Result<()> {
         tokio::select! {
             biased;
             () = feed::follow(&app) => {}
-            () = app.desk.clone().admit() => {}
+            () = app.admission.clone().admit() => {}
             () = server::run(listener, routes::router(app.clone()), app.connections.clone()) => {}
         }
         Ok(())

@@ -19,7 +19,7 @@ use keyturn_api::limits::MAX_REQUEST_BYTES;
 use tokio::net::TcpListener;
 
 use super::connections::{Connection, Connections};
-use crate::desk::Client;
+use crate::admission::Client;
 
 const MAX_HEAD_BYTES: u32 = 16 << 10;
 const MAX_STREAMS: u32 = 8192;

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use keyturn_chain::{Body, Header, Height, TransferId};
-use keyturn_protocol::keeper::Committed;
+use keyturn_protocol::executor::Committed;
 
 use super::newest::{Newest, bytes_in_memory};
 

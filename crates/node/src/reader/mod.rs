@@ -12,8 +12,8 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use keyturn_api::{ApiError, ErrorCode};
 use keyturn_chain::{Body, Evidence, Header, Height, TransferId, encode};
-use keyturn_protocol::keeper::{Applied, Committed};
-use keyturn_protocol::storage::{ChainReader, Proofs};
+use keyturn_protocol::executor::{Applied, Committed};
+use keyturn_storage::{ChainReader, Proofs};
 use keyturn_store::ChainStore;
 use parking_lot::Mutex;
 use tokio::runtime::{self, Runtime};
@@ -95,7 +95,7 @@ impl Reader {
         self.shared.committed.send_replace(());
     }
 
-    /// Looks at the ledger. The keeper cannot commit meanwhile, so `look` must be quick.
+    /// Looks at the ledger. The executor cannot commit meanwhile, so `look` must be quick.
     pub fn ledger<T>(&self, look: impl FnOnce(&Applied) -> T) -> Result<T, ApiError> {
         let loading = || ErrorCode::CatchingUp.because("catching up: the ledger is not loaded yet");
         self.shared.handle.ledger.read().as_ref().map(look).ok_or_else(loading)

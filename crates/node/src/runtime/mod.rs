@@ -1,4 +1,4 @@
-//! Runs a node: the threads around the replica and the keeper.
+//! Runs a node: the threads around the replica and the executor.
 
 mod inbox;
 mod net;
@@ -12,9 +12,9 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 pub(crate) use inbox::{Command, Inbox};
-use keyturn_protocol::keeper::{self, Keeper};
-use keyturn_protocol::storage::Proofs;
+use keyturn_protocol::executor::{self, Executor};
 use keyturn_protocol::{Replica, Settings};
+use keyturn_storage::Proofs;
 use keyturn_store::{ChainStore, DiskProbe, SigningRecord};
 use net::Net;
 use process::Priority;
@@ -46,14 +46,14 @@ pub fn run(home: &Home) -> Result<()> {
         SigningRecord::open(&home.data_dir()).context("cannot open the signing record")?;
     let probe = DiskProbe::new(&home.data_dir()).context("cannot write to the disk")?;
     let (validator, keyring) = (config.validator, watch.keyring());
-    let settings = keeper::Settings {
+    let settings = executor::Settings {
         validator,
         keyring: keyring.clone(),
         archive: config.retention.keep_certificates,
         body_blocks: config.retention.body_blocks,
-        ..keeper::Settings::default()
+        ..executor::Settings::default()
     };
-    let keeper = Keeper::new(&genesis, settings, store.clone())?;
+    let executor = Executor::new(&genesis, settings, store.clone())?;
     let settings = Settings { validator, keyring: keyring.clone(), nonce: rand::random() };
     let replica = Replica::new(&genesis, settings, recovered);
 
@@ -73,8 +73,8 @@ pub fn run(home: &Home) -> Result<()> {
     let handle = Handle {
         genesis: genesis.clone(),
         config: config.clone(),
-        ledger: keeper.ledger(),
-        reached: keeper.reached(),
+        ledger: executor.ledger(),
+        reached: executor.reached(),
         store: store.clone(),
         view: view.subscribe(),
         counters: counters.clone(),
@@ -92,7 +92,7 @@ pub fn run(home: &Home) -> Result<()> {
     process::spawn("api", Priority::Normal, &inbox, |_| http::serve(handle, api))?;
     process::spawn("watch", Priority::Normal, &inbox, |inbox| watch.run(inbox))?;
     let parts = Parts {
-        keeper,
+        executor,
         committee,
         store,
         record,

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use keyturn_protocol::{Event, Input, Message, Ready, Replica, Standing, keeper};
+use keyturn_protocol::{Event, Input, Message, Ready, Replica, Standing, executor};
 use tokio::sync::{broadcast, watch};
 
 use super::inbox::{Command, Inbox};
@@ -63,7 +63,7 @@ impl Net {
                 return self.workers.serve(peer, request);
             }
             News::Message(peer, Message::Response(response), bytes) => {
-                let is_taken = self.workers.offer(keeper::Input::Response(peer, response), bytes);
+                let is_taken = self.workers.offer(executor::Input::Response(peer, response), bytes);
                 self.counters.dropped_messages.fetch_add((!is_taken).into(), Relaxed);
                 return;
             }
@@ -76,7 +76,7 @@ impl Net {
             Command::Input(input) => {
                 if let Input::Keys(keyring) = &input {
                     self.mesh.set_keyring(keyring.clone());
-                    self.workers.keep(keeper::Input::Keys(keyring.clone()));
+                    self.workers.keep(executor::Input::Keys(keyring.clone()));
                 }
                 self.replica.handle(now, input);
             }

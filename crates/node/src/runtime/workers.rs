@@ -8,9 +8,9 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
-use keyturn_protocol::keeper::{self, Committed, Job, Keeper, Now, Output};
-use keyturn_protocol::storage::Proofs;
+use keyturn_protocol::executor::{self, Committed, Executor, Job, Now, Output};
 use keyturn_protocol::{Check, Gated, Input, Message, Peer, Task, To, sync};
+use keyturn_storage::Proofs;
 use keyturn_store::{ChainStore, DiskProbe, Retention, SigningRecord};
 use tokio::sync::broadcast;
 
@@ -20,7 +20,7 @@ use super::serve;
 use crate::mesh::Encoded;
 use crate::{Config, Counters};
 
-/// The most that waits for the keeper of what peers can send at will.
+/// The most that waits for the executor of what peers can send at will.
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
 
 /// The longest that upkeep stands back for a node that is starting.
@@ -32,7 +32,7 @@ const PROBE_PAUSE: Duration = Duration::from_secs(2);
 
 /// What the threads work on.
 pub struct Parts {
-    pub keeper: Keeper,
+    pub executor: Executor,
     /// The number of the newest committee that the mesh has.
     pub committee: u32,
     pub store: ChainStore,
@@ -47,7 +47,7 @@ pub struct Parts {
 pub struct Workers {
     log: Sender<Gated>,
     checks: Sender<Vec<Check>>,
-    keeper: Sender<(keeper::Input, usize)>,
+    executor: Sender<(executor::Input, usize)>,
     backlog_bytes: Arc<AtomicUsize>,
     serve: Sender<(Peer, sync::Request)>,
     /// Upkeep begins when this is dropped.
@@ -56,7 +56,7 @@ pub struct Workers {
 
 impl Workers {
     pub fn start(parts: Parts, config: &Config, inbox: &Inbox) -> Result<Self> {
-        let Parts { keeper, committee, store, record, probe, commits, counters, origin } = parts;
+        let Parts { executor, committee, store, record, probe, commits, counters, origin } = parts;
         let retention = Retention {
             keep_certificates: config.retention.keep_certificates,
             body_blocks: config.retention.body_blocks,
@@ -68,7 +68,7 @@ impl Workers {
             run_upkeep(&tended, retention, &probe, &jobs)
         })?;
         let backlog_bytes = Arc::<AtomicUsize>::default();
-        let shell = KeeperShell {
+        let shell = ExecutorShell {
             store,
             committee,
             upkeep,
@@ -81,8 +81,8 @@ impl Workers {
                 run_log(record, &counters, &requests, inbox)
             })?,
             checks: worker("checks", Priority::Normal, inbox, run_checks)?,
-            keeper: worker("keeper", Priority::Normal, inbox, move |inputs, inbox| {
-                shell.run(keeper, &inputs, inbox)
+            executor: worker("executor", Priority::Normal, inbox, move |inputs, inbox| {
+                shell.run(executor, &inputs, inbox)
             })?,
             backlog_bytes,
             head_start: Some(head_start),
@@ -105,20 +105,20 @@ impl Workers {
         if !checks.is_empty() {
             let _ = self.checks.send(checks);
         }
-        tasks.into_iter().for_each(|task| self.keep(keeper::Input::Task(task)));
+        tasks.into_iter().for_each(|task| self.keep(executor::Input::Task(task)));
     }
 
-    pub fn keep(&self, input: keeper::Input) {
-        let _ = self.keeper.send((input, 0));
+    pub fn keep(&self, input: executor::Input) {
+        let _ = self.executor.send((input, 0));
     }
 
-    /// Queues an input of `bytes` for the keeper, unless too many bytes wait for it.
-    pub fn offer(&self, input: keeper::Input, bytes: usize) -> bool {
+    /// Queues an input of `bytes` for the executor, unless too many bytes wait for it.
+    pub fn offer(&self, input: executor::Input, bytes: usize) -> bool {
         let has_room = self.backlog_bytes.load(Relaxed) < MAX_BACKLOG_BYTES;
         if has_room {
-            let bytes = bytes + size_of::<keeper::Input>();
+            let bytes = bytes + size_of::<executor::Input>();
             self.backlog_bytes.fetch_add(bytes, Relaxed);
-            let _ = self.keeper.send((input, bytes));
+            let _ = self.executor.send((input, bytes));
         }
         has_room
     }
@@ -197,7 +197,7 @@ fn run_upkeep(
     Ok(())
 }
 
-struct KeeperShell {
+struct ExecutorShell {
     store: ChainStore,
     committee: u32,
     upkeep: Sender<Option<Job>>,
@@ -206,11 +206,11 @@ struct KeeperShell {
     origin: Instant,
 }
 
-impl KeeperShell {
+impl ExecutorShell {
     fn run(
         mut self,
-        mut keeper: Keeper,
-        queue: &Receiver<(keeper::Input, usize)>,
+        mut executor: Executor,
+        queue: &Receiver<(executor::Input, usize)>,
         inbox: &Inbox,
     ) -> Result<()> {
         let mut patience = Duration::ZERO;
@@ -219,10 +219,10 @@ impl KeeperShell {
             let inputs = queued.into_iter().map(|(input, _)| input).collect();
             let wall_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
             let now = Now { monotonic: self.origin.elapsed(), wall_ms };
-            keeper.handle(now, inputs, &mut |output| self.route(output, inbox))?;
+            executor.handle(now, inputs, &mut |output| self.route(output, inbox))?;
             self.backlog_bytes.fetch_sub(bytes, Relaxed);
             self.tell_committees(inbox)?;
-            patience = keeper.wake_at().saturating_sub(self.origin.elapsed());
+            patience = executor.wake_at().saturating_sub(self.origin.elapsed());
         }
         Ok(())
     }

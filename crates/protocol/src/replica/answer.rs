@@ -40,7 +40,7 @@ pub struct Answer {
 
 /// A report whose signature is verified, and those of its shown statements that are valid.
 #[derive(Debug)]
-pub(super) struct Testimony {
+pub(super) struct RecoveryResponse {
     pub report: Report,
     pub shown: Vec<Verified<Vote>>,
 }
@@ -55,7 +55,7 @@ impl Report {
 }
 
 impl Answer {
-    pub(super) fn verify(self, schedule: &Schedule) -> Result<Testimony, Rejection> {
+    pub(super) fn verify(self, schedule: &Schedule) -> Result<RecoveryResponse, Rejection> {
         let Self { mut report, signatures } = self;
         let committee = schedule.committee_at(report.open_height);
         if committee.hash() != report.committee {
@@ -67,6 +67,6 @@ impl Answer {
         let mut shown = std::mem::take(&mut report.shown);
         shown.retain(|vote| Some(vote.signer) == report.inquiry.about);
         let shown = schedule.verify_votes(shown).into_iter().flatten().collect();
-        Ok(Testimony { report, shown })
+        Ok(RecoveryResponse { report, shown })
     }
 }

@@ -1,4 +1,4 @@
-//! The blocks of one height: pulling what is missing, and having the keeper execute and commit.
+//! The blocks of one height: pulling what is missing, and having the executor execute and commit.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::f64::consts::GOLDEN_RATIO;
@@ -11,8 +11,8 @@ use keyturn_ledger::Batch;
 
 use super::Context;
 use super::effects::to;
-use super::lanes::Limits;
-use super::poll::{Certified, Poll};
+use super::vote_set::{Certified, VoteSet};
+use crate::mempool::Limits;
 use crate::{BatchRef, Block, Consensus, Event, Record, Task, Want};
 
 /// How long a batch may trail its proposal, at the least, before it is pulled.
@@ -42,9 +42,9 @@ pub struct Blocks {
     recorded_batches: BTreeSet<Hash>,
     /// The lanes that this node pulled batches of.
     pulled_lanes: BTreeSet<ValidatorId>,
-    /// The last round whose leader's draft was taken up, and when the keeper was done with it.
+    /// The last round whose leader's draft was taken up, and when the executor was done with it.
     /// Each round gets one.
-    rehearsed: Option<(Round, Duration)>,
+    speculated: Option<(Round, Duration)>,
     committing: bool,
 }
 
@@ -78,10 +78,10 @@ impl Blocks {
         hash: Hash,
         block: Arc<Block>,
         leader: ValidatorId,
-        poll: &Poll,
+        vote_set: &VoteSet,
         limits: Limits,
     ) -> bool {
-        if self.add(hash, block.clone(), poll.height, limits) {
+        if self.add(hash, block.clone(), vote_set.height, limits) {
             return true;
         }
         let is_outline = block.batches.is_empty() && block.header.hash() == hash;
@@ -94,20 +94,21 @@ impl Blocks {
     /// As [`Self::add`], for a block that was asked for. Batches that were asked for with it follow.
     pub fn add_pulled(&mut self, hash: Hash, block: Arc<Block>, height: Height, cx: &mut Context) {
         if self.add(hash, block.clone(), height, cx.limits) {
-            self.pulled_lanes.extend(cx.shelf.await_missing(&block).iter().map(|named| named.lane));
+            self.pulled_lanes
+                .extend(cx.batch_store.await_missing(&block).iter().map(|named| named.lane));
         }
     }
 
     /// Completes the outline of the block `hash`, once all the batches of its draft are here.
-    fn fill_in(&mut self, hash: Hash, poll: &Poll, cx: &Context) {
+    fn fill_in(&mut self, hash: Hash, vote_set: &VoteSet, cx: &Context) {
         let Some(Progress { block: None, outline, .. }) = self.known.get_mut(&hash) else { return };
         let Some((block, leader)) = outline else { return };
-        let at = (poll.height, block.header.round);
-        if let Some(batches) = cx.drafts.batches(*leader, at, &cx.shelf, cx.limits) {
+        let at = (vote_set.height, block.header.round);
+        if let Some(batches) = cx.drafts.batches(*leader, at, &cx.batch_store, cx.limits) {
             let block = Arc::new(block.with_batches(BatchRef::list(&batches)));
             // A draft that does not give the block is not tried twice.
             *outline = None;
-            self.add(hash, block, poll.height, cx.limits);
+            self.add(hash, block, vote_set.height, cx.limits);
         }
     }
 
@@ -134,9 +135,9 @@ impl Blocks {
 
     /// Whether a batch of `lane` that came from another peer tells against that lane. If a third of
     /// the lanes had to be pulled, the fault is more likely this node's.
-    pub fn blames(&self, lane: ValidatorId, poll: &Poll) -> bool {
+    pub fn blames(&self, lane: ValidatorId, vote_set: &VoteSet) -> bool {
         self.pulled_lanes.contains(&lane)
-            && 3 * (self.pulled_lanes.len() - 1) < poll.committee.members.len()
+            && 3 * (self.pulled_lanes.len() - 1) < vote_set.committee.members.len()
     }
 
     /// The block `hash` with its batches, if all are here. Otherwise it pulls what is missing.
@@ -144,28 +145,29 @@ impl Blocks {
         &mut self,
         hash: Hash,
         proposer: Option<ValidatorId>,
-        poll: &Poll,
+        vote_set: &VoteSet,
         cx: &mut Context,
     ) -> Option<(Arc<Block>, Vec<Arc<Batch>>)> {
-        self.fill_in(hash, poll, cx);
+        self.fill_in(hash, vote_set, cx);
         let progress = self.known.entry(hash).or_default();
         if let Some(block) = &progress.block
-            && let Some(batches) = cx.shelf.all_of(block)
+            && let Some(batches) = cx.batch_store.all_of(block)
         {
             return Some((block.clone(), batches));
         }
-        let missing = progress.block.as_ref().map_or(Vec::new(), |it| cx.shelf.await_missing(it));
+        let missing =
+            progress.block.as_ref().map_or(Vec::new(), |it| cx.batch_store.await_missing(it));
         // A batch from a lane that is linked is probably on its way.
         let on_its_way = missing.iter().all(|named| cx.peers.validator(named.lane).is_some());
         let grace = || match progress.outline {
             Some(_) => OUTLINE_GRACE,
-            None => PULL_GRACE.max(cx.pace.to_proposal.typical()) * u32::from(on_its_way),
+            None => PULL_GRACE.max(cx.pacemaker.to_proposal.typical()) * u32::from(on_its_way),
         };
         let pull_at = *progress.pull_at.get_or_insert_with(|| cx.fx.now + grace());
         if !cx.fx.reached(pull_at) {
             return None;
         }
-        let mut holders = poll.preparers(hash);
+        let mut holders = vote_set.preparers(hash);
         holders.extend(proposer.filter(|proposer| !holders.contains(proposer)));
         let source = progress.next_source(holders, &missing, cx);
         let round_trip = source.and_then(|id| cx.peers.validator(id)).map(|link| link.round_trip);
@@ -173,7 +175,7 @@ impl Blocks {
         let retry = round_trip.unwrap_or_default() + PULL_RETRY * (progress.pulls / 2).clamp(1, 10);
         cx.fx.reached(*progress.pull_at.insert(cx.fx.now + retry));
         let lacking = |(block, leader): &(Arc<Block>, _)| {
-            cx.drafts.lacking(*leader, (poll.height, block.header.round), &cx.shelf)
+            cx.drafts.lacking(*leader, (vote_set.height, block.header.round), &cx.batch_store)
         };
         let want = match progress.block {
             None => Want::Block(hash, progress.outline.iter().flat_map(lacking).collect()),
@@ -192,15 +194,15 @@ impl Blocks {
         hash: Hash,
         proposer: ValidatorId,
         votes: bool,
-        poll: &Poll,
+        vote_set: &VoteSet,
         cx: &mut Context,
     ) -> Option<bool> {
         let progress = self.known.entry(hash).or_default();
         if progress.executing && (progress.recorded || !votes) {
             return progress.valid;
         }
-        let (block, batches) = self.gather(hash, Some(proposer), poll, cx)?;
-        let is_writing = votes && self.record_batches(&batches, poll, cx);
+        let (block, batches) = self.gather(hash, Some(proposer), vote_set, cx)?;
+        let is_writing = votes && self.record_batches(&batches, vote_set, cx);
         let progress = self.known.entry(hash).or_default();
         // The write runs beside the execution, and the prepare vote queues behind it. If the
         // batches are on disk already, the block shares the vote's sync.
@@ -215,49 +217,61 @@ impl Blocks {
     }
 
     /// Does the slow part of [`Self::execute`] on `leader`'s draft, while it builds its block.
-    pub fn rehearse(
+    pub fn speculate(
         &mut self,
         leader: ValidatorId,
         round: Round,
         votes: bool,
-        poll: &Poll,
+        vote_set: &VoteSet,
         cx: &mut Context,
     ) {
-        let height = poll.height;
-        if self.rehearsed.is_none_or(|(last, _)| last < round)
-            && let Some(batches) = cx.drafts.batches(leader, (height, round), &cx.shelf, cx.limits)
+        let height = vote_set.height;
+        if self.speculated.is_none_or(|(last, _)| last < round)
+            && let Some(batches) =
+                cx.drafts.batches(leader, (height, round), &cx.batch_store, cx.limits)
         {
-            self.rehearsed = Some((round, Duration::MAX));
+            self.speculated = Some((round, Duration::MAX));
             if votes {
-                self.record_batches(&batches, poll, cx);
+                self.record_batches(&batches, vote_set, cx);
             }
-            cx.fx.task(Task::Rehearse { height, round, batches });
+            cx.fx.task(Task::Speculate { height, round, batches });
         }
     }
 
-    pub fn on_rehearsed(&mut self, round: Round, now: Duration) {
-        if self.rehearsal_end(round).is_some() {
-            self.rehearsed = Some((round, now));
+    pub fn on_speculated(&mut self, round: Round, now: Duration) {
+        if self.speculation_end(round).is_some() {
+            self.speculated = Some((round, now));
         }
     }
 
     /// If `round` has a draft: when this node had executed it, or never if it is still doing so.
-    pub fn rehearsal_end(&self, round: Round) -> Option<Duration> {
-        self.rehearsed.filter(|(last, _)| *last == round).map(|(_, end)| end)
+    pub fn speculation_end(&self, round: Round) -> Option<Duration> {
+        self.speculated.filter(|(last, _)| *last == round).map(|(_, end)| end)
     }
 
     /// Returns whether any of them was not in the record yet.
-    fn record_batches(&mut self, batches: &[Arc<Batch>], poll: &Poll, cx: &mut Context) -> bool {
+    fn record_batches(
+        &mut self,
+        batches: &[Arc<Batch>],
+        vote_set: &VoteSet,
+        cx: &mut Context,
+    ) -> bool {
         let before = self.recorded_batches.len();
         for batch in batches.iter().filter(|batch| self.recorded_batches.insert(batch.hash())) {
-            cx.fx.record(Record::Batch(poll.height, batch.clone()));
+            cx.fx.record(Record::Batch(vote_set.height, batch.clone()));
         }
         self.recorded_batches.len() > before
     }
 
-    pub fn commit(&mut self, hash: Hash, certificate: &Certified, poll: &Poll, cx: &mut Context) {
+    pub fn commit(
+        &mut self,
+        hash: Hash,
+        certificate: &Certified,
+        vote_set: &VoteSet,
+        cx: &mut Context,
+    ) {
         if !self.committing
-            && let Some((block, batches)) = self.gather(hash, None, poll, cx)
+            && let Some((block, batches)) = self.gather(hash, None, vote_set, cx)
         {
             self.committing = true;
             cx.fx.task(Task::Commit { block, batches, certificate: certificate.clone() });
@@ -282,7 +296,8 @@ impl Progress {
         }
         holders.retain(|holder| !self.asked.contains(holder));
         let lanes: BTreeSet<_> = missing.iter().map(|named| named.lane).collect();
-        let is_likely = |id: &ValidatorId| !lanes.contains(id) && !cx.shelf.suspects.contains(*id);
+        let is_likely =
+            |id: &ValidatorId| !lanes.contains(id) && !cx.batch_store.suspects.contains(*id);
         if holders.iter().any(is_likely) {
             holders.retain(is_likely);
         }

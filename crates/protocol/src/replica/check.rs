@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keyturn_chain::{Certificate, Rejection, Schedule, Verified, Vote};
 
-use super::answer::{Answer, Testimony};
+use super::answer::{Answer, RecoveryResponse};
 use crate::{Block, Input, Peer};
 
 /// What comes with a proposal's signature.
@@ -28,7 +28,7 @@ pub(super) enum Unchecked {
 pub(super) enum Valid {
     Vote(Verified<Vote>, Option<Proposed>),
     Certificate(Verified<Certificate>),
-    Answer(Testimony),
+    Answer(RecoveryResponse),
     /// Another certificate on the same statement has just proved valid, so this one is not looked at.
     Superfluous,
 }

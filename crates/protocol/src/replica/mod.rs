@@ -1,23 +1,22 @@
 //! Consensus for one node: it decides one height at a time, and does nothing slow itself.
 
 mod answer;
+mod batch_timer;
 mod blocks;
 mod check;
-mod cuts;
 mod early;
-mod effects;
+pub(crate) mod effects;
 mod interface;
-mod lanes;
 mod opening;
-mod pace;
-mod peers;
-mod pen;
-mod poll;
+mod pacemaker;
+pub(crate) mod peers;
 mod receive;
 mod recovery;
 mod repair;
 mod rounds;
-mod sieve;
+mod safety_rules;
+mod vote_batcher;
+mod vote_set;
 
 use std::time::Duration;
 
@@ -28,18 +27,18 @@ use keyturn_chain::{Genesis, Height, ValidatorId};
 use keyturn_crypto::Keyring;
 use keyturn_ledger::Bundle;
 
-use self::cuts::Cuts;
+use self::batch_timer::BatchTimer;
 use self::early::Early;
 use self::effects::{EVERYONE, Effects};
-pub use self::lanes::Limits;
-use self::lanes::{Drafts, Intake, Screening, Shelf};
-use self::pace::Pace;
+use self::pacemaker::Pacemaker;
 use self::peers::Peers;
-use self::pen::{Pen, Seat};
-use self::poll::Poll;
 use self::recovery::Recovery;
 use self::repair::Repair;
 use self::rounds::Rounds;
+use self::safety_rules::{SafetyRules, SigningIdentity};
+use self::vote_set::VoteSet;
+pub use crate::mempool::Limits;
+use crate::mempool::{BatchStore, Drafts, OwnLane, PreVerifying};
 use crate::{Consensus, Done, Peer, Ready, Record, Recovered, Task, To};
 
 /// A node that a third of the weight has left this far behind is catching up again.
@@ -54,13 +53,13 @@ const LARGE_BLOCK_PART: usize = 32;
 struct Context {
     me: Option<ValidatorId>,
     fx: Effects,
-    pen: Pen,
-    pace: Pace,
+    safety_rules: SafetyRules,
+    pacemaker: Pacemaker,
     peers: Peers,
-    shelf: Shelf,
+    batch_store: BatchStore,
     drafts: Drafts,
-    intake: Intake,
-    screening: Screening,
+    own_lane: OwnLane,
+    pre_verifying: PreVerifying,
     limits: Limits,
     /// How long before the open height's due time batches are sent.
     lead: Duration,
@@ -68,16 +67,16 @@ struct Context {
 
 impl Context {
     fn follows_large_block(&self) -> bool {
-        self.shelf.last_block_bytes >= self.limits.block / LARGE_BLOCK_PART
+        self.batch_store.last_block_bytes >= self.limits.block / LARGE_BLOCK_PART
     }
 
     /// Whether the last block left little idle time before this one.
     fn is_pressed(&self) -> bool {
-        self.peers.opened + self.pace.block / 2 > self.pace.due
+        self.peers.opened + self.pacemaker.block / 2 > self.pacemaker.due
     }
 }
 
-/// Times are monotonic, from any fixed origin. It waits for the keeper's first `Done::Advanced`.
+/// Times are monotonic, from any fixed origin. It waits for the executor's first `Done::Advanced`.
 pub struct Replica {
     cx: Context,
     max_block_bytes: u32,
@@ -87,12 +86,12 @@ pub struct Replica {
     rounds: Option<Rounds>,
     previous: Option<Rounds>,
     repair: Repair,
-    cuts: Cuts,
+    batch_timer: BatchTimer,
     early: Early,
     /// The part of the signing record that is for heights that are not open yet.
     recorded: Vec<Record>,
     /// The keys to sign with at the open height, or why there are none.
-    seat: Result<Seat, Standing>,
+    identity: Result<SigningIdentity, Standing>,
     /// Whether peers take this node for a validator, which needs no whole suite of keys.
     has_lane: bool,
     was_voting: bool,
@@ -104,24 +103,24 @@ impl Replica {
     pub fn new(genesis: &Genesis, settings: Settings, record: Recovered) -> Self {
         let Settings { validator: me, keyring, nonce } = settings;
         let block = Duration::from_millis(genesis.block_ms.into());
-        let (mut pen, mut recorded) = (Pen::default(), Vec::new());
-        pen.lost = record.lost;
+        let (mut safety_rules, mut recorded) = (SafetyRules::default(), Vec::new());
+        safety_rules.lost = record.lost;
         for entry in record.records {
             match entry {
-                Record::Signed(vote) => pen.remember(vote),
+                Record::Signed(vote) => safety_rules.remember(vote),
                 other => recorded.push(other),
             }
         }
         let cx = Context {
             me,
             fx: Effects::default(),
-            pen,
-            pace: Pace::new(block),
+            safety_rules,
+            pacemaker: Pacemaker::new(block),
             peers: Peers::default(),
-            shelf: Shelf::default(),
+            batch_store: BatchStore::default(),
             drafts: Drafts::default(),
-            intake: Intake::new(me),
-            screening: Screening::default(),
+            own_lane: OwnLane::new(me),
+            pre_verifying: PreVerifying::default(),
             limits: Limits::new(genesis.max_block_bytes, &genesis.committee()),
             lead: Duration::ZERO,
         };
@@ -133,10 +132,10 @@ impl Replica {
             rounds: None,
             previous: None,
             repair: Repair::default(),
-            cuts: Cuts::Done,
+            batch_timer: BatchTimer::Done,
             early: Early::default(),
             recorded,
-            seat: Err(Standing::CatchingUp),
+            identity: Err(Standing::CatchingUp),
             has_lane: false,
             was_voting: false,
             trails_until: Height::GENESIS,
@@ -155,10 +154,10 @@ impl Replica {
             }
             Input::Checked(checked) => self.on_checked(checked),
             Input::Done(done) => self.on_done(done),
-            Input::Offer { bundle, again } => self.cx.intake.offer(bundle, again, self.cx.limits),
+            Input::Offer { bundle, again } => self.cx.own_lane.offer(bundle, again, self.cx.limits),
             Input::Keys(keyring) => {
                 self.keyring = keyring;
-                self.take_seat();
+                self.take_identity();
             }
             Input::Resume => self.recovery.resume(),
             Input::Goodbye => self.stopping = true,
@@ -173,14 +172,14 @@ impl Replica {
             if self.is_far_behind() {
                 self.recovery.doubt_stall();
             }
-            if self.cx.follows_large_block() && self.most_have_committed(&rounds.poll) {
-                self.trails_until = rounds.poll.height + TRAILING_BLOCKS;
+            if self.cx.follows_large_block() && self.most_have_committed(&rounds.vote_set) {
+                self.trails_until = rounds.vote_set.height + TRAILING_BLOCKS;
             }
             self.recovery.act(
-                &rounds.poll,
+                &rounds.vote_set,
                 &self.cx.peers,
                 self.has_lane,
-                &mut self.cx.pen,
+                &mut self.cx.safety_rules,
                 &mut self.cx.fx,
             );
         }
@@ -204,7 +203,7 @@ impl Replica {
             standing: if far_behind { Standing::CatchingUp } else { self.standing() },
             caught_up: self.recovery.caught_up && !far_behind,
             trails: open_height < self.trails_until,
-            record_lost: self.cx.pen.lost,
+            record_lost: self.cx.safety_rules.lost,
             open_height,
             round: self.rounds.as_ref().map(|rounds| rounds.round).unwrap_or_default(),
         }
@@ -222,22 +221,25 @@ impl Replica {
     }
 
     fn is_far_behind(&self) -> bool {
-        self.rounds.as_ref().is_none_or(|Rounds { poll, .. }| {
-            let ahead = self.cx.peers.claiming(poll.height + FAR_BEHIND_BLOCKS);
-            !poll.committee.weight_of(ahead).is_under_a_third_of(poll.committee.total_weight())
+        self.rounds.as_ref().is_none_or(|Rounds { vote_set, .. }| {
+            let ahead = self.cx.peers.claiming(vote_set.height + FAR_BEHIND_BLOCKS);
+            !vote_set
+                .committee
+                .weight_of(ahead)
+                .is_under_a_third_of(vote_set.committee.total_weight())
         })
     }
 
-    fn most_have_committed(&self, Poll { committee, height, .. }: &Poll) -> bool {
+    fn most_have_committed(&self, VoteSet { committee, height, .. }: &VoteSet) -> bool {
         2 * committee.weight_of(self.cx.peers.claiming(*height)).0 > committee.total_weight().0
     }
 
     fn open_height(&self) -> Height {
-        self.rounds.as_ref().map_or(Height::GENESIS, |rounds| rounds.poll.height)
+        self.rounds.as_ref().map_or(Height::GENESIS, |rounds| rounds.vote_set.height)
     }
 
     fn standing(&self) -> Standing {
-        match &self.seat {
+        match &self.identity {
             _ if self.stopping => Standing::Stopping,
             Err(reason) => reason.clone(),
             Ok(_) => self.recovery.standing(self.open_height()),
@@ -248,23 +250,23 @@ impl Replica {
         let open = self.open_height();
         let cx = &mut self.cx;
         let Some(rounds) = &mut self.rounds else {
-            return cx.peers.tell_keeper(open, Duration::ZERO, &mut cx.fx);
+            return cx.peers.tell_executor(open, Duration::ZERO, &mut cx.fx);
         };
         let lane = cx.me.filter(|_| self.has_lane);
         match lane {
-            Some(lane) => self.cuts.act(lane, rounds, cx),
-            None => cx.intake.hand_over(&cx.peers, cx.limits, &mut cx.fx),
+            Some(lane) => self.batch_timer.act(lane, rounds, cx),
+            None => cx.own_lane.hand_over(&cx.peers, cx.limits, &mut cx.fx),
         }
-        rounds.act(self.seat.as_ref().ok().filter(|_| voting), cx);
-        lane.into_iter().for_each(|lane| self.cuts.follow_votes(lane, rounds, cx));
+        rounds.act(self.identity.as_ref().ok().filter(|_| voting), cx);
+        lane.into_iter().for_each(|lane| self.batch_timer.follow_votes(lane, rounds, cx));
         if !rounds.blocks.is_committing() {
             let takes_part = self.has_lane && self.recovery.caught_up;
-            let patience = if takes_part { cx.pace.commit_wait() } else { Duration::ZERO };
-            cx.peers.tell_keeper(open, patience, &mut cx.fx);
+            let patience = if takes_part { cx.pacemaker.commit_wait() } else { Duration::ZERO };
+            cx.peers.tell_executor(open, patience, &mut cx.fx);
         }
-        let sifted = rounds.sieve.take(&rounds.poll, &mut cx.fx);
+        let batched = rounds.vote_batcher.take(&rounds.vote_set, &mut cx.fx);
         let repeats = self.repair.act(rounds, cx);
-        sifted.into_iter().for_each(|vote| self.check_vote(vote, None));
+        batched.into_iter().for_each(|vote| self.check_vote(vote, None));
         if repeats {
             self.announce(EVERYONE);
             // The validator that the chain waits for may be a guest that is an era behind.
@@ -282,7 +284,7 @@ impl Replica {
 
     fn repeat_votes(&mut self) {
         let Some(rounds) = self.rounds.as_mut().filter(|_| self.was_voting) else { return };
-        for vote in self.cx.pen.signed_at(rounds.poll.height) {
+        for vote in self.cx.safety_rules.signed_at(rounds.vote_set.height) {
             rounds.enter(vote.statement.round, false, &self.cx);
             let (me, message) = (vote.signer, rounds.message(vote, &self.cx));
             self.cx.fx.publish(me, message);
@@ -308,7 +310,7 @@ impl Replica {
             self.recovery.ask(id, &mut self.cx.fx);
         }
         let Some(rounds) = self.rounds.as_ref().filter(|_| self.was_voting) else { return };
-        for vote in self.cx.pen.signed_at(rounds.poll.height) {
+        for vote in self.cx.safety_rules.signed_at(rounds.vote_set.height) {
             let message = rounds.message(vote, &self.cx);
             self.cx.fx.send_after_sync(To::One(peer), message);
         }
@@ -319,23 +321,25 @@ impl Replica {
         let cx = &mut self.cx;
         match (done, &mut self.rounds) {
             (Done::Advanced(tip), _) => self.advance(tip),
-            (Done::Vetted(bundle), _) => cx.intake.carry(bundle, cx.limits),
+            (Done::Vetted(bundle), _) => cx.own_lane.carry(bundle, cx.limits),
             (Done::Offer(control), _) => {
                 let bundle = Bundle { controls: vec![control], transfers: Vec::new() };
-                cx.intake.carry(bundle, cx.limits);
+                cx.own_lane.carry(bundle, cx.limits);
             }
             (Done::Built(block), Some(rounds)) => {
-                if let Some(seat) = self.seat.as_ref().ok().filter(|_| voting) {
-                    rounds.on_built(block, seat, cx);
+                if let Some(identity) = self.identity.as_ref().ok().filter(|_| voting) {
+                    rounds.on_built(block, identity, cx);
                 }
             }
             (Done::Executed { block, valid, .. }, Some(rounds)) => {
                 rounds.blocks.on_executed(block, valid);
             }
-            (Done::Rehearsed { height, round }, Some(rounds)) if height == rounds.poll.height => {
-                rounds.blocks.on_rehearsed(round, cx.fx.now);
+            (Done::Speculated { height, round }, Some(rounds))
+                if height == rounds.vote_set.height =>
+            {
+                rounds.blocks.on_speculated(round, cx.fx.now);
             }
-            (Done::Built(_) | Done::Rehearsed { .. } | Done::Executed { .. }, _) => {}
+            (Done::Built(_) | Done::Speculated { .. } | Done::Executed { .. }, _) => {}
         }
     }
 }

@@ -5,18 +5,18 @@ use std::sync::Arc;
 use keyturn_chain::Height;
 use keyturn_crypto::MissingKey;
 
+use super::batch_timer::{self, BatchTimer};
 use super::check::Unchecked;
-use super::cuts::{self, Cuts};
-use super::lanes::{Limits, Screening};
-use super::pen::Seat;
 use super::repair::Repair;
 use super::rounds::Rounds;
+use super::safety_rules::SigningIdentity;
 use super::{Replica, Standing};
+use crate::mempool::{Limits, PreVerifying};
 use crate::{Peer, Record, Tip, To};
 
 /// A voter asks one peer this often whether another process signs with its keys.
 const TWIN_PROBE_BLOCKS: u64 = 4;
-/// How often the keeper hears of the peers that are not ahead.
+/// How often the executor hears of the peers that are not ahead.
 const REMIND_BLOCKS: u64 = 16;
 
 impl Replica {
@@ -30,20 +30,20 @@ impl Replica {
         let cx = &mut self.cx;
         let closed = self.rounds.take().filter(|_| blocks == 1);
         let committed = closed.as_ref().and_then(|closed| closed.blocks.get(&tip.hash));
-        cx.shelf.advance(open, committed.map(Arc::as_ref));
+        cx.batch_store.advance(open, committed.map(Arc::as_ref));
         cx.peers.opened = cx.fx.now;
-        cx.screening = Screening::default();
+        cx.pre_verifying = PreVerifying::default();
         if open.0 % REMIND_BLOCKS < blocks {
-            cx.peers.remind_keeper(open, &mut cx.fx);
+            cx.peers.remind_executor(open, &mut cx.fx);
         }
         cx.limits = Limits::new(self.max_block_bytes, tip.schedule.committee_at(open));
-        cx.intake.advance(open, &cx.shelf, &cx.peers, cx.limits);
-        cx.lead = cuts::lead(cx.peers.one_way(), cx.pace.block);
-        cx.pace.advance(cx.fx.now, open, blocks, cx.lead);
+        cx.own_lane.advance(open, &cx.batch_store, &cx.peers, cx.limits);
+        cx.lead = batch_timer::lead(cx.peers.one_way(), cx.pacemaker.block);
+        cx.pacemaker.advance(cx.fx.now, open, blocks, cx.lead);
         self.rounds = Some(Rounds::new(tip, cx));
         self.previous = closed;
-        (self.repair, self.cuts) = (Repair::default(), Cuts::SpreadFar);
-        self.take_seat();
+        (self.repair, self.batch_timer) = (Repair::default(), BatchTimer::SpreadFar);
+        self.take_identity();
         self.restore_record();
         for (vote, proposed) in self.early.take(open) {
             self.consider(vote, proposed);
@@ -75,7 +75,7 @@ impl Replica {
         for entry in reached.into_iter().filter(|entry| entry.height() == open) {
             match (entry, &mut self.rounds) {
                 (Record::Certificate(held), _) => self.check(None, Unchecked::Certificate(held)),
-                (Record::Batch(_, batch), _) => self.cx.shelf.restore(batch),
+                (Record::Batch(_, batch), _) => self.cx.batch_store.restore(batch),
                 (Record::Block(block), Some(rounds)) => {
                     rounds.blocks.add(block.header.hash(), block, open, self.cx.limits);
                 }
@@ -85,22 +85,23 @@ impl Replica {
     }
 
     /// Works out which keys this node can use at the open height.
-    pub(super) fn take_seat(&mut self) {
-        let Some(Rounds { poll, .. }) = &self.rounds else { return };
-        let Some(member) = self.cx.me.and_then(|me| poll.committee.member(me)) else {
-            (self.seat, self.has_lane) = (Err(Standing::NotAMember), false);
+    pub(super) fn take_identity(&mut self) {
+        let Some(Rounds { vote_set, .. }) = &self.rounds else { return };
+        let Some(member) = self.cx.me.and_then(|me| vote_set.committee.member(me)) else {
+            (self.identity, self.has_lane) = (Err(Standing::NotAMember), false);
             return;
         };
         let signer = self.keyring.signer(&member.keys);
         self.has_lane = signer.is_ok();
-        let mut schemes = poll.committee.suite.schemes().iter();
-        self.seat = match (schemes.find(|&&scheme| member.keys.get(scheme).is_none()), signer) {
+        let mut schemes = vote_set.committee.suite.schemes().iter();
+        self.identity = match (schemes.find(|&&scheme| member.keys.get(scheme).is_none()), signer) {
             (Some(&scheme), _) => Err(Standing::Unregistered(scheme)),
             (None, Err(MissingKey::Private(key))) => Err(Standing::MissingKey(key.scheme)),
             (None, Err(MissingKey::NoneRegistered)) => unreachable!("a suite has a scheme"),
             (None, Ok(signer)) => {
-                let (network, committee) = (*poll.schedule.network(), poll.committee.hash());
-                Ok(Seat { id: member.id, network, committee, signer })
+                let (network, committee) =
+                    (*vote_set.schedule.network(), vote_set.committee.hash());
+                Ok(SigningIdentity { id: member.id, network, committee, signer })
             }
         };
     }

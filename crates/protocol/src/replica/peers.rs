@@ -41,7 +41,7 @@ pub enum Costly {
 #[derive(Debug, Default)]
 pub struct Peers {
     links: BTreeMap<Peer, Link>,
-    /// Claims that the keeper has not heard yet, with the time at which each was made.
+    /// Claims that the executor has not heard yet, with the time at which each was made.
     untold: BTreeMap<Peer, (Height, Duration)>,
     highest_claim: Height,
     /// When the open height was opened.
@@ -116,7 +116,7 @@ impl Peers {
         self.saw_claim(peer, committed, now);
     }
 
-    /// Has the peer's next claim passed on as news. The keeper may have lowered the last one since,
+    /// Has the peer's next claim passed on as news. The executor may have lowered the last one since,
     /// by a late message or an answer, and would then never ask this peer again.
     pub fn forget_claim(&mut self, peer: Peer) {
         self.links.entry(peer).and_modify(|link| link.claimed = Height::GENESIS);
@@ -130,10 +130,10 @@ impl Peers {
         }
     }
 
-    /// Passes on to the keeper the claims that reach the `open` height. One that goes little further
+    /// Passes on to the executor the claims that reach the `open` height. One that goes little further
     /// waits for `patience`, since this node then usually holds the votes and batches, and sync
     /// would fetch and verify it all again.
-    pub fn tell_keeper(&mut self, open: Height, patience: Duration, fx: &mut Effects) {
+    pub fn tell_executor(&mut self, open: Height, patience: Duration, fx: &mut Effects) {
         self.untold.retain(|&peer, &mut (height, since)| {
             let is_near = height < open + NEAR_BLOCKS;
             let tell =
@@ -145,9 +145,9 @@ impl Peers {
         });
     }
 
-    /// Passes on the claims below the `open` height. The keeper needs them only to fetch old bodies,
+    /// Passes on the claims below the `open` height. The executor needs them only to fetch old bodies,
     /// and would otherwise never hear again of a peer that stays in step with this node.
-    pub fn remind_keeper(&self, open: Height, fx: &mut Effects) {
+    pub fn remind_executor(&self, open: Height, fx: &mut Effects) {
         for (&peer, link) in
             self.links.iter().filter(|(_, link)| (Height(1)..open).contains(&link.claimed))
         {

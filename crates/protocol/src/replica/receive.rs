@@ -9,10 +9,10 @@ use keyturn_ledger::Batch;
 use super::answer::{Answer, Inquiry, Report};
 use super::check::{Check, Checked, Proposed, Unchecked, Valid};
 use super::effects::to;
-use super::lanes::Limits;
 use super::peers::Costly;
 use super::repair::send_certificates;
 use super::{Replica, Standing};
+use crate::mempool::Limits;
 use crate::{Consensus, Event, Peer, Proposal, Task, To, Want};
 
 /// More than one signer's signatures take in any suite. It bounds what waits unverified.
@@ -27,14 +27,14 @@ impl Replica {
             (_, Consensus::Presence { height, voting }) => {
                 self.cx.peers.forget_claim(from);
                 self.cx.peers.saw_presence(from, height, voting, now);
-                // The keeper also fetches old bodies, so it wants to know of peers that are not ahead.
+                // The executor also fetches old bodies, so it wants to know of peers that are not ahead.
                 if height <= self.open_height().back(1) {
                     self.cx.fx.task(Task::PeerAt(from, height));
                 }
             }
             (_, Consensus::Inquiry(inquiry)) => self.answer(from, inquiry),
             (_, Consensus::Forward(bundle)) => {
-                if self.has_lane && self.cx.intake.admits(from, &bundle, self.cx.limits) {
+                if self.has_lane && self.cx.own_lane.admits(from, &bundle, self.cx.limits) {
                     self.cx.fx.task(Task::Vet(bundle));
                 }
             }
@@ -53,7 +53,7 @@ impl Replica {
             (Consensus::Vote(vote), _) => self.receive_vote(id, vote, None),
             (Consensus::Proposal(Proposal { vote, block, late_us }), _) => {
                 let due = self.cx.peers.time_there(from, late_us, now);
-                self.cx.pace.glimpse(vote.statement.height, due);
+                self.cx.pacemaker.glimpse(vote.statement.height, due);
                 self.receive_vote(id, vote, Some(Proposed { block, due, arrived: now }));
             }
             (Consensus::Batch(batch), _) => self.receive_batch(id, batch),
@@ -63,7 +63,7 @@ impl Replica {
             }
             (Consensus::Answer(answer), _) => self.receive_answer(id, answer),
             (Consensus::Holding { height, batches }, _) if height == open => {
-                self.cx.shelf.note_holder(id, batches);
+                self.cx.batch_store.note_holder(id, batches);
             }
             (Consensus::Want(Want::Certificates { height, .. }), _) if height < open => {
                 self.announce(to(id));
@@ -85,7 +85,7 @@ impl Replica {
                 send_certificates(id, height, &prepared, &skipped, rounds, &mut self.cx);
             }
             (Consensus::Certificate(certificate), Some(rounds))
-                if rounds.poll.lacks_certificate(&certificate.statement) =>
+                if rounds.vote_set.lacks_certificate(&certificate.statement) =>
             {
                 self.check(Some(from), Unchecked::Certificate(certificate));
             }
@@ -114,10 +114,11 @@ impl Replica {
     /// Has a vote verified if it is news for the open height, or holds it for a later one.
     pub(super) fn consider(&mut self, vote: Vote, proposed: Option<Proposed>) {
         let height = vote.statement.height;
-        let Some(rounds) = self.rounds.as_mut().filter(|open| height <= open.poll.height) else {
+        let Some(rounds) = self.rounds.as_mut().filter(|open| height <= open.vote_set.height)
+        else {
             return self.early.hold(vote, proposed);
         };
-        if height < rounds.poll.height
+        if height < rounds.vote_set.height
             || rounds.blocks.is_committing()
             || !rounds.wants(&vote, proposed.is_some())
         {
@@ -126,7 +127,7 @@ impl Replica {
         if matches!(vote.statement.ballot, Ballot::Propose { .. }) {
             self.check_vote(vote, proposed);
         } else {
-            rounds.sieve.add(vote, &rounds.poll, self.cx.fx.now);
+            rounds.vote_batcher.add(vote, &rounds.vote_set, self.cx.fx.now);
         }
     }
 
@@ -138,15 +139,19 @@ impl Replica {
     fn receive_batch(&mut self, from: ValidatorId, batch: Arc<Batch>) {
         let (cx, Some(rounds)) = (&mut self.cx, &self.rounds) else { return };
         let lane = batch.lane();
-        let is_pushed = from == lane && rounds.poll.committee.member(lane).is_some();
-        if !(if is_pushed { cx.shelf.push(&batch, cx.limits) } else { cx.shelf.fill(&batch) }) {
+        let is_pushed = from == lane && rounds.vote_set.committee.member(lane).is_some();
+        if !(if is_pushed {
+            cx.batch_store.push(&batch, cx.limits)
+        } else {
+            cx.batch_store.fill(&batch)
+        }) {
             return;
         }
         let steady = cx.peers.validator(lane).is_some_and(|l| l.since + STEADY_LINK < cx.fx.now);
-        if !is_pushed && steady && rounds.blocks.blames(lane, &rounds.poll) {
-            cx.shelf.suspects.strike(lane, rounds.poll.height);
+        if !is_pushed && steady && rounds.blocks.blames(lane, &rounds.vote_set) {
+            cx.batch_store.suspects.strike(lane, rounds.vote_set.height);
         }
-        cx.screening.add(batch, &mut cx.fx);
+        cx.pre_verifying.add(batch, &mut cx.fx);
     }
 
     fn receive_answer(&mut self, from: ValidatorId, answer: Box<Answer>) {
@@ -162,7 +167,7 @@ impl Replica {
 
     /// Answers in every state, so long as this node can sign under the open height's suite.
     fn answer(&mut self, to: Peer, inquiry: Inquiry) {
-        let (Some(rounds), Ok(seat)) = (&self.rounds, &self.seat) else { return };
+        let (Some(rounds), Ok(identity)) = (&self.rounds, &self.identity) else { return };
         if !self.cx.peers.may_answer(to, Costly::Inquiry, self.cx.fx.now) {
             return;
         }
@@ -174,11 +179,11 @@ impl Replica {
         };
         let report = Report {
             inquiry,
-            signer: seat.id,
-            open_height: rounds.poll.height,
-            committee: seat.committee,
+            signer: identity.id,
+            open_height: rounds.vote_set.height,
+            committee: identity.committee,
             voting: self.standing() == Standing::Voting,
-            record_lost: self.cx.pen.lost,
+            record_lost: self.cx.safety_rules.lost,
             shown: inquiry
                 .about
                 .into_iter()
@@ -186,7 +191,7 @@ impl Replica {
                 .take(Report::MAX_SHOWN)
                 .collect(),
         };
-        let answer = Box::new(report.sign(&seat.network, &seat.signer));
+        let answer = Box::new(report.sign(&identity.network, &identity.signer));
         self.cx.fx.send_after_sync(To::One(to), Consensus::Answer(answer));
     }
 
@@ -196,7 +201,7 @@ impl Replica {
             let schedule = rounds.tip.schedule.clone();
             self.cx.fx.ready.checks.push(Check { schedule, from, item });
         } else {
-            rounds.sieve.distrust(self.cx.fx.now);
+            rounds.vote_batcher.distrust(self.cx.fx.now);
         }
     }
 
@@ -204,16 +209,18 @@ impl Replica {
         let (cx, Some(rounds)) = (&mut self.cx, &mut self.rounds) else { return };
         from.into_iter().for_each(|peer| cx.peers.end_check(peer));
         match verdict {
-            Ok(Valid::Vote(vote, proposed)) if vote.statement.height == rounds.poll.height => {
+            Ok(Valid::Vote(vote, proposed)) if vote.statement.height == rounds.vote_set.height => {
                 rounds.on_vote(vote, proposed, cx);
             }
             Ok(Valid::Vote(..) | Valid::Superfluous) => {}
             Ok(Valid::Certificate(certificate)) => {
                 rounds.on_certificate(certificate, from.is_some(), cx);
             }
-            Ok(Valid::Answer(testimony)) => self.recovery.hear(testimony, &mut cx.pen, &mut cx.fx),
+            Ok(Valid::Answer(response)) => {
+                self.recovery.hear(response, &mut cx.safety_rules, &mut cx.fx)
+            }
             Err(rejection) => {
-                rounds.sieve.distrust(cx.fx.now);
+                rounds.vote_batcher.distrust(cx.fx.now);
                 tracing::debug!(?from, %rejection, "refused a signed message");
                 let blame = |peer| Event::Misbehaved(peer, "a signature that is not valid");
                 cx.fx.ready.events.extend(from.map(blame));

@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use keyturn_chain::{Height, ValidatorId, Verified, Vote, Weight};
 
-use super::answer::{Answer, Inquiry, Report, Testimony};
+use super::answer::{Answer, Inquiry, RecoveryResponse, Report};
 use super::effects::{Effects, to};
 use super::peers::Peers;
-use super::pen::Pen;
-use super::poll::Poll;
+use super::safety_rules::SafetyRules;
+use super::vote_set::VoteSet;
 use crate::{Consensus, Standing};
 
 /// The chain has stalled once no block commits for this long, plus two block times.
@@ -129,10 +129,15 @@ impl Recovery {
         proved.map(|(_, answer)| *answer).collect()
     }
 
-    pub fn hear(&mut self, testimony: Testimony, pen: &mut Pen, fx: &mut Effects) {
-        let Testimony { report, mut shown } = testimony;
+    pub fn hear(
+        &mut self,
+        response: RecoveryResponse,
+        safety_rules: &mut SafetyRules,
+        fx: &mut Effects,
+    ) {
+        let RecoveryResponse { report, mut shown } = response;
         shown.sort_by_key(|vote| vote.statement.height);
-        shown.into_iter().for_each(|vote| self.see_own(vote, pen, fx));
+        shown.into_iter().for_each(|vote| self.see_own(vote, safety_rules, fx));
         let is_older = |held: &Report| held.inquiry.attempt <= report.inquiry.attempt;
         if self.reports.get(&report.signer).is_none_or(is_older) {
             self.reports.insert(report.signer, report);
@@ -141,39 +146,39 @@ impl Recovery {
 
     /// Holds a statement by this validator's key against the record. The record has forgotten those
     /// below its newest height, so they prove nothing: any peer could replay them.
-    fn see_own(&mut self, vote: Verified<Vote>, pen: &mut Pen, fx: &mut Effects) {
+    fn see_own(&mut self, vote: Verified<Vote>, safety_rules: &mut SafetyRules, fx: &mut Effects) {
         let height = vote.statement.height;
-        if height < pen.floor() {
+        if height < safety_rules.floor() {
             return;
         }
-        let recorded = pen.find(&vote.statement);
+        let recorded = safety_rules.find(&vote.statement);
         if self.fresh_from.is_some_and(|from| height >= from) {
             // This life signs a statement once, so even other signature bytes are another's.
             self.twin |= recorded != Some(&vote);
         } else if recorded.is_none() {
-            pen.mark_lost(true, fx);
-            pen.adopt(vote.into_inner(), fx);
+            safety_rules.mark_lost(true, fx);
+            safety_rules.adopt(vote.into_inner(), fx);
         }
     }
 
     pub fn act(
         &mut self,
-        poll: &Poll,
+        vote_set: &VoteSet,
         peers: &Peers,
         has_lane: bool,
-        pen: &mut Pen,
+        safety_rules: &mut SafetyRules,
         fx: &mut Effects,
     ) {
-        let open = poll.height;
+        let open = vote_set.height;
         if self.fresh_from.is_none() {
             // Any quorum of answers will do, and the earliest lets this node sign soonest.
             let heights = BTreeSet::from_iter(self.reports.values().map(|it| it.open_height));
             self.fresh_from =
-                heights.into_iter().find_map(|highest| self.fresh_height(highest, poll));
+                heights.into_iter().find_map(|highest| self.fresh_height(highest, vote_set));
         }
         self.caught_up |= self.fresh_from.is_some();
         if self.is_settled(open) {
-            pen.mark_lost(false, fx);
+            safety_rules.mark_lost(false, fx);
             return;
         }
         if !has_lane {
@@ -187,15 +192,15 @@ impl Recovery {
             self.stalled_since = Some(self.inquiry.attempt + 1);
             self.next_ask = fx.now;
         }
-        self.resume_in_stall(poll, pen.lost);
-        self.ask_again(poll, peers, fx);
+        self.resume_in_stall(vote_set, safety_rules.lost);
+        self.ask_again(vote_set, peers, fx);
     }
 
     /// If an earlier life signed at height X, a quorum had reached X - 1, and an honest member of it
     /// is among any quorum of answers. Other restarted nodes may have forgotten, so only answers of
     /// voters count. This goes by the answers up to the `highest` height.
-    fn fresh_height(&self, highest: Height, poll: &Poll) -> Option<Height> {
-        let (schedule, open) = (&poll.schedule, poll.height);
+    fn fresh_height(&self, highest: Height, vote_set: &VoteSet) -> Option<Height> {
+        let (schedule, open) = (&vote_set.schedule, vote_set.height);
         let reports = self.reports.values().filter(|report| report.open_height <= highest);
         let voting = reports.filter(|report| report.voting);
         let committee = schedule.committee_at(highest);
@@ -207,31 +212,32 @@ impl Recovery {
         (stays && committee.is_quorum(weight)).then_some(highest + 2)
     }
 
-    fn resume_in_stall(&mut self, poll: &Poll, is_lost: bool) {
+    fn resume_in_stall(&mut self, vote_set: &VoteSet, is_lost: bool) {
         let Some(since) = self.stalled_since.filter(|_| !self.resumed) else { return };
         let weigh = |counts: &dyn Fn(&Report) -> bool| -> Weight {
-            let here = self.reports.values().filter(|report| report.open_height == poll.height);
+            let here = self.reports.values().filter(|report| report.open_height == vote_set.height);
             let others = here.filter(|report| counts(report)).map(|report| report.signer);
-            poll.committee.weight_of(others.chain(self.inquiry.about))
+            vote_set.committee.weight_of(others.chain(self.inquiry.about))
         };
-        if poll.committee.is_quorum(weigh(&|report| report.inquiry.attempt >= since)) {
+        if vote_set.committee.is_quorum(weigh(&|report| report.inquiry.attempt >= since)) {
             // Answers from before the stall count too: the first quorum may leave out the lost.
             let lost = weigh(&|report| report.record_lost);
-            let few_lost = lost.is_under_a_third_of(poll.committee.total_weight());
+            let few_lost = lost.is_under_a_third_of(vote_set.committee.total_weight());
             self.resumed = !is_lost || few_lost || self.operator_resumes;
             self.held_back = !self.resumed;
             self.caught_up = true;
         }
     }
 
-    fn ask_again(&mut self, poll: &Poll, peers: &Peers, fx: &mut Effects) {
+    fn ask_again(&mut self, vote_set: &VoteSet, peers: &Peers, fx: &mut Effects) {
         let period = if self.resumed { ASK_WHILE_VOTING_EVERY } else { ASK_EVERY };
         if !fx.every(&mut self.next_ask, period) {
             return;
         }
         self.inquiry.attempt += 1;
         let stalled = self.stalled_since.is_some() && !self.resumed;
-        let counts = |report: &Report| report.voting && report.committee == poll.committee.hash();
+        let counts =
+            |report: &Report| report.voting && report.committee == vote_set.committee.hash();
         for (peer, _) in peers.validators() {
             let answered = self.reports.get(&peer).is_some_and(counts)
                 || self.unproved.get(&peer).is_some_and(|held| held.report.voting);

@@ -9,10 +9,10 @@ use keyturn_crypto::Hash;
 
 use super::Context;
 use super::effects::to;
-use super::lanes::{Limits, short};
 use super::peers::Costly;
-use super::poll::Certified;
 use super::rounds::Rounds;
+use super::vote_set::Certified;
+use crate::mempool::{Limits, short};
 use crate::{Block, Consensus, To, Want};
 
 /// A stalled node repeats its votes after this long for each of them. Each goes to every peer, so
@@ -48,18 +48,18 @@ impl Repair {
         self.behind_since = ahead.map(|_| self.behind_since.unwrap_or(cx.fx.now));
         let behind = self.behind_since.is_some_and(|since| cx.fx.reached(since + BEHIND_GRACE));
         // While votes keep coming the network is slow, not lossy, and repeats would slow it more.
-        let quiet_from = rounds.heard_at.clamp(cx.pace.due, cx.pace.due + MAX_TRICKLE);
-        let stalls_at = quiet_from + cx.pace.stall_after();
+        let quiet_from = rounds.heard_at.clamp(cx.pacemaker.due, cx.pacemaker.due + MAX_TRICKLE);
+        let stalls_at = quiet_from + cx.pacemaker.stall_after();
         let stalled = cx.fx.reached(stalls_at);
         // Validators that die in mid-vote can complete a certificate for some of their peers only.
-        let left_out = cx.fx.reached(quiet_from + cx.pace.to_prepared.typical())
-            && rounds.poll.committed().is_none()
-            && !rounds.poll.signers_ahead(rounds.round).is_empty();
+        let left_out = cx.fx.reached(quiet_from + cx.pacemaker.to_prepared.typical())
+            && rounds.vote_set.committed().is_none()
+            && !rounds.vote_set.signers_ahead(rounds.round).is_empty();
         if (behind || stalled || left_out) && cx.fx.every(&mut self.next_ask, ASK_EVERY) {
             self.ask(ahead, rounds, cx);
         }
         let repeats = cx.fx.reached(stalls_at + REPEAT_EVERY) && {
-            let votes = cx.pen.signed_at(rounds.poll.height).len().max(1);
+            let votes = cx.safety_rules.signed_at(rounds.vote_set.height).len().max(1);
             cx.fx.every(&mut self.next_repeat, MAX_REPEAT_PERIOD.min(REPEAT_EVERY * votes as u32))
         };
         if repeats {
@@ -72,14 +72,14 @@ impl Repair {
     fn ask(&mut self, ahead: Option<ValidatorId>, rounds: &Rounds, cx: &mut Context) {
         self.asked += 1;
         let turn = self.asked / 2 + u64::from(cx.me.map_or(0, |me| me.0));
-        let mut likely = rounds.poll.signers_ahead(rounds.round);
+        let mut likely = rounds.vote_set.signers_ahead(rounds.round);
         likely.retain(|id| cx.peers.validator(*id).is_some());
         let likely = ahead.or_else(|| likely.get(turn as usize % likely.len().max(1)).copied());
         let peer = likely.filter(|_| self.asked % 2 == 1).or_else(|| cx.peers.in_turn(turn));
         let want = Want::Certificates {
-            height: rounds.poll.height,
-            prepared: rounds.poll.prepared().map(|(round, _)| round).collect(),
-            skipped: rounds.poll.skipped().collect(),
+            height: rounds.vote_set.height,
+            prepared: rounds.vote_set.prepared().map(|(round, _)| round).collect(),
+            skipped: rounds.vote_set.skipped().collect(),
         };
         if let Some(peer) = peer {
             cx.fx.send(to(peer), Consensus::Want(want));
@@ -111,15 +111,15 @@ impl Repair {
         rounds: &Rounds,
         cx: &mut Context,
     ) {
-        let Some(batch) = cx.shelf.get(&hash).cloned() else { return };
+        let Some(batch) = cx.batch_store.get(&hash).cloned() else { return };
         let served = self.served.entry(hash).or_default();
         if served.insert(asker) {
             // More than a third cannot all be lying, so the lane did not send it to everyone.
-            let committee = &rounds.poll.committee;
+            let committee = &rounds.vote_set.committee;
             let askers = committee.weight_of(served.iter().copied());
             if !askers.is_under_a_third_of(committee.total_weight()) && Some(batch.lane()) != cx.me
             {
-                cx.shelf.suspects.convict(batch.lane(), rounds.poll.height);
+                cx.batch_store.suspects.convict(batch.lane(), rounds.vote_set.height);
             }
             cx.fx.send(to(asker), Consensus::Batch(batch));
         }
@@ -135,15 +135,17 @@ pub fn send_certificates(
     cx: &mut Context,
 ) {
     let peer = crate::Peer::Validator(asker);
-    if height != rounds.poll.height || !cx.peers.may_answer(peer, Costly::Certificates, cx.fx.now) {
+    if height != rounds.vote_set.height
+        || !cx.peers.may_answer(peer, Costly::Certificates, cx.fx.now)
+    {
         return;
     }
     let lacks = |held: &&Certified| match held.statement.ballot {
         Ballot::Skip => !skipped.contains(&held.statement.round),
         _ => !prepared.contains(&held.statement.round),
     };
-    let lacking = rounds.poll.certificates().into_iter().filter(lacks).take(MAX_CERTIFICATES);
-    let certificates: Vec<_> = match rounds.poll.committed() {
+    let lacking = rounds.vote_set.certificates().into_iter().filter(lacks).take(MAX_CERTIFICATES);
+    let certificates: Vec<_> = match rounds.vote_set.committed() {
         Some(committed) => vec![committed],
         None => lacking.collect(),
     };

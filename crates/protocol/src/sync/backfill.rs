@@ -10,11 +10,11 @@ use keyturn_ledger::Manifest;
 use super::Ask;
 use super::bodies::{Bodies, Fetched};
 use super::peers::{Peers, Worth};
-use crate::keeper::{Books, Chain, Failure, Output, Stop};
-use crate::storage::SnapshotDraft;
+use crate::executor::{AppliedState, Chain, Failure, Output, Stop};
+use keyturn_storage::SnapshotDraft;
 
 /// A slice ends after this many bytes or bodies, and the next waits for [`PAUSE`]. So a consensus
-/// task seldom finds the keeper busy, and then not for long.
+/// task seldom finds the executor busy, and then not for long.
 const SLICE_BYTES: usize = 256 << 10;
 const SLICE_BODIES: usize = 64;
 const PAUSE: Duration = Duration::from_millis(20);
@@ -55,7 +55,7 @@ impl Backfill {
     /// Does a slice if one is due. The state must be at the chain's last header.
     pub fn step(
         &mut self,
-        (chain, books): (&mut Chain, &Books),
+        (chain, applied_state): (&mut Chain, &AppliedState),
         peers: &mut Peers,
         bodies: &mut Bodies,
         out: &mut dyn FnMut(Output),
@@ -75,7 +75,7 @@ impl Backfill {
         }
         let missing = self.look_up(chain);
         bodies.plan(peers, (missing.start.0..missing.end.0).rev().map(Height), WINDOW);
-        self.plan_accounts(chain, books, peers, out);
+        self.plan_accounts(chain, applied_state, peers, out);
         Ok(())
     }
 
@@ -112,16 +112,16 @@ impl Backfill {
     fn plan_accounts(
         &mut self,
         chain: &Chain,
-        books: &Books,
+        applied_state: &AppliedState,
         peers: &mut Peers,
         out: &mut dyn FnMut(Output),
     ) {
         if let Some(whole) = self.accounts.take_if(|held| held.chunks == held.manifest.chunks()) {
-            out(Output::Job(books.snapshots.finish(Height::GENESIS, whole.draft)));
+            out(Output::Job(applied_state.snapshots.finish(Height::GENESIS, whole.draft)));
         }
         self.has_accounts = chain.storage.snapshots().contains(&Height::GENESIS);
         // A job that runs now may be writing this very snapshot.
-        if self.has_accounts || (self.accounts.is_none() && books.snapshots.is_writing()) {
+        if self.has_accounts || (self.accounts.is_none() && applied_state.snapshots.is_writing()) {
             return;
         }
         let ask = Ask::Part { height: Height::GENESIS, index: self.next_part() };
@@ -137,12 +137,12 @@ impl Backfill {
     /// Takes a part of the genesis snapshot.
     pub fn on_part(
         &mut self,
-        (chain, books): (&mut Chain, &Books),
+        (chain, applied_state): (&mut Chain, &AppliedState),
         now: Duration,
         index: u32,
         part: &[u8],
     ) -> Result<Worth, Failure> {
-        let is_written = self.has_accounts || (index == 0 && books.snapshots.is_writing());
+        let is_written = self.has_accounts || (index == 0 && applied_state.snapshots.is_writing());
         if is_written || index != self.next_part() {
             return Ok(Worth::Stale);
         }
@@ -152,7 +152,7 @@ impl Backfill {
             accounts
         } else {
             let manifest: Manifest = decode(part)?;
-            manifest.check(&books.genesis, None)?;
+            manifest.check(&applied_state.genesis, None)?;
             let draft = chain.storage.draft_snapshot(Height::GENESIS)?;
             self.accounts.insert(Accounts { manifest, draft, chunks: 0 })
         };

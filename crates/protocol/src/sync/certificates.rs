@@ -9,7 +9,7 @@ use keyturn_chain::{Certificate, Height};
 use super::Ask;
 use super::peers::{Peers, Worth};
 use crate::Peer;
-use crate::keeper::{Chain, Failure};
+use crate::executor::{Chain, Failure};
 
 /// A peer has none for blocks that it synced itself, so several are asked, and then none for a while.
 const TRIES: usize = 8;

@@ -11,9 +11,9 @@ use super::peers::{Flight, Peers, Worth};
 use super::snapshot::Snapshot;
 use super::{Ask, Piece, Reply, Response};
 use crate::Peer;
-use crate::keeper::{BLOCK_WORK, Books, Chain, Failure, Now, Output, Settings, Stop};
+use crate::executor::{AppliedState, BLOCK_WORK, Chain, Failure, Now, Output, Settings, Stop};
 
-/// The work that is replayed between two looks at the keeper's inputs.
+/// The work that is replayed between two looks at the executor's inputs.
 const SLICE_WORK: u64 = 10_000;
 /// Up to this many bodies come with their headers. More are better fetched from several peers.
 const BODIES_WITH_HEADERS: u8 = 4;
@@ -77,13 +77,13 @@ impl Client {
     pub fn on_response(
         &mut self,
         chain: &mut Chain,
-        books: &Books,
+        applied_state: &AppliedState,
         peer: Peer,
         response: Response,
     ) -> Result<(), Stop> {
         let Response { id, holdings, reply } = response;
         let Some(flight) = self.peers.land(peer, id, holdings) else { return Ok(()) };
-        let worth = self.on_reply(chain, books, &flight, reply);
+        let worth = self.on_reply(chain, applied_state, &flight, reply);
         if let Some(lie) = Failure::lie(worth.map(|worth| self.peers.judge(&flight, worth)))? {
             self.bodies.disown(&mut self.peers, peer, lie);
         }
@@ -93,7 +93,7 @@ impl Client {
     fn on_reply(
         &mut self,
         chain: &mut Chain,
-        books: &Books,
+        applied_state: &AppliedState,
         flight: &Flight,
         reply: Reply,
     ) -> Result<Worth, Failure> {
@@ -103,7 +103,7 @@ impl Client {
             (_, Reply::Nothing) => Ok(Worth::Empty),
             (Ask::Next { after, bodies, .. }, Reply::Next { stretches, pieces }) => {
                 let worth = Headers::on_stretches(chain, after, stretches)?;
-                self.on_pieces((chain, books), peer, (after.next(), bodies, 0), pieces)?;
+                self.on_pieces((chain, applied_state), peer, (after.next(), bodies, 0), pieces)?;
                 Ok(worth)
             }
             (Ask::Handovers { .. }, Reply::Handovers { handovers, tip }) => {
@@ -113,15 +113,15 @@ impl Client {
                 self.headers.on_runs(chain, peer, first..first + u64::from(count), runs)
             }
             (Ask::Bodies { first, count, offset, .. }, Reply::Bodies(pieces)) => {
-                Ok(self.on_pieces((chain, books), peer, (first, count, offset), pieces)?)
+                Ok(self.on_pieces((chain, applied_state), peer, (first, count, offset), pieces)?)
             }
             (Ask::Part { height: Height::GENESIS, index }, Reply::Part(part))
-                if books.height().is_some() =>
+                if applied_state.height().is_some() =>
             {
-                self.backfill.on_part((chain, books), now, index, &part)
+                self.backfill.on_part((chain, applied_state), now, index, &part)
             }
             (Ask::Part { height, index }, Reply::Part(part)) => {
-                self.snapshot.on_part((chain, books), now, (height, index), &part)
+                self.snapshot.on_part((chain, applied_state), now, (height, index), &part)
             }
             (Ask::Certificate { height }, Reply::Certificate(certificate)) => {
                 self.bodies.lacking.on_certificate(chain, height, certificate)
@@ -132,12 +132,13 @@ impl Client {
 
     fn on_pieces(
         &mut self,
-        (chain, books): (&Chain, &Books),
+        (chain, applied_state): (&Chain, &AppliedState),
         peer: Peer,
         (first, count, offset): (Height, u8, u32),
         pieces: Vec<Piece>,
     ) -> Result<Worth, Rejection> {
-        let is_wanted = |height| is_ahead(chain, books, height) || self.backfill.wants(height);
+        let is_wanted =
+            |height| is_ahead(chain, applied_state, height) || self.backfill.wants(height);
         self.bodies.on_pieces(peer, first..first + count.into(), offset as usize, pieces, is_wanted)
     }
 
@@ -145,37 +146,37 @@ impl Client {
     pub fn step(
         &mut self,
         chain: &mut Chain,
-        books: &mut Books,
+        applied_state: &mut AppliedState,
         out: &mut dyn FnMut(Output),
     ) -> Result<(), Stop> {
         self.peers.expire();
         // Peers work on these while this thread does.
-        self.plan(chain, books, out);
-        let before = (chain.height(), books.height());
+        self.plan(chain, applied_state, out);
+        let before = (chain.height(), applied_state.height());
         self.headers.work(chain, &mut self.peers)?;
-        self.exchange_state(chain, books)?;
-        let was_loading = books.is_loading();
-        books.load_some(chain)?;
-        let is_unfinished = was_loading || self.replay(chain, books)?;
+        self.exchange_state(chain, applied_state)?;
+        let was_loading = applied_state.is_loading();
+        applied_state.load_some(chain)?;
+        let is_unfinished = was_loading || self.replay(chain, applied_state)?;
         if is_unfinished || self.headers.has_work(chain) {
             self.peers.wake_by(Duration::ZERO);
         }
-        if books.height() == Some(chain.height()) {
-            self.backfill.step((chain, books), &mut self.peers, &mut self.bodies, out)?;
+        if applied_state.height() == Some(chain.height()) {
+            self.backfill.step((chain, applied_state), &mut self.peers, &mut self.bodies, out)?;
             if self.archive {
                 self.bodies.lacking.plan(chain, &mut self.peers);
             }
         }
-        if before != (chain.height(), books.height()) {
-            self.plan(chain, books, out);
+        if before != (chain.height(), applied_state.height()) {
+            self.plan(chain, applied_state, out);
         }
         self.send(out);
-        self.log_progress(chain, books);
+        self.log_progress(chain, applied_state);
         Ok(())
     }
 
-    fn log_progress(&mut self, chain: &Chain, books: &Books) {
-        let (now, headers, executed) = (self.peers.now(), chain.height(), books.height());
+    fn log_progress(&mut self, chain: &Chain, applied_state: &AppliedState) {
+        let (now, headers, executed) = (self.peers.now(), chain.height(), applied_state.height());
         if executed == Some(headers) {
             self.logged_at = now;
         } else if now >= self.logged_at + LOG_EVERY {
@@ -186,56 +187,64 @@ impl Client {
 
     /// Takes the state of a finished snapshot. Two states might not fit in memory, so one that is
     /// far behind is freed while the other comes, and loaded again if that fails.
-    fn exchange_state(&mut self, chain: &mut Chain, books: &mut Books) -> Result<(), Stop> {
+    fn exchange_state(
+        &mut self,
+        chain: &mut Chain,
+        applied_state: &mut AppliedState,
+    ) -> Result<(), Stop> {
         if let Some(state) = self.snapshot.finish(self.peers.now()) {
             tracing::info!(height = state.height().0, "restored the state from a snapshot");
-            books.install(chain, state)?;
+            applied_state.install(chain, state)?;
             self.backfill.reset();
             self.has_unloaded = false;
         } else if self.snapshot.is_restoring() {
-            if books.height().is_some() && self.is_far(chain, books) {
-                books.unload();
+            if applied_state.height().is_some() && self.is_far(chain, applied_state) {
+                applied_state.unload();
                 self.has_unloaded = true;
             }
         } else if std::mem::take(&mut self.has_unloaded) {
-            books.load(chain);
+            applied_state.load(chain);
         }
         Ok(())
     }
 
-    fn plan(&mut self, chain: &Chain, books: &Books, out: &mut dyn FnMut(Output)) {
-        let with_headers = match books.height() == Some(chain.height()) {
+    fn plan(&mut self, chain: &Chain, applied_state: &AppliedState, out: &mut dyn FnMut(Output)) {
+        let with_headers = match applied_state.height() == Some(chain.height()) {
             true if self.archive => 1,
             true => BODIES_WITH_HEADERS,
             false => 0,
         };
         self.headers.plan(chain, &mut self.peers, with_headers);
-        self.bodies.retain(|height| is_ahead(chain, books, height) || self.backfill.wants(height));
-        if !books.is_reading_disk() {
-            let is_wanted = self.is_stuck(chain, books) || self.is_far(chain, books);
+        self.bodies
+            .retain(|height| is_ahead(chain, applied_state, height) || self.backfill.wants(height));
+        if !applied_state.is_reading_disk() {
+            let is_wanted =
+                self.is_stuck(chain, applied_state) || self.is_far(chain, applied_state);
             let is_wanted = is_wanted && !self.headers.are_far(chain);
-            self.snapshot.plan(chain, books, &mut self.peers, is_wanted);
+            self.snapshot.plan(chain, applied_state, &mut self.peers, is_wanted);
         }
-        if let Some(first) = books.next_to_fetch() {
+        if let Some(first) = applied_state.next_to_fetch() {
             let heights = (first.0..=chain.height().0).map(Height);
-            let window = if books.is_loading() { REQUESTS_WHILE_LOADING } else { usize::MAX };
+            let window =
+                if applied_state.is_loading() { REQUESTS_WHILE_LOADING } else { usize::MAX };
             self.bodies.plan(&mut self.peers, heights, window);
         }
         self.send(out);
     }
 
     /// Whether a snapshot would bring the state to the last header sooner than bodies.
-    fn is_far(&self, chain: &Chain, books: &Books) -> bool {
+    fn is_far(&self, chain: &Chain, applied_state: &AppliedState) -> bool {
         let block_work = BLOCK_WORK + self.bodies.usual_bytes() as u64 / BODY_BYTES_A_WORK;
-        books.state().is_none_or(|state| {
+        applied_state.state().is_none_or(|state| {
             let work = chain.height().since(state.height()).saturating_mul(block_work);
-            work / FAR_INTERVALS > books.snapshots.interval(&state)
+            work / FAR_INTERVALS > applied_state.snapshots.interval(&state)
         })
     }
 
-    fn is_stuck(&mut self, chain: &Chain, books: &Books) -> bool {
+    fn is_stuck(&mut self, chain: &Chain, applied_state: &AppliedState) -> bool {
         let now = self.peers.now();
-        let needed = books.height().map(Height::next).filter(|next| *next <= chain.height());
+        let needed =
+            applied_state.height().map(Height::next).filter(|next| *next <= chain.height());
         let same = self.waiting.filter(|(height, _)| Some(*height) == needed);
         self.waiting = same.or(needed.map(|height| (height, now)));
         let Some((_, since)) = self.waiting else { return false };
@@ -246,20 +255,24 @@ impl Client {
     }
 
     /// Applies the bodies that are at hand, and says whether it left some for the next slice.
-    fn replay(&mut self, chain: &mut Chain, books: &mut Books) -> Result<bool, Stop> {
+    fn replay(
+        &mut self,
+        chain: &mut Chain,
+        applied_state: &mut AppliedState,
+    ) -> Result<bool, Stop> {
         let mut work = 0;
         while work < SLICE_WORK {
-            let Some(height) = books.height().map(Height::next) else { return Ok(false) };
+            let Some(height) = applied_state.height().map(Height::next) else { return Ok(false) };
             if let Some(fetched) = self.bodies.take(height) {
                 let replayed = decode(&fetched.bytes).map_err(Failure::from).and_then(|body| {
-                    books.replay_fetched(chain, height, body, fetched.certificate)
+                    applied_state.replay_fetched(chain, height, body, fetched.certificate)
                 });
                 if let Some(lie) = Failure::lie(replayed.map(|done| work += done))? {
                     self.bodies.disown(&mut self.peers, fetched.peer, lie);
                 }
-            } else if books.next_stored().is_some() {
-                work += books.replay_stored(chain, height)?;
-                if books.next_stored().is_none() {
+            } else if applied_state.next_stored().is_some() {
+                work += applied_state.replay_stored(chain, height)?;
+                if applied_state.next_stored().is_none() {
                     return Ok(true);
                 }
             } else {
@@ -277,6 +290,6 @@ impl Client {
 }
 
 /// Whether `height` has a stored header, and lies ahead of the state.
-fn is_ahead(chain: &Chain, books: &Books, height: Height) -> bool {
-    books.base().is_some_and(|state| state < height) && height <= chain.height()
+fn is_ahead(chain: &Chain, applied_state: &AppliedState, height: Height) -> bool {
+    applied_state.base().is_some_and(|state| state < height) && height <= chain.height()
 }

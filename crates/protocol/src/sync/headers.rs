@@ -10,7 +10,7 @@ use super::peers::{Peers, Worth};
 use super::wire::{MAX_ITEMS, REPLY_BYTES};
 use super::{Ask, Stretch};
 use crate::Peer;
-use crate::keeper::{Chain, Failure, Stop};
+use crate::executor::{Chain, Failure, Stop};
 
 /// From this many epochs behind on, fetching them side by side pays for the extra round trip.
 const FAR_EPOCHS: u64 = 4;
@@ -18,7 +18,7 @@ const FAR_EPOCHS: u64 = 4;
 const REQUESTS_AHEAD: u64 = 64;
 /// Epochs of this many blocks are worth checking on other threads.
 const PARALLEL_BLOCKS: u64 = 1000;
-/// The epochs that one thread checks between two looks at the keeper's inputs.
+/// The epochs that one thread checks between two looks at the executor's inputs.
 const RUNS_A_THREAD: usize = 4;
 const STORED_HEADER_BYTES: usize = 76;
 

@@ -7,7 +7,7 @@ use keyturn_chain::{Committee, Height};
 
 use super::wire::{MAX_ITEMS, PIECE_BYTES, REPLY_BYTES};
 use super::{Ask, Holdings, Piece, Reply, Request, Response, Stretch};
-use crate::storage::{ChainReader, Proofs};
+use keyturn_storage::{ChainReader, Proofs};
 
 /// Answers any request, however wild, with a bounded amount of reading.
 pub fn serve<R: ChainReader + ?Sized>(chain: &R, request: Request) -> io::Result<Response> {

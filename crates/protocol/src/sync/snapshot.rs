@@ -8,7 +8,7 @@ use keyturn_ledger::{Restore, State};
 
 use super::Ask;
 use super::peers::{Peers, Worth};
-use crate::keeper::{Books, Chain, Failure};
+use crate::executor::{AppliedState, Chain, Failure};
 
 /// How many peers are asked which snapshots they hold.
 const SURVEYED: usize = 12;
@@ -43,8 +43,15 @@ impl Snapshot {
     }
 
     /// Works toward a snapshot above the state, if one `is_wanted` or already under way.
-    pub fn plan(&mut self, chain: &Chain, books: &Books, peers: &mut Peers, is_wanted: bool) {
-        let (now, lowest) = (peers.now(), books.height().map_or(Height::GENESIS, Height::next));
+    pub fn plan(
+        &mut self,
+        chain: &Chain,
+        applied_state: &AppliedState,
+        peers: &mut Peers,
+        is_wanted: bool,
+    ) {
+        let (now, lowest) =
+            (peers.now(), applied_state.height().map_or(Height::GENESIS, Height::next));
         match self {
             Self::Resting { .. } if !is_wanted => {}
             Self::Resting { until } if now < *until => peers.wake_by(*until),
@@ -64,7 +71,7 @@ impl Snapshot {
                 *self = chosen.map_or(Self::Resting { until: now + REST }, |height| {
                     Self::Fetching(Box::new(Fetching { height, restore: None, progress_at: now }))
                 });
-                self.plan(chain, books, peers, is_wanted);
+                self.plan(chain, applied_state, peers, is_wanted);
             }
             Self::Fetching(fetching) => {
                 // Until a manifest is in, later peers may show that the choice was a poor one.
@@ -82,7 +89,7 @@ impl Snapshot {
 
     pub fn on_part(
         &mut self,
-        (chain, books): (&Chain, &Books),
+        (chain, applied_state): (&Chain, &AppliedState),
         now: Duration,
         (height, index): (Height, u32),
         part: &[u8],
@@ -92,7 +99,7 @@ impl Snapshot {
             _ if fetching.height != height => return Ok(Worth::Stale),
             (None, None) => {
                 let header = chain.header_of_state(height)?;
-                let restore = Restore::new(&books.genesis, decode(part)?, header.as_ref())?;
+                let restore = Restore::new(&applied_state.genesis, decode(part)?, header.as_ref())?;
                 let chunks = restore.manifest().chunks();
                 tracing::info!(height = height.0, chunks, "fetching a snapshot");
                 fetching.restore = Some(restore);

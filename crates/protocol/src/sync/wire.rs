@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{Certificate, Committee, Handover, Header, HeaderRun, Height, StoredHeader};
 use keyturn_crypto::Hash;
 
-use crate::storage::Extent;
+use keyturn_storage::Extent;
 
 /// A reply takes no further epoch, handover or body once it is this long.
 pub(super) const REPLY_BYTES: usize = 1 << 20;

@@ -5,9 +5,9 @@ use std::time::Duration;
 use keyturn_chain::{Certificate, Height, decode, encode};
 use keyturn_crypto::Hash;
 use keyturn_protocol::Task;
-use keyturn_protocol::keeper::Settings;
-use keyturn_protocol::storage::{ChainReader, MemoryChain};
+use keyturn_protocol::executor::Settings;
 use keyturn_protocol::sync::{Ask, Reply, Response};
+use keyturn_storage::{ChainReader, MemoryChain};
 
 use crate::network::{LONG, Network, settings};
 use crate::node::{Node, ROUND_TRIP, peer};

@@ -6,9 +6,9 @@ use keyturn_chain::control::Change;
 use keyturn_chain::{Height, Schedule};
 use keyturn_crypto::Suite;
 use keyturn_protocol::Task;
-use keyturn_protocol::keeper::Settings;
-use keyturn_protocol::storage::{ChainReader, MemoryChain, Proofs};
+use keyturn_protocol::executor::Settings;
 use keyturn_protocol::sync::Ask;
+use keyturn_storage::{ChainReader, MemoryChain, Proofs};
 
 use crate::network::{LONG, Network, settings};
 use crate::node::{Node, ROUND_TRIP, peer};

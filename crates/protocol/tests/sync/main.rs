@@ -1,8 +1,8 @@
-//! The keeper and sync, on stores in memory and links with an 80 ms round trip.
+//! The executor and sync, on stores in memory and links with an 80 ms round trip.
 
 mod bad_peers;
 mod catch_up;
-mod keeper;
+mod executor;
 mod network;
 mod node;
 mod restarts;

@@ -1,4 +1,4 @@
-//! A chain with no consensus: one keeper builds each block, and the harness signs its certificate.
+//! A chain with no consensus: one executor builds each block, and the harness signs its certificate.
 
 use std::sync::{Arc, LazyLock};
 
@@ -9,9 +9,9 @@ use keyturn_chain::{
 };
 use keyturn_crypto::{Hash, Keyring, ProtocolVersion, Scheme, SecretKey, Signer, Suite};
 use keyturn_ledger::{Batch, Bundle, Reporter, State, allocation};
-use keyturn_protocol::keeper::Settings;
-use keyturn_protocol::storage::MemoryChain;
+use keyturn_protocol::executor::Settings;
 use keyturn_protocol::{Block, Done, Task};
+use keyturn_storage::MemoryChain;
 
 use crate::node::Node;
 

@@ -1,4 +1,4 @@
-//! A keeper with its disk, its clock and its peers.
+//! A executor with its disk, its clock and its peers.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use keyturn_chain::{Genesis, Height, ValidatorId};
 use keyturn_ledger::State;
-use keyturn_protocol::keeper::{Committed, Input, Keeper, Now, Output, Settings, Stop};
-use keyturn_protocol::storage::{ChainReader, MemoryChain, Proofs};
+use keyturn_protocol::executor::{Committed, Executor, Input, Now, Output, Settings, Stop};
 use keyturn_protocol::sync::{Ask, Response, serve};
 use keyturn_protocol::{Done, Peer, Task, Tip};
+use keyturn_storage::{ChainReader, MemoryChain, Proofs};
 
 pub const ROUND_TRIP: Duration = Duration::from_millis(80);
 
@@ -22,7 +22,7 @@ pub struct Node {
     pub asked: Vec<(Peer, Ask)>,
     pub committed: Vec<Arc<Committed>>,
     pub tips: Vec<Arc<Tip>>,
-    keeper: Keeper,
+    executor: Executor,
     peers: Vec<(MemoryChain, Conduct)>,
     responses: VecDeque<(Duration, Input)>,
 }
@@ -35,7 +35,7 @@ impl Node {
     /// A node that has replayed all that is on `disk`.
     pub fn start(genesis: &Genesis, disk: MemoryChain, settings: Settings) -> Self {
         let mut node = Self::open(genesis, disk, settings);
-        while node.keeper.wake_at() <= node.now {
+        while node.executor.wake_at() <= node.now {
             node.handle(Vec::new()).unwrap();
         }
         node
@@ -44,7 +44,7 @@ impl Node {
     /// A node that has yet to read its state from `disk`.
     pub fn open(genesis: &Genesis, disk: MemoryChain, settings: Settings) -> Self {
         Self {
-            keeper: Keeper::new(genesis, settings, disk.clone()).unwrap(),
+            executor: Executor::new(genesis, settings, disk.clone()).unwrap(),
             disk,
             now: Duration::from_secs(1),
             asked: Vec::new(),
@@ -64,13 +64,13 @@ impl Node {
     }
 
     pub fn with_state<T>(&self, read: impl FnOnce(&State) -> T) -> T {
-        read(&self.keeper.ledger().read().as_ref().unwrap().state)
+        read(&self.executor.ledger().read().as_ref().unwrap().state)
     }
 
     /// The height that it reports, and that of its state.
     pub fn heights(&self) -> (Height, Option<Height>) {
-        let state = self.keeper.ledger().read().as_ref().map(|applied| applied.height);
-        (self.keeper.reached().read().height, state)
+        let state = self.executor.ledger().read().as_ref().map(|applied| applied.height);
+        (self.executor.reached().read().height, state)
     }
 
     pub fn link(&mut self, disk: &MemoryChain) {
@@ -100,7 +100,7 @@ impl Node {
         let now = Now { monotonic: self.now, wall_ms: self.now.as_millis() as u64 };
         let mut dones = Vec::new();
         let is_durable = |disk: &MemoryChain, height| disk.backup().extent().headers >= height;
-        self.keeper.handle(now, inputs, &mut |output| match output {
+        self.executor.handle(now, inputs, &mut |output| match output {
             Output::Done(done) => {
                 if let Done::Advanced(tip) = &done {
                     assert!(is_durable(&self.disk, tip.height));
@@ -128,7 +128,7 @@ impl Node {
     /// Moves to the next event, and says whether there was one.
     pub fn step(&mut self) -> Result<bool, Stop> {
         let arrival = self.responses.front().map_or(Duration::MAX, |(at, _)| *at);
-        let next = arrival.min(self.keeper.wake_at());
+        let next = arrival.min(self.executor.wake_at());
         if next == Duration::MAX {
             return Ok(false);
         }

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use keyturn_chain::Height;
 use keyturn_ledger::{Redo, State};
-use keyturn_protocol::keeper::Settings;
-use keyturn_protocol::storage::{ChainReader, ChainWriter, MemoryChain, Proofs};
+use keyturn_protocol::executor::Settings;
 use keyturn_protocol::sync::Ask;
+use keyturn_storage::{ChainReader, ChainWriter, MemoryChain, Proofs};
 
 use crate::network::{LONG, Network, settings};
 use crate::node::{Node, ROUND_TRIP};

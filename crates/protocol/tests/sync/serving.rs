@@ -1,8 +1,8 @@
 //! The sync server.
 
 use keyturn_chain::{Height, encode};
-use keyturn_protocol::storage::MemoryChain;
 use keyturn_protocol::sync::{Ask, Reply, Request, serve};
+use keyturn_storage::MemoryChain;
 
 use crate::network::LONG;
 

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use borsh::BorshSerialize;
 use keyturn_chain::{Body, Certificate, Epochs, Genesis, Handover, HeaderRun, Height};
-use keyturn_protocol::storage::SnapshotDraft;
+use keyturn_storage::SnapshotDraft;
 
 use super::Archive;
 use crate::frame_file::FrameFile;

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use keyturn_chain::{Ballot, Certificate, EpochCursor, Epochs, Header, Height, StoredHeader};
 use keyturn_crypto::Hash;
-use keyturn_protocol::storage::{Append, EpochStart, damaged};
+use keyturn_storage::{Append, EpochStart, damaged};
 use parking_lot::{Mutex, RwLock};
 
 use super::handovers::Handovers;

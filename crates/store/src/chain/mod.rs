@@ -14,9 +14,7 @@ use std::sync::Arc;
 
 use keyturn_chain::{Body, Certificate, Epochs, Genesis, Handover, Header, Height, StoredHeader};
 use keyturn_crypto::Hash;
-use keyturn_protocol::storage::{
-    Append, ChainReader, ChainWriter, EpochStart, Extent, SnapshotDraft,
-};
+use keyturn_storage::{Append, ChainReader, ChainWriter, EpochStart, Extent, SnapshotDraft};
 pub use upkeep::Retention;
 
 pub(crate) use self::bodies::Bodies;

@@ -7,7 +7,7 @@ use fs_err::os::unix::fs::FileExt;
 use fs_err::{File, OpenOptions};
 use keyturn_chain::{Certificate, Epochs, StoredHeader};
 use keyturn_crypto::Hash;
-use keyturn_protocol::storage::EpochStart;
+use keyturn_storage::EpochStart;
 use parking_lot::RwLock;
 
 use crate::frame::{Head, Preamble};

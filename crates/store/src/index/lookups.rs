@@ -8,7 +8,7 @@ use std::ops::{Range, RangeInclusive};
 
 use keyturn_chain::{AccountId, Body, Height, Order, Reference, TransferId};
 use keyturn_crypto::{Domain, Hash};
-use keyturn_protocol::storage::Proofs;
+use keyturn_storage::Proofs;
 
 use super::{Source, block_keys};
 use crate::ChainStore;

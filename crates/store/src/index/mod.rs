@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use keyturn_chain::{Height, decode};
 use keyturn_crypto::Hash;
-use keyturn_protocol::storage::damaged;
+use keyturn_storage::damaged;
 use parking_lot::{Mutex, RwLock};
 use rangemap::{RangeMap, RangeSet};
 

@@ -2,7 +2,7 @@ use std::fs;
 use std::io::ErrorKind;
 
 use keyturn_chain::{HeaderRun, Height};
-use keyturn_protocol::storage::{MemoryChain, Proofs};
+use keyturn_storage::{MemoryChain, Proofs};
 use keyturn_store::{Archive, ArchiveWriter};
 use tempfile::tempdir;
 

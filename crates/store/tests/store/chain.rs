@@ -3,7 +3,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
 use keyturn_chain::Height;
-use keyturn_protocol::storage::{ChainReader, ChainWriter, MemoryChain, Proofs};
+use keyturn_storage::{ChainReader, ChainWriter, MemoryChain, Proofs};
 use keyturn_store::{ChainStore, Retention};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};

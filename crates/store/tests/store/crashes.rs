@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use keyturn_chain::{Body, Height};
-use keyturn_protocol::storage::{ChainReader, ChainWriter, Proofs};
+use keyturn_storage::{ChainReader, ChainWriter, Proofs};
 use keyturn_store::Retention;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};

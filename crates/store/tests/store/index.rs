@@ -2,7 +2,7 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 use keyturn_chain::{Body, Height, Posting, TransferId};
-use keyturn_protocol::storage::ChainWriter;
+use keyturn_storage::ChainWriter;
 use keyturn_store::{ChainStore, Retention};
 use tempfile::tempdir;
 

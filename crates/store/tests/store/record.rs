@@ -4,7 +4,7 @@ use std::path::Path;
 
 use keyturn_chain::{Ballot, Height, Round, Statement, ValidatorId, Vote};
 use keyturn_crypto::Signatures;
-use keyturn_protocol::{Log, Record, Recovered};
+use keyturn_storage::{Log, Record, Recovered};
 use keyturn_store::SigningRecord;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};

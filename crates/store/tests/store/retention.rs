@@ -1,5 +1,5 @@
 use keyturn_chain::Height;
-use keyturn_protocol::storage::{ChainReader, ChainWriter, Proofs};
+use keyturn_storage::{ChainReader, ChainWriter, Proofs};
 use keyturn_store::{ChainStore, Retention, link_genesis_accounts, write_genesis_accounts};
 use tempfile::tempdir;
 

@@ -10,7 +10,7 @@ use keyturn_chain::{
     Statement, StoredHeader, Transfer, ValidatorId, Weight,
 };
 use keyturn_crypto::{Hash, Scheme, SecretKey, Signatures};
-use keyturn_protocol::storage::{Append, ChainWriter, EpochStart};
+use keyturn_storage::{Append, ChainWriter, EpochStart};
 use keyturn_store::{ChainStore, Retention};
 
 pub const EPOCH_BLOCKS: u64 = 10;

@@ -3,7 +3,7 @@ use std::path::Path;
 use std::{fs, io};
 
 use keyturn_chain::Height;
-use keyturn_protocol::storage::ChainReader;
+use keyturn_storage::ChainReader;
 use keyturn_store::{ChainStore, Retention, SigningRecord};
 use tempfile::tempdir;
 

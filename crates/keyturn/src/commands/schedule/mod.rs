@@ -13,7 +13,7 @@ use serde_json::json;
 use super::block_on;
 use super::homes::{Homes, Via};
 use crate::failure::{Result, USAGE, failure};
-use crate::operator::{Descriptor, Link, Outcome, Proposed, Steward, Terms};
+use crate::operator::{Descriptor, Link, OperatorClient, Outcome, Proposed, Terms};
 use crate::output::{Report, progress};
 use crate::timeout::Timeout;
 
@@ -94,15 +94,16 @@ impl Command {
             Self::Propose { home, action, terms, via } => {
                 let change = action.change()?;
                 let summary = change.summary();
-                let steward = Steward::open(&home, via.node.as_deref())?;
-                let proposing = via.timeout.wait_for("the commit", steward.propose(change, terms));
+                let operator_client = OperatorClient::open(&home, via.node.as_deref())?;
+                let proposing =
+                    via.timeout.wait_for("the commit", operator_client.propose(change, terms));
                 let proposed @ Proposed { proposal, activation_height, .. } = block_on(proposing)?;
                 progress(format_args!("Proposed to {summary} at height {activation_height}"));
                 // The id alone, so that a script can keep it.
                 Ok(Report::new(&proposed, proposal))
             }
-            Self::Approve(ballot) => ballot.cast("approved it", Steward::approve),
-            Self::Cancel(ballot) => ballot.cast("asked to cancel it", Steward::cancel),
+            Self::Approve(ballot) => ballot.cast("approved it", OperatorClient::approve),
+            Self::Cancel(ballot) => ballot.cast("asked to cancel it", OperatorClient::cancel),
             Self::Show(Source { node, timeout }) => block_on(timeout.wait_for("the node", async {
                 let node = Node::new(&node)?;
                 let (report, genesis) = tokio::try_join!(node.schedule(), node.genesis())?;
@@ -152,7 +153,7 @@ impl Ballot {
     fn cast(
         self,
         done: &str,
-        step: impl AsyncFn(&Steward, ProposalId) -> Result<Outcome>,
+        step: impl AsyncFn(&OperatorClient, ProposalId) -> Result<Outcome>,
     ) -> Result<Report> {
         let outcomes = self.homes.each("the commit", async |s| step(s, self.proposal).await)?;
         let lines = outcomes.iter().map(|Outcome { validator, height, changed }| match changed {

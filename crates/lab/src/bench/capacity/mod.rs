@@ -21,10 +21,10 @@ use serde::Serialize;
 use self::cores::Cores;
 pub use self::figures::Stretch;
 use self::phases::{Climb, Hold, Overload, Phases, Storm};
-use super::migration::cast::Cast;
 use super::migration::clients::Record;
 use super::migration::disk::Appetite;
 use super::migration::stage::Stage;
+use super::migration::topology::Topology;
 use super::migration::verdict::Verdict;
 use super::regions::{Carried, Links};
 
@@ -105,13 +105,13 @@ impl Args {
         let seed = self.seed.unwrap_or_else(rand::random);
         let cores = Cores::deal(self.validators.into(), self.cores.get())?;
         cores.make_way()?;
-        let cast = Cast::draw(self.validators.into(), seed)?;
-        let stage = Stage::set(self.links, &cast)?;
+        let topology = Topology::draw(self.validators.into(), seed)?;
+        let stage = Stage::set(self.links, &topology)?;
         let scratch = super::scratch(self.dir.as_deref())?;
-        let localnet = self.init(scratch.path(), &stage, &cast)?;
+        let localnet = self.init(scratch.path(), &stage, &topology)?;
         progress(format_args!("Seed {seed}: starting {} validators", self.validators));
         cores.start(|index| stage.start(&localnet, &[index]))?;
-        stage.enter_client(cast.0[0].region())?;
+        stage.enter_client(topology.0[0].region())?;
         let mut phases = Phases::new(&localnet, seed);
         let measured = block_on(interruptible(self.drive(&localnet, &mut phases)))?;
 
@@ -124,14 +124,14 @@ impl Args {
         Ok(Report::new(&figures, serde_json::to_string_pretty(&figures)?).ok_if(is_ok))
     }
 
-    fn init(&self, scratch: &Path, stage: &Stage, cast: &Cast) -> Result<Owned> {
+    fn init(&self, scratch: &Path, stage: &Stage, topology: &Topology) -> Result<Owned> {
         let seconds = if self.phases.contains(&Phase::Hold) { self.seconds } else { 0 };
         let transfers = f64::from(self.rate.get()) * seconds as f64;
         let (validators, accounts) = (self.validators.into(), self.accounts);
         Appetite { validators, accounts, transfers, is_pruned: false }
             .require_room(scratch, "use --dir, or fewer validators, seconds or accounts")?;
         let weights = scratch.join("weights.csv");
-        cast.write(&weights)?;
+        topology.write(&weights)?;
         let init = Init {
             weights: Some(weights),
             hosts: stage.hosts(scratch)?,

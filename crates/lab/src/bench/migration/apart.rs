@@ -16,11 +16,11 @@ use keyturn_audit::Depth;
 use serde::Serialize;
 use tokio::time::Instant;
 
-use super::cast::Cast;
 use super::clients::Record;
 use super::laggards::Laggards;
 use super::meter::Usage;
 use super::operators::{Intent, Timetable};
+use super::topology::Topology;
 use super::verdict::Verdict;
 use super::waves::Wave;
 use super::{meter, plot};
@@ -30,7 +30,7 @@ use crate::bench::table;
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
     /// Writes operators, weights, regions and waves, for `localnet init --weights`.
-    Cast {
+    Topology {
         #[arg(long, value_name = "N", default_value_t = 150)]
         validators: usize,
         #[arg(long, value_name = "K")]
@@ -80,11 +80,11 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> Result<Report> {
         match self {
-            Self::Cast { validators, seed, weights } => {
-                let cast = Cast::draw(validators, seed)?;
-                cast.write(&weights)?;
+            Self::Topology { validators, seed, weights } => {
+                let topology = Topology::draw(validators, seed)?;
+                topology.write(&weights)?;
                 table(
-                    &serde_json::json!({ "wave_shares": cast.shares(), "laggards": cast.laggards() }),
+                    &serde_json::json!({ "wave_shares": topology.shares(), "laggards": topology.laggards() }),
                 )
             }
             Self::Operate { dir, seconds, migrate_at, absent, laggards } => {

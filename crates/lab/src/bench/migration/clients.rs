@@ -11,8 +11,8 @@ use tokio::runtime::Runtime;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
-use super::cast::{Cast, REGIONS};
 use super::stage::Stage;
+use super::topology::{REGIONS, Topology};
 
 /// The same seed sends the same payments to the same entry nodes from either.
 #[derive(Debug, Clone, Copy, clap::ValueEnum)]
@@ -42,11 +42,11 @@ impl Clients {
         plan: Plan,
         stage: &Stage,
         localnet: &Localnet,
-        cast: &Cast,
+        topology: &Topology,
     ) -> Result<Sending> {
         let entries = match self {
             Self::Far => vec![None],
-            Self::Near => (0..REGIONS).map(|region| Some(cast.region(region))).collect(),
+            Self::Near => (0..REGIONS).map(|region| Some(topology.region(region))).collect(),
         };
         let (mut outcomes, mut watched) = (Vec::new(), Vec::new());
         for (region, entries) in entries.into_iter().enumerate() {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use futures_util::future::try_join_all;
 use keyturn::failure::Result;
-use keyturn::operator::Steward;
+use keyturn::operator::OperatorClient;
 use keyturn::output::progress;
 use keyturn_chain::Height;
 use keyturn_crypto::Scheme;
@@ -30,29 +30,33 @@ pub struct Laggards {
 }
 
 /// Called at the activation. Registers their keys at height `late`, and waits until all vote.
-pub async fn bring_back(stewards: &[Steward], late: Height, start: Instant) -> Result<Laggards> {
+pub async fn bring_back(
+    operator_clients: &[OperatorClient],
+    late: Height,
+    start: Instant,
+) -> Result<Laggards> {
     let now = || start.elapsed().as_secs_f64();
     let activated_s = now();
-    let register = stewards.iter().map(|steward| async move {
-        let (link, validator) = (steward.link(), steward.validator());
+    let register = operator_clients.iter().map(|operator_client| async move {
+        let (link, validator) = (operator_client.link(), operator_client.validator());
         link.watch(|view| Ok((view.height >= late).then_some(()))).await?;
         ensure!(!link.node().status().await?.voting, "laggard {validator} votes without a key");
-        let registered = steward.register(Scheme::ML_DSA_65).await;
+        let registered = operator_client.register(Scheme::ML_DSA_65).await;
         registered.with_context(|| format!("laggard {validator} cannot register"))
     });
     let keys = try_join_all(register).await?;
     let registered_s = now();
-    let vote = stewards.iter().zip(&keys).map(|(steward, (key, _))| async move {
-        steward.until_active(key).await?;
+    let vote = operator_clients.iter().zip(&keys).map(|(operator_client, (key, _))| async move {
+        operator_client.until_active(key).await?;
         loop {
-            match steward.link().node().status().await? {
+            match operator_client.link().node().status().await? {
                 status if status.voting => return anyhow::Ok(status.height),
                 _ => sleep(POLL).await,
             }
         }
     });
     let voting_height = try_join_all(vote).await?.into_iter().max().unwrap_or_default();
-    let (validators, voting_s) = (stewards.len(), now());
+    let (validators, voting_s) = (operator_clients.len(), now());
     progress(format_args!("{voting_s:4.0} s  {validators} laggards vote again"));
     Ok(Laggards { validators, activated_s, registered_s, voting_s, voting_height })
 }

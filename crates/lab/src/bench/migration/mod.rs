@@ -1,7 +1,6 @@
 //! The migration run: load through both migrations, while waves of operators restart.
 
 pub mod apart;
-pub(super) mod cast;
 pub(super) mod clients;
 pub(super) mod disk;
 mod laggards;
@@ -9,6 +8,7 @@ pub(super) mod meter;
 mod operators;
 mod plot;
 pub(super) mod stage;
+pub(super) mod topology;
 pub(super) mod verdict;
 mod waves;
 
@@ -27,13 +27,13 @@ use keyturn_node::home::Retention;
 use serde::Serialize;
 use tokio::task::spawn_blocking;
 
-use self::cast::Cast;
 use self::clients::{Clients, Record};
 use self::disk::{Appetite, PRUNED_WINDOW_BLOCKS};
 use self::laggards::Laggards;
 use self::meter::Usage;
 use self::operators::{Intent, Timetable};
 use self::stage::Stage;
+use self::topology::Topology;
 use self::verdict::Verdict;
 use self::waves::Wave;
 use super::regions::{Carried, Links};
@@ -115,27 +115,27 @@ struct Course {
 impl Args {
     pub fn run(self) -> Result<Report> {
         let seed = self.seed.unwrap_or_else(rand::random);
-        let cast = Cast::draw(self.validators, seed)?;
-        let stage = Stage::set(self.links, &cast)?;
+        let topology = Topology::draw(self.validators, seed)?;
+        let stage = Stage::set(self.links, &topology)?;
         block_on(interruptible(async {
             let scratch = scratch(None)?;
-            let localnet = self.init(scratch.path(), &stage, &cast)?;
+            let localnet = self.init(scratch.path(), &stage, &topology)?;
             progress(format_args!("Seed {seed}: starting {} validators", self.validators));
             stage.start(&localnet, &localnet.all())?;
             localnet.wait_until_voting(&localnet.all()).await?;
-            let (record, course) = self.drive(&stage, &localnet, &cast, seed).await?;
+            let (record, course) = self.drive(&stage, &localnet, &topology, seed).await?;
 
             progress("Auditing from genesis");
-            let verdict = self.judge(&localnet, &cast, record, course.waves.clone()).await?;
+            let verdict = self.judge(&localnet, &topology, record, course.waves.clone()).await?;
             let is_ok = verdict.is_ok();
             let figures = Figures { seed, verdict, course, relay: stage.finish()? };
             Ok(table(&figures)?.ok_if(is_ok))
         }))
     }
 
-    fn init(&self, scratch: &Path, stage: &Stage, cast: &Cast) -> Result<Owned> {
+    fn init(&self, scratch: &Path, stage: &Stage, topology: &Topology) -> Result<Owned> {
         let weights = scratch.join("weights.csv");
-        cast.write(&weights)?;
+        topology.write(&weights)?;
         let blocks = self.seconds * 1000 / u64::from(self.block_ms);
         let kept = self.prune.then_some(PRUNED_WINDOW_BLOCKS);
         let init = Init {
@@ -157,7 +157,7 @@ impl Args {
         for index in 0..validators {
             let (home, uplink_mbit_s) = (localnet.home(index), self.links.uplink_mbit_s());
             let mut config = Config { uplink_mbit_s, ..home.config()? };
-            if index == cast.witness() {
+            if index == topology.witness() {
                 config.retention = Retention::default();
             }
             home.write_config(&config)?;
@@ -170,17 +170,17 @@ impl Args {
         &self,
         stage: &Stage,
         localnet: &Localnet,
-        cast: &Cast,
+        topology: &Topology,
         seed: u64,
     ) -> Result<(Record, Course)> {
         let length = Duration::from_secs(self.seconds);
         let plan = Plan::Rate { rate: self.rate, seconds: length.as_secs_f64(), seed };
-        let sending = self.clients.send(plan, stage, localnet, cast).await?;
+        let sending = self.clients.send(plan, stage, localnet, topology).await?;
         let span = (sending.start, length);
         let intent = Intent {
             times: self.migrate_at.clone().unwrap_or_else(|| vec![length / 3, length * 2 / 3]),
             absent: Vec::new(),
-            laggards: if self.laggards { cast.laggards() } else { Vec::new() },
+            laggards: if self.laggards { topology.laggards() } else { Vec::new() },
         };
         let timetable = Timetable::new(localnet, intent, sending.start).await?;
         timetable.require_within(length)?;
@@ -195,7 +195,7 @@ impl Args {
         let waves = async {
             match self.no_waves || self.laggards {
                 true => Ok(Vec::new()),
-                false => waves::roll(stage, localnet, cast, &timetable, span).await,
+                false => waves::roll(stage, localnet, topology, &timetable, span).await,
             }
         };
         let (usage, migration) = (async { usage.await? }, async { migration.await? });
@@ -207,11 +207,11 @@ impl Args {
     async fn judge(
         &self,
         localnet: &Localnet,
-        cast: &Cast,
+        topology: &Topology,
         Record { rows, summary }: Record,
         waves: Vec<Wave>,
     ) -> Result<Verdict> {
-        let url = localnet.network.validators[cast.witness()].api.clone();
+        let url = localnet.network.validators[topology.witness()].api.clone();
         let (genesis, plot, depth) = (localnet.genesis()?, self.plot.clone(), self.audit_depth);
         let judge = move || {
             let verdict = Verdict::reach(&genesis, &url, depth, &rows, summary)?;

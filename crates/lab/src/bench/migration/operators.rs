@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keyturn::failure::{BAD_INPUT, Result, failure};
 use keyturn::localnet::Localnet;
-use keyturn::operator::{self, Steward, Terms};
+use keyturn::operator::{self, OperatorClient, Terms};
 use keyturn::output::progress;
 use keyturn_chain::Height;
 use keyturn_crypto::Suite;
@@ -76,25 +76,25 @@ impl Timetable {
     /// Takes the migrations with `min_ready` 0.67.
     pub async fn migrate(&self, localnet: &Localnet) -> Result<Option<Laggards>> {
         let Intent { absent, laggards, .. } = &self.intent;
-        let stewards = |are_late: bool| {
+        let operator_clients = |are_late: bool| {
             let present = localnet.network.validators.iter().filter(|v| !absent.contains(&v.index));
             let chosen = present.filter(|each| laggards.contains(&each.index) == are_late);
             chosen
-                .map(|each| Steward::open(&each.home, Some(&each.api)))
+                .map(|each| OperatorClient::open(&each.home, Some(&each.api)))
                 .collect::<Result<Vec<_>>>()
         };
-        let (mut stewards, mut late) = (stewards(false)?, stewards(true)?);
+        let (mut operator_clients, mut late) = (operator_clients(false)?, operator_clients(true)?);
         let (epoch_blocks, mut returned) = (localnet.genesis()?.epoch_blocks, None);
         for &(suite, at) in &self.activations {
             sleep_until(self.time_of(at.back(NOTICE_EPOCHS * epoch_blocks))).await;
             let terms = Terms { at: Some(at), min_ready: Some("0.67".parse()?), deadline: None };
-            let height = operator::migrate(&stewards, suite, terms).await?;
+            let height = operator::migrate(&operator_clients, suite, terms).await?;
             let now = self.start.elapsed().as_secs_f64();
             progress(format_args!("{now:4.0} s  {suite} from height {height}"));
             if !late.is_empty() {
                 let register_at = height + LATE_EPOCHS * epoch_blocks;
                 returned = Some(laggards::bring_back(&late, register_at, self.start).await?);
-                stewards.append(&mut late);
+                operator_clients.append(&mut late);
             }
         }
         Ok(returned)

@@ -7,7 +7,7 @@ use keyturn::failure::Result;
 use keyturn::files;
 use keyturn::localnet::Localnet;
 
-use super::cast::{Cast, REGIONS};
+use super::topology::{REGIONS, Topology};
 use crate::bench::regions::{Carried, Links, Place, Regions, address};
 
 /// Its machines are the validators', then one for each region's client, then the observer's.
@@ -18,11 +18,11 @@ pub struct Stage {
 
 impl Stage {
     /// Makes this thread the observer. Threads that began earlier cannot reach the validators.
-    pub fn set(links: Links, cast: &Cast) -> Result<Self> {
-        let nodes = cast.0.iter().map(|part| Place::Node(part.region()));
+    pub fn set(links: Links, topology: &Topology) -> Result<Self> {
+        let nodes = topology.0.iter().map(|part| Place::Node(part.region()));
         let others = (0..REGIONS).map(Place::Client).chain([Place::Observer]);
         let places: Vec<_> = nodes.chain(others).collect();
-        let stage = Self { regions: links.emulate(&places)?, validators: cast.0.len() };
+        let stage = Self { regions: links.emulate(&places)?, validators: topology.0.len() };
         stage.enter(places.len() - 1).map(|()| stage)
     }
 

@@ -9,9 +9,9 @@ use keyturn_api::Status;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 
-use super::cast::{Cast, WAVES};
 use super::operators::Timetable;
 use super::stage::Stage;
+use super::topology::{Topology, WAVES};
 use crate::probe::await_status;
 
 /// A wave stays down for an activation that is due within this many blocks, and for a few after it.
@@ -32,14 +32,14 @@ pub struct Wave {
 pub async fn roll(
     stage: &Stage,
     localnet: &Localnet,
-    cast: &Cast,
+    topology: &Topology,
     timetable: &Timetable,
     (start, length): (Instant, Duration),
 ) -> Result<Vec<Wave>> {
     sleep_until(start + length / 6).await;
     let (mut waves, now) = (Vec::new(), || start.elapsed().as_secs_f64());
     while start.elapsed() < length * 5 / 6 {
-        let (members, down_s) = (cast.wave(waves.len() % WAVES), now());
+        let (members, down_s) = (topology.wave(waves.len() % WAVES), now());
         let until = Instant::now() + length / 15;
         // Shifting by one each time round gives each wave every kind of failure.
         let kind = match (waves.len() + waves.len() / WAVES) % 3 {
@@ -53,7 +53,7 @@ pub async fn roll(
         for &(_, at) in &timetable.activations {
             let near = at.back(BLOCKS_AHEAD)..at + BLOCKS_PAST;
             let is_clear = |status: &Status| !near.contains(&status.height);
-            await_status(localnet, cast.witness(), "passed an activation", is_clear).await?;
+            await_status(localnet, topology.witness(), "passed an activation", is_clear).await?;
         }
         localnet.kill(&members)?;
         let started_s = now();

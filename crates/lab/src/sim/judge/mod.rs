@@ -15,8 +15,8 @@ use std::sync::Arc;
 use keyturn_chain::{Amount, Body, Certificate, Committee, Genesis, Header, Height, Schedule};
 use keyturn_crypto::{Hash, Keys};
 use keyturn_ledger::State;
-use keyturn_protocol::storage::{ChainReader, MemoryChain, Proofs};
 use keyturn_protocol::{Event, Tip};
+use keyturn_storage::{ChainReader, MemoryChain, Proofs};
 
 use self::conduct::Conduct;
 pub(crate) use self::findings::require;

@@ -15,7 +15,7 @@ use crate::sim::Simulation;
 impl Simulation {
     /// An empty block in place of `block`, and now and then an invalid one.
     pub(super) fn rival_of(&mut self, block: &Block, round: Round) -> Block {
-        let clock_ms = self.dice.number(0..=2 * self.genesis.time_ms);
+        let clock_ms = self.rng.number(0..=2 * self.genesis.time_ms);
         let execution = self.judge.state.execute(round, clock_ms, BatchRef::hash_all(&[]), &[]);
         let mut header = Header {
             round,
@@ -25,7 +25,7 @@ impl Simulation {
             state: execution.state_root(),
             ..block.header.clone()
         };
-        match self.dice.index(12) {
+        match self.rng.index(12) {
             0 => header.state = block.header.parent,
             1 => header.next_committee = self.judge.committee_at(Height::GENESIS).hash(),
             2 => header.round = round.next(),
@@ -39,8 +39,8 @@ impl Simulation {
         let lie = match message {
             Message::Response(_) if self.tries(from, Tactic::LieInSync, 60) => {
                 let mut bytes = encode(message);
-                let at = self.dice.index(bytes.len());
-                bytes[at] ^= 1 << self.dice.index(8);
+                let at = self.rng.index(bytes.len());
+                bytes[at] ^= 1 << self.rng.index(8);
                 return decode(&bytes).ok();
             }
             Message::Request(_) | Message::Response(_) => return None,
@@ -52,7 +52,7 @@ impl Simulation {
                     Consensus::Answer(Box::new(self.false_answer(from, answer)?))
                 }
                 Consensus::Presence { height, .. } if self.tries(from, Tactic::LieInSync, 50) => {
-                    let height = *height + self.dice.one_of([1, 5, 1_000, u64::MAX]);
+                    let height = *height + self.rng.one_of([1, 5, 1_000, u64::MAX]);
                     Consensus::Presence { height, voting: true }
                 }
                 Consensus::Batch(batch) if self.tries(from, Tactic::ForgeTransfers, 50) => {
@@ -65,14 +65,14 @@ impl Simulation {
     }
 
     fn under_wrong_suite(&mut self, machine: usize, vote: &Vote) -> Option<Vote> {
-        if self.dice.percent(50) {
+        if self.rng.percent(50) {
             let mut spoiled = vote.clone();
-            let at = self.dice.one_of([0, spoiled.signatures.0.len() - 1]);
+            let at = self.rng.one_of([0, spoiled.signatures.0.len() - 1]);
             spoiled.signatures.0[at] ^= 1;
             return Some(spoiled);
         }
         let mut keys = self.machines[machine].keyring.0.clone();
-        keys.retain(|_| self.dice.percent(60));
+        keys.retain(|_| self.rng.percent(60));
         let signer = Signer::new(keys).ok()?;
         let committee = self.judge.committee_at(vote.statement.height);
         (signer.suite() != committee.suite).then(|| self.vote_by(machine, vote.statement, &signer))
@@ -81,15 +81,15 @@ impl Simulation {
     fn false_answer(&mut self, machine: usize, answer: &Answer) -> Option<Answer> {
         let mut report = answer.report.clone();
         let true_height = report.open_height.0;
-        let near = true_height.saturating_sub(self.dice.number(0..=3)) + self.dice.number(0..=1);
-        let far = self.dice.number(1..=true_height);
-        report.open_height = Height(self.dice.one_of([true_height, near.max(1), far]));
-        (report.voting, report.record_lost) = (self.dice.percent(90), self.dice.percent(30));
-        let shown_at = Height(self.dice.one_of([true_height, near, far]));
+        let near = true_height.saturating_sub(self.rng.number(0..=3)) + self.rng.number(0..=1);
+        let far = self.rng.number(1..=true_height);
+        report.open_height = Height(self.rng.one_of([true_height, near.max(1), far]));
+        (report.voting, report.record_lost) = (self.rng.percent(90), self.rng.percent(30));
+        let shown_at = Height(self.rng.one_of([true_height, near, far]));
         let votes = self.judge.votes_at(shown_at).iter();
         report.shown =
             votes.filter(|vote| Some(vote.signer) == report.inquiry.about).cloned().collect();
-        report.shown.retain(|_| self.dice.percent(60));
+        report.shown.retain(|_| self.rng.percent(60));
         let committee = self.judge.committee_at(report.open_height);
         report.committee = committee.hash();
         Some(report.sign(self.judge.network(), &self.machines[machine].signer_in(committee)?))
@@ -97,7 +97,7 @@ impl Simulation {
 
     fn forged_batch(&mut self, batch: &Batch) -> Batch {
         let mut bundle = Bundle::clone(batch);
-        let earlier = Height(self.dice.number(0..=self.judge.height().0));
+        let earlier = Height(self.rng.number(0..=self.judge.height().0));
         if let Some((_, body)) = self.judge.block(earlier) {
             bundle.transfers.extend(body.transfers.iter().map(|(transfer, _)| transfer.clone()));
             bundle.controls.extend(body.controls.iter().map(|(control, _)| control.clone()));
@@ -105,7 +105,7 @@ impl Simulation {
         let account = self.clients.any_account();
         let order = Order {
             sender: account,
-            reference: Reference(self.dice.bytes()),
+            reference: Reference(self.rng.bytes()),
             last_valid: batch.height() + 5,
             action: Action::Pay { receiver: account, amount: Amount(1) },
         };

@@ -106,7 +106,7 @@ impl Simulation {
     }
 
     fn tries(&mut self, machine: usize, tactic: Tactic, chance: u64) -> bool {
-        self.uses(machine, tactic) && self.dice.percent(chance)
+        self.uses(machine, tactic) && self.rng.percent(chance)
     }
 
     /// The side that all liars favour at the open height.
@@ -140,7 +140,7 @@ impl Simulation {
         }
         if self.tries(from, Tactic::Replay, 20) {
             let memory = self.machines[from].liar.iter().flat_map(|liar| &liar.memory);
-            if let Some(old) = self.dice.choose(memory).cloned() {
+            if let Some(old) = self.rng.choose(memory).cloned() {
                 self.transmit(from, to, &old);
             }
         }
@@ -155,7 +155,7 @@ impl Simulation {
             Consensus::Proposal(Proposal { vote, block, .. })
                 if self.tries(machine, Tactic::DoubleVote, 70) =>
             {
-                let (statement, side) = (vote.statement, self.dice.some_of(self.everyone(), 40));
+                let (statement, side) = (vote.statement, self.rng.some_of(self.everyone(), 40));
                 self.back(machine, statement, block.header.hash(), side);
                 self.vote_to(machine, Statement { ballot: Ballot::Skip, ..statement }, !side);
             }
@@ -172,7 +172,7 @@ impl Simulation {
             && let Some(Liar { memory, .. }) = &mut self.machines[machine].liar
         {
             if memory.len() == MEMORY {
-                memory.swap_remove(self.dice.index(MEMORY));
+                memory.swap_remove(self.rng.index(MEMORY));
             }
             memory.push(message.clone());
         }
@@ -204,7 +204,7 @@ impl Simulation {
         }
         let rival = Arc::new(self.rival_of(block, statement.round));
         let (hash, side) = (rival.header.hash(), self.side());
-        let prepared = self.dice.percent(20).then(|| Round(statement.round.0.saturating_sub(1)));
+        let prepared = self.rng.percent(20).then(|| Round(statement.round.0.saturating_sub(1)));
         let ballot = Ballot::Propose { block: hash, prepared };
         let Some(vote) = self.sign_as(leader, Statement { ballot, ..statement }) else { return };
         let proposal = Proposal { vote, block: rival, late_us: *late_us };
@@ -231,12 +231,12 @@ impl Simulation {
         let votes = votes.filter(|vote| vote.statement == statement);
         let mut signers: Vec<_> =
             votes.map(|vote| (vote.signer, vote.signatures.clone())).collect();
-        if self.dice.percent(30) {
+        if self.rng.percent(30) {
             signers.extend_from_within(..);
         }
         signers.sort_by_key(|(signer, _)| *signer);
         let certificate = Consensus::Certificate(Arc::new(Certificate { statement, signers }));
-        let to = self.dice.index(self.machines.len());
+        let to = self.rng.index(self.machines.len());
         self.transmit(machine, to, &Message::Consensus(certificate));
     }
 }

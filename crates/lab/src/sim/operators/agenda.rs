@@ -123,7 +123,7 @@ impl Simulation {
     }
 
     fn pursue(&mut self, goal: Goal, view: &GovernanceView) {
-        let key = |&scheme| SecretKey::from_seed(scheme, &self.dice.bytes());
+        let key = |&scheme| SecretKey::from_seed(scheme, &self.rng.bytes());
         let keys: Vec<_> = view.suite.schemes().iter().map(key).collect();
         let signer = Signer::new(keys.clone()).expect("they are one for each scheme");
         match goal {
@@ -147,14 +147,14 @@ impl Simulation {
     /// A change that moves under a third of the weight, and leaves the liars under a third.
     fn draw_membership(&mut self, applicant: &Signer) -> Option<Membership> {
         let committee = self.judge.committee().clone();
-        let member = self.dice.choose(&committee.members)?;
-        let moved = Weight(self.dice.number(1..=committee.total_weight().0.div_ceil(3)));
+        let member = self.rng.choose(&committee.members)?;
+        let moved = Weight(self.rng.number(1..=committee.total_weight().0.div_ceil(3)));
         let mut next = Roster::clone(&committee);
         next.members.retain(|other| other.id != member.id);
         let (mut change, mut with) = (Membership::default(), |id, weight| {
             next.members.push(Member { id, weight, ..member.clone() });
         });
-        let moved = match self.dice.index(3) {
+        let moved = match self.rng.index(3) {
             0 => {
                 let name = "newcomer".to_owned();
                 change.add.push(Applicant::sign(self.judge.network(), name, moved, applicant));

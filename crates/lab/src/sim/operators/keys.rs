@@ -5,7 +5,7 @@ use std::time::Duration;
 use keyturn_chain::control::Change;
 use keyturn_chain::control::view::{GovernanceView, KeyState, ValidatorView};
 use keyturn_crypto::{Keyring, PublicKey, Scheme, SecretKey};
-use keyturn_protocol::{Input, keeper};
+use keyturn_protocol::{Input, executor};
 
 use super::Goal;
 use crate::sim::world::trace;
@@ -38,7 +38,7 @@ impl Simulation {
     pub fn register_keys(&mut self, group: impl Into<Group>, scheme: Scheme) {
         for machine in group.into() {
             trace!(self, Story, "m{machine} makes a key of {scheme}");
-            let key = SecretKey::from_seed(scheme, &self.dice.bytes());
+            let key = SecretKey::from_seed(scheme, &self.rng.bytes());
             self.edit_keys(machine, |operator| {
                 operator.to_register.retain(|unsent| unsent.public().scheme != scheme);
                 operator.vault.0.push(key.clone());
@@ -83,7 +83,7 @@ impl Simulation {
         for twin in self.machines_that(|other| other.validator == validator) {
             self.machines[twin].keyring = keyring.clone();
             self.tell_replica(twin, Input::Keys(keyring.clone()));
-            self.tell_keeper(twin, keeper::Input::Keys(keyring.clone()));
+            self.tell_executor(twin, executor::Input::Keys(keyring.clone()));
         }
     }
 
@@ -107,7 +107,7 @@ impl Simulation {
         let is_settled =
             self.agenda.motion.as_ref().is_none_or(|it| !matches!(it.change, Change::Keys(_)))
                 && self.judge.committee().first_height + 3 == view.height;
-        if is_settled && self.dice.percent(50) {
+        if is_settled && self.rng.percent(50) {
             let earlier =
                 self.judge.committee_at(self.judge.committee().first_height.back(1)).clone();
             let retired = earlier.member(own.validator).into_iter().flat_map(|it| it.keys.iter());

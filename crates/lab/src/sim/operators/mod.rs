@@ -35,7 +35,7 @@ impl Simulation {
             let sent = self.machines[machine].operator.sent;
             let waits =
                 sent.is_some_and(|(it, at)| it == validator.sequence && self.now < at + PATIENCE);
-            if !waits && !self.dice.percent(self.agenda.sloth) {
+            if !waits && !self.rng.percent(self.agenda.sloth) {
                 self.act_for(machine, validator, &view);
             }
         }
@@ -60,13 +60,13 @@ impl Simulation {
         let mut registrations = operator.to_register.iter().map(|key| author.register(key));
         let control = registrations.find(applies).or_else(|| {
             let request = self.agenda.request(own.validator, view, self.genesis.epochs())?;
-            let is_mine = !matches!(request, Request::Propose(_)) || self.dice.percent(15);
+            let is_mine = !matches!(request, Request::Propose(_)) || self.rng.percent(15);
             is_mine.then(|| author.sign(request)).filter(applies)
         });
         let Some(control) = control else { return };
         self.machines[machine].operator.sent = Some((own.sequence, self.now));
-        let elsewhere = self.dice.choose(self.machines_that(|machine| machine.running().is_some()));
-        let node = elsewhere.filter(|_| self.dice.percent(30)).unwrap_or(machine);
+        let elsewhere = self.rng.choose(self.machines_that(|machine| machine.running().is_some()));
+        let node = elsewhere.filter(|_| self.rng.percent(30)).unwrap_or(machine);
         let bundle = Bundle { controls: vec![control], transfers: Vec::new() };
         self.tell_replica(node, Input::Offer { bundle, again: false });
     }

@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use keyturn_chain::Height;
-use keyturn_protocol::keeper::{self, Keeper};
+use keyturn_protocol::executor::{self, Executor};
 use keyturn_protocol::{Input, Replica, Settings};
 
 use super::{Simulation, trace};
@@ -29,7 +29,7 @@ impl Simulation {
     fn start_process(&mut self, machine: usize) {
         let host = &mut self.machines[machine];
         let (validator, keyring) = (Some(host.validator), host.keyring.clone());
-        let settings = keeper::Settings {
+        let settings = executor::Settings {
             validator,
             keyring: keyring.clone(),
             newest_version: host.binary,
@@ -37,11 +37,11 @@ impl Simulation {
             snapshot_work: SNAPSHOT_WORK,
             body_blocks: host.body_blocks,
         };
-        let keeper = match Keeper::new(&self.genesis, settings, host.disk.chain.clone()) {
-            Ok(keeper) => keeper,
-            Err(stop) => return self.keeper_stopped(machine, &stop),
+        let executor = match Executor::new(&self.genesis, settings, host.disk.chain.clone()) {
+            Ok(executor) => executor,
+            Err(stop) => return self.executor_stopped(machine, &stop),
         };
-        let settings = Settings { validator, keyring, nonce: self.dice.bytes() };
+        let settings = Settings { validator, keyring, nonce: self.rng.bytes() };
         let replica = Replica::new(&self.genesis, settings, host.disk.log.held.clone());
         host.process = Some(Process {
             life: self.timeline.planned,
@@ -49,7 +49,7 @@ impl Simulation {
             paused: false,
             status: replica.status(),
             replica,
-            keeper,
+            executor,
             queues: Queues::default(),
             due: Default::default(),
             height: Height::GENESIS,
@@ -60,7 +60,7 @@ impl Simulation {
             idle_turns: 0,
         });
         self.learn_committees(machine);
-        self.wake(machine, Thread::Keeper, self.now);
+        self.wake(machine, Thread::Executor, self.now);
         self.wake(machine, Thread::Net, self.now);
     }
 
@@ -96,8 +96,8 @@ impl Simulation {
     /// Of what was being written, a prefix survives.
     fn crash(&mut self, machine: usize, silently: bool) {
         if let Some(process) = &mut self.machines[machine].process {
-            if let Some(gated) = process.queues.log.take().filter(|_| self.dice.percent(50)) {
-                self.machines[machine].disk.log.tear_after = Some(self.dice.index(4));
+            if let Some(gated) = process.queues.log.take().filter(|_| self.rng.percent(50)) {
+                self.machines[machine].disk.log.tear_after = Some(self.rng.index(4));
                 self.persist(machine, gated);
             }
             trace!(self, Story, "m{machine} {}", if silently { "loses power" } else { "ends" });
@@ -105,7 +105,7 @@ impl Simulation {
         let host = &mut self.machines[machine];
         host.process = None;
         host.disk.log.tear_after = None;
-        host.disk.chain.crash(self.dice.index(4));
+        host.disk.chain.crash(self.rng.index(4));
         self.drop_links(machine, silently);
         self.learn_from_disk(machine);
     }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use keyturn_chain::{decode, encode};
 use keyturn_crypto::Keys;
-use keyturn_protocol::storage::Proofs;
-use keyturn_protocol::{Input, Message, Outgoing, Peer, To, keeper};
+use keyturn_protocol::{Input, Message, Outgoing, Peer, To, executor};
+use keyturn_storage::Proofs;
 
 use super::{Event, Simulation, trace};
 use crate::sim::describe::describe;
@@ -51,7 +51,7 @@ impl Simulation {
                     proofs[far].as_ref().is_some_and(|keys| self.accepts(near, far, keys));
                 if self.mesh.ends.contains_key(&(near, far)) {
                     self.tend_end(near, far, is_open, is_proved);
-                } else if is_open && self.dice.percent(25) {
+                } else if is_open && self.rng.percent(25) {
                     let proof = proofs[near].as_ref();
                     let is_proved_back = proof.is_some_and(|keys| self.accepts(far, near, keys));
                     self.mesh.opened += 1;
@@ -104,7 +104,7 @@ impl Simulation {
         let mut end = self.mesh.ends[&(near, far)];
         let is_sound = is_open && self.process(far).is_some_and(|far| far.life == end.far_life);
         let far_link = self.mesh.ends.get(&(far, near)).map(|end| end.link);
-        let is_reset = is_open && far_link != Some(end.link) && self.dice.percent(30);
+        let is_reset = is_open && far_link != Some(end.link) && self.rng.percent(30);
         if is_reset || self.now > end.heard_at + DEAD_AFTER {
             return self.close_end(near, far);
         }
@@ -143,7 +143,7 @@ impl Simulation {
         for far in self.everyone() {
             let Some(End { link, .. }) = self.mesh.ends.remove(&(machine, far)) else { continue };
             if !silently && !self.rules.severs(machine, far) {
-                let delay = self.setup.latency + self.dice.up_to(self.setup.latency);
+                let delay = self.setup.latency + self.rng.up_to(self.setup.latency);
                 self.after(delay, move |world| {
                     if world.mesh.ends.get(&(far, machine)).is_some_and(|end| end.link == link) {
                         world.close_end(far, machine);
@@ -179,15 +179,15 @@ impl Simulation {
     pub fn transmit(&mut self, from: usize, receivers: impl Into<Group>, message: &Message) {
         for to in receivers.into() {
             let Some(&End { link, .. }) = self.mesh.ends.get(&(from, to)) else { continue };
-            let fate = self.rules.fate((from, to), message, &mut self.dice);
+            let fate = self.rules.fate((from, to), message, &mut self.rng);
             if fate[0].is_none() {
                 trace!(self, Messages, "m{from} -> m{to} is lost: {}", describe(message));
             }
             for extra in fate.into_iter().flatten() {
                 let half = self.setup.latency / 2;
-                let is_outlier = self.setup.outliers && self.dice.percent(1);
-                let outlier = if is_outlier { self.dice.up_to(6 * half) } else { extra };
-                let arrival = self.now + half + self.dice.up_to(half) + extra.max(outlier);
+                let is_outlier = self.setup.outliers && self.rng.percent(1);
+                let outlier = if is_outlier { self.rng.up_to(6 * half) } else { extra };
+                let arrival = self.now + half + self.rng.up_to(half) + extra.max(outlier);
                 let message = match self.setup.schemes {
                     Schemes::StandIn => message.clone(),
                     Schemes::Real => decode(&encode(message)).expect("a message decodes"),
@@ -209,7 +209,7 @@ impl Simulation {
                 self.queue(to, Thread::Serve, |queues| queues.serve.push((peer, request)));
             }
             Message::Response(response) => {
-                self.tell_keeper(to, keeper::Input::Response(peer, response));
+                self.tell_executor(to, executor::Input::Response(peer, response));
             }
         }
     }

@@ -17,12 +17,12 @@ use keyturn_protocol::{Message, Standing};
 use self::links::Mesh;
 use self::progress::Watch;
 use super::clients::Clients;
-use super::dice::Dice;
 use super::disk::{Disk, MemoryLog};
 use super::judge::{Finding, Judge, weight_where};
 use super::machine::{Clock, Machine, Process, Thread};
 use super::network::Rules;
 use super::operators::{Agenda, Operator};
+use super::rng::SimRng;
 use super::{Group, Seed, Setup};
 
 /// The period of all that polls: links, clients, operators and the watch on progress.
@@ -38,13 +38,13 @@ macro_rules! trace {
 }
 pub(super) use trace;
 
-/// A network of real replicas, keepers and ledgers, on simulated machines in simulated time.
+/// A network of real replicas, executors and ledgers, on simulated machines in simulated time.
 ///
 /// It must stay on the thread that made it, which it has given its signature schemes.
 pub struct Simulation {
     pub(super) setup: Setup,
     pub(super) genesis: Genesis,
-    pub(super) dice: Dice,
+    pub(super) rng: SimRng,
     pub(super) now: Duration,
     pub(super) machines: Vec<Machine>,
     pub(super) rules: Rules,
@@ -92,14 +92,14 @@ impl Simulation {
     /// The network at genesis, with no process started.
     pub fn found(seed: Seed, setup: Setup) -> Self {
         setup.schemes.use_on_this_thread();
-        let mut dice = Dice::new(seed);
-        let founding = setup.found(&mut dice);
+        let mut rng = SimRng::new(seed);
+        let founding = setup.found(&mut rng);
         let mut world = Self {
             judge: Judge::new(&founding.genesis, founding.state.clone(), founding.funds()),
             clients: Clients::new(&founding),
             genesis: founding.genesis.clone(),
             setup,
-            dice,
+            rng,
             now: Duration::ZERO,
             machines: Vec::new(),
             rules: Rules::default(),

@@ -77,7 +77,7 @@ impl Simulation {
             !is_under_a_third(self.weight_of(doubtful, committee), committee)
         };
         let held: Group = held.filter(has_reason).collect();
-        if self.agenda.resumes && !held.is_empty() && self.dice.percent(2) {
+        if self.agenda.resumes && !held.is_empty() && self.rng.percent(2) {
             trace!(self, Story, "operators resume {held:?}");
             self.overrule(held);
         }

@@ -3,9 +3,9 @@
 use std::mem::take;
 use std::time::Duration;
 
-use keyturn_protocol::keeper::{self, Now, Output};
-use keyturn_protocol::storage::ChainReader;
+use keyturn_protocol::executor::{self, Now, Output};
 use keyturn_protocol::{Check, Done, Gated, Input, Message, Outgoing, Ready, Released, To, sync};
+use keyturn_storage::ChainReader;
 
 use super::{Event, Simulation, trace};
 use crate::sim::describe::describe_statement;
@@ -19,8 +19,8 @@ impl Simulation {
         self.queue(machine, Thread::Net, |queues| queues.net.push(input));
     }
 
-    pub(in crate::sim) fn tell_keeper(&mut self, machine: usize, input: keeper::Input) {
-        self.queue(machine, Thread::Keeper, |queues| queues.keeper.push(input));
+    pub(in crate::sim) fn tell_executor(&mut self, machine: usize, input: executor::Input) {
+        self.queue(machine, Thread::Executor, |queues| queues.executor.push(input));
     }
 
     pub(super) fn queue(&mut self, machine: usize, thread: Thread, add: impl FnOnce(&mut Queues)) {
@@ -37,11 +37,10 @@ impl Simulation {
         let due = &mut process.due[thread as usize];
         if due.is_none_or(|due| due > time + most) {
             let delay = if slow.is_some() {
-                self.dice.up_to(most)
+                self.rng.up_to(most)
             } else {
-                let is_outlier = self.setup.outliers && self.dice.percent(2);
-                self.dice.up_to(if is_outlier { 20 * most } else { most })
-                    + Duration::from_micros(1)
+                let is_outlier = self.setup.outliers && self.rng.percent(2);
+                self.rng.up_to(if is_outlier { 20 * most } else { most }) + Duration::from_micros(1)
             };
             let time = *due.insert(due.unwrap_or(Duration::MAX).min(time + delay));
             self.timeline.plan(time, Event::Run { machine, life: process.life, thread });
@@ -82,7 +81,7 @@ impl Simulation {
                 }
             }
             Thread::Log => self.run_log(machine),
-            Thread::Keeper => self.run_keeper(machine),
+            Thread::Executor => self.run_executor(machine),
             Thread::Serve => self.run_server(machine),
             Thread::Background => self.run_jobs(machine),
         }
@@ -108,7 +107,7 @@ impl Simulation {
         if !checks.is_empty() {
             self.queue(machine, Thread::Checks, |queues| queues.checks.extend(checks));
         }
-        tasks.into_iter().for_each(|task| self.tell_keeper(machine, keeper::Input::Task(task)));
+        tasks.into_iter().for_each(|task| self.tell_executor(machine, executor::Input::Task(task)));
         outbox.into_iter().for_each(|outgoing| self.send(machine, outgoing));
         events.into_iter().for_each(|event| self.note_event(machine, &event));
     }
@@ -139,22 +138,23 @@ impl Simulation {
         released
     }
 
-    fn run_keeper(&mut self, machine: usize) {
+    fn run_executor(&mut self, machine: usize) {
         let offset_ms = self.now.as_millis() as i64 + self.machines[machine].clock.wall_offset_ms;
         let wall_ms = self.genesis.time_ms.saturating_add_signed(offset_ms);
         let now = Now { monotonic: self.monotonic(machine), wall_ms };
         let chain = self.machines[machine].disk.chain.clone();
         let process = self.live(machine);
         let mut outputs = Vec::new();
-        let result = process.keeper.handle(now, take(&mut process.queues.keeper), &mut |output| {
-            let is_durable = match &output {
-                Output::Done(Done::Advanced(tip)) => chain.is_synced(tip.height),
-                Output::Committed(block) => chain.is_synced(block.header.height),
-                _ => true,
-            };
-            outputs.push((output, is_durable));
-        });
-        let wake_at = process.keeper.wake_at();
+        let result =
+            process.executor.handle(now, take(&mut process.queues.executor), &mut |output| {
+                let is_durable = match &output {
+                    Output::Done(Done::Advanced(tip)) => chain.is_synced(tip.height),
+                    Output::Committed(block) => chain.is_synced(block.header.height),
+                    _ => true,
+                };
+                outputs.push((output, is_durable));
+            });
+        let wake_at = process.executor.wake_at();
         self.learn_committees(machine);
         for (output, is_durable) in outputs {
             self.check(require!(
@@ -182,8 +182,8 @@ impl Simulation {
             }
         }
         match result {
-            Ok(()) => self.set_timer(machine, Thread::Keeper, wake_at),
-            Err(stop) => self.keeper_stopped(machine, &stop),
+            Ok(()) => self.set_timer(machine, Thread::Executor, wake_at),
+            Err(stop) => self.executor_stopped(machine, &stop),
         }
     }
 

@@ -8,7 +8,7 @@ use axum::extract::State;
 use futures_util::{StreamExt, stream};
 use keyturn_api::{ApiError, BINARY, ErrorCode, Span, frames, paths};
 use keyturn_chain::{Height, encode};
-use keyturn_protocol::storage::{ChainReader, Proofs};
+use keyturn_storage::{ChainReader, Proofs};
 use keyturn_store::ChainStore;
 
 use crate::http::App;

@@ -14,7 +14,7 @@ use keyturn_api::{
     HandoverQuery, Handovers, paths,
 };
 use keyturn_chain::{Evidence, Header, Height, decode, encode};
-use keyturn_protocol::storage::Proofs;
+use keyturn_storage::Proofs;
 use keyturn_store::ChainStore;
 
 use crate::http::App;

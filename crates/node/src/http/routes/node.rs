@@ -10,8 +10,8 @@ use axum::{Extension, Json};
 use keyturn_api::{Earliest, ErrorCode, Health, Status, paths};
 use keyturn_chain::Genesis;
 use keyturn_protocol::Standing;
-use keyturn_protocol::keeper::Reached;
-use keyturn_protocol::storage::ChainReader;
+use keyturn_protocol::executor::Reached;
+use keyturn_storage::ChainReader;
 use utoipa::openapi::OpenApi;
 
 use crate::http::App;

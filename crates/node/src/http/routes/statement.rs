@@ -7,7 +7,7 @@ use keyturn_api::limits::MAX_STATEMENT_ENTRIES;
 use keyturn_api::{Encoded, ErrorCode, StatementQuery, StatementRecord, paths};
 use keyturn_chain::{AccountId, AccountProof, Anchor, Entry, Header, Height, StatementPage};
 use keyturn_crypto::Hash;
-use keyturn_protocol::storage::{ChainReader, Proofs, damaged};
+use keyturn_storage::{ChainReader, Proofs, damaged};
 use keyturn_store::ChainStore;
 
 use super::accounts::prove;

@@ -16,7 +16,7 @@ use keyturn_api::{
     TransferRecord, TransferResult, paths,
 };
 use keyturn_chain::{AccountId, Height, Receipt, Reference, Transfer, TransferId, decode};
-use keyturn_protocol::storage::receipt_at;
+use keyturn_storage::receipt_at;
 use tokio::sync::mpsc::unbounded_channel;
 
 use crate::http::App;
@@ -36,7 +36,7 @@ use crate::reader::Reader;
 )]
 pub async fn submit(State(app): State<Arc<App>>, payload: Payload) -> Answer {
     app.require_caught_up()?;
-    app.desk.require_room(payload.connection.client)?;
+    app.admission.require_room(payload.connection.client)?;
     match payload.form {
         Form::Binary => submit_binary(&app, payload),
         Form::Json => submit_json(&app, payload).await,
@@ -50,7 +50,7 @@ fn submit_binary(app: &App, Payload { bytes, connection, .. }: Payload) -> Answe
     let (frames, mut unsent) = unbounded_channel();
     let client = connection.client;
     let reply = move |progress| drop(frames.send(connection.hold(frame(&progress).into())));
-    app.desk.submit(client, (0..).zip(transfers).collect(), reply);
+    app.admission.submit(client, (0..).zip(transfers).collect(), reply);
     let frames = stream::poll_fn(move |context| {
         unsent.poll_recv(context).map(|frame| frame.map(Ok::<_, Infallible>))
     });
@@ -79,7 +79,7 @@ async fn settle(app: &App, payload: &Payload, texts: &[String]) -> Answer<Vec<Tr
     let parsed: Vec<_> = texts.iter().map(|text| parse(text)).collect();
     let transfers = (0..).zip(&parsed).filter_map(|(at, one)| Some((at, one.clone().ok()?)));
     let (sender, mut progress) = unbounded_channel();
-    app.desk.submit(payload.connection.client, transfers.collect(), move |next| {
+    app.admission.submit(payload.connection.client, transfers.collect(), move |next| {
         drop(sender.send(next))
     });
     let failure = |error| TransferResult::Failed { error, first: None };
@@ -101,7 +101,7 @@ async fn settle(app: &App, payload: &Payload, texts: &[String]) -> Answer<Vec<Tr
             }
         }
     }
-    Ok(results.into_iter().map(|result| result.expect("the desk answers each")).collect())
+    Ok(results.into_iter().map(|result| result.expect("admission answers each")).collect())
 }
 
 fn require_count(transfers: usize) -> Result<(), ApiError> {

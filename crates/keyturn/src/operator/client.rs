@@ -1,0 +1,188 @@
+//! Signing control messages with a home's keys.
+
+use std::path::Path;
+
+use anyhow::Context;
+use keyturn_chain::control::view::{Ending, GovernanceView, KeyState, ValidatorView};
+use keyturn_chain::control::{
+    Author, Change, Control, Proposal, ProposalId, Request, Ruling, Share,
+};
+use keyturn_chain::{Epochs, Height, ValidatorId};
+use keyturn_crypto::{Hash, Signer};
+use keyturn_node::Home;
+use keyturn_node::home::KeyDir;
+use serde::Serialize;
+
+use super::{Link, REFUSED};
+use crate::failure::{BAD_INPUT, Result, WithCode, failure};
+
+/// Acts for one validator.
+#[derive(Clone)]
+pub struct OperatorClient {
+    pub(super) validator: ValidatorId,
+    pub(super) network: Hash,
+    pub(super) keys: KeyDir,
+    pub(super) link: Link,
+}
+
+/// What a step came to.
+#[derive(Debug, Clone, Copy, Serialize)]
+pub struct Outcome {
+    pub validator: ValidatorId,
+    /// A committed height at which it holds.
+    pub height: Height,
+    /// False if it was already so.
+    pub changed: bool,
+}
+
+#[derive(Debug, Clone, Copy, Serialize)]
+pub struct Proposed {
+    pub proposal: ProposalId,
+    pub activation_height: Height,
+    pub min_ready: Share,
+    pub deadline: Height,
+}
+
+/// The parts of a proposal that have defaults.
+#[derive(Debug, Clone, Copy, Default, clap::Args)]
+pub struct Terms {
+    /// The activation height: the start of an epoch [default: the earliest]
+    #[arg(long, value_name = "HEIGHT")]
+    pub at: Option<Height>,
+    /// The share of weight that must be ready, from 0.67 to 1 [default: 0.9]
+    #[arg(long, value_name = "FRACTION")]
+    pub min_ready: Option<Share>,
+    /// The last height to which it may be postponed [default: 168 epochs after the activation]
+    #[arg(long, value_name = "HEIGHT")]
+    pub deadline: Option<Height>,
+}
+
+impl OperatorClient {
+    /// Acts through the node at `url`, or else through the home's own.
+    pub fn open(home: &Path, url: Option<&str>) -> Result<Self> {
+        let home = Home::new(home);
+        let config = home.config().code(BAD_INPUT)?;
+        let follower = || format!("{} names no validator", home.config_path().display());
+        Ok(Self {
+            validator: config.validator.with_context(follower).code(BAD_INPUT)?,
+            network: home.genesis().code(BAD_INPUT)?.hash(),
+            keys: home.keys().code(BAD_INPUT)?,
+            link: Link::new(url.unwrap_or(&config.api_url()))?,
+        })
+    }
+
+    pub fn validator(&self) -> ValidatorId {
+        self.validator
+    }
+
+    pub fn link(&self) -> &Link {
+        &self.link
+    }
+
+    pub async fn propose(&self, change: Change, terms: Terms) -> Result<Proposed> {
+        let mut sent: Vec<Proposed> = Vec::new();
+        loop {
+            let view = self.checked(self.link.settled_view().await?)?;
+            // An attempt whose answer was lost may have committed, and must not be made twice.
+            if let Some(earlier) = sent.iter().find(|sent| view.live(sent.proposal).is_some()) {
+                return Ok(*earlier);
+            }
+            let activation = terms.at.unwrap_or(view.earliest_activation);
+            let mut proposal = Proposal::new(change.clone(), activation, Epochs(view.epoch_blocks));
+            proposal.min_ready = terms.min_ready.unwrap_or(proposal.min_ready);
+            proposal.deadline = terms.deadline.unwrap_or(proposal.deadline);
+            let author = self.author(&view)?;
+            let proposed = Proposed {
+                proposal: proposal.id(self.validator, author.sequence),
+                activation_height: activation,
+                min_ready: proposal.min_ready,
+                deadline: proposal.deadline,
+            };
+            if self.send(&author.sign(Request::Propose(proposal))).await?.is_some() {
+                return Ok(proposed);
+            }
+            sent.push(proposed);
+        }
+    }
+
+    pub async fn approve(&self, proposal: ProposalId) -> Result<Outcome> {
+        let view = self.checked(self.link.view_of(proposal).await?)?;
+        let is_pending = view.pending.as_ref().is_some_and(|p| p.terms.proposal == proposal);
+        let needless = view.closed(proposal).is_some_and(|past| past.ending == Ending::Activated)
+            || view.live(proposal).is_some_and(|live| live.approvals.contains(&self.validator))
+            || (is_pending && !self.standing(&view)?.keyed);
+        if needless {
+            return Ok(self.unchanged(&view));
+        }
+        self.submit(view, |author| author.sign(Request::Approve(proposal))).await
+    }
+
+    pub async fn cancel(&self, proposal: ProposalId) -> Result<Outcome> {
+        let view = self.checked(self.link.view_of(proposal).await?)?;
+        let needless = view.closed(proposal).is_some_and(|past| past.ending != Ending::Activated)
+            || view.live(proposal).is_some_and(|live| live.cancellations.contains(&self.validator));
+        if needless {
+            return Ok(self.unchanged(&view));
+        }
+        self.submit(view, |author| author.sign(Request::Cancel(proposal))).await
+    }
+
+    /// Signs until a message commits. The running node signs its readiness under the same sequence
+    /// numbers, and the suite may change on the way.
+    pub(super) async fn submit(
+        &self,
+        mut view: GovernanceView,
+        sign: impl Fn(&Author) -> Control,
+    ) -> Result<Outcome> {
+        loop {
+            if let Some(outcome) = self.send(&sign(&self.author(&view)?)).await? {
+                return Ok(outcome);
+            }
+            view = self.view().await?;
+        }
+    }
+
+    async fn send(&self, control: &Control) -> Result<Option<Outcome>> {
+        let outcome = |(height, ruling)| match ruling {
+            Ruling::Refused(refusal) => Err(failure(REFUSED, refusal)),
+            _ => Ok(Outcome {
+                validator: self.validator,
+                height,
+                changed: ruling == Ruling::Applied,
+            }),
+        };
+        self.link.send(control).await?.map(outcome).transpose()
+    }
+
+    pub(super) async fn view(&self) -> Result<GovernanceView> {
+        self.checked(self.link.view().await?)
+    }
+
+    fn checked(&self, view: GovernanceView) -> Result<GovernanceView> {
+        self.link.require_network(&view, self.network).map(|()| view)
+    }
+
+    pub(super) fn standing<'a>(&self, view: &'a GovernanceView) -> Result<&'a ValidatorView> {
+        view.validator(self.validator).context("it is not in the committee").code(REFUSED)
+    }
+
+    pub(super) fn unchanged(&self, view: &GovernanceView) -> Outcome {
+        Outcome { validator: self.validator, height: view.height, changed: false }
+    }
+
+    pub(super) fn author(&self, view: &GovernanceView) -> Result<Author> {
+        const REMEDY: &str = "`keyturn key replace` starts a proposal for new keys";
+        let standing = self.standing(view)?;
+        let keyring = self.keys.keyring().code(BAD_INPUT)?;
+        let active = standing.keys.iter().filter(|key| key.state == KeyState::Active);
+        let secrets = active.map(|key| {
+            let missing = || format!("the home lacks its scheduled {} key; {REMEDY}", key.scheme);
+            key.secret(&keyring).cloned().with_context(missing).code("missing_key")
+        });
+        let signer = Signer::new(secrets.collect::<Result<Vec<_>>>()?).map_err(|_| {
+            failure("missing_key", format_args!("it has no key in the committee; {REMEDY}"))
+        })?;
+        let Self { network, validator, .. } = *self;
+        Ok(Author { network, validator, sequence: standing.sequence, suite: view.suite, signer })
+    }
+}

@@ -1,0 +1,228 @@
+//! The state, and the one path by which a committed block changes it.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use keyturn_chain::{Body, Certificate, EpochCursor, Genesis, Header, Height, History, Verified};
+use keyturn_ledger::{Execution, Mismatch, State};
+use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
+
+use super::loading::{Loading, Progress, damage_or_stop};
+use super::snapshots::{self, Snapshots};
+use super::{Applied, Chain, Committed, Failure, Output, Reached, Shared, Stop};
+use keyturn_storage::Proofs;
+
+pub(crate) struct AppliedState {
+    pub genesis: Genesis,
+    pub snapshots: Snapshots,
+    shared: Shared,
+    /// It rises before the state shows a block, so that no reader of the state is ahead of it.
+    pub reached: Arc<RwLock<Reached>>,
+    /// After the state's block. It trails the chain's while the node catches up.
+    position: Option<History>,
+    loading: Option<Loading>,
+    /// Blocks that are applied, and not yet known to be durable.
+    unsettled: Vec<Arc<Committed>>,
+    /// The highest run of bodies that was on disk at the load. Lower ones may be there too.
+    stored: Range<Height>,
+    /// The last height whose body was looked for on disk in vain.
+    not_stored: Height,
+}
+
+impl AppliedState {
+    pub fn new(genesis: &Genesis, snapshot_work: u64) -> Self {
+        Self {
+            genesis: genesis.clone(),
+            snapshots: Snapshots::new(snapshot_work),
+            shared: Shared::default(),
+            reached: Arc::new(RwLock::new(Reached::genesis(genesis))),
+            position: None,
+            loading: None,
+            unsettled: Vec::new(),
+            stored: Range::default(),
+            not_stored: Height::GENESIS,
+        }
+    }
+
+    pub fn shared(&self) -> &Shared {
+        &self.shared
+    }
+
+    /// The state's height, if there is a state.
+    pub fn height(&self) -> Option<Height> {
+        self.position.as_ref().map(History::height)
+    }
+
+    /// The state and the position after it, if `height` is the open one.
+    pub fn open(&self, height: Height) -> Option<(MappedRwLockReadGuard<'_, State>, &EpochCursor)> {
+        let cursor = self.position.as_ref()?.cursor();
+        Some((self.state().filter(|_| cursor.next_height() == height)?, cursor))
+    }
+
+    pub fn state(&self) -> Option<MappedRwLockReadGuard<'_, State>> {
+        RwLockReadGuard::try_map(self.shared.read(), |held| Some(&held.as_ref()?.state)).ok()
+    }
+
+    /// Starts to build the state from the disk, which [`Self::load_some`] carries on.
+    pub fn load(&mut self, chain: &Chain) {
+        let extent = chain.storage.extent();
+        (self.stored, self.not_stored) = (extent.bodies_from..extent.bodies_end, Height::GENESIS);
+        self.loading = Loading::start(chain, self.stored.end);
+    }
+
+    pub fn is_loading(&self) -> bool {
+        self.loading.is_some()
+    }
+
+    /// Whether the disk may hold more than the state has taken from it.
+    pub fn is_reading_disk(&self) -> bool {
+        self.is_loading() || self.next_stored().is_some()
+    }
+
+    pub fn load_some(&mut self, chain: &mut Chain) -> Result<(), Stop> {
+        let Some(loading) = self.loading.take() else { return Ok(()) };
+        match loading.step(&self.genesis, chain, &mut self.snapshots)? {
+            Progress::Going(loading) => self.loading = Some(loading),
+            Progress::Loaded(state) => self.show(chain, *state)?,
+            Progress::NoSnapshot => {}
+        }
+        Ok(())
+    }
+
+    /// Frees the state, to make room for another. [`Self::load`] brings it back.
+    pub fn unload(&mut self) {
+        self.position = None;
+        let _old = self.shared.write().take();
+    }
+
+    /// Takes a state that was checked against the chain, in place of any other.
+    pub fn install(&mut self, chain: &Chain, state: State) -> Result<(), Stop> {
+        self.loading = None;
+        self.snapshots.take(chain, &state);
+        self.show(chain, state)
+    }
+
+    fn show(&mut self, chain: &Chain, state: State) -> Result<(), Stop> {
+        let (height, schedule) = (state.height(), chain.schedule().clone());
+        let position = chain.storage.history(*schedule.network(), height)?;
+        let (hash, header) = (position.cursor().parent(), chain.header_of_state(height)?);
+        self.position = Some(position);
+        let applied = Applied { state, height, hash, header, schedule };
+        self.reached.write().raise_to(&applied);
+        // The old state is freed only once the lock is.
+        let _old = self.shared.write().replace(applied);
+        Ok(())
+    }
+
+    /// The height of the state, or of the snapshot that is being loaded.
+    pub fn base(&self) -> Option<Height> {
+        self.height().or(self.loading.as_ref().map(|loading| loading.from))
+    }
+
+    /// The next height, if its body may be on disk.
+    pub fn next_stored(&self) -> Option<Height> {
+        self.height().map(Height::next).filter(|&next| self.may_be_stored(next))
+    }
+
+    fn may_be_stored(&self, height: Height) -> bool {
+        height < self.stored.end && height != self.not_stored
+    }
+
+    /// The first height whose body must come from peers, once that is known.
+    pub fn next_to_fetch(&self) -> Option<Height> {
+        let next = self.base()?.next();
+        if self.may_be_stored(next) {
+            return self.stored.contains(&next).then_some(self.stored.end);
+        }
+        Some(next)
+    }
+
+    /// Applies the stored body of `height`, and returns its work. Peers make up for a bad one.
+    pub fn replay_stored(&mut self, chain: &Chain, height: Height) -> Result<u64, Stop> {
+        self.not_stored = height;
+        let replayed = match chain.storage.body(height) {
+            Ok(None) => return Ok(0),
+            Ok(Some(body)) => self.replay(chain, height, body),
+            Err(error) => Err(damage_or_stop(error)),
+        };
+        let mut work = 0;
+        let applied = replayed.map(|(header, done)| work = self.apply(chain, header, done));
+        if let Some(damage) = Failure::lie(applied)? {
+            tracing::warn!(
+                height = height.0,
+                "a stored body is unusable, so peers are asked: {damage}"
+            );
+        }
+        Ok(work)
+    }
+
+    /// Stores and applies a peer's body of the open `height`, and returns its work.
+    pub fn replay_fetched(
+        &mut self,
+        chain: &mut Chain,
+        height: Height,
+        body: Body,
+        certificate: Option<Certificate>,
+    ) -> Result<u64, Failure> {
+        let (header, execution) = self.replay(chain, height, body)?;
+        let certificate = chain.own_certificate(&header, certificate)?;
+        Ok(self.commit(chain, header, execution, certificate)?)
+    }
+
+    fn replay(
+        &self,
+        chain: &Chain,
+        height: Height,
+        body: Body,
+    ) -> Result<(Header, Execution), Failure> {
+        let (state, _) = self.open(height).expect("only the open height is replayed");
+        let header = chain.header(height)?;
+        match state.replay(&header, body) {
+            Ok(execution) => Ok((header, execution)),
+            // That is checked first, so any other mismatch is in the very body that committed.
+            Err(Mismatch::Header("contents")) => Err(keyturn_chain::Rejection::Contents.into()),
+            Err(mismatch) => Err(Stop::Diverged(height, mismatch).into()),
+        }
+    }
+
+    /// Stores and applies the block of a stored header, and returns its work.
+    pub fn commit(
+        &mut self,
+        chain: &mut Chain,
+        header: Header,
+        execution: Execution,
+        certificate: Option<Arc<Verified<Certificate>>>,
+    ) -> Result<u64, Stop> {
+        chain.put_body(&header, &execution.body)?;
+        self.unsettled.push(Arc::new(Committed {
+            header: header.clone(),
+            body: execution.body.clone(),
+            contents: execution.contents,
+            levels: execution.paths.clone(),
+            certificate,
+        }));
+        Ok(self.apply(chain, header, execution))
+    }
+
+    fn apply(&mut self, chain: &Chain, header: Header, execution: Execution) -> u64 {
+        let (hash, work) = (header.hash(), snapshots::work(&execution.body));
+        self.position.as_mut().expect("a block is applied to a state").push(hash);
+        let mut shared = self.shared.write();
+        let applied = shared.as_mut().expect("a block is applied to a state");
+        applied.state.apply(execution);
+        (applied.height, applied.hash, applied.header) = (header.height, hash, Some(header));
+        applied.schedule = chain.schedule().clone();
+        self.reached.write().raise_to(applied);
+        if self.snapshots.count(work, applied.state.approximate_bytes()) {
+            self.snapshots.take(chain, &applied.state);
+        }
+        work
+    }
+
+    /// Makes all blocks so far durable, and only then tells of them.
+    pub fn settle(&mut self, chain: &mut Chain, out: &mut dyn FnMut(Output)) -> Result<(), Stop> {
+        chain.sync()?;
+        self.unsettled.drain(..).map(Output::Committed).for_each(out);
+        Ok(())
+    }
+}

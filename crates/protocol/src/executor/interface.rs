@@ -1,0 +1,194 @@
+//! What a shell gives the executor, and what it gets back.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyturn_chain::merkle::Levels;
+use keyturn_chain::{
+    Body, Certificate, Contents, Genesis, Header, Height, Rejection, Schedule, ValidatorId,
+    Verified,
+};
+use keyturn_crypto::{Hash, Keyring, ProtocolVersion, Suite};
+use keyturn_ledger::{Mismatch, State};
+use parking_lot::RwLock;
+
+use super::Job;
+use crate::{Done, Peer, Task, sync};
+
+#[derive(Debug, Clone)]
+pub struct Settings {
+    /// The validator that this node runs, or `None` for one that only follows.
+    pub validator: Option<ValidatorId>,
+    pub keyring: Keyring,
+    /// The node stops where a later version activates.
+    pub newest_version: ProtocolVersion,
+    /// Whether to fetch the own certificate of every block that is synced.
+    pub archive: bool,
+    /// How many blocks' bodies the node keeps, and so fetches. `None` is all.
+    pub body_blocks: Option<u64>,
+    /// The least work between two snapshots, where a transfer is 1 and a block 50. Nodes can share
+    /// a snapshot only if they agree on this, so only tests change it.
+    pub snapshot_work: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            validator: None,
+            keyring: Keyring::default(),
+            newest_version: ProtocolVersion::newest(),
+            archive: false,
+            body_blocks: None,
+            snapshot_work: 200_000,
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct Now {
+    /// From any fixed origin.
+    pub monotonic: Duration,
+    /// Milliseconds since 1970.
+    pub wall_ms: u64,
+}
+
+#[derive(Debug)]
+pub enum Input {
+    Task(Task),
+    Response(Peer, sync::Response),
+    /// The key files changed.
+    Keys(Keyring),
+}
+
+#[derive(Debug)]
+pub enum Output {
+    /// For the replica.
+    Done(Done),
+    Send(Peer, sync::Request),
+    /// A new block is durable. Heights rise, and jump where the node takes a snapshot.
+    Committed(Arc<Committed>),
+    /// For a background thread.
+    Job(Job),
+}
+
+#[derive(Debug)]
+pub struct Committed {
+    pub header: Header,
+    pub body: Arc<Body>,
+    pub contents: Contents,
+    /// The tree from which receipts take their paths.
+    pub levels: Arc<Levels>,
+    /// The block's own certificate. A block that was synced may have none.
+    pub certificate: Option<Arc<Verified<Certificate>>>,
+}
+
+/// The state, and the block that it follows.
+#[derive(Debug)]
+pub struct Applied {
+    pub state: State,
+    pub height: Height,
+    pub hash: Hash,
+    /// `None` at genesis.
+    pub header: Option<Header>,
+    /// While the node catches up, it may hold committees that have yet to begin at `height`.
+    pub schedule: Arc<Schedule>,
+}
+
+/// The highest block that this process has applied. Unlike the state, which may be freed for a
+/// snapshot and built up again, it never goes back.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Reached {
+    pub height: Height,
+    pub hash: Hash,
+    pub suite: Suite,
+    pub time_ms: u64,
+    /// The number of the next block's committee.
+    pub committee: u32,
+}
+
+impl Reached {
+    pub(super) fn genesis(genesis: &Genesis) -> Self {
+        let Genesis { suite, time_ms, .. } = *genesis;
+        Self { height: Height::GENESIS, hash: genesis.hash(), suite, time_ms, committee: 0 }
+    }
+
+    pub(super) fn raise_to(&mut self, applied: &Applied) {
+        let Applied { height, hash, ref state, ref schedule, .. } = *applied;
+        if height > self.height {
+            let (suite, committee) =
+                (schedule.committee_at(height).suite, state.committee().number);
+            *self = Self { height, hash, suite, time_ms: state.time_ms(), committee };
+        }
+    }
+}
+
+/// `None` until the node has a state. Commits wait for readers, so hold it briefly.
+pub type Shared = Arc<RwLock<Option<Applied>>>;
+
+/// Why the node must stop.
+#[derive(Debug, thiserror::Error)]
+pub enum Stop {
+    #[error("the chain store failed: {0}")]
+    Storage(io::Error),
+    #[error("the genesis or a stored handover is not valid: {0}")]
+    Schedule(Rejection),
+    #[error(
+        "protocol version {version} is in force from height {height} on, and this build does not \
+         know it: upgrade the node"
+    )]
+    UnknownVersion { version: ProtocolVersion, height: Height },
+    #[error("the block that is committed at height {0} does not execute here: {1}")]
+    Diverged(Height, Mismatch),
+    #[error("the block that is committed at height {0} conflicts with this node's chain: {1}")]
+    Conflict(Height, String),
+}
+
+/// Why evidence from a peer was not taken.
+#[derive(Debug)]
+pub(crate) enum Failure {
+    Lie(Box<dyn std::error::Error>),
+    Stop(Stop),
+}
+
+impl Failure {
+    /// Keeps apart what costs a peer its credit and what stops the node.
+    pub fn lie(result: Result<(), Self>) -> Result<Option<Box<dyn std::error::Error>>, Stop> {
+        match result {
+            Ok(()) => Ok(None),
+            Err(Self::Lie(lie)) => Ok(Some(lie)),
+            Err(Self::Stop(stop)) => Err(stop),
+        }
+    }
+}
+
+impl From<Rejection> for Failure {
+    fn from(rejection: Rejection) -> Self {
+        Self::Lie(rejection.into())
+    }
+}
+
+impl From<keyturn_ledger::SnapshotError> for Failure {
+    fn from(error: keyturn_ledger::SnapshotError) -> Self {
+        Self::Lie(error.into())
+    }
+}
+
+impl From<Stop> for Failure {
+    fn from(stop: Stop) -> Self {
+        Self::Stop(stop)
+    }
+}
+
+/// Not derived, which would make it the source too, and print it twice.
+impl From<io::Error> for Stop {
+    fn from(error: io::Error) -> Self {
+        Self::Storage(error)
+    }
+}
+
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Self {
+        Self::Stop(error.into())
+    }
+}

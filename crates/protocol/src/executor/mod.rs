@@ -1,0 +1,224 @@
+//! Owns the ledger and the chain: executes proposals, commits blocks and catches up.
+//!
+//! Consensus waits for its answers, so it does all else in slices: each call to [`Executor::handle`]
+//! takes the inputs first, and then does one slice of pre-verifying, vetting or sync.
+
+mod applied_state;
+mod chain;
+mod executions;
+mod interface;
+mod loading;
+mod snapshots;
+mod vetting;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+pub(crate) use applied_state::AppliedState;
+pub(crate) use chain::Chain;
+use executions::Executions;
+pub(crate) use interface::Failure;
+pub use interface::{Applied, Committed, Input, Now, Output, Reached, Settings, Shared, Stop};
+use keyturn_chain::{Certificate, Genesis, Height, Verified};
+use keyturn_crypto::ProtocolVersion;
+use keyturn_ledger::{Batch, Mismatch, Reporter};
+use parking_lot::RwLock;
+pub(crate) use snapshots::BLOCK_WORK;
+pub use snapshots::Job;
+use vetting::Vetting;
+
+use crate::sync::Client;
+use crate::{Block, Done, Task, Tip};
+use keyturn_storage::ChainWriter;
+
+pub struct Executor {
+    settings: Settings,
+    chain: Chain,
+    applied_state: AppliedState,
+    executions: Executions,
+    vetting: Vetting,
+    client: Client,
+    reporter: Reporter,
+    /// The tip that the replica was last told of.
+    announced: Option<Height>,
+    /// The unknown version, and its height, that the operator was last warned of.
+    warned: Option<(ProtocolVersion, Height)>,
+}
+
+impl Executor {
+    /// Opens the chain. The state is loaded by the first calls to [`Self::handle`].
+    pub fn new(
+        genesis: &Genesis,
+        settings: Settings,
+        storage: impl ChainWriter + Send + 'static,
+    ) -> Result<Self, Stop> {
+        let chain = Chain::open(genesis, Box::new(storage), settings.newest_version)?;
+        let mut applied_state = AppliedState::new(genesis, settings.snapshot_work);
+        applied_state.load(&chain);
+        Ok(Self {
+            applied_state,
+            executions: Executions::new(genesis),
+            vetting: Vetting::new(genesis),
+            client: Client::new(genesis, &settings),
+            reporter: Reporter::default(),
+            announced: None,
+            warned: None,
+            chain,
+            settings,
+        })
+    }
+
+    /// The state, for other threads to read.
+    pub fn ledger(&self) -> Shared {
+        self.applied_state.shared().clone()
+    }
+
+    /// The highest block so far, for other threads to read.
+    pub fn reached(&self) -> Arc<RwLock<Reached>> {
+        Arc::clone(&self.applied_state.reached)
+    }
+
+    /// When [`Self::handle`] is next due, if no input comes first. It may be in the past.
+    pub fn wake_at(&self) -> Duration {
+        let is_busy = self.applied_state.is_loading()
+            || self.executions.has_work()
+            || self.vetting.has_work();
+        if is_busy { Duration::ZERO } else { self.client.wake_at() }
+    }
+
+    /// Takes all inputs that have queued up, and calls `out` with each result as soon as it exists.
+    pub fn handle(
+        &mut self,
+        now: Now,
+        inputs: Vec<Input>,
+        out: &mut dyn FnMut(Output),
+    ) -> Result<(), Stop> {
+        self.client.begin(now);
+        let mut responses = Vec::new();
+        for input in inputs {
+            match input {
+                Input::Task(task) => self.perform(now, task, out)?,
+                Input::Response(peer, response) => responses.push((peer, response)),
+                Input::Keys(keyring) => self.settings.keyring = keyring,
+            }
+        }
+        for (peer, response) in responses {
+            self.client.on_response(&mut self.chain, &self.applied_state, peer, response)?;
+        }
+        self.client.step(&mut self.chain, &mut self.applied_state, out)?;
+        self.announce(&[], out)?;
+        let vetted = self.vetting.vet_some(self.applied_state.state().as_deref());
+        vetted.into_iter().for_each(|bundle| out(Output::Done(Done::Vetted(bundle))));
+        self.executions.pre_verify_some(self.applied_state.state().as_deref());
+        Ok(())
+    }
+
+    fn perform(&mut self, now: Now, task: Task, out: &mut dyn FnMut(Output)) -> Result<(), Stop> {
+        // A task that needs the state waits for the rest of a load.
+        while self.applied_state.is_loading()
+            && !matches!(task, Task::PeerAt(..) | Task::PeerGone(_))
+        {
+            self.applied_state.load_some(&mut self.chain)?;
+        }
+        match task {
+            Task::PreVerify(batch) => self.executions.hint(batch),
+            Task::Vet(bundle) => self.vetting.push(bundle),
+            Task::Build { height, round, batches } => {
+                if let Some((state, cursor)) = self.applied_state.open(height) {
+                    let block =
+                        self.executions.build((&state, cursor), round, now.wall_ms, &batches);
+                    out(Output::Done(Done::Built(Arc::new(block))));
+                }
+            }
+            Task::Speculate { height, round, batches } => {
+                if let Some((state, _)) = self.applied_state.open(height) {
+                    self.executions.speculate(&state, round, &batches);
+                    out(Output::Done(Done::Speculated { height, round }));
+                }
+            }
+            Task::Execute { block, batches } => {
+                let height = block.header.height;
+                if let Some((state, cursor)) = self.applied_state.open(height) {
+                    let valid = self.executions.execute((&state, cursor), &block, &batches);
+                    out(Output::Done(Done::Executed { height, block: block.header.hash(), valid }));
+                }
+            }
+            Task::Commit { block, batches, certificate } => {
+                self.commit(&block, &batches, certificate)?;
+                self.announce(&block.batches, out)?;
+            }
+            Task::PeerAt(peer, height) => self.client.peer_at(peer, height),
+            Task::PeerGone(peer) => self.client.peer_gone(peer),
+        }
+        Ok(())
+    }
+
+    fn commit(
+        &mut self,
+        block: &Block,
+        batches: &[Arc<Batch>],
+        certificate: Arc<Verified<Certificate>>,
+    ) -> Result<(), Stop> {
+        let (header, height) = (&block.header, block.header.height);
+        let Some((state, cursor)) = self.applied_state.open(height) else { return Ok(()) };
+        let execution = self.executions.take((&state, cursor), block, batches);
+        let execution = execution.ok_or(Stop::Diverged(height, Mismatch::Header("hash")))?;
+        drop(state);
+        let stored = self.chain.commit(header, &certificate, execution.next_committee());
+        if let Some(conflict) = Failure::lie(stored)? {
+            return Err(Stop::Conflict(height, conflict.to_string()));
+        }
+        self.applied_state
+            .commit(&mut self.chain, header.clone(), execution, Some(certificate))
+            .map(drop)
+    }
+
+    /// Tells of a new tip, once it is durable. `named` are the batches that it has used up.
+    fn announce(
+        &mut self,
+        named: &[crate::BatchRef],
+        out: &mut dyn FnMut(Output),
+    ) -> Result<(), Stop> {
+        // A start announces nothing until it has replayed what it has on disk.
+        let is_starting = self.announced.is_none() && self.applied_state.is_reading_disk();
+        if self.applied_state.height() <= self.announced || is_starting {
+            return Ok(());
+        }
+        self.announced = self.applied_state.height();
+        self.applied_state.settle(&mut self.chain, out)?;
+        if let Some(Applied { state, height, hash, schedule, .. }) = &*self.ledger().read() {
+            let (height, hash, schedule) = (*height, *hash, schedule.clone());
+            let tip = Tip { height, hash, schedule, leaders: state.leaders() };
+            out(Output::Done(Done::Advanced(Arc::new(tip))));
+            tracing::trace!(height = height.0, "advanced");
+            self.executions.advance(height, named);
+            if height == self.chain.height() {
+                self.look_ahead(state.governance(), out);
+            }
+        }
+        self.applied_state
+            .snapshots
+            .next_job(&mut self.chain)?
+            .map(Output::Job)
+            .into_iter()
+            .for_each(out);
+        Ok(())
+    }
+
+    /// Reports ready for a coming change, or warns that this build cannot run it.
+    fn look_ahead(&mut self, governance: &keyturn_ledger::Governance, out: &mut dyn FnMut(Output)) {
+        let Settings { validator, keyring, newest_version, .. } = &self.settings;
+        let unknown = governance.proposed_version().filter(|(version, _)| version > newest_version);
+        if let Some((version, height)) = unknown.filter(|_| unknown != self.warned) {
+            tracing::warn!(
+                "protocol version {version} is proposed for height {height}, and this build knows \
+                 only up to {newest_version}: upgrade the node, or it stops there"
+            );
+        }
+        self.warned = unknown;
+        let report = |id| self.reporter.report(governance, id, keyring, *newest_version);
+        if let Some(control) = validator.and_then(report) {
+            out(Output::Done(Done::Offer(control)));
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! What leaders say that they are about to propose.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyturn_chain::{Height, Round, ValidatorId};
+use keyturn_ledger::Batch;
+
+use super::{BatchStore, Limits};
+use crate::Draft;
+
+/// The latest of each validator, since one may come before this node knows who leads its height.
+#[derive(Debug, Default)]
+pub struct Drafts(BTreeMap<ValidatorId, (Draft, Duration)>);
+
+impl Drafts {
+    /// `due` is when its sender held the block to be due, by this node's clock.
+    pub fn note(&mut self, from: ValidatorId, draft: Draft, due: Duration, open: Height) {
+        self.0.retain(|_, (held, _)| held.height >= open);
+        if draft.batches.len() <= Limits::BATCHES {
+            self.0.insert(from, (draft, due));
+        }
+    }
+
+    fn get(&self, leader: ValidatorId, at: (Height, Round)) -> Option<&(Draft, Duration)> {
+        self.0.get(&leader).filter(|(draft, _)| (draft.height, draft.round) == at)
+    }
+
+    pub fn due(&self, leader: ValidatorId, at: (Height, Round)) -> Option<Duration> {
+        self.get(leader, at).map(|(_, due)| *due)
+    }
+
+    /// What `leader`'s draft for this round names, and is not here.
+    pub fn lacking(
+        &self,
+        leader: ValidatorId,
+        at: (Height, Round),
+        batch_store: &BatchStore,
+    ) -> Vec<u64> {
+        let named = self.get(leader, at).into_iter().flat_map(|(draft, _)| &draft.batches);
+        named.copied().filter(|&named| batch_store.get_short(named).is_none()).collect()
+    }
+
+    /// The batches of `leader`'s draft for this round, once all are here, if they fit in a block.
+    pub fn batches(
+        &self,
+        leader: ValidatorId,
+        at: (Height, Round),
+        batch_store: &BatchStore,
+        limits: Limits,
+    ) -> Option<Vec<Arc<Batch>>> {
+        let (draft, _) = self.get(leader, at)?;
+        let batches = draft.batches.iter().map(|&named| batch_store.get_short(named).cloned());
+        let batches: Vec<_> = batches.collect::<Option<_>>()?;
+        let bytes: usize = batches.iter().map(|batch| batch.bytes() as usize).sum();
+        (bytes <= limits.block).then_some(batches)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keyturn_ledger::Bundle;
+
+    use super::*;
+    use crate::mempool::short;
+
+    const LEADER: ValidatorId = ValidatorId(3);
+    const AT: (Height, Round) = (Height(1), Round(0));
+
+    fn drafted(batch: &Batch, times: usize) -> Drafts {
+        let (mut drafts, batches) = (Drafts::default(), vec![short(batch.hash()); times]);
+        let draft = Draft { height: AT.0, round: AT.1, batches, late_us: 0 };
+        drafts.note(LEADER, draft, Duration::ZERO, AT.0);
+        drafts
+    }
+
+    #[test]
+    fn a_draft_counts_once_its_batches_are_here_and_only_within_the_limits() {
+        let batch = Arc::new(Batch::new(ValidatorId(0), AT.0, Bundle::default()));
+        let limits = Limits { block: 2 * batch.bytes() as usize, share: 0 };
+        let (drafts, mut batch_store) = (drafted(&batch, 1), BatchStore::default());
+        assert_eq!(drafts.batches(LEADER, AT, &batch_store, limits), None);
+        batch_store.push(&batch, limits);
+        assert_eq!(drafts.batches(LEADER, AT, &batch_store, limits), Some(vec![batch.clone()]));
+        assert_eq!(drafts.batches(ValidatorId(2), AT, &batch_store, limits), None);
+        assert_eq!(drafts.batches(LEADER, (AT.0, Round(1)), &batch_store, limits), None);
+        assert_eq!(drafted(&batch, 3).batches(LEADER, AT, &batch_store, limits), None);
+    }
+}

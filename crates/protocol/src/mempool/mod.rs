@@ -1,0 +1,40 @@
+//! Lanes: each validator sends its own batch to every peer, and proposals name batches by hash.
+
+mod batch_store;
+mod drafts;
+mod own_lane;
+mod pre_verifying;
+mod queue;
+mod suspects;
+
+use keyturn_chain::control::Control;
+use keyturn_chain::{Committee, Transfer};
+
+pub use batch_store::{BatchStore, short};
+pub use drafts::Drafts;
+pub use own_lane::{Occasion, OwnLane};
+pub use pre_verifying::PreVerifying;
+
+/// The size limits of one height, all derived from genesis and the committee.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Limits {
+    /// All the batches that one proposal names.
+    pub block: usize,
+    /// A lane fills a batch with transfers up to this, and apart from them, with control messages.
+    pub share: usize,
+}
+
+impl Limits {
+    /// The most batches that one proposal names.
+    pub const BATCHES: usize = 4 * Committee::MAX_MEMBERS;
+
+    pub fn new(max_block_bytes: u32, committee: &Committee) -> Self {
+        let block = max_block_bytes as usize;
+        Self { block, share: block / 2 / committee.members.len().max(2) }
+    }
+
+    /// The largest batch that an honest lane sends: each part may run over by its last item.
+    pub fn batch(self) -> usize {
+        2 * self.share + Transfer::MAX_BYTES + Control::MAX_BYTES + 64
+    }
+}

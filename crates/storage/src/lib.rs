@@ -1,0 +1,151 @@
+//! The stored chain, as the executor writes it and everyone else reads it.
+//!
+//! Only committed blocks are stored. Headers have no gap, and may be far ahead of the bodies and
+//! the state. Bodies may have gaps, since a node that takes a snapshot fetches older ones later.
+
+mod memory;
+mod proofs;
+mod record;
+
+use std::io;
+use std::ops::RangeInclusive;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_chain::{Body, Certificate, Epochs, Handover, Header, Height, StoredHeader};
+use keyturn_crypto::Hash;
+pub use memory::MemoryChain;
+pub use proofs::{Proofs, receipt_at};
+pub use record::{Log, Record, Recovered};
+
+/// How much of the chain a store holds.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Extent {
+    /// The last header's height, or 0. Every header up to it is held, and its own certificate.
+    pub headers: Height,
+    /// The highest run of bodies with no gap: its first height, and the one after its last. With no
+    /// bodies, both are 1.
+    pub bodies_from: Height,
+    pub bodies_end: Height,
+    /// Below this height, only seals are kept. From it on, a block that was synced may still lack
+    /// its own certificate.
+    pub certificates_from: Height,
+}
+
+impl Extent {
+    /// The height from which on every body up to `tip` is held. Right after a snapshot at `tip`,
+    /// that is none of them, whatever older ones there are.
+    pub fn earliest_body(&self, tip: Height) -> Height {
+        if self.bodies_end > tip { self.bodies_from } else { tip.next() }
+    }
+}
+
+/// What an epoch's first header takes from the chain before it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EpochStart {
+    pub parent: Hash,
+    pub earlier_epochs: Hash,
+}
+
+/// Verified headers of one epoch, of which the first follows the store's last.
+#[derive(Debug, Clone, Copy)]
+pub struct Append<'a> {
+    /// Of the headers' epoch, whether or not they are its first ones.
+    pub start: EpochStart,
+    /// At least one. The last is `last.stored()`.
+    pub headers: &'a [StoredHeader],
+    pub last: &'a Header,
+    /// The commit certificate of `last`.
+    pub certificate: &'a Certificate,
+    /// The epoch's root, if `last` ends it. Then `certificate` is the seal.
+    pub epoch_root: Option<Hash>,
+}
+
+/// Reads the chain, from any thread. `None` means "not held"; damage is an error.
+///
+/// [`Proofs`] adds all that follows from these methods.
+pub trait ChainReader {
+    fn epochs(&self) -> Epochs;
+
+    fn extent(&self) -> Extent;
+
+    /// The handover to the committee with this number, from 1.
+    fn handover(&self, number: u32) -> io::Result<Option<Handover>>;
+
+    /// The hash of the committee of `height`, by genesis and the handovers that are held.
+    fn committee_hash(&self, height: Height) -> Hash;
+
+    /// The roots of all epochs that have ended.
+    fn epoch_roots(&self) -> io::Result<Vec<Hash>>;
+
+    /// For an epoch of which at least one header is held.
+    fn epoch_start(&self, epoch: u64) -> io::Result<Option<EpochStart>>;
+
+    /// The headers of `heights`, which are held and of one epoch. This hashes nothing.
+    fn stored_headers(&self, heights: RangeInclusive<Height>) -> io::Result<Vec<StoredHeader>>;
+
+    /// A whole header. Outside recent epochs, it may cost hashing the epoch.
+    fn header(&self, height: Height) -> io::Result<Option<Header>>;
+
+    /// The hashes of the epoch's blocks so far. In epoch 0, the first is the genesis hash.
+    fn block_hashes(&self, epoch: u64) -> io::Result<Vec<Hash>>;
+
+    /// The block's own commit certificate. Seals and the last header's are always held.
+    fn certificate(&self, height: Height) -> io::Result<Option<Certificate>>;
+
+    /// The highest block whose own certificate was missing when the store last looked.
+    fn certificate_gap(&self) -> Option<Height>;
+
+    /// The canonical encoding of the block's body.
+    fn body_bytes(&self, height: Height) -> io::Result<Option<Vec<u8>>>;
+
+    /// The heights of the finished snapshots, rising. Genesis accounts are the one at height 0.
+    fn snapshots(&self) -> Vec<Height>;
+
+    fn snapshot_part(&self, height: Height, index: u32) -> io::Result<Option<Vec<u8>>>;
+}
+
+/// Writes the chain. Only the executor does, and any error stops the node.
+///
+/// Readers may see a write at once. After a crash, all that was synced is there, and of the rest:
+/// some first [`Append`]s, each whole, and any bodies and certificates of those headers.
+pub trait ChainWriter: ChainReader {
+    /// Adds the next handover, and syncs it. It comes before its header is appended.
+    fn append_handover(&mut self, handover: &Handover) -> io::Result<()>;
+
+    fn append_headers(&mut self, append: Append<'_>) -> io::Result<()>;
+
+    /// Adds the body of a held header, in any order of heights. A repeat is harmless.
+    fn put_body(&mut self, height: Height, body: &Body) -> io::Result<()>;
+
+    /// Adds the own certificate of a held header, in any order of heights. A repeat is harmless.
+    fn put_certificate(&mut self, certificate: &Certificate) -> io::Result<()>;
+
+    /// Makes all writes so far durable.
+    fn sync(&mut self) -> io::Result<()>;
+
+    /// Starts a snapshot, which replaces any other of its height once it is finished. Its header
+    /// is durable by now.
+    fn draft_snapshot(&mut self, height: Height) -> io::Result<Box<dyn SnapshotDraft>>;
+
+    /// [`ChainReader::snapshot_part`], for a load that reads each part once and in order.
+    fn load_snapshot_part(&self, height: Height, index: u32) -> io::Result<Option<Vec<u8>>> {
+        self.snapshot_part(height, index)
+    }
+
+    /// Forgets a snapshot that proved unusable, so that it is served no more.
+    fn remove_snapshot(&mut self, height: Height) -> io::Result<()>;
+}
+
+/// A snapshot that is being written, on any thread. Dropped unfinished, it leaves nothing.
+pub trait SnapshotDraft: Send {
+    /// Adds the next part, from index 0.
+    fn append(&mut self, part: &[u8]) -> io::Result<()>;
+
+    /// Makes it durable, and then visible.
+    fn finish(self: Box<Self>) -> io::Result<()>;
+}
+
+/// The error for stored data that contradicts itself.
+pub fn damaged(what: impl std::fmt::Display) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("the stored chain is damaged: {what}"))
+}

@@ -1,0 +1,50 @@
+//! A validator's signing record: what it has signed, and the data behind that.
+
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_chain::{Certificate, Height, Vote};
+use keyturn_ledger::{Batch, Block};
+
+/// One entry of the signing record.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Record {
+    /// A vote or proposal of this validator.
+    Signed(Vote),
+    Certificate(Arc<Certificate>),
+    Block(Arc<Block>),
+    /// A batch that a block of this height names.
+    Batch(Height, Arc<Batch>),
+}
+
+impl Record {
+    pub fn height(&self) -> Height {
+        match self {
+            Self::Signed(vote) => vote.statement.height,
+            Self::Certificate(certificate) => certificate.statement.height,
+            Self::Block(block) => block.header.height,
+            Self::Batch(height, _) => *height,
+        }
+    }
+}
+
+/// The signing record as a start finds it.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Recovered {
+    /// In the order of writing. Some may be below the height that was last discarded to.
+    pub records: Vec<Record>,
+    /// A record that was missing or damaged is marked as lost, durably, before it is handed over.
+    pub lost: bool,
+}
+
+/// The durable signing record. Any error stops the node.
+pub trait Log {
+    fn append_and_sync(&mut self, records: &[Record]) -> io::Result<()>;
+
+    /// Sets or clears the mark of a lost record, durably.
+    fn set_lost(&mut self, lost: bool) -> io::Result<()>;
+
+    /// Allows the records below `height` to go, now or later.
+    fn discard_below(&mut self, height: Height) -> io::Result<()>;
+}
