@@ -13,6 +13,7 @@ use keyturn_crypto::Hash;
 use crate::clock::Clock;
 use crate::pre_verify::{self, Sender, Verdict};
 use crate::settle::{Cleared, Settlement};
+use crate::simulation::{self, ExecutionKey};
 use crate::{Governance, Mismatch, PreVerified, State, accounts, parallel, references};
 
 /// A block that has been executed, and has not yet changed the state.
@@ -134,6 +135,19 @@ impl State {
         batches_hash: Hash,
         batches: &[PreVerified],
     ) -> Execution {
+        let execute = || self.execute_batches(round, clock_ms, batches_hash, batches);
+        let Some(hooks) = simulation::hooks() else { return execute() };
+        let key = ExecutionKey { state_root: self.root(), round, batches: batches_hash };
+        self.retime((hooks.share)(key, &execute), clock_ms)
+    }
+
+    fn execute_batches(
+        &self,
+        round: Round,
+        clock_ms: u64,
+        batches_hash: Hash,
+        batches: &[PreVerified],
+    ) -> Execution {
         let offered = || batches.iter().flat_map(PreVerified::transfers);
         let Results { controls, outcomes, postings, transition } = self.run(Inputs {
             round,
@@ -162,6 +176,9 @@ impl State {
     pub fn retime(&self, mut execution: Execution, clock_ms: u64) -> Execution {
         let Execution { body, contents, transition, .. } = &mut execution;
         assert_eq!(transition.from, self.root(), "an execution belongs to the state that made it");
+        if contents.clock_ms == clock_ms {
+            return execution;
+        }
         (Arc::make_mut(body).clock_ms, contents.clock_ms) = (clock_ms, clock_ms);
         transition.clock = self.clock.after(clock_ms);
         transition.summary.clock = transition.clock.digest();
@@ -186,6 +203,9 @@ impl State {
 
     pub(crate) fn run(&self, inputs: Inputs<'_>) -> Results {
         let Inputs { round, clock_ms, controls, transfers } = inputs;
+        if let Some(hooks) = simulation::hooks() {
+            (hooks.count_payments)(transfers.len());
+        }
         let height = self.height().next();
         let mut settlement = Settlement::new(self, transfers.len());
         let outcomes = settlement.settle_all(&self.clear(&transfers));

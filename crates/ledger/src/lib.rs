@@ -18,6 +18,8 @@ mod redo;
 mod references;
 mod replay;
 mod settle;
+#[doc(hidden)]
+pub mod simulation;
 mod snapshot;
 mod state;
 

@@ -13,7 +13,7 @@ use std::ops::RangeInclusive;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{Body, Certificate, Epochs, Handover, Header, Height, StoredHeader};
 use keyturn_crypto::Hash;
-pub use memory::MemoryChain;
+pub use memory::{MemoryChain, Pool, Traffic};
 pub use proofs::{Proofs, receipt_at};
 pub use record::{Log, Record, Recovered};
 

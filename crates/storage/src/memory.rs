@@ -34,6 +34,28 @@ struct Disk {
     unsynced: Vec<Write>,
     /// How many more writes succeed, if the disk is about to fail.
     writes_left: Option<usize>,
+    traffic: Traffic,
+    pool: Option<Pool>,
+}
+
+/// What a disk has been asked to do, for a simulator that charges time for it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Traffic {
+    pub written_bytes: usize,
+    pub body_bytes_read: usize,
+    pub snapshot_bytes_read: usize,
+    pub snapshot_bytes_written: usize,
+    pub syncs: u32,
+}
+
+/// One copy of each height's body and certificate, for many disks that all hold the same chain.
+#[derive(Debug, Clone, Default)]
+pub struct Pool(Arc<Mutex<Pooled>>);
+
+#[derive(Debug, Default)]
+struct Pooled {
+    bodies: BTreeMap<Height, Arc<[u8]>>,
+    certificates: BTreeMap<Height, Arc<Certificate>>,
 }
 
 /// A write that a crash can undo.
@@ -60,7 +82,19 @@ impl MemoryChain {
             snapshots: BTreeMap::new(),
             unsynced: Vec::new(),
             writes_left: None,
+            traffic: Traffic::default(),
+            pool: None,
         })))
+    }
+
+    /// From now on, a body or certificate is stored as the first disk of `pool` stored that height's.
+    pub fn join(&self, pool: &Pool) {
+        self.0.lock().pool = Some(pool.clone());
+    }
+
+    /// The traffic since the last call.
+    pub fn take_traffic(&self) -> Traffic {
+        std::mem::take(&mut self.0.lock().traffic)
     }
 
     /// Stores a whole snapshot, such as the genesis accounts at height 0.
@@ -143,6 +177,28 @@ impl MemoryChain {
 }
 
 impl Disk {
+    /// Returns whether the height had none.
+    fn write_body(&mut self, height: Height, body: &Body) -> bool {
+        let copy = || encode(body).into();
+        let bytes = match &self.pool {
+            Some(pool) => pool.0.lock().bodies.entry(height).or_insert_with(copy).clone(),
+            None => copy(),
+        };
+        self.traffic.written_bytes += bytes.len();
+        self.bodies.insert(height, bytes).is_none()
+    }
+
+    /// Returns whether its height had none.
+    fn write_certificate(&mut self, certificate: &Certificate) -> bool {
+        let (height, copy) = (certificate.statement.height, || Arc::new(certificate.clone()));
+        let held = match &self.pool {
+            Some(pool) => pool.0.lock().certificates.entry(height).or_insert_with(copy).clone(),
+            None => copy(),
+        };
+        self.traffic.written_bytes += borsh::object_length(certificate).unwrap_or_default();
+        self.certificates.insert(height, held).is_none()
+    }
+
     fn tip(&self) -> Height {
         Height(self.headers.len() as u64)
     }
@@ -225,7 +281,10 @@ impl ChainReader for MemoryChain {
     }
 
     fn body_bytes(&self, height: Height) -> io::Result<Option<Vec<u8>>> {
-        Ok(self.0.lock().bodies.get(&height).map(|bytes| bytes.to_vec()))
+        let mut disk = self.0.lock();
+        let bytes = disk.bodies.get(&height).map(|bytes| bytes.to_vec());
+        disk.traffic.body_bytes_read += bytes.as_ref().map_or(0, Vec::len);
+        Ok(bytes)
     }
 
     fn snapshots(&self) -> Vec<Height> {
@@ -233,8 +292,10 @@ impl ChainReader for MemoryChain {
     }
 
     fn snapshot_part(&self, height: Height, index: u32) -> io::Result<Option<Vec<u8>>> {
-        let disk = self.0.lock();
-        Ok(disk.snapshots.get(&height).and_then(|parts| parts.get(index as usize)).cloned())
+        let mut disk = self.0.lock();
+        let part = disk.snapshots.get(&height).and_then(|parts| parts.get(index as usize)).cloned();
+        disk.traffic.snapshot_bytes_read += part.as_ref().map_or(0, Vec::len);
+        Ok(part)
     }
 }
 
@@ -262,14 +323,14 @@ impl ChainWriter for MemoryChain {
         }
         assert_eq!(disk.headers.last(), Some(append.last), "headers continue the stored ones");
         disk.roots.extend(append.epoch_root);
-        disk.certificates.insert(append.last.height, Arc::new(append.certificate.clone()));
+        disk.write_certificate(append.certificate);
         Ok(())
     }
 
     fn put_body(&mut self, height: Height, body: &Body) -> io::Result<()> {
         let mut disk = self.writable()?;
         assert!(height <= disk.tip(), "a body comes after its header");
-        if disk.bodies.insert(height, encode(body).into()).is_none() {
+        if disk.write_body(height, body) {
             disk.unsynced.push(Write::Body(height));
         }
         Ok(())
@@ -278,14 +339,16 @@ impl ChainWriter for MemoryChain {
     fn put_certificate(&mut self, certificate: &Certificate) -> io::Result<()> {
         let (mut disk, height) = (self.writable()?, certificate.statement.height);
         assert!(height <= disk.tip(), "a certificate comes after its header");
-        if disk.certificates.insert(height, Arc::new(certificate.clone())).is_none() {
+        if disk.write_certificate(certificate) {
             disk.unsynced.push(Write::Certificate(height));
         }
         Ok(())
     }
 
     fn sync(&mut self) -> io::Result<()> {
-        self.writable()?.unsynced.clear();
+        let mut disk = self.writable()?;
+        disk.unsynced.clear();
+        disk.traffic.syncs += 1;
         Ok(())
     }
 
@@ -307,6 +370,7 @@ struct Draft {
 
 impl SnapshotDraft for Draft {
     fn append(&mut self, part: &[u8]) -> io::Result<()> {
+        self.chain.0.lock().traffic.snapshot_bytes_written += part.len();
         self.parts.push(part.to_vec());
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 mod capacity;
 mod ledger;
-mod migration;
+pub(crate) mod migration;
 mod regions;
 mod rejoin;
 mod sync;

@@ -8,7 +8,7 @@ pub(super) mod meter;
 mod operators;
 mod plot;
 pub(super) mod stage;
-pub(super) mod topology;
+pub(crate) mod topology;
 pub(super) mod verdict;
 mod waves;
 
