@@ -1,30 +1,15 @@
 //! A node's directory: `config.toml`, `genesis.json`, `keys/`, and all else under `data/`.
 
 mod config;
-pub mod files;
-mod keys;
 mod running;
 
-use std::fmt;
 use std::path::{Path, PathBuf};
 
 pub use config::{AddressError, Config, PeerAddress, Retention};
-pub use keys::{KeyDir, KeyFile, PASSPHRASE_FILE_VARIABLE, PASSPHRASE_VARIABLE};
 use keyturn_chain::Genesis;
-
-/// A file that cannot be used, and why.
-#[derive(Debug, thiserror::Error)]
-#[error("{}: {cause}", path.display())]
-pub struct HomeError {
-    pub path: PathBuf,
-    pub cause: String,
-}
-
-impl HomeError {
-    fn at<E: fmt::Display>(path: &Path) -> impl FnOnce(E) -> Self {
-        move |cause| Self { path: path.to_owned(), cause: cause.to_string() }
-    }
-}
+pub use keyturn_files::{
+    FileError as HomeError, KeyDir, KeyFile, PASSPHRASE_FILE_VARIABLE, PASSPHRASE_VARIABLE, files,
+};
 
 /// Names the files of a home. None of them holds a path, so a home may be moved or copied.
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -7,7 +7,7 @@ use std::{env, fs, io};
 use keyturn_crypto::{Keyring, Scheme, SecretKey};
 use zeroize::Zeroizing;
 
-use super::HomeError;
+use super::FileError;
 use super::files::{create_private, read_text};
 
 pub const PASSPHRASE_VARIABLE: &str = "KEYTURN_PASSPHRASE";
@@ -35,18 +35,18 @@ impl KeyDir {
         Self { dir, passphrase }
     }
 
-    pub fn from_environment(dir: PathBuf) -> Result<Self, HomeError> {
+    pub fn from_environment(dir: PathBuf) -> Result<Self, FileError> {
         // Taking an unusable passphrase for none would write new keys in the clear.
         let passphrase = match env::var_os(PASSPHRASE_FILE_VARIABLE).map(PathBuf::from) {
             Some(path) => {
                 let text = Zeroizing::new(read_text(&path)?);
                 let line = text.lines().next().filter(|line| !line.is_empty());
-                let empty = || HomeError::at(&path)("its first line must hold the passphrase");
+                let empty = || FileError::at(&path)("its first line must hold the passphrase");
                 Some(line.ok_or_else(empty)?.to_owned())
             }
             None => {
                 let not_text =
-                    |_| HomeError::at(&dir)(format!("{PASSPHRASE_VARIABLE} is not UTF-8"));
+                    |_| FileError::at(&dir)(format!("{PASSPHRASE_VARIABLE} is not UTF-8"));
                 let text = env::var_os(PASSPHRASE_VARIABLE).filter(|text| !text.is_empty());
                 text.map(|text| text.into_string().map_err(not_text)).transpose()?
             }
@@ -55,25 +55,25 @@ impl KeyDir {
     }
 
     /// Every file whose name ends in `.key`. A missing directory holds none.
-    pub fn paths(&self) -> Result<Vec<PathBuf>, HomeError> {
+    pub fn paths(&self) -> Result<Vec<PathBuf>, FileError> {
         let entries = match fs::read_dir(&self.dir) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
-            entries => entries.map_err(HomeError::at(&self.dir))?,
+            entries => entries.map_err(FileError::at(&self.dir))?,
         };
         let paths: io::Result<Vec<_>> = entries.map(|entry| Ok(entry?.path())).collect();
-        let mut paths = paths.map_err(HomeError::at(&self.dir))?;
+        let mut paths = paths.map_err(FileError::at(&self.dir))?;
         paths.retain(|path| path.extension().is_some_and(|extension| extension == "key"));
         Ok(paths)
     }
 
-    pub fn read(&self, path: &Path) -> Result<KeyFile, HomeError> {
-        let refuse = |cause: &str| Err(HomeError::at(path)(cause));
+    pub fn read(&self, path: &Path) -> Result<KeyFile, FileError> {
+        let refuse = |cause: &str| Err(FileError::at(path)(cause));
         let Some((scheme, number)) = parse_name(path) else {
             return refuse(
                 "a key file's name is SCHEME.N.key, with a scheme that this build knows",
             );
         };
-        let metadata = fs::metadata(path).map_err(HomeError::at(path))?;
+        let metadata = fs::metadata(path).map_err(FileError::at(path))?;
         if !metadata.is_file() || metadata.len() > MAX_FILE_BYTES {
             return refuse("a key file is a plain file of at most 64 KiB");
         }
@@ -81,7 +81,7 @@ impl KeyDir {
             return refuse("other users have access to this key file: set its mode to 600");
         }
         let text = Zeroizing::new(read_text(path)?);
-        let secret = SecretKey::from_pem(&text, self.passphrase()).map_err(HomeError::at(path))?;
+        let secret = SecretKey::from_pem(&text, self.passphrase()).map_err(FileError::at(path))?;
         if secret.public().scheme != scheme {
             return refuse(&format!("it holds a key of {}", secret.public().scheme));
         }
@@ -89,21 +89,21 @@ impl KeyDir {
     }
 
     /// Every key, by scheme and number. One bad file is an error.
-    pub fn list(&self) -> Result<Vec<KeyFile>, HomeError> {
+    pub fn list(&self) -> Result<Vec<KeyFile>, FileError> {
         let files: Result<Vec<_>, _> = self.paths()?.iter().map(|path| self.read(path)).collect();
         let mut files = files?;
         files.sort_by_key(|file| (file.secret.public().scheme, file.number));
         Ok(files)
     }
 
-    pub fn keyring(&self) -> Result<Keyring, HomeError> {
+    pub fn keyring(&self) -> Result<Keyring, FileError> {
         Ok(Keyring(self.list()?.into_iter().map(|file| file.secret).collect()))
     }
 
     /// Stores `secret` under its scheme's next number. It never replaces a file.
-    pub fn add(&self, secret: SecretKey) -> Result<KeyFile, HomeError> {
+    pub fn add(&self, secret: SecretKey) -> Result<KeyFile, FileError> {
         let created = fs::DirBuilder::new().recursive(true).mode(0o700).create(&self.dir);
-        created.map_err(HomeError::at(&self.dir))?;
+        created.map_err(FileError::at(&self.dir))?;
         let scheme = secret.public().scheme;
         let paths = self.paths()?;
         let names = paths.iter().filter_map(|path| parse_name(path));
@@ -111,12 +111,12 @@ impl KeyDir {
         let number = last.map_or(0, |last| last.saturating_add(1));
         let path = self.dir.join(format!("{scheme}.{number}.key"));
         let text = secret.to_pem(self.passphrase());
-        create_private(&path, text.as_bytes()).map_err(HomeError::at(&path))?;
+        create_private(&path, text.as_bytes()).map_err(FileError::at(&path))?;
         Ok(KeyFile { path, number, secret })
     }
 
     /// Overwrites a key file and removes it. A file system may still hold old copies of its blocks.
-    pub fn erase(&self, file: &KeyFile) -> Result<(), HomeError> {
+    pub fn erase(&self, file: &KeyFile) -> Result<(), FileError> {
         let erase = || {
             let mut open = fs::OpenOptions::new().write(true).open(&file.path)?;
             let zeros = vec![0; open.metadata()?.len() as usize];
@@ -125,7 +125,7 @@ impl KeyDir {
             fs::remove_file(&file.path)?;
             fs::File::open(&self.dir)?.sync_all()
         };
-        erase().map_err(HomeError::at(&file.path))
+        erase().map_err(FileError::at(&file.path))
     }
 
     fn passphrase(&self) -> Option<&str> {

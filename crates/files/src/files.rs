@@ -10,12 +10,12 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tempfile::{NamedTempFile, PersistError};
 
-use super::HomeError;
+use super::FileError;
 
 /// The longest file that is read whole.
 const MAX_BYTES: u64 = 1 << 30;
 
-pub fn read(path: &Path) -> Result<Vec<u8>, HomeError> {
+pub fn read(path: &Path) -> Result<Vec<u8>, FileError> {
     let read = || {
         let file = File::open(path)?;
         let length = file.metadata()?.len();
@@ -26,12 +26,12 @@ pub fn read(path: &Path) -> Result<Vec<u8>, HomeError> {
             && file.take(MAX_BYTES + 1).read_to_end(&mut bytes)? as u64 <= MAX_BYTES;
         if fits { Ok(bytes) } else { Err(io::Error::other("it is longer than 1 GiB")) }
     };
-    read().map_err(|error| HomeError::at(path)(format!("cannot read it: {error}")))
+    read().map_err(|error| FileError::at(path)(format!("cannot read it: {error}")))
 }
 
 /// A UTF-8 file's text, without a byte order mark.
-pub fn read_text(path: &Path) -> Result<String, HomeError> {
-    let not_text = |_| HomeError::at(path)("it is not UTF-8 text; save it as UTF-8");
+pub fn read_text(path: &Path) -> Result<String, FileError> {
+    let not_text = |_| FileError::at(path)("it is not UTF-8 text; save it as UTF-8");
     let mut text = String::from_utf8(read(path)?).map_err(not_text)?;
     if text.starts_with('\u{feff}') {
         text.remove(0);
@@ -40,15 +40,15 @@ pub fn read_text(path: &Path) -> Result<String, HomeError> {
 }
 
 /// Reads a JSON file. `kind` completes "it is not ...", as in "a genesis file".
-pub fn read_json<T: DeserializeOwned>(path: &Path, kind: &str) -> Result<T, HomeError> {
+pub fn read_json<T: DeserializeOwned>(path: &Path, kind: &str) -> Result<T, FileError> {
     let value = serde_json::from_str(&read_text(path)?);
-    value.map_err(|error| HomeError::at(path)(format!("it is not {kind}: {error}")))
+    value.map_err(|error| FileError::at(path)(format!("it is not {kind}: {error}")))
 }
 
 /// Reads and checks a genesis file.
-pub fn read_genesis(path: &Path) -> Result<Genesis, HomeError> {
+pub fn read_genesis(path: &Path) -> Result<Genesis, FileError> {
     let genesis: Genesis = read_json(path, "a genesis file")?;
-    genesis.check().map_err(HomeError::at(path))?;
+    genesis.check().map_err(FileError::at(path))?;
     Ok(genesis)
 }
 

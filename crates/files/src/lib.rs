@@ -1,0 +1,25 @@
+//! Small files that are written durably, and directories of key files. A node's home and a client's
+//! wallet are both made of these.
+
+pub mod files;
+mod keys;
+
+use std::fmt;
+use std::path::{Path, PathBuf};
+
+pub use keys::{KeyDir, KeyFile, PASSPHRASE_FILE_VARIABLE, PASSPHRASE_VARIABLE};
+
+/// A file that cannot be used, and why.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{}: {cause}", path.display())]
+pub struct FileError {
+    pub path: PathBuf,
+    pub cause: String,
+}
+
+impl FileError {
+    /// Turns a cause into an error about `path`, as `map_err` wants it.
+    pub fn at<E: fmt::Display>(path: &Path) -> impl FnOnce(E) -> Self {
+        move |cause| Self { path: path.to_owned(), cause: cause.to_string() }
+    }
+}
