@@ -85,10 +85,13 @@ pub trait Sign: Send + Sync {
 
 impl ProtocolVersion {
     pub const FIRST: Self = Self(1);
+    /// Brings bulks, bounded state, the freeze of classical accounts and the window for late keys.
+    pub const V3: Self = Self(3);
 
-    /// The newest version that this binary can run.
+    /// The newest version that this binary can run. Each version has the schemes of those before
+    /// it, so a build without those of version 2 runs only the first.
     pub fn newest() -> Self {
-        REGISTRY.iter().map(|entry| entry.since).fold(Self::FIRST, Self::max)
+        if cfg!(feature = "protocol-2") { Self::V3 } else { Self::FIRST }
     }
 
     pub fn allows(self, scheme: Scheme) -> bool {

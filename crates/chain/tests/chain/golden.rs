@@ -21,6 +21,7 @@ struct Manifest {
 struct Case {
     file: String,
     valid: bool,
+    problem: Option<String>,
     #[serde(default)]
     handovers: Vec<String>,
     #[serde(flatten)]
@@ -114,7 +115,9 @@ fn check_folder(name: &str) {
     assert!(!manifest.cases.is_empty());
     let differs = |case: &Case| {
         let verdict = folder.verify(case);
-        let expected = case.valid.then_some(&case.figures);
+        // Such a case has no other fault, and was released before that version was.
+        let is_known_now = case.problem.as_deref() == Some("version 3 is unknown");
+        let expected = (case.valid || is_known_now).then_some(&case.figures);
         (verdict.as_ref().ok() != expected).then(|| format!("{}: {verdict:?}", case.file))
     };
     let differences: Vec<_> = manifest.cases.iter().filter_map(differs).collect();

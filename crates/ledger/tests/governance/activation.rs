@@ -221,6 +221,14 @@ fn a_binary_that_lacks_a_version_learns_of_it_at_the_proposal_and_never_reports_
 }
 
 #[test]
+fn a_network_goes_from_the_first_version_straight_to_the_third() {
+    let mut chain = Chain::new(4);
+    chain.enact(Change::Version(ProtocolVersion::V3));
+    assert_eq!(chain.schedule.newest().version, ProtocolVersion::V3);
+    chain.register(0..4, ML_DSA_87);
+}
+
+#[test]
 fn five_eras_lead_from_ed25519_to_ml_dsa_87() {
     let mut chain = Chain::hybrid(10);
     chain.enact(LATTICE);
