@@ -149,6 +149,7 @@ impl Scrape {
             Standing::CatchingUp => "catching_up",
             Standing::Waiting(_) => "waiting",
             Standing::HeldBack => "held_back",
+            Standing::CutOff => "cut_off",
             Standing::Twin => "twin",
             Standing::Unregistered(_) => "unregistered",
             Standing::MissingKey(_) => "missing_key",

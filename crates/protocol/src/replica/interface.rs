@@ -1,12 +1,14 @@
 //! What a shell gives the replica, and what it can learn from it.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_chain::{Height, Round, ValidatorId, Vote};
 use keyturn_crypto::{Keyring, Scheme};
 use keyturn_ledger::Bundle;
 
-use super::Checked;
+use super::{Attendance, Checked};
 use crate::{Consensus, Done, Peer};
 
 #[derive(Debug, Clone)]
@@ -59,6 +61,8 @@ pub enum Standing {
          record, so an operator must decide whether to resume"
     )]
     HeldBack,
+    #[error("cut off: no block commits, and it hears nothing from over two thirds of the weight")]
+    CutOff,
     #[error("stopped signing: another process signs with this validator's keys")]
     Twin,
     #[error("missing key: it has no registered {0} key in the committee")]
@@ -76,6 +80,13 @@ pub struct Status {
     pub standing: Standing,
     /// Until this is true, clients are told "catching up".
     pub caught_up: bool,
+    /// Whether no block has committed here for two seconds and two block times.
+    pub stalled: bool,
+    /// Whether it has stalled, and the validators that it does not hear are a quorum. They may be
+    /// committing without it, so its state may be out of date.
+    pub cut_off: bool,
+    /// Every member of the open height's committee, at most half a second old.
+    pub attendance: Arc<BTreeMap<ValidatorId, Attendance>>,
     /// Whether blocks are large and this node has lately been a block behind most of its peers.
     pub trails: bool,
     pub record_lost: bool,

@@ -1,6 +1,7 @@
 //! Consensus for one node: it decides one height at a time, and does nothing slow itself.
 
 mod answer;
+mod attendance;
 mod batch_timer;
 mod blocks;
 mod check;
@@ -15,18 +16,21 @@ mod recovery;
 mod repair;
 mod rounds;
 mod safety_rules;
+mod tuning;
 mod vote_batcher;
 mod vote_set;
 
 use std::time::Duration;
 
 pub use answer::{Answer, Inquiry, Report};
+pub use attendance::Attendance;
 pub use check::{Check, Checked};
 pub use interface::{Event, Input, REOFFER_BLOCKS, Settings, Standing, Status};
 use keyturn_chain::{Genesis, Height, ValidatorId};
 use keyturn_crypto::Keyring;
 use keyturn_ledger::Bundle;
 
+use self::attendance::RollCall;
 use self::batch_timer::BatchTimer;
 use self::early::Early;
 use self::effects::{EVERYONE, Effects};
@@ -88,6 +92,7 @@ pub struct Replica {
     repair: Repair,
     batch_timer: BatchTimer,
     early: Early,
+    roll_call: RollCall,
     /// The part of the signing record that is for heights that are not open yet.
     recorded: Vec<Record>,
     /// The keys to sign with at the open height, or why there are none.
@@ -134,6 +139,7 @@ impl Replica {
             repair: Repair::default(),
             batch_timer: BatchTimer::Done,
             early: Early::default(),
+            roll_call: RollCall::default(),
             recorded,
             identity: Err(Standing::CatchingUp),
             has_lane: false,
@@ -188,6 +194,9 @@ impl Replica {
             self.on_standing_changed(voting);
         }
         self.act(voting);
+        if let Some(rounds) = &self.rounds {
+            self.roll_call.act(&rounds.vote_set, voting, self.has_lane, &mut self.cx);
+        }
         std::mem::take(&mut self.cx.fx.ready)
     }
 
@@ -199,8 +208,16 @@ impl Replica {
     pub fn status(&self) -> Status {
         let open_height = self.open_height();
         let far_behind = self.is_far_behind();
+        let RollCall { stalled, cut_off, ref members, .. } = self.roll_call;
         Status {
-            standing: if far_behind { Standing::CatchingUp } else { self.standing() },
+            standing: match self.standing() {
+                _ if far_behind => Standing::CatchingUp,
+                Standing::Voting if cut_off => Standing::CutOff,
+                standing => standing,
+            },
+            stalled,
+            cut_off,
+            attendance: members.clone(),
             caught_up: self.recovery.caught_up && !far_behind,
             trails: open_height < self.trails_until,
             record_lost: self.cx.safety_rules.lost,
@@ -209,15 +226,10 @@ impl Replica {
         }
     }
 
-    /// The validators whose votes this node has seen lately, itself included.
+    /// The validators that vote, as far as this node can tell, itself included.
     pub fn voters(&self) -> Vec<ValidatorId> {
-        let lately = self.open_height().back(2);
-        let links = self.cx.peers.validators();
-        let others = links.filter(|(_, link)| link.voting && link.heard >= lately);
-        let mut voters: Vec<_> = others.map(|(id, _)| id).collect();
-        voters.extend(self.cx.me.filter(|_| self.was_voting));
-        voters.sort();
-        voters
+        let members = self.roll_call.members.iter();
+        members.filter(|(_, it)| **it == Attendance::Voting).map(|(id, _)| *id).collect()
     }
 
     fn is_far_behind(&self) -> bool {
@@ -292,6 +304,7 @@ impl Replica {
     }
 
     fn on_standing_changed(&mut self, voting: bool) {
+        self.roll_call.outdate();
         self.announce(EVERYONE);
         self.announce(To::Guests);
         if let Some(rounds) = self.rounds.as_mut().filter(|_| voting) {

@@ -42,6 +42,7 @@ impl Replica {
         cx.pacemaker.advance(cx.fx.now, open, blocks, cx.lead);
         self.rounds = Some(Rounds::new(tip, cx));
         self.previous = closed;
+        self.roll_call.outdate();
         (self.repair, self.batch_timer) = (Repair::default(), BatchTimer::SpreadFar);
         self.take_identity();
         self.restore_record();

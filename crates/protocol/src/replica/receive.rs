@@ -23,6 +23,9 @@ const STEADY_LINK: Duration = Duration::from_secs(2);
 impl Replica {
     pub(super) fn receive(&mut self, from: Peer, message: Consensus) {
         let now = self.cx.fx.now;
+        if let Peer::Validator(id) = from {
+            self.roll_call.saw_message(id, now);
+        }
         match (from, message) {
             (_, Consensus::Presence { height, voting }) => {
                 self.cx.peers.forget_claim(from);
@@ -31,6 +34,11 @@ impl Replica {
                 if height <= self.open_height().back(1) {
                     self.cx.fx.task(Task::PeerAt(from, height));
                 }
+            }
+            (_, Consensus::Want(Want::Certificates { height, .. }))
+                if height < self.open_height() =>
+            {
+                self.announce(To::One(from));
             }
             (_, Consensus::Inquiry(inquiry)) => self.answer(from, inquiry),
             (_, Consensus::Forward(bundle)) => {
@@ -64,9 +72,6 @@ impl Replica {
             (Consensus::Answer(answer), _) => self.receive_answer(id, answer),
             (Consensus::Holding { height, batches }, _) if height == open => {
                 self.cx.batch_store.note_holder(id, batches);
-            }
-            (Consensus::Want(Want::Certificates { height, .. }), _) if height < open => {
-                self.announce(to(id));
             }
             (Consensus::Want(Want::Block(hash, lacking)), Some(rounds)) => {
                 let previous = || self.previous.as_ref()?.blocks.get(&hash);
@@ -108,6 +113,7 @@ impl Replica {
             return self.cx.fx.event(Event::Misbehaved(from, "an oversized or relayed vote"));
         }
         self.cx.peers.saw_vote(from, vote.statement.height, self.cx.fx.now);
+        self.roll_call.saw_vote(id, vote.statement.height);
         self.consider(vote, proposed);
     }
 

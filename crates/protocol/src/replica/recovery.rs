@@ -13,11 +13,10 @@ use super::answer::{Answer, Inquiry, RecoveryResponse, Report};
 use super::effects::{Effects, to};
 use super::peers::Peers;
 use super::safety_rules::SafetyRules;
+use super::tuning::stall_after;
 use super::vote_set::VoteSet;
 use crate::{Consensus, Standing};
 
-/// The chain has stalled once no block commits for this long, plus two block times.
-const STALL: Duration = Duration::from_secs(2);
 const ASK_EVERY: Duration = Duration::from_millis(500);
 /// A node that already votes asks more rarely: it only wants to clear its mark and watch for twins.
 const ASK_WHILE_VOTING_EVERY: Duration = Duration::from_secs(3);
@@ -54,7 +53,7 @@ impl Recovery {
     pub fn new(about: Option<ValidatorId>, nonce: [u8; 16], block: Duration) -> Self {
         Self {
             inquiry: Inquiry { nonce, attempt: 0, about },
-            stall: STALL + 2 * block,
+            stall: stall_after(block),
             unproved: BTreeMap::new(),
             reports: BTreeMap::new(),
             owed: BTreeMap::new(),

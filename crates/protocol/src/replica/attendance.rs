@@ -1,0 +1,123 @@
+//! Who takes part in the chain, as far as this node can tell. It is for people and alerts: no vote
+//! rests on it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyturn_chain::{Height, ValidatorId};
+
+use super::Context;
+use super::effects::to;
+use super::tuning::{PING_AFTER, ROLL_CALL_EVERY, VOTED_LATELY_BLOCKS, stall_after};
+use super::vote_set::VoteSet;
+use crate::{Consensus, Want};
+
+/// Whether a member of the committee votes, and if not, what this node sees of it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Attendance {
+    Voting,
+    Unlinked,
+    /// It is linked, and nothing has come from it for seconds.
+    Silent,
+    /// It says that it does not vote.
+    Abstaining,
+    /// It has committed only up to this height.
+    Behind(Height),
+    /// It says that it votes, but its votes do not come, as when its disk hangs.
+    NoVotes,
+}
+
+#[derive(Debug, Default, Clone, Copy)]
+struct LastSeen {
+    message: Duration,
+    vote: Height,
+}
+
+#[derive(Debug, Default)]
+pub struct RollCall {
+    seen: BTreeMap<ValidatorId, LastSeen>,
+    next: Duration,
+    pub members: Arc<BTreeMap<ValidatorId, Attendance>>,
+    pub stalled: bool,
+    pub cut_off: bool,
+}
+
+impl RollCall {
+    pub fn saw_message(&mut self, from: ValidatorId, now: Duration) {
+        self.seen.entry(from).or_default().message = now;
+    }
+
+    pub fn saw_vote(&mut self, signer: ValidatorId, height: Height) {
+        let seen = self.seen.entry(signer).or_default();
+        seen.vote = seen.vote.max(height);
+    }
+
+    /// Has the next [`Self::act`] work everything out anew.
+    pub fn outdate(&mut self) {
+        self.next = Duration::ZERO;
+    }
+
+    /// `gets_votes` is false on a follower, which goes by what its peers say of themselves.
+    pub fn act(&mut self, open: &VoteSet, voting: bool, gets_votes: bool, cx: &mut Context) {
+        if !cx.fx.every(&mut self.next, ROLL_CALL_EVERY) {
+            return;
+        }
+        self.stalled = cx.fx.now >= cx.peers.opened + stall_after(cx.pacemaker.block);
+        let attendance = |id| match Some(id) == cx.me {
+            true if voting => Attendance::Voting,
+            true => Attendance::Abstaining,
+            false => self.attendance_of(id, open.height, gets_votes, cx),
+        };
+        let members = open.committee.members.iter().map(|it| (it.id, attendance(it.id))).collect();
+        if *self.members != members {
+            self.members = Arc::new(members);
+        }
+        let is_unheard = |it: &Attendance| matches!(it, Attendance::Unlinked | Attendance::Silent);
+        let unheard = self.members.iter().filter(|(_, it)| is_unheard(it)).map(|(id, _)| *id);
+        self.cut_off = self.stalled && open.committee.is_quorum(open.committee.weight_of(unheard));
+        self.ping_the_quiet(cx);
+    }
+
+    fn attendance_of(
+        &self,
+        id: ValidatorId,
+        open: Height,
+        gets_votes: bool,
+        cx: &Context,
+    ) -> Attendance {
+        let Some(link) = cx.peers.validator(id) else { return Attendance::Unlinked };
+        let seen = self.seen.get(&id).copied().unwrap_or_default();
+        // Whoever votes at a height that has stalled has at least skipped its first round.
+        let lately = if self.stalled { open } else { open.back(VOTED_LATELY_BLOCKS) };
+        let is_quiet = cx.fx.now >= seen.message.max(link.since) + stall_after(cx.pacemaker.block);
+        // While the chain moves, a validator that does not vote has nothing to say.
+        if is_quiet && (link.voting || self.stalled) {
+            Attendance::Silent
+        } else if !link.voting {
+            Attendance::Abstaining
+        } else if link.heard < lately {
+            Attendance::Behind(link.heard.back(1))
+        } else if gets_votes && seen.vote < lately {
+            Attendance::NoVotes
+        } else {
+            Attendance::Voting
+        }
+    }
+
+    /// In a stall, live peers may have nothing to say for seconds. Every build answers a request
+    /// for the certificates of a height that it has committed with its presence.
+    fn ping_the_quiet(&self, cx: &mut Context) {
+        let quiet_for = cx.pacemaker.block + PING_AFTER;
+        if cx.fx.now < cx.peers.opened + quiet_for {
+            return;
+        }
+        let ping =
+            Want::Certificates { height: Height::GENESIS, prepared: vec![], skipped: vec![] };
+        for (id, _) in cx.peers.validators() {
+            if self.seen.get(&id).is_none_or(|seen| cx.fx.now >= seen.message + quiet_for) {
+                cx.fx.send(to(id), Consensus::Want(ping.clone()));
+            }
+        }
+    }
+}
