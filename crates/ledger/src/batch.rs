@@ -2,11 +2,14 @@
 
 use std::io;
 use std::ops::Deref;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::control::Control;
 use keyturn_chain::{Height, Transfer, ValidatorId, encode};
 use keyturn_crypto::{Domain, Hash};
+
+use crate::cost;
 
 /// Transfers and control messages that nobody has vouched for.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -23,13 +26,16 @@ pub struct Batch {
     bundle: Bundle,
     hash: Hash,
     bytes: u32,
+    cost: Duration,
 }
 
 impl Batch {
     pub fn new(lane: ValidatorId, height: Height, bundle: Bundle) -> Self {
         let encoded = encode(&(lane, height, &bundle));
         let hash = Hash::of(Domain::new("keyturn/1/batch"), &encoded);
-        Self { lane, height, bundle, hash, bytes: encoded.len().try_into().unwrap_or(u32::MAX) }
+        let bytes = encoded.len().try_into().unwrap_or(u32::MAX);
+        let cost = bundle.transfers.iter().map(cost::of_transfer).sum();
+        Self { lane, height, bundle, hash, bytes, cost }
     }
 
     pub fn lane(&self) -> ValidatorId {
@@ -48,6 +54,11 @@ impl Batch {
     /// The length of its encoding.
     pub fn bytes(&self) -> u32 {
         self.bytes
+    }
+
+    /// The [cost](cost::of_transfer) of its transfers.
+    pub fn cost(&self) -> Duration {
+        self.cost
     }
 }
 

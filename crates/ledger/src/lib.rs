@@ -8,6 +8,7 @@ mod admit;
 mod batch;
 mod block;
 mod clock;
+pub mod cost;
 mod execute;
 mod governance;
 mod index;

@@ -1,13 +1,15 @@
 //! Signature checks of transfers, ahead of their execution.
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use hashbrown::HashMap;
 use keyturn_chain::{Action, Order, Rekeying, Transfer, TransferId};
 use keyturn_crypto::{Checks, Hash, SignatureError};
 
 use crate::accounts::AccountKeys;
-use crate::{Batch, State, parallel};
+use crate::{Batch, State, cost, parallel};
 
 /// Larger runs are hardly faster, and one bad signature makes its whole run be checked twice.
 const TRANSFERS_A_RUN: usize = 8192;
@@ -35,7 +37,12 @@ pub(crate) struct Verdict {
 #[derive(Debug, Clone)]
 pub struct PreVerified {
     batch: Arc<Batch>,
-    verdicts: Arc<[Option<Verdict>]>,
+    verdicts: Arc<Vec<Option<Verdict>>>,
+    /// How many of its first transfers were looked at since [`Self::reopen`].
+    seen: usize,
+    cost_left: Duration,
+    waste: Duration,
+    forgeries: usize,
 }
 
 impl PreVerified {
@@ -43,30 +50,112 @@ impl PreVerified {
         &self.batch
     }
 
+    /// The [cost](cost::of_transfer) of the transfers that are still to be looked at.
+    pub fn cost_left(&self) -> Duration {
+        self.cost_left
+    }
+
+    /// What the batch costs beyond that of valid transfers: its control messages, and those
+    /// transfers so far that a block would drop. It is the same on every node with this state.
+    pub fn waste(&self) -> Duration {
+        self.waste
+    }
+
+    /// How many transfers so far are not signed by their senders.
+    pub fn forgeries(&self) -> usize {
+        self.forgeries
+    }
+
+    /// Starts again for a new state, in which senders may have other keys. Verdicts that still
+    /// stand are not reached twice.
+    pub fn reopen(&mut self) {
+        *self = Self { verdicts: std::mem::take(&mut self.verdicts), ..self.batch.clone().into() };
+    }
+
     pub(crate) fn transfers(&self) -> impl Iterator<Item = (&Transfer, Option<&Verdict>)> {
         let verdict = |position: usize| self.verdicts.get(position)?.as_ref();
         self.batch.transfers.iter().zip((0..).map(verdict))
+    }
+
+    /// The positions of the next transfers, until they have used up `budget`.
+    fn take(&mut self, budget: &mut Duration) -> Range<usize> {
+        let first = self.seen;
+        while let Some(transfer) = self.batch.transfers.get(self.seen).filter(|_| !budget.is_zero())
+        {
+            let cost = cost::of_transfer(transfer);
+            (*budget, self.cost_left) = (budget.saturating_sub(cost), self.cost_left - cost);
+            self.seen += 1;
+        }
+        first..self.seen
+    }
+
+    /// Whether the transfer at `position` has a verdict under `sender`'s keys.
+    fn knows(&self, position: usize, sender: &Sender) -> bool {
+        matches!(self.verdicts.get(position), Some(Some(known)) if known.keys == sender.keys)
+    }
+
+    /// Notes for each transfer at `positions` whether it has a sender, and any new verdict.
+    fn note(
+        &mut self,
+        positions: Range<usize>,
+        found: impl Iterator<Item = (bool, Option<Verdict>)>,
+    ) {
+        let verdicts = Arc::make_mut(&mut self.verdicts);
+        verdicts.resize(verdicts.len().max(positions.end), None);
+        for (position, (has_sender, fresh)) in positions.zip(found) {
+            let (transfer, verdict) = (&self.batch.transfers[position], &mut verdicts[position]);
+            *verdict = fresh.or(verdict.take());
+            if !has_sender {
+                self.waste += cost::of_dropping(transfer);
+            } else if verdict.as_ref().is_some_and(|verdict| verdict.signed.is_err()) {
+                self.waste += cost::of_forgery(transfer);
+                self.forgeries += 1;
+            }
+        }
     }
 }
 
 impl From<Arc<Batch>> for PreVerified {
     fn from(batch: Arc<Batch>) -> Self {
-        Self { batch, verdicts: Arc::default() }
+        Self {
+            verdicts: Arc::default(),
+            seen: 0,
+            cost_left: batch.cost(),
+            waste: batch.controls.iter().map(cost::of_control).sum(),
+            forgeries: 0,
+            batch,
+        }
     }
 }
 
 impl State {
-    /// Verifies the transfers of `batches` together: the more at once, the cheaper each.
+    /// Verifies all the transfers of `batches`.
     pub fn pre_verify(&self, batches: &[Arc<Batch>]) -> Vec<PreVerified> {
-        let transfers: Vec<_> = batches.iter().flat_map(|batch| &batch.transfers).collect();
-        let senders = self.gate(&transfers).into_iter().map(Result::ok);
-        let jobs = transfers.into_iter().zip(senders);
-        let mut verdicts = verify(&self.network, jobs).into_iter();
-        let pre_verified = |batch: &Arc<Batch>| PreVerified {
-            batch: batch.clone(),
-            verdicts: verdicts.by_ref().take(batch.transfers.len()).collect(),
-        };
-        batches.iter().map(pre_verified).collect()
+        let mut all: Vec<PreVerified> = batches.iter().map(|batch| batch.clone().into()).collect();
+        self.pre_verify_next(all.iter_mut(), Duration::MAX);
+        all
+    }
+
+    /// Verifies the next transfers of `batches`, in order, until they have used up `budget`. They
+    /// are verified together: the more at once, the cheaper each.
+    pub fn pre_verify_next<'a>(
+        &self,
+        batches: impl IntoIterator<Item = &'a mut PreVerified>,
+        mut budget: Duration,
+    ) {
+        let parts = batches.into_iter().map(|batch| (batch.take(&mut budget), batch));
+        let parts: Vec<_> = parts.filter(|(positions, _)| !positions.is_empty()).collect();
+        let places =
+            || parts.iter().flat_map(|(all, batch)| all.clone().map(move |at| (batch, at)));
+        let transfers: Vec<_> = places().map(|(batch, at)| &batch.batch.transfers[at]).collect();
+        let senders = self.gate(&transfers);
+        let have_senders: Vec<_> = senders.iter().map(Result::is_ok).collect();
+        let unknown = places()
+            .zip(senders)
+            .map(|((batch, at), sender)| sender.ok().filter(|sender| !batch.knows(at, sender)));
+        let verdicts = verify(&self.network, transfers.into_iter().zip(unknown));
+        let mut found = have_senders.into_iter().zip(verdicts);
+        parts.into_iter().for_each(|(positions, batch)| batch.note(positions, &mut found));
     }
 
     pub(crate) fn senders<'a>(
