@@ -63,3 +63,64 @@ pub struct Equivocation {
     #[schema(value_type = Vec<String>)]
     pub votes: [Encoded<Vote>; 2],
 }
+
+/// Why a validator's votes are missing.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Absence {
+    /// It is linked and names no cause, but sends no votes.
+    Silent,
+    /// This node has no link to it.
+    NoLink,
+    /// The committee lacks a key of it, or its node lacks the private half.
+    NoKey,
+    /// Its build lacks the protocol version that is in force.
+    OldBuild,
+    /// It is catching up.
+    Behind,
+    /// A write to its disk has not returned.
+    SlowDisk,
+    /// It has just started, and does not sign yet.
+    Restarting,
+    /// It waits for its operator, since it lost its signing record during a halt.
+    HeldBack,
+    /// Another process signs with its keys.
+    Twin,
+    Stopping,
+    /// It has links to too little of the weight.
+    CutOff,
+}
+
+impl Absence {
+    /// In the order of their codes, so a new one goes at the end.
+    pub const ALL: [Self; 11] = [
+        Self::Silent,
+        Self::NoLink,
+        Self::NoKey,
+        Self::OldBuild,
+        Self::Behind,
+        Self::SlowDisk,
+        Self::Restarting,
+        Self::HeldBack,
+        Self::Twin,
+        Self::Stopping,
+        Self::CutOff,
+    ];
+
+    /// Its number between nodes.
+    pub fn code(self) -> u8 {
+        self as u8
+    }
+
+    /// A later build's code names no cause that this one knows.
+    pub fn from_code(code: u8) -> Self {
+        Self::ALL.get(usize::from(code)).copied().unwrap_or(Self::Silent)
+    }
+}
+
+/// As JSON spells it.
+impl std::fmt::Display for Absence {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        Serialize::serialize(self, f)
+    }
+}

@@ -12,6 +12,7 @@ use parking_lot::RwLock;
 use tokio::sync::{broadcast, watch};
 
 use crate::Config;
+use crate::mesh::Board;
 use crate::runtime::{Command, Inbox};
 
 /// The replica as of its last change of standing, height or round.
@@ -51,6 +52,7 @@ pub struct Handle {
     pub store: ChainStore,
     pub view: watch::Receiver<View>,
     pub counters: Arc<Counters>,
+    pub board: Arc<Board>,
     /// Subscribe to hear the replica's events. A receiver that lags loses the oldest.
     pub events: broadcast::Sender<Event>,
     /// Likewise for blocks, once they are durable.

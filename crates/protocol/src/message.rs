@@ -131,6 +131,11 @@ impl Cargo {
 }
 
 impl Message {
+    /// Release 0.1 closes a link on a message that it does not know, so its links go without those.
+    pub fn is_understood_by_release_1(&self) -> bool {
+        true
+    }
+
     /// Whether it is large and can wait, so that a link lets votes overtake it.
     pub fn is_bulk(&self) -> bool {
         matches!(self, Self::Response(_) | Self::Consensus(Consensus::Certificate(_)))

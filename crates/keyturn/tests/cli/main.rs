@@ -1,5 +1,6 @@
 //! The `keyturn` binary as users run it, against real networks on this machine.
 
+mod addresses;
 mod auditing;
 mod ceremony;
 mod demo;

@@ -35,7 +35,7 @@ impl Wires {
                 relays.spawn(accept(listener, to.p2p.clone(), (from, to.index), cuts.subscribe()));
             }
             let home = localnet.home(from);
-            home.write_config(&Config { peers, ..home.config()? })?;
+            home.write_config(&Config { peers, discover: false, ..home.config()? })?;
         }
         Ok(Self { cuts, _relays: relays })
     }

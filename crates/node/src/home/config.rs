@@ -8,6 +8,8 @@ use std::{fmt, str::FromStr};
 use keyturn_chain::ValidatorId;
 use serde::{Deserialize, Serialize};
 
+/// The longest name that DNS allows.
+const MAX_HOST_BYTES: usize = 253;
 /// The default, on a machine with at least as many cores.
 const USUAL_WORKERS: NonZeroUsize = NonZeroUsize::new(4).unwrap();
 
@@ -20,8 +22,13 @@ pub struct Config {
     pub p2p: SocketAddr,
     /// Where it listens for HTTP.
     pub api: SocketAddr,
-    /// The nodes that it dials. The list may name this node too.
+    /// The nodes that it dials. The list may name this node too, and is read again when it changes.
     pub peers: Vec<PeerAddress>,
+    /// The address that a validator announces, if others cannot reach it where it listens.
+    pub advertise: Option<PeerAddress>,
+    /// Whether a validator announces its address, and dials those that others announce.
+    #[serde(skip_serializing_if = "Clone::clone")]
+    pub discover: bool,
     /// The threads that verify and hash transfers, and headers while it syncs.
     pub workers: NonZeroUsize,
     /// The most that it sends to peers that are catching up, all together.
@@ -48,6 +55,8 @@ impl Default for Config {
             p2p: (Ipv4Addr::LOCALHOST, 7600).into(),
             api: (Ipv4Addr::LOCALHOST, 7601).into(),
             peers: Vec::new(),
+            advertise: None,
+            discover: true,
             workers: available_parallelism().unwrap_or(NonZeroUsize::MIN).min(USUAL_WORKERS),
             sync_mbit_s: const { NonZeroU32::new(400).unwrap() },
             uplink_mbit_s: None,
@@ -74,7 +83,7 @@ impl Config {
 }
 
 /// `HOST:PORT`, where the host is an IP address or a name.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub struct PeerAddress(String);
 
 #[derive(Debug, thiserror::Error)]
@@ -84,6 +93,11 @@ pub struct AddressError(String);
 impl PeerAddress {
     pub fn as_str(&self) -> &str {
         &self.0
+    }
+
+    pub fn is_loopback(&self) -> bool {
+        let is_loopback = |address: SocketAddr| address.ip().is_loopback();
+        self.0.starts_with("localhost:") || self.0.parse().is_ok_and(is_loopback)
     }
 }
 
@@ -99,7 +113,9 @@ impl FromStr for PeerAddress {
     fn from_str(text: &str) -> Result<Self, AddressError> {
         let is_letter = |letter: char| letter.is_ascii_alphanumeric() || "-._".contains(letter);
         let is_named = text.split_once(':').is_some_and(|(host, port)| {
-            !host.is_empty() && host.chars().all(is_letter) && port.parse::<u16>().is_ok()
+            (1..=MAX_HOST_BYTES).contains(&host.len())
+                && host.chars().all(is_letter)
+                && port.parse::<u16>().is_ok()
         });
         let is_valid = is_named || text.parse::<SocketAddr>().is_ok();
         if is_valid { Ok(Self(text.to_owned())) } else { Err(AddressError(text.to_owned())) }

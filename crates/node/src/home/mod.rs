@@ -3,10 +3,11 @@
 mod config;
 mod running;
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 pub use config::{AddressError, Config, PeerAddress, Retention};
-use keyturn_chain::Genesis;
+use keyturn_chain::{Genesis, ValidatorId};
 pub use keyturn_files::{
     FileError as HomeError, KeyDir, KeyFile, PASSPHRASE_FILE_VARIABLE, PASSPHRASE_VARIABLE, files,
 };
@@ -36,6 +37,24 @@ impl Home {
     /// All that a node writes. It can be fetched again from peers.
     pub fn data_dir(&self) -> PathBuf {
         self.0.join("data")
+    }
+
+    fn addresses_path(&self) -> PathBuf {
+        self.data_dir().join("addresses.json")
+    }
+
+    /// The addresses that validators had announced when the node last ran. They are only hints, so
+    /// a file that is missing or damaged holds none.
+    pub(crate) fn learned_addresses(&self) -> BTreeMap<ValidatorId, PeerAddress> {
+        files::read_json(&self.addresses_path(), "a list of addresses").unwrap_or_default()
+    }
+
+    pub(crate) fn write_learned_addresses(
+        &self,
+        addresses: &BTreeMap<ValidatorId, PeerAddress>,
+    ) -> Result<(), HomeError> {
+        let path = self.addresses_path();
+        files::write_json(&path, addresses).map_err(HomeError::at(&path))
     }
 
     /// The key files, under the passphrase that the environment gives, if any.

@@ -1,6 +1,7 @@
 //! One socket with its TLS session: frames in and frames out, never blocking.
 
 use std::io::{self, BufRead, ErrorKind, Read};
+use std::net::IpAddr;
 
 use mio::net::TcpStream;
 use rustls::Connection;
@@ -28,6 +29,11 @@ impl Channel {
         socket2::SockRef::from(&socket).set_tcp_notsent_lowat(super::limits::UNSENT_BYTES)?;
         let (deframer, outbox) = Default::default();
         Ok(Self { socket, tls, deframer, outbox, readable: false, writable: true, hung_up: false })
+    }
+
+    /// This machine's address, as the link uses it.
+    pub fn local_ip(&self) -> Option<IpAddr> {
+        Some(self.socket.local_addr().ok()?.ip().to_canonical())
     }
 
     pub fn note(&mut self, event: &mio::event::Event) {

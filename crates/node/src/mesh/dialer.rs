@@ -1,30 +1,71 @@
-//! Connects to every configured address that has no link.
+//! Connects to every known address whose process has no link.
 
+use std::collections::{BTreeMap, HashSet};
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
-use std::sync::mpsc;
+use std::net::{IpAddr, SocketAddr};
 
+use keyturn_chain::ValidatorId;
+use keyturn_crypto::Hash;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 
-use super::limits::{CONNECT_TICKS, DEAD_TICKS, DIALS_A_TICK, MAX_REDIAL_TICKS};
-use super::tls::Instance;
+use super::limits::{
+    CHECK_TICKS, CONNECT_TICKS, DEAD_TICKS, FIRST_DIAL_TICKS, LEARNED_DIAL_TICKS, MAX_REDIAL_TICKS,
+    PEERS_A_FIRST_TICK,
+};
+use super::process::Instance;
+use super::resolver::Resolver;
 use crate::home::PeerAddress;
 
-/// An address's place in the configuration is its token in the poll while it connects.
+/// Names an address, and is its token in the poll while it connects. Links' ids stay far below.
+pub type TargetId = usize;
+pub const FIRST_TARGET: TargetId = usize::MAX / 2;
+
+/// Why an address is dialled.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Origin {
+    /// The operator listed it.
+    Configured,
+    /// This validator announced it.
+    Announced(ValidatorId),
+}
+
+/// What the mesh is linked to now.
+pub struct Linked {
+    pub instances: HashSet<Instance>,
+    pub validators: HashSet<ValidatorId>,
+    /// Whether a member of the committee has no link.
+    pub lacks_a_validator: bool,
+}
+
 pub struct Dialer {
-    targets: Vec<Target>,
-    resolver: Option<Resolver>,
+    targets: BTreeMap<TargetId, Target>,
+    last_target: TargetId,
+    pub(super) resolver: Resolver,
+    /// Whether an announced address may lie on this machine, as in a test network.
+    allows_loopback: bool,
+    last_checked: TargetId,
+    ticks_to_check: u32,
 }
 
 struct Target {
     address: PeerAddress,
+    origin: Origin,
     resolved: Vec<SocketAddr>,
     is_resolving: bool,
-    /// The process that was last found there.
-    instance: Option<Instance>,
+    found: Found,
     failures: u32,
+    /// For how long the process that was found there has been linked.
+    linked_ticks: u32,
     state: State,
+}
+
+/// Who last answered at an address.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Found {
+    Nobody,
+    Process(Instance),
+    ThisNode,
 }
 
 enum State {
@@ -35,56 +76,71 @@ enum State {
         socket: TcpStream,
         ticks_left: u32,
     },
-    /// A link that was dialled here exists.
-    Open,
-    /// It is this node's own address.
-    Own,
+    /// A link that was dialled here waits for its peer's hello.
+    Greeting,
 }
 
 impl Dialer {
-    pub fn new(addresses: &[PeerAddress]) -> io::Result<Self> {
-        let spread = (addresses.len() as u32 / DIALS_A_TICK).min(MAX_REDIAL_TICKS);
-        let target = |address: &PeerAddress| Target {
-            resolved: address.as_str().parse().into_iter().collect(),
-            address: address.clone(),
-            is_resolving: false,
-            instance: None,
-            failures: 0,
-            state: State::Waiting { ticks_left: rand::random_range(0..=spread) },
-        };
-        let targets: Vec<_> = addresses.iter().map(target).collect();
-        let has_names = targets.iter().any(|target| target.resolved.is_empty());
-        Ok(Self { resolver: has_names.then(Resolver::start).transpose()?, targets })
-    }
-
-    pub fn tokens(&self) -> usize {
-        self.targets.len()
-    }
-
-    /// The processes that were found at configured addresses.
-    pub fn instances(&self) -> impl Iterator<Item = Instance> {
-        self.targets.iter().filter_map(|target| target.instance)
-    }
-
-    pub fn tick(&mut self, registry: &Registry, is_linked: impl Fn(Instance) -> bool) {
-        for (index, resolved) in self.resolver.iter().flat_map(|it| it.answers.try_iter()) {
-            let target = &mut self.targets[index];
-            target.is_resolving = false;
-            if !resolved.is_empty() {
-                target.resolved = resolved;
-            }
+    pub fn new(allows_loopback: bool) -> Self {
+        Self {
+            targets: BTreeMap::new(),
+            last_target: FIRST_TARGET,
+            resolver: Resolver::system(),
+            allows_loopback,
+            last_checked: FIRST_TARGET,
+            ticks_to_check: CHECK_TICKS,
         }
-        for (index, target) in self.targets.iter_mut().enumerate() {
+    }
+
+    /// Replaces the list of addresses. Links that exist stay.
+    pub fn set_addresses(&mut self, mut wanted: BTreeMap<PeerAddress, Origin>) {
+        self.targets.retain(|_, target| {
+            wanted.remove(&target.address).map(|origin| target.origin = origin).is_some()
+        });
+        let spread = (wanted.len() as u32 / PEERS_A_FIRST_TICK).min(FIRST_DIAL_TICKS);
+        for (address, origin) in wanted {
+            let delay = if origin == Origin::Configured { 0 } else { LEARNED_DIAL_TICKS };
+            let target = Target {
+                resolved: address.as_str().parse().into_iter().collect(),
+                address,
+                origin,
+                is_resolving: false,
+                found: Found::Nobody,
+                failures: 0,
+                linked_ticks: 0,
+                state: State::Waiting { ticks_left: delay + rand::random_range(0..=spread) },
+            };
+            self.last_target += 1;
+            self.targets.insert(self.last_target, target);
+        }
+    }
+
+    /// The processes that were found at known addresses.
+    pub fn instances(&self) -> impl Iterator<Item = Instance> {
+        self.targets.values().filter_map(|target| match target.found {
+            Found::Process(instance) => Some(instance),
+            Found::Nobody | Found::ThisNode => None,
+        })
+    }
+
+    pub fn tick(&mut self, registry: &Registry, linked: &Linked) {
+        self.take_answers();
+        let checked = self.next_check(linked);
+        for (&id, target) in &mut self.targets {
+            let is_covered = target.is_covered(linked);
+            target.linked_ticks =
+                if is_covered { target.linked_ticks.saturating_add(1) } else { 0 };
             match &mut target.state {
-                State::Open | State::Own => {}
-                State::Waiting { .. } if target.instance.is_some_and(&is_linked) => {
-                    (target.failures, target.state) = (0, State::Waiting { ticks_left: 0 });
-                }
-                State::Waiting { ticks_left: 0 } => {
-                    target.look_up(index, self.resolver.as_ref());
-                    if let Err(error) = target.connect(registry, Token(index)) {
-                        target.fail(&error);
+                State::Greeting => {}
+                State::Waiting { ticks_left } if is_covered && checked != Some(id) => {
+                    // A link that lasts clears the count. One that is refused at once does not.
+                    if target.linked_ticks > DEAD_TICKS {
+                        (target.failures, *ticks_left) = (0, 0);
                     }
+                }
+                State::Waiting { ticks_left } if *ticks_left == 0 || is_covered => {
+                    target.look_up(id, &mut self.resolver);
+                    target.dial(registry, id, self.allows_loopback);
                 }
                 State::Connecting { ticks_left: 0, .. } => target.fail(&"timed out"),
                 State::Waiting { ticks_left } | State::Connecting { ticks_left, .. } => {
@@ -94,24 +150,81 @@ impl Dialer {
         }
     }
 
-    /// Gives the socket of address `index` if it has connected, for a link that must be reported
-    /// to [`Self::closed`] in the end.
-    pub fn connected(&mut self, index: usize) -> Option<(TcpStream, SocketAddr)> {
-        let target = &mut self.targets[index];
+    fn take_answers(&mut self) {
+        for (id, resolved) in self.resolver.answers() {
+            let Some(target) = self.targets.get_mut(&id) else { continue };
+            target.is_resolving = false;
+            if resolved.is_empty() || resolved == target.resolved {
+                continue;
+            }
+            // Whoever answered before was at another address.
+            (target.resolved, target.found, target.failures) = (resolved, Found::Nobody, 0);
+            if let State::Waiting { ticks_left } = &mut target.state {
+                *ticks_left = 0;
+            }
+        }
+    }
+
+    /// A name or an address can come to stand for another peer while the link to the old one lives
+    /// on. So while a validator is missing, names are looked up again, and the addresses that seem
+    /// to need no link are dialled in turn to see who answers.
+    fn next_check(&mut self, linked: &Linked) -> Option<TargetId> {
+        self.ticks_to_check =
+            if linked.lacks_a_validator { self.ticks_to_check - 1 } else { CHECK_TICKS };
+        if self.ticks_to_check > 0 {
+            return None;
+        }
+        self.ticks_to_check = CHECK_TICKS;
+        self.targets.iter_mut().for_each(|(&id, target)| target.look_up(id, &mut self.resolver));
+        let mut in_turn = self.targets.range(self.last_checked + 1..).chain(&self.targets);
+        (self.last_checked, _) = in_turn
+            .find(|(_, target)| target.origin == Origin::Configured && target.is_covered(linked))
+            .map(|(&id, target)| (id, target))?;
+        Some(self.last_checked)
+    }
+
+    /// Gives the socket of `id` if it has connected. The link that is made of it must be reported
+    /// to [`Self::found`], [`Self::found_this_node`] or [`Self::closed`].
+    pub fn connected(&mut self, id: TargetId) -> Option<(TcpStream, SocketAddr)> {
+        let target = self.targets.get_mut(&id)?;
         let State::Connecting { socket, .. } = &target.state else { return None };
         if let Ok(Some(error)) | Err(error) = socket.take_error() {
             target.fail(&error);
             return None;
         }
         let remote = socket.peer_addr().ok()?;
-        match std::mem::replace(&mut target.state, State::Open) {
+        match std::mem::replace(&mut target.state, State::Greeting) {
             State::Connecting { socket, .. } => Some((socket, remote)),
             _ => None,
         }
     }
 
-    pub fn found(&mut self, index: usize, instance: Instance) {
-        self.targets[index].instance = Some(instance);
+    /// The process that was last found at `id`, if it had this TLS key.
+    pub fn expected(&self, id: TargetId, tls: Hash) -> Option<Instance> {
+        match self.targets.get(&id)?.found {
+            Found::Process(instance) if instance.tls == tls => Some(instance),
+            _ => None,
+        }
+    }
+
+    pub fn found(&mut self, id: TargetId, instance: Instance) {
+        self.finish(id, Some(Found::Process(instance)));
+    }
+
+    pub fn found_this_node(&mut self, id: TargetId) {
+        self.finish(id, Some(Found::ThisNode));
+    }
+
+    /// A dialled link ended before its peer's hello.
+    pub fn closed(&mut self, id: TargetId) {
+        self.finish(id, None);
+    }
+
+    fn finish(&mut self, id: TargetId, found: Option<Found>) {
+        if let Some(target) = self.targets.get_mut(&id) {
+            target.found = found.unwrap_or(target.found);
+            target.back_off();
+        }
     }
 
     /// Notes a validator that dialled in and listens at `address`, which then needs no dialling.
@@ -122,52 +235,51 @@ impl Dialer {
         instance: Instance,
         is_linked: impl Fn(Instance) -> bool,
     ) {
-        for target in self.targets.iter_mut().filter(|target| target.resolved.contains(&address)) {
-            if !target.instance.is_some_and(&is_linked) {
-                target.instance = Some(instance);
+        for target in self.targets.values_mut().filter(|it| it.resolved.contains(&address)) {
+            if !matches!(target.found, Found::Process(found) if is_linked(found)) {
+                target.found = Found::Process(instance);
                 if matches!(target.state, State::Connecting { .. }) {
                     target.state = State::Waiting { ticks_left: 0 };
                 }
             }
         }
     }
-
-    pub fn is_own(&mut self, index: usize) {
-        self.targets[index].state = State::Own;
-    }
-
-    pub fn closed(&mut self, index: usize, age_ticks: u32, was_greeted: bool) {
-        let target = &mut self.targets[index];
-        if was_greeted && age_ticks > DEAD_TICKS {
-            target.failures = 0;
-        }
-        if matches!(target.state, State::Open) {
-            target.back_off();
-        }
-    }
 }
 
 impl Target {
-    /// A name is looked up again after each failure, since its address may have changed.
-    fn look_up(&mut self, index: usize, resolver: Option<&Resolver>) {
-        let is_name = self.address.as_str().parse::<SocketAddr>().is_err();
-        if let Some(resolver) = resolver
-            && is_name
-            && !self.is_resolving
-            && (self.resolved.is_empty() || self.failures > 0)
-        {
-            self.is_resolving = resolver.questions.send((index, self.address.clone())).is_ok();
+    /// Whether a link from here would lead to a peer that has one already.
+    fn is_covered(&self, linked: &Linked) -> bool {
+        match (self.origin, self.found) {
+            (Origin::Announced(validator), _) if linked.validators.contains(&validator) => true,
+            (_, Found::Process(instance)) => linked.instances.contains(&instance),
+            (_, Found::ThisNode) => true,
+            (_, Found::Nobody) => false,
         }
     }
 
-    fn connect(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
-        let Some(turn) = (self.failures as usize).checked_rem(self.resolved.len()) else {
-            return Err(io::Error::other("its name is not resolved"));
+    fn look_up(&mut self, id: TargetId, resolver: &mut Resolver) {
+        let is_name = self.address.as_str().parse::<SocketAddr>().is_err();
+        if is_name && !self.is_resolving {
+            self.is_resolving = resolver.ask(id, &self.address);
+        }
+    }
+
+    fn dial(&mut self, registry: &Registry, id: TargetId, allows_loopback: bool) {
+        let connect = || {
+            let turn = (self.failures as usize).checked_rem(self.resolved.len());
+            let address =
+                self.resolved[turn.ok_or(io::Error::other("its name is not resolved"))?];
+            if self.origin != Origin::Configured && !may_be_announced(address.ip(), allows_loopback)
+            {
+                return Err(io::Error::other("no other machine can have that address"));
+            }
+            let mut socket = TcpStream::connect(address)?;
+            registry.register(&mut socket, Token(id), Interest::WRITABLE).map(|()| socket)
         };
-        let mut socket = TcpStream::connect(self.resolved[turn])?;
-        registry.register(&mut socket, token, Interest::WRITABLE)?;
-        self.state = State::Connecting { socket, ticks_left: CONNECT_TICKS };
-        Ok(())
+        match connect() {
+            Ok(socket) => self.state = State::Connecting { socket, ticks_left: CONNECT_TICKS },
+            Err(error) => self.fail(&error),
+        }
     }
 
     fn fail(&mut self, cause: &dyn std::fmt::Display) {
@@ -185,24 +297,28 @@ impl Target {
     }
 }
 
-/// Looks names up on a thread of its own, since that can block for seconds.
-struct Resolver {
-    questions: mpsc::Sender<(usize, PeerAddress)>,
-    answers: mpsc::Receiver<(usize, Vec<SocketAddr>)>,
+/// A peer must not be able to point this node at the services of its own machine or link.
+fn may_be_announced(ip: IpAddr, allows_loopback: bool) -> bool {
+    let ip = ip.to_canonical();
+    let is_link_local = match ip {
+        IpAddr::V4(ip) => ip.is_link_local() || ip.is_broadcast(),
+        IpAddr::V6(ip) => ip.is_unicast_link_local(),
+    };
+    !(is_link_local || ip.is_unspecified() || ip.is_multicast())
+        && (allows_loopback || !ip.is_loopback())
 }
 
-impl Resolver {
-    fn start() -> io::Result<Self> {
-        let (questions, asked) = mpsc::channel::<(usize, PeerAddress)>();
-        let (answer, answers) = mpsc::channel();
-        std::thread::Builder::new().name("resolve".into()).spawn(move || {
-            asked.iter().try_for_each(|(index, address)| {
-                let found = address.as_str().to_socket_addrs().into_iter().flatten();
-                let mut found: Vec<_> = found.collect();
-                found.sort();
-                answer.send((index, found))
-            })
-        })?;
-        Ok(Self { questions, answers })
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_announced_address_must_be_one_that_another_machine_can_have() {
+        let may = |ip: &str, loopback| may_be_announced(ip.parse().unwrap(), loopback);
+        for ip in ["169.254.0.7", "::ffff:169.254.0.7", "fe80::1", "0.0.0.0", "::", "224.0.0.1"] {
+            assert!(!may(ip, true), "{ip}");
+        }
+        assert!(may("192.0.2.7", false) && may("2001:db8::7", false));
+        assert!(may("127.0.0.1", true) && !may("127.0.0.1", false) && !may("::1", false));
     }
 }

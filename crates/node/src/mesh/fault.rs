@@ -15,6 +15,8 @@ pub enum Fault {
     Silent,
     #[error("another link to the same peer replaces it")]
     Replaced,
+    #[error("it leads to a process that is linked already")]
+    Redundant,
     #[error("it leads to this node itself")]
     Loop,
     #[error("TLS: {0}")]
@@ -40,6 +42,14 @@ pub enum Fault {
 impl Fault {
     /// Whether this node turned the peer away, and the link did not just end.
     pub fn is_refusal(&self) -> bool {
-        !matches!(self, Self::Io(_) | Self::Closed | Self::Silent | Self::Replaced | Self::Loop)
+        !matches!(
+            self,
+            Self::Io(_)
+                | Self::Closed
+                | Self::Silent
+                | Self::Replaced
+                | Self::Redundant
+                | Self::Loop
+        )
     }
 }

@@ -4,13 +4,16 @@ use std::mem;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use keyturn_chain::{Format, decode};
+use keyturn_chain::{Format, ValidatorId, decode};
 use keyturn_crypto::Hash;
 use keyturn_protocol::{Cargo, Message};
 
+use super::board::Condition;
+use super::directory::Announcement;
 use super::fault::Fault;
 use super::identity::Proof;
 use super::limits::{Allowance, MAX_SIGNAL_BYTES, PIECE_BYTES};
+use super::process::{Dialect, ProcessProof};
 
 pub const HEAD_BYTES: usize = 5;
 
@@ -23,6 +26,12 @@ pub enum Signal {
     Pong,
     /// The sender has moved to another link, and writes no more to this one.
     Done,
+    /// The second dialect's hello. It and all that follow are unknown to the first dialect.
+    Introduction(Hello, ProcessProof),
+    Condition(Condition),
+    Address(Announcement),
+    /// Asks for these validators' announcements, where they are later than the given time.
+    WantAddresses(Vec<(ValidatorId, u64)>),
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
@@ -58,17 +67,33 @@ pub struct Encoded {
     /// A whole frame, or for a bulk message the bytes that its pieces will carry.
     pub(super) bytes: Bytes,
     pub(super) bulk: bool,
+    /// A link of an earlier dialect goes without it.
+    pub(super) dialect: Dialect,
 }
 
 impl Encoded {
     pub fn new(message: &Message) -> Self {
-        Self::of(message, message.is_bulk())
+        let is_old = message.is_understood_by_release_1();
+        Self::of(message, message.is_bulk()).needing(if is_old {
+            Dialect::First
+        } else {
+            Dialect::Second
+        })
     }
 
     /// Sends `value` in a message's place, whether or not it is one.
     pub fn of(value: &impl BorshSerialize, bulk: bool) -> Self {
         let bytes = frame(Kind::Message, value);
-        Self { bytes: if bulk { bytes.slice(HEAD_BYTES..) } else { bytes }, bulk }
+        Self {
+            bytes: if bulk { bytes.slice(HEAD_BYTES..) } else { bytes },
+            bulk,
+            dialect: Dialect::First,
+        }
+    }
+
+    /// Keeps the message from links that do not understand `dialect`.
+    pub(super) fn needing(self, dialect: Dialect) -> Self {
+        Self { dialect, ..self }
     }
 
     pub fn bytes(&self) -> usize {
@@ -76,7 +101,7 @@ impl Encoded {
     }
 
     pub(super) fn signal(signal: &Signal) -> Self {
-        Self { bytes: frame(Kind::Signal, signal), bulk: false }
+        Self { bytes: frame(Kind::Signal, signal), bulk: false, dialect: Dialect::First }
     }
 }
 

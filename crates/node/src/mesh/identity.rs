@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{Committee, Genesis, ValidatorId};
 use keyturn_crypto::{Domain, Hash, Keyring, Keys, Signable, Signatures, Signer};
 
+use super::directory::{Announcement, Whereabouts};
 use super::fault::Fault;
 use super::limits::{GRACE_TICKS, RECENT_COMMITTEES};
 
@@ -46,7 +47,7 @@ pub struct Proof {
 
 /// What this node proves itself with, and judges others by.
 pub struct Credentials {
-    validator: Option<ValidatorId>,
+    pub(super) validator: Option<ValidatorId>,
     pub(super) keyring: Keyring,
     pub(super) network: Hash,
     /// The recent ones, newest first. They may be ahead of the ledger, so that a node which is
@@ -56,7 +57,7 @@ pub struct Credentials {
 
 /// This validator's keys of the newest committee for which it has all their private halves.
 pub struct Prover {
-    validator: ValidatorId,
+    pub validator: ValidatorId,
     network: Hash,
     signer: Signer,
     pub keys: Hash,
@@ -95,6 +96,11 @@ impl Prover {
     pub fn prove(&self, end: End) -> Proof {
         let signatures = self.signer.sign(&self.network, &Claim(end, self.validator));
         Proof { validator: self.validator, keys: self.keys, signatures }
+    }
+
+    pub fn announce(&self, whereabouts: Whereabouts) -> Announcement {
+        let signatures = self.signer.sign(&self.network, &whereabouts);
+        Announcement { whereabouts, keys: self.keys, signatures }
     }
 }
 
@@ -152,16 +158,12 @@ impl Identity {
         Ok(())
     }
 
-    /// The validator that it counts as, and for how many more ticks if it proves nothing new.
-    pub fn standing(&self) -> Option<(ValidatorId, u32)> {
-        Some((self.validator()?, self.grace_ticks))
-    }
-
-    /// Takes over the standing of the same process on another link, so that a link which comes up
-    /// across a change of keys does not make it a guest as well.
-    pub fn inherit(&mut self, (validator, grace_ticks): (ValidatorId, u32)) {
-        if self.recent_validator() == Some(validator) {
-            self.grace_ticks = self.grace_ticks.max(grace_ticks);
+    /// Takes over the standing of another link that proved the same keys, so that a link which comes
+    /// up across a change of keys does not make its process a guest as well. Other keys of the same
+    /// validator earn nothing, since they may be retired ones that a forger holds.
+    pub fn inherit(&mut self, other: &Self) {
+        if self.proved == other.proved {
+            self.grace_ticks = self.grace_ticks.max(other.grace_ticks);
         }
     }
 

@@ -24,9 +24,20 @@ pub const MAX_PING_GAP_TICKS: u32 = 320;
 /// A peer that talks but does not read is closed when a ping has waited this long.
 pub const PONG_PATIENCE: Duration = Duration::from_secs(20);
 pub const MAX_REDIAL_TICKS: u32 = 20;
-/// A node that starts spreads its first dials at about this rate, within the longest redial. When a
-/// wave returns, its handshakes would otherwise all fall on one block of the nodes that stayed up.
-pub const DIALS_A_TICK: u32 = 8;
+/// A node that starts spreads its first dials over a tick for each this many peers, and at most
+/// [`FIRST_DIAL_TICKS`]. When many return together, their handshakes would otherwise all fall on one
+/// moment of the nodes that stayed up.
+pub const PEERS_A_FIRST_TICK: u32 = 40;
+pub const FIRST_DIAL_TICKS: u32 = 4;
+/// An announced address waits this long, since a configured one may lead to the same validator.
+pub const LEARNED_DIAL_TICKS: u32 = 8;
+/// While a validator is missing: how often one peer is asked for its address, and how often one
+/// address that seems to need no link is dialled to see who answers.
+pub const ASK_TICKS: u32 = 10;
+pub const CHECK_TICKS: u32 = 30;
+/// How often a validator repeats its address and condition. A peer that was an epoch behind, or took
+/// it for a guest, has ignored them.
+pub const RETELL_TICKS: u32 = 600;
 /// How long an identity outlives the keys that proved it.
 pub const GRACE_TICKS: u32 = 300;
 /// The committees whose keys still earn a guest a slot of its own.
@@ -52,6 +63,10 @@ pub const MAX_SIGNAL_BYTES: usize = 32 << 10;
 
 /// What a message costs of a link's rate besides its bytes: about the work of handling it.
 pub const MESSAGE_COST_BYTES: usize = 16 << 10;
+
+/// What an announcement costs of a link's rate besides, for its signatures. A second's rate covers
+/// those of the largest committee.
+pub const SIGNATURE_COST_BYTES: usize = 32 << 10;
 
 /// More than a stored header, or a vote without its signatures.
 const ITEM_BYTES: usize = 128;

@@ -9,13 +9,16 @@ use keyturn_protocol::Peer;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 
+use super::board::Condition;
 use super::channel::Channel;
+use super::dialer::TargetId;
 use super::fault::Fault;
 use super::frame::{Encoded, Signal};
 use super::identity::{Credentials, End, Identity, Prover, Side};
-use super::limits::{Allowance, HANDSHAKE_TICKS, TICKS_A_SECOND};
+use super::limits::{Allowance, HANDSHAKE_TICKS, RETELL_TICKS, TICKS_A_SECOND};
+use super::process::{Dialect, Instance};
 use super::pulse::Pulse;
-use super::tls::{Instance, Tls};
+use super::tls::Tls;
 
 /// Round trips count as alike in steps of this.
 const ALIKE_MS: u128 = 32;
@@ -27,8 +30,8 @@ pub struct Link {
     pub channel: Channel,
     pub remote: SocketAddr,
     pub side: Side,
-    /// The configured address that was dialled, if this node dialled.
-    pub dialed: Option<usize>,
+    /// The address that this node dialled, until the dialer knows who answered there.
+    pub dialed: Option<TargetId>,
     pub allowance: Allowance,
     /// The bytes that may be read before the next tick.
     pub credit: isize,
@@ -37,10 +40,15 @@ pub struct Link {
     pub first_write: Option<Instant>,
     /// Set once the handshake is done.
     pub session: Option<Session>,
+    /// What this node last said of itself, and the keys under which it last announced its address.
+    pub told_condition: Option<Condition>,
+    pub told_address: Option<Hash>,
 }
 
 pub struct Session {
+    /// Its lattice key comes with the peer's hello.
     pub instance: Instance,
+    pub dialect: Dialect,
     pub own_end: End,
     /// The fingerprint of the keys that this node last proved itself with.
     pub own_keys: Option<Hash>,
@@ -64,7 +72,7 @@ impl Link {
     pub fn open(
         mut socket: TcpStream,
         remote: SocketAddr,
-        dialed: Option<usize>,
+        dialed: Option<TargetId>,
         tls: &Tls,
         registry: &Registry,
         id: LinkId,
@@ -87,6 +95,8 @@ impl Link {
             age_ticks: 0,
             first_write: None,
             session: None,
+            told_condition: None,
+            told_address: None,
         })
     }
 
@@ -95,6 +105,10 @@ impl Link {
         let session = self.session.as_ref()?;
         let guest = Peer::Guest(session.greeting?.guest);
         Some(session.identity.validator().map_or(guest, Peer::Validator))
+    }
+
+    pub fn dialect(&self) -> Dialect {
+        self.session.as_ref().map_or(Dialect::First, |session| session.dialect)
     }
 
     /// Far peers come first, as near ones have time to spare. Peers alike come in random order, or
@@ -122,6 +136,9 @@ impl Link {
 
     pub fn tick(&mut self, credentials: &Credentials) -> Result<(), Fault> {
         self.age_ticks = self.age_ticks.saturating_add(1);
+        if self.age_ticks.is_multiple_of(RETELL_TICKS) {
+            (self.told_condition, self.told_address) = (None, None);
+        }
         let (rate, is_throttled) = (self.allowance.bytes_a_second as isize, self.credit <= 0);
         self.credit = rate.min(self.credit + rate / TICKS_A_SECOND as isize);
         let Some(session) = self.session.as_mut().filter(|session| session.greeting.is_some())

@@ -3,15 +3,20 @@
 //! It runs on its caller's thread and never blocks outside [`Mesh::poll`]. A message costs one
 //! read on the way in, and all that is sent to a peer between two flushes shares one write.
 
+mod board;
 mod channel;
 mod dialer;
+mod directory;
 mod fault;
 mod frame;
+mod gossip;
 mod identity;
 mod limits;
 mod link;
 mod outbox;
+mod process;
 mod pulse;
+mod resolver;
 mod routes;
 mod session;
 #[cfg(test)]
@@ -29,10 +34,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
-use dialer::Dialer;
+pub use board::{Board, Condition, Contact};
+use dialer::{Dialer, FIRST_TARGET, TargetId};
+use directory::Directory;
 use fault::Fault;
 pub use frame::Encoded;
 use frame::Incoming;
+use gossip::Discovery;
 pub use identity::Credentials;
 use identity::Prover;
 use keyturn_chain::{Committee, Genesis};
@@ -43,6 +51,8 @@ use limits::{DEAR_STEPS_A_TURN, READ_BYTES, WRITE_BYTES};
 use link::{Link, LinkId};
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token, Waker};
+pub use process::Dialect;
+use process::ProcessKey;
 use tls::Tls;
 use uplink::Uplink;
 
@@ -67,9 +77,16 @@ pub struct Mesh {
     events: Events,
     waker: Arc<Waker>,
     listener: TcpListener,
-    port: u16,
+    /// Where it listens.
+    address: SocketAddr,
     tls: Tls,
+    process_key: ProcessKey,
     dialer: Dialer,
+    configured: Vec<PeerAddress>,
+    directory: Directory,
+    has_learned: bool,
+    discovery: Option<Discovery>,
+    board: Arc<Board>,
     uplink: Uplink,
     genesis: Arc<Genesis>,
     credentials: Credentials,
@@ -102,24 +119,31 @@ impl Mesh {
         credentials: Credentials,
         counters: Arc<Counters>,
     ) -> io::Result<Self> {
-        let (poll, dialer) = (Poll::new()?, Dialer::new(peers)?);
+        let (poll, address) = (Poll::new()?, listener.local_addr()?);
+        let is_local = address.ip().is_loopback() || peers.iter().any(PeerAddress::is_loopback);
         listener.set_nonblocking(true)?;
         let mut listener = TcpListener::from_std(listener);
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
-        Ok(Self {
+        let mut mesh = Self {
             events: Events::with_capacity(1024),
             waker: Arc::new(Waker::new(poll.registry(), WAKER)?),
             poll,
-            port: listener.local_addr()?.port(),
+            address,
             listener,
-            tls: Tls::new().map_err(io::Error::other)?,
+            tls: Tls::new(Dialect::NEWEST).map_err(io::Error::other)?,
+            process_key: ProcessKey::generate(),
             genesis,
             prover: credentials.prover(),
             credentials,
             counters,
             links: BTreeMap::new(),
-            last_link: dialer.tokens(),
-            dialer,
+            last_link: 0,
+            dialer: Dialer::new(is_local),
+            configured: peers.to_vec(),
+            directory: Directory::default(),
+            has_learned: false,
+            discovery: None,
+            board: Arc::default(),
             uplink: Uplink::new(None, Instant::now()),
             hellos: 0,
             routes: BTreeMap::new(),
@@ -133,7 +157,18 @@ impl Mesh {
             scratch: vec![0; READ_BYTES],
             incoming: Vec::new(),
             news: Vec::new(),
-        })
+        };
+        mesh.retarget();
+        Ok(mesh)
+    }
+
+    pub fn board(&self) -> Arc<Board> {
+        self.board.clone()
+    }
+
+    /// What every linked process of `peer` understands, if it has a link.
+    pub fn dialect(&self, peer: Peer) -> Option<Dialect> {
+        self.routes.get(&peer)?.iter().map(|id| self.links[id].dialect()).min()
     }
 
     pub fn set_uplink(&mut self, mbit_s: Option<NonZeroU32>) {
@@ -149,6 +184,8 @@ impl Mesh {
     pub fn extend_schedule(&mut self, committees: impl IntoIterator<Item = Committee>) {
         committees.into_iter().for_each(|committee| self.credentials.push(committee));
         self.prover = self.credentials.prover();
+        self.directory.keep_to(self.credentials.newest());
+        self.retarget();
         self.reroute();
         self.queue_proofs();
     }
@@ -182,6 +219,9 @@ impl Mesh {
         let routes = self.routes.range(peers).filter(|(peer, _)| Some(**peer) != but);
         for id in routes.flat_map(|(_, ids)| ids) {
             let link = self.links.get_mut(id).expect("a route names a link");
+            if link.dialect() < message.dialect {
+                continue;
+            }
             if !link.channel.can_write() {
                 self.to_write.push_back(*id);
             }
@@ -256,7 +296,7 @@ impl Mesh {
             let Token(id) = event.token();
             if event.token() == LISTENER {
                 self.has_callers = true;
-            } else if id < self.dialer.tokens() {
+            } else if id >= FIRST_TARGET {
                 connected.extend(self.dialer.connected(id).map(|socket| (socket, id)));
             } else if let Some(link) = self.links.get_mut(&id) {
                 let could_write = link.channel.can_write();
@@ -308,7 +348,7 @@ impl Mesh {
         self.links.get_mut(&id).map(AsMut::as_mut).ok_or(Fault::Closed)
     }
 
-    fn open(&mut self, socket: TcpStream, remote: SocketAddr, dialed: Option<usize>) {
+    fn open(&mut self, socket: TcpStream, remote: SocketAddr, dialed: Option<TargetId>) {
         self.last_link += 1;
         match Link::open(socket, remote, dialed, &self.tls, self.poll.registry(), self.last_link) {
             Ok(link) => {
@@ -317,7 +357,7 @@ impl Mesh {
             }
             Err(fault) => {
                 tracing::debug!(%remote, %fault, "cannot open a link");
-                dialed.into_iter().for_each(|index| self.dialer.closed(index, 0, false));
+                dialed.into_iter().for_each(|index| self.dialer.closed(index));
             }
         }
     }
@@ -335,9 +375,7 @@ impl Mesh {
         // A peer with another genesis or format learns the cause from this node's hello.
         let _ = link.channel.write(WRITE_BYTES);
         let (remote, peer) = (link.remote, link.peer());
-        if let Some(index) = link.dialed {
-            self.dialer.closed(index, link.age_ticks, peer.is_some());
-        }
+        link.dialed.into_iter().for_each(|target| self.dialer.closed(target));
         self.counters.refused_links.fetch_add(fault.is_refusal().into(), Relaxed);
         if fault.is_refusal() && self.last_warning.is_none_or(|at| at.elapsed() > WARNING_GAP) {
             self.last_warning = Some(Instant::now());

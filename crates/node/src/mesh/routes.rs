@@ -9,7 +9,7 @@ use keyturn_protocol::Peer;
 use super::fault::Fault;
 use super::limits::{Allowance, MAX_GUESTS, MAX_GUESTS_A_HOST, MAX_INSTANCES};
 use super::link::{Link, LinkId, Session};
-use super::tls::Instance;
+use super::process::Instance;
 use super::{Mesh, News};
 
 impl Mesh {
@@ -57,6 +57,9 @@ impl Mesh {
         self.counters.linked_validators.store(validators as u64, Relaxed);
         self.counters.linked_guests.store((routes.len() - validators) as u64, Relaxed);
         self.routes = routes;
+        let mut contacts = self.board.contacts.lock();
+        contacts.values_mut().for_each(|contact| contact.is_linked = false);
+        self.linked_validators().for_each(|id| contacts.entry(id).or_default().is_linked = true);
     }
 
     /// For each process, its latest link that the peer has not left.

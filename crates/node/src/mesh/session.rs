@@ -5,12 +5,14 @@ use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
 
 use keyturn_chain::Format;
+use keyturn_protocol::Peer;
 
 use super::fault::Fault;
 use super::frame::{Hello, Incoming, Signal};
 use super::identity::{End, Identity};
 use super::limits::MESSAGE_COST_BYTES;
 use super::link::{Greeting, LinkId, Session};
+use super::process::{Dialect, Instance, ProcessProof};
 use super::pulse::Pulse;
 use super::{Mesh, News, tls};
 
@@ -37,15 +39,24 @@ impl Mesh {
     }
 
     fn begin_session(&mut self, id: LinkId) -> Result<(), Fault> {
-        let link = self.links.get_mut(&id).ok_or(Fault::Closed)?;
-        let (instance, exporter) = tls::session(&link.channel.tls)?;
-        if instance == self.tls.instance {
-            link.dialed.into_iter().for_each(|index| self.dialer.is_own(index));
+        let link = self.link(id)?;
+        let ((key, exporter), dialed) = (tls::session(&link.channel.tls)?, link.dialed);
+        if key == self.tls.key {
+            let dialed = self.link(id)?.dialed.take();
+            dialed.into_iter().for_each(|target| self.dialer.found_this_node(target));
             return Err(Fault::Loop);
         }
-        let own_end = End { exporter, side: link.side };
+        // The dialer only wanted to see who answers, and the link that exists is not disturbed.
+        let expected = dialed.and_then(|target| self.dialer.expected(target, key));
+        if expected.is_some_and(|instance| self.guest_numbers().contains_key(&instance)) {
+            return Err(Fault::Redundant);
+        }
+        let link = self.links.get_mut(&id).ok_or(Fault::Closed)?;
+        let (own_end, dialect) =
+            (End { exporter, side: link.side }, tls::dialect(&link.channel.tls));
         link.session = Some(Session {
-            instance,
+            instance: Instance { tls: key, lattice: None },
+            dialect,
             own_end,
             own_keys: self.prover.as_ref().map(|prover| prover.keys),
             pulse: Pulse::new(link.first_write.map(|at| at.elapsed()).unwrap_or_default()),
@@ -54,22 +65,28 @@ impl Mesh {
             done_sent: false,
             done_received: false,
         });
-        link.signal(&Signal::Hello(Hello {
-            format: Format,
-            network: self.credentials.network,
-            port: self.port,
-            proof: self.prover.as_ref().map(|prover| prover.prove(own_end)),
-        }));
+        let network = self.credentials.network;
+        let proof = self.prover.as_ref().map(|prover| prover.prove(own_end));
+        let hello = Hello { format: Format, network, port: self.address.port(), proof };
+        link.signal(&match dialect {
+            Dialect::First => Signal::Hello(hello),
+            Dialect::Second => {
+                Signal::Introduction(hello, self.process_key.prove(&network, own_end))
+            }
+        });
         Ok(())
     }
 
     fn handle(&mut self, id: LinkId, incoming: Incoming) -> Result<(), Fault> {
         let link = self.links.get_mut(&id).ok_or(Fault::Closed)?;
         let (Some(peer), Some(session)) = (link.peer(), &mut link.session) else {
-            let Incoming::Signal(Signal::Hello(hello)) = incoming else {
-                return Err(Fault::OutOfTurn);
+            return match incoming {
+                Incoming::Signal(Signal::Hello(hello)) => self.greet(id, hello, None),
+                Incoming::Signal(Signal::Introduction(hello, process)) => {
+                    self.greet(id, hello, Some(process))
+                }
+                _ => Err(Fault::OutOfTurn),
             };
-            return self.greet(id, hello);
         };
         let is_linked = self.routes.contains_key(&peer);
         match incoming {
@@ -78,7 +95,9 @@ impl Mesh {
                 self.counters.received_messages.fetch_add(1, Relaxed);
                 self.news.extend(is_linked.then_some(News::Message(peer, message, bytes)));
             }
-            Incoming::Signal(Signal::Hello(_)) => return Err(Fault::OutOfTurn),
+            Incoming::Signal(Signal::Hello(_) | Signal::Introduction(..)) => {
+                return Err(Fault::OutOfTurn);
+            }
             Incoming::Signal(Signal::Proof(proof)) => session.identity.keep(proof),
             Incoming::Signal(Signal::Ping) => link.signal(&Signal::Pong),
             Incoming::Signal(Signal::Pong) => {
@@ -92,34 +111,58 @@ impl Mesh {
                 }
                 self.reroute();
             }
+            Incoming::Signal(gossip) => match (gossip, peer) {
+                (Signal::Condition(condition), Peer::Validator(from)) => {
+                    self.board.contacts.lock().entry(from).or_default().condition = Some(condition);
+                }
+                (Signal::Address(announcement), Peer::Validator(from)) => {
+                    self.take_address(id, from, announcement)?;
+                }
+                (Signal::WantAddresses(wanted), Peer::Validator(_)) => {
+                    self.give_addresses(id, wanted)?;
+                }
+                // A guest may be a validator of a committee that this node has yet to learn of.
+                _ => {}
+            },
         }
         Ok(())
     }
 
-    fn greet(&mut self, id: LinkId, hello: Hello) -> Result<(), Fault> {
-        if hello.network != self.credentials.network {
+    fn greet(
+        &mut self,
+        id: LinkId,
+        hello: Hello,
+        process: Option<ProcessProof>,
+    ) -> Result<(), Fault> {
+        let network = self.credentials.network;
+        if hello.network != network {
             return Err(Fault::OtherGenesis(hello.network));
         }
         let known = self.guest_numbers();
-        let instance = self.link(id)?.session.as_ref().map(|session| session.instance);
-        let sessions = self.links.values().flat_map(|link| &link.session);
-        let same_process = sessions.filter(|session| Some(session.instance) == instance);
-        let standing = same_process.filter_map(|session| session.identity.standing()).max();
-        let link = self.links.get_mut(&id).ok_or(Fault::Closed)?;
-        let session = link.session.as_mut().ok_or(Fault::OutOfTurn)?;
+        let session = self.link(id)?.session.as_ref().ok_or(Fault::OutOfTurn)?;
+        let far_end = session.own_end.opposite();
+        let lattice = process.map(|proof| proof.verify(&network, far_end)).transpose()?;
+        let (instance, mut identity) =
+            (Instance { lattice, ..session.instance }, Identity::default());
         if let Some(proof) = hello.proof {
-            session.identity.keep(proof);
-            session.identity.try_proof(&self.credentials, session.own_end.opposite())?;
-            standing.into_iter().for_each(|standing| session.identity.inherit(standing));
+            identity.keep(proof);
+            identity.try_proof(&self.credentials, far_end)?;
+            let sessions = self.links.values().flat_map(|link| &link.session);
+            for same_process in sessions.filter(|session| session.instance == instance) {
+                identity.inherit(&same_process.identity);
+            }
         }
-        if let Some(index) = link.dialed {
-            self.dialer.found(index, session.instance);
-        } else if session.identity.validator().is_some() {
+        let link = self.links.get_mut(&id).ok_or(Fault::Closed)?;
+        if let Some(target) = link.dialed.take() {
+            self.dialer.found(target, instance);
+        } else if identity.validator().is_some() {
             let address = SocketAddr::new(link.remote.ip().to_canonical(), hello.port);
-            self.dialer.claimed(address, session.instance, |it| known.contains_key(&it));
+            self.dialer.claimed(address, instance, |it| known.contains_key(&it));
         }
         self.hellos += 1;
-        let guest = known.get(&session.instance).copied().unwrap_or(self.hellos);
+        let guest = known.get(&instance).copied().unwrap_or(self.hellos);
+        let session = link.session.as_mut().ok_or(Fault::OutOfTurn)?;
+        (session.instance, session.identity) = (instance, identity);
         session.greeting = Some(Greeting { order: self.hellos, guest });
         self.reroute();
         Ok(())

@@ -41,8 +41,10 @@ impl Mesh {
         self.queue_proofs();
         self.shed_handshakes();
         self.shed_memory();
-        let linked = self.guest_numbers();
-        self.dialer.tick(self.poll.registry(), |instance| linked.contains_key(&instance));
+        let linked = self.linked();
+        self.use_learned();
+        self.gossip(&linked);
+        self.dialer.tick(self.poll.registry(), &linked);
     }
 
     /// A peer's new proof waits for this, so that it costs one verification a tick at most.
@@ -78,10 +80,10 @@ impl Mesh {
     /// Winds down a link that another link to the same process has replaced.
     ///
     /// The two ends may see two links come up in different orders, so the end with the lower
-    /// instance chooses and the other follows. Each reads on until the other is done.
+    /// TLS key chooses and the other follows. Each reads on until the other is done.
     fn retire(&mut self, id: LinkId) -> Result<(), Fault> {
         let is_routed = self.routes.values().any(|ids| ids.contains(&id));
-        let own = self.tls.instance;
+        let own = self.tls.key;
         let link = self.link(id)?;
         let is_drained = link.channel.is_flushed();
         let Some(session) = link.session.as_ref().filter(|it| it.greeting.is_some()) else {
@@ -93,7 +95,7 @@ impl Mesh {
         if session.done_sent {
             return if session.done_received { Err(Fault::Replaced) } else { Ok(()) };
         }
-        if session.done_received || own < session.instance {
+        if session.done_received || own < session.instance.tls {
             link.signal(&Signal::Done);
             link.session.iter_mut().for_each(|session| session.done_sent = true);
         }

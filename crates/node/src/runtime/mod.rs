@@ -3,6 +3,7 @@
 mod inbox;
 mod net;
 mod process;
+mod reload;
 mod serve;
 mod watch;
 mod workers;
@@ -18,12 +19,13 @@ use keyturn_storage::Proofs;
 use keyturn_store::{ChainStore, DiskProbe, SigningRecord};
 use net::Net;
 use process::Priority;
+use reload::Reload;
 use tokio::sync::broadcast;
 use watch::Watch;
 use workers::{Parts, Workers};
 
 use crate::mesh::{Credentials, Mesh, RECENT_COMMITTEES};
-use crate::{Counters, Handle, Home, View, http};
+use crate::{Config, Counters, Handle, Home, View, http};
 
 /// How far the API's thread may fall behind before it misses some.
 const FEED_BLOCKS: usize = 8;
@@ -66,6 +68,9 @@ pub fn run(home: &Home) -> Result<()> {
     let committee = credentials.newest().number;
     let mut mesh = Mesh::new(p2p, &config.peers, genesis.clone(), credentials, counters.clone())?;
     mesh.set_uplink(config.uplink_mbit_s);
+    if config.discover {
+        mesh.discover(config.advertise.clone(), home.learned_addresses());
+    }
     let inbox = Inbox::new(mesh.waker());
     let view = tokio::sync::watch::Sender::new(View { status: replica.status(), voters: vec![] });
     let (events, commits) =
@@ -78,6 +83,7 @@ pub fn run(home: &Home) -> Result<()> {
         store: store.clone(),
         view: view.subscribe(),
         counters: counters.clone(),
+        board: mesh.board(),
         commits: commits.clone(),
         events: events.clone(),
         inbox: inbox.clone(),
@@ -90,7 +96,8 @@ pub fn run(home: &Home) -> Result<()> {
         "starting"
     );
     process::spawn("api", Priority::Normal, &inbox, |_| http::serve(handle, api))?;
-    process::spawn("watch", Priority::Normal, &inbox, |inbox| watch.run(inbox))?;
+    let reload = Reload::new(home.clone(), Config::clone(&config), mesh.board());
+    process::spawn("watch", Priority::Normal, &inbox, |inbox| watch.run(reload, inbox))?;
     let parts = Parts {
         executor,
         committee,

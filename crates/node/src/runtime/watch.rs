@@ -1,4 +1,4 @@
-//! The thread that notices what the operator does: signals, new key files, a request to resume.
+//! The thread that notices what the operator does: signals, new key files and peers, a request to resume.
 
 use std::collections::BTreeMap;
 use std::io::{ErrorKind, Read};
@@ -10,9 +10,10 @@ use std::time::Duration;
 use anyhow::Result;
 use keyturn_crypto::{Keyring, SecretKey};
 use keyturn_protocol::Input;
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2};
 
 use super::inbox::{Command, Inbox};
+use super::reload::Reload;
 use crate::home::KeyDir;
 use crate::{Home, HomeError};
 
@@ -34,9 +35,9 @@ struct Seen {
 }
 
 /// Changes with a file's contents or mode.
-type Stamp = Option<(u64, u64, i64, i64)>;
+pub type Stamp = Option<(u64, u64, i64, i64)>;
 
-fn stamp(path: &Path) -> Stamp {
+pub fn stamp(path: &Path) -> Stamp {
     path.metadata().ok().map(|file| (file.ino(), file.len(), file.ctime(), file.ctime_nsec()))
 }
 
@@ -47,6 +48,11 @@ impl Watch {
         signals.set_read_timeout(Some(PERIOD))?;
         signal_hook::low_level::pipe::register(SIGINT, handler.try_clone()?)?;
         signal_hook::low_level::pipe::register(SIGTERM, handler)?;
+        // These ask a daemon to read its files or reopen its log. A node does the first all the
+        // time, and logs to standard error, so they only must not end it.
+        for signal in [SIGHUP, SIGUSR1, SIGUSR2] {
+            signal_hook::flag::register(signal, std::sync::Arc::default())?;
+        }
         // A request that an earlier life left behind was about another situation.
         home.take_resume_request();
         let mut watch = Self { home: home.clone(), signals, keys: home.keys()?, files: [].into() };
@@ -57,7 +63,7 @@ impl Watch {
         Keyring(self.files.values().filter_map(|seen| seen.secret.clone()).collect())
     }
 
-    pub fn run(mut self, inbox: &Inbox) -> Result<()> {
+    pub fn run(mut self, mut reload: Reload, inbox: &Inbox) -> Result<()> {
         let mut last_error = None;
         loop {
             match self.signals.read(&mut [0]) {
@@ -70,6 +76,7 @@ impl Watch {
                 tracing::warn!("the operator asks to resume");
                 inbox.push(Command::Input(Input::Resume));
             }
+            reload.look();
             let (has_changed, errors) = self.scan();
             for error in errors.iter().map(|error| Some(error.to_string())) {
                 if error != last_error {

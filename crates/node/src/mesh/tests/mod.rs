@@ -1,5 +1,6 @@
 //! Meshes on loopback, all driven by the test's one thread.
 
+mod addresses;
 mod decoding;
 mod delivery;
 mod identities;

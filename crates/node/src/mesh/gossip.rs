@@ -1,0 +1,189 @@
+//! What validators tell each other about themselves: their addresses and their condition.
+
+use std::collections::{BTreeMap, HashSet};
+use std::net::SocketAddr;
+use std::time::SystemTime;
+
+use keyturn_chain::ValidatorId;
+use keyturn_protocol::Peer;
+use rand::seq::IteratorRandom;
+
+use super::Mesh;
+use super::board::Condition;
+use super::dialer::{Linked, Origin};
+use super::directory::{Announcement, Directory, Source, Whereabouts};
+use super::fault::Fault;
+use super::frame::Signal;
+use super::limits::{ASK_TICKS, SIGNATURE_COST_BYTES};
+use super::link::LinkId;
+use super::process::Dialect;
+use crate::home::PeerAddress;
+
+/// Present on a validator that announces its address and dials those that others announce.
+pub struct Discovery {
+    /// The address to announce. Without one, it is this end's of the first link to a validator.
+    own_address: Option<PeerAddress>,
+    own: Option<Announcement>,
+    ticks_to_ask: u32,
+}
+
+impl Mesh {
+    /// Turns discovery on, with the addresses that an earlier run had learned.
+    pub fn discover(
+        &mut self,
+        advertise: Option<PeerAddress>,
+        learned: BTreeMap<ValidatorId, PeerAddress>,
+    ) {
+        let listening = Some(self.address).filter(|address| !address.ip().is_unspecified());
+        let own_address = advertise.or(listening.map(PeerAddress::from));
+        self.discovery = Some(Discovery { own_address, own: None, ticks_to_ask: ASK_TICKS });
+        self.directory = Directory::new(learned);
+        self.retarget();
+    }
+
+    /// Gives the dialer the configured addresses, and those that members have announced.
+    pub(super) fn retarget(&mut self) {
+        let is_other_member = |id: ValidatorId| {
+            Some(id) != self.credentials.validator && self.credentials.newest().member(id).is_some()
+        };
+        let announced = self.directory.addresses().iter();
+        let announced = announced.filter(|(id, _)| self.discovers() && is_other_member(**id));
+        let announced = announced.map(|(id, address)| (address.clone(), Origin::Announced(*id)));
+        let configured = self.configured.iter().map(|it| (it.clone(), Origin::Configured));
+        self.dialer.set_addresses(announced.chain(configured).collect());
+    }
+
+    /// Only members form the full mesh. Anyone else would take a guest's slot at every validator.
+    fn discovers(&self) -> bool {
+        let member = self.credentials.validator.and_then(|id| self.credentials.newest().member(id));
+        self.discovery.is_some() && member.is_some()
+    }
+
+    pub(super) fn linked(&self) -> Linked {
+        let validators: HashSet<_> = self.linked_validators().collect();
+        let lacks_a_validator = self.others().any(|id| !validators.contains(&id));
+        Linked {
+            instances: self.guest_numbers().into_keys().collect(),
+            validators,
+            lacks_a_validator,
+        }
+    }
+
+    pub(super) fn linked_validators(&self) -> impl Iterator<Item = ValidatorId> {
+        self.routes.keys().filter_map(|peer| match peer {
+            Peer::Validator(id) => Some(*id),
+            Peer::Guest(_) => None,
+        })
+    }
+
+    fn others(&self) -> impl Iterator<Item = ValidatorId> {
+        let members = self.credentials.newest().members.iter().map(|member| member.id);
+        members.filter(|id| Some(*id) != self.credentials.validator)
+    }
+
+    /// The work of one tick.
+    pub(super) fn gossip(&mut self, linked: &Linked) {
+        let configured = self.board.configured.lock().take();
+        if let Some(configured) = configured {
+            self.configured = configured;
+            self.retarget();
+        }
+        let listeners: Vec<_> = (self.routes.range(..Peer::Guest(0)).flat_map(|(_, ids)| ids))
+            .filter(|id| self.links[id].dialect() >= Dialect::Second)
+            .copied()
+            .collect();
+        self.sign_address(&listeners);
+        self.tell(&listeners);
+        self.ask_for_addresses(&listeners, linked);
+    }
+
+    /// Signs this node's address, at the start and again under new keys.
+    fn sign_address(&mut self, listeners: &[LinkId]) {
+        let (Some(discovery), Some(prover)) = (&mut self.discovery, &self.prover) else { return };
+        if discovery.own_address.is_none() {
+            let local = listeners.iter().filter_map(|id| self.links[id].channel.local_ip());
+            let local = local.min_by_key(|ip| ip.is_loopback());
+            discovery.own_address = local.map(|ip| SocketAddr::new(ip, self.address.port()).into());
+        }
+        if let Some(address) = &discovery.own_address
+            && discovery.own.as_ref().is_none_or(|own| own.keys != prover.keys)
+        {
+            let time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+            let (validator, address) = (prover.validator, address.to_string());
+            discovery.own = Some(prover.announce(Whereabouts { validator, time_ms, address }));
+        }
+    }
+
+    /// Sends each validator this node's condition and address, unless it has them.
+    fn tell(&mut self, listeners: &[LinkId]) {
+        let condition = Condition::of_this_build(*self.board.trouble.lock());
+        let own = self.discovery.as_ref().and_then(|discovery| discovery.own.clone());
+        for &id in listeners {
+            self.step(id, |mesh, id| {
+                let link = mesh.link(id)?;
+                if link.told_condition.replace(condition) != Some(condition) {
+                    link.signal(&Signal::Condition(condition));
+                }
+                if let Some(own) = &own
+                    && link.told_address.replace(own.keys) != Some(own.keys)
+                {
+                    link.signal(&Signal::Address(own.clone()));
+                }
+                Ok(())
+            });
+        }
+    }
+
+    fn ask_for_addresses(&mut self, listeners: &[LinkId], linked: &Linked) {
+        let Some(discovery) = &mut self.discovery else { return };
+        discovery.ticks_to_ask = discovery.ticks_to_ask.checked_sub(1).unwrap_or(ASK_TICKS);
+        if discovery.ticks_to_ask > 0 || !linked.lacks_a_validator {
+            return;
+        }
+        let missing = self.others().filter(|id| !linked.validators.contains(id));
+        let wanted = missing.map(|id| (id, self.directory.time_of(id))).collect();
+        if let Some(&id) = listeners.iter().choose(&mut rand::rng()) {
+            let ask = Signal::WantAddresses(wanted);
+            self.step(id, |mesh, id| mesh.link(id).map(|link| link.signal(&ask)));
+        }
+    }
+
+    pub(super) fn take_address(
+        &mut self,
+        id: LinkId,
+        from: ValidatorId,
+        announcement: Announcement,
+    ) -> Result<(), Fault> {
+        self.link(id)?.credit -= SIGNATURE_COST_BYTES as isize;
+        let is_own = announcement.whereabouts.validator == from;
+        let source = if is_own { Source::Signer } else { Source::Relay };
+        let (committee, network) = (self.credentials.newest(), &self.credentials.network);
+        if self.directory.take(announcement, source, committee, network)? {
+            self.has_learned = true;
+        }
+        Ok(())
+    }
+
+    /// Acts once a tick on all the addresses that came in during it.
+    pub(super) fn use_learned(&mut self) {
+        if std::mem::take(&mut self.has_learned) {
+            *self.board.learned.lock() = Some(self.directory.addresses().clone());
+            self.retarget();
+        }
+    }
+
+    pub(super) fn give_addresses(
+        &mut self,
+        id: LinkId,
+        wanted: Vec<(ValidatorId, u64)>,
+    ) -> Result<(), Fault> {
+        let link = self.links.get_mut(&id).ok_or(Fault::Closed)?;
+        for (validator, time_ms) in BTreeMap::from_iter(wanted) {
+            if let Some(newer) = self.directory.newer_than(validator, time_ms) {
+                link.credit -= SIGNATURE_COST_BYTES as isize;
+                link.signal(&Signal::Address(newer.clone()));
+            }
+        }
+        Ok(())
+    }
+}

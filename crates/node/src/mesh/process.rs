@@ -1,0 +1,69 @@
+//! How one run of a node is told from another, and which build's messages it understands.
+//!
+//! Links to one process share a route, and an address whose process is linked is not dialled. So
+//! whoever could pass for a process could take its messages or keep it from being dialled. The TLS
+//! key is Ed25519, which may break, so a process also proves a lattice key that it made at its start.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_crypto::{Domain, Hash, Keys, Scheme, SecretKey, Signable, Signatures, Signer, Suite};
+
+use super::fault::Fault;
+use super::identity::End;
+
+/// The set of messages that both ends of a link understand. TLS negotiates it, by ALPN.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Dialect {
+    /// That of release 0.1, which offers no ALPN name and closes a link on an unknown message.
+    First,
+    Second,
+}
+
+impl Dialect {
+    pub const NEWEST: Self = Self::Second;
+    pub(super) const SECOND_NAME: &[u8] = b"keyturn/2";
+}
+
+/// Names one run of one process.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Instance {
+    /// The hash of its TLS key.
+    pub tls: Hash,
+    /// The fingerprint of its lattice key. A process of the first dialect has none.
+    pub lattice: Option<Hash>,
+}
+
+#[derive(BorshSerialize)]
+struct Claim(End);
+
+impl Signable for Claim {
+    const DOMAIN: Domain = Domain::new("keyturn/1/process");
+}
+
+/// This process's lattice key.
+pub struct ProcessKey(Signer);
+
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct ProcessProof {
+    keys: Keys,
+    signatures: Signatures,
+}
+
+impl ProcessKey {
+    pub fn generate() -> Self {
+        Self(Signer::new([SecretKey::generate(Scheme::ML_DSA_65)]).expect("one key is a suite"))
+    }
+
+    pub fn prove(&self, network: &Hash, end: End) -> ProcessProof {
+        ProcessProof { keys: self.0.keys(), signatures: self.0.sign(network, &Claim(end)) }
+    }
+}
+
+impl ProcessProof {
+    /// The fingerprint of the lattice key that `end` holds.
+    pub fn verify(&self, network: &Hash, end: End) -> Result<Hash, Fault> {
+        let is_proved = self.keys.suite() == Some(Suite::LATTICE)
+            && self.keys.verify(network, &Claim(end), &self.signatures).is_ok();
+        let fault = Fault::Misbehaved("the proof of its process key fails");
+        is_proved.then(|| self.keys.fingerprint()).ok_or(fault)
+    }
+}

@@ -1,0 +1,118 @@
+use parking_lot::Mutex;
+
+use super::directory::{Source, Whereabouts};
+use super::resolver::Resolver;
+use super::*;
+
+fn discovering(id: u32, dials: &[SocketAddr]) -> TestNode {
+    let mut node = TestNode::dialing(Some(id), dials);
+    node.mesh.discover(None, [].into());
+    node
+}
+
+fn is_full_mesh(nodes: &mut [TestNode]) -> bool {
+    nodes
+        .iter()
+        .all(|node| routed(node) == nodes.len() - 1 && node.mesh.links.len() == routed(node))
+}
+
+/// A node whose one peer is a name, which stands for whatever `address` holds.
+fn dialing_a_name(id: u32, address: &Arc<Mutex<SocketAddr>>) -> TestNode {
+    let (mut node, address) = (TestNode::dialing(Some(id), &[]), address.clone());
+    node.mesh.dialer.resolver = Resolver::new(move |_| vec![*address.lock()]);
+    *node.mesh.board.configured.lock() = Some(vec!["peer.test:7600".parse().unwrap()]);
+    node
+}
+
+#[test]
+fn a_name_that_comes_to_stand_for_another_peer_is_dialled_again() {
+    let mut nodes = vec![TestNode::dialing(Some(1), &[]), TestNode::dialing(Some(2), &[])];
+    let address = Arc::new(Mutex::new(nodes[0].address));
+    nodes.push(dialing_a_name(0, &address));
+    run_until(&mut nodes, |nodes| nodes[2].peers == [validator(1)].into());
+    *address.lock() = nodes[1].address;
+    run_until(&mut nodes, |nodes| nodes[2].peers == [validator(1), validator(2)].into());
+}
+
+#[test]
+fn an_address_that_comes_to_stand_for_another_peer_is_dialled_again() {
+    let mut nodes = vec![TestNode::dialing(Some(1), &[]), TestNode::dialing(Some(2), &[])];
+    nodes.push(TestNode::dialing(Some(0), &[nodes[0].address]));
+    run_until(&mut nodes, |nodes| nodes[2].peers == [validator(1)].into());
+    // Validator 2 takes over the address, and the link to validator 1 lives on.
+    let [old, new, _] = &mut nodes[..] else { unreachable!() };
+    for mesh in [&mut old.mesh, &mut new.mesh] {
+        mesh.poll.registry().deregister(&mut mesh.listener).unwrap();
+    }
+    mem::swap(&mut old.mesh.listener, &mut new.mesh.listener);
+    run_until(&mut nodes, |nodes| {
+        nodes[1].mesh.has_callers = true;
+        nodes[2].peers == [validator(1), validator(2)].into()
+    });
+    assert_eq!(nodes[2].unlinks, 0);
+}
+
+#[test]
+fn a_look_at_who_answers_leaves_the_link_that_exists() {
+    let mut nodes = full_mesh(&[0, 1]);
+    run_until(&mut nodes, is_full_mesh);
+    let (routes, links) = (nodes[0].mesh.routes.clone(), nodes[0].mesh.last_link);
+    run_until(&mut nodes, |nodes| nodes[0].mesh.last_link >= links + 3);
+    run_until(&mut nodes, is_full_mesh);
+    assert_eq!(nodes[0].mesh.routes, routes);
+}
+
+#[test]
+fn newcomers_that_know_one_address_get_a_full_mesh() {
+    let mut nodes = vec![discovering(0, &[])];
+    let first = [nodes[0].address];
+    nodes.extend((1..4).map(|id| discovering(id, &first)));
+    run_until(&mut nodes, is_full_mesh);
+}
+
+#[test]
+fn a_follower_or_a_validator_without_discovery_dials_only_its_own_list() {
+    let mut nodes = vec![discovering(0, &[])];
+    let first = [nodes[0].address];
+    nodes.extend([discovering(1, &first), discovering(2, &first)]);
+    nodes.extend([TestNode::dialing(Some(3), &first), TestNode::dialing(None, &first)]);
+    let learned = [(ValidatorId(1), nodes[1].address.into())];
+    nodes[4].mesh.discover(None, learned.into());
+    run_until(&mut nodes, |nodes| nodes[1].peers.len() == 2 && nodes[0].peers.len() == 4);
+    assert!(nodes[3..].iter().all(|node| node.peers == [validator(0)].into()));
+}
+
+#[test]
+fn only_the_newest_announcement_by_a_members_current_keys_counts() {
+    let (genesis, id) = (genesis("test"), ValidatorId(1));
+    let (classical, hybrid) = (genesis.committee(), committee(1, Suite::HYBRID));
+    let prover = credentials(&genesis, Some(1)).prover().unwrap();
+    let at = |time_ms, address: &str| {
+        prover.announce(Whereabouts { validator: id, time_ms, address: address.into() })
+    };
+    let mut directory = Directory::default();
+    let mut take = |announcement, source, committee| {
+        let taken = directory.take(announcement, source, committee, &genesis.hash());
+        taken.map(|_| directory.addresses()[&id].to_string()).ok()
+    };
+    assert_eq!(take(at(5, "a.test:1"), Source::Relay, &classical).unwrap(), "a.test:1");
+    assert_eq!(take(at(4, "old.test:1"), Source::Relay, &classical).unwrap(), "a.test:1");
+    assert_eq!(take(at(9, "retired.test:1"), Source::Relay, &hybrid).unwrap(), "a.test:1");
+    assert_eq!(take(at(3, "b.test:1"), Source::Signer, &classical).unwrap(), "b.test:1");
+    assert_eq!(take(at(9, "no address"), Source::Relay, &classical), None);
+    let mut forged = at(9, "c.test:1");
+    forged.whereabouts.address = "forger.test:1".into();
+    assert_eq!(take(forged, Source::Relay, &classical), None);
+}
+
+#[test]
+fn a_validators_condition_reaches_its_peers_and_outlives_its_link() {
+    let mut nodes = full_mesh(&[0, 1]);
+    let contact = |node: &TestNode| node.mesh.board.contacts.lock()[&ValidatorId(1)];
+    let trouble = Some(keyturn_api::Absence::SlowDisk);
+    *nodes[1].mesh.board.trouble.lock() = trouble;
+    let condition = Some(Condition::of_this_build(trouble));
+    run_until(&mut nodes, |nodes| contact(&nodes[0]) == Contact { is_linked: true, condition });
+    nodes.pop();
+    run_until(&mut nodes, |nodes| contact(&nodes[0]) == Contact { is_linked: false, condition });
+}

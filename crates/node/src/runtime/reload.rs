@@ -1,0 +1,48 @@
+//! Keeps the mesh's addresses and the home's files in step while the node runs.
+
+use std::sync::Arc;
+
+use super::watch::{Stamp, stamp};
+use crate::mesh::Board;
+use crate::{Config, Home};
+
+pub struct Reload {
+    home: Home,
+    board: Arc<Board>,
+    /// The settings that are in force.
+    config: Config,
+    /// Of `config.toml`, as it was last read.
+    stamp: Stamp,
+}
+
+impl Reload {
+    pub fn new(home: Home, config: Config, board: Arc<Board>) -> Self {
+        Self { home, board, config, stamp: None }
+    }
+
+    pub fn look(&mut self) {
+        let stamp = stamp(&self.home.config_path());
+        if std::mem::replace(&mut self.stamp, stamp) != stamp {
+            self.read_config();
+        }
+        let learned = self.board.learned.lock().take();
+        if let Some(Err(error)) = learned.map(|it| self.home.write_learned_addresses(&it)) {
+            tracing::warn!(%error, "cannot keep the addresses that validators announced");
+        }
+    }
+
+    fn read_config(&mut self) {
+        let config = match self.home.config() {
+            Ok(config) => config,
+            Err(error) => return tracing::warn!(%error, "keeping the settings that are in force"),
+        };
+        if config.peers != self.config.peers {
+            tracing::info!(peers = config.peers.len(), "the list of peers changed");
+            self.config.peers.clone_from(&config.peers);
+            *self.board.configured.lock() = Some(config.peers.clone());
+        }
+        if config != self.config {
+            tracing::warn!("config.toml has changes that take a restart; only `peers` does not");
+        }
+    }
+}
