@@ -2,8 +2,8 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::path::{Path, PathBuf};
 
 use keyturn_chain::Genesis;
 use serde::Serialize;
@@ -58,28 +58,76 @@ pub fn write_json(path: &Path, value: &impl Serialize) -> io::Result<()> {
 
 /// Writes a file so that a crash leaves the old contents or the new ones.
 pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    write_durably(path, bytes, 0o644, |draft| draft.persist(path))
+    let mut replacement = Replacement::new(path)?;
+    replacement.write_all(bytes)?;
+    replacement.publish()
 }
 
 /// Writes a new file that only its owner can read. It never replaces one.
 pub fn create_private(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    write_durably(path, bytes, 0o600, |draft| draft.persist_noclobber(path))
+    let mut replacement = Replacement::with_mode(path, 0o600)?;
+    replacement.write_all(bytes)?;
+    replacement.publish_by(NamedTempFile::persist_noclobber)
 }
 
-fn write_durably(
-    path: &Path,
-    bytes: &[u8],
-    mode: u32,
-    publish: impl FnOnce(NamedTempFile) -> Result<File, PersistError>,
-) -> io::Result<()> {
-    let directory = directory_of(path);
-    fs::create_dir_all(directory)?;
-    let mut builder = tempfile::Builder::new();
-    let mut draft = builder.permissions(Permissions::from_mode(mode)).tempfile_in(directory)?;
-    draft.as_file_mut().write_all(bytes)?;
-    draft.as_file().sync_all()?;
-    publish(draft)?;
-    File::open(directory)?.sync_all()
+/// A file that is written in parts and then takes a path's place at once. If it is dropped first,
+/// the path stays as it was.
+#[derive(Debug)]
+pub struct Replacement {
+    path: PathBuf,
+    file: NamedTempFile,
+}
+
+impl Replacement {
+    pub fn new(path: &Path) -> io::Result<Self> {
+        Self::with_mode(path, 0o644)
+    }
+
+    fn with_mode(path: &Path, mode: u32) -> io::Result<Self> {
+        let directory = directory_of(path);
+        create_directory(directory, 0o777)?;
+        let mut builder = tempfile::Builder::new();
+        let file = builder.permissions(Permissions::from_mode(mode)).tempfile_in(directory)?;
+        Ok(Self { path: path.to_owned(), file })
+    }
+
+    /// Puts it in place, durably.
+    pub fn publish(self) -> io::Result<()> {
+        self.publish_by(NamedTempFile::persist)
+    }
+
+    fn publish_by(
+        self,
+        rename: impl FnOnce(NamedTempFile, PathBuf) -> Result<File, PersistError>,
+    ) -> io::Result<()> {
+        self.file.as_file().sync_all()?;
+        rename(self.file, self.path.clone())?;
+        File::open(directory_of(&self.path))?.sync_all()
+    }
+}
+
+impl Write for Replacement {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.file.as_file_mut().write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.flush()
+    }
+}
+
+/// Makes a directory and any that are missing above it. A new directory survives a loss of power
+/// only once its parent is synced.
+pub fn create_directory(path: &Path, mode: u32) -> io::Result<()> {
+    if path.is_dir() {
+        return Ok(());
+    }
+    let parent = directory_of(path);
+    if parent != path {
+        create_directory(parent, mode)?;
+    }
+    fs::DirBuilder::new().recursive(true).mode(mode).create(path)?;
+    File::open(parent)?.sync_all()
 }
 
 /// The directory that holds the file `path`.

@@ -5,8 +5,8 @@ use std::path::Path;
 
 use anyhow::Context;
 use keyturn_chain::{Format, Genesis, ProofFile};
-use keyturn_node::home::files;
-pub use keyturn_node::home::files::directory_of;
+use keyturn_files::files;
+pub use keyturn_files::files::directory_of;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 

@@ -2,7 +2,7 @@
 
 use std::ffi::OsString;
 use std::fmt::Display;
-use std::io::{self, Write};
+use std::io::{self, BufWriter, Write};
 use std::process::ExitCode;
 
 use clap::{Arg, ArgAction, Parser};
@@ -12,23 +12,56 @@ use serde_json::{Value, json};
 use crate::failure::{Result, USAGE, code_of, failure};
 
 /// A command's result, in both forms. Commands never write to standard output themselves.
-#[derive(Debug)]
 pub struct Report {
     json: Value,
     text: String,
     ok: bool,
+    list: Option<Box<dyn List>>,
+}
+
+/// A part of a report that may have millions of items, and is printed one at a time.
+pub trait List {
+    /// Its field in the JSON object.
+    fn name(&self) -> &'static str;
+    fn items(&self) -> Box<dyn Iterator<Item = Value> + '_>;
+    /// What people see of it, above the report's text.
+    fn write_text(&self, _to: &mut dyn Write) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 impl Report {
     /// `fields` must serialize as a JSON object; `text` is what people see without `--json`.
     pub fn new(fields: &impl Serialize, text: impl Display) -> Self {
         let json = serde_json::to_value(fields).expect("a report has only text keys");
-        Self { json, text: text.to_string(), ok: true }
+        Self { json, text: text.to_string(), ok: true, list: None }
     }
 
     /// Unless `ok`, the command prints this report and exits with status 1.
     pub fn ok_if(self, ok: bool) -> Self {
         Self { ok, ..self }
+    }
+
+    pub fn with_list(self, list: impl List + 'static) -> Self {
+        Self { list: Some(Box::new(list)), ..self }
+    }
+
+    fn write_json(&self, to: &mut dyn Write) -> io::Result<()> {
+        let Some(list) = &self.list else { return writeln!(to, "{}", self.json) };
+        write!(to, "{{\"{}\":[", list.name())?;
+        for (place, item) in list.items().enumerate() {
+            write!(to, "{}{item}", if place == 0 { "" } else { "," })?;
+        }
+        write!(to, "]")?;
+        for (name, value) in self.json.as_object().into_iter().flatten() {
+            write!(to, ",\"{name}\":{value}")?;
+        }
+        writeln!(to, "}}")
+    }
+
+    fn write_text(&self, to: &mut dyn Write) -> io::Result<()> {
+        self.list.iter().try_for_each(|list| list.write_text(to))?;
+        writeln!(to, "{}", self.text.trim_end())
     }
 }
 
@@ -49,23 +82,28 @@ pub fn main<C: Parser>(run: impl FnOnce(C) -> Result<Report>) -> ExitCode {
     let arguments: Vec<OsString> = std::env::args_os().collect();
     // Read before parsing, since a wrong command line must be answered in JSON too.
     let json = arguments.iter().take_while(|word| *word != "--").any(|word| word == "--json");
-    let matches = command_line::<C>().try_get_matches_from(arguments);
+    let matches = command_line::<C>().try_get_matches_from(&arguments);
     let result = match matches.and_then(|matches| C::from_arg_matches(&matches)) {
         Ok(command) => run(command),
-        Err(error) if json && error.use_stderr() => {
-            Err(failure(USAGE, error.to_string().trim_start_matches("error: ").trim_end()))
+        Err(error) if error.use_stderr() && (json || error.to_string().contains('@')) => {
+            let message = without_passwords(&error.to_string(), &arguments);
+            Err(failure(USAGE, message.trim_start_matches("error: ").trim_end()))
         }
         Err(error) => error.exit(),
     };
     match result {
         Ok(report) => {
-            let printed = if json { print(&report.json) } else { print(report.text.trim_end()) };
+            let printed =
+                print(|to| if json { report.write_json(to) } else { report.write_text(to) });
             ExitCode::from(u8::from(!(report.ok && printed)))
         }
         Err(error) => {
-            let (code, message) = (code_of(&error), format!("{error:#}"));
+            let (code, message) =
+                (code_of(&error), without_passwords(&format!("{error:#}"), &arguments));
             if json {
-                print(json!({"error": {"code": code, "message": message}}));
+                print(|to| {
+                    writeln!(to, "{}", json!({"error": {"code": code, "message": message}}))
+                });
             } else {
                 progress(format_args!("error: {message}"));
             }
@@ -74,9 +112,17 @@ pub fn main<C: Parser>(run: impl FnOnce(C) -> Result<Report>) -> ExitCode {
     }
 }
 
-/// Whether the line was written, or its reader wanted no more.
-fn print(line: impl Display) -> bool {
-    match writeln!(io::stdout(), "{line}") {
+/// An error may quote an argument, and a node's URL that was given in the wrong place is one.
+fn without_passwords(message: &str, arguments: &[OsString]) -> String {
+    let words = arguments.iter().filter_map(|word| word.to_str()?.split_once("://"));
+    let secrets = words.filter_map(|(_, rest)| Some(rest.rsplit_once('@')?.0));
+    secrets.fold(message.to_owned(), |message, secret| message.replace(&format!("{secret}@"), ""))
+}
+
+/// Whether all was written, or its reader wanted no more.
+fn print(write: impl FnOnce(&mut dyn Write) -> io::Result<()>) -> bool {
+    let mut out = BufWriter::new(io::stdout().lock());
+    match write(&mut out).and_then(|()| out.flush()) {
         Err(error) if error.kind() != io::ErrorKind::BrokenPipe => {
             progress(format_args!("error: cannot write to standard output: {error}"));
             false

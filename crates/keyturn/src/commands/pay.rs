@@ -85,7 +85,9 @@ impl Args {
         })?;
         let results = || lines.iter().zip(&payments).zip(&paid).map(|((a, b), c)| result(a, b, c));
         if let Some(path) = &self.results {
-            table::write(path, &RESULT_COLUMNS, results())?;
+            let mut file = table::Writer::create(path, &RESULT_COLUMNS)?;
+            results().try_for_each(|row| file.write(&row))?;
+            file.finish()?;
         }
         let unpaid: Vec<_> = results().filter(|row| row["outcome"] != "settled").collect();
         let (rows, settled) = (lines.len(), lines.len() - unpaid.len());
@@ -108,7 +110,8 @@ impl Args {
 /// Reads the whole file first, so that a bad row stops it before anything is paid.
 fn read(path: &Path) -> Result<Vec<(Line, Payment)>> {
     let mut seen = HashMap::new();
-    table::read(path, &["to", "amount", "reference"], |row| {
+    let required = &["to", "amount", "reference"];
+    table::read(path, table::Columns { required, quantity: Some("amount") }, |row| {
         let (to, amount, text): (_, Amount, String) =
             (row.get("to")?, row.get("amount")?, row.get("reference")?);
         let reference = wallet::reference(&text).map_err(|cause| row.error(cause))?;

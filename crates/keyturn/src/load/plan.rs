@@ -176,7 +176,8 @@ impl FromStr for Sparse {
 
 fn traced(path: &Path, accounts: u64, nodes: usize) -> Result<Vec<Planned>> {
     let mut rows: Vec<Planned> = Vec::new();
-    table::read(path, &["at_ms", "from", "to", "amount", "entry"], |line| {
+    let required = &["at_ms", "from", "to", "amount", "entry"];
+    table::read(path, table::Columns { required, quantity: None }, |line| {
         let below = |column: &str, value: u64, limit: u64, things: &str| {
             let cause =
                 format!("{column} is {value}, but there are {limit} {things}, counted from 0");

@@ -87,19 +87,21 @@ fn agreed_count(sources: &[(&str, Option<usize>)]) -> Result<usize> {
 /// Each validator's operator and weight: by index if the file numbers them, else in its order.
 fn read_weights(path: &Path) -> Result<Vec<(String, Weight)>> {
     let mut seen = HashSet::new();
-    let mut rows = table::read(path, &["validator", "operator", "weight"], |row| {
-        let (name, operator): (String, String) = (row.get("validator")?, row.get("operator")?);
-        let weight: Weight = row.get("weight")?;
-        if !seen.insert(name.clone()) {
-            Err(row.error(format_args!("validator {name:?} is listed twice")))
-        } else if !Member::is_name(&operator) {
-            Err(row.error("an operator's name is 1 to 64 bytes of printable text"))
-        } else if !weight.is_allowed() {
-            Err(row.error(format_args!("weight is {weight}, and must be from 1 to 2^40")))
-        } else {
-            Ok((name.parse::<usize>().ok(), (operator, weight)))
-        }
-    })?;
+    let required = &["validator", "operator", "weight"];
+    let mut rows =
+        table::read(path, table::Columns { required, quantity: Some("weight") }, |row| {
+            let (name, operator): (String, String) = (row.get("validator")?, row.get("operator")?);
+            let weight: Weight = row.get("weight")?;
+            if !seen.insert(name.clone()) {
+                Err(row.error(format_args!("validator {name:?} is listed twice")))
+            } else if !Member::is_name(&operator) {
+                Err(row.error("an operator's name is 1 to 64 bytes of printable text"))
+            } else if !weight.is_allowed() {
+                Err(row.error(format_args!("weight is {weight}, and must be from 1 to 2^40")))
+            } else {
+                Ok((name.parse::<usize>().ok(), (operator, weight)))
+            }
+        })?;
     if rows.iter().all(|(index, _)| index.is_some()) {
         rows.sort_by_key(|(index, _)| *index);
         if let Some(missing) = (0..rows.len()).find(|&index| rows[index].0 != Some(index)) {

@@ -90,7 +90,8 @@ pub fn read_founders(name: &str, paths: &[PathBuf]) -> Result<(Vec<Founder>, u64
 
 /// The first accounts, from a CSV file with the columns `account` and `balance`.
 pub fn read_accounts(path: &Path) -> Result<Vec<(Keys, Amount)>> {
-    let accounts = table::read(path, &["account", "balance"], |row| {
+    let columns = table::Columns { required: &["account", "balance"], quantity: Some("balance") };
+    let accounts = table::read(path, columns, |row| {
         let file = files::directory_of(path).join(row.get::<PathBuf>("account")?);
         let account = AccountFile::read(&file).map_err(|error| row.error(format!("{error:#}")))?;
         Ok((account.keys, row.get("balance")?))

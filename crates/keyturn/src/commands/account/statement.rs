@@ -70,7 +70,9 @@ impl Args {
         let mut text = format!("account {id}, heights {from} through {through}\n");
         let records = entries.iter().map(|entry| json!(EntryRecord::from(entry)));
         if let Some(path) = &self.csv {
-            table::write(path, &COLUMNS, records)?;
+            let mut file = table::Writer::create(path, &COLUMNS)?;
+            records.into_iter().try_for_each(|row| file.write(&row))?;
+            file.finish()?;
         } else {
             fields["entries"] = records.collect();
             entries.iter().try_for_each(|entry| write_line(&mut text, entry))?;

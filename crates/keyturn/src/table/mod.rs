@@ -1,0 +1,193 @@
+//! The one reader of CSV files, as people and spreadsheets save them, and the one writer.
+//!
+//! The reader takes commas, semicolons or tabs, any line ending, columns in any order and letter case,
+//! extra columns, empty rows, and title rows above the header. It refuses a file in which a row may
+//! have been swallowed or cut off, or a number shifted into another column.
+
+mod layout;
+mod quotes;
+#[cfg(test)]
+mod tests;
+mod write;
+
+use std::any::Any;
+use std::borrow::Cow;
+use std::fmt::Display;
+use std::num::{IntErrorKind, ParseIntError};
+use std::path::Path;
+use std::str::FromStr;
+
+use anyhow::Context;
+use csv::{ReaderBuilder, StringRecord, Trim};
+
+use self::layout::Layout;
+pub use self::write::Writer;
+use crate::failure::{BAD_INPUT, Result, failure};
+use crate::files;
+
+/// How many rows may come before the header.
+const MAX_TITLE_ROWS: usize = 20;
+/// The longest line, and the longest quoted value.
+const MAX_LINE_BYTES: usize = 1 << 20;
+
+/// What a kind of file must hold. Names are in lower case.
+#[derive(Debug, Clone, Copy)]
+pub struct Columns<'a> {
+    pub required: &'a [&'a str],
+    /// The required column with money or weight, which must never be read from a wrong cell.
+    pub quantity: Option<&'a str>,
+}
+
+/// One data row. Its errors name the line, the column and the value.
+pub struct Row<'a> {
+    header: &'a [String],
+    record: &'a StringRecord,
+    /// The row's line in the file, from 1.
+    pub line: u64,
+}
+
+/// Calls `parse` on each data row of the file `path`.
+pub fn read<T>(
+    path: &Path,
+    columns: Columns,
+    parse: impl FnMut(&Row) -> Result<T>,
+) -> Result<Vec<T>> {
+    from_text(&files::read_text(path)?, columns, parse).with_context(|| path.display().to_string())
+}
+
+fn from_text<T>(
+    text: &str,
+    columns: Columns,
+    mut parse: impl FnMut(&Row) -> Result<T>,
+) -> Result<Vec<T>> {
+    require_lines_of_text(text)?;
+    // The CSV library counts lines by line feeds alone, and not those before a record.
+    let text = match text.contains('\r') {
+        true => Cow::Owned(text.replace("\r\n", "\n").replace('\r', "\n")),
+        false => Cow::Borrowed(text),
+    };
+    let layout = find_header(&text, columns)?;
+    quotes::check(&text, layout.delimiter)?;
+    layout.check_titles()?;
+    let mut rows = Vec::new();
+    for record in layout.data() {
+        let record = record?;
+        layout.check(&record)?;
+        rows.push(parse(&Row {
+            header: &layout.header,
+            record: &record.cells,
+            line: record.line,
+        })?);
+    }
+    Ok(rows)
+}
+
+fn require_lines_of_text(text: &str) -> Result<()> {
+    if let Some(at) = text.find('\0') {
+        let cause = "it holds a zero byte, so the file is damaged or is not UTF-8 text";
+        return Err(at_line(line_of(text, at), cause));
+    }
+    // A stretch without a line's end is found wherever it starts, if it is twice this long.
+    let mut stretches = text.as_bytes().chunks_exact(MAX_LINE_BYTES);
+    match stretches.position(|bytes| !bytes.contains(&b'\n') && !bytes.contains(&b'\r')) {
+        Some(at) => Err(at_line(line_of(text, at * MAX_LINE_BYTES), "it is longer than 1 MiB")),
+        None => Ok(()),
+    }
+}
+
+/// A row that is not empty.
+struct Record<'a> {
+    line: u64,
+    cells: StringRecord,
+    /// As it stands in the file, with its line's end if it has one.
+    raw: &'a str,
+}
+
+fn records(text: &str, delimiter: u8) -> impl Iterator<Item = Result<Record<'_>>> {
+    let mut builder = ReaderBuilder::new();
+    builder.delimiter(delimiter).has_headers(false).flexible(true).trim(Trim::All);
+    let mut reader = builder.from_reader(text.as_bytes());
+    std::iter::from_fn(move || {
+        let mut cells = StringRecord::new();
+        loop {
+            match reader.read_record(&mut cells) {
+                Err(error) => return Some(Err(failure(BAD_INPUT, error))),
+                Ok(false) => return None,
+                Ok(true) if cells.iter().all(str::is_empty) => {}
+                Ok(true) => break,
+            }
+        }
+        let start = cells.position().expect("a reader notes each record's position");
+        let span = &text[start.byte() as usize..reader.position().byte() as usize];
+        let raw = span.trim_start_matches('\n');
+        Some(Ok(Record { line: start.line() + (span.len() - raw.len()) as u64, cells, raw }))
+    })
+}
+
+fn find_header<'a>(text: &'a str, columns: Columns) -> Result<Layout<'a>> {
+    let top = &text[..text.floor_char_boundary(2 * MAX_LINE_BYTES)];
+    let mut fewest_missing = columns.required.to_vec();
+    for delimiter in *b",;\t" {
+        for (titles, record) in records(top, delimiter).take(MAX_TITLE_ROWS + 1).enumerate() {
+            let name = |cell: &str| cell.to_lowercase().replace([' ', '-'], "_");
+            let header: Vec<_> = record?.cells.iter().map(name).collect();
+            let lacks = |column: &&str| !header.iter().any(|name| name == column);
+            let missing: Vec<_> = columns.required.iter().copied().filter(lacks).collect();
+            if missing.is_empty() {
+                let mut names: Vec<_> = header.iter().filter(|name| !name.is_empty()).collect();
+                names.sort();
+                if let Some([name, _]) = names.array_windows().find(|[a, b]| a == b) {
+                    return Err(failure(BAD_INPUT, format!("two columns are named {name:?}")));
+                }
+                return Ok(Layout::new(text, delimiter, titles, header, columns));
+            }
+            if missing.len() < fewest_missing.len() {
+                fewest_missing = missing;
+            }
+        }
+    }
+    // An open quote above the header swallows it.
+    quotes::check(text, b',')?;
+    let (all, missing) = (columns.required.join(","), fewest_missing.join(", "));
+    Err(failure(BAD_INPUT, format!("expected a header row with {all}; missing: {missing}")))
+}
+
+fn line_of(text: &str, byte: usize) -> u64 {
+    1 + text.as_bytes()[..byte].iter().filter(|&&byte| byte == b'\n').count() as u64
+}
+
+fn at_line(line: u64, message: impl Display) -> anyhow::Error {
+    failure(BAD_INPUT, format_args!("line {line}: {message}"))
+}
+
+impl Row<'_> {
+    /// The cell's text, trimmed. It is empty if the file has no such column.
+    pub fn text(&self, column: &str) -> &str {
+        let index = self.header.iter().position(|name| name == column);
+        index.and_then(|index| self.record.get(index)).unwrap_or_default()
+    }
+
+    pub fn get<T: FromStr<Err: Display + Any>>(&self, column: &str) -> Result<T> {
+        self.optional(column)?.ok_or_else(|| self.error(format_args!("{column} is empty")))
+    }
+
+    pub fn optional<T: FromStr<Err: Display + Any>>(&self, column: &str) -> Result<Option<T>> {
+        let text = self.text(column);
+        let parsed = (!text.is_empty()).then(|| text.parse()).transpose();
+        parsed.map_err(|error: T::Err| {
+            let shown: String = text.chars().take(80).collect();
+            let cause = match (&error as &dyn Any).downcast_ref().map(ParseIntError::kind) {
+                Some(IntErrorKind::InvalidDigit) => {
+                    "write a whole number in plain digits".to_owned()
+                }
+                _ => error.to_string(),
+            };
+            self.error(format_args!("{column} is {shown:?}: {cause}"))
+        })
+    }
+
+    /// An error about this row.
+    pub fn error(&self, message: impl Display) -> anyhow::Error {
+        at_line(self.line, message)
+    }
+}
