@@ -1,7 +1,7 @@
 //! Blocks and their proofs.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_chain::{Ancestry, Body, Evidence, Handover, Header, Height};
+use keyturn_chain::{Ancestry, Body, Committee, Evidence, Handover, HandoverDiff, Header, Height};
 use keyturn_crypto::{Hash, Suite};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -69,6 +69,28 @@ pub struct Handovers {
     pub newest: u32,
     #[schema(value_type = Vec<String>)]
     pub handovers: Vec<Encoded<Handover>>,
+}
+
+/// Changes of committee in order, each as its difference from the committee before.
+#[derive(
+    Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
+pub struct HandoverDiffs {
+    /// The number of the node's newest committee. Ask again if the list stops short of it.
+    pub newest: u32,
+    #[schema(value_type = Vec<String>)]
+    pub diffs: Vec<Encoded<HandoverDiff>>,
+}
+
+/// A header, and the committee that it names for the next height.
+#[derive(
+    Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
+pub struct NextCommittee {
+    #[schema(value_type = String)]
+    pub header: Encoded<Header>,
+    #[schema(value_type = String)]
+    pub committee: Encoded<Committee>,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]

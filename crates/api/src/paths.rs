@@ -31,6 +31,10 @@ pub const EVIDENCE: &str = "/v1/blocks/{height}/evidence";
 pub const ANCESTRY: &str = "/v1/blocks/{height}/ancestry";
 /// [`HandoverQuery`](crate::HandoverQuery) gives [`Handovers`](crate::Handovers), in either form.
 pub const HANDOVERS: &str = "/v1/handovers";
+/// The same query gives [`HandoverDiffs`](crate::HandoverDiffs), in either form.
+pub const HANDOVER_DIFFS: &str = "/v1/handovers/diffs";
+/// [`NextCommittee`](crate::NextCommittee), in either form.
+pub const NEXT_COMMITTEE: &str = "/v1/blocks/{height}/next-committee";
 /// [`CommitQuery`](crate::CommitQuery) gives an endless stream: lines of
 /// [`CommitRecord`](crate::CommitRecord), or in binary frames of [`Commit`](crate::Commit).
 pub const COMMITS: &str = "/v1/commits";

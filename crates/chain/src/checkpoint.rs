@@ -3,12 +3,13 @@
 use std::fmt;
 use std::str::FromStr;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_crypto::Hash;
 
 use crate::{Header, Height};
 
 /// Written `HEIGHT:HASH`. One from the post-quantum era defeats a history forged with old keys.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Checkpoint {
     pub height: Height,
     pub hash: Hash,

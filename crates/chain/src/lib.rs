@@ -12,6 +12,7 @@ mod encoding;
 mod entry;
 mod evidence;
 mod genesis;
+mod handover;
 mod header;
 mod history;
 mod light;
@@ -24,6 +25,7 @@ mod run;
 mod schedule;
 mod state;
 mod transfer;
+mod trust_anchor;
 mod units;
 mod vote;
 
@@ -35,6 +37,7 @@ pub use encoding::{FORMAT_VERSION, Format, decode, encode};
 pub use entry::{Entry, Role};
 pub use evidence::{Ancestry, Evidence};
 pub use genesis::{Allocation, Founder, Genesis};
+pub use handover::{Handover, HandoverDiff};
 pub use header::{Header, StoredHeader};
 pub use history::{EpochCursor, History};
 pub use light::{Distrust, Support, Trust};
@@ -43,10 +46,11 @@ pub use proof_file::{ProofFile, Subject};
 pub use receipt::Receipt;
 pub use rejection::Rejection;
 pub use run::{CheckedRun, HeaderRun};
-pub use schedule::{Era, Handover, Schedule, Verified};
+pub use schedule::{Era, Schedule, Verified};
 pub use state::{Account, AccountProof, StateSummary};
 pub use transfer::{
     AccountId, Action, Order, Outcome, Reason, Reference, Rekeying, Transfer, TransferId,
 };
+pub use trust_anchor::TrustAnchor;
 pub use units::{Amount, Epochs, Height, Round, ValidatorId, Weight};
 pub use vote::{Ballot, Statement, Vote};

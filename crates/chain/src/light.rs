@@ -1,13 +1,14 @@
 //! The light client's trust: which committees and headers it believes, and why.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_crypto::Hash;
 
 use crate::{
-    Ancestry, Certificate, Checkpoint, Evidence, Genesis, Header, Height, Rejection, Schedule,
-    Verified,
+    Ancestry, Certificate, Checkpoint, Committee, Evidence, Genesis, Header, Height, Rejection,
+    Schedule, TrustAnchor, Verified,
 };
 
 /// How many of the newest trusted blocks are remembered, to notice a node that contradicts them.
@@ -18,7 +19,7 @@ const REMEMBERED_BLOCKS: usize = 4096;
 pub enum Support {
     /// A commit certificate on the header, or on a later one of its epoch that `via` leads to.
     Certificate { via: Option<Ancestry>, certificate: Certificate },
-    /// Hashes alone: the header is the checkpoint's, or this path leads to it.
+    /// Hashes alone: the header is the checkpoint's or the anchor's, or this path leads to it.
     Checkpoint(Option<Ancestry>),
 }
 
@@ -65,6 +66,8 @@ pub struct Trust {
     schedule: Schedule,
     checkpoint: Option<Checkpoint>,
     checkpoint_header: Option<Header>,
+    /// The header of the anchor that it resumed from, and the checkpoint which that descends from.
+    resumed: Option<(Header, Option<Checkpoint>)>,
     remembered: BTreeMap<Height, Hash>,
     newest: Option<Header>,
 }
@@ -73,7 +76,67 @@ impl Trust {
     /// Without a checkpoint, whoever holds the keys of a past committee can deceive it.
     pub fn new(genesis: &Genesis, checkpoint: Option<Checkpoint>) -> Result<Self, Rejection> {
         let (schedule, remembered) = (Schedule::new(genesis)?, BTreeMap::new());
-        Ok(Self { schedule, checkpoint, checkpoint_header: None, remembered, newest: None })
+        let (checkpoint_header, resumed, newest) = (None, None, None);
+        Ok(Self { schedule, checkpoint, checkpoint_header, resumed, remembered, newest })
+    }
+
+    /// Starts at a remembered anchor, or moves up to its own [`Self::anchor`], and says whether it
+    /// did. With a checkpoint, it passes over an anchor that is not known to descend from it.
+    pub fn resume(&mut self, anchor: &TrustAnchor) -> Result<bool, Distrust> {
+        if anchor.network != *self.schedule.network() {
+            return Err(Distrust::OtherNetwork(anchor.network));
+        }
+        let is_tied = self.checkpoint.is_none() || self.checkpoint == anchor.checkpoint;
+        if !is_tied || anchor.committee.number < self.schedule.newest().number {
+            return Ok(false);
+        }
+        self.schedule = self.schedule.starting_at_anchor(anchor)?;
+        self.resumed = Some((anchor.header.clone(), anchor.checkpoint));
+        Ok(true)
+    }
+
+    /// Starts at the committee that the checkpoint's own `header` names, so that no handover below
+    /// the checkpoint is needed. It does nothing more if it has got that far already.
+    pub fn start_at_checkpoint(
+        &mut self,
+        header: Header,
+        committee: &Committee,
+    ) -> Result<(), Distrust> {
+        self.require_checkpoint(&header)?;
+        let schedule = self.schedule.starting_at(&header, committee)?;
+        self.checkpoint_header = Some(header);
+        if self.require_tied(&self.schedule).is_err() {
+            self.schedule = schedule;
+        }
+        Ok(())
+    }
+
+    /// What to remember for a later run, once it has a committee beyond genesis's.
+    pub fn anchor(&self) -> Option<TrustAnchor> {
+        self.require_tied(&self.schedule).ok()?;
+        let checkpoint = self.checkpoint.or(self.resumed.as_ref().and_then(|(_, tied)| *tied));
+        Some(TrustAnchor { checkpoint, ..self.schedule.anchor()? })
+    }
+
+    /// Whether `anchor` is known to be of its own history: it holds the anchor's committee, or has
+    /// [remembered](Self::remember) the anchor's header.
+    pub fn includes(&self, anchor: &TrustAnchor) -> bool {
+        let own = self.schedule.committee(anchor.committee.number);
+        own.is_some_and(|own| own.hash() == anchor.committee.hash()) || self.knows(&anchor.header)
+    }
+
+    /// The block at and below which only a hash path to it proves anything: the higher of the
+    /// checkpoint and the anchor that it resumed from.
+    pub fn base(&self) -> Option<Checkpoint> {
+        let anchor = self.resumed.as_ref().map(|(header, _)| Checkpoint::of(header));
+        anchor.into_iter().chain(self.checkpoint).max_by_key(|block| block.height)
+    }
+
+    /// The header of [`Self::base`], if it is known.
+    pub fn base_header(&self) -> Option<&Header> {
+        let known = self.resumed.iter().map(|(header, _)| header).chain(&self.checkpoint_header);
+        let height = self.base()?.height;
+        known.into_iter().find(|header| header.height == height)
     }
 
     pub fn schedule(&self) -> &Schedule {
@@ -96,7 +159,7 @@ impl Trust {
 
     /// Whether a certificate cannot prove the block at `height`.
     pub fn needs_path(&self, height: Height) -> bool {
-        self.checkpoint.is_some_and(|checkpoint| height <= checkpoint.height)
+        self.base().is_some_and(|base| height <= base.height)
     }
 
     /// Takes the checkpoint's own header, which names the committee that later blocks start from.
@@ -118,12 +181,21 @@ impl Trust {
     /// A forged handover could be signed with broken keys, and would shut out the true one. So an
     /// anchored client takes only a schedule that leads to the checkpoint's committee.
     pub fn adopt(&mut self, schedule: Schedule) -> Result<(), Distrust> {
-        let mut pairs = self.schedule.committees().iter().zip(schedule.committees());
         if schedule.network() != self.schedule.network() {
             return Err(Distrust::OtherNetwork(*schedule.network()));
         }
-        if pairs.any(|(trusted, offered)| trusted.hash() != offered.hash()) {
+        let differs = |trusted: &Arc<Committee>| {
+            let offered = schedule.committee(trusted.number);
+            offered.is_some_and(|offered| offered.hash() != trusted.hash())
+        };
+        if self.schedule.committees().iter().any(differs) {
             return Err(Rejection::Handover("another one is already trusted").into());
+        }
+        // A copy that was taken before a later start cannot be compared with what is trusted now.
+        if schedule.first().number != self.schedule.first().number
+            && schedule.committee(self.schedule.first().number).is_none()
+        {
+            return Ok(());
         }
         if schedule.newest().number >= self.schedule.newest().number {
             self.require_tied(&schedule)?;
@@ -135,7 +207,7 @@ impl Trust {
     /// One with the same checkpoint, which believes `schedule` and remembers no block.
     pub(crate) fn with_schedule(&self, schedule: Schedule) -> Self {
         let (checkpoint_header, remembered) = (self.checkpoint_header.clone(), BTreeMap::new());
-        Self { schedule, checkpoint_header, remembered, newest: None, ..*self }
+        Self { schedule, checkpoint_header, resumed: None, remembered, newest: None, ..*self }
     }
 
     /// Checks that `header` is committed. Follow it with [`Self::remember`].
@@ -149,7 +221,10 @@ impl Trust {
                 Ok(self.schedule.verify_evidence(header, via.as_ref(), certificate)?)
             }
             Support::Checkpoint(path) => {
-                self.require_checkpoint(path.as_ref().map_or(header, |path| &path.descendant))?;
+                let reached = path.as_ref().map_or(header, |path| &path.descendant);
+                if self.resumed.as_ref().is_none_or(|(anchor, _)| anchor != reached) {
+                    self.require_checkpoint(reached)?;
+                }
                 if let Some(path) = path {
                     path.check(self.schedule.epochs(), header)?;
                 }
@@ -164,12 +239,18 @@ impl Trust {
     }
 
     /// Remembers `header`, unless it contradicts a remembered block at its height or its parent's.
+    ///
+    /// That is a [`Distrust::Conflict`] only if the newest committee certified `header`. Whoever
+    /// holds the keys of an older one could otherwise stop every client.
     pub fn remember(&mut self, header: &Verified<Header>) -> Result<(), Distrust> {
         let offered = Checkpoint::of(header);
         let implied = [(header.height.back(1), header.parent), (header.height, offered.hash)];
         for (height, implied_hash) in implied {
             if let Some(&hash) = self.remembered.get(&height).filter(|&&hash| hash != implied_hash)
             {
+                if header.committee != self.schedule.newest().hash() {
+                    return Err(Distrust::OtherBlock(height));
+                }
                 return Err(Distrust::Conflict { trusted: Checkpoint { height, hash }, offered });
             }
         }
@@ -194,11 +275,13 @@ impl Trust {
 
     /// Every committee above the checkpoint then descends from the one that the checkpoint names.
     fn require_tied(&self, schedule: &Schedule) -> Result<(), Distrust> {
-        if self.checkpoint.is_none() {
+        if self.checkpoint.is_none() || self.resumed.is_some() {
             return Ok(());
         }
         let header = self.checkpoint_header.as_ref().ok_or(Distrust::CheckpointHeaderMissing)?;
-        let tied = schedule.committee_at(header.height.next()).hash() == header.next_committee;
+        let next = header.height.next();
+        let tied =
+            schedule.covers(next) && schedule.committee_at(next).hash() == header.next_committee;
         if tied { Ok(()) } else { Err(Distrust::OtherHistory) }
     }
 }

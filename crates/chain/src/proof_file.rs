@@ -91,11 +91,12 @@ impl ProofFile {
         trust.verify(header, &self.support)
     }
 
-    /// The trust for a short file alone: its schedule has a gap, so no verifier keeps it.
+    /// The trust for a short file alone: its schedule starts late, so no verifier keeps it.
     fn trust_from_checkpoint(&self, trust: &Trust, first: u32) -> Result<Trust, Distrust> {
-        let named = trust.checkpoint_header().and_then(|header| self.place_named_by(header));
-        let named = named.ok_or(Distrust::StartsLate(first))?;
-        let mut schedule = trust.schedule().starting_at(&self.handovers[named].committee)?;
+        let header = trust.checkpoint_header().ok_or(Distrust::StartsLate(first))?;
+        let named = self.place_named_by(header).ok_or(Distrust::StartsLate(first))?;
+        let mut schedule =
+            trust.schedule().starting_at(header, &self.handovers[named].committee)?;
         self.handovers[named + 1..].iter().try_for_each(|next| schedule.hand_over(next))?;
         Ok(trust.with_schedule(schedule))
     }

@@ -30,6 +30,8 @@ pub enum Rejection {
     WrongStatement,
     #[error("the header at height {0} names a committee that the schedule does not assign to it")]
     WrongCommittee(Height),
+    #[error("height {0} is before the first committee that is trusted")]
+    BeforeSchedule(Height),
     #[error("invalid committee: {0}")]
     Committee(&'static str),
     #[error("the suite may not go from {0} to {1}: a step adds one scheme or drops one")]

@@ -10,8 +10,8 @@ use utoipa::ToSchema;
 
 use crate::vote::Bound;
 use crate::{
-    Ballot, Certificate, Committee, Epochs, Genesis, Header, Height, Rejection, Statement,
-    ValidatorId, Vote,
+    Ballot, Certificate, Committee, Epochs, Genesis, Handover, Header, Height, Rejection,
+    Statement, TrustAnchor, ValidatorId, Vote,
 };
 
 /// A value that a [`Schedule`] or a checkpoint vouches for. Nothing else can make one.
@@ -39,44 +39,94 @@ impl<T> Deref for Verified<T> {
     }
 }
 
-/// A change of committee: the old committee's last header and seal, and the committee they name.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Handover {
-    pub header: Header,
-    pub seal: Certificate,
-    pub committee: Committee,
-}
-
 /// A run of one suite.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
+)]
 pub struct Era {
     pub from_height: Height,
     #[schema(value_type = String)]
     pub suite: Suite,
 }
 
-/// The append-only list of committees.
+/// The committees from some first one on, with no gap. That is genesis's, or one that an anchor
+/// or a checkpoint vouches for. Nothing verifies at a height before it.
 #[derive(Debug, Clone)]
 pub struct Schedule {
     network: Hash,
     epochs: Epochs,
     committees: Vec<Arc<Committee>>,
+    /// As far back as they are known, which may be before the first committee.
+    eras: Vec<Era>,
+    /// A committed header whose `next_committee` is the newest. Genesis's committee needs none.
+    naming_header: Option<Header>,
+}
+
+impl Era {
+    /// The era that `committee` starts, if its suite is new.
+    pub fn of(committee: &Committee) -> Self {
+        Self { from_height: committee.first_height, suite: committee.suite }
+    }
 }
 
 impl Schedule {
     /// Checks `genesis` and starts from its committee.
     pub fn new(genesis: &Genesis) -> Result<Self, Rejection> {
         genesis.check()?;
-        let committees = vec![Arc::new(genesis.committee())];
-        Ok(Self { network: genesis.hash(), epochs: genesis.epochs(), committees })
+        let (network, epochs, committee) = (genesis.hash(), genesis.epochs(), genesis.committee());
+        let (eras, committees) = (vec![Era::of(&committee)], vec![Arc::new(committee)]);
+        Ok(Self { network, epochs, committees, eras, naming_header: None })
     }
 
-    /// Goes from genesis straight to `committee`, which a checkpoint vouches for. It is right only
-    /// from that committee's first height on.
-    pub(crate) fn starting_at(&self, committee: &Committee) -> Result<Self, Rejection> {
+    /// A schedule of the same network that starts with `committee`. The caller vouches for
+    /// `header`, which names it: it is a checkpoint's, or was verified before.
+    pub fn starting_at(&self, header: &Header, committee: &Committee) -> Result<Self, Rejection> {
+        if header.next_committee != committee.hash()
+            || committee.first_height > header.height.next()
+        {
+            return Err(Rejection::WrongCommittee(header.height));
+        }
         committee.check()?;
-        let committees = vec![Arc::clone(&self.committees[0]), Arc::new(committee.clone())];
-        Ok(Self { committees, ..*self })
+        let (eras, committees) = (vec![Era::of(committee)], vec![Arc::new(committee.clone())]);
+        Ok(Self { committees, eras, naming_header: Some(header.clone()), ..*self })
+    }
+
+    /// A schedule of the same network that starts with the anchor's committee.
+    pub fn starting_at_anchor(&self, anchor: &TrustAnchor) -> Result<Self, Rejection> {
+        if anchor.network != self.network {
+            return Err(Rejection::Malformed("it is of another network".to_owned()));
+        }
+        let mut schedule = self.starting_at(&anchor.header, &anchor.committee)?;
+        schedule.learn_earlier_eras(&anchor.eras);
+        Ok(schedule)
+    }
+
+    /// Takes `eras` that were verified before, in place of what it knows up to the last of them.
+    pub fn learn_earlier_eras(&mut self, eras: &[Era]) {
+        let known_to = eras.last().map(|era| era.from_height);
+        self.eras.retain(|era| Some(era.from_height) > known_to);
+        self.eras.splice(..0, eras.iter().copied());
+        self.eras.dedup_by_key(|era| era.suite);
+    }
+
+    /// The anchor at the newest committee, unless that is genesis's. It names no checkpoint.
+    pub fn anchor(&self) -> Option<TrustAnchor> {
+        Some(TrustAnchor {
+            network: self.network,
+            header: self.naming_header.clone()?,
+            committee: Committee::clone(self.newest()),
+            eras: self.eras.clone(),
+            checkpoint: None,
+        })
     }
 
     /// The genesis hash, which every signature binds.
@@ -88,29 +138,51 @@ impl Schedule {
         self.epochs
     }
 
-    /// Every committee so far, by number.
+    /// Its committees in order, from [`Self::first`] on.
     pub fn committees(&self) -> &[Arc<Committee>] {
         &self.committees
     }
 
-    pub fn newest(&self) -> &Arc<Committee> {
-        self.committees.last().expect("genesis has a committee")
+    pub fn first(&self) -> &Arc<Committee> {
+        &self.committees[0]
     }
 
-    /// The committee of `height`. Past the last handover that this schedule holds, that is the
-    /// newest one; a header that names another is refused until its handover is added.
+    pub fn newest(&self) -> &Arc<Committee> {
+        self.committees.last().expect("a schedule has a committee")
+    }
+
+    /// The committee with this number, if it is held.
+    pub fn committee(&self, number: u32) -> Option<&Arc<Committee>> {
+        self.committees.get(number.checked_sub(self.first().number)? as usize)
+    }
+
+    /// Whether `height` is not before its first committee.
+    pub fn covers(&self, height: Height) -> bool {
+        height >= self.first().first_height
+    }
+
+    /// The committee of a height that it [covers](Self::covers). Past the last handover that it
+    /// holds, that is the newest one; a header that names another is refused until its handover is
+    /// added. For any other height it is the first one, under which nothing verifies there.
     pub fn committee_at(&self, height: Height) -> &Arc<Committee> {
         let after = self.committees.partition_point(|committee| committee.first_height <= height);
-        &self.committees[after - 1]
+        &self.committees[after.saturating_sub(1)]
     }
 
-    /// The eras that have begun at or below `height`.
+    fn signers_at(&self, height: Height) -> Result<&Arc<Committee>, Rejection> {
+        let committee = self.covers(height).then(|| self.committee_at(height));
+        committee.ok_or(Rejection::BeforeSchedule(height))
+    }
+
+    /// The eras that have begun at or below `height`. If the schedule comes from a checkpoint, the
+    /// first is cut short: it starts with the checkpoint's committee.
     pub fn eras(&self, height: Height) -> Vec<Era> {
-        let begun = self.committees.iter().take_while(|next| next.first_height <= height);
-        let mut eras: Vec<_> =
-            begun.map(|next| Era { from_height: next.first_height, suite: next.suite }).collect();
-        eras.dedup_by_key(|era| era.suite);
-        eras
+        self.eras.iter().take_while(|era| era.from_height <= height).copied().collect()
+    }
+
+    /// The suite of `height`, if its era is known.
+    pub fn suite_at(&self, height: Height) -> Option<Suite> {
+        self.eras.iter().rfind(|era| era.from_height <= height).map(|era| era.suite)
     }
 
     /// Verifies a change of committee and appends it.
@@ -125,14 +197,39 @@ impl Schedule {
         header: &Verified<Header>,
         committee: &Committee,
     ) -> Result<(), Rejection> {
-        let require = |holds: bool, rule| holds.then_some(()).ok_or(Rejection::Handover(rule));
-        require(header.committee == self.newest().hash(), "it is not from the newest committee")?;
-        require(header.next_committee == committee.hash(), "the header names another committee")?;
-        require(self.epochs.is_last(header.height), "it is not at the end of an epoch")?;
-        require(committee.first_height == header.height.next(), "the first height is wrong")?;
-        committee.check_succeeds(self.newest())?;
+        self.check_handover(header, self.newest(), committee)?;
+        if committee.suite != self.newest().suite {
+            self.eras.push(Era::of(committee));
+        }
         self.committees.push(Arc::new(committee.sharing_keys_with(self.newest())));
+        self.naming_header = Some(Header::clone(header));
         Ok(())
+    }
+
+    /// Adds the committee before the first. The caller vouches for `header`, which hashes must tie
+    /// to a later, verified one: a seal would not do, since old keys can seal anything.
+    pub fn prepend(&mut self, header: &Header, committee: &Committee) -> Result<(), Rejection> {
+        self.check_handover(header, committee, self.first())?;
+        committee.check()?;
+        if committee.first_height < self.eras[0].from_height {
+            self.learn_earlier_eras(&[Era::of(committee)]);
+        }
+        self.committees.insert(0, Arc::new(committee.sharing_keys_with(self.first())));
+        Ok(())
+    }
+
+    fn check_handover(
+        &self,
+        header: &Header,
+        old: &Committee,
+        new: &Committee,
+    ) -> Result<(), Rejection> {
+        let require = |holds: bool, rule| holds.then_some(()).ok_or(Rejection::Handover(rule));
+        require(header.committee == old.hash(), "it is not from the newest committee")?;
+        require(header.next_committee == new.hash(), "the header names another committee")?;
+        require(self.epochs.is_last(header.height), "it is not at the end of an epoch")?;
+        require(new.first_height == header.height.next(), "the first height is wrong")?;
+        new.check_succeeds(old)
     }
 
     /// Verifies votes together, and gives one verdict for each.
@@ -191,7 +288,7 @@ impl Schedule {
             // Only the newest committee may name a successor that this schedule lacks.
             stays || (self.epochs.is_last(header.height) && Arc::ptr_eq(next, self.newest()))
         };
-        let is_right = header.committee == self.committee_at(header.height).hash() && next_is_right;
+        let is_right = header.committee == self.signers_at(header.height)?.hash() && next_is_right;
         if is_right { Ok(()) } else { Err(Rejection::WrongCommittee(header.height)) }
     }
 
@@ -220,7 +317,7 @@ impl Schedule {
         if let Some(pair) = signers.windows(2).find(|pair| pair[0].0 >= pair[1].0) {
             return Err(Rejection::RepeatedSigner(pair[1].0));
         }
-        let committee = self.committee_at(statement.height);
+        let committee = self.signers_at(statement.height)?;
         let weights = signers.iter().map(|(id, _)| Ok(committee.signer(*id)?.weight));
         committee.require_quorum(weights.sum::<Result<_, Rejection>>()?)
     }
@@ -231,7 +328,7 @@ impl Schedule {
     ) -> Vec<Result<(), Rejection>> {
         let mut checks = Checks::default();
         let queue = |(id, statement, signatures): (_, Statement, _)| {
-            let committee = self.committee_at(statement.height);
+            let committee = self.signers_at(statement.height)?;
             let bound = Bound { committee: committee.hash(), statement };
             checks.push(committee.signer(id)?.keys.parts(), &self.network, &bound, signatures);
             Ok(id)

@@ -11,7 +11,7 @@ use std::io;
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_chain::{Body, Certificate, Epochs, Handover, Header, Height, StoredHeader};
+use keyturn_chain::{Body, Certificate, Committee, Epochs, Handover, Header, Height, StoredHeader};
 use keyturn_crypto::Hash;
 pub use memory::{MemoryChain, Pool, Traffic};
 pub use proofs::{Proofs, receipt_at};
@@ -70,6 +70,12 @@ pub trait ChainReader {
 
     /// The handover to the committee with this number, from 1.
     fn handover(&self, number: u32) -> io::Result<Option<Handover>>;
+
+    /// The committee with this number. Genesis's is 0.
+    fn committee(&self, number: u32) -> io::Result<Option<Committee>>;
+
+    /// The committee of `height`, by genesis and the handovers that are held.
+    fn committee_at(&self, height: Height) -> io::Result<Option<Committee>>;
 
     /// The hash of the committee of `height`, by genesis and the handovers that are held.
     fn committee_hash(&self, height: Height) -> Hash;

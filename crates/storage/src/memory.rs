@@ -6,7 +6,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use keyturn_chain::{
-    Body, Certificate, EpochCursor, Epochs, Genesis, Handover, Header, Height, StoredHeader, encode,
+    Body, Certificate, Committee, EpochCursor, Epochs, Genesis, Handover, Header, Height,
+    StoredHeader, encode,
 };
 use keyturn_crypto::Hash;
 use parking_lot::{Mutex, MutexGuard};
@@ -20,7 +21,7 @@ pub struct MemoryChain(Arc<Mutex<Disk>>);
 #[derive(Debug, Clone)]
 struct Disk {
     epochs: Epochs,
-    first_committee: Hash,
+    first_committee: Arc<Committee>,
     handovers: Vec<Arc<Handover>>,
     /// The header of height `h` is at `h - 1`.
     headers: Vec<Header>,
@@ -71,7 +72,7 @@ impl MemoryChain {
     pub fn new(genesis: &Genesis) -> Self {
         Self(Arc::new(Mutex::new(Disk {
             epochs: genesis.epochs(),
-            first_committee: genesis.committee().hash(),
+            first_committee: Arc::new(genesis.committee()),
             handovers: Vec::new(),
             headers: Vec::new(),
             hashes: vec![genesis.hash()],
@@ -208,8 +209,12 @@ impl Disk {
     }
 
     fn committee_hash(&self, height: Height) -> Hash {
+        self.committee_at(height).hash()
+    }
+
+    fn committee_at(&self, height: Height) -> &Committee {
         let begun = self.handovers.iter().rfind(|next| next.committee.first_height <= height);
-        begun.map_or(self.first_committee, |handover| handover.committee.hash())
+        begun.map_or(&self.first_committee, |handover| &handover.committee)
     }
 
     fn block_hashes(&self, epoch: u64) -> impl Iterator<Item = Hash> {
@@ -240,6 +245,17 @@ impl ChainReader for MemoryChain {
         let disk = self.0.lock();
         let held = disk.handovers.iter().find(|handover| handover.committee.number == number);
         Ok(held.map(|handover| Handover::clone(handover)))
+    }
+
+    fn committee(&self, number: u32) -> io::Result<Option<Committee>> {
+        if number == 0 {
+            return Ok(Some(Committee::clone(&self.0.lock().first_committee)));
+        }
+        Ok(self.handover(number)?.map(|handover| handover.committee))
+    }
+
+    fn committee_at(&self, height: Height) -> io::Result<Option<Committee>> {
+        Ok(Some(self.0.lock().committee_at(height).clone()))
     }
 
     fn committee_hash(&self, height: Height) -> Hash {

@@ -1,5 +1,6 @@
 //! Certificates on every path that takes one, handovers, genesis and Merkle trees.
 
+mod anchors;
 mod certificates;
 mod golden;
 mod handovers;

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::Path;
 
-use keyturn_chain::{Genesis, Handover, Height};
+use keyturn_chain::{Committee, Genesis, Handover, Height};
 use keyturn_crypto::Hash;
 use parking_lot::RwLock;
 
@@ -15,6 +15,7 @@ const ONLY_FILE: u64 = 0;
 #[derive(Debug)]
 pub(super) struct Handovers {
     shelf: Shelf,
+    first: Committee,
     /// Each committee's first height and hash, by number.
     committees: RwLock<Vec<(Height, Hash)>>,
 }
@@ -33,12 +34,23 @@ impl Handovers {
             committees.push((committee.first_height, committee.hash()));
         }
         shelf.sync()?;
-        Ok(Self { shelf, committees: RwLock::new(committees) })
+        Ok(Self { shelf, first: genesis.committee(), committees: RwLock::new(committees) })
     }
 
     pub fn get(&self, number: u32) -> io::Result<Option<Handover>> {
         let is_held = (1..self.committees.read().len()).contains(&(number as usize));
         is_held.then(|| self.shelf.require(ONLY_FILE, number.into())?.value()).transpose()
+    }
+
+    pub fn committee(&self, number: u32) -> io::Result<Option<Committee>> {
+        if number == 0 {
+            return Ok(Some(self.first.clone()));
+        }
+        Ok(self.get(number)?.map(|handover| handover.committee))
+    }
+
+    pub fn number_at(&self, height: Height) -> u32 {
+        self.committees.read().partition_point(|&(first, _)| first <= height) as u32 - 1
     }
 
     pub fn newest(&self) -> u32 {

@@ -12,7 +12,9 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 
-use keyturn_chain::{Body, Certificate, Epochs, Genesis, Handover, Header, Height, StoredHeader};
+use keyturn_chain::{
+    Body, Certificate, Committee, Epochs, Genesis, Handover, Header, Height, StoredHeader,
+};
 use keyturn_crypto::Hash;
 use keyturn_storage::{Append, ChainReader, ChainWriter, EpochStart, Extent, SnapshotDraft};
 pub use upkeep::Retention;
@@ -91,6 +93,14 @@ impl ChainReader for ChainStore {
 
     fn handover(&self, number: u32) -> io::Result<Option<Handover>> {
         self.0.handovers.get(number)
+    }
+
+    fn committee(&self, number: u32) -> io::Result<Option<Committee>> {
+        self.0.handovers.committee(number)
+    }
+
+    fn committee_at(&self, height: Height) -> io::Result<Option<Committee>> {
+        self.committee(self.0.handovers.number_at(height))
     }
 
     fn committee_hash(&self, height: Height) -> Hash {

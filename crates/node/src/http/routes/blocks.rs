@@ -8,12 +8,10 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::IntoResponse;
 use bytes::Bytes;
-use keyturn_api::limits::MAX_HANDOVERS;
 use keyturn_api::{
-    AncestryQuery, AncestryRecord, ApiError, BINARY, BlockRecord, Encoded, EvidenceRecord,
-    HandoverQuery, Handovers, paths,
+    AncestryQuery, AncestryRecord, ApiError, BINARY, BlockRecord, Encoded, EvidenceRecord, paths,
 };
-use keyturn_chain::{Evidence, Header, Height, decode, encode};
+use keyturn_chain::{Evidence, Header, Height, decode};
 use keyturn_storage::Proofs;
 use keyturn_store::ChainStore;
 
@@ -99,27 +97,4 @@ pub async fn ancestry(
     let header = Encoded(reader.header(height).await?);
     let path = reader.held("header", to, move |store| store.ancestry(height, to)).await?;
     Ok(Json(AncestryRecord { header, ancestry: Encoded(path) }))
-}
-
-/// Changes of committee: all that a light client needs to follow the chain.
-#[utoipa::path(
-    get, path = paths::HANDOVERS, tag = "blocks",
-    params(HandoverQuery),
-    responses((status = OK, content(
-        (Handovers = "application/json"), ("application/octet-stream"),
-    ))),
-)]
-pub async fn handovers(Query(query): Query<HandoverQuery>, form: Form, reader: Reader) -> Answer {
-    let newest = reader.ledger(|ledger| ledger.schedule.newest().number)?;
-    let count = MAX_HANDOVERS.min(newest.saturating_sub(query.after) as usize);
-    let read = move |store: &ChainStore| {
-        let handovers = store.handovers(query.after.saturating_add(1)).take(count);
-        let handovers = handovers.map(|next| next.map(Encoded)).collect::<io::Result<_>>()?;
-        let answer = Handovers { newest, handovers };
-        Ok(match form {
-            Form::Binary => typed(BINARY, encode(&answer)),
-            Form::Json => Json(answer).into_response(),
-        })
-    };
-    Ok(reader.slowly(read).await?)
 }

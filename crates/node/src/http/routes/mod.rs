@@ -5,6 +5,7 @@ mod archive;
 mod blocks;
 mod commits;
 mod governance;
+mod handovers;
 mod node;
 mod statement;
 mod transfers;
@@ -54,7 +55,9 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(blocks::block))
         .routes(routes!(blocks::evidence))
         .routes(routes!(blocks::ancestry))
-        .routes(routes!(blocks::handovers))
+        .routes(routes!(handovers::whole))
+        .routes(routes!(handovers::diffs))
+        .routes(routes!(handovers::next_committee))
         .routes(routes!(commits::commits))
         .routes(routes!(governance::schedule))
         .routes(routes!(governance::control))

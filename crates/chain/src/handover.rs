@@ -1,0 +1,51 @@
+//! Changes of committee, whole and as differences.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Certificate, Committee, Header, Member, Roster, ValidatorId};
+
+/// A change of committee: the old committee's last header and seal, and the committee they name.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Handover {
+    pub header: Header,
+    pub seal: Certificate,
+    pub committee: Committee,
+}
+
+/// A [`Handover`] without the members that stay as they were. With lattice keys, that halves it.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HandoverDiff {
+    pub header: Header,
+    pub seal: Certificate,
+    /// The new committee, with only the members that are new or differ.
+    pub changed: Roster,
+    pub removed: Vec<ValidatorId>,
+}
+
+impl Handover {
+    /// Its difference from `old`, the committee before it.
+    pub fn diff(&self, old: &Committee) -> HandoverDiff {
+        let Self { header, seal, committee } = self;
+        let mut changed = Roster::clone(committee);
+        changed.members.retain(|member| old.member(member.id) != Some(member));
+        let ids = old.members.iter().map(|member| member.id);
+        let removed = ids.filter(|&id| committee.member(id).is_none()).collect();
+        HandoverDiff { header: header.clone(), seal: seal.clone(), changed, removed }
+    }
+}
+
+impl HandoverDiff {
+    /// The whole handover from `old`. This verifies nothing: a wrong difference gives a committee
+    /// that the header does not name, which [`Schedule::hand_over`](crate::Schedule::hand_over)
+    /// refuses.
+    pub fn apply(self, old: &Committee) -> Handover {
+        let Self { header, seal, changed: mut roster, removed } = self;
+        let stays = |member: &&Member| {
+            !removed.contains(&member.id) && roster.members.iter().all(|new| new.id != member.id)
+        };
+        let kept: Vec<_> = old.members.iter().filter(stays).cloned().collect();
+        roster.members.extend(kept);
+        roster.members.sort_by_key(|member| member.id);
+        Handover { header, seal, committee: Committee::new(roster) }
+    }
+}
