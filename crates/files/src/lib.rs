@@ -1,12 +1,14 @@
 //! Small files that are written durably, and directories of key files. A node's home and a client's
 //! wallet are both made of these.
 
+mod anchor;
 pub mod files;
 mod keys;
 
 use std::fmt;
 use std::path::{Path, PathBuf};
 
+pub use anchor::{AnchorError, AnchorFile};
 pub use keys::{KeyDir, KeyFile, PASSPHRASE_FILE_VARIABLE, PASSPHRASE_VARIABLE};
 
 /// A file that cannot be used, and why.

@@ -5,7 +5,9 @@ use std::fs;
 use keyturn::operator::Terms;
 use keyturn_api::limits::{MAX_REQUEST_BYTES, MAX_TRANSFERS};
 use keyturn_api::paths::{self, fill};
-use keyturn_api::{BINARY, CommitQuery, CommitRecord, JSON_LINES, Span};
+use keyturn_api::{
+    BINARY, CommitQuery, CommitRecord, HandoverDiffs, JSON_LINES, NextCommittee, Span,
+};
 use keyturn_chain::{Body, Certificate, HeaderRun, Height, History, encode};
 use keyturn_client::Frames;
 use keyturn_crypto::Suite;
@@ -36,10 +38,18 @@ async fn every_described_route_answers_as_described() {
         fill(paths::STATEMENT, sender),
         fill(paths::BLOCK, 0),
         fill(paths::BLOCK, 1),
+        fill(paths::NEXT_COMMITTEE, 1),
         fill(paths::EVIDENCE, 1),
         fill(paths::ANCESTRY, 1) + "?to=2",
     ];
-    let plain = [paths::STATUS, paths::GENESIS, paths::SUPPLY, paths::HANDOVERS, paths::SCHEDULE];
+    let plain = [
+        paths::STATUS,
+        paths::GENESIS,
+        paths::SUPPLY,
+        paths::HANDOVERS,
+        paths::HANDOVER_DIFFS,
+        paths::SCHEDULE,
+    ];
     let more =
         [paths::VALIDATORS, paths::EQUIVOCATIONS, paths::HEALTH, paths::READY, paths::OPENAPI];
     let mut visited: Vec<_> =
@@ -67,6 +77,15 @@ async fn every_described_route_answers_as_described() {
     assert_eq!(suite_at(activation.back(1)).await, Suite::CLASSICAL);
     assert_eq!(suite_at(activation).await, Suite::HYBRID);
     assert_eq!(net.node(0).schedule().await.unwrap().eras, net.schedule().await.eras(activation));
+    let (node, schedule) = (net.node(0), net.schedule().await);
+    let whole = node.handovers(0).await.unwrap().0.remove(0);
+    let mut page: HandoverDiffs = node.get_binary(paths::HANDOVER_DIFFS, &()).await.unwrap();
+    assert_eq!(page.diffs.remove(0).0.apply(schedule.first()), whole);
+    for height in [activation.back(2), activation.back(1)] {
+        let path = fill(paths::NEXT_COMMITTEE, height);
+        let NextCommittee { header, committee } = node.get_binary(&path, &()).await.unwrap();
+        assert_eq!((header.0.height, header.0.next_committee), (height, committee.0.hash()));
+    }
     let supply = net.node(0).supply().await.unwrap();
     assert_eq!((supply.total.0, supply.classical.0), (ACCOUNTS * BALANCE, ACCOUNTS * BALANCE));
 }
