@@ -17,4 +17,4 @@ pub use keyturn_storage::{Log, Record, Recovered};
 pub use message::{Cargo, Consensus, Draft, Message, Outgoing, Peer, Proposal, To, Want};
 pub use ready::{Gated, Ready, Released};
 pub use replica::*;
-pub use task::{Done, Task, Tip};
+pub use task::{Done, Task, Tip, Verdict};

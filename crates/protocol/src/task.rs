@@ -7,7 +7,7 @@ use keyturn_chain::{Certificate, Height, Round, Schedule, Verified};
 use keyturn_crypto::Hash;
 use keyturn_ledger::{Batch, Bundle, Leaders};
 
-use crate::{Block, Peer};
+use crate::{BatchRef, Block, Peer};
 
 /// From the replica to the executor. A task for a height that is not the open one is ignored.
 #[derive(Debug, Clone)]
@@ -15,12 +15,13 @@ pub enum Task {
     /// Verify this batch's signatures now, since a block will probably name it. It is only a hint.
     PreVerify(Arc<Batch>),
     /// Drop from a peer's forwarded bundle all that this node would not admit from a client.
-    Vet(Bundle),
-    /// Execute these batches into a new block, with this node's wall clock.
+    CheckForwarded(Peer, Bundle),
+    /// Execute those of `candidates` that can be verified in time, and waste little, into a new block
+    /// with this node's wall clock.
     Build {
         height: Height,
         round: Round,
-        batches: Vec<Arc<Batch>>,
+        candidates: Vec<Arc<Batch>>,
     },
     /// Execute these batches now, since a proposal will probably name just them. It is only a hint.
     Speculate {
@@ -28,10 +29,12 @@ pub enum Task {
         round: Round,
         batches: Vec<Arc<Batch>>,
     },
-    /// Execute a whole block's batches, and say whether that gives exactly its header.
+    /// Execute a whole block's batches, and say whether that gives exactly its header. Unless a
+    /// quorum has prepared it, the executor may [decline](Verdict::Declined).
     Execute {
         block: Arc<Block>,
         batches: Vec<Arc<Batch>>,
+        is_prepared: bool,
     },
     /// Apply the block and make it durable.
     Commit {
@@ -47,8 +50,14 @@ pub enum Task {
 /// From the executor to the replica.
 #[derive(Debug, Clone)]
 pub enum Done {
-    /// What is left of a [`Task::Vet`].
-    Vetted(Bundle),
+    /// What is left of a [`Task::CheckForwarded`], for this node's lane.
+    Carry(Bundle),
+    /// The batches that a [`Task::Build`] has chosen, and is about to execute.
+    Drafted {
+        height: Height,
+        round: Round,
+        batches: Vec<BatchRef>,
+    },
     Built(Arc<Block>),
     Speculated {
         height: Height,
@@ -57,12 +66,21 @@ pub enum Done {
     Executed {
         height: Height,
         block: Hash,
-        valid: bool,
+        verdict: Verdict,
     },
     /// The chain is durable up to a new tip, by [`Task::Commit`] or by sync. It may skip heights.
     Advanced(Arc<Tip>),
     /// A control message that the node signed by itself, for its lane.
     Offer(Control),
+}
+
+/// What became of a [`Task::Execute`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Verdict {
+    Valid,
+    Invalid,
+    /// It was not executed, since its batches waste too much or its round is over.
+    Declined,
 }
 
 /// The last committed block, and what follows from it for the open height.

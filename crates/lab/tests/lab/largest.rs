@@ -40,7 +40,10 @@ fn full_batch(genesis: &Genesis, payer: &Signer) -> Batch {
 
 fn perform(executor: &mut Executor, task: Task) -> Vec<Output> {
     let (now, mut outputs) = (Now { monotonic: Duration::ZERO, wall_ms: 0 }, Vec::new());
-    executor.handle(now, vec![Input::Task(task)], &mut |output| outputs.push(output)).unwrap();
+    let mut inputs = vec![Input::Task(task)];
+    while !inputs.is_empty() || executor.is_working() {
+        executor.handle(now, std::mem::take(&mut inputs), &mut |it| outputs.push(it)).unwrap();
+    }
     outputs
 }
 
@@ -48,9 +51,9 @@ fn perform(executor: &mut Executor, task: Task) -> Vec<Output> {
 fn commit(genesis: &Genesis, store: ChainStore, batch: Batch, signers: &[Signer]) {
     let mut executor = Executor::new(genesis, Settings::default(), store).unwrap();
     let (round, batches) = (Round(0), vec![Arc::new(batch)]);
-    let build = Task::Build { height: FIRST, round, batches: batches.clone() };
-    let Output::Done(Done::Built(block)) = perform(&mut executor, build).remove(0) else {
-        panic!("the executor builds the block first");
+    let build = Task::Build { height: FIRST, round, candidates: batches.clone() };
+    let Output::Done(Done::Built(block)) = perform(&mut executor, build).remove(1) else {
+        panic!("the executor drafts and then builds the block");
     };
     let statement = Statement { height: FIRST, round, ballot: Ballot::Commit(block.header.hash()) };
     let (network, committee) = (genesis.hash(), genesis.committee().hash());

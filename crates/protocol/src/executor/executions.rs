@@ -1,113 +1,137 @@
-//! Pre-verifies batches and executes proposals, each only once.
+//! Builds and executes the blocks of the open height, each only once.
+//!
+//! The batches are verified first, in slices. Work for a later round displaces that for an earlier
+//! one, so a faulty leader's block costs no more than its round.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use keyturn_chain::{EpochCursor, Genesis, Height, Round};
-use keyturn_crypto::Hash;
-use keyturn_ledger::{Batch, Execution, PreVerified, State};
+use keyturn_ledger::{Batch, Execution, State};
 
-use crate::{BatchRef, Block};
+use super::Now;
+use super::pre_verifier::{PreVerifier, Readiness};
+use crate::{BatchRef, Block, Done, Verdict};
 
-/// The batches that are remembered, in blocks' worth of bytes, and in number.
-const MAX_BLOCKS_OF_BATCHES: u64 = 2;
-const MAX_BATCHES: usize = 16_384;
-/// A batch that no block has named this many heights after its own probably never will be.
-const BATCH_LIFE_BLOCKS: u64 = 4;
-/// How long a task may have to wait behind pre-verifying, in transfers. A signature costs a third less
-/// among thousands than among hundreds, and a proposal needs them verified anyway.
-const PRE_VERIFY_SLICE: usize = 8192;
 /// Rounds of one height seldom have more different blocks.
 const MAX_EXECUTIONS: usize = 3;
+/// A leader goes on verifying for this long, and half of the last block's cost, and then leaves the
+/// rest for the next block. So a backlog drains in blocks that arrive on time.
+const BUILD_PATIENCE: Duration = Duration::from_millis(25);
+
+/// The state before the open height, and the position after it.
+pub(super) type Open<'a> = (&'a State, &'a EpochCursor);
+
+pub(super) enum Work {
+    Build { round: Round, candidates: Vec<Arc<Batch>>, since: Duration },
+    Speculate { round: Round, batches: Vec<Arc<Batch>> },
+    Execute { block: Arc<Block>, batches: Vec<Arc<Batch>>, is_prepared: bool },
+}
+
+impl Work {
+    /// The round for whose sake it is done. A prepared block is needed in every later one.
+    fn round(&self) -> Option<Round> {
+        match self {
+            Self::Build { round, .. } | Self::Speculate { round, .. } => Some(*round),
+            Self::Execute { block, is_prepared, .. } => {
+                (!is_prepared).then_some(block.header.round)
+            }
+        }
+    }
+}
 
 pub(super) struct Executions {
-    max_bytes: u64,
-    /// Of all batches in `pre_verified` and `waiting`.
-    bytes: u64,
-    pre_verified: BTreeMap<Hash, PreVerified>,
-    waiting: BTreeMap<Hash, Arc<Batch>>,
+    pub pre_verifier: PreVerifier,
+    /// The height that `work` is for.
+    height: Height,
+    /// The newest is last, and is done first.
+    work: Vec<Work>,
     /// Of the open height, newest first.
     executions: VecDeque<Execution>,
 }
 
 impl Executions {
     pub fn new(genesis: &Genesis) -> Self {
+        let pre_verifier = PreVerifier::new(genesis);
         Self {
-            max_bytes: MAX_BLOCKS_OF_BATCHES * u64::from(genesis.max_block_bytes),
-            bytes: 0,
-            pre_verified: BTreeMap::new(),
-            waiting: BTreeMap::new(),
+            pre_verifier,
+            height: Height::GENESIS,
+            work: Vec::new(),
             executions: VecDeque::new(),
         }
     }
 
-    /// Queues a batch for [`Self::pre_verify_some`], if there is room.
-    pub fn hint(&mut self, batch: Arc<Batch>) {
-        let (hash, bytes) = (batch.hash(), self.bytes + u64::from(batch.bytes()));
-        let is_new = !self.pre_verified.contains_key(&hash) && !self.waiting.contains_key(&hash);
-        let fits =
-            bytes <= self.max_bytes && self.pre_verified.len() + self.waiting.len() < MAX_BATCHES;
-        if is_new && fits && !batch.transfers.is_empty() {
-            self.bytes = bytes;
-            self.waiting.insert(hash, batch);
+    /// The height at which work waits, if any does.
+    pub fn working_at(&self) -> Option<Height> {
+        (!self.work.is_empty()).then_some(self.height)
+    }
+
+    /// Queues work for the open `height`, and drops that for earlier rounds.
+    pub fn push(&mut self, height: Height, work: Work, out: &mut dyn FnMut(Done)) {
+        if std::mem::replace(&mut self.height, height) != height {
+            self.work.clear();
         }
+        let is_past = |old: &mut Work| old.round().is_some() && old.round() < work.round();
+        for dropped in self.work.extract_if(.., is_past) {
+            if let Work::Execute { block, .. } = dropped {
+                out(executed(&block, Verdict::Declined));
+            }
+        }
+        self.work.push(work);
     }
 
-    pub fn has_work(&self) -> bool {
-        !self.waiting.is_empty()
-    }
-
-    /// With no state, there is nothing to pre-verify for.
-    pub fn pre_verify_some(&mut self, state: Option<&State>) {
-        let Some(state) = state else {
-            (self.bytes, self.pre_verified, self.waiting) = Default::default();
-            return;
+    /// Does one slice of the newest work, and finishes it if it needs no more.
+    pub fn step(&mut self, open: Open<'_>, now: Now, out: &mut dyn FnMut(Done)) {
+        let Some(work) = self.work.pop() else { return };
+        let (state, height) = (open.0, self.height);
+        let pre_verifier = &mut self.pre_verifier;
+        let readiness = match &work {
+            Work::Build { candidates, since, .. } => {
+                let deadline = *since + BUILD_PATIENCE + pre_verifier.last_block_cost() / 2;
+                let is_over =
+                    now.monotonic > deadline || pre_verifier.verify_candidates(state, candidates);
+                if is_over { Readiness::Verified } else { Readiness::Unfinished }
+            }
+            Work::Speculate { batches, .. } => pre_verifier.verify_named(state, batches, true),
+            Work::Execute { batches, is_prepared, .. } => {
+                pre_verifier.verify_named(state, batches, !is_prepared)
+            }
         };
-        let (mut batches, mut transfers) = (Vec::new(), 0);
-        while transfers < PRE_VERIFY_SLICE
-            && let Some((_, batch)) = self.waiting.pop_first()
-        {
-            transfers += batch.transfers.len();
-            batches.push(batch);
+        match (work, readiness) {
+            (work, Readiness::Unfinished) => self.work.push(work),
+            (Work::Build { round, candidates, .. }, _) => {
+                let batches = self.pre_verifier.select(candidates);
+                let named = BatchRef::list(&batches);
+                out(Done::Drafted { height, round, batches: named.clone() });
+                let execution = self.run(state, round, now.wall_ms, &batches);
+                let (header, contents) = (execution.header(open.1), execution.contents);
+                self.keep(execution);
+                out(Done::Built(Arc::new(Block { header, contents, batches: named })));
+            }
+            (Work::Speculate { round, batches }, Readiness::Verified) => {
+                // The proposal then only brings the proposer's clock.
+                let execution = self.run(state, round, 0, &batches);
+                self.keep(execution);
+                out(Done::Speculated { height, round });
+            }
+            (Work::Speculate { round, .. }, Readiness::Wasteful) => {
+                out(Done::Speculated { height, round })
+            }
+            (Work::Execute { block, batches, .. }, Readiness::Verified) => {
+                let is_valid = self.take(open, &block, &batches).map(|it| self.keep(it)).is_some();
+                out(executed(&block, if is_valid { Verdict::Valid } else { Verdict::Invalid }));
+            }
+            (Work::Execute { block, .. }, Readiness::Wasteful) => {
+                out(executed(&block, Verdict::Declined));
+            }
         }
-        let pre_verified = state.pre_verify(&batches).into_iter();
-        self.pre_verified
-            .extend(pre_verified.map(|pre_verified| (pre_verified.batch().hash(), pre_verified)));
-    }
-
-    pub fn build(
-        &mut self,
-        (state, cursor): (&State, &EpochCursor),
-        round: Round,
-        clock_ms: u64,
-        batches: &[Arc<Batch>],
-    ) -> Block {
-        let execution = self.run(state, round, clock_ms, batches);
-        let (header, contents) = (execution.header(cursor), execution.contents);
-        self.keep(execution);
-        Block { header, contents, batches: BatchRef::list(batches) }
-    }
-
-    /// Executes `batches` ahead of their proposal, which then only brings the proposer's clock.
-    pub fn speculate(&mut self, state: &State, round: Round, batches: &[Arc<Batch>]) {
-        let execution = self.run(state, round, 0, batches);
-        self.keep(execution);
-    }
-
-    /// Whether `batches` give exactly the block's header.
-    pub fn execute(
-        &mut self,
-        open: (&State, &EpochCursor),
-        block: &Block,
-        batches: &[Arc<Batch>],
-    ) -> bool {
-        self.take(open, block, batches).map(|done| self.keep(done)).is_some()
     }
 
     /// The block's execution, if it gives exactly its header.
     pub fn take(
         &mut self,
-        (state, cursor): (&State, &EpochCursor),
+        (state, cursor): Open<'_>,
         block: &Block,
         batches: &[Arc<Batch>],
     ) -> Option<Execution> {
@@ -120,26 +144,8 @@ impl Executions {
         let is_alike = |kept: &Execution| (kept.round(), kept.contents.batches) == (round, named);
         match self.executions.iter().position(is_alike).and_then(|at| self.executions.remove(at)) {
             Some(kept) => state.retime(kept, clock_ms),
-            None => state.execute(round, clock_ms, named, &self.pre_verify_all(state, all)),
+            None => state.execute(round, clock_ms, named, &self.pre_verifier.verdicts(all)),
         }
-    }
-
-    fn pre_verify_all(&mut self, state: &State, all: &[Arc<Batch>]) -> Vec<PreVerified> {
-        let is_unverified = |batch: &&Arc<Batch>| !self.pre_verified.contains_key(&batch.hash());
-        let late: Vec<_> = all.iter().filter(is_unverified).cloned().collect();
-        late.iter().for_each(|batch| self.hint(batch.clone()));
-        let mut fresh = state.pre_verify(&late).into_iter();
-        let pre_verified = |batch: &Arc<Batch>| match self.pre_verified.get(&batch.hash()) {
-            Some(pre_verified) => pre_verified.clone(),
-            None => fresh.next().expect("each late batch was pre-verified"),
-        };
-        let pre_verified: Vec<_> = all.iter().map(pre_verified).collect();
-        for batch in &pre_verified {
-            if let Some((hash, _)) = self.waiting.remove_entry(&batch.batch().hash()) {
-                self.pre_verified.insert(hash, batch.clone());
-            }
-        }
-        pre_verified
     }
 
     fn keep(&mut self, execution: Execution) {
@@ -147,18 +153,19 @@ impl Executions {
         self.executions.push_front(execution);
     }
 
+    /// Drops all work, since the state that it was for has gone.
+    pub fn abandon(&mut self) {
+        self.work.clear();
+        self.executions.clear();
+    }
+
     /// Forgets what is of no use once `height` has committed, with the batches `named` in it.
     pub fn advance(&mut self, height: Height, named: &[BatchRef]) {
-        self.executions.clear();
-        for batch in named {
-            self.pre_verified.remove(&batch.hash);
-            self.waiting.remove(&batch.hash);
-        }
-        let is_live = |batch: &Batch| batch.height().0.abs_diff(height.0) < BATCH_LIFE_BLOCKS;
-        self.pre_verified.retain(|_, pre_verified| is_live(pre_verified.batch()));
-        self.waiting.retain(|_, batch| is_live(batch));
-        let batches =
-            self.pre_verified.values().map(PreVerified::batch).chain(self.waiting.values());
-        self.bytes = batches.map(|batch| u64::from(batch.bytes())).sum();
+        self.abandon();
+        self.pre_verifier.advance(height, named);
     }
+}
+
+fn executed(block: &Block, verdict: Verdict) -> Done {
+    Done::Executed { height: block.header.height, block: block.header.hash(), verdict }
 }

@@ -1,22 +1,24 @@
 //! Owns the ledger and the chain: executes proposals, commits blocks and catches up.
 //!
 //! Consensus waits for its answers, so it does all else in slices: each call to [`Executor::handle`]
-//! takes the inputs first, and then does one slice of pre-verifying, vetting or sync.
+//! takes the inputs first, and then does one slice of sync and one of verifying.
 
 mod applied_state;
 mod chain;
 mod executions;
+mod forwarded;
 mod interface;
 mod loading;
+mod pre_verifier;
 mod snapshots;
-mod vetting;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use applied_state::AppliedState;
 pub(crate) use chain::Chain;
-use executions::Executions;
+use executions::{Executions, Work};
+use forwarded::Forwarded;
 pub(crate) use interface::Failure;
 pub use interface::{Applied, Committed, Input, Now, Output, Reached, Settings, Shared, Stop};
 use keyturn_chain::{Certificate, Genesis, Height, Verified};
@@ -25,7 +27,6 @@ use keyturn_ledger::{Batch, Mismatch, Reporter};
 use parking_lot::RwLock;
 pub(crate) use snapshots::BLOCK_WORK;
 pub use snapshots::Job;
-use vetting::Vetting;
 
 use crate::sync::Client;
 use crate::{Block, Done, Task, Tip};
@@ -36,7 +37,7 @@ pub struct Executor {
     chain: Chain,
     applied_state: AppliedState,
     executions: Executions,
-    vetting: Vetting,
+    forwarded: Forwarded,
     client: Client,
     reporter: Reporter,
     /// The tip that the replica was last told of.
@@ -58,7 +59,7 @@ impl Executor {
         Ok(Self {
             applied_state,
             executions: Executions::new(genesis),
-            vetting: Vetting::new(genesis),
+            forwarded: Forwarded::new(genesis),
             client: Client::new(genesis, &settings),
             reporter: Reporter::default(),
             announced: None,
@@ -78,11 +79,17 @@ impl Executor {
         Arc::clone(&self.applied_state.reached)
     }
 
+    /// Whether a task for a block is still unanswered.
+    pub fn is_working(&self) -> bool {
+        self.executions.working_at().is_some()
+    }
+
     /// When [`Self::handle`] is next due, if no input comes first. It may be in the past.
     pub fn wake_at(&self) -> Duration {
         let is_busy = self.applied_state.is_loading()
-            || self.executions.has_work()
-            || self.vetting.has_work();
+            || self.is_working()
+            || self.executions.pre_verifier.has_work()
+            || self.forwarded.has_work();
         if is_busy { Duration::ZERO } else { self.client.wake_at() }
     }
 
@@ -107,10 +114,27 @@ impl Executor {
         }
         self.client.step(&mut self.chain, &mut self.applied_state, out)?;
         self.announce(&[], out)?;
-        let vetted = self.vetting.vet_some(self.applied_state.state().as_deref());
-        vetted.into_iter().for_each(|bundle| out(Output::Done(Done::Vetted(bundle))));
-        self.executions.pre_verify_some(self.applied_state.state().as_deref());
+        self.work_a_slice(now, &mut |done| out(Output::Done(done)));
         Ok(())
+    }
+
+    /// Nothing else is done while consensus waits for a block.
+    fn work_a_slice(&mut self, now: Now, out: &mut dyn FnMut(Done)) {
+        let Some(height) = self.executions.working_at() else {
+            let state = self.applied_state.state();
+            self.forwarded.check_some(state.as_deref()).map(Done::Carry).into_iter().for_each(out);
+            return self.executions.pre_verifier.verify_pending(state.as_deref());
+        };
+        match self.applied_state.open(height) {
+            Some((state, cursor)) => self.executions.step((&state, cursor), now, out),
+            None => self.executions.abandon(),
+        }
+    }
+
+    fn queue(&mut self, height: Height, work: Work, out: &mut dyn FnMut(Output)) {
+        if self.applied_state.open(height).is_some() {
+            self.executions.push(height, work, &mut |done| out(Output::Done(done)));
+        }
     }
 
     fn perform(&mut self, now: Now, task: Task, out: &mut dyn FnMut(Output)) -> Result<(), Stop> {
@@ -121,27 +145,16 @@ impl Executor {
             self.applied_state.load_some(&mut self.chain)?;
         }
         match task {
-            Task::PreVerify(batch) => self.executions.hint(batch),
-            Task::Vet(bundle) => self.vetting.push(bundle),
-            Task::Build { height, round, batches } => {
-                if let Some((state, cursor)) = self.applied_state.open(height) {
-                    let block =
-                        self.executions.build((&state, cursor), round, now.wall_ms, &batches);
-                    out(Output::Done(Done::Built(Arc::new(block))));
-                }
+            Task::PreVerify(batch) => self.executions.pre_verifier.hint(&batch),
+            Task::CheckForwarded(from, bundle) => self.forwarded.push(from, bundle),
+            Task::Build { height, round, candidates } => {
+                self.queue(height, Work::Build { round, candidates, since: now.monotonic }, out);
             }
             Task::Speculate { height, round, batches } => {
-                if let Some((state, _)) = self.applied_state.open(height) {
-                    self.executions.speculate(&state, round, &batches);
-                    out(Output::Done(Done::Speculated { height, round }));
-                }
+                self.queue(height, Work::Speculate { round, batches }, out);
             }
-            Task::Execute { block, batches } => {
-                let height = block.header.height;
-                if let Some((state, cursor)) = self.applied_state.open(height) {
-                    let valid = self.executions.execute((&state, cursor), &block, &batches);
-                    out(Output::Done(Done::Executed { height, block: block.header.hash(), valid }));
-                }
+            Task::Execute { block, batches, is_prepared } => {
+                self.queue(block.header.height, Work::Execute { block, batches, is_prepared }, out);
             }
             Task::Commit { block, batches, certificate } => {
                 self.commit(&block, &batches, certificate)?;
@@ -192,6 +205,7 @@ impl Executor {
             out(Output::Done(Done::Advanced(Arc::new(tip))));
             tracing::trace!(height = height.0, "advanced");
             self.executions.advance(height, named);
+            self.forwarded.advance();
             if height == self.chain.height() {
                 self.look_ahead(state.governance(), out);
             }

@@ -1,6 +1,6 @@
 //! What leaders say that they are about to propose.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,7 +18,9 @@ impl Drafts {
     /// `due` is when its sender held the block to be due, by this node's clock.
     pub fn note(&mut self, from: ValidatorId, draft: Draft, due: Duration, open: Height) {
         self.0.retain(|_, (held, _)| held.height >= open);
-        if draft.batches.len() <= Limits::BATCHES {
+        let is_fit = draft.batches.len() <= Limits::BATCHES
+            && BTreeSet::from_iter(&draft.batches).len() == draft.batches.len();
+        if is_fit {
             self.0.insert(from, (draft, due));
         }
     }
@@ -85,6 +87,7 @@ mod tests {
         assert_eq!(drafts.batches(LEADER, AT, &batch_store, limits), Some(vec![batch.clone()]));
         assert_eq!(drafts.batches(ValidatorId(2), AT, &batch_store, limits), None);
         assert_eq!(drafts.batches(LEADER, (AT.0, Round(1)), &batch_store, limits), None);
-        assert_eq!(drafted(&batch, 3).batches(LEADER, AT, &batch_store, limits), None);
+        assert_eq!(drafts.batches(LEADER, AT, &batch_store, Limits { block: 1, share: 0 }), None);
+        assert_eq!(drafted(&batch, 2).batches(LEADER, AT, &batch_store, limits), None);
     }
 }

@@ -2,25 +2,27 @@
 //! What is short of a group when a block names it is verified together as that block executes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use keyturn_ledger::Batch;
 
 use crate::Task;
 use crate::replica::effects::Effects;
 
-const GROUP_TRANSFERS: usize = 512;
+/// About 400 Ed25519 transfers, or 40 of ML-DSA.
+const GROUP_COST: Duration = Duration::from_millis(3);
 
 #[derive(Debug, Default)]
 pub struct PreVerifying {
     batches: Vec<Arc<Batch>>,
-    transfers: usize,
+    cost: Duration,
 }
 
 impl PreVerifying {
     pub fn add(&mut self, batch: Arc<Batch>, fx: &mut Effects) {
-        self.transfers += batch.transfers.len();
+        self.cost += batch.cost();
         self.batches.push(batch);
-        if self.transfers >= GROUP_TRANSFERS {
+        if self.cost >= GROUP_COST {
             fx.ready.tasks.extend(std::mem::take(self).batches.into_iter().map(Task::PreVerify));
         }
     }

@@ -5,7 +5,7 @@ use std::f64::consts::GOLDEN_RATIO;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyturn_chain::{Height, Round, ValidatorId};
+use keyturn_chain::{Ballot, Height, Round, ValidatorId};
 use keyturn_crypto::Hash;
 use keyturn_ledger::Batch;
 
@@ -13,7 +13,7 @@ use super::Context;
 use super::effects::to;
 use super::vote_set::{Certified, VoteSet};
 use crate::mempool::Limits;
-use crate::{BatchRef, Block, Consensus, Event, Record, Task, Want};
+use crate::{BatchRef, Block, Consensus, Event, Record, Task, Verdict, Want};
 
 /// How long a batch may trail its proposal, at the least, before it is pulled.
 const PULL_GRACE: Duration = Duration::from_millis(30);
@@ -33,7 +33,7 @@ struct Progress {
     asked: BTreeSet<ValidatorId>,
     recorded: bool,
     executing: bool,
-    valid: Option<bool>,
+    verdict: Option<Verdict>,
 }
 
 #[derive(Debug, Default)]
@@ -125,8 +125,8 @@ impl Blocks {
         self.known.get(hash).is_some_and(|progress| progress.executing)
     }
 
-    pub fn on_executed(&mut self, hash: Hash, valid: bool) {
-        self.known.entry(hash).and_modify(|progress| progress.valid = Some(valid));
+    pub fn on_executed(&mut self, hash: Hash, verdict: Verdict) {
+        self.known.entry(hash).and_modify(|progress| progress.verdict = Some(verdict));
     }
 
     pub fn is_committing(&self) -> bool {
@@ -188,7 +188,7 @@ impl Blocks {
     }
 
     /// Has a justified proposal's block executed, and put on disk if this node `votes`. Returns
-    /// whether it is valid, once that is known.
+    /// whether it may be prepared, once that is known.
     pub fn execute(
         &mut self,
         hash: Hash,
@@ -198,22 +198,33 @@ impl Blocks {
         cx: &mut Context,
     ) -> Option<bool> {
         let progress = self.known.entry(hash).or_default();
-        if progress.executing && (progress.recorded || !votes) {
-            return progress.valid;
+        // With a lost record, this node's own commit vote may be all that is left of the certificate.
+        let is_prepared = vote_set.prepared().any(|(_, block)| block == hash)
+            || cx
+                .safety_rules
+                .signed_at(vote_set.height)
+                .iter()
+                .any(|own| own.statement.ballot == Ballot::Commit(hash));
+        if is_prepared && progress.verdict.take_if(|it| *it == Verdict::Declined).is_some() {
+            progress.executing = false;
+        }
+        let is_valid = progress.verdict.map(|verdict| verdict == Verdict::Valid);
+        if progress.executing && (progress.recorded || !votes || is_valid == Some(false)) {
+            return is_valid;
         }
         let (block, batches) = self.gather(hash, Some(proposer), vote_set, cx)?;
         let is_writing = votes && self.record_batches(&batches, vote_set, cx);
         let progress = self.known.entry(hash).or_default();
         // The write runs beside the execution, and the prepare vote queues behind it. If the
         // batches are on disk already, the block shares the vote's sync.
-        let is_due = is_writing || (votes && progress.valid == Some(true));
+        let is_due = is_writing || (votes && is_valid == Some(true));
         if is_due && !std::mem::replace(&mut progress.recorded, true) {
             cx.fx.record(Record::Block(block.clone()));
         }
         if !std::mem::replace(&mut progress.executing, true) {
-            cx.fx.task(Task::Execute { block, batches });
+            cx.fx.task(Task::Execute { block, batches, is_prepared });
         }
-        progress.valid
+        is_valid
     }
 
     /// Does the slow part of [`Self::execute`] on `leader`'s draft, while it builds its block.

@@ -334,25 +334,36 @@ impl Replica {
         let cx = &mut self.cx;
         match (done, &mut self.rounds) {
             (Done::Advanced(tip), _) => self.advance(tip),
-            (Done::Vetted(bundle), _) => cx.own_lane.carry(bundle, cx.limits),
+            (Done::Carry(bundle), _) => cx.own_lane.carry(bundle, cx.limits),
             (Done::Offer(control), _) => {
                 let bundle = Bundle { controls: vec![control], transfers: Vec::new() };
                 cx.own_lane.carry(bundle, cx.limits);
+            }
+            (Done::Drafted { height, round, batches }, Some(rounds))
+                if height == rounds.vote_set.height =>
+            {
+                rounds.on_drafted(round, &batches, cx);
             }
             (Done::Built(block), Some(rounds)) => {
                 if let Some(identity) = self.identity.as_ref().ok().filter(|_| voting) {
                     rounds.on_built(block, identity, cx);
                 }
             }
-            (Done::Executed { block, valid, .. }, Some(rounds)) => {
-                rounds.blocks.on_executed(block, valid);
+            (Done::Executed { block, verdict, .. }, Some(rounds)) => {
+                rounds.blocks.on_executed(block, verdict);
             }
             (Done::Speculated { height, round }, Some(rounds))
                 if height == rounds.vote_set.height =>
             {
                 rounds.blocks.on_speculated(round, cx.fx.now);
             }
-            (Done::Built(_) | Done::Speculated { .. } | Done::Executed { .. }, _) => {}
+            (
+                Done::Drafted { .. }
+                | Done::Built(_)
+                | Done::Speculated { .. }
+                | Done::Executed { .. },
+                _,
+            ) => {}
         }
     }
 }

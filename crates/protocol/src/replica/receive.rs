@@ -43,7 +43,7 @@ impl Replica {
             (_, Consensus::Inquiry(inquiry)) => self.answer(from, inquiry),
             (_, Consensus::Forward(bundle)) => {
                 if self.has_lane && self.cx.own_lane.admits(from, &bundle, self.cx.limits) {
-                    self.cx.fx.task(Task::Vet(bundle));
+                    self.cx.fx.task(Task::CheckForwarded(from, bundle));
                 }
             }
             (Peer::Validator(id), message) => self.receive_from_validator(id, message),

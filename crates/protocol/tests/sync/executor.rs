@@ -7,7 +7,7 @@ use keyturn_chain::{Height, Round, ValidatorId};
 use keyturn_crypto::{Hash, ProtocolVersion, Suite};
 use keyturn_ledger::Bundle;
 use keyturn_protocol::executor::{Executor, Input, Settings, Stop};
-use keyturn_protocol::{Block, Done, Task};
+use keyturn_protocol::{Block, Done, Peer, Task, Verdict};
 use keyturn_storage::ChainReader;
 
 use crate::network::{Network, settings};
@@ -25,8 +25,12 @@ fn another_node_executes_and_commits_a_built_block() {
     let block = network.build(&batches);
 
     voter.perform(Task::PreVerify(batches[0].clone()));
-    let executed = voter.perform(Task::Execute { block: block.clone(), batches: batches.clone() });
-    assert!(matches!(executed[..], [Done::Executed { valid: true, .. }]));
+    let executed = voter.perform(Task::Execute {
+        block: block.clone(),
+        batches: batches.clone(),
+        is_prepared: false,
+    });
+    assert!(matches!(executed[..], [Done::Executed { verdict: Verdict::Valid, .. }]));
     assert_eq!(voter.height(), Some(Height::GENESIS));
 
     let (certificate, hash) = (network.certify(&block), block.header.hash());
@@ -65,8 +69,12 @@ fn a_block_whose_batches_give_another_header_is_invalid() {
     for forge in forgeries {
         let mut block = Block::clone(&built);
         forge(&mut block);
-        let task = Task::Execute { block: Arc::new(block), batches: batches.clone() };
-        assert!(matches!(network.node.perform(task)[..], [Done::Executed { valid: false, .. }]));
+        let task =
+            Task::Execute { block: Arc::new(block), batches: batches.clone(), is_prepared: false };
+        assert!(matches!(
+            network.node.perform(task)[..],
+            [Done::Executed { verdict: Verdict::Invalid, .. }]
+        ));
     }
 }
 
@@ -74,38 +82,47 @@ fn a_block_whose_batches_give_another_header_is_invalid() {
 fn tasks_for_other_heights_are_ignored() {
     let mut network = Network::new();
     let old = network.commit(Vec::new(), 1);
-    let early = Task::Build { height: Height(3), round: Round(0), batches: Vec::new() };
+    let early = Task::Build { height: Height(3), round: Round(0), candidates: Vec::new() };
     assert!(network.node.perform(old).is_empty() && network.node.perform(early).is_empty());
     assert_eq!(network.node.committed_heights(), [1]);
 }
 
 #[test]
-fn vetting_drops_forged_and_repeated_transfers() {
+fn a_lane_carries_no_forged_or_repeated_transfer_for_a_peer() {
     let mut network = Network::new();
     network.commit(Vec::new(), 1);
     let repeat = network.node.committed[0].body.transfers[0].0.clone();
     let (fit, mut forged) = (network.transfer(), network.transfer());
     forged.signatures.0[0] ^= 1;
-    let vet = |transfers| Task::Vet(Bundle { controls: Vec::new(), transfers });
+    let vet = |transfers| {
+        Task::CheckForwarded(Peer::Guest(0), Bundle { controls: Vec::new(), transfers })
+    };
 
     let dones = network.node.perform(vet(vec![repeat, fit.clone(), forged.clone()]));
-    assert!(matches!(&dones[..], [Done::Vetted(left)] if left.transfers == [fit]));
+    assert!(matches!(&dones[..], [Done::Carry(left)] if left.transfers == [fit]));
     assert!(network.node.perform(vet(vec![forged])).is_empty());
 }
 
 #[test]
-fn vetting_gives_up_on_a_bundle_that_begins_with_forgeries() {
+fn a_peer_that_forwards_forgeries_is_ignored_for_the_height_and_holds_up_no_other() {
     let mut network = Network::new();
     network.commit(Vec::new(), 1);
     let (fit, mut forged) = (network.transfer(), network.transfer());
     forged.signatures.0[0] ^= 1;
-    let vet = |transfers| Task::Vet(Bundle { controls: Vec::new(), transfers });
+    let from = |peer, transfers| {
+        Task::CheckForwarded(Peer::Guest(peer), Bundle { controls: Vec::new(), transfers })
+    };
 
     let mut transfers = vec![forged; 300];
     transfers.push(fit.clone());
-    let mut dones = network.node.perform(vet(transfers));
-    dones.extend(network.node.perform(vet(vec![fit.clone(); 2])));
-    assert!(matches!(&dones[..], [Done::Vetted(left)] if left.transfers == [fit.clone(), fit]));
+    let mut dones = network.node.perform(from(0, transfers));
+    dones.extend(network.node.perform(from(0, vec![fit.clone()])));
+    dones.extend(network.node.perform(from(1, vec![fit.clone(); 2])));
+    assert!(
+        matches!(&dones[..], [Done::Carry(left)] if left.transfers == [fit.clone(), fit.clone()])
+    );
+    network.commit(Vec::new(), 1);
+    assert!(matches!(&network.node.perform(from(0, vec![fit]))[..], [Done::Carry(_)]));
 }
 
 #[test]

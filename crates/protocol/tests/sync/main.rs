@@ -7,3 +7,4 @@ mod network;
 mod node;
 mod restarts;
 mod serving;
+mod waste;

@@ -90,8 +90,12 @@ impl Network {
 
     pub fn build(&mut self, batches: &[Arc<Batch>]) -> Arc<Block> {
         let (height, batches) = (self.height().next(), batches.to_vec());
-        match self.node.perform(Task::Build { height, round: Round(0), batches }).as_slice() {
-            [Done::Built(block)] => block.clone(),
+        match self
+            .node
+            .perform(Task::Build { height, round: Round(0), candidates: batches })
+            .as_slice()
+        {
+            [Done::Drafted { .. }, Done::Built(block)] => block.clone(),
             other => panic!("a build gave {other:?}"),
         }
     }

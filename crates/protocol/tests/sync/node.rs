@@ -93,7 +93,11 @@ impl Node {
     }
 
     pub fn perform(&mut self, task: Task) -> Vec<Done> {
-        self.handle(vec![Input::Task(task)]).unwrap()
+        let mut dones = self.handle(vec![Input::Task(task)]).unwrap();
+        while self.executor.is_working() {
+            dones.extend(self.handle(Vec::new()).unwrap());
+        }
+        dones
     }
 
     pub fn handle(&mut self, inputs: Vec<Input>) -> Result<Vec<Done>, Stop> {

@@ -10,7 +10,7 @@ use crate::mempool::short;
 use crate::replica::Context;
 use crate::replica::effects::EVERYONE;
 use crate::replica::safety_rules::SigningIdentity;
-use crate::{Block, Consensus, Draft, Record, Task};
+use crate::{BatchRef, Block, Consensus, Draft, Record, Task};
 
 /// How long a leader waits past the due time for the batches of busy lanes.
 const LANE_PATIENCE: Duration = Duration::from_millis(50);
@@ -39,21 +39,24 @@ impl Rounds {
             let awaits = cx.batch_store.awaited().any(|lane| cx.peers.validator(lane).is_some());
             if !awaits || cx.fx.reached(cx.pacemaker.due + LANE_PATIENCE) {
                 let careful = round > Round(0) && self.entered > cx.pacemaker.due + AFTER_TIMEOUT;
-                let batches = cx.batch_store.choose(
+                let candidates = cx.batch_store.choose(
                     identity.id,
                     &self.vote_set.committee,
                     cx.limits,
                     careful,
                 );
                 self.building = Some(round);
-                let named = batches.iter().map(|batch| short(batch.hash())).collect();
-                let late_us = cx.pacemaker.late_us(cx.fx.now);
-                cx.fx.send(
-                    EVERYONE,
-                    Consensus::Draft(Draft { height, round, batches: named, late_us }),
-                );
-                cx.fx.task(Task::Build { height, round, batches });
+                cx.fx.task(Task::Build { height, round, candidates });
             }
+        }
+    }
+
+    /// Tells the peers which batches the block will name, so that they execute it while this node does.
+    pub fn on_drafted(&self, round: Round, batches: &[BatchRef], cx: &mut Context) {
+        if round == self.round {
+            let (height, late_us) = (self.vote_set.height, cx.pacemaker.late_us(cx.fx.now));
+            let batches = batches.iter().map(|named| short(named.hash)).collect();
+            cx.fx.send(EVERYONE, Consensus::Draft(Draft { height, round, batches, late_us }));
         }
     }
 
