@@ -5,6 +5,7 @@ mod net;
 mod process;
 mod reload;
 mod serve;
+mod timeline;
 mod watch;
 mod workers;
 
@@ -109,6 +110,17 @@ pub fn run(home: &Home) -> Result<()> {
         origin,
     };
     let workers = Workers::start(parts, &config, &inbox)?;
-    Net { mesh, replica, inbox, workers, view, events, counters, origin, stopping_since: None }
-        .run()
+    Net {
+        mesh,
+        replica,
+        inbox,
+        workers,
+        view,
+        events,
+        counters,
+        origin,
+        timeline: Default::default(),
+        stopping_since: None,
+    }
+    .run()
 }

@@ -9,6 +9,7 @@ use keyturn_protocol::{Event, Input, Message, Ready, Replica, Standing, executor
 use tokio::sync::{broadcast, watch};
 
 use super::inbox::{Command, Inbox};
+use super::timeline::Timeline;
 use super::workers::Workers;
 use crate::mesh::{Encoded, Mesh, News};
 use crate::{Counters, View};
@@ -27,6 +28,7 @@ pub struct Net {
     pub events: broadcast::Sender<Event>,
     pub counters: Arc<Counters>,
     pub origin: Instant,
+    pub timeline: Timeline,
     pub stopping_since: Option<Instant>,
 }
 
@@ -68,6 +70,7 @@ impl Net {
                 return;
             }
         };
+        self.timeline.input(now, &input, false);
         self.replica.handle(now, input);
     }
 
@@ -78,6 +81,7 @@ impl Net {
                     self.mesh.set_keyring(keyring.clone());
                     self.workers.keep(executor::Input::Keys(keyring.clone()));
                 }
+                self.timeline.input(now, &input, true);
                 self.replica.handle(now, input);
             }
             Command::Send(to, message) => self.mesh.send(to, &message),
@@ -93,13 +97,16 @@ impl Net {
 
     fn dispatch(&mut self, ready: Ready) {
         let Ready { gated, outbox, checks, tasks, events } = ready;
+        let now = self.origin.elapsed();
         for outgoing in outbox {
+            self.timeline.sent(now, &outgoing.message);
             self.mesh.send(outgoing.to, &Encoded::new(&outgoing.message));
         }
         self.mesh.flush();
         self.workers.dispatch(gated, checks, tasks);
         for event in events {
             log(&event);
+            self.timeline.event(now, &event);
             if let Event::Misbehaved(peer, cause) = event {
                 self.mesh.disconnect(peer, cause);
             }
