@@ -34,6 +34,12 @@ Transfers are verified in runs of up to 8,192, across lanes. A run that fails is
 64, and only a failed group one by one. A hundred forgeries in one lane raised screening from 9.3 to 17.1 µs.
 Identical copies in one call are verified once.
 
+**Keeping it from verifiers.** At first the library sat inside `crypto`, behind the one path that checks every signature. So it
+could by itself accept a certificate, on some processors only, and every light client and audit linked it. Dropping it would
+have tripled a node's cost of a transfer. It now lies in `accelerator`, which only a node links and installs, and only checks that
+ask for it by name reach it. A Cargo feature was the other option, but features are unified over a workspace, so the `keyturn`
+binary's audit would have had it on. Its SHA-256 of many messages, which had gone unnoticed in `hash.rs`, moved with it.
+
 **Wrong guesses.** The plan was to keep one library. But without IFMA the winner loses by a third, and a test
 machine turned out to have only AVX2, so zebra's batches came back. Such a machine gains nothing here. ARM was
 not measured, and uses zebra.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::registry::Claim;
-use crate::{Hash, Scheme, Signable, Signatures, Suite, signed_bytes};
+use crate::{Accelerator, Hash, Scheme, Signable, Signatures, Suite, signed_bytes};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum SignatureError {
@@ -16,8 +16,11 @@ pub enum SignatureError {
 }
 
 /// Signed statements that wait to be verified together, which is faster than one by one.
+///
+/// `Checks::default()` uses only this crate's libraries, which are stable.
 #[derive(Default)]
 pub struct Checks<'a> {
+    accelerator: Option<&'static Accelerator>,
     verdicts: Vec<Result<(), SignatureError>>,
     messages: Vec<Vec<u8>>,
     parts: BTreeMap<Scheme, Vec<Part<'a>>>,
@@ -30,6 +33,12 @@ struct Part<'a> {
 }
 
 impl<'a> Checks<'a> {
+    /// Checks that use this process's accelerator, if it has one. They are for a node's transfers
+    /// alone, never for votes, certificates, control messages or an audit.
+    pub fn accelerated() -> Self {
+        Self { accelerator: Accelerator::installed(), ..Self::default() }
+    }
+
     /// Queues the check that all of `keys`, in order of scheme, signed `statement`.
     pub fn push(
         &mut self,
@@ -75,7 +84,11 @@ impl<'a> Checks<'a> {
             };
             let claims: Vec<_> = parts.iter().map(claim).collect();
             let algorithm = scheme.algorithm().expect("only known schemes are queued");
-            for (part, valid) in parts.iter().zip(algorithm.verify_each(&claims)) {
+            let verdicts = match self.accelerator {
+                Some(accelerator) => algorithm.verify_accelerated(&claims, accelerator.all_valid),
+                None => algorithm.verify_each(&claims),
+            };
+            for (part, valid) in parts.iter().zip(verdicts) {
                 if !valid {
                     self.verdicts[part.statement] = Err(SignatureError::Invalid(*scheme));
                 }

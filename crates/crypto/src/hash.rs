@@ -4,9 +4,9 @@ use std::io;
 use std::mem::ManuallyDrop;
 
 use borsh::BorshSerialize;
-use commonware_cryptography::Hasher as _;
-use commonware_parallel::Sequential;
 use sha2::{Digest, Sha256};
+
+use crate::Accelerator;
 
 crate::hex_bytes!(
     /// A SHA-256 digest.
@@ -45,8 +45,8 @@ impl Hash {
         Self::written(|hasher| (prefix, value).serialize(hasher))
     }
 
-    /// [`Self::of`] each value. Where the processor can hash sixteen of one length side by side,
-    /// this is twice as fast.
+    /// [`Self::of`] each value. With an [`Accelerator`] that hashes sixteen of one length side by
+    /// side, this is twice as fast.
     pub fn of_each<T: BorshSerialize>(
         domain: Domain,
         values: impl IntoIterator<Item = T>,
@@ -77,8 +77,10 @@ impl Hash {
                 spans.push(start..bytes.len());
             }
             let messages: Vec<_> = spans.drain(..).map(|span| &bytes[span]).collect();
-            let digests = commonware_cryptography::Sha256::hash_many(&messages, &Sequential);
-            hashes.extend(digests.into_iter().map(|digest| Self(digest.0)));
+            match Accelerator::installed() {
+                Some(accelerator) => (accelerator.hash_each)(&messages, &mut hashes),
+                None => hashes.extend(messages.iter().map(|message| Self::raw(message))),
+            }
             if messages.len() < AT_A_TIME {
                 return hashes;
             }

@@ -34,7 +34,7 @@ pub struct PublicKey {
 pub enum KeyError {
     #[error("{0} is not a scheme of protocol version {1}")]
     OutsideVersion(Scheme, ProtocolVersion),
-    #[error("the {0} key is malformed or of small order")]
+    #[error("the {0} key is malformed, or one for which anyone can sign")]
     Weak(Scheme),
 }
 
@@ -43,7 +43,9 @@ impl PublicKey {
     pub fn check(&self, version: ProtocolVersion) -> Result<(), KeyError> {
         let algorithm = self.scheme.algorithm().filter(|_| version.allows(self.scheme));
         let algorithm = algorithm.ok_or(KeyError::OutsideVersion(self.scheme, version))?;
-        algorithm.accepts_key(&self.bytes).then_some(()).ok_or(KeyError::Weak(self.scheme))
+        let is_blank = version >= ProtocolVersion::V3 && algorithm.is_blank_key(&self.bytes);
+        let is_sound = algorithm.accepts_key(&self.bytes) && !is_blank;
+        is_sound.then_some(()).ok_or(KeyError::Weak(self.scheme))
     }
 
     pub fn fingerprint(&self) -> Hash {

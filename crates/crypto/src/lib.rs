@@ -3,6 +3,7 @@
 //! Schemes are run-time values in one [registry]. Everything is signed through a [`Signer`] and
 //! verified through [`Checks`], which bind the kind of statement, the network and the suite.
 
+mod accelerator;
 mod checks;
 mod hash;
 mod keys;
@@ -14,6 +15,7 @@ mod statement;
 mod suite;
 mod text;
 
+pub use accelerator::{Accelerator, BatchCheck};
 pub use checks::{Checks, SignatureError};
 pub use hash::{Domain, Hash};
 pub use keys::{KeyError, Keys, PublicKey};

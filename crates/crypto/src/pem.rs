@@ -1,9 +1,10 @@
-//! Private keys as PKCS#8 text, in the seed form that other libraries read and write.
+//! Private keys as PKCS#8 files, in the seed form that other libraries read and write.
 
 use pkcs8::der::asn1::{AnyRef, OctetStringRef};
 use pkcs8::der::pem::PemLabel;
-use pkcs8::der::{self, Decode, Reader};
-use pkcs8::pkcs5::pbes2::Kdf;
+use pkcs8::der::{self, Decode, Reader, Tag, Tagged};
+use pkcs8::pkcs5::pbes2::{Kdf, Parameters};
+use pkcs8::pkcs5::scrypt;
 use pkcs8::{
     AlgorithmIdentifierRef, EncryptedPrivateKeyInfoRef, LineEnding, ObjectIdentifier,
     PrivateKeyInfoRef, SecretDocument,
@@ -16,21 +17,36 @@ use crate::{Scheme, SecretKey, Seed};
 const MAX_SCRYPT_BLOCKS: u128 = 1 << 21;
 const MAX_PBKDF2_ROUNDS: u32 = 10_000_000;
 
-/// No message quotes the file.
+/// The cost of new files is that of scrypt with 128 MiB, spent in eight passes over 16 MiB, since
+/// OpenSSL refuses to read a file that asks for 32 MiB or more.
+const SCRYPT_LOG_N: u8 = 14;
+const SCRYPT_R: u32 = 8;
+const SCRYPT_P: u32 = 8;
+
+/// No message quotes a file's secrets.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum PemError {
-    #[error("it is not a PKCS#8 private key in PEM form, of version 1 or 2")]
+    #[error("it is not a PKCS#8 private key, in PEM or DER form")]
     Malformed,
+    #[error("it holds more than one private key")]
+    SeveralKeys,
     #[error("the key is under a passphrase, and none was given")]
     NeedsPassphrase,
     #[error("the passphrase is wrong, or the file is damaged")]
     WrongPassphrase,
-    #[error("its encryption is not PBES2, or asks for too much time or memory")]
-    Encryption,
+    #[error(
+        "its encryption is not PBES2 with AES or triple DES; `openssl pkcs8 -topk8 -scrypt` \
+         converts it"
+    )]
+    UnknownEncryption,
+    #[error("its encryption asks for too much time or memory")]
+    CostlyEncryption,
     #[error("its algorithm, {0}, is not a scheme that this build knows")]
     UnknownAlgorithm(String),
     #[error("it does not hold the key's 32-byte seed")]
     NoSeed,
+    #[error("it is damaged: its seed does not give the {0} that is stored beside it")]
+    Inconsistent(&'static str),
 }
 
 impl SecretKey {
@@ -39,11 +55,14 @@ impl SecretKey {
         self.encode(passphrase).expect("a seed encodes, and the system has a random source")
     }
 
-    /// A key that is not encrypted needs no passphrase, and ignores one.
-    pub fn from_pem(text: &str, passphrase: Option<&str>) -> Result<Self, PemError> {
-        let (label, mut document) =
-            SecretDocument::from_pem(text.trim()).map_err(|_| PemError::Malformed)?;
-        if label == EncryptedPrivateKeyInfoRef::PEM_LABEL {
+    /// Reads a key file, in PEM or DER form. A key that is not encrypted needs no passphrase, and
+    /// ignores one.
+    pub fn from_pem(
+        file: &(impl AsRef<[u8]> + ?Sized),
+        passphrase: Option<&str>,
+    ) -> Result<Self, PemError> {
+        let mut document = document_of(file.as_ref())?;
+        if is_encrypted(&document) {
             document = decrypt(&document, passphrase)?;
         }
         let info: PrivateKeyInfoRef = document.decode_msg().map_err(|_| PemError::Malformed)?;
@@ -51,10 +70,22 @@ impl SecretKey {
         let entry = Scheme::known().find(|entry| entry.oid == oid);
         let entry = entry.ok_or(PemError::UnknownAlgorithm(oid))?;
         let private = info.private_key.as_bytes();
-        let seed = private.strip_prefix(&seed_prefix(entry.seed_tag));
-        let seed = seed.or_else(|| seed_beside_expanded_key(private).ok());
-        let seed = seed.and_then(|seed| <&Seed>::try_from(seed).ok()).ok_or(PemError::NoSeed)?;
-        Ok(Self::from_seed(entry.scheme, seed))
+        let (seed, expanded) = match private.strip_prefix(&seed_prefix(entry.seed_tag)) {
+            Some(seed) => (seed, None),
+            None => {
+                let (seed, expanded) = seed_and_expanded(private).map_err(|_| PemError::NoSeed)?;
+                (seed, Some(expanded))
+            }
+        };
+        let key = Self::from_seed(entry.scheme, seed.try_into().map_err(|_| PemError::NoSeed)?);
+        // Another program might read the other part, and so take the file for another key.
+        if expanded.is_some_and(|expanded| !key.expands_to(expanded)) {
+            return Err(PemError::Inconsistent("expanded key"));
+        }
+        if info.public_key.is_some_and(|public| public.as_bytes() != Some(&key.public().bytes)) {
+            return Err(PemError::Inconsistent("public key"));
+        }
+        Ok(key)
     }
 
     fn encode(&self, passphrase: Option<&str>) -> pkcs8::Result<Zeroizing<String>> {
@@ -64,7 +95,10 @@ impl SecretKey {
         let algorithm = AlgorithmIdentifierRef { oid, parameters: None };
         let info = PrivateKeyInfoRef::new(algorithm, OctetStringRef::new(&private)?);
         let (document, label) = match passphrase {
-            Some(passphrase) => (info.encrypt(passphrase)?, EncryptedPrivateKeyInfoRef::PEM_LABEL),
+            Some(passphrase) => {
+                let sealed = info.encrypt_with_params(new_encryption()?, passphrase)?;
+                (sealed, EncryptedPrivateKeyInfoRef::PEM_LABEL)
+            }
             None => (info.try_into()?, PrivateKeyInfoRef::PEM_LABEL),
         };
         Ok(document.to_pem(label, LineEnding::LF)?)
@@ -75,12 +109,46 @@ fn seed_prefix(tag: u8) -> [u8; 2] {
     [tag, size_of::<Seed>() as u8]
 }
 
+fn new_encryption() -> pkcs8::Result<Parameters> {
+    let cost = scrypt::Params::new(SCRYPT_LOG_N, SCRYPT_R, SCRYPT_P).expect("valid constants");
+    let (salt, iv): ([u8; 16], _) = rand::random();
+    Ok(Parameters::generate_scrypt_aes256cbc(cost, &salt, iv)?)
+}
+
+/// The file itself if it is DER, or else its one PEM block that is a private key. RFC 7468 allows
+/// text around a block, and `openssl pkey -text` writes some.
+fn document_of(file: &[u8]) -> Result<SecretDocument, PemError> {
+    if let Ok(document) = SecretDocument::try_from(file) {
+        return Ok(document);
+    }
+    let text = str::from_utf8(file).map_err(|_| PemError::Malformed)?;
+    let labels = [PrivateKeyInfoRef::PEM_LABEL, EncryptedPrivateKeyInfoRef::PEM_LABEL];
+    let mut blocks = Vec::new();
+    for label in labels {
+        let end = format!("-----END {label}-----");
+        for (start, _) in text.match_indices(&format!("-----BEGIN {label}-----")) {
+            let length = text[start..].find(&end).ok_or(PemError::Malformed)? + end.len();
+            blocks.push(&text[start..start + length]);
+        }
+    }
+    match blocks[..] {
+        [] => Err(PemError::Malformed),
+        [block] => Ok(SecretDocument::from_pem(block).map_err(|_| PemError::Malformed)?.1),
+        _ => Err(PemError::SeveralKeys),
+    }
+}
+
+/// An encrypted key is a sequence of its encryption's identifier and the ciphertext.
+fn is_encrypted(document: &SecretDocument) -> bool {
+    let parts = document.decode_msg::<Vec<AnyRef>>().unwrap_or_default();
+    parts.iter().map(Tagged::tag).eq([Tag::Sequence, Tag::OctetString])
+}
+
 /// OpenSSL writes an ML-DSA key as a sequence of the seed and the expanded key.
-fn seed_beside_expanded_key(private: &[u8]) -> der::Result<&[u8]> {
+fn seed_and_expanded(private: &[u8]) -> der::Result<(&[u8], &[u8])> {
     AnyRef::from_der(private)?.sequence(|both| {
-        let (seed, _expanded): (&OctetStringRef, &OctetStringRef) =
-            (both.decode()?, both.decode()?);
-        Ok(seed.as_bytes())
+        let (seed, expanded): (&OctetStringRef, &OctetStringRef) = (both.decode()?, both.decode()?);
+        Ok((seed.as_bytes(), expanded.as_bytes()))
     })
 }
 
@@ -89,17 +157,17 @@ fn decrypt(
     passphrase: Option<&str>,
 ) -> Result<SecretDocument, PemError> {
     let info: EncryptedPrivateKeyInfoRef =
-        document.decode_msg().map_err(|_| PemError::Malformed)?;
+        document.decode_msg().map_err(|_| PemError::UnknownEncryption)?;
     let affordable = match info.encryption_algorithm.pbes2().map(|pbes2| &pbes2.kdf) {
         Some(Kdf::Pbkdf2(kdf)) => kdf.iteration_count <= MAX_PBKDF2_ROUNDS,
         Some(Kdf::Scrypt(kdf)) => {
             let lanes = u128::from(kdf.block_size) * u128::from(kdf.parallelization);
             u128::from(kdf.cost_parameter) * lanes <= MAX_SCRYPT_BLOCKS
         }
-        _ => false,
+        _ => return Err(PemError::UnknownEncryption),
     };
     if !affordable {
-        return Err(PemError::Encryption);
+        return Err(PemError::CostlyEncryption);
     }
     info.decrypt(passphrase.ok_or(PemError::NeedsPassphrase)?)
         .map_err(|_| PemError::WrongPassphrase)

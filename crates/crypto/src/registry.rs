@@ -7,7 +7,7 @@ use std::str::FromStr;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Seed, SuiteError, schemes};
+use crate::{BatchCheck, Seed, SuiteError, schemes};
 
 const REGISTRY: &[Entry] = &[
     schemes::ed25519::ENTRY,
@@ -67,6 +67,12 @@ pub trait Algorithm: Sync {
     /// Whether `key` is well formed, and binds a signature to its holder.
     fn accepts_key(&self, key: &[u8]) -> bool;
 
+    /// Whether `key` is what an unfilled buffer holds, and anyone can sign for it. Protocol version
+    /// 3 refuses those that [`Self::accepts_key`] lets through.
+    fn is_blank_key(&self, _key: &[u8]) -> bool {
+        false
+    }
+
     /// Expands a seed into the public key and its private half.
     fn expand(&self, seed: &Seed) -> (Vec<u8>, Box<dyn Sign>);
 
@@ -76,11 +82,21 @@ pub trait Algorithm: Sync {
     fn verify_each(&self, claims: &[Claim<'_>]) -> Vec<bool> {
         claims.iter().map(|&claim| self.verify(claim)).collect()
     }
+
+    /// As [`Self::verify_each`], with the help of an accelerator if that is for this scheme.
+    fn verify_accelerated(&self, claims: &[Claim<'_>], _accelerator: BatchCheck) -> Vec<bool> {
+        self.verify_each(claims)
+    }
 }
 
 /// A private key in the form that its library signs with.
 pub trait Sign: Send + Sync {
     fn sign(&self, message: &[u8]) -> Vec<u8>;
+
+    /// Whether `expanded` is this key in its scheme's long form, which a key file may also hold.
+    fn expands_to(&self, _expanded: &[u8]) -> bool {
+        false
+    }
 }
 
 impl ProtocolVersion {

@@ -44,6 +44,10 @@ impl SecretKey {
     pub fn seed(&self) -> &Seed {
         &self.0.seed
     }
+
+    pub(crate) fn expands_to(&self, expanded: &[u8]) -> bool {
+        self.0.private.expands_to(expanded)
+    }
 }
 
 impl fmt::Debug for SecretKey {

@@ -1,6 +1,6 @@
 //! Private key files: `keys/SCHEME.N.key`.
 
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
@@ -8,7 +8,7 @@ use keyturn_crypto::{Keyring, Scheme, SecretKey};
 use zeroize::Zeroizing;
 
 use super::FileError;
-use super::files::{create_private, read_text};
+use super::files::{create_private, read, read_text};
 
 pub const PASSPHRASE_VARIABLE: &str = "KEYTURN_PASSPHRASE";
 pub const PASSPHRASE_FILE_VARIABLE: &str = "KEYTURN_PASSPHRASE_FILE";
@@ -77,11 +77,12 @@ impl KeyDir {
         if !metadata.is_file() || metadata.len() > MAX_FILE_BYTES {
             return refuse("a key file is a plain file of at most 64 KiB");
         }
-        if metadata.permissions().mode() & 0o077 != 0 {
+        if !is_private(metadata.uid(), metadata.mode()) {
             return refuse("other users have access to this key file: set its mode to 600");
         }
-        let text = Zeroizing::new(read_text(path)?);
-        let secret = SecretKey::from_pem(&text, self.passphrase()).map_err(FileError::at(path))?;
+        let bytes = Zeroizing::new(read(path)?);
+        let secret =
+            SecretKey::from_pem(&*bytes, self.passphrase()).map_err(FileError::at(path))?;
         if secret.public().scheme != scheme {
             return refuse(&format!("it holds a key of {}", secret.public().scheme));
         }
@@ -133,7 +134,23 @@ impl KeyDir {
     }
 }
 
+/// Root may let a group read a key that it owns, which is how Kubernetes mounts a secret.
+fn is_private(owner: u32, mode: u32) -> bool {
+    mode & if owner == 0 { 0o037 } else { 0o077 } == 0
+}
+
 fn parse_name(path: &Path) -> Option<(Scheme, u32)> {
     let (scheme, number) = path.file_stem()?.to_str()?.rsplit_once('.')?;
     Some((scheme.parse().ok()?, number.parse().ok()?))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn only_root_may_let_a_group_read_a_key() {
+        let modes = [0o400, 0o600, 0o440, 0o640, 0o660, 0o604, 0o444];
+        let allowed = |owner| modes.map(|mode| super::is_private(owner, mode));
+        assert_eq!(allowed(0), [true, true, true, true, false, false, false]);
+        assert_eq!(allowed(1000), [true, true, false, false, false, false, false]);
+    }
 }

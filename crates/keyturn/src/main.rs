@@ -4,5 +4,10 @@
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> std::process::ExitCode {
+    // A core dump would hold private keys. A limit on its size does not stop one that the kernel
+    // pipes to a program, as it does under systemd.
+    #[cfg(target_os = "linux")]
+    rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable)
+        .expect("any process may forbid its own core dumps");
     keyturn::output::main(keyturn::commands::Command::run)
 }

@@ -21,8 +21,9 @@ fn leaves(count: u8) -> Vec<Hash> {
 }
 
 #[test]
+#[ignore = "needs the public vectors in KEYTURN_VECTORS"]
 fn the_public_inclusion_vectors_get_their_verdicts() {
-    let Some(cases) = vectors::read("merkle-rfc6962-inclusion.jsonl", 98) else { return };
+    let cases = vectors::read("merkle-rfc6962-inclusion.jsonl", 98);
     // A hash of another length cannot even be put to the verifier.
     let hash = |value: &Value| vectors::bytes(value).try_into().ok().map(Hash);
     let verifies = |case: &Value| {

@@ -1,9 +1,14 @@
 //! Pure ML-DSA (FIPS 204) with the empty context, for any parameter set.
 
+use aws_lc_rs::constant_time::verify_slices_are_equal;
+use aws_lc_rs::encoding::AsRawBytes;
 use aws_lc_rs::signature::{KeyPair, PqdsaKeyPair, PqdsaSigningAlgorithm, UnparsedPublicKey};
 
 use crate::Seed;
 use crate::registry::{Algorithm, Claim, Sign};
+
+/// A public key starts with the seed of its matrix, and the rest is the vector `t1`.
+const MATRIX_SEED_BYTES: usize = 32;
 
 pub struct MlDsa(pub &'static PqdsaSigningAlgorithm);
 
@@ -14,6 +19,13 @@ impl Algorithm for MlDsa {
 
     fn accepts_key(&self, key: &[u8]) -> bool {
         key.len() == self.0.public_key_len()
+    }
+
+    /// With every coefficient of `t1` at 0 or at 1,023, `t1` times 2^13 is 0 or -1 modulo q, and a
+    /// signature takes no secret.
+    fn is_blank_key(&self, key: &[u8]) -> bool {
+        let t1 = key.get(MATRIX_SEED_BYTES..).unwrap_or_default();
+        [0x00, 0xff].iter().any(|blank| t1.iter().all(|byte| byte == blank))
     }
 
     fn expand(&self, seed: &Seed) -> (Vec<u8>, Box<dyn Sign>) {
@@ -33,5 +45,10 @@ impl Sign for PqdsaKeyPair {
         let mut signature = vec![0; self.algorithm().signature_len()];
         PqdsaKeyPair::sign(self, message, &mut signature).expect("the buffer fits a signature");
         signature
+    }
+
+    fn expands_to(&self, expanded: &[u8]) -> bool {
+        let own = self.private_key().as_raw_bytes().expect("a key pair has a private key");
+        verify_slices_are_equal(own.as_ref(), expanded).is_ok()
     }
 }

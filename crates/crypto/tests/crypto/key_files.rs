@@ -1,3 +1,5 @@
+use aws_lc_rs::encoding::AsRawBytes;
+use aws_lc_rs::signature::{ML_DSA_65_SIGNING, PqdsaKeyPair};
 use keyturn_crypto::{PemError, Scheme, SecretKey, Seed};
 use pkcs8::der::pem;
 use pkcs8::pkcs5::EncryptionScheme;
@@ -23,6 +25,42 @@ XjAYAgIIADAMBggqhkiG9w0CCQUAMB0GCWCGSAFlAwQBKgQQW18O0j0Sp8QXRNjX
 3f+RBgRAUv1wUNYqEpmGUunh8g9J7q1b+KJ5M61wJWNerJtq4pdzz0cO4YVvHavB
 phiGhwtPGnhDriWhc3cPgYyUihkZCA==
 -----END ENCRYPTED PRIVATE KEY-----
+";
+
+// OpenSSL 3.0 wrote these from `ED25519`, with `-v2prf hmacWithSHA1`, `-des3`, `-v1` and `-text`.
+const SHA1_UNDER_SESAME: &str = "\
+-----BEGIN ENCRYPTED PRIVATE KEY-----
+MIGNMEkGCSqGSIb3DQEFDTA8MBsGCSqGSIb3DQEFDDAOBAgiCz6hGxQhGgICCAAw
+HQYJYIZIAWUDBAEqBBAuGz3ieh61CHG8+lx/HWd5BECvCdmVic8mr5+0W3dsiVJv
+d3CZpQO5IIkau9c8zFq6aEPctisrAATHh9JBPmgbIJjcXaYUY3wO/k+UDqzwUY6Y
+-----END ENCRYPTED PRIVATE KEY-----
+";
+const DES3_UNDER_SESAME: &str = "\
+-----BEGIN ENCRYPTED PRIVATE KEY-----
+MIGKME4GCSqGSIb3DQEFDTBBMCkGCSqGSIb3DQEFDDAcBAjza+4nNH9HEgICCAAw
+DAYIKoZIhvcNAgkFADAUBggqhkiG9w0DBwQI2YSYk/MHgQ0EOM/KacMZZvW5svBs
+ZSkTF9fI8/fHn4E7BYzn+3DVCDKsBO7ClhUXJ1KmkQI++Q8kqLUteybhwXuo
+-----END ENCRYPTED PRIVATE KEY-----
+";
+const PKCS12_UNDER_SESAME: &str = "\
+-----BEGIN ENCRYPTED PRIVATE KEY-----
+MFgwHAYKKoZIhvcNAQwBAzAOBAjxFlbGJD2HAQICCAAEOOnugxm/uJhQkLzn7bX8
+Q2NSmkluo99VPRdu62i9WImlWam5UeekKMA+XtDOCTaxfN98dcpUanRi
+-----END ENCRYPTED PRIVATE KEY-----
+";
+const WITH_TEXT: &str = "\
+-----BEGIN PRIVATE KEY-----
+MC4CAQAwBQYDK2VwBCIEIAABAgMEBQYHCAkKCwwNDg8QERITFBUWFxgZGhscHR4f
+-----END PRIVATE KEY-----
+ED25519 Private-Key:
+priv:
+    00:01:02:03:04:05:06:07:08:09:0a:0b:0c:0d:0e:
+    0f:10:11:12:13:14:15:16:17:18:19:1a:1b:1c:1d:
+    1e:1f
+pub:
+    03:a1:07:bf:f3:ce:10:be:1d:70:dd:18:e7:4b:c0:
+    99:67:e4:d6:30:9b:a5:0d:5f:1d:dc:86:64:12:55:
+    31:b8
 ";
 
 fn seed() -> Seed {
@@ -58,12 +96,43 @@ fn a_sealed_key_opens_only_with_its_passphrase() {
 }
 
 #[test]
-fn a_seed_is_found_beside_an_expanded_key_and_missed_without_one() {
-    let (algorithm, seed_hex) = ("300b0609608648016503040312", hex::encode(seed()));
-    let both = plain(&format!("303a020100{algorithm}042830260420{seed_hex}0402abcd"));
-    assert_eq!(read(&both, None), Ok((Scheme::ML_DSA_65, seed())));
-    let expanded = plain(&format!("3016020100{algorithm}04040402abcd"));
-    assert_eq!(read(&expanded, None), Err(PemError::NoSeed));
+fn a_key_opens_in_each_form_that_openssl_writes_or_the_cause_is_named() {
+    for text in [SHA1_UNDER_SESAME, DES3_UNDER_SESAME, WITH_TEXT, &format!("\u{feff}{ED25519}")] {
+        assert_eq!(read(text, Some("sesame")), Ok((Scheme::ED25519, seed())), "{text}");
+    }
+    for text in [ED25519, DES3_UNDER_SESAME] {
+        let (_, der) = pem::decode_vec(text.as_bytes()).unwrap();
+        assert_eq!(*SecretKey::from_pem(&der, Some("sesame")).unwrap().seed(), seed());
+    }
+    assert_eq!(read(DES3_UNDER_SESAME, Some("barley")), Err(PemError::WrongPassphrase));
+    assert_eq!(read(PKCS12_UNDER_SESAME, Some("sesame")), Err(PemError::UnknownEncryption));
+    assert_eq!(read(&[ED25519, ML_DSA_65].concat(), None), Err(PemError::SeveralKeys));
+}
+
+#[test]
+fn a_seed_counts_only_beside_its_own_expanded_key() {
+    let algorithm = "300b0609608648016503040312";
+    let beside_that_of = |other: &Seed| {
+        let pair = PqdsaKeyPair::from_seed(&ML_DSA_65_SIGNING, other).unwrap();
+        let expanded = hex::encode(pair.private_key().as_raw_bytes().unwrap().as_ref());
+        let both = format!("30820fe60420{}04820fc0{expanded}", hex::encode(seed()));
+        read(&plain(&format!("30820ffe020100{algorithm}04820fea{both}")), None)
+    };
+    assert_eq!(beside_that_of(&seed()), Ok((Scheme::ML_DSA_65, seed())));
+    assert_eq!(beside_that_of(&[1; 32]), Err(PemError::Inconsistent("expanded key")));
+    let expanded_alone = plain(&format!("3016020100{algorithm}04040402abcd"));
+    assert_eq!(read(&expanded_alone, None), Err(PemError::NoSeed));
+}
+
+#[test]
+fn a_seed_counts_only_beside_its_own_public_key() {
+    let beside_that_of = |other: &Seed| {
+        let public = hex::encode(&SecretKey::from_seed(Scheme::ED25519, other).public().bytes);
+        let seed = hex::encode(seed());
+        read(&plain(&format!("3051020101300506032b657004220420{seed}812100{public}")), None)
+    };
+    assert_eq!(beside_that_of(&seed()), Ok((Scheme::ED25519, seed())));
+    assert_eq!(beside_that_of(&[1; 32]), Err(PemError::Inconsistent("public key")));
 }
 
 #[test]
@@ -84,10 +153,12 @@ fn a_file_that_asks_for_a_terabyte_is_refused_before_any_work() {
         panic!("not PBES2")
     };
     let Kdf::Scrypt(scrypt) = &mut pbes2.kdf else { panic!("not scrypt") };
+    let blocks = u64::from(scrypt.block_size) * u64::from(scrypt.parallelization);
+    assert_eq!(scrypt.cost_parameter * blocks * 128, 128 << 20, "the cost of a new file");
     scrypt.cost_parameter = 1 << 30;
     let label = "ENCRYPTED PRIVATE KEY";
     let text = SecretDocument::encode_msg(&info).unwrap().to_pem(label, LineEnding::LF).unwrap();
-    assert_eq!(read(&text, Some("sesame")), Err(PemError::Encryption));
+    assert_eq!(read(&text, Some("sesame")), Err(PemError::CostlyEncryption));
 }
 
 #[test]

@@ -10,10 +10,10 @@ use crate::vectors::{self, bytes};
 
 type Case = [Vec<u8>; 3];
 
-fn zip215() -> Option<Vec<Case>> {
-    let cases = vectors::read("ed25519-zip215.jsonl", 196)?;
+fn zip215() -> Vec<Case> {
+    let cases = vectors::read("ed25519-zip215.jsonl", 196);
     let fields = ["public_key", "message", "signature"];
-    Some(cases.iter().map(|case| fields.map(|field| bytes(&case[field]))).collect())
+    cases.iter().map(|case| fields.map(|field| bytes(&case[field]))).collect()
 }
 
 fn claim([key, message, signature]: &Case) -> Claim<'_> {
@@ -21,16 +21,18 @@ fn claim([key, message, signature]: &Case) -> Claim<'_> {
 }
 
 #[test]
+#[ignore = "needs the public vectors in KEYTURN_VECTORS"]
 fn every_zip215_vector_verifies_singly() {
-    let Some(cases) = zip215() else { return };
+    let cases = zip215();
     for case in &cases {
         assert!(Scheme::ED25519.algorithm().unwrap().verify(claim(case)), "{case:x?}");
     }
 }
 
 #[test]
+#[ignore = "needs the public vectors in KEYTURN_VECTORS"]
 fn batches_and_single_checks_agree_on_shuffled_zip215_vectors_among_good_and_bad_signatures() {
-    let Some(cases) = zip215() else { return };
+    let cases = zip215();
     let ed25519 = Scheme::ED25519.algorithm().unwrap();
     // Only messages that start with a domain are batched. The vectors hold for any message.
     let statement = |last: u8| [b"\x04kind", &[last][..]].concat();
@@ -55,8 +57,9 @@ fn batches_and_single_checks_agree_on_shuffled_zip215_vectors_among_good_and_bad
 }
 
 #[test]
+#[ignore = "needs the public vectors in KEYTURN_VECTORS"]
 fn no_small_order_key_of_the_zip215_vectors_may_be_registered() {
-    let Some(cases) = zip215() else { return };
+    let cases = zip215();
     for [bytes, ..] in cases {
         let key = PublicKey { scheme: Scheme::ED25519, bytes };
         assert_eq!(key.check(ProtocolVersion::FIRST), Err(KeyError::Weak(Scheme::ED25519)));
@@ -64,8 +67,9 @@ fn no_small_order_key_of_the_zip215_vectors_may_be_registered() {
 }
 
 #[test]
+#[ignore = "needs the public vectors in KEYTURN_VECTORS"]
 fn ml_dsa_65_seeds_give_the_nist_public_keys() {
-    let Some(cases) = vectors::read("ml-dsa-65-keygen.jsonl", 25) else { return };
+    let cases = vectors::read("ml-dsa-65-keygen.jsonl", 25);
     for case in cases {
         let seed = bytes(&case["seed"]).try_into().unwrap();
         let key = SecretKey::from_seed(Scheme::ML_DSA_65, &seed);
@@ -119,5 +123,16 @@ fn a_suite_has_one_encoding_and_one_printed_form() {
     assert_eq!(decode(&[1, 2]), Some(Suite::HYBRID));
     for ids in [&[][..], &[2, 1], &[1, 1], &[1, 2, 3, 4]] {
         assert_eq!(decode(ids), None, "{ids:?}");
+    }
+}
+
+#[test]
+fn a_blank_lattice_key_is_refused_from_version_3() {
+    for blank in [0x00, 0xff] {
+        let mut key = SecretKey::from_seed(Scheme::ML_DSA_65, &[1; 32]).public().clone();
+        assert_eq!(key.check(ProtocolVersion::V3), Ok(()));
+        key.bytes[32..].fill(blank);
+        assert_eq!(key.check(ProtocolVersion(2)), Ok(()));
+        assert_eq!(key.check(ProtocolVersion::V3), Err(KeyError::Weak(Scheme::ML_DSA_65)));
     }
 }

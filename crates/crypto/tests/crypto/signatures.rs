@@ -1,7 +1,7 @@
 use borsh::BorshSerialize;
 use keyturn_crypto::{
-    Checks, Domain, Hash, Keys, Scheme, SecretKey, Signable, SignatureError, Signatures, Signer,
-    Suite,
+    Accelerator, Checks, Domain, Hash, Keys, Scheme, SecretKey, Signable, SignatureError,
+    Signatures, Signer, Suite,
 };
 
 const NETWORK: Hash = Hash([1; 32]);
@@ -75,4 +75,15 @@ fn mixed_checks_give_each_statement_its_own_verdict() {
         checks.push(keys.parts(), &NETWORK, &Note(1), signatures);
     }
     assert_eq!(checks.run(), cases.map(|(.., verdict)| verdict));
+}
+
+#[test]
+fn a_broken_accelerator_misleads_only_the_checks_that_ask_for_it() {
+    Accelerator { all_valid: |_| Some(true), hash_each: |_, _| unreachable!() }.install();
+    let signer = signer(Suite::CLASSICAL);
+    let (keys, of_another_note) = (signer.keys(), signer.sign(&NETWORK, &Note(2)));
+    for (mut checks, accepts) in [(Checks::default(), false), (Checks::accelerated(), true)] {
+        (0..20).for_each(|_| checks.push(keys.parts(), &NETWORK, &Note(1), &of_another_note));
+        assert!(checks.run().iter().all(|verdict| verdict.is_ok() == accepts));
+    }
 }

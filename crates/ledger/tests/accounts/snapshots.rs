@@ -95,7 +95,7 @@ fn a_frozen_state_stays_as_it_was_while_blocks_go_on() {
 #[test]
 fn chunks_stay_small_where_keys_are_long() {
     let lattice = |number: u32| {
-        let bytes = number.to_le_bytes().repeat(488);
+        let bytes = (number + 1).to_le_bytes().repeat(488);
         (Keys::from(PublicKey { scheme: Scheme::ML_DSA_65, bytes }), Amount(1))
     };
     let accounts = [funded(8_300), (0..1_100).map(lattice).collect()].concat();

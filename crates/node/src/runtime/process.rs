@@ -33,6 +33,7 @@ pub fn prepare(workers: usize) -> Result<()> {
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current, maximum }) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
+    keyturn_accelerator::install();
     let pool = rayon::ThreadPoolBuilder::new().num_threads(workers);
     Ok(pool.thread_name(|index| format!("worker-{index}")).build_global()?)
 }
