@@ -7,7 +7,8 @@ use std::ops::Deref;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_crypto::{Domain, Hash, Keys, ProtocolVersion, Suite};
 
-use crate::{Height, Rejection, ValidatorId, Weight};
+use crate::control::BlockSettings;
+use crate::{Epochs, Height, Rejection, ValidatorId, Weight};
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Member {
@@ -29,7 +30,7 @@ impl Member {
 }
 
 /// The fields of a committee.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize)]
 pub struct Roster {
     /// 0 at genesis, and one more at each change.
     pub number: u32,
@@ -40,21 +41,67 @@ pub struct Roster {
     pub members: Vec<Member>,
 }
 
-/// A [`Roster`] with its hash and total weight worked out.
+/// What a committee also fixes from protocol version 3 on.
+///
+/// The committee that activates version 3 on a running network has none, so that builds which lack
+/// that version still derive it, and stop at its first height with a clear message.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Terms {
+    pub blocks: BlockSettings,
+    /// While a late-key window is open: the height from which a member that still lacks a key of
+    /// the suite has none at all.
+    pub late_keys_until: Option<Height>,
+}
+
+/// Stands in place of the version, to announce that [`Terms`] come before the real one.
+const HAS_TERMS: ProtocolVersion = ProtocolVersion(0);
+
+/// A [`Roster`] and any [`Terms`], with their hash and the total weight worked out.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Committee {
     roster: Roster,
+    terms: Option<Terms>,
     hash: Hash,
     total: Weight,
 }
 
 impl Committee {
     pub const MAX_MEMBERS: usize = 1024;
+    /// The late-key window, unless a proposal names another.
+    pub const LATE_KEY_EPOCHS: u16 = 24;
 
     pub fn new(roster: Roster) -> Self {
-        let hash = Hash::of(Domain::new("keyturn/1/committee"), &roster);
+        Self::with_terms(roster, None)
+    }
+
+    pub fn with_terms(roster: Roster, terms: Option<Terms>) -> Self {
         let total = roster.members.iter().map(|member| member.weight).sum();
-        Self { roster, hash, total }
+        let unhashed = Self { roster, terms, hash: Hash::default(), total };
+        Self { hash: Hash::of(Domain::new("keyturn/1/committee"), &unhashed), ..unhashed }
+    }
+
+    pub fn terms(&self) -> Option<Terms> {
+        self.terms
+    }
+
+    /// The block time and size at its heights, on a network that started with `first`.
+    pub fn block_settings(&self, first: BlockSettings) -> BlockSettings {
+        self.terms.map_or(first, |terms| terms.blocks)
+    }
+
+    /// Whether keys of an earlier suite still count for anything: always before protocol version 3,
+    /// and from then on while a late-key window is open.
+    pub fn trusts_old_keys(&self) -> bool {
+        self.terms.is_none_or(|terms| terms.late_keys_until.is_some())
+    }
+
+    /// The height at which the open late-key window ends. Before version 3 there is no such end.
+    pub fn late_keys_until(&self, epochs: Epochs) -> Option<Height> {
+        match self.terms {
+            Some(terms) => terms.late_keys_until,
+            None => (self.version >= ProtocolVersion::V3)
+                .then(|| self.first_height + epochs.start(Self::LATE_KEY_EPOCHS.into()).0),
+        }
     }
 
     pub fn hash(&self) -> Hash {
@@ -120,6 +167,10 @@ impl Committee {
         require(self.suite.usable_in(self.version), "its suite is outside its protocol version")?;
         require(self.members.len() <= Self::MAX_MEMBERS, "it has more than 1,024 members")?;
         require(self.members.is_sorted_by(|a, b| a.id < b.id), "its members are out of order")?;
+        if let Some(terms) = self.terms {
+            require(self.version >= ProtocolVersion::V3, "it has terms before version 3")?;
+            require(terms.blocks.is_in_range(), "its block time or size is out of range")?;
+        }
         let mut seen = HashSet::new();
         for member in &self.members {
             require(member.weight.is_allowed(), "a weight is outside 1 to 2^40")?;
@@ -140,6 +191,9 @@ impl Committee {
         }
         if self.version < old.version {
             return Err(Rejection::Handover("the protocol version falls"));
+        }
+        if self.terms.is_some() != (old.version >= ProtocolVersion::V3) {
+            return Err(Rejection::Handover("terms follow version 3, always and only"));
         }
         self.check()?;
         if self.suite == old.suite { Ok(()) } else { check_ratchet(old.suite, self.suite) }
@@ -168,12 +222,23 @@ impl Deref for Committee {
 
 impl BorshSerialize for Committee {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        self.roster.serialize(writer)
+        let Some(terms) = self.terms else { return self.roster.serialize(writer) };
+        let Roster { number, first_height, version, suite, members } = &self.roster;
+        (number, first_height, HAS_TERMS, terms, version, suite, members).serialize(writer)
     }
 }
 
 impl BorshDeserialize for Committee {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        Roster::deserialize_reader(reader).map(Self::new)
+        let (number, first_height, version) = BorshDeserialize::deserialize_reader(reader)?;
+        let (terms, version) = match version {
+            HAS_TERMS => (
+                Some(Terms::deserialize_reader(reader)?),
+                BorshDeserialize::deserialize_reader(reader)?,
+            ),
+            version => (None, version),
+        };
+        let (suite, members) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self::with_terms(Roster { number, first_height, version, suite, members }, terms))
     }
 }

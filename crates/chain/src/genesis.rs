@@ -1,9 +1,13 @@
 //! The genesis of a network.
 
+use std::ops::RangeInclusive;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_crypto::{Domain, Hash, Keys, ProtocolVersion, Signable, Signatures, Signer, Suite};
 use serde::{Deserialize, Serialize};
 
+use crate::committee::Terms;
+use crate::control::BlockSettings;
 use crate::{
     Amount, Committee, Epochs, Format, Height, Member, Rejection, Roster, ValidatorId, Weight,
 };
@@ -101,6 +105,16 @@ impl Genesis {
         Epochs(self.epoch_blocks)
     }
 
+    /// The block time and size that the network started with.
+    pub fn first_block_settings(&self) -> BlockSettings {
+        BlockSettings { block_ms: self.block_ms, max_block_bytes: self.max_block_bytes }
+    }
+
+    /// The block time and size at `committee`'s heights.
+    pub fn block_settings(&self, committee: &Committee) -> BlockSettings {
+        committee.block_settings(self.first_block_settings())
+    }
+
     pub fn committee(&self) -> Committee {
         let member = |(id, founder): (u32, &Founder)| Member {
             id: ValidatorId(id),
@@ -108,24 +122,28 @@ impl Genesis {
             weight: founder.weight,
             keys: founder.keys.clone(),
         };
-        Committee::new(Roster {
+        let roster = Roster {
             number: 0,
             first_height: Height::GENESIS,
             version: self.version,
             suite: self.suite,
             members: (0..).zip(&self.validators).map(member).collect(),
-        })
+        };
+        let terms = Terms { blocks: self.first_block_settings(), late_keys_until: None };
+        Committee::with_terms(roster, (self.version >= ProtocolVersion::V3).then_some(terms))
     }
 
     pub fn check(&self) -> Result<(), Rejection> {
-        for (field, value, least, most) in [
-            ("epoch_blocks", self.epoch_blocks, 10, 100_000),
-            ("block_ms", self.block_ms.into(), 20, 60_000),
-            ("window_blocks", self.window_blocks, 10, 100_000),
-            ("max_block_bytes", self.max_block_bytes.into(), 1 << 20, 64 << 20),
-            ("the number of validators", self.validators.len() as u64, 1, 1024),
+        let wide = |range: RangeInclusive<u32>| (*range.start()).into()..=(*range.end()).into();
+        for (field, value, allowed) in [
+            ("epoch_blocks", self.epoch_blocks, 10..=100_000),
+            ("block_ms", self.block_ms.into(), wide(BlockSettings::BLOCK_MS)),
+            ("window_blocks", self.window_blocks, 10..=100_000),
+            ("max_block_bytes", self.max_block_bytes.into(), wide(BlockSettings::MAX_BLOCK_BYTES)),
+            ("the number of validators", self.validators.len() as u64, 1..=1024),
         ] {
-            if !(least..=most).contains(&value) {
+            if !allowed.contains(&value) {
+                let (least, most) = allowed.into_inner();
                 let range = format!("{field} is {value}, and must be from {least} to {most}");
                 return Err(Rejection::Genesis(range));
             }

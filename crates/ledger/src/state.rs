@@ -49,6 +49,7 @@ impl State {
         governance: Governance,
         clock: Clock,
     ) -> Self {
+        let governance = governance.on(genesis);
         let summary = summarize(height, &accounts, &references, &governance, &clock);
         let (network, window_blocks) = (genesis.hash(), genesis.window_blocks);
         Self { network, window_blocks, summary, accounts, references, governance, clock }

@@ -1,21 +1,27 @@
 //! Control messages: how validators change the schedule.
 //!
-//! No encoding here depends on the schemes or protocol versions that a binary knows, so every
-//! binary decodes the same messages.
+//! No encoding here depends on the schemes that a binary knows. A request that a later protocol
+//! version brings is dropped until then, so no block holds what an older binary cannot decode.
 
+mod grant;
+mod parameters;
 mod proposal;
 mod ruling;
 pub mod view;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+pub use grant::{Grant, GrantPath, Grants, Holder};
 use keyturn_crypto::{
-    Domain, Hash, Keys, PublicKey, SecretKey, Signable, SignatureError, Signatures, Signer, Suite,
+    Domain, Hash, Keys, ProtocolVersion, PublicKey, SecretKey, Signable, SignatureError,
+    Signatures, Signer, Suite,
 };
+pub use parameters::{AccountRules, BlockSettings, ClassicalAccounts, Parameter};
 pub use proposal::{
     Applicant, Change, Membership, Proposal, ProposalId, Replacement, Share, ShareError,
 };
 pub use ruling::{Dropped, Refusal, Ruling};
 
+pub use crate::committee::Terms;
 use crate::{Height, ValidatorId};
 
 /// One validator's authorized request.
@@ -40,6 +46,21 @@ pub enum Request {
     Approve(ProposalId),
     Cancel(ProposalId),
     Ready(Readiness),
+    /// Takes up the keys that a proposal has granted. They sign the message themselves.
+    Claim(Keys, GrantPath),
+}
+
+impl Request {
+    /// The first protocol version that has this kind of request.
+    pub fn since(&self) -> ProtocolVersion {
+        match self {
+            Self::Propose(proposal) => proposal.change.since(),
+            Self::Claim(..) => ProtocolVersion::V3,
+            Self::Register(_) | Self::Approve(_) | Self::Cancel(_) | Self::Ready(_) => {
+                ProtocolVersion::FIRST
+            }
+        }
+    }
 }
 
 #[derive(BorshSerialize)]
@@ -54,6 +75,10 @@ impl Control {
     pub const MAX_BYTES: usize = 64 * 1024;
     /// The most that one block includes of one validator.
     pub const MAX_A_BLOCK: usize = 4;
+    /// From protocol version 3, a block with this many messages, or this many bytes of them, takes
+    /// only each further validator's first. So no validator can crowd out another.
+    pub const FULL_BLOCK: usize = 32;
+    pub const FULL_BLOCK_BYTES: usize = 64 * 1024;
 
     /// Names the message, whatever its authorizing signatures.
     pub fn id(&self) -> Hash {
@@ -63,7 +88,7 @@ impl Control {
     /// The proposal that this message opens, approves, cancels or reports ready for.
     pub fn proposal(&self) -> Option<ProposalId> {
         match &self.request {
-            Request::Register(_) => None,
+            Request::Register(_) | Request::Claim(..) => None,
             Request::Propose(proposal) => Some(proposal.id(self.validator, self.sequence)),
             Request::Approve(id) | Request::Cancel(id) => Some(*id),
             Request::Ready(readiness) => readiness.proposal,

@@ -10,7 +10,8 @@ use keyturn_crypto::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Epochs, Height, ValidatorId, Weight};
+use super::Parameter;
+use crate::{Epochs, Height, Tree, ValidatorId, Weight};
 
 hex_bytes!(
     /// The hash of a proposal, its proposer and the sequence number that opened it.
@@ -50,6 +51,33 @@ pub enum Change {
     Version(ProtocolVersion),
     Members(Membership),
     Keys(Replacement),
+    /// Adds a scheme, with a late-key window of so many epochs in place of the default.
+    SuiteWithWindow(Suite, u16),
+    /// Replaces the list of [grants](super::Grant) in force.
+    Grants(Tree),
+    Parameters(Vec<Parameter>),
+}
+
+impl Change {
+    /// The first protocol version that has this kind of change.
+    pub fn since(&self) -> ProtocolVersion {
+        match self {
+            Self::Suite(_) | Self::Version(_) | Self::Members(_) | Self::Keys(_) => {
+                ProtocolVersion::FIRST
+            }
+            Self::SuiteWithWindow(..) | Self::Grants(_) | Self::Parameters(_) => {
+                ProtocolVersion::V3
+            }
+        }
+    }
+
+    /// The suite that it changes to, if it changes the suite.
+    pub fn suite(&self) -> Option<Suite> {
+        match self {
+            Self::Suite(suite) | Self::SuiteWithWindow(suite, _) => Some(*suite),
+            _ => None,
+        }
+    }
 }
 
 /// Adds, removes and reweighs validators: less than a third of the weight in all.
@@ -59,6 +87,11 @@ pub struct Membership {
     pub add: Vec<Applicant>,
     pub remove: Vec<ValidatorId>,
     pub reweigh: Vec<(ValidatorId, Weight)>,
+}
+
+impl Membership {
+    /// From protocol version 3. It bounds the proofs that one message makes every node verify.
+    pub const MAX_APPLICANTS: usize = 16;
 }
 
 /// A would-be validator of a running network.

@@ -42,7 +42,7 @@ pub enum Ruling {
 pub enum Refusal {
     #[error("a scheme is outside the protocol version in force")]
     OutsideVersion,
-    #[error("a key is malformed or of small order")]
+    #[error("a key is malformed, or one for which anyone can sign")]
     WeakKey,
     #[error("a key is in use, or has been before")]
     DuplicateKey,
@@ -72,7 +72,7 @@ pub enum Refusal {
     BadMember,
     #[error("a weight is outside 1 to 2^40, or an operator's name is not 1 to 64 bytes of text")]
     BadTerms,
-    #[error("a committee has at most 1,024 members")]
+    #[error("a committee has at most 1,024 members, and from version 3 a proposal adds at most 16")]
     TooManyMembers,
     #[error("a proposal must add, remove or move less than a third of the weight")]
     TooMuchWeight,
@@ -86,6 +86,17 @@ pub enum Refusal {
     Closed,
     #[error("the next cut-off does not decide on that proposal and height")]
     NotDue,
+    #[error("the late-key window is over for this validator, which now needs keys by proposal")]
+    WindowClosed,
+    #[error("only a step that adds a scheme has a late-key window")]
+    NeedlessWindow,
+    #[error(
+        "a parameter is named twice or is out of range: a block takes 20 to 60,000 ms and 1 to 64 \
+         MiB, and at most 1,024 accounts are openers"
+    )]
+    BadParameter,
+    #[error("the block time and the block's size at most double or halve at a time")]
+    TooLargeAStep,
 }
 
 /// Why a control message has no outcome and changes nothing.
@@ -107,4 +118,8 @@ pub enum Dropped {
     Unkeyed,
     #[error("the control message is not signed by the validator's keys in the committee")]
     BadSignature,
+    #[error("this request needs protocol version 3, which is not in force yet")]
+    NeedsVersion3,
+    #[error("the list of grants in force does not give this validator these keys, or it has keys")]
+    NotGranted,
 }

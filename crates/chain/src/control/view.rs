@@ -7,8 +7,10 @@ use keyturn_crypto::{Hash, Keyring, ProtocolVersion, PublicKey, Scheme, SecretKe
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Change, ProposalId, Refusal, Share};
-use crate::{Height, ValidatorId, Weight};
+use super::{
+    AccountRules, BlockSettings, Change, ClassicalAccounts, Parameter, ProposalId, Refusal, Share,
+};
+use crate::{Height, Tree, ValidatorId, Weight};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct GovernanceView {
@@ -36,6 +38,22 @@ pub struct GovernanceView {
     /// The committee, then those that the pending proposal adds.
     pub validators: Vec<ValidatorView>,
     pub operators: Vec<OperatorView>,
+    /// Absent before protocol version 3.
+    pub parameters: Option<ParametersView>,
+}
+
+/// What proposals set from protocol version 3 on.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ParametersView {
+    pub blocks: BlockSettings,
+    pub accounts: AccountRules,
+    /// While a late-key window is open: the height from which members that have not registered
+    /// have no keys. They must register by the cut-off before it.
+    pub late_keys_until: Option<Height>,
+    /// The number of grants of new keys that are in force, and the root of their tree.
+    pub grants: u32,
+    #[schema(value_type = String)]
+    pub grants_root: Hash,
 }
 
 impl GovernanceView {
@@ -75,6 +93,11 @@ pub struct ProposalView {
     pub approved_weight: Weight,
     pub cancellations: Vec<ValidatorId>,
     pub cancelled_weight: Weight,
+    /// Whether more than two thirds approve. An open proposal then only waits for the pending one.
+    #[serde(default)]
+    pub has_quorum: bool,
+    /// What it makes of classical accounts, if it sets that.
+    pub classical_accounts: Option<ClassicalAccounts>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -239,6 +262,9 @@ pub enum Summary {
         reweigh: Vec<(ValidatorId, Weight)>,
     },
     Keys(ValidatorId, Hash),
+    SuiteWithWindow(Suite, u16),
+    Grants(Tree),
+    Parameters(Vec<Parameter>),
 }
 
 impl Change {
@@ -254,6 +280,9 @@ impl Change {
                 reweigh: members.reweigh.clone(),
             },
             Self::Keys(new) => Summary::Keys(new.validator, new.keys.fingerprint()),
+            Self::SuiteWithWindow(suite, epochs) => Summary::SuiteWithWindow(*suite, *epochs),
+            Self::Grants(tree) => Summary::Grants(*tree),
+            Self::Parameters(parameters) => Summary::Parameters(parameters.clone()),
         }
     }
 }
@@ -264,6 +293,16 @@ impl fmt::Display for Summary {
             Self::Suite(suite) => write!(f, "change the suite to {suite}"),
             Self::Version(version) => write!(f, "raise the protocol version to {version}"),
             Self::Keys(id, keys) => write!(f, "give validator {id} the keys {keys}"),
+            Self::SuiteWithWindow(suite, epochs) => {
+                write!(f, "change the suite to {suite}, with {epochs} epochs for late keys")
+            }
+            Self::Grants(Tree { size, root }) => {
+                write!(f, "grant new keys by the list of {size} with the root {root}")
+            }
+            Self::Parameters(parameters) => {
+                let each: Vec<_> = parameters.iter().map(Parameter::to_string).collect();
+                f.write_str(&each.join("; "))
+            }
             Self::Members { add, remove, reweigh } => {
                 let add = add.iter().map(|(operator, weight, keys)| {
                     format!("add a validator of {operator} with weight {weight} and keys {keys}")

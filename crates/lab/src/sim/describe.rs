@@ -27,6 +27,7 @@ pub fn describe_block(header: &Header, body: &Body) -> String {
             Request::Register(registration) => format!("registers {}", registration.key.scheme),
             Request::Propose(proposal) => format!("proposes to {}", proposal.change.summary()),
             Request::Approve(_) => "approves".to_owned(),
+            Request::Claim(..) => "claims granted keys".to_owned(),
             Request::Cancel(_) => "cancels".to_owned(),
             Request::Ready(readiness) => format!("is ready for {}", readiness.activation),
         };

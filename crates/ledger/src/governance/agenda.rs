@@ -6,7 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::control::view::{Delay, Ending, Summary};
 use keyturn_chain::control::{Applicant, Change, Proposal, ProposalId};
-use keyturn_chain::{Height, ValidatorId, Weight};
+use keyturn_chain::{Epochs, Height, ValidatorId, Weight};
 use keyturn_crypto::Keys;
 
 /// The most closed proposals that the state keeps. All of them stay in the blocks.
@@ -64,10 +64,6 @@ impl Agenda {
         Self { open: Vec::new(), slot: None, closed: Vec::new(), next_id }
     }
 
-    pub fn motions(&self) -> impl Iterator<Item = &Motion> {
-        self.slot.iter().map(|slot| &slot.motion).chain(&self.open)
-    }
-
     pub fn motion_mut(&mut self, id: ProposalId) -> Option<&mut Motion> {
         let approved = self.slot.iter_mut().map(|slot| &mut slot.motion);
         approved.chain(&mut self.open).find(|motion| motion.id == id)
@@ -104,6 +100,16 @@ impl Agenda {
         self.slot = Some(slot);
     }
 
+    /// Seats the open proposal at `index` in place of the slot's, which goes back to the head of
+    /// the open ones, to activate at least an epoch after it.
+    pub fn displace(&mut self, index: usize, earliest: Height, epochs: Epochs) {
+        let mut displaced = self.slot.take().expect("only a full slot is displaced").motion;
+        let after = self.open[index].activation.max(earliest) + epochs.0;
+        displaced.activation = displaced.activation.max(after);
+        self.seat(index, earliest);
+        self.open.insert(0, displaced);
+    }
+
     /// Closes every proposal that `ends` picks.
     pub fn close(&mut self, ending: Ending, height: Height, ends: impl Fn(&Motion) -> bool) {
         let approved = self.slot.take_if(|slot| ends(&slot.motion)).map(|slot| (slot.motion, true));
@@ -119,6 +125,14 @@ impl Agenda {
             let summary = proposal.change.summary();
             self.closed.push(Closed { id, proposer, summary, was_approved, ending, height });
         }
+    }
+}
+
+impl Motion {
+    /// Whether it only gives new keys. From protocol version 3 such a proposal goes before a
+    /// postponed one, and leaves the others open.
+    pub fn renews_keys(&self) -> bool {
+        matches!(self.proposal.change, Change::Keys(_) | Change::Grants(_))
     }
 }
 

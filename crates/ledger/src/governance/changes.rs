@@ -14,14 +14,10 @@ impl Governance {
     pub(super) fn check_change(&self, change: &Change) -> Result<(), Refusal> {
         let old = self.upcoming();
         match change {
-            Change::Suite(suite) => {
-                // First, since only a binary that knows a scheme knows its strength.
-                require(suite.usable_in(old.version), Refusal::OutsideVersion)?;
-                require(*suite != old.suite, Refusal::NoChange)?;
-                check_ratchet(old.suite, *suite).map_err(|rejection| match rejection {
-                    Rejection::RatchetStrength(..) => Refusal::RatchetStrength,
-                    _ => Refusal::RatchetStep,
-                })
+            Change::Suite(suite) => check_suite(old, *suite),
+            Change::SuiteWithWindow(suite, _) => {
+                check_suite(old, *suite)?;
+                require(self.adds_a_scheme(*suite), Refusal::NeedlessWindow)
             }
             Change::Version(version) => {
                 require(*version != old.version, Refusal::NoChange)?;
@@ -32,10 +28,14 @@ impl Governance {
                 self.check_applicants(membership)
             }
             Change::Keys(replacement) => self.check_replacement(replacement),
+            Change::Grants(tree) => require(*tree != self.grants(), Refusal::NoChange),
+            Change::Parameters(parameters) => self.check_parameters(change, parameters),
         }
     }
 
     fn check_applicants(&self, membership: &Membership) -> Result<(), Refusal> {
+        let is_few = membership.add.len() <= Membership::MAX_APPLICANTS;
+        require(is_few || !self.has_version_3(), Refusal::TooManyMembers)?;
         let mut seen = BTreeSet::new();
         for applicant in &membership.add {
             require(Member::is_name(&applicant.operator), Refusal::BadTerms)?;
@@ -63,9 +63,8 @@ impl Governance {
     pub(super) fn rules_after(&self, change: Option<&Change>) -> (ProtocolVersion, Suite) {
         let old = self.upcoming();
         match change {
-            Some(Change::Suite(suite)) => (old.version, *suite),
             Some(Change::Version(version)) => (*version, old.suite),
-            _ => (old.version, old.suite),
+            _ => (old.version, change.and_then(Change::suite).unwrap_or(old.suite)),
         }
     }
 
@@ -88,13 +87,16 @@ impl Governance {
         });
         let added = slot.into_iter().flat_map(Slot::applicants);
         let added = added.map(|(id, new)| member(id, &new.operator, new.weight));
-        Committee::new(Roster {
-            number: old.number + 1,
-            first_height: self.epochs.next_open_start(self.height),
-            version,
-            suite,
-            members: staying.chain(added).collect(),
-        })
+        let mut members: Vec<_> = staying.chain(added).collect();
+        let first_height = self.epochs.next_open_start(self.height);
+        let terms = self.planned_terms(slot.map(Slot::change), first_height);
+        for unkeyed in members.iter_mut().filter(|member| member.keys.suite() != Some(suite)) {
+            if terms.is_some_and(|terms| !self.may_register_late(unkeyed, suite, terms)) {
+                unkeyed.keys = Keys::default();
+            }
+        }
+        let roster = Roster { number: old.number + 1, first_height, version, suite, members };
+        Committee::with_terms(roster, terms)
     }
 
     /// `validator`'s keys in the next committee, with or without an approved proposal. A rotated key
@@ -115,6 +117,16 @@ impl Governance {
         });
         Keys::new(keys.cloned()).expect("at most one key for each scheme of a suite")
     }
+}
+
+fn check_suite(old: &Committee, suite: Suite) -> Result<(), Refusal> {
+    // First, since only a binary that knows a scheme knows its strength.
+    require(suite.usable_in(old.version), Refusal::OutsideVersion)?;
+    require(suite != old.suite, Refusal::NoChange)?;
+    check_ratchet(old.suite, suite).map_err(|rejection| match rejection {
+        Rejection::RatchetStrength(..) => Refusal::RatchetStrength,
+        _ => Refusal::RatchetStep,
+    })
 }
 
 /// `None` if `member` is removed.

@@ -3,6 +3,9 @@
 mod agenda;
 mod cached;
 mod changes;
+mod encoding;
+mod late_keys;
+mod parameters;
 mod proposals;
 mod readiness;
 mod registration;
@@ -14,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_chain::control::{Change, Control, Dropped, Refusal, Request, Ruling};
+use keyturn_chain::control::{BlockSettings, Change, Control, Dropped, Refusal, Request, Ruling};
 use keyturn_chain::{Committee, Epochs, Genesis, Height, Round, ValidatorId};
 use keyturn_crypto::{Domain, Hash, Keys, ProtocolVersion, PublicKey, Scheme};
 pub use readiness::Reporter;
@@ -22,15 +25,16 @@ pub(crate) use used_keys::{KeyChunk, UsedKeys};
 
 use self::agenda::Agenda;
 use self::cached::Cached;
+use self::parameters::Policy;
 use crate::leaders::{Bench, Leaders};
 
 /// Governance after one block. Copies share all that they have not changed.
-///
-/// Its encoding is that of a snapshot's manifest, which leaves a large set of used keys to chunks.
-#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone)]
 pub struct Governance {
     network: Hash,
     epochs: Epochs,
+    /// From genesis. No snapshot holds them, so they are absent until [`Self::on`].
+    first_settings: Option<BlockSettings>,
     height: Height,
     /// The committee of the next height.
     committee: Arc<Committee>,
@@ -41,6 +45,7 @@ pub struct Governance {
     /// The fingerprint of every key that was ever registered or scheduled.
     pub(crate) used_keys: UsedKeys,
     bench: Cached<Bench>,
+    policy: Option<Cached<Policy>>,
 }
 
 /// What the chain knows of a validator, beyond its place in the committee.
@@ -65,14 +70,25 @@ impl Governance {
         Self {
             network: genesis.hash(),
             epochs: genesis.epochs(),
+            first_settings: Some(genesis.first_block_settings()),
             height: Height::GENESIS,
             successor: None,
             records: Cached::default(),
             agenda: Cached::new(Agenda::new(ValidatorId(committee.members.len() as u32))),
             used_keys: keys.map(PublicKey::fingerprint).collect(),
             bench: Cached::default(),
+            policy: None,
             committee,
         }
+    }
+
+    /// Completes a decoded state with what it takes from `genesis`.
+    pub fn on(self, genesis: &Genesis) -> Self {
+        Self { first_settings: Some(genesis.first_block_settings()), ..self }
+    }
+
+    fn has_version_3(&self) -> bool {
+        self.committee.version >= ProtocolVersion::V3
     }
 
     /// The last block that was run.
@@ -100,21 +116,27 @@ impl Governance {
         self.records.get(&validator).map_or(0, |record| record.sequence)
     }
 
-    /// The highest protocol version that a proposal asks for, and its activation height. A binary
-    /// that lacks it must warn.
+    /// The highest protocol version that a serious proposal asks for, and its activation height. A
+    /// binary that lacks it must warn. A proposal is serious once it is pending, or more than a
+    /// third approve it, so that one validator's slip alarms nobody.
     pub fn proposed_version(&self) -> Option<(ProtocolVersion, Height)> {
-        let versions = self.agenda.motions().filter_map(|motion| match motion.proposal.change {
+        let total = self.committee.total_weight().0;
+        let backed =
+            self.agenda.open.iter().filter(|open| 3 * self.approved_weight(open).0 > total);
+        let serious = self.agenda.slot.iter().map(|slot| &slot.motion).chain(backed);
+        let versions = serious.filter_map(|motion| match motion.proposal.change {
             Change::Version(version) => Some((version, motion.activation)),
             _ => None,
         });
         versions.max()
     }
 
-    /// Covers every field.
+    /// Covers every field that genesis does not fix.
     pub fn digest(&self) -> Hash {
         let Self {
             network,
             epochs,
+            first_settings: _,
             height,
             committee,
             successor,
@@ -122,10 +144,16 @@ impl Governance {
             agenda,
             used_keys,
             bench,
+            policy,
         } = self;
         let committees = (committee.hash(), successor.as_ref().map(|next| next.hash()));
         let parts = [records.hash(), agenda.hash(), used_keys.hash(), bench.hash()];
-        Hash::of(Domain::new("keyturn/1/governance"), &(network, epochs, height, committees, parts))
+        let fields = (network, epochs, height, committees, parts);
+        let domain = Domain::new("keyturn/1/governance");
+        match policy {
+            Some(policy) => Hash::of(domain, &(fields, policy.hash())),
+            None => Hash::of(domain, &fields),
+        }
     }
 
     /// Runs the next block, whose header records `round`, and returns the control messages that it
@@ -138,10 +166,15 @@ impl Governance {
         self.open_block();
         let mut included = Vec::new();
         let mut counts: BTreeMap<ValidatorId, usize> = BTreeMap::new();
+        let mut bytes = 0;
         for control in controls {
-            if counts.get(&control.validator) != Some(&Control::MAX_A_BLOCK)
+            let is_full = self.has_version_3()
+                && (included.len() >= Control::FULL_BLOCK || bytes >= Control::FULL_BLOCK_BYTES);
+            let room = if is_full { 1 } else { Control::MAX_A_BLOCK };
+            if counts.get(&control.validator).is_none_or(|&count| count < room)
                 && let Ok(ruling) = self.judge(control)
             {
+                bytes += borsh::object_length(control).expect("a judged message has a length");
                 *counts.entry(control.validator).or_default() += 1;
                 included.push((control.clone(), ruling));
             }
@@ -170,6 +203,7 @@ impl Governance {
             Request::Approve(id) => self.approve(validator, *id),
             Request::Cancel(id) => self.cancel(validator, *id),
             Request::Ready(readiness) => self.report_ready(validator, readiness),
+            Request::Claim(keys, _) => self.claim(validator, keys),
         };
         Ok(judgement.unwrap_or_else(Ruling::Refused))
     }
@@ -177,6 +211,9 @@ impl Governance {
     fn authorize(&self, control: &Control) -> Result<(), Dropped> {
         if borsh::object_length(control).is_ok_and(|bytes| bytes > Control::MAX_BYTES) {
             return Err(Dropped::Oversized);
+        }
+        if control.request.since() > self.committee.version {
+            return Err(Dropped::NeedsVersion3);
         }
         if control.suite != self.committee.suite {
             return Err(Dropped::StaleSuite);
@@ -189,7 +226,11 @@ impl Governance {
     }
 
     /// The keys that must have signed `control`.
-    fn authority(&self, control: &Control) -> Result<&Keys, Dropped> {
+    fn authority<'a>(&'a self, control: &'a Control) -> Result<&'a Keys, Dropped> {
+        if let Request::Claim(keys, path) = &control.request {
+            let is_granted = self.may_claim(control.validator, keys, path);
+            return is_granted.then_some(keys).ok_or(Dropped::NotGranted);
+        }
         // More than two thirds have approved these keys, and their holder has no others.
         if let Request::Ready(readiness) = &control.request
             && let Some(slot) = self.agenda.undecided()

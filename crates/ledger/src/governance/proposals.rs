@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use keyturn_chain::ValidatorId;
 use keyturn_chain::control::view::Ending;
 use keyturn_chain::control::{Proposal, ProposalId, Refusal, Ruling, Share};
+use keyturn_chain::{ValidatorId, Weight};
 
 use super::agenda::Motion;
 use super::{Governance, Judgement, require};
@@ -27,6 +27,10 @@ impl Governance {
         require((Share::LEAST_READY..=Share::ALL).contains(&min_ready), Refusal::MinReady)?;
         let holder = self.agenda.slot.as_ref().map(|slot| slot.motion.proposer);
         require(holder != Some(proposer), Refusal::ProposerBusy)?;
+        // Nor may one validator take back what a quorum has approved and the slot has no room for.
+        let is_waiting = |open: &Motion| open.proposer == proposer && self.has_quorum(open);
+        let is_busy = self.has_version_3() && self.agenda.open.iter().any(is_waiting);
+        require(!is_busy, Refusal::ProposerBusy)?;
 
         let agenda = self.agenda.edit();
         agenda.close(Ending::Replaced, self.height, |motion| motion.proposer == proposer);
@@ -71,15 +75,35 @@ impl Governance {
         Ok(Ruling::Applied)
     }
 
+    pub(super) fn approved_weight(&self, motion: &Motion) -> Weight {
+        self.committee.weight_of(motion.approvals.iter().copied())
+    }
+
+    pub(super) fn has_quorum(&self, motion: &Motion) -> bool {
+        self.committee.is_quorum(self.approved_weight(motion))
+    }
+
     /// Gives a free slot to the oldest proposal that more than two thirds approve.
     pub(super) fn fill_slot(&mut self) {
-        let approved = |motion: &Motion| {
-            self.committee.is_quorum(self.committee.weight_of(motion.approvals.iter().copied()))
-        };
+        let earliest = self.epochs.next_open_start(self.height);
         if self.agenda.slot.is_none()
-            && let Some(index) = self.agenda.open.iter().position(approved)
+            && let Some(index) = self.agenda.open.iter().position(|open| self.has_quorum(open))
         {
-            self.agenda.edit().seat(index, self.epochs.next_open_start(self.height));
+            self.agenda.edit().seat(index, earliest);
         }
+        if let Some(index) = self.urgent_renewal() {
+            self.agenda.edit().displace(index, earliest, self.epochs);
+        }
+    }
+
+    /// The open proposal of new keys that goes before the slot's. A stolen key could otherwise be
+    /// replaced only by cancelling a postponed migration.
+    fn urgent_renewal(&self) -> Option<usize> {
+        let slot = self.agenda.undecided().filter(|_| self.has_version_3())?;
+        // Applicants are given their ids with the slot, and set up their nodes under those.
+        if slot.motion.renews_keys() || slot.applicants().next().is_some() {
+            return None;
+        }
+        self.agenda.open.iter().position(|open| open.renews_keys() && self.has_quorum(open))
     }
 }

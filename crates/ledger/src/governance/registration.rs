@@ -14,6 +14,7 @@ impl Governance {
         registration: &Registration,
     ) -> Judgement {
         let key = &registration.key;
+        require(!(self.has_version_3() && self.is_keyless(validator)), Refusal::WindowClosed)?;
         if self.keys_of(validator).any(|own| own == key) {
             return Ok(Ruling::Unchanged);
         }

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use keyturn_chain::control::Change;
 use keyturn_chain::control::view::{Delay, Ending};
+use keyturn_chain::control::{Change, Replacement};
 use keyturn_chain::{Committee, Height};
 
 use super::Governance;
@@ -15,10 +15,23 @@ impl Governance {
         if let Some(Slot { motion, .. }) = self.agenda.locked()
             && motion.activation == self.height
         {
-            let id = motion.id;
-            let agenda = self.agenda.edit();
-            agenda.close(Ending::Activated, self.height, |motion| motion.id == id);
+            self.activate(&motion.clone());
+        }
+    }
+
+    fn activate(&mut self, motion: &Motion) {
+        let leaves_the_rest_open = self.has_version_3() && motion.renews_keys();
+        let agenda = self.agenda.edit();
+        agenda.close(Ending::Activated, self.height, |other| other.id == motion.id);
+        if !leaves_the_rest_open {
             agenda.close(Ending::Voided, self.height, |_| true);
+        } else if let Change::Keys(Replacement { validator, .. }) = motion.proposal.change {
+            // Whoever stole the replaced keys may have said all this.
+            for open in &mut agenda.open {
+                open.approvals.remove(&validator);
+                open.cancellations.remove(&validator);
+            }
+            self.records.edit().entry(validator).and_modify(|record| record.shown.clear());
         }
     }
 
@@ -37,8 +50,11 @@ impl Governance {
         let activation = self.epochs.next_open_start(self.height);
         let next_chance = activation + self.epochs.0;
         let successor = self.decide(activation, next_chance).or_else(|| {
-            // Late registrations and rotations need no proposal.
-            Some(self.plan(None)).filter(|next| next.members != self.committee.members)
+            // Late registrations, rotations and the end of a late-key window need no proposal.
+            Some(self.plan(None)).filter(|next| {
+                next.members != self.committee.members
+                    || next.trusts_old_keys() != self.committee.trusts_old_keys()
+            })
         });
 
         let lapses = |motion: &Motion| motion.proposal.deadline < next_chance;
@@ -47,10 +63,14 @@ impl Governance {
         agenda.close(Ending::Lapsed, self.height, |m| Some(m.id) != locked && lapses(m));
 
         self.records.edit().values_mut().for_each(|record| record.shown.clear());
+        let has_version_3 = self.has_version_3();
         for member in successor.iter().flat_map(|next| &next.members) {
             member.keys.iter().for_each(|key| self.used_keys.insert(key.fingerprint()));
             if let Some(record) = self.records.edit().get_mut(&member.id) {
                 record.registered.retain(|&scheme, key| member.keys.get(scheme) != Some(key));
+                if has_version_3 && member.keys.suite().is_none() {
+                    record.registered.clear();
+                }
             }
         }
         self.successor = successor.map(Arc::new);
@@ -82,6 +102,9 @@ impl Governance {
     /// Puts the next epoch's committee in force, and forgets the keys that must not outlive the old.
     fn hand_over(&mut self) {
         let Some(next) = self.successor.take() else { return };
+        if let Some(slot) = self.agenda.locked() {
+            self.policy = self.policy_after(slot.change());
+        }
         let dropped =
             |scheme| self.committee.suite.contains(scheme) && !next.suite.contains(scheme);
         let slot = self.agenda.slot.as_ref();

@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keyturn_chain::control::Change;
 use keyturn_chain::control::view::{
-    GovernanceView, KeyState, KeyView, NotReady, OperatorView, PastProposal, PendingView,
-    ProposalView, Stage, ValidatorView,
+    GovernanceView, KeyState, KeyView, NotReady, OperatorView, ParametersView, PastProposal,
+    PendingView, ProposalView, Stage, ValidatorView,
 };
+use keyturn_chain::control::{Change, ClassicalAccounts, Parameter};
 use keyturn_chain::{Committee, Member, ValidatorId, Weight};
 use keyturn_crypto::PublicKey;
 
@@ -47,6 +47,13 @@ impl Governance {
             past: self.agenda.closed.iter().map(past_view).collect(),
             operators: operator_views(&validators),
             validators,
+            parameters: self.has_version_3().then(|| ParametersView {
+                blocks: self.block_settings(),
+                accounts: self.account_rules().clone(),
+                late_keys_until: self.committee.late_keys_until(self.epochs),
+                grants: self.grants().size,
+                grants_root: self.grants().root,
+            }),
         }
     }
 
@@ -95,6 +102,9 @@ impl Governance {
     fn why_not_ready(&self, slot: &Slot, next: &Committee, member: &Member) -> String {
         let opens = self.epochs.cut_off_for(slot.motion.activation).next().back(self.epochs.0);
         match next.suite.schemes().iter().find(|&&scheme| member.keys.get(scheme).is_none()) {
+            Some(_) if self.has_version_3() && self.is_keyless(member.id) => {
+                "it has no keys, and needs new ones by proposal".to_owned()
+            }
             Some(scheme) => format!("no {scheme} key is registered"),
             None if slot.locked => "its node had not reported ready at the cut-off".to_owned(),
             None if self.height < opens => format!("nodes report ready from height {opens} on"),
@@ -116,7 +126,9 @@ impl Governance {
             min_ready: motion.proposal.min_ready,
             deadline: motion.proposal.deadline,
             approvals: motion.approvals.iter().copied().collect(),
-            approved_weight: self.committee.weight_of(motion.approvals.iter().copied()),
+            approved_weight: self.approved_weight(motion),
+            has_quorum: self.has_quorum(motion),
+            classical_accounts: classical_accounts(&motion.proposal.change),
             cancellations: motion.cancellations.iter().copied().collect(),
             cancelled_weight: self.committee.weight_of(motion.cancellations.iter().copied()),
         }
@@ -165,6 +177,14 @@ impl Governance {
         };
         keys.into_iter().map(view).collect()
     }
+}
+
+fn classical_accounts(change: &Change) -> Option<ClassicalAccounts> {
+    let Change::Parameters(parameters) = change else { return None };
+    parameters.iter().find_map(|parameter| match parameter {
+        Parameter::ClassicalAccounts(state) => Some(*state),
+        _ => None,
+    })
 }
 
 fn past_view(closed: &Closed) -> PastProposal {

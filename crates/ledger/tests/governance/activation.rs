@@ -205,11 +205,16 @@ fn trap_a_scheme_that_the_binary_knows_is_refused_like_an_unknown_one_until_its_
 }
 
 #[test]
-fn a_binary_that_lacks_a_version_learns_of_it_at_the_proposal_and_never_reports_ready() {
+fn a_binary_that_lacks_a_version_learns_of_it_once_a_third_approve_and_never_reports_ready() {
     let (mut chain, second) = (Chain::new(10), ProtocolVersion(2));
     chain.nodes[6..].iter_mut().for_each(|node| node.newest = ProtocolVersion::FIRST);
     let id = chain.propose(0, at(&chain, Change::Version(second), 20)).unwrap();
+    chain.all(1..3, Request::Approve(id));
+    assert_eq!(chain.governance.proposed_version(), None);
+    chain.all([3], Request::Approve(id));
     assert_eq!(chain.governance.proposed_version(), Some((second, Height(20))));
+    chain.all([3], Request::Cancel(id));
+    assert_eq!(chain.governance.proposed_version(), None);
     chain.all(0..10, Request::Approve(id));
     chain.run_until(22);
     let waited_for: Vec<_> = chain.pending().not_ready.iter().map(|late| late.validator).collect();

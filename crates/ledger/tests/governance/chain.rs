@@ -20,6 +20,7 @@ pub const ML_DSA_65: Scheme = Scheme::ML_DSA_65;
 pub const ML_DSA_87: Scheme = Scheme(3);
 pub const HYBRID: Change = Change::Suite(Suite::HYBRID);
 pub const LATTICE: Change = Change::Suite(Suite::LATTICE);
+pub const VERSION_3: Change = Change::Version(ProtocolVersion::V3);
 pub const CLASSICAL: Change = Change::Suite(Suite::CLASSICAL);
 
 pub struct Node {
@@ -84,6 +85,13 @@ impl Chain {
         let mut chain = Self::new(10);
         chain.register(0..registered, ML_DSA_65);
         chain.enact(HYBRID);
+        chain
+    }
+
+    /// Ten validators in the classical era, just after the activation of protocol version 3.
+    pub fn of_version_3() -> Self {
+        let mut chain = Self::new(10);
+        chain.enact(VERSION_3);
         chain
     }
 
@@ -209,7 +217,8 @@ impl Chain {
         let reports = self.reports();
         let reports = std::mem::replace(&mut self.in_transit, reports);
         let old = self.governance.committee().hash();
-        let mut restored: Governance = decode(&encode(&self.governance)).unwrap();
+        let mut restored =
+            decode::<Governance>(&encode(&self.governance)).unwrap().on(&self.genesis);
         let body = self.governance.run(Round(0), controls.iter().chain(&reports));
         assert_eq!(restored.run(Round(0), body.iter().map(|(control, _)| control)), body);
         assert_eq!(restored.digest(), self.governance.digest());

@@ -3,8 +3,11 @@
 mod activation;
 mod chain;
 mod keys;
+mod late_keys;
 mod leaders;
 mod membership;
 mod messages;
+mod parameters;
 mod proposals;
 mod random;
+mod stolen_keys;

@@ -1,7 +1,7 @@
 //! Seeded runs of random requests. The chain's own checks hold at every block.
 
 use keyturn_chain::control::view::Ending;
-use keyturn_chain::control::{Change, Control, Membership, Replacement, Request};
+use keyturn_chain::control::{Change, Control, Membership, Parameter, Replacement, Request};
 use keyturn_chain::{ValidatorId, Weight};
 use keyturn_crypto::{ProtocolVersion, Suite};
 use rand::rngs::StdRng;
@@ -12,8 +12,10 @@ use crate::chain::*;
 
 fn change(chain: &mut Chain, random: &mut StdRng) -> Change {
     let id = ValidatorId(random.random_range(0..9));
-    match random.random_range(0..10) {
-        0 => Change::Version(ProtocolVersion(2)),
+    match random.random_range(0..12) {
+        0 => Change::Version(ProtocolVersion(random.random_range(2..4))),
+        10 => Change::SuiteWithWindow(Suite::HYBRID, random.random_range(0..3)),
+        11 => Change::Parameters(vec![Parameter::BlockMs(random.random_range(200..1000))]),
         1 => Change::Members(Membership { remove: vec![id], ..Default::default() }),
         2 => Change::Members(Membership {
             add: vec![chain.applicant(5)],
@@ -56,8 +58,11 @@ fn control(chain: &mut Chain, id: u32, random: &mut StdRng) -> Option<Control> {
 #[test]
 fn no_run_of_requests_schedules_a_committee_whose_nodes_cannot_form_a_quorum() {
     let mut activations = 0;
-    for seed in 0..6 {
+    for seed in 0..8 {
         let (mut chain, mut random) = (Chain::new(7), StdRng::seed_from_u64(seed));
+        if seed % 2 == 1 {
+            chain.enact(VERSION_3);
+        }
         for _ in 0..250 {
             let known = chain.all_keys.0.len();
             let controls = chain.keyed().into_iter().map(|id| control(&mut chain, id, &mut random));
@@ -78,5 +83,5 @@ fn no_run_of_requests_schedules_a_committee_whose_nodes_cannot_form_a_quorum() {
         let past = chain.view().past;
         activations += past.iter().filter(|past| past.ending == Ending::Activated).count();
     }
-    assert!(activations >= 12, "only {activations} proposals activated");
+    assert!(activations >= 20, "only {activations} proposals activated");
 }

@@ -154,7 +154,9 @@ impl Mandates {
                 reports.any(|(by, report)| by == member.id && report.proposal == Some(*id))
             });
             let asks_for_it = match proposal.change {
-                Change::Suite(suite) => (old.version, suite) == (new.version, new.suite),
+                Change::Suite(suite) | Change::SuiteWithWindow(suite, _) => {
+                    (old.version, suite) == (new.version, new.suite)
+                }
                 Change::Version(version) => (version, old.suite) == (new.version, new.suite),
                 _ => (old.version, old.suite) == (new.version, new.suite),
             };

@@ -102,7 +102,10 @@ fn explain(dropped: Dropped) -> ApiError {
         Dropped::Oversized => ErrorCode::TooLarge,
         Dropped::OutOfSequence(_) | Dropped::StaleSuite => ErrorCode::Stale,
         Dropped::BadSignature => ErrorCode::Forged,
-        Dropped::UnknownValidator | Dropped::Unkeyed => ErrorCode::Refused,
+        Dropped::UnknownValidator
+        | Dropped::Unkeyed
+        | Dropped::NeedsVersion3
+        | Dropped::NotGranted => ErrorCode::Refused,
     };
     code.because(dropped)
 }

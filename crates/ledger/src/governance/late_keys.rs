@@ -1,0 +1,70 @@
+//! Members that missed a change of suite: the window in which their old keys still speak for them,
+//! and the grants by which they return after it.
+
+use keyturn_chain::control::{Change, Grant, GrantPath, Refusal, Ruling, Terms};
+use keyturn_chain::{Committee, Height, Member, ValidatorId};
+use keyturn_crypto::{Keys, Suite};
+
+use super::{Governance, Judgement, require};
+
+impl Governance {
+    /// Whether the list of grants in force for the next block holds `grant` at `path`.
+    pub fn has_granted(&self, grant: &Grant, path: &GrantPath) -> bool {
+        path.leads_from(grant, &self.grants())
+    }
+
+    /// The terms of the committee that would start at `first_height`, with or without `change`.
+    pub(super) fn planned_terms(
+        &self,
+        change: Option<&Change>,
+        first_height: Height,
+    ) -> Option<Terms> {
+        let after = |epochs: u16| Some(first_height + self.epochs.start(epochs.into()).0);
+        let until = match change {
+            Some(Change::SuiteWithWindow(_, epochs)) => after(*epochs),
+            Some(Change::Suite(suite)) if self.adds_a_scheme(*suite) => {
+                after(Committee::LATE_KEY_EPOCHS)
+            }
+            Some(Change::Suite(_)) => None,
+            _ => self.upcoming().late_keys_until(self.epochs),
+        };
+        self.has_version_3().then(|| Terms {
+            blocks: self.parameters_after(change).1,
+            late_keys_until: until.filter(|&until| first_height < until),
+        })
+    }
+
+    pub(super) fn adds_a_scheme(&self, suite: Suite) -> bool {
+        suite.schemes().len() > self.upcoming().suite.schemes().len()
+    }
+
+    /// Whether `member`, which lacks a key of `suite`, keeps the rest in a committee with `terms`.
+    /// A change of suite ends the window of the one before, so that no proposal can prolong it.
+    pub(super) fn may_register_late(&self, member: &Member, suite: Suite, terms: Terms) -> bool {
+        let old = self.upcoming();
+        terms.late_keys_until.is_some() && (suite == old.suite || old.signer(member.id).is_ok())
+    }
+
+    /// Whether `validator` is a member that has no keys in the upcoming committee.
+    pub(super) fn is_keyless(&self, validator: ValidatorId) -> bool {
+        self.upcoming().member(validator).is_some_and(|member| member.keys.suite().is_none())
+    }
+
+    pub(super) fn may_claim(&self, validator: ValidatorId, keys: &Keys, path: &GrantPath) -> bool {
+        self.is_keyless(validator)
+            && self.has_granted(&Grant::of_seat(validator, keys.fingerprint()), path)
+    }
+
+    /// Registers granted keys, which the next cut-off then schedules.
+    pub(super) fn claim(&mut self, validator: ValidatorId, keys: &Keys) -> Judgement {
+        require(keys.suite() == Some(self.upcoming().suite), Refusal::WrongKeys)?;
+        if self.keys_of(validator).eq(keys.iter()) {
+            return Ok(Ruling::Unchanged);
+        }
+        keys.iter().try_for_each(|key| self.check_new_key(key))?;
+        keys.iter().for_each(|key| self.used_keys.insert(key.fingerprint()));
+        self.record_mut(validator).registered =
+            keys.iter().map(|key| (key.scheme, key.clone())).collect();
+        Ok(Ruling::Applied)
+    }
+}

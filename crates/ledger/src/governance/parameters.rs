@@ -1,0 +1,79 @@
+//! What proposals set from protocol version 3 on: the rules for accounts, and the block's settings.
+
+use std::collections::HashSet;
+use std::mem;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_chain::control::{AccountRules, BlockSettings, Change, Parameter, Refusal};
+use keyturn_chain::{Committee, Tree, merkle};
+
+use super::cached::Cached;
+use super::{Governance, require};
+
+/// What proposals have set outside the committee. The state has none until one does.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct Policy {
+    accounts: AccountRules,
+    grants: Tree,
+}
+
+impl Governance {
+    /// The rules for the next block, if that is of protocol version 3 or later.
+    pub fn account_rules(&self) -> &AccountRules {
+        self.policy.as_ref().map_or(&AccountRules::FIRST, |policy| &policy.accounts)
+    }
+
+    /// The block time and size of the next height.
+    pub fn block_settings(&self) -> BlockSettings {
+        self.settings_of(&self.committee)
+    }
+
+    fn settings_of(&self, committee: &Committee) -> BlockSettings {
+        committee.block_settings(self.first_settings.expect("a restored state is given genesis"))
+    }
+
+    /// The tree of the grants that are in force.
+    pub(super) fn grants(&self) -> Tree {
+        let none = || Tree { size: 0, root: merkle::empty_root() };
+        self.policy.as_ref().map_or_else(none, |policy| policy.grants)
+    }
+
+    /// The parameters after `change`, or with none those of the upcoming committee.
+    pub(super) fn parameters_after(
+        &self,
+        change: Option<&Change>,
+    ) -> (AccountRules, BlockSettings) {
+        let (mut accounts, mut blocks) =
+            (self.account_rules().clone(), self.settings_of(self.upcoming()));
+        if let Some(Change::Parameters(parameters)) = change {
+            parameters.iter().for_each(|parameter| parameter.apply(&mut accounts, &mut blocks));
+        }
+        (accounts, blocks)
+    }
+
+    pub(super) fn check_parameters(
+        &self,
+        change: &Change,
+        parameters: &[Parameter],
+    ) -> Result<(), Refusal> {
+        let (old, new) = (self.parameters_after(None), self.parameters_after(Some(change)));
+        let (accounts, blocks) = &new;
+        let mut named = HashSet::new();
+        let is_each_once = parameters.iter().all(|one| named.insert(mem::discriminant(one)));
+        let openers = accounts.openers.as_ref().map_or(0, |openers| openers.len());
+        let is_in_range = blocks.is_in_range() && openers <= AccountRules::MAX_OPENERS;
+        require(is_each_once && is_in_range, Refusal::BadParameter)?;
+        require(blocks.is_a_step_from(old.1), Refusal::TooLargeAStep)?;
+        require(new != old, Refusal::NoChange)
+    }
+
+    /// The policy once `change` has activated.
+    pub(super) fn policy_after(&self, change: &Change) -> Option<Cached<Policy>> {
+        let grants = match change {
+            Change::Grants(tree) => *tree,
+            Change::Parameters(_) => self.grants(),
+            _ => return self.policy.clone(),
+        };
+        Some(Cached::new(Policy { accounts: self.parameters_after(Some(change)).0, grants }))
+    }
+}
