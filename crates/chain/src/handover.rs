@@ -18,7 +18,7 @@ pub struct HandoverDiff {
     pub header: Header,
     pub seal: Certificate,
     /// The new committee, with only the members that are new or differ.
-    pub changed: Roster,
+    pub changed: Committee,
     pub removed: Vec<ValidatorId>,
 }
 
@@ -30,6 +30,7 @@ impl Handover {
         changed.members.retain(|member| old.member(member.id) != Some(member));
         let ids = old.members.iter().map(|member| member.id);
         let removed = ids.filter(|&id| committee.member(id).is_none()).collect();
+        let changed = Committee::with_terms(changed, committee.terms());
         HandoverDiff { header: header.clone(), seal: seal.clone(), changed, removed }
     }
 }
@@ -39,13 +40,14 @@ impl HandoverDiff {
     /// that the header does not name, which [`Schedule::hand_over`](crate::Schedule::hand_over)
     /// refuses.
     pub fn apply(self, old: &Committee) -> Handover {
-        let Self { header, seal, changed: mut roster, removed } = self;
+        let Self { header, seal, changed, removed } = self;
+        let mut roster = Roster::clone(&changed);
         let stays = |member: &&Member| {
             !removed.contains(&member.id) && roster.members.iter().all(|new| new.id != member.id)
         };
         let kept: Vec<_> = old.members.iter().filter(stays).cloned().collect();
         roster.members.extend(kept);
         roster.members.sort_by_key(|member| member.id);
-        Handover { header, seal, committee: Committee::new(roster) }
+        Handover { header, seal, committee: Committee::with_terms(roster, changed.terms()) }
     }
 }

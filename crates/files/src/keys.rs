@@ -1,6 +1,6 @@
 //! Private key files: `keys/SCHEME.N.key`.
 
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
@@ -8,7 +8,7 @@ use keyturn_crypto::{Keyring, Scheme, SecretKey};
 use zeroize::Zeroizing;
 
 use super::FileError;
-use super::files::{create_private, read, read_text};
+use super::files::{create_directory, create_private, read, read_text};
 
 pub const PASSPHRASE_VARIABLE: &str = "KEYTURN_PASSPHRASE";
 pub const PASSPHRASE_FILE_VARIABLE: &str = "KEYTURN_PASSPHRASE_FILE";
@@ -103,8 +103,7 @@ impl KeyDir {
 
     /// Stores `secret` under its scheme's next number. It never replaces a file.
     pub fn add(&self, secret: SecretKey) -> Result<KeyFile, FileError> {
-        let created = fs::DirBuilder::new().recursive(true).mode(0o700).create(&self.dir);
-        created.map_err(FileError::at(&self.dir))?;
+        create_directory(&self.dir, 0o700).map_err(FileError::at(&self.dir))?;
         let scheme = secret.public().scheme;
         let paths = self.paths()?;
         let names = paths.iter().filter_map(|path| parse_name(path));

@@ -1,8 +1,8 @@
 //! Verifiers that start at an anchor or a checkpoint, and handovers as differences.
 
 use keyturn_chain::{
-    Checkpoint, Committee, Distrust, Handover, Header, Height, Member, Rejection, Support, Trust,
-    TrustAnchor, ValidatorId, encode,
+    Checkpoint, Committee, Distrust, Handover, Header, Height, Member, Rejection, Roster, Support,
+    Trust, TrustAnchor, ValidatorId, encode,
 };
 use keyturn_crypto::Suite;
 
@@ -136,6 +136,6 @@ fn a_difference_holds_only_what_changes_and_gives_the_same_handover() {
     assert_eq!(diff.apply(old), handover);
 
     let mut wrong = world.handovers[1].diff(old);
-    wrong.changed.members.pop();
+    wrong.changed = Committee::new(Roster { members: Vec::new(), ..Roster::clone(&wrong.changed) });
     assert!(world.schedule(1).hand_over(&wrong.apply(old)).is_err());
 }

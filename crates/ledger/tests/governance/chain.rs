@@ -8,8 +8,9 @@ use keyturn_chain::control::{
     Applicant, Author, Change, Control, Proposal, ProposalId, Refusal, Request, Ruling, Share,
 };
 use keyturn_chain::{
-    Allocation, Amount, Ballot, Certificate, Epochs, Founder, Genesis, Handover, Header, Height,
-    Rejection, Round, Schedule, Statement, ValidatorId, Vote, Weight, decode, encode,
+    Allocation, Amount, Ballot, Certificate, Epochs, Founder, Genesis, Handover, HandoverDiff,
+    Header, Height, Rejection, Round, Schedule, Statement, ValidatorId, Vote, Weight, decode,
+    encode,
 };
 use keyturn_crypto::{Hash, Keyring, ProtocolVersion, Scheme, SecretKey, Signer, Suite};
 use keyturn_ledger::{Governance, Reporter};
@@ -263,6 +264,7 @@ impl Chain {
             (member.id, vote.signatures)
         });
         let seal = Certificate { statement, signers: signers.collect() };
-        self.schedule.hand_over(&Handover { header, seal, committee: (**new).clone() })
+        let diff = Handover { header, seal, committee: (**new).clone() }.diff(old);
+        self.schedule.hand_over(&decode::<HandoverDiff>(&encode(&diff))?.apply(old))
     }
 }
