@@ -16,6 +16,8 @@ use keyturn::output::Report;
 pub enum Command {
     /// Runs whole networks under faults in simulated time, and checks every promise.
     Sim(sim::Args),
+    /// Predicts waits, CPU and traffic, on simulated machines with one core, a link and a disk.
+    Predict(sim::timed::Args),
     /// Runs real processes under load and faults, and checks every promise against the record.
     Faults(faults::Args),
     /// Measures the product on this machine.
@@ -30,6 +32,7 @@ impl Command {
         match self {
             Self::History(args) => args.run(),
             Self::Sim(args) => args.run(),
+            Self::Predict(args) => args.run(),
             Self::Faults(args) => args.run(),
             Self::Bench(command) => command.run(),
         }

@@ -6,6 +6,7 @@
 mod calm;
 mod clients;
 mod command;
+mod costs;
 mod describe;
 mod disk;
 mod group;
@@ -20,6 +21,7 @@ mod schemes;
 mod script;
 mod setup;
 mod storm;
+pub mod timed;
 mod world;
 
 pub use command::{Args, Run, Summary};

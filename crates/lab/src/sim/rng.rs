@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use rand::distr::Distribution;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
@@ -20,7 +21,7 @@ impl SimRng {
         Self(Xoshiro256PlusPlus::seed_from_u64(seed.0))
     }
 
-    /// SimRng whose later throws do not depend on how often these are thrown.
+    /// A generator whose numbers do not depend on how many more this one gives.
     pub fn fork(&mut self) -> Self {
         Self::new(Seed(self.0.random()))
     }
@@ -31,6 +32,10 @@ impl SimRng {
 
     pub fn number(&mut self, range: RangeInclusive<u64>) -> u64 {
         self.0.random_range(range)
+    }
+
+    pub fn sample<T>(&mut self, distribution: impl Distribution<T>) -> T {
+        self.0.sample(distribution)
     }
 
     pub fn index(&mut self, len: usize) -> usize {

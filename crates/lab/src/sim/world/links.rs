@@ -189,7 +189,7 @@ impl Simulation {
                 let outlier = if is_outlier { self.rng.up_to(6 * half) } else { extra };
                 let arrival = self.now + half + self.rng.up_to(half) + extra.max(outlier);
                 let message = match self.setup.schemes {
-                    Schemes::StandIn => message.clone(),
+                    Schemes::StandIn | Schemes::FullSize => message.clone(),
                     Schemes::Real => decode(&encode(message)).expect("a message decodes"),
                 };
                 self.timeline.plan(arrival, Event::Deliver { from, to, link, message });

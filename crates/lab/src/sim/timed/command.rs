@@ -1,0 +1,68 @@
+//! `keyturn-lab predict`.
+
+use std::time::{Duration, Instant};
+
+use keyturn::failure::Result;
+use keyturn::output::Report;
+use keyturn_crypto::Suite;
+
+use super::{Name, Scenario};
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[arg(value_enum)]
+    scenario: Name,
+    #[arg(long, value_name = "N", default_value_t = 150)]
+    #[arg(value_parser = clap::value_parser!(u16).range(4..=1024))]
+    validators: u16,
+    /// For how long to send. Waves, faults and activations scale with it [default: the scenario's]
+    #[arg(long, value_name = "S", value_parser = clap::value_parser!(u64).range(1..=3600))]
+    seconds: Option<u64>,
+    /// Transfers a second [default: the scenario's]
+    #[arg(long, value_name = "R", value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
+    rate: Option<u32>,
+    /// The validators' first suite [default: the scenario's]
+    #[arg(long)]
+    suite: Option<Suite>,
+    /// The accounts' suite [default: the scenario's]
+    #[arg(long, value_name = "SUITE")]
+    accounts: Option<Suite>,
+    /// The rate of every machine's link
+    #[arg(long, value_name = "MBIT", default_value_t = 1000)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    mbit_s: u32,
+    #[arg(long, value_name = "K", default_value_t = 1)]
+    seed: u64,
+    /// How many threads simulate each of the four regions. More than one pays only on idle cores
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=64))]
+    threads_a_region: u16,
+    /// Tell on standard error all that this validator's threads do
+    #[arg(long, value_name = "ID")]
+    trace: Option<usize>,
+    /// Also list every block
+    #[arg(long)]
+    blocks: bool,
+}
+
+impl Args {
+    pub fn run(self) -> Result<Report> {
+        let length = self.seconds.map(Duration::from_secs);
+        let usual = Scenario::new(self.scenario, self.validators.into(), length, self.seed)?;
+        let scenario = Scenario {
+            rate: self.rate.unwrap_or(usual.rate),
+            suite: self.suite.unwrap_or(usual.suite),
+            account_suite: self.accounts.unwrap_or(usual.account_suite),
+            mbit_s: self.mbit_s,
+            traced: self.trace,
+            ..usual
+        };
+        let started = Instant::now();
+        let mut prediction = scenario.predict(self.threads_a_region.into());
+        if !self.blocks {
+            prediction.blocks.clear();
+        }
+        let text = format!("{prediction}It took {:.1} s.", started.elapsed().as_secs_f64());
+        Ok(Report::new(&prediction, text))
+    }
+}

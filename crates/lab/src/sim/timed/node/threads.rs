@@ -1,0 +1,306 @@
+//! What each of a node's threads does in a turn, and what that costs.
+
+use std::io;
+use std::mem::take;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyturn_chain::{Ballot, Height};
+use keyturn_protocol::executor::{self, Committed, Now, Output};
+use keyturn_protocol::{
+    Check, Event, Gated, Input, Log, Message, Outgoing, Ready, Record, Standing, Task, To, sync,
+};
+use keyturn_storage::Traffic;
+
+use super::diary::Block;
+use super::{Moment, Node};
+use crate::sim::costs;
+use crate::sim::disk::MemoryLog;
+use crate::sim::timed::conductor::Cue;
+use crate::sim::timed::cpu::Thread;
+use crate::sim::timed::operators;
+use crate::sim::timed::wire::{Frame, Payload, length};
+
+/// The default limit on the rate at which a node serves sync.
+const SYNC_MBIT_S: u32 = 200;
+
+/// What comes of a thread's work, once the core has done it.
+pub enum Effect {
+    /// The net thread has read these frames.
+    Hear(Vec<(usize, u64, Frame, usize)>),
+    /// The replica acts on its inputs.
+    Think,
+    Dispatch(Option<Gated>, Vec<Check>, Vec<Task>),
+    Write(usize, Payload, usize),
+    /// Another thread hands these to the net thread.
+    Post(Vec<Outgoing>, Vec<Input>),
+    Output(Output),
+    EndOfExecution,
+}
+
+/// A signing record that measures what it is given.
+struct Counted<'a> {
+    log: &'a mut MemoryLog,
+    bytes: usize,
+    syncs: u32,
+}
+
+impl Log for Counted<'_> {
+    fn append_and_sync(&mut self, records: &[Record]) -> io::Result<()> {
+        let size = |record: &Record| match record {
+            Record::Batch(_, batch) => batch.bytes() as usize,
+            other => length(other),
+        };
+        self.bytes += records.iter().map(size).sum::<usize>();
+        self.syncs += 1;
+        self.log.append_and_sync(records)
+    }
+
+    fn set_lost(&mut self, lost: bool) -> io::Result<()> {
+        self.syncs += 1;
+        self.log.set_lost(lost)
+    }
+
+    fn discard_below(&mut self, height: Height) -> io::Result<()> {
+        self.log.discard_below(height)
+    }
+}
+
+impl Node<'_> {
+    fn monotonic(&mut self) -> Duration {
+        self.now - self.live().started
+    }
+
+    pub(super) fn take_turn(&mut self, thread: Thread) {
+        costs::charge(costs::WAKE);
+        let now = self.now;
+        match thread {
+            Thread::Net if now >= self.live().exits_at => self.exit(),
+            Thread::Net => self.read_links(),
+            Thread::Checks => {
+                let checks = take(&mut self.live().queues.checks);
+                self.trace(format_args!("checks begins on {}", checks.len()));
+                let inputs = Check::run_all(checks);
+                self.work(thread, Duration::ZERO, Some(Effect::Post(Vec::new(), inputs)));
+            }
+            Thread::Log => self.run_log(),
+            Thread::Executor => self.run_executor(),
+            Thread::Api => self.run_api(),
+            Thread::Serve => self.run_server(),
+            Thread::Upkeep => self.run_upkeep(),
+        }
+    }
+
+    pub(super) fn apply(&mut self, effect: Effect) {
+        match effect {
+            Effect::Hear(frames) => self.run_replica(frames),
+            Effect::Think => self.think(),
+            Effect::Dispatch(gated, checks, tasks) => {
+                if let Some(gated) = gated {
+                    self.live().queues.log.get_or_insert_default().merge(gated);
+                    self.core.wake(Thread::Log);
+                }
+                if !checks.is_empty() {
+                    self.live().queues.checks.extend(checks);
+                    self.core.wake(Thread::Checks);
+                }
+                tasks.into_iter().for_each(|task| self.tell_executor(executor::Input::Task(task)));
+            }
+            Effect::Write(to, payload, bytes) => self.wire.send(self.now, to, payload, bytes),
+            Effect::Post(outbox, inputs) => self.post(outbox, inputs),
+            Effect::Output(output) => self.route_output(output),
+            Effect::EndOfExecution => {
+                self.trace(format_args!("executor ends"));
+                self.learn_committees();
+                let time = self.live().executor.wake_at().saturating_add(self.live().started);
+                self.core.wake_at(Thread::Executor, time);
+            }
+        }
+    }
+
+    fn post(&mut self, outbox: Vec<Outgoing>, inputs: Vec<Input>) {
+        let queues = &mut self.live().queues;
+        queues.outbox.extend(outbox);
+        queues.inputs.extend(inputs);
+        self.core.wake(Thread::Net);
+    }
+
+    fn read_links(&mut self) {
+        let frames = take(&mut self.live().queues.frames);
+        let reads = frames.chunk_by(|a, b| a.0 == b.0).count() as u32;
+        let bytes = frames.iter().map(|(.., bytes)| bytes).sum();
+        let cost = |cost: costs::Cost| cost.0 * reads + cost.per_byte(bytes);
+        self.work_outside(Thread::Net, cost(costs::TUNNEL), None);
+        self.work(Thread::Net, cost(costs::READ), Some(Effect::Hear(frames)));
+    }
+
+    fn run_replica(&mut self, frames: Vec<(usize, u64, Frame, usize)>) {
+        frames.into_iter().for_each(|(far, link, frame, _)| self.hear(far, link, frame));
+        let tick_at = self.live().next_tick;
+        if self.now >= tick_at {
+            self.tend_links();
+        }
+        let now = self.monotonic();
+        let process = self.live();
+        let cost = costs::REPLICA_INPUT * process.queues.inputs.len() as u32;
+        process.queues.inputs.drain(..).for_each(|input| process.replica.handle(now, input));
+        let outbox = take(&mut process.queues.outbox);
+        self.flush(outbox);
+        self.work(Thread::Net, cost, Some(Effect::Think));
+    }
+
+    fn think(&mut self) {
+        let now = self.monotonic();
+        let process = self.live();
+        let Ready { gated, outbox, checks, tasks, events } = process.replica.ready(now);
+        let wake_at = process.replica.wake_at().saturating_add(process.started);
+        let wake_at = wake_at.min(process.next_tick).min(process.exits_at);
+        let status = process.replica.status();
+        let before = std::mem::replace(&mut process.status, status.clone());
+        if before.standing != status.standing {
+            self.trace(format_args!("at height {}: {}", status.open_height, status.standing));
+            if status.standing == Standing::Voting {
+                self.wire.send_aside(self.now, self.stage.client(), Payload::Cue(Cue::Voting));
+            }
+        }
+        self.core.wake_at(Thread::Net, wake_at);
+        let members = self.stage.scenario.validators() as u32;
+        costs::charge(costs::REPLICA_TURN + costs::REPLICA_TURN_A_MEMBER * members);
+        self.flush(outbox);
+        let has_work = gated.is_some() || !checks.is_empty() || !tasks.is_empty();
+        let dispatch = has_work.then_some(Effect::Dispatch(gated, checks, tasks));
+        self.work(Thread::Net, Duration::ZERO, dispatch);
+        for event in events {
+            self.trace(format_args!("{event:?}"));
+            self.diary.usage.counts.note(&event);
+            if let Event::Decided { height, delay, .. } = event {
+                self.diary.note(height, Moment::Due, self.now.saturating_sub(delay));
+                self.diary.note(height, Moment::Decided, self.now);
+            }
+        }
+    }
+
+    fn run_log(&mut self) {
+        let Some(gated) = self.live().queues.log.take() else { return };
+        let mut counted = Counted { log: &mut self.log, bytes: 0, syncs: 0 };
+        let released = gated.persist(&mut counted).expect("memory can be written");
+        let Counted { bytes, syncs, .. } = counted;
+        for vote in take(&mut self.log.fresh) {
+            let moment = match vote.statement.ballot {
+                Ballot::Propose { .. } => Moment::ProposalSigned,
+                Ballot::Prepare(_) => Moment::PrepareSigned,
+                Ballot::Commit(_) => Moment::CommitSigned,
+                Ballot::Skip => continue,
+            };
+            self.diary.note(vote.statement.height, moment, self.now);
+        }
+        self.trace(format_args!("log begins on {bytes} bytes"));
+        for _ in 0..syncs {
+            self.work(Thread::Log, costs::DISK_WRITE.of(bytes / syncs as usize), None);
+            self.sync_disk(Thread::Log, bytes / syncs as usize);
+        }
+        self.work(Thread::Log, costs::WAKE, Some(Effect::Post(released.outbox, released.inputs)));
+    }
+
+    /// Has `thread` pay for what it asked of the chain's disk.
+    fn use_disk(&mut self, thread: Thread, traffic: Traffic) {
+        let mut cost = costs::BODY_READ.of(traffic.body_bytes_read)
+            + costs::SNAPSHOT_READ.of(traffic.snapshot_bytes_read)
+            + costs::SNAPSHOT_WRITE.of(traffic.snapshot_bytes_written);
+        if traffic.written_bytes > 0 {
+            cost += costs::DISK_WRITE.of(traffic.written_bytes);
+        }
+        self.work(thread, cost, None);
+        (0..traffic.syncs).for_each(|_| self.sync_disk(thread, traffic.written_bytes));
+    }
+
+    fn run_executor(&mut self) {
+        let wall_ms = self.stage.genesis.time_ms + self.now.as_millis() as u64;
+        let now = Now { monotonic: self.monotonic(), wall_ms };
+        let (inputs, chain) = (take(&mut self.live().queues.executor), self.chain.clone());
+        self.trace(format_args!("executor begins on {} inputs", inputs.len()));
+        let mut outputs = Vec::new();
+        let result = self.live().executor.handle(now, inputs, &mut |output| {
+            outputs.push((costs::take_charges(), chain.take_traffic(), Effect::Output(output)));
+        });
+        result.unwrap_or_else(|stop| panic!("m{} stops: {stop}", self.me));
+        outputs.push((costs::take_charges(), chain.take_traffic(), Effect::EndOfExecution));
+        for (cost, traffic, effect) in outputs {
+            costs::charge(cost);
+            self.use_disk(Thread::Executor, traffic);
+            self.live().queues.unindexed_bytes += traffic.written_bytes / 2;
+            self.work(Thread::Executor, Duration::ZERO, Some(effect));
+        }
+    }
+
+    fn route_output(&mut self, output: Output) {
+        match output {
+            Output::Done(done) => {
+                self.trace(format_args!("executor: {done:?}"));
+                self.tell_replica(Input::Done(done));
+            }
+            Output::Send(peer, request) => {
+                let outgoing = Outgoing { to: To::One(peer), message: Message::Request(request) };
+                self.post(vec![outgoing], Vec::new());
+            }
+            Output::Committed(block) => self.note_commit(block),
+            Output::Job(job) => {
+                self.live().queues.jobs.push(job);
+                self.core.wake(Thread::Upkeep);
+            }
+        }
+    }
+
+    fn note_commit(&mut self, block: Arc<Committed>) {
+        let (header, transfers) = (&block.header, block.body.transfers.len());
+        let (height, hash, round) = (header.height, header.hash(), header.round);
+        let ledger = self.live().executor.ledger();
+        let ledger = ledger.read();
+        let Some(applied) = ledger.as_ref() else { return };
+        let suite = applied.schedule.committee_at(height).suite;
+        let usage = take(&mut self.diary.usage);
+        self.diary.blocks.insert(height, Block { hash, round, suite, transfers, usage });
+        self.diary.note(height, Moment::Durable, self.now);
+        let scenario = self.stage.scenario;
+        if height.0 % operators::PAUSE_BLOCKS == 0
+            && !scenario.migrations.is_empty()
+            && self.me == scenario.topology.witness()
+        {
+            for (own, control) in operators::next_steps(self.stage, applied.state.governance()) {
+                // An operator whose node is down turns to another.
+                let to =
+                    if self.rng.percent(50) { own } else { self.rng.index(self.stage.client()) };
+                self.wire.send_aside(self.now, to, Payload::Control(control.into()));
+            }
+        }
+        self.live().queues.commits.push(block);
+        self.core.wake(Thread::Api);
+        self.core.wake(Thread::Upkeep);
+    }
+
+    fn run_server(&mut self) {
+        for (peer, request) in take(&mut self.live().queues.serve) {
+            let response = sync::serve(&self.chain, request).expect("memory can be read");
+            let message = Message::Response(response);
+            let (now, bytes) = (self.now, length(&message));
+            let sending = Duration::from_micros(8 * bytes as u64) / SYNC_MBIT_S;
+            let turn = self.live().serves_at.max(now);
+            self.live().serves_at = turn + sending;
+            self.chain.take_traffic();
+            self.core.block(Thread::Serve, sending.min(turn - now));
+            let post = Effect::Post(vec![Outgoing { to: To::One(peer), message }], Vec::new());
+            self.work(Thread::Serve, costs::DISK_WRITE.of(bytes), Some(post));
+        }
+    }
+
+    fn run_upkeep(&mut self) {
+        let bytes = take(&mut self.live().queues.unindexed_bytes);
+        self.work(Thread::Upkeep, costs::INDEX.of(bytes), None);
+        for job in take(&mut self.live().queues.jobs) {
+            job.run().expect("memory can be written");
+            costs::charge(costs::SNAPSHOT_WRITE.of(self.stage.absent_snapshot_bytes));
+            self.use_disk(Thread::Upkeep, self.chain.take_traffic());
+        }
+        self.chain.prune();
+    }
+}

@@ -1,0 +1,155 @@
+//! What a timed run goes through.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use keyturn::failure::Result;
+use keyturn_crypto::Suite;
+
+use crate::bench::migration::topology::Topology;
+use crate::sim::Seed;
+use crate::sim::rng::SimRng;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Name {
+    /// A hybrid era with no faults
+    Calm,
+    /// From classical through hybrid to lattice, while waves of operators restart
+    Migration,
+    /// A hybrid era in which waves of operators restart
+    Waves,
+    /// Every account has a lattice key
+    LatticeAccounts,
+    /// 29% of the weight has links of 50 Mbit/s, with 2% loss and 40 ms more delay
+    ThinLinks,
+    /// 29% of the weight waits 400 ms for each sync of its disk
+    SlowDisks,
+    /// 29% of the weight gets a quarter of its core
+    StarvedCores,
+    /// The busiest entry nodes are not heard by their peers, and still reach their clients
+    UnheardEntries,
+    /// A split leaves no quorum for 40 s
+    Halt,
+    /// 40,000 transfers a second
+    Capacity,
+}
+
+#[derive(Debug, Clone)]
+pub struct Scenario {
+    pub seed: u64,
+    pub(super) topology: Topology,
+    /// Each validator's part of the clients' traffic.
+    pub entry_weights: Vec<f64>,
+    /// For how long clients send. All other times count from when they begin.
+    pub length: Duration,
+    pub rate: u32,
+    pub suite: Suite,
+    pub account_suite: Suite,
+    /// When each later suite is to activate.
+    pub migrations: Vec<(Duration, Suite)>,
+    /// For how long each wave of the rolling restart is down, if there is one.
+    pub wave_down: Option<Duration>,
+    pub faults: Vec<Fault>,
+    pub mbit_s: u32,
+    pub traced: Option<usize>,
+}
+
+#[derive(Debug, Clone)]
+pub struct Fault {
+    pub trouble: Trouble,
+    /// In rising order.
+    pub validators: Vec<usize>,
+    pub span: Range<Duration>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Trouble {
+    /// The rate holds each way. The loss and the delay are of what the validator sends.
+    ThinLink {
+        mbit_s: u32,
+        loss_percent: u64,
+        delay: Duration,
+    },
+    SlowDisk {
+        sync: Duration,
+    },
+    /// All work takes this many times as long.
+    StarvedCore {
+        slowdown: u32,
+    },
+    /// What these validators send to the others is lost.
+    Unheard,
+    /// Nothing passes between these validators and the others.
+    Split,
+}
+
+impl Scenario {
+    pub fn new(name: Name, validators: usize, length: Option<Duration>, seed: u64) -> Result<Self> {
+        let length = length.unwrap_or(Duration::from_secs(match name {
+            Name::Calm | Name::LatticeAccounts | Name::Capacity => 20,
+            Name::ThinLinks | Name::SlowDisks | Name::StarvedCores | Name::UnheardEntries => 40,
+            Name::Waves | Name::Halt => 80,
+            Name::Migration => 600,
+        }));
+        let topology = Topology::draw(validators, seed)?;
+        let (third, entry_weights) = (topology.wave(0), entry_weights(validators, seed));
+        let fault = |trouble, validators, span| vec![Fault { trouble, validators, span }];
+        let limp = |trouble| fault(trouble, third.clone(), length / 8..length);
+        let faults = match name {
+            Name::ThinLinks => limp(Trouble::ThinLink {
+                mbit_s: 50,
+                loss_percent: 2,
+                delay: Duration::from_millis(40),
+            }),
+            Name::SlowDisks => limp(Trouble::SlowDisk { sync: Duration::from_millis(400) }),
+            Name::StarvedCores => limp(Trouble::StarvedCore { slowdown: 4 }),
+            Name::UnheardEntries => {
+                let mut busiest: Vec<_> = (0..validators).collect();
+                busiest.sort_by(|&a, &b| entry_weights[b].total_cmp(&entry_weights[a]));
+                busiest.truncate((validators - 1) / 4);
+                busiest.sort_unstable();
+                fault(Trouble::Unheard, busiest, length / 8..length)
+            }
+            Name::Halt => {
+                fault(Trouble::Split, (0..validators / 2).collect(), length / 8..length * 5 / 8)
+            }
+            _ => Vec::new(),
+        };
+        let migrations = match name {
+            Name::Migration => vec![(length / 3, Suite::HYBRID), (length * 2 / 3, Suite::LATTICE)],
+            _ => Vec::new(),
+        };
+        Ok(Self {
+            seed,
+            topology,
+            entry_weights,
+            length,
+            rate: if name == Name::Capacity { 40_000 } else { 3_000 },
+            suite: if migrations.is_empty() { Suite::HYBRID } else { Suite::CLASSICAL },
+            account_suite: match name {
+                Name::LatticeAccounts => Suite::LATTICE,
+                _ => Suite::CLASSICAL,
+            },
+            migrations,
+            wave_down: match name {
+                Name::Migration => Some(length / 15),
+                Name::Waves => Some(length / 8),
+                _ => None,
+            },
+            faults,
+            mbit_s: 1000,
+            traced: None,
+        })
+    }
+
+    pub fn validators(&self) -> usize {
+        self.topology.0.len()
+    }
+}
+
+/// As in `keyturn load`: shares fall with the square root of the rank, and the first is a fifth.
+fn entry_weights(validators: usize, seed: u64) -> Vec<f64> {
+    let mut weights: Vec<_> = (1..=validators).map(|rank| (rank as f64).sqrt().recip()).collect();
+    weights[0] = weights[0].max(weights[1..].iter().sum::<f64>() / 4.0);
+    SimRng::new(Seed(seed)).shuffled(weights)
+}

@@ -1,0 +1,300 @@
+//! A machine's network link, and the TCP connections that share it.
+//!
+//! A connection delivers in order, and sends one window a round trip. A lost packet holds up all
+//! behind it until it is sent again, and halves the window.
+
+use std::cmp::Ordering;
+use std::collections::{BinaryHeap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyturn_chain::control::Control;
+use keyturn_crypto::Keys;
+use keyturn_protocol::Message;
+use parking_lot::Mutex;
+
+use super::Trouble;
+use super::client::{Call, Reply};
+use super::conductor::Cue;
+use super::stage::{FAR, Stage};
+use crate::sim::rng::SimRng;
+
+/// The measured machines had packets of about this size. Bulk messages leave in pieces of it.
+const PACKET_BYTES: usize = 32 << 10;
+const FIRST_WINDOW_BYTES: usize = 10 * PACKET_BYTES;
+const LEAST_WINDOW_BYTES: usize = 2 * PACKET_BYTES;
+const MAX_WINDOW_BYTES: usize = 4 << 20;
+/// The headers of IP, TCP, TLS and the frame.
+pub const HEADER_BYTES: usize = 90;
+/// What a retransmission timeout adds to the round trip.
+const LEAST_TIMEOUT: Duration = Duration::from_millis(200);
+/// A link whose queue is this long drops what comes next.
+const QUEUE: Duration = Duration::from_millis(250);
+
+pub fn length(value: &impl borsh::BorshSerialize) -> usize {
+    borsh::object_length(value).expect("measuring writes nothing")
+}
+
+#[derive(Debug)]
+pub enum Payload {
+    /// The rest is still to come.
+    Piece,
+    /// On the link with this number.
+    Peer(u64, Frame),
+    Call(Call),
+    Reply(Reply),
+    Cue(Cue),
+    Control(Box<Control>),
+    /// The machine's own reminder that the connection to this one may send again.
+    Resume(usize),
+}
+
+#[derive(Debug)]
+pub enum Frame {
+    /// With the keys that the sender proves, if any.
+    Dial(Option<Keys>),
+    Accept(Option<Keys>),
+    Proof(Option<Keys>),
+    Ping,
+    Pong,
+    Close,
+    Message(Arc<Message>),
+}
+
+#[derive(Debug)]
+pub struct Packet {
+    pub from: usize,
+    /// Of the whole payload.
+    pub bytes: usize,
+    pub payload: Payload,
+    time: Duration,
+    number: u64,
+    /// What has yet to pass the receiver's link.
+    wire_bytes: usize,
+}
+
+impl Ord for Packet {
+    fn cmp(&self, other: &Self) -> Ordering {
+        (other.time, other.from, other.number).cmp(&(self.time, self.from, self.number))
+    }
+}
+
+impl PartialOrd for Packet {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Packet {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Packet {}
+
+/// The packets on their way to each machine.
+pub type Mailboxes = [Mutex<Vec<Packet>>];
+
+struct Unsent {
+    payload: Payload,
+    bytes: usize,
+    left: usize,
+}
+
+#[derive(Default)]
+struct Connection {
+    /// Bulk payloads, in the second queue, leave only while the first is empty.
+    queues: [VecDeque<Unsent>; 2],
+    window_bytes: usize,
+    has_lost: bool,
+    flight_bytes: usize,
+    flight_ends: Duration,
+    /// When its last bulk piece has left the machine.
+    piece_leaves: Duration,
+    last_arrival: Duration,
+    resumes_at: Duration,
+}
+
+pub struct Wire<'a> {
+    stage: &'a Stage<'a>,
+    mailboxes: &'a Mailboxes,
+    me: usize,
+    rng: SimRng,
+    connections: Vec<Connection>,
+    arriving: BinaryHeap<Packet>,
+    /// What has queued at this machine's link, in order.
+    passing: VecDeque<Packet>,
+    uplink_free_at: Duration,
+    downlink_free_at: Duration,
+    posted: u64,
+}
+
+impl<'a> Wire<'a> {
+    pub fn new(stage: &'a Stage, mailboxes: &'a Mailboxes, me: usize, rng: SimRng) -> Self {
+        Self {
+            stage,
+            mailboxes,
+            me,
+            rng,
+            connections: mailboxes.iter().map(|_| Connection::default()).collect(),
+            arriving: BinaryHeap::new(),
+            passing: VecDeque::new(),
+            uplink_free_at: Duration::ZERO,
+            downlink_free_at: Duration::ZERO,
+            posted: 0,
+        }
+    }
+
+    /// The link's time for `bytes`, and its loss in percent.
+    fn link(&self, bytes: usize, now: Duration) -> (Duration, u64) {
+        let thin = self.stage.troubles(self.me, now).find_map(|trouble| match trouble {
+            Trouble::ThinLink { mbit_s, loss_percent, .. } => Some((mbit_s, loss_percent)),
+            _ => None,
+        });
+        let usual =
+            if self.me == self.stage.client() { 10_000 } else { self.stage.scenario.mbit_s };
+        let (mbit_s, loss_percent) = thin.unwrap_or((usual, 0));
+        (Duration::from_nanos(8_000 * bytes as u64 / u64::from(mbit_s)), loss_percent)
+    }
+
+    /// Drops what waits to go to `to`. The next payload opens a new connection.
+    pub fn close(&mut self, to: usize) {
+        self.connections[to] = Connection::default();
+    }
+
+    pub fn send(&mut self, now: Duration, to: usize, payload: Payload, bytes: usize) {
+        let is_bulk = matches!(&payload, Payload::Peer(_, Frame::Message(it)) if it.is_bulk());
+        let unsent = Unsent { payload, bytes, left: bytes };
+        self.connections[to].queues[usize::from(is_bulk)].push_back(unsent);
+        self.resume(now, to);
+    }
+
+    /// Gets `payload` to `to` at the same time wherever that is, and past every fault.
+    pub fn send_aside(&mut self, now: Duration, to: usize, payload: Payload) {
+        self.post(to, now + FAR, payload, 0, 0);
+    }
+
+    fn post(&mut self, to: usize, time: Duration, payload: Payload, bytes: usize, wire: usize) {
+        self.posted += 1;
+        let (from, number) = (self.me, self.posted);
+        let packet = Packet { from, bytes, payload, time, number, wire_bytes: wire };
+        if to == self.me {
+            self.arriving.push(packet);
+        } else {
+            self.mailboxes[to].lock().push(packet);
+        }
+    }
+
+    /// Sends as much as the connection's window allows.
+    fn resume(&mut self, now: Duration, to: usize) {
+        let round_trip = self.stage.round_trip(self.me, to, now);
+        loop {
+            let connection = &mut self.connections[to];
+            connection.open_window(now, round_trip);
+            let Some(queue) = connection.queues.iter().position(|it| !it.is_empty()) else {
+                return;
+            };
+            let free_at = match queue {
+                _ if connection.flight_bytes >= connection.window_bytes => connection.flight_ends,
+                0 => now,
+                _ => connection.piece_leaves,
+            };
+            if free_at > now {
+                if std::mem::replace(&mut connection.resumes_at, free_at) != free_at {
+                    self.post(self.me, free_at, Payload::Resume(to), 0, 0);
+                }
+                return;
+            }
+            let unsent = &mut connection.queues[queue][0];
+            let piece = unsent.left.min(PACKET_BYTES);
+            unsent.left -= piece;
+            let whole = connection.queues[queue].pop_front_if(|unsent| unsent.left == 0);
+            let arrival = self.transmit(now, to, piece, round_trip);
+            if queue == 1 {
+                self.connections[to].piece_leaves = self.uplink_free_at;
+            }
+            let (payload, bytes) = whole.map_or((Payload::Piece, 0), |it| (it.payload, it.bytes));
+            self.post(to, arrival, payload, bytes, piece + HEADER_BYTES);
+        }
+    }
+
+    /// Puts a packet on the link, and returns when it reaches the receiver's.
+    fn transmit(
+        &mut self,
+        now: Duration,
+        to: usize,
+        bytes: usize,
+        round_trip: Duration,
+    ) -> Duration {
+        let (sending, loss_percent) = self.link(bytes + HEADER_BYTES, now);
+        let overflows = self.uplink_free_at > now + QUEUE;
+        self.uplink_free_at = self.uplink_free_at.max(now) + sending;
+        let (connection, mut leaves) = (&mut self.connections[to], self.uplink_free_at);
+        // Only packets that follow show the receiver a gap. Otherwise the sender's timer finds it.
+        let is_last = connection.queues.iter().all(VecDeque::is_empty);
+        let mut timeout = round_trip + LEAST_TIMEOUT;
+        let mut recovery = if is_last { timeout } else { round_trip * 5 / 4 };
+        let mut is_lost = overflows || (loss_percent > 0 && self.rng.percent(loss_percent));
+        if is_lost {
+            connection.window_bytes = LEAST_WINDOW_BYTES.max(connection.window_bytes / 2);
+            connection.has_lost = true;
+        }
+        while is_lost || self.stage.cut_until(self.me, to, leaves).is_some() {
+            (leaves, timeout) = (leaves + recovery, 2 * timeout);
+            (recovery, is_lost) = (timeout, self.rng.percent(loss_percent));
+        }
+        connection.flight_bytes += bytes;
+        let arrival = leaves + self.stage.delay(self.me, to, now);
+        connection.last_arrival = connection.last_arrival.max(arrival);
+        connection.last_arrival
+    }
+
+    /// Takes in what other machines have posted. Nothing that they post later arrives before the
+    /// end of the present window.
+    pub fn collect(&mut self) {
+        self.arriving.extend(self.mailboxes[self.me].lock().drain(..));
+    }
+
+    /// When [`Self::receive`] next has something to do.
+    pub fn next_at(&self) -> Duration {
+        let times = self.arriving.peek().into_iter().chain(self.passing.front());
+        times.map(|packet| packet.time).min().unwrap_or(Duration::MAX)
+    }
+
+    /// The next whole payload that has passed this machine's link by `now`.
+    pub fn receive(&mut self, now: Duration) -> Option<Packet> {
+        while self.arriving.peek().is_some_and(|packet| packet.time <= now) {
+            let mut packet = self.arriving.pop()?;
+            if let Payload::Resume(to) = packet.payload {
+                self.resume(now, to);
+            } else if packet.wire_bytes == 0 {
+                return Some(packet);
+            } else {
+                let (passing, _) = self.link(packet.wire_bytes, now);
+                self.downlink_free_at = self.downlink_free_at.max(packet.time) + passing;
+                packet.time = self.downlink_free_at;
+                self.passing.extend((!matches!(packet.payload, Payload::Piece)).then_some(packet));
+            }
+        }
+        self.passing.pop_front_if(|packet| packet.time <= now)
+    }
+}
+
+impl Connection {
+    /// Begins the next flight, once the last one is acknowledged.
+    fn open_window(&mut self, now: Duration, round_trip: Duration) {
+        if now < self.flight_ends {
+            return;
+        }
+        let grown = match self.window_bytes {
+            0 => FIRST_WINDOW_BYTES,
+            window if now > self.flight_ends + LEAST_TIMEOUT => window.min(FIRST_WINDOW_BYTES),
+            window if self.flight_bytes < window => window,
+            window if self.has_lost => window + PACKET_BYTES,
+            window => 2 * window,
+        };
+        self.window_bytes = grown.min(MAX_WINDOW_BYTES);
+        (self.flight_bytes, self.flight_ends) = (0, now + round_trip);
+    }
+}
