@@ -3,15 +3,16 @@
 //! The handovers come first and give the whole schedule. Then a window of epochs at a time is
 //! checked in parallel, and joined to the chain in order.
 
+use std::collections::BTreeMap;
 use std::time::Instant;
 
-use keyturn_chain::{Checkpoint, Genesis, Height, History, Schedule};
+use keyturn_chain::{Checkpoint, Era, Genesis, Header, Height, History, Schedule};
 use keyturn_crypto::Hash;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use crate::epoch::Epoch;
 use crate::replay::Replay;
-use crate::{Depth, Failure, Fault, Meter, Progress, Report, Source};
+use crate::{BlockTally, DatedEra, Depth, Failure, Fault, Meter, Report, Source};
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Options {
@@ -25,7 +26,7 @@ pub fn audit(
     genesis: &Genesis,
     source: &dyn Source,
     options: Options,
-    progress: &(dyn Fn(Progress) + Sync),
+    progress: &(dyn Fn(BlockTally) + Sync),
 ) -> Report {
     let start = Instant::now();
     let mut audit = Audit {
@@ -37,23 +38,34 @@ pub fn audit(
         next_committee: genesis.committee().hash(),
         schedule: None,
         replay: None,
-        head: (Height::GENESIS, genesis.hash()),
+        head: Head::genesis(genesis),
+        start_times: BTreeMap::from([(Height::GENESIS, genesis.time_ms)]),
     };
     let failure = audit.run().err();
-    let Audit { schedule, replay, head: (blocks, head_hash), .. } = audit;
-    let certificates_checked = match (options.depth, blocks) {
-        (Depth::Certificates, _) | (_, Height::GENESIS) => blocks.0,
-        _ => genesis.epochs().of(blocks) + 1,
-    };
+    let Audit { schedule, replay, head, start_times, .. } = audit;
+    let (Options { depth, checkpoint }, blocks) = (options, head.height);
+    let has_each = depth.includes(Depth::Certificates) || blocks == Height::GENESIS;
+    let is_left_out = |other: &Depth| !depth.includes(*other) && source.has_data_for(*other);
+    let dated = |era: Era| DatedEra { era, from_time: start_times[&era.from_height] };
     Report {
         ok: failure.is_none(),
-        depth: options.depth,
+        depth,
+        tool_version: env!("CARGO_PKG_VERSION"),
+        network: genesis.hash(),
+        network_name: genesis.name.clone(),
         blocks,
-        head_hash,
-        anchored: options.checkpoint.is_some_and(|checkpoint| checkpoint.height <= blocks),
-        certificates_checked,
-        transfers_checked: replay.map_or(0, |replay| replay.transfers),
-        eras: schedule.map(|schedule| schedule.eras(blocks)).unwrap_or_default(),
+        head_hash: head.hash,
+        head_time: head.time,
+        checkpoint,
+        anchored: checkpoint.is_some_and(|checkpoint| checkpoint.height <= blocks),
+        certificates_checked: if has_each { blocks.0 } else { genesis.epochs().of(blocks) + 1 },
+        transfers_checked: replay.as_ref().map_or(0, |replay| replay.transfers),
+        unchecked: [Depth::Certificates, Depth::Transfers]
+            .into_iter()
+            .filter(is_left_out)
+            .collect(),
+        eras: schedule.iter().flat_map(|schedule| schedule.eras(blocks)).map(dated).collect(),
+        changes: replay.map(|replay| replay.changes),
         seconds: start.elapsed().as_secs_f64(),
         failure,
     }
@@ -73,7 +85,26 @@ struct Audit<'a> {
     schedule: Option<Schedule>,
     replay: Option<Replay>,
     /// The last block that is proved at this depth.
-    head: (Height, Hash),
+    head: Head,
+    /// The time of each joined committee's first block.
+    start_times: BTreeMap<Height, u64>,
+}
+
+#[derive(Clone, Copy)]
+struct Head {
+    height: Height,
+    hash: Hash,
+    time: u64,
+}
+
+impl Head {
+    fn genesis(genesis: &Genesis) -> Self {
+        Self { height: Height::GENESIS, hash: genesis.hash(), time: genesis.time_ms }
+    }
+
+    fn of(header: &Header) -> Self {
+        Self { height: header.height, hash: header.hash(), time: header.time_ms }
+    }
 }
 
 /// The first handover that could not be added to the schedule.
@@ -94,7 +125,7 @@ impl Audit<'_> {
         let result = self.check_epochs(&schedule, bad_handover.as_ref());
         self.schedule = Some(schedule);
         result?;
-        let next = self.head.0.next();
+        let next = self.head.height.next();
         match (bad_handover, self.options.checkpoint) {
             (Some(BadHandover { fault, .. }), _) => Err(fault.at(next)),
             (_, Some(checkpoint)) if checkpoint.height >= next => {
@@ -110,7 +141,7 @@ impl Audit<'_> {
         bad_handover: Option<&BadHandover>,
     ) -> Result<(), Failure> {
         let Self { source, options, .. } = *self;
-        if options.depth == Depth::Transfers {
+        if options.depth.includes(Depth::Transfers) {
             let replay = Replay::from_genesis(source, self.genesis);
             self.replay = Some(replay.map_err(|fault| fault.of("the genesis accounts").at(FIRST))?);
         }
@@ -128,7 +159,7 @@ impl Audit<'_> {
             let mut joined = Vec::new();
             let result = (first..).zip(checked).try_for_each(|(number, epoch)| {
                 self.require_ready(schedule, bad_handover, number)?;
-                self.join(epoch, &mut joined)
+                self.join(schedule, epoch, &mut joined)
             });
             self.prove(&joined, result)?;
         }
@@ -159,12 +190,16 @@ impl Audit<'_> {
 
     fn join(
         &mut self,
+        schedule: &Schedule,
         epoch: Result<Epoch, Fault>,
         joined: &mut Vec<Epoch>,
     ) -> Result<(), Failure> {
         let next = self.history.cursor().next_height();
         let epoch = epoch.map_err(|fault| fault.at(next))?;
         self.history.extend(&epoch.run).map_err(|rejection| Fault::from(rejection).at(next))?;
+        if schedule.committee_at(next).first_height == next {
+            self.start_times.insert(next, epoch.first_time);
+        }
         self.next_committee = epoch.run.last().next_committee;
         if let Some(Checkpoint { height, hash }) = self.options.checkpoint
             && let Some(found) = epoch.hash_at(height).filter(|&found| found != hash)
@@ -182,19 +217,21 @@ impl Audit<'_> {
     /// proved. `result` is that of joining them.
     fn prove(&mut self, joined: &[Epoch], mut result: Result<(), Failure>) -> Result<(), Failure> {
         if result.as_ref().is_err_and(|failure| failure.first_bad_height == FIRST) {
-            self.head = (Height::GENESIS, self.genesis.hash());
+            self.head = Head::genesis(self.genesis);
             return result;
         }
+        let first_bad = |result: &Result<(), Failure>| {
+            result.as_ref().err().map_or(Height(u64::MAX), |failure| failure.first_bad_height)
+        };
         if let Some(replay) = &mut self.replay {
-            result = replay.execute(self.source, &self.meter, joined).and(result);
+            result =
+                replay.execute(self.source, &self.meter, joined, first_bad(&result)).and(result);
         }
-        let first_bad = result.as_ref().err().map(|failure| failure.first_bad_height);
+        let mut lasts = joined.iter().map(|epoch| &**epoch.run.last());
         let mut headers = joined.iter().flat_map(|epoch| &epoch.headers);
-        if let Some(bad) = first_bad.and_then(|bad| headers.find(|header| header.height == bad)) {
-            self.head = (bad.height.back(1), bad.parent);
-        } else if let Some(Epoch { run, .. }) = joined.last() {
-            self.head = (run.last().height, run.end().parent());
-        }
+        let is_proved = |header: &&Header| header.height < first_bad(&result);
+        let proved = headers.rfind(is_proved).into_iter().chain(lasts.rfind(is_proved));
+        self.head = proved.max_by_key(|header| header.height).map_or(self.head, Head::of);
         result
     }
 }

@@ -9,6 +9,8 @@ use crate::{Depth, Failure, Fault, Meter, Options, Source, Stream};
 /// An epoch whose headers its last certificate covers.
 pub(crate) struct Epoch {
     pub run: CheckedRun,
+    /// The time of its first block.
+    pub first_time: u64,
     /// Its whole headers, if the depth or the checkpoint needs them.
     pub headers: Vec<Header>,
     /// At depth `certificates`, the first block whose own certificate does not commit it.
@@ -34,15 +36,19 @@ impl Epoch {
         if has_checkpoint || options.depth != Depth::Seals {
             unchecked.expand(epochs, run.last().committee, |header, _| headers.push(header));
         }
-        let mut uncertified = None;
-        match options.depth {
-            Depth::Seals => meter.count(unchecked.headers.len() as u64),
-            Depth::Certificates => {
-                uncertified = first_uncertified(source, schedule, meter, &headers)
+        // The slowest check of a depth counts the blocks.
+        let count_certified = || {
+            if options.depth == Depth::Certificates {
+                meter.count(1);
             }
-            Depth::Transfers => {}
+        };
+        let mut uncertified = None;
+        if options.depth.includes(Depth::Certificates) {
+            uncertified = first_uncertified(source, schedule, &count_certified, &headers);
+        } else if options.depth == Depth::Seals {
+            meter.count(unchecked.headers.len() as u64);
         }
-        Ok(Self { run, headers, uncertified })
+        Ok(Self { run, first_time: unchecked.headers[0].time_ms, headers, uncertified })
     }
 
     pub fn hash_at(&self, height: Height) -> Option<Hash> {
@@ -67,16 +73,16 @@ pub(crate) fn paired<'a, T>(
 fn first_uncertified(
     source: &dyn Source,
     schedule: &Schedule,
-    meter: &Meter<'_>,
+    count: &(dyn Fn() + Sync),
     headers: &[Header],
 ) -> Option<Failure> {
     // The run's certificate is the last block's own.
-    meter.count(1);
+    count();
     let (_, others) = headers.split_last()?;
     let certificates = source.certificates(others.first()?.height..=others.last()?.height);
     let failures = paired(others, certificates).par_bridge().filter_map(|(header, certificate)| {
         let verdict = certificate.and_then(|own| Ok(schedule.verify_commit(header, &own)?));
-        meter.count(1);
+        count();
         let what = format_args!("the certificate of block {}", header.height);
         Some(verdict.err()?.of(what).at(header.height))
     });

@@ -10,7 +10,7 @@ use keyturn_store::{ArchiveWriter, EpochWriter};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use serde::Serialize;
 
-use crate::{Fault, Meter, NodeSource, Progress, Source, Stream};
+use crate::{BlockTally, Fault, Meter, NodeSource, Source, Stream};
 
 /// Epochs are written this many at a time, so that a stopped export leaves few gaps.
 const WINDOW_EPOCHS: u64 = 4;
@@ -48,7 +48,7 @@ pub fn export(
     node: &NodeSource,
     archive: &ArchiveWriter,
     selection: &Selection,
-    progress: &(dyn Fn(Progress) + Sync),
+    progress: &(dyn Fn(BlockTally) + Sync),
 ) -> io::Result<Exported> {
     let (epochs, end) = (archive.epochs(), node.head().min(*selection.heights.end()));
     let (first, last) = (epochs.of(*selection.heights.start()), epochs.of(end));

@@ -2,20 +2,22 @@
 //!
 //! Every function here blocks, and works on rayon's threads.
 
+mod approvals;
 mod audit;
 mod epoch;
 mod export;
 mod fault;
+mod meter;
 mod node;
-mod progress;
 mod replay;
 mod report;
 mod source;
 
+pub use approvals::{ApprovedChange, Approver};
 pub use audit::{Options, audit};
 pub use export::{Exported, Selection, export};
 pub use fault::{Fault, Problem};
+pub use meter::{BlockTally, Meter};
 pub use node::NodeSource;
-pub use progress::{Meter, Progress};
-pub use report::{Depth, Failure, Report};
+pub use report::{DatedEra, Depth, Failure, Report};
 pub use source::{ArchiveSource, Source, Stream};

@@ -2,6 +2,7 @@
 
 use std::iter;
 use std::ops::RangeInclusive;
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use borsh::BorshDeserialize;
@@ -12,7 +13,7 @@ use keyturn_crypto::Hash;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
 
-use crate::{Fault, Source, Stream};
+use crate::{Depth, Fault, Source, Stream};
 
 /// The certificates or bodies that one request asks for. An answer is read whole, since a stream
 /// that is left waiting would hold up the others on its connection.
@@ -33,11 +34,16 @@ struct Client {
     timeout: Duration,
     requests: Semaphore,
     runtime: Runtime,
+    /// The error of the first request that ran out of time.
+    given_up: OnceLock<Error>,
 }
 
 impl Client {
     /// Repeats a request that may yet succeed, until the timeout. That includes "not found": only
     /// heights that the node has shown are asked for, and it shows a header a moment before the rest.
+    ///
+    /// The timeout runs out only once. After that the other requests get one try, or none from a
+    /// node that is silent, since hundreds of them may be waiting.
     fn ask<T>(&self, request: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
         let may_pass = |error: &Error| match error.api_code() {
             Some(ErrorCode::NotFound) => true,
@@ -45,16 +51,24 @@ impl Client {
             Some(ErrorCode::Pruned) => false,
             _ => error.is_transient(),
         };
+        let mut deadline = None;
         self.runtime.block_on(async {
-            let _permit = self.requests.acquire().await;
-            let deadline = Instant::now() + self.timeout;
             loop {
-                match self.until(deadline, request()).await {
-                    Err(error) if may_pass(&error) && Instant::now() + RETRY_AFTER < deadline => {
-                        tokio::time::sleep(RETRY_AFTER).await;
-                    }
-                    result => return result,
+                let permit = self.requests.acquire().await;
+                if let Some(silence @ Error::Unreachable { .. }) = self.given_up.get() {
+                    return Err(silence.clone());
                 }
+                let deadline = *deadline.get_or_insert_with(|| Instant::now() + self.timeout);
+                let error = match self.until(deadline, request()).await {
+                    Err(error) if may_pass(&error) => error,
+                    result => return result,
+                };
+                if self.given_up.get().is_some() || Instant::now() + RETRY_AFTER >= deadline {
+                    self.given_up.get_or_init(|| error.clone());
+                    return Err(error);
+                }
+                drop(permit);
+                tokio::time::sleep(RETRY_AFTER).await;
             }
         })
     }
@@ -97,12 +111,12 @@ impl NodeSource {
     /// each request is repeated for up to `timeout` while the node is busy, catching up or away.
     pub fn connect(url: &str, timeout: Duration) -> Result<Self, Error> {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build();
-        let unreachable = |error: std::io::Error| Error::Unreachable {
-            node: url.to_owned(),
-            cause: error.to_string(),
-        };
         let (node, requests) = (Node::new(url)?, Semaphore::new(MAX_REQUESTS));
-        let client = Client { node, timeout, requests, runtime: runtime.map_err(unreachable)? };
+        let runtime = runtime.map_err(|error| Error::Unreachable {
+            node: node.url().to_owned(),
+            cause: error.to_string(),
+        })?;
+        let client = Client { node, timeout, requests, runtime, given_up: OnceLock::new() };
         let mut status = client.once(client.node.status())?;
         if !status.caught_up {
             // Its height says nothing yet. This route answers once it does.
@@ -144,6 +158,11 @@ impl Source for NodeSource {
 
     fn head(&self) -> Height {
         self.status.height
+    }
+
+    /// Every node keeps both for its newest blocks.
+    fn has_data_for(&self, _: Depth) -> bool {
+        self.head() > Height::GENESIS
     }
 
     fn handovers(

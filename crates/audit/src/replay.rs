@@ -5,13 +5,14 @@
 
 use std::sync::Arc;
 
-use keyturn_chain::{Body, Genesis, Header, decode};
+use keyturn_chain::control::view::Ending;
+use keyturn_chain::{Body, Epochs, Genesis, Header, Height, decode};
 use keyturn_ledger::{Audited, Restore, State, Unaudited};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use crate::epoch::{Epoch, paired};
-use crate::{Failure, Fault, Meter, Source};
+use crate::{ApprovedChange, Failure, Fault, Meter, Source};
 
 /// A group ends at either limit. Three groups are in memory at once.
 const GROUP_BYTES: usize = 16 << 20;
@@ -24,7 +25,10 @@ pub(crate) struct Replay {
     /// Execution has threads of its own. In one pool, its short parallel steps would each wait
     /// behind a whole group's signatures.
     pool: Arc<ThreadPool>,
+    epochs: Epochs,
+    due: Option<ApprovedChange>,
     pub transfers: u64,
+    pub changes: Vec<ApprovedChange>,
 }
 
 impl Replay {
@@ -37,19 +41,22 @@ impl Replay {
         }
         let pool = ThreadPoolBuilder::new().num_threads(rayon::current_num_threads().div_ceil(4));
         let pool = Arc::new(pool.build().map_err(Fault::missing)?);
-        Ok(Self { state: restore.finish().map_err(Fault::bad)?, pool, transfers: 0 })
+        let (state, epochs) = (restore.finish().map_err(Fault::bad)?, genesis.epochs());
+        Ok(Self { state, pool, epochs, due: None, transfers: 0, changes: Vec::new() })
     }
 
-    /// Executes the epochs that come next.
+    /// Executes the blocks below `end` of the epochs that come next.
     pub fn execute(
         &mut self,
         source: &dyn Source,
         meter: &Meter<'_>,
         epochs: &[Epoch],
+        end: Height,
     ) -> Result<(), Failure> {
-        let mut bodies = epochs.iter().flat_map(|Epoch { run, headers, .. }| {
+        let bodies = epochs.iter().flat_map(|Epoch { run, headers, .. }| {
             paired(headers, source.bodies(run.first_height()..=run.last().height))
         });
+        let mut bodies = bodies.take_while(|(header, _)| header.height < end);
         let (mut read, mut verified) = (next_group(&mut bodies), Vec::new());
         let pool = Arc::clone(&self.pool);
         while !read.is_empty() || !verified.is_empty() {
@@ -82,12 +89,24 @@ impl Replay {
             })?;
             self.transfers += execution.body.transfers.len() as u64;
             let body = Arc::clone(&execution.body);
+            let due = self.due.take();
+            if self.epochs.is_last(header.height) {
+                self.due = ApprovedChange::due_after(header, &self.state.governance().view());
+            }
             self.state.apply(execution);
+            let activated = due.filter(|due| self.has_activated(due));
+            self.changes
+                .extend(activated.map(|due| ApprovedChange { time: header.time_ms, ..due }));
             // Freeing each transfer's signatures is work that the serial part can do without.
             rayon::spawn(move || drop(body));
             meter.count(1);
         }
         Ok(())
+    }
+
+    fn has_activated(&self, change: &ApprovedChange) -> bool {
+        let view = self.state.governance().view();
+        view.closed(change.proposal).is_some_and(|past| past.ending == Ending::Activated)
     }
 }
 

@@ -3,11 +3,11 @@
 use std::fmt;
 use std::str::FromStr;
 
-use keyturn_chain::{Era, Height};
+use keyturn_chain::{Checkpoint, Era, Height};
 use keyturn_crypto::Hash;
 use serde::Serialize;
 
-use crate::Problem;
+use crate::{ApprovedChange, Problem};
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -19,10 +19,17 @@ pub enum Depth {
     Certificates,
     /// As `Seals`, and every transfer and control message is verified and executed again.
     Transfers,
+    /// Both `Certificates` and `Transfers`.
+    All,
 }
 
 impl Depth {
-    const ALL: [Self; 3] = [Self::Seals, Self::Certificates, Self::Transfers];
+    const EACH: [Self; 4] = [Self::Seals, Self::Certificates, Self::Transfers, Self::All];
+
+    /// Whether it checks all that `other` does.
+    pub fn includes(self, other: Self) -> bool {
+        self == other || self == Self::All || other == Self::Seals
+    }
 }
 
 impl fmt::Display for Depth {
@@ -31,6 +38,7 @@ impl fmt::Display for Depth {
             Self::Seals => "seals",
             Self::Certificates => "certificates",
             Self::Transfers => "transfers",
+            Self::All => "all",
         })
     }
 }
@@ -39,8 +47,8 @@ impl FromStr for Depth {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let named = Self::ALL.into_iter().find(|depth| depth.to_string() == text);
-        named.ok_or("expected seals, certificates or transfers")
+        let named = Self::EACH.into_iter().find(|depth| depth.to_string() == text);
+        named.ok_or("expected seals, certificates, transfers or all")
     }
 }
 
@@ -52,21 +60,46 @@ pub struct Failure {
     pub reason: String,
 }
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+pub struct DatedEra {
+    #[serde(flatten)]
+    pub era: Era,
+    /// The time of its first block. Like every time here, it is in milliseconds since 1970.
+    pub from_time: u64,
+}
+
 #[derive(Debug, Clone, PartialEq, Serialize)]
 pub struct Report {
     pub ok: bool,
     pub depth: Depth,
+    /// The version of the build that ran the audit.
+    pub tool_version: &'static str,
+    /// The genesis hash.
+    pub network: Hash,
+    pub network_name: String,
     /// The height of the head: the last block that is proved.
     pub blocks: Height,
     pub head_hash: Hash,
-    /// Whether the proved blocks include the checkpoint that was given.
+    pub head_time: u64,
+    pub checkpoint: Option<Checkpoint>,
+    /// Whether the proved blocks include the checkpoint.
     pub anchored: bool,
     pub certificates_checked: u64,
     pub transfers_checked: u64,
-    pub eras: Vec<Era>,
+    /// The depths that were left out, though the source holds data for them.
+    pub unchecked: Vec<Depth>,
+    pub eras: Vec<DatedEra>,
+    /// Approvals are in the bodies, so only a depth that executes them knows.
+    pub changes: Option<Vec<ApprovedChange>>,
     pub seconds: f64,
     #[serde(flatten)]
     pub failure: Option<Failure>,
+}
+
+impl Report {
+    pub fn undated_eras(&self) -> Vec<Era> {
+        self.eras.iter().map(|dated| dated.era).collect()
+    }
 }
 
 impl fmt::Display for Report {
@@ -79,18 +112,54 @@ impl fmt::Display for Report {
                 writeln!(f, "  {reason}")?;
             }
         }
+        let Self { network_name, network, tool_version, .. } = self;
+        writeln!(f, "Network {network_name:?}, genesis {network}. Keyturn {tool_version}.")?;
         write!(f, "Proved {blocks} blocks with {certificates_checked} certificates")?;
-        if *depth == Depth::Transfers {
+        if depth.includes(Depth::Transfers) {
             write!(f, " and {} transfers", self.transfers_checked)?;
         }
         writeln!(f, " in {seconds:.2} s. Head: {blocks}:{head_hash}")?;
-        for Era { from_height, suite } in &self.eras {
-            writeln!(f, "  from height {from_height}: {suite}")?;
+        let ends = self.eras.iter().skip(1).map(|next| next.from_time).chain([self.head_time]);
+        for (DatedEra { era: Era { from_height, suite }, from_time }, end) in
+            self.eras.iter().zip(ends)
+        {
+            let (from, to) = (date(*from_time), date(end));
+            writeln!(f, "  from height {from_height}: {suite}, {from} to {to}")?;
         }
-        f.write_str(if self.anchored {
-            "Anchored: the history includes the checkpoint."
-        } else {
-            "Not anchored: without a checkpoint, whoever breaks the first era's keys can forge all of it."
-        })
+        self.changes.iter().flatten().try_for_each(|change| describe(f, change))?;
+        for &left_out in &self.unchecked {
+            let what = match left_out {
+                Depth::Certificates => "blocks' own certificates",
+                _ => "transfers, approvals and their execution",
+            };
+            writeln!(f, "NOT checked: the {what}, which the source holds. --depth all does.")?;
+        }
+        match self.checkpoint {
+            Some(block) if self.anchored => {
+                write!(f, "Anchored: the history includes the checkpoint {block}.")
+            }
+            Some(block) => write!(f, "Not anchored: the proved blocks do not include {block}."),
+            None => f.write_str(
+                "Not anchored: without a checkpoint, whoever breaks the first era's keys can forge \
+                 all of it.",
+            ),
+        }
+    }
+}
+
+fn describe(f: &mut fmt::Formatter<'_>, change: &ApprovedChange) -> fmt::Result {
+    let ApprovedChange { action, height, time, approved_weight, total_weight, .. } = change;
+    writeln!(f, "Change at height {height}, {}: {action}", date(*time))?;
+    writeln!(f, "  proposal {} by validator {}", change.proposal, change.proposer)?;
+    let approvers = change.approvers.iter().map(|by| format!("{} {:?}", by.validator, by.operator));
+    let approvers = approvers.collect::<Vec<_>>().join(", ");
+    writeln!(f, "  approved by weight {approved_weight} of {total_weight}: {approvers}")
+}
+
+/// In UTC. Validators choose a block's time, so it may lie outside any calendar.
+fn date(time_ms: u64) -> String {
+    match jiff::Timestamp::from_second((time_ms / 1000) as i64) {
+        Ok(time) => time.to_string(),
+        Err(_) => format!("{time_ms} ms after 1970"),
     }
 }

@@ -8,7 +8,7 @@ use keyturn_chain::{Body, Certificate, Epochs, Format, Genesis, Handover, Header
 use keyturn_crypto::Hash;
 use keyturn_store::Archive;
 
-use crate::Fault;
+use crate::{Depth, Fault};
 
 /// Values in order. It may end early, and nothing after an error counts.
 pub type Stream<'a, T> = Box<dyn Iterator<Item = Result<T, Fault>> + Send + 'a>;
@@ -19,6 +19,9 @@ pub trait Source: Sync {
 
     /// A height in the last epoch that it claims, or 0 if it claims no block.
     fn head(&self) -> Height;
+
+    /// Whether it claims any of the data that only `depth` reads.
+    fn has_data_for(&self, depth: Depth) -> bool;
 
     /// The changes of committee. A fault comes with the first height that it touches, if known.
     fn handovers(&self)
@@ -43,6 +46,8 @@ pub struct ArchiveSource {
     epochs: Epochs,
     last_epoch: u64,
     handover_epochs: Vec<u64>,
+    has_certificates: bool,
+    has_bodies: bool,
 }
 
 impl ArchiveSource {
@@ -59,6 +64,8 @@ impl ArchiveSource {
         let last_epoch = archive.last_epoch()?.unwrap_or(0);
         Ok(Self {
             handover_epochs: archive.handover_epochs()?,
+            has_certificates: archive.has_certificates()?,
+            has_bodies: archive.has_bodies()?,
             archive,
             network,
             epochs,
@@ -94,6 +101,11 @@ impl Source for ArchiveSource {
 
     fn head(&self) -> Height {
         self.epochs.last(self.last_epoch)
+    }
+
+    fn has_data_for(&self, depth: Depth) -> bool {
+        (depth.includes(Depth::Certificates) && self.has_certificates)
+            || (depth.includes(Depth::Transfers) && self.has_bodies)
     }
 
     fn handovers(

@@ -1,4 +1,4 @@
-use keyturn_audit::Depth::{Certificates, Seals, Transfers};
+use keyturn_audit::Depth::{All, Certificates, Seals, Transfers};
 use keyturn_audit::Options;
 use keyturn_audit::Problem::{Bad, Missing};
 use keyturn_chain::{Amount, Checkpoint, Height};
@@ -10,7 +10,7 @@ fn a_true_history_passes_every_depth() {
     let mut network = Network::new(35);
     let archive = network.export();
     for (depth, certificates, transfers) in
-        [(Seals, 4, 0), (Certificates, 35, 0), (Transfers, 4, 35)]
+        [(Seals, 4, 0), (Certificates, 35, 0), (Transfers, 4, 35), (All, 35, 35)]
     {
         let report = archive.report(Options { depth, checkpoint: None });
         assert!(report.ok && !report.anchored, "{report}");
@@ -32,9 +32,28 @@ fn only_depth_certificates_finds_a_forged_certificate_inside_an_epoch() {
     network.block(17).certificate = network.block(16).certificate.clone();
     let archive = network.export();
     assert_eq!((archive.verdict(Seals), archive.verdict(Transfers)), (None, None));
-    let report = archive.report(Options { depth: Certificates, checkpoint: None });
-    assert_eq!(verdict(&report), Some((Bad, 14)));
-    assert_eq!(report.head_hash, network.block(13).header.hash());
+    for (depth, transfers) in [(Certificates, 0), (All, 13)] {
+        let report = archive.report(Options { depth, checkpoint: None });
+        assert_eq!((verdict(&report), report.transfers_checked), (Some((Bad, 14)), transfers));
+        let head = &network.block(13).header;
+        assert_eq!((report.head_hash, report.head_time), (head.hash(), head.time_ms));
+    }
+}
+
+#[test]
+fn a_report_names_what_was_there_and_was_not_checked() {
+    let archive = Network::new(15).export();
+    let unchecked = |depth| {
+        let report = archive.report(Options { depth, checkpoint: None });
+        assert_eq!(report.to_string().matches("NOT checked").count(), report.unchecked.len());
+        report.unchecked
+    };
+    assert_eq!(unchecked(Seals), [Certificates, Transfers]);
+    assert_eq!(unchecked(Certificates), [Transfers]);
+    assert_eq!(unchecked(Transfers), [Certificates]);
+    assert_eq!(unchecked(All), []);
+    std::fs::remove_dir_all(archive.dir.path().join("certificates")).unwrap();
+    assert_eq!(unchecked(Seals), [Transfers]);
 }
 
 #[test]
@@ -51,7 +70,7 @@ fn only_depth_transfers_finds_what_a_cheating_quorum_signed() {
         });
         let archive = network.export();
         assert_eq!((archive.verdict(Seals), archive.verdict(Certificates)), (None, None));
-        assert_eq!(archive.verdict(Transfers), Some((Bad, 23)));
+        assert_eq!([Transfers, All].map(|depth| archive.verdict(depth)), [Some((Bad, 23)); 2]);
     }
 }
 

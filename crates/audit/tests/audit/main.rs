@@ -1,5 +1,6 @@
 //! Audits of archives whose blocks a real ledger executed.
 
 mod damage;
+mod dependencies;
 mod depths;
 mod support;

@@ -22,7 +22,7 @@ struct Patience {
 #[command(group = clap::ArgGroup::new("source").required(true))]
 pub struct AuditArgs {
     /// The network's genesis file, from a source that you trust
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", env = "KEYTURN_GENESIS")]
     genesis: PathBuf,
     /// Read the history from this node
     #[arg(long, value_name = "URL", group = "source")]
@@ -31,11 +31,11 @@ pub struct AuditArgs {
     #[arg(long, value_name = "DIR", group = "source")]
     archive: Option<PathBuf>,
     /// seals: every header and each epoch's seal. certificates: also every block's own certificate.
-    /// transfers: seals, and every transfer executed again
+    /// transfers: seals, and every transfer executed again. all: both
     #[arg(long, default_value_t)]
     depth: Depth,
     /// A block that the history must include, or a file from `checkpoint take`
-    #[arg(long, value_name = "HEIGHT:HASH", value_parser = checkpoint)]
+    #[arg(long, value_name = "HEIGHT:HASH", value_parser = checkpoint, env = "KEYTURN_CHECKPOINT")]
     checkpoint: Option<Checkpoint>,
     #[command(flatten)]
     patience: Patience,

@@ -3,12 +3,14 @@
 use std::fs;
 
 use keyturn::localnet::Init;
+use keyturn_api::{ErrorCode, paths};
 use serde_json::{Value, json};
 
+use crate::relay::{Fault, Relay};
 use crate::support::{Sandbox, quick, until, wait_blocks};
 
 const AUDIT: &str = "audit --genesis net/genesis.json";
-const DEPTHS: [&str; 3] = ["seals", "certificates", "transfers"];
+const DEPTHS: [&str; 4] = ["seals", "certificates", "transfers", "all"];
 
 fn verdict((status, report): (i32, Value)) -> Value {
     assert_eq!((status, &report["ok"]), (1, &json!(false)), "{report}");
@@ -50,6 +52,21 @@ fn three_eras_pass_every_depth_from_the_node_and_from_an_export_made_in_parts() 
     let anchored = sandbox.ok(&format!("{AUDIT} --node {url} --checkpoint {checkpoint}"));
     assert_eq!((&head["anchored"], &anchored["anchored"]), (&json!(false), &json!(true)));
 
+    let mut by_variable = sandbox.keyturn(&format!("{AUDIT} --archive files"));
+    let output = by_variable.env("KEYTURN_CHECKPOINT", format!("5:{:064}", 0)).output().unwrap();
+    let report = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(verdict((output.status.code().unwrap(), report)), json!(["bad", 1]));
+
+    let full = sandbox.ok(&format!("{AUDIT} --node {url} --depth all --checkpoint {checkpoint}"));
+    let network = json!(keyturn::files::read_genesis(&net.network.genesis).unwrap().hash());
+    assert_eq!((&full["network"], &full["checkpoint"]), (&network, &json!(checkpoint)));
+    let (changes, eras) = (full["changes"].as_array().unwrap(), full["eras"].as_array().unwrap());
+    assert_eq!(changes.len(), 2);
+    for (change, era) in changes.iter().zip(&eras[1..]) {
+        assert_eq!((&change["height"], &change["time"]), (&era["from_height"], &era["from_time"]));
+        assert_eq!(change["approvers"][0]["operator"], json!(net.network.validators[0].operator));
+    }
+
     fs::write(sandbox.path("files/genesis.json"), "{").unwrap();
     assert_eq!(verdict(sandbox.run(&format!("{AUDIT} --archive files"))), json!(["bad", 1]));
 }
@@ -74,6 +91,24 @@ fn pruned_certificates_are_missing_and_the_other_depths_still_pass() {
     assert!(refusal.contains("another network"));
 }
 
+#[test]
+fn the_timeout_runs_out_once_and_not_for_each_epoch() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    wait_blocks(&net, 0, 60);
+    let audit = |fault| {
+        let relay = Relay::new(net.node(0).unwrap().url(), paths::RUNS, fault);
+        let mut command = sandbox.keyturn(&format!("{AUDIT} --node {} --timeout 1", relay.url));
+        let output = command.env("RAYON_NUM_THREADS", "1").output().unwrap();
+        let report = serde_json::from_slice(&output.stdout).unwrap();
+        assert_eq!(verdict((output.status.code().unwrap(), report)), json!(["missing", 1]));
+        relay.requests(paths::RUNS).len()
+    };
+    assert_eq!(audit(Fault::Hang), 1);
+    // Five tries for the first epoch, and at most one for each other of a window of 16.
+    assert!(audit(Fault::Refuse(ErrorCode::Internal)) <= 20);
+}
+
 fn wait_for_pruning(sandbox: &Sandbox) {
     let data = sandbox.path("net/node0/data");
     until("the first epoch's certificates are pruned", || {
@@ -88,7 +123,7 @@ fn wrong_input_is_named() {
     sandbox.ok("localnet init --dir net");
     sandbox.fails("usage", AUDIT);
     sandbox.fails("usage", &format!("{AUDIT} --archive a --node b"));
-    assert!(sandbox.fails("usage", &format!("{AUDIT} --archive a --depth all")).contains("seals"));
+    assert!(sandbox.fails("usage", &format!("{AUDIT} --archive a --depth most")).contains("seals"));
     assert!(sandbox.fails("bad_input", &format!("{AUDIT} --archive absent")).contains("absent"));
     sandbox.fails("bad_input", &format!("{AUDIT} --node localhost"));
 }

@@ -52,6 +52,14 @@ impl Archive {
         Ok(last)
     }
 
+    pub fn has_certificates(&self) -> io::Result<bool> {
+        Ok(!self.certificates.numbers()?.is_empty())
+    }
+
+    pub fn has_bodies(&self) -> io::Result<bool> {
+        Ok(!self.bodies.numbers()?.is_empty())
+    }
+
     /// The epochs that start a committee, rising.
     pub fn handover_epochs(&self) -> io::Result<Vec<u64>> {
         self.handovers.numbers()

@@ -109,7 +109,7 @@ impl Command {
                     plot::draw(
                         &path,
                         &rows,
-                        &verdict.audit.eras,
+                        &verdict.audit.undated_eras(),
                         &waves.transpose()?.unwrap_or_default(),
                     )?;
                 }

@@ -7,14 +7,14 @@ use std::time::{Duration, Instant};
 const REPORT_EVERY_SECONDS: u64 = 2;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Progress {
+pub struct BlockTally {
     pub blocks: u64,
     /// An estimate: the last epoch may be short, and a node's chain grows.
     pub total_blocks: u64,
     pub elapsed: Duration,
 }
 
-impl Progress {
+impl BlockTally {
     /// At the mean rate so far.
     pub fn time_left(&self) -> Duration {
         let share = self.total_blocks.saturating_sub(self.blocks) as f64 / self.blocks as f64;
@@ -22,7 +22,7 @@ impl Progress {
     }
 }
 
-impl fmt::Display for Progress {
+impl fmt::Display for BlockTally {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { blocks, total_blocks, elapsed } = *self;
         let rate = blocks as f64 / elapsed.as_secs_f64();
@@ -33,7 +33,7 @@ impl fmt::Display for Progress {
 
 /// Counts blocks from any thread, and tells a listener every few seconds.
 pub struct Meter<'a> {
-    listener: &'a (dyn Fn(Progress) + Sync),
+    listener: &'a (dyn Fn(BlockTally) + Sync),
     start: Instant,
     total_blocks: u64,
     blocks: AtomicU64,
@@ -41,7 +41,7 @@ pub struct Meter<'a> {
 }
 
 impl<'a> Meter<'a> {
-    pub fn new(total_blocks: u64, listener: &'a (dyn Fn(Progress) + Sync)) -> Self {
+    pub fn new(total_blocks: u64, listener: &'a (dyn Fn(BlockTally) + Sync)) -> Self {
         Self { listener, start: Instant::now(), total_blocks, blocks: 0.into(), reports: 0.into() }
     }
 
@@ -51,7 +51,7 @@ impl<'a> Meter<'a> {
         let due = elapsed.as_secs() / REPORT_EVERY_SECONDS;
         if self.reports.fetch_max(due, Ordering::Relaxed) < due {
             let total_blocks = self.total_blocks.max(blocks);
-            (self.listener)(Progress { blocks, total_blocks, elapsed });
+            (self.listener)(BlockTally { blocks, total_blocks, elapsed });
         }
     }
 }
