@@ -369,7 +369,7 @@ impl ChainWriter for MemoryChain {
     }
 
     fn draft_snapshot(&mut self, height: Height) -> io::Result<Box<dyn SnapshotDraft>> {
-        Ok(Box::new(Draft { chain: self.clone(), height, parts: Vec::new() }))
+        Ok(Box::new(MemorySnapshot { chain: self.clone(), height, parts: Vec::new() }))
     }
 
     fn remove_snapshot(&mut self, height: Height) -> io::Result<()> {
@@ -378,13 +378,13 @@ impl ChainWriter for MemoryChain {
     }
 }
 
-struct Draft {
+struct MemorySnapshot {
     chain: MemoryChain,
     height: Height,
     parts: Vec<Vec<u8>>,
 }
 
-impl SnapshotDraft for Draft {
+impl SnapshotDraft for MemorySnapshot {
     fn append(&mut self, part: &[u8]) -> io::Result<()> {
         self.chain.0.lock().traffic.snapshot_bytes_written += part.len();
         self.parts.push(part.to_vec());

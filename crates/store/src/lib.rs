@@ -7,13 +7,13 @@ mod archive;
 mod cache;
 mod chain;
 mod durable;
+mod file_set;
 mod frame;
 mod frame_file;
 mod index;
 mod layout;
 mod probe;
 mod record;
-mod shelf;
 mod snapshots;
 
 pub use archive::{Archive, ArchiveWriter, EpochWriter, Items};

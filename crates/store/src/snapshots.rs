@@ -12,9 +12,9 @@ use keyturn_crypto::Hash;
 use keyturn_storage::SnapshotDraft;
 use parking_lot::Mutex;
 
+use crate::file_set::FileSet;
 use crate::frame_file::{FrameFile, Place};
 use crate::layout::{Folder, SNAPSHOTS};
-use crate::shelf::Shelf;
 use crate::{cache, durable};
 
 /// The newest snapshots are kept, so that a peer finds one that several nodes hold.
@@ -32,7 +32,7 @@ fn is_own(height: Height) -> bool {
 
 #[derive(Debug)]
 pub(crate) struct Snapshots {
-    shelf: Shelf,
+    files: FileSet,
     /// With the time of the last read.
     finished: Mutex<BTreeMap<Height, Option<Instant>>>,
 }
@@ -40,10 +40,10 @@ pub(crate) struct Snapshots {
 impl Snapshots {
     /// A snapshot above `tip` is ignored, since nothing proves it.
     pub fn open(root: &Path, network: Hash, tip: Height) -> io::Result<Self> {
-        let shelf = Shelf::open(Folder::new(root, network, SNAPSHOTS))?;
-        let heights = shelf.folder.numbers()?.into_iter().map(Height);
+        let files = FileSet::open(Folder::new(root, network, SNAPSHOTS))?;
+        let heights = files.folder.numbers()?.into_iter().map(Height);
         let finished = heights.filter(|&height| height <= tip).map(|height| (height, None));
-        Ok(Self { finished: Mutex::new(finished.collect()), shelf })
+        Ok(Self { finished: Mutex::new(finished.collect()), files })
     }
 
     pub fn heights(&self) -> Vec<Height> {
@@ -60,7 +60,7 @@ impl Snapshots {
             Some(last_read) => *last_read = Some(Instant::now()),
             None => return Ok(None),
         }
-        self.shelf.get(height.0, index.into())
+        self.files.get(height.0, index.into())
     }
 
     /// [`Self::part`], for a load that reads them all in order.
@@ -68,10 +68,10 @@ impl Snapshots {
     /// It frees the system's copies of this snapshot and the older ones as it goes, and the state
     /// then grows into that memory. On a virtual machine, any other can cost ten times as much.
     pub fn load_part(&self, height: Height, index: u32) -> io::Result<Option<Vec<u8>>> {
-        let place = |index: u32| self.shelf.place(height.0, index.into());
+        let place = |index: u32| self.files.place(height.0, index.into());
         if index == 0 {
             let older = self.heights().into_iter().filter(|&it| is_own(it) && it < height);
-            let files = older.filter_map(|it| File::open(self.shelf.folder.path(it.0)).ok());
+            let files = older.filter_map(|it| File::open(self.files.folder.path(it.0)).ok());
             for file in files {
                 cache::evict(&file, 0..file.metadata()?.len());
             }
@@ -83,16 +83,16 @@ impl Snapshots {
     }
 
     /// With `evicts` it is cheaper to write, and a restart must read it from the disk.
-    pub fn draft(self: &Arc<Self>, height: Height, evicts: bool) -> io::Result<Draft> {
+    pub fn draft(self: &Arc<Self>, height: Height, evicts: bool) -> io::Result<SnapshotWriter> {
         // Two drafts of one height may exist at once: one taken, and one fetched.
-        let path = self.shelf.folder.draft_path(height.0);
-        let file = FrameFile::open(&path, self.shelf.folder.preamble, true)?;
-        Ok(Draft { snapshots: Arc::clone(self), height, path, file, parts: 0, evicts })
+        let path = self.files.folder.draft_path(height.0);
+        let file = FrameFile::open(&path, self.files.folder.preamble, true)?;
+        Ok(SnapshotWriter { snapshots: Arc::clone(self), height, path, file, parts: 0, evicts })
     }
 
     pub fn remove(&self, height: Height) -> io::Result<()> {
         self.finished.lock().remove(&height);
-        self.shelf.remove(height.0)
+        self.files.remove(height.0)
     }
 
     pub fn prune(&self) -> io::Result<()> {
@@ -112,7 +112,7 @@ impl Snapshots {
 
 /// Its file is synced every few megabytes as it grows. That paces the writer, and a vote's sync
 /// never waits behind more.
-pub(crate) struct Draft {
+pub(crate) struct SnapshotWriter {
     snapshots: Arc<Snapshots>,
     height: Height,
     path: PathBuf,
@@ -121,7 +121,7 @@ pub(crate) struct Draft {
     evicts: bool,
 }
 
-impl SnapshotDraft for Draft {
+impl SnapshotDraft for SnapshotWriter {
     fn append(&mut self, part: &[u8]) -> io::Result<()> {
         self.file.append(self.parts, part)?;
         self.parts += 1;
@@ -133,14 +133,14 @@ impl SnapshotDraft for Draft {
 
     fn finish(mut self: Box<Self>) -> io::Result<()> {
         self.file.sync()?;
-        let (Snapshots { shelf, finished }, number) = (&*self.snapshots, self.height.0);
-        shelf.replace(number, || durable::publish(&self.path, &shelf.folder.path(number)))?;
+        let (Snapshots { files, finished }, number) = (&*self.snapshots, self.height.0);
+        files.replace(number, || durable::publish(&self.path, &files.folder.path(number)))?;
         finished.lock().insert(self.height, None);
         Ok(())
     }
 }
 
-impl Drop for Draft {
+impl Drop for SnapshotWriter {
     fn drop(&mut self) {
         durable::discard(&self.path);
     }

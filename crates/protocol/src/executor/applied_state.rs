@@ -7,7 +7,7 @@ use keyturn_chain::{Body, Certificate, EpochCursor, Genesis, Header, Height, His
 use keyturn_ledger::{Execution, Mismatch, State};
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 
-use super::loading::{Loading, Progress, damage_or_stop};
+use super::loading::{LoadStep, Loading, damage_or_stop};
 use super::snapshots::{self, Snapshots};
 use super::{Applied, Chain, Committed, Failure, Output, Reached, Shared, Stop};
 use keyturn_storage::Proofs;
@@ -82,9 +82,9 @@ impl AppliedState {
     pub fn load_some(&mut self, chain: &mut Chain) -> Result<(), Stop> {
         let Some(loading) = self.loading.take() else { return Ok(()) };
         match loading.step(&self.genesis, chain, &mut self.snapshots)? {
-            Progress::Going(loading) => self.loading = Some(loading),
-            Progress::Loaded(state) => self.show(chain, *state)?,
-            Progress::NoSnapshot => {}
+            LoadStep::Going(loading) => self.loading = Some(loading),
+            LoadStep::Loaded(state) => self.show(chain, *state)?,
+            LoadStep::NoSnapshot => {}
         }
         Ok(())
     }

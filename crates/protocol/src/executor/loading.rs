@@ -29,7 +29,7 @@ enum Stage {
     Bodies(Box<Redo>),
 }
 
-pub(super) enum Progress {
+pub(super) enum LoadStep {
     Going(Loading),
     Loaded(Box<State>),
     NoSnapshot,
@@ -48,7 +48,7 @@ impl Loading {
         genesis: &Genesis,
         chain: &mut Chain,
         snapshots: &mut Snapshots,
-    ) -> Result<Progress, Stop> {
+    ) -> Result<LoadStep, Stop> {
         let (height, end) = (self.from, self.end);
         match self.advance(genesis, chain, snapshots) {
             Ok(progress) => Ok(progress),
@@ -56,7 +56,7 @@ impl Loading {
             Err(Failure::Lie(why)) => {
                 tracing::warn!(height = height.0, "a snapshot is unusable: {why}");
                 chain.storage.remove_snapshot(height)?;
-                Ok(Self::start(chain, end).map_or(Progress::NoSnapshot, Progress::Going))
+                Ok(Self::start(chain, end).map_or(LoadStep::NoSnapshot, LoadStep::Going))
             }
         }
     }
@@ -66,7 +66,7 @@ impl Loading {
         genesis: &Genesis,
         chain: &Chain,
         snapshots: &mut Snapshots,
-    ) -> Result<Progress, Failure> {
+    ) -> Result<LoadStep, Failure> {
         let Self { from, end, stage } = self;
         let part = |index| {
             let part = chain.storage.load_snapshot_part(from, index).map_err(damage_or_stop)?;
@@ -92,14 +92,14 @@ impl Loading {
             }
             Stage::Bodies(redo) => return Ok(Self::redo(redo, from, end, chain, snapshots)?),
         };
-        Ok(Progress::Going(Self { from, end, stage }))
+        Ok(LoadStep::Going(Self { from, end, stage }))
     }
 
-    fn redo_from(state: State, from: Height, end: Height) -> Progress {
+    fn redo_from(state: State, from: Height, end: Height) -> LoadStep {
         if state.height().next() >= end {
-            return Progress::Loaded(state.into());
+            return LoadStep::Loaded(state.into());
         }
-        Progress::Going(Self { from, end, stage: Stage::Bodies(Redo::new(state).into()) })
+        LoadStep::Going(Self { from, end, stage: Stage::Bodies(Redo::new(state).into()) })
     }
 
     /// Takes in some bodies. The root is checked after the last, and where a snapshot is due.
@@ -109,11 +109,11 @@ impl Loading {
         mut end: Height,
         chain: &Chain,
         snapshots: &mut Snapshots,
-    ) -> Result<Progress, Stop> {
+    ) -> Result<LoadStep, Stop> {
         let (mut done, mut is_due) = (0, false);
         while !is_due && redo.height().next() < end {
             if done >= WORK_A_SLICE {
-                return Ok(Progress::Going(Self { from, end, stage: Stage::Bodies(redo) }));
+                return Ok(LoadStep::Going(Self { from, end, stage: Stage::Bodies(redo) }));
             }
             let height = redo.height().next();
             match chain.storage.body(height).map_err(damage_or_stop) {
@@ -132,7 +132,7 @@ impl Loading {
                 height = height.0,
                 "the stored bodies do not give the state, so each is executed"
             );
-            return Ok(Progress::Going(Self { from, end: from, stage: Stage::Manifest }));
+            return Ok(LoadStep::Going(Self { from, end: from, stage: Stage::Manifest }));
         };
         if is_due {
             snapshots.take(chain, &state);

@@ -11,15 +11,15 @@ use rangemap::RangeSet;
 
 use super::cached::Cached;
 use crate::durable;
+use crate::file_set::FileSet;
 use crate::frame::Preamble;
 use crate::frame_file::Place;
 use crate::layout::{BODIES, Folder};
-use crate::shelf::Shelf;
 
 #[derive(Debug)]
 pub(crate) struct Bodies {
     epochs: Epochs,
-    shelf: Shelf,
+    files: FileSet,
     held: RwLock<RangeSet<u64>>,
     /// What was held at the last sync.
     synced: Mutex<RangeSet<u64>>,
@@ -29,22 +29,22 @@ pub(crate) struct Bodies {
 
 impl Bodies {
     pub fn open(data: &Path, network: Hash, epochs: Epochs, tip: Height) -> io::Result<Self> {
-        let shelf = Shelf::open(Folder::new(data, network, BODIES))?;
+        let files = FileSet::open(Folder::new(data, network, BODIES))?;
         let mut whole = WholeEpochs::open(data, network)?;
         let (mut held, mut still_whole) = (RangeSet::new(), RangeSet::new());
-        for epoch in shelf.folder.numbers()? {
+        for epoch in files.folder.numbers()? {
             if whole.epochs.contains(&epoch) {
                 held.insert(epochs.first_header(epoch).0..epochs.start(epoch + 1).0);
                 still_whole.insert(epoch..epoch + 1);
             } else {
-                held.extend(shelf.recover(epoch)?.into_iter().map(|height| height..height + 1));
+                held.extend(files.recover(epoch)?.into_iter().map(|height| height..height + 1));
             }
         }
         whole.set(still_whole)?;
         // A crash may have kept a body and lost its header.
         held.remove(tip.next().0..u64::MAX);
         let (synced, whole) = (Mutex::new(held.clone()), Mutex::new(whole));
-        Ok(Self { epochs, shelf, held: RwLock::new(held), synced, whole, cached: Mutex::default() })
+        Ok(Self { epochs, files, held: RwLock::new(held), synced, whole, cached: Mutex::default() })
     }
 
     pub fn held(&self) -> RangeSet<u64> {
@@ -64,7 +64,7 @@ impl Bodies {
         if !self.holds(height) {
             return Ok(None);
         }
-        match self.shelf.require(self.epochs.of(height), height.0) {
+        match self.files.require(self.epochs.of(height), height.0) {
             // It was pruned meanwhile.
             Err(_) if !self.holds(height) => Ok(None),
             place => place?.bytes().map(Some),
@@ -73,7 +73,7 @@ impl Bodies {
 
     pub fn put(&self, height: Height, body: &Body) -> io::Result<()> {
         if !self.holds(height) {
-            self.shelf.append(self.epochs.of(height), height.0, body)?;
+            self.files.append(self.epochs.of(height), height.0, body)?;
             self.held.write().insert(height.0..height.next().0);
             self.evict_older(height)?;
         }
@@ -81,7 +81,7 @@ impl Bodies {
     }
 
     fn evict_older(&self, newest: Height) -> io::Result<()> {
-        let place = |height: Height| self.shelf.place(self.epochs.of(height), height.0);
+        let place = |height: Height| self.files.place(self.epochs.of(height), height.0);
         let mut cached = self.cached.lock();
         cached.push(newest, place(newest)?.map_or(0, |place| place.payload_bytes()));
         while let Some(height) = cached.pop_excess() {
@@ -96,7 +96,7 @@ impl Bodies {
     }
 
     pub fn sync(&self) -> io::Result<()> {
-        self.shelf.sync()?;
+        self.files.sync()?;
         let mut synced = self.synced.lock();
         *synced = self.held();
         Ok(())
@@ -117,9 +117,9 @@ impl Bodies {
         drop(synced);
         whole.set(ranges)?;
         if has_pruned {
-            let files = self.shelf.folder.numbers()?;
-            for epoch in files.into_iter().take_while(|&epoch| epoch < keep_from) {
-                self.shelf.remove(epoch)?;
+            let numbers = self.files.folder.numbers()?;
+            for epoch in numbers.into_iter().take_while(|&epoch| epoch < keep_from) {
+                self.files.remove(epoch)?;
             }
         }
         Ok(())

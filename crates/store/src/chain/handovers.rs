@@ -7,14 +7,14 @@ use keyturn_chain::{Committee, Genesis, Handover, Height};
 use keyturn_crypto::Hash;
 use parking_lot::RwLock;
 
+use crate::file_set::FileSet;
 use crate::layout::{Folder, HANDOVERS};
-use crate::shelf::Shelf;
 
 const ONLY_FILE: u64 = 0;
 
 #[derive(Debug)]
 pub(super) struct Handovers {
-    shelf: Shelf,
+    files: FileSet,
     first: Committee,
     /// Each committee's first height and hash, by number.
     committees: RwLock<Vec<(Height, Hash)>>,
@@ -22,24 +22,24 @@ pub(super) struct Handovers {
 
 impl Handovers {
     pub fn open(data: &Path, genesis: &Genesis) -> io::Result<Self> {
-        let shelf = Shelf::open(Folder::new(data, genesis.hash(), HANDOVERS))?;
+        let files = FileSet::open(Folder::new(data, genesis.hash(), HANDOVERS))?;
         let mut committees = vec![(Height::GENESIS, genesis.committee().hash())];
-        let numbers = shelf.recover(ONLY_FILE)?;
+        let numbers = files.recover(ONLY_FILE)?;
         if numbers.is_empty() {
             // So a directory that holds no block yet still refuses another network's genesis.
-            shelf.append(ONLY_FILE, 0, &())?;
+            files.append(ONLY_FILE, 0, &())?;
         }
         for number in numbers.into_iter().skip(1) {
-            let Handover { committee, .. } = shelf.require(ONLY_FILE, number)?.value()?;
+            let Handover { committee, .. } = files.require(ONLY_FILE, number)?.value()?;
             committees.push((committee.first_height, committee.hash()));
         }
-        shelf.sync()?;
-        Ok(Self { shelf, first: genesis.committee(), committees: RwLock::new(committees) })
+        files.sync()?;
+        Ok(Self { files, first: genesis.committee(), committees: RwLock::new(committees) })
     }
 
     pub fn get(&self, number: u32) -> io::Result<Option<Handover>> {
         let is_held = (1..self.committees.read().len()).contains(&(number as usize));
-        is_held.then(|| self.shelf.require(ONLY_FILE, number.into())?.value()).transpose()
+        is_held.then(|| self.files.require(ONLY_FILE, number.into())?.value()).transpose()
     }
 
     pub fn committee(&self, number: u32) -> io::Result<Option<Committee>> {
@@ -69,8 +69,8 @@ impl Handovers {
             self.committees.read().len(),
             "handovers have no gap"
         );
-        self.shelf.append(ONLY_FILE, committee.number.into(), handover)?;
-        self.shelf.sync()?;
+        self.files.append(ONLY_FILE, committee.number.into(), handover)?;
+        self.files.sync()?;
         self.committees.write().push((committee.first_height, committee.hash()));
         Ok(())
     }

@@ -17,8 +17,8 @@ use parking_lot::{Mutex, RwLock};
 
 use super::handovers::Handovers;
 use super::sealed::Sealed;
+use crate::file_set::FileSet;
 use crate::layout::{CERTIFICATES, Folder};
-use crate::shelf::Shelf;
 
 /// In a certificate file, a height is the key of its certificate, and with this bit the key of the
 /// headers that were appended up to it.
@@ -67,7 +67,7 @@ pub(super) struct Headers {
     epochs: Epochs,
     handovers: Arc<Handovers>,
     sealed: Sealed,
-    certificates: Shelf,
+    certificates: FileSet,
     /// The oldest epoch that may have a certificate file.
     oldest_certified: AtomicU64,
     /// From this height on, no own certificate is missing unless it was pruned.
@@ -89,7 +89,7 @@ impl Headers {
         handovers: Arc<Handovers>,
     ) -> io::Result<Self> {
         let sealed = Sealed::open(data, network, epochs)?;
-        let certificates = Shelf::open(Folder::new(data, network, CERTIFICATES))?;
+        let certificates = FileSet::open(Folder::new(data, network, CERTIFICATES))?;
         let (epoch, files) = (sealed.count(), certificates.folder.numbers()?);
         // A crash may have kept these and lost the seal before them.
         for &later in files.iter().filter(|&&number| number > epoch) {

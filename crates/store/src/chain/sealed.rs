@@ -10,10 +10,10 @@ use keyturn_crypto::Hash;
 use keyturn_storage::EpochStart;
 use parking_lot::RwLock;
 
+use crate::file_set::FileSet;
 use crate::frame::{Head, Preamble};
 use crate::frame_file::Place;
 use crate::layout::{Folder, SEALED};
-use crate::shelf::Shelf;
 
 /// A file holds whole epochs of about this many blocks in all, so that a node that syncs makes few
 /// files however short the epochs are.
@@ -31,7 +31,7 @@ const PARTS: u64 = 3;
 
 #[derive(Debug)]
 pub(super) struct Sealed {
-    shelf: Shelf,
+    files: FileSet,
     file_epochs: u64,
     roots: RwLock<Vec<Hash>>,
     root_cache: RootCache,
@@ -39,10 +39,10 @@ pub(super) struct Sealed {
 
 impl Sealed {
     pub fn open(data: &Path, network: Hash, epochs: Epochs) -> io::Result<Self> {
-        let shelf = Shelf::open(Folder::new(data, network, SEALED))?;
+        let files = FileSet::open(Folder::new(data, network, SEALED))?;
         let mut count = 0;
-        for number in shelf.folder.numbers()?.into_iter().rev() {
-            let keys = shelf.recover(number)?;
+        for number in files.folder.numbers()?.into_iter().rev() {
+            let keys = files.recover(number)?;
             if let Some(key) = keys.iter().rfind(|&key| key % PARTS == Part::StartAndRoot as u64) {
                 count = key / PARTS + 1;
                 break;
@@ -51,7 +51,7 @@ impl Sealed {
         let (root_cache, mut roots) = RootCache::open(data, network)?;
         roots.truncate(count as usize);
         let (cached, file_epochs) = (roots.len() as u64, FILE_BLOCKS.div_ceil(epochs.0));
-        let sealed = Self { shelf, file_epochs, roots: RwLock::new(roots), root_cache };
+        let sealed = Self { files, file_epochs, roots: RwLock::new(roots), root_cache };
         for epoch in cached..count {
             sealed.push_root(epoch, sealed.start_and_root(epoch)?.1)?;
         }
@@ -67,7 +67,7 @@ impl Sealed {
     }
 
     fn place(&self, epoch: u64, part: Part) -> io::Result<Place> {
-        self.shelf.require(epoch / self.file_epochs, epoch * PARTS + part as u64)
+        self.files.require(epoch / self.file_epochs, epoch * PARTS + part as u64)
     }
 
     pub fn headers(&self, epoch: u64) -> io::Result<Vec<StoredHeader>> {
@@ -92,12 +92,12 @@ impl Sealed {
         let epoch = self.count();
         if epoch.is_multiple_of(self.file_epochs) {
             // A start looks only at the newest file, so all before it must be durable.
-            self.shelf.sync()?;
+            self.files.sync()?;
         }
         let (file, key) = (epoch / self.file_epochs, |part| epoch * PARTS + part as u64);
-        self.shelf.append(file, key(Part::Headers), headers)?;
-        self.shelf.append(file, key(Part::Seal), seal)?;
-        self.shelf.append(file, key(Part::StartAndRoot), &(start, root))?;
+        self.files.append(file, key(Part::Headers), headers)?;
+        self.files.append(file, key(Part::Seal), seal)?;
+        self.files.append(file, key(Part::StartAndRoot), &(start, root))?;
         self.push_root(epoch, root)
     }
 
@@ -108,7 +108,7 @@ impl Sealed {
     }
 
     pub fn sync(&self) -> io::Result<()> {
-        self.shelf.sync()
+        self.files.sync()
     }
 }
 

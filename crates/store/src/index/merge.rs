@@ -6,7 +6,7 @@ use std::collections::BinaryHeap;
 use std::ops::Range;
 use std::{io, vec};
 
-use super::run::{self, Draft, Entry};
+use super::run::{self, Entry, RunWriter};
 use super::{Index, RUN_BLOCKS, State};
 
 /// The runs that start in one stretch fit one run, however far the last of them reaches.
@@ -30,7 +30,7 @@ pub(super) struct Merge {
     /// Each input's next entry, and its place in `inputs`.
     heads: BinaryHeap<Reverse<(Entry, usize)>>,
     step_entries: u64,
-    draft: Draft,
+    draft: RunWriter,
 }
 
 impl State {
@@ -77,7 +77,7 @@ impl Index {
             total += entries;
         }
         let heights = runs[0].start..runs[runs.len() - 1].end;
-        let draft = Draft::new(&self.folder, heights.clone(), total)?;
+        let draft = RunWriter::new(&self.folder, heights.clone(), total)?;
         let step_entries = total.div_ceil(MAX_STEPS).max(MIN_STEP_ENTRIES);
         let mut merge = Merge { heights, inputs, heads: BinaryHeap::new(), step_entries, draft };
         for at in 0..runs.len() {

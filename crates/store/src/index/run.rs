@@ -56,14 +56,15 @@ pub(super) fn write(folder: &Folder, first: u64, blocks: &[&[u64]]) -> io::Resul
     }
     // This sort merges the blocks, each of which is in order.
     entries.sort();
-    let mut draft = Draft::new(folder, first..first + blocks.len() as u64, entries.len() as u64)?;
+    let mut draft =
+        RunWriter::new(folder, first..first + blocks.len() as u64, entries.len() as u64)?;
     entries.into_iter().try_for_each(|entry| draft.push(entry))?;
     draft.finish()
 }
 
 /// A run that is being written. It takes its entries in rising order.
 #[derive(Debug)]
-pub(super) struct Draft {
+pub(super) struct RunWriter {
     folder: Folder,
     heights: Range<u64>,
     path: PathBuf,
@@ -73,7 +74,7 @@ pub(super) struct Draft {
     page: Vec<Entry>,
 }
 
-impl Draft {
+impl RunWriter {
     pub fn new(folder: &Folder, heights: Range<u64>, entries: u64) -> io::Result<Self> {
         let path = folder.draft_path(heights.start);
         let (file, pages) = (File::create(&path)?, entries.div_ceil(PAGE_ENTRIES as u64));
@@ -112,7 +113,7 @@ impl Draft {
     }
 }
 
-impl Drop for Draft {
+impl Drop for RunWriter {
     fn drop(&mut self) {
         durable::discard(&self.path);
     }

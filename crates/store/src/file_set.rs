@@ -24,14 +24,14 @@ struct Slot {
 }
 
 #[derive(Debug)]
-pub(crate) struct Shelf {
+pub(crate) struct FileSet {
     pub folder: Folder,
     /// The most recently used is last.
     slots: Mutex<VecDeque<Arc<Slot>>>,
     unsynced: Mutex<Vec<Arc<Slot>>>,
 }
 
-impl Shelf {
+impl FileSet {
     pub fn open(folder: Folder) -> io::Result<Self> {
         folder.prepare()?;
         Ok(Self { folder, slots: Mutex::default(), unsynced: Mutex::default() })
