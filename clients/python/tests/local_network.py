@@ -63,4 +63,6 @@ class Meddler(httpx.HTTPTransport):
 
     def handle_request(self, request: httpx.Request) -> httpx.Response:
         response = super().handle_request(request)
+        if request.url.path == "/readyz":
+            return response
         return httpx.Response(200, json=self.meddle(request, json.loads(response.read())))

@@ -1,6 +1,10 @@
 """The client against nodes that die, freeze, lose answers or lie."""
 
 import itertools
+import socket
+import threading
+import time
+from contextlib import suppress
 from dataclasses import replace
 
 import httpx
@@ -12,6 +16,8 @@ from local_network import Meddler
 
 
 def change(answer, field, kind, how):
+    if "results" in answer:
+        return {"results": [change(result, field, kind, how) for result in answer["results"]]}
     if field not in answer:
         return answer
     return answer | {field: encode(how(decode(kind, bytes.fromhex(answer[field])))).hex()}
@@ -111,6 +117,98 @@ def test_a_stale_balance_is_passed_over(network, bank, shop):
     with network.client(transport=Meddler(replay_twice)) as client:
         client.pay(bank, shop, 10, "INV-1")
         assert client.account(bank.account).balance == 990
+
+
+def test_a_new_client_takes_the_newest_state_that_any_node_proves(network, client, bank, shop):
+    """The first node is cut off: it repeats its old answers, and does not know that they are old."""
+    old = {}
+
+    def cut_off(request, answer):
+        is_first = str(request.url).startswith(network.urls[0])
+        return old.setdefault(str(request.url), answer) if is_first else answer
+
+    def fresh(urls=network.urls[:2]):
+        return Client(network.genesis, urls, timeout_s=300, transport=Meddler(cut_off))
+
+    with fresh(network.urls[:1]) as early:
+        assert early.account(bank.account).balance == 1000
+        early.tip(), early.statement(bank.account)
+    receipt = client.pay(bank, shop, 10, "INV-1")
+    with Client(network.genesis, network.urls[1:2], timeout_s=300) as second:
+        second.header(receipt.height)
+    with fresh() as a, fresh() as b, fresh() as c:
+        account = a.account(bank.account)
+        assert (account.balance, b.statement(bank.account).closing_balance) == (990, 990)
+        assert account.time_ms == client.header(account.height).time_ms
+        assert c.tip().height >= receipt.height
+
+
+def test_a_halted_network_gives_its_last_balance_only_on_request(network, bank):
+    with network.client(timeout_s=3) as impatient, network.client() as patient:
+        balance = patient.account(bank.account).balance
+        network.localnet("pause", 2, 3)
+        try:
+            for url in network.urls[:2]:
+                while httpx.get(f"{url}/readyz", trust_env=False, timeout=300).is_success:
+                    time.sleep(0.2)
+            with pytest.raises(Timeout):
+                impatient.account(bank.account)
+            assert patient.account(bank.account, stale=True).balance == balance
+        finally:
+            network.localnet("resume", 2, 3)
+            network.localnet("up")
+
+
+def test_a_node_of_another_network_is_not_taken_for_a_missing_account(network):
+    other = replace(network.genesis, name="other")
+    with (
+        Client(other, network.urls, timeout_s=300) as client,
+        pytest.raises(NodeError, match="another genesis"),
+    ):
+        client.account(bytes(32))
+
+
+def test_a_balancer_whose_other_node_is_a_block_behind_fails_nothing(network, bank, shop):
+    asked = set()
+
+    def lag(request, answer):
+        """Each thing is first asked of the node that does not have it yet."""
+        if request.method == "GET" and str(request.url) not in asked:
+            asked.add(str(request.url))
+            return {"error": {"code": "not_found", "message": "not yet"}}
+        return answer
+
+    with Client(network.genesis, network.urls[:1], timeout_s=300, transport=Meddler(lag)) as client:
+        receipt = client.pay(bank, shop, 10, "INV-1")
+        assert client.receipt(receipt.order.id).settled
+
+
+def test_a_node_that_drips_its_headers_is_passed_over(network, bank, shop):
+    done = threading.Event()
+
+    def drip(connection):
+        with connection, suppress(OSError):
+            connection.sendall(b"HTTP/1.1 200 OK\r\nX: ")
+            while not done.wait(0.05):
+                connection.sendall(b"x")
+
+    def serve():
+        with suppress(OSError):
+            while True:
+                threading.Thread(target=drip, args=(server.accept()[0],), daemon=True).start()
+
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        threading.Thread(target=serve, daemon=True).start()
+        dripping = f"http://127.0.0.1:{server.getsockname()[1]}"
+        with (
+            Client(network.genesis, [dripping], timeout_s=0.5) as alone,
+            Client(network.genesis, [dripping, *network.urls], timeout_s=300) as client,
+        ):
+            with pytest.raises(Timeout, match="too slow"):
+                alone.tip()
+            assert client.pay(bank, shop, 10, "INV-1").settled
+            assert client.account(bank.account).balance == 990
+        done.set()
 
 
 @pytest.mark.parametrize(

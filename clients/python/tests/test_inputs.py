@@ -1,10 +1,27 @@
 """Files and arguments that cannot be used are refused with their cause."""
 
+import logging
+import traceback
+from base64 import b64encode
+from hashlib import sha256
+from itertools import repeat
 from pathlib import Path
+from uuid import UUID
 
+import httpx
 import pytest
 
-from keyturn import Client, Genesis, Invalid, KeyFileError, Signer, Wallet
+from keyturn import (
+    Client,
+    Genesis,
+    Invalid,
+    KeyFileError,
+    NodeError,
+    Signer,
+    Timeout,
+    Wallet,
+    make_reference,
+)
 
 GENESIS = Path(__file__).parents[3] / "golden/chains/written/genesis.json"
 
@@ -45,3 +62,44 @@ def test_a_signer_needs_keys_of_a_known_scheme_and_a_wallet_a_signer():
         Signer(bytes(32))
     with pytest.raises(Invalid, match="needs a signer"):
         Wallet()
+
+
+@pytest.mark.parametrize(
+    "node",
+    [
+        "http://user:s3cret@127.0.0.1:port",
+        "ftp://user:s3cret@127.0.0.1",
+        "user:s3cret@127.0.0.1",
+        "http://user:1/s3cret@127.0.0.1",
+        "http://user:s3cret#@127.0.0.1",
+    ],
+)
+def test_a_bad_url_is_named_without_its_password(node):
+    with pytest.raises(Invalid, match=r"127\.0\.0\.1") as error:
+        Client(Genesis.load(GENESIS), [node])
+    assert "s3cret" not in "".join(traceback.format_exception(error.value))
+
+
+def test_a_password_is_sent_and_never_shown(caplog):
+    sent = set()
+
+    def refuse(request):
+        sent.add(request.headers["Authorization"])
+        return httpx.Response(next(statuses), text="<html>")
+
+    caplog.set_level(logging.DEBUG)
+    nodes, transport = ["http://user:s3cret%2F@node.invalid"], httpx.MockTransport(refuse)
+    for status, kind, cause in ((502, Timeout, "Bad Gateway"), (401, NodeError, "unauthorized")):
+        statuses, timeout_s = repeat(status), 2 if kind is Timeout else 300
+        client = Client(Genesis.load(GENESIS), nodes, timeout_s=timeout_s, transport=transport)
+        with pytest.raises(kind, match=cause) as error:
+            client.tip()
+        assert "s3cret" not in "".join(traceback.format_exception(error.value)) + caplog.text
+    assert sent == {"Basic " + b64encode(b"user:s3cret/").decode()}
+
+
+def test_every_spelling_of_a_uuid_is_its_bytes():
+    uuid = UUID("123e4567-e89b-12d3-a456-426614174abc")
+    for spelling in (uuid, str(uuid), str(uuid).upper(), uuid.hex, f"{{{uuid}}}", uuid.urn.upper()):
+        assert make_reference(spelling) == uuid.bytes
+    assert make_reference(f"INV-{uuid}") == sha256(f"INV-{uuid}".encode()).digest()[:16]

@@ -5,7 +5,9 @@ import runpy
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
+from hashlib import sha256
 from pathlib import Path
+from uuid import uuid4
 
 import pytest
 
@@ -13,14 +15,18 @@ from keyturn import (
     Conflict,
     Invalid,
     KeyFileError,
+    Keys,
     NodeError,
+    Open,
     Order,
     Pay,
+    Payment,
     Reason,
     Signer,
     Wallet,
     make_reference,
 )
+from keyturn.keys import PublicKey
 
 
 def signed(client, wallet, action, reference, blocks=200):
@@ -117,13 +123,77 @@ def test_a_statement_is_the_same_in_pages_of_any_size(client, bank, shop):
     assert (middle.opening_balance, middle.closing_balance, len(middle.entries)) == (999, 990, 3)
 
 
-def test_an_account_leaves_its_classical_key_and_keeps_its_id(client, bank, shop):
-    lattice = Signer.generate("lattice")
+def test_an_account_leaves_its_classical_key_and_keeps_its_id(network, client, bank, shop):
+    lattice, old = Signer.generate("lattice"), Wallet.load(bank.directory)
     assert client.rekey(bank, lattice, "KEYS-1").settled
     assert client.rekey(bank, lattice, "KEYS-1").settled
     with pytest.raises(KeyFileError, match="present ml-dsa-65 keys"):
-        client.pay(bank, shop, 1, "INV-1")
-    assert client.pay(Wallet(lattice, account=bank.account), shop, 1, "INV-1").settled
+        client.pay(old, shop, 1, "INV-1")
+    assert client.pay(bank, shop, 1, "INV-1").settled
+    assert client.pay(Wallet.load(bank.directory), shop, 1, "INV-2").settled
+    paid = network.run("transfer", "--from", bank.directory, "--to=test:1", "--amount=1")
+    assert paid["outcome"] == "settled"
+
+
+def test_new_keys_are_on_disk_before_an_account_gets_them(client, bank, shop):
+    keys = Signer.generate("hybrid").keys
+    assert client.open(bank, keys, 5, "OPEN-1").settled
+    kept = Wallet.load(bank.directory / "opened" / keys.account_id.hex())
+    assert client.pay(kept, shop, 5, "INV-1").settled
+
+    in_memory, new = Wallet(bank.signer(bank.keys)), Signer.generate("lattice")
+    for lose in (
+        lambda: client.open(in_memory, new.keys, 5, "OPEN-2"),
+        lambda: client.rekey(in_memory, new, "KEYS-1"),
+        lambda: client.submit(signed(client, bank, Open(new.keys, 5), "OPEN-2")),
+    ):
+        with pytest.raises(KeyFileError, match="in no file"):
+            lose()
+    assert client.account(bank.account).entries == 2
+    new.save(bank.directory / "elsewhere")
+    assert client.rekey(in_memory, new, "KEYS-1").settled
+
+
+def test_no_account_is_opened_for_a_key_that_anyone_can_sign_for(client, bank):
+    for key in (PublicKey(2, bytes(1952)), PublicKey(2, b"\7" * 32 + bytes(1920))):
+        with pytest.raises(Invalid, match="anyone can sign"):
+            client.open(bank, Keys((key,)), 5, "OPEN-1")
+
+
+def test_a_date_in_place_of_a_height_is_refused(client, bank, shop):
+    with pytest.raises(Invalid, match="since=20270106 is not a height"):
+        client.pay(bank, shop, 10, "INV-1", since=20270106)
+    assert client.pay(bank, shop, 10, "INV-1", since=client.tip().height + 1).settled
+    assert client.account(bank.account).balance == 990
+
+
+def test_a_uuid_pays_once_in_any_spelling_also_after_a_hashed_payment(client, bank, shop):
+    new, old = uuid4(), uuid4()
+    hashed = sha256(str(old).upper().encode()).digest()[:16]
+    first = {new: client.pay(bank, shop, 10, str(new)), old: client.pay(bank, shop, 10, hashed)}
+    assert first[new].order.reference == new.bytes
+    for uuid, receipt in first.items():
+        for spelling in (uuid, str(uuid), str(uuid).upper(), uuid.hex):
+            assert client.pay(bank, shop, 10, spelling).order == receipt.order
+    assert client.account(bank.account).balance == 980
+    again = client.submit(signed(client, bank, Pay(shop, 10), old))
+    assert [r.order for r in client.look_up(bank.account, old)] == [first[old].order, again.order]
+
+
+def test_many_payments_each_happen_once_in_any_order(network, client, shop, tmp_path):
+    bank = network.fund(tmp_path / "bank", "lattice")
+    payments = [Payment(shop, 1, f"PAY-{number}") for number in range(400)]
+    client.pay(bank, shop, 2, "PAY-7")
+    with pytest.raises(Invalid, match="payment 400 repeats a reference"):
+        client.pay_many(bank, [*payments, payments[0]])
+    client.pay_many(bank, payments[:100])
+    with network.client() as other:
+        results = other.pay_many(bank, reversed(payments))[::-1]
+    assert isinstance(results.pop(7), Conflict)
+    del payments[7]
+    assert [r.order.reference for r in results] == [make_reference(p.reference) for p in payments]
+    assert all(receipt.settled for receipt in results)
+    assert client.account(bank.account).balance == 1000 - 399 - 2
 
 
 def test_a_wallet_loads_with_old_plain_keys_and_new_encrypted_ones(

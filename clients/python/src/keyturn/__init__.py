@@ -2,7 +2,7 @@
 
 from .accounts import Entry, Role, Statement
 from .blocks import Handover, Header
-from .client import Client, Conflict
+from .client import Client, Payment
 from .encoding import decode, decode_frames, encode
 from .errors import Fork, Invalid, KeyFileError, KeyturnError, NodeError, Timeout
 from .genesis import Genesis
@@ -10,9 +10,11 @@ from .history import HeaderRun, verify_history
 from .keys import Keys, Suite
 from .proofs import Checkpoint, ProofFile
 from .reader import Account, VerifiedReceipt
+from .references import make_reference
 from .schedule import Schedule
+from .sending import Conflict
 from .signer import Signer
-from .transfers import Open, Order, Outcome, Pay, Reason, Receipt, Rekey, Transfer, make_reference
+from .transfers import Open, Order, Outcome, Pay, Reason, Receipt, Rekey, Transfer
 from .verifier import Verifier
 from .wallet import Wallet
 
@@ -36,6 +38,7 @@ __all__ = [
     "Order",
     "Outcome",
     "Pay",
+    "Payment",
     "ProofFile",
     "Reason",
     "Receipt",

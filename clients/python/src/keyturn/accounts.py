@@ -11,7 +11,8 @@ from .encoding import U32, U64, Hash, encode
 from .errors import require
 from .hashing import Path, Tree, digest
 from .keys import Keys
-from .transfers import Outcome, Reference
+from .references import Reference
+from .transfers import Outcome
 
 
 @dataclass(frozen=True)

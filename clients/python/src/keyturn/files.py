@@ -1,6 +1,8 @@
-"""Reads the JSON files that the command line writes."""
+"""Reads the JSON files that the command line writes, and writes files that survive a crash."""
 
 import json
+import os
+import tempfile
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
@@ -28,3 +30,34 @@ def _once_each(fields: list[tuple[str, Any]]) -> dict[str, Any]:
     """Parsers differ on a repeated field, and would take one file for two networks."""
     require(len(dict(fields)) == len(fields), "a field appears twice")
     return dict(fields)
+
+
+def write_file(file: Path, data: bytes, *, replace: bool = True) -> None:
+    """Writes all of it or nothing, closed to other users, and returns once it is on disk."""
+    handle, name = tempfile.mkstemp(dir=file.parent, prefix=f".{file.name}.", suffix=".tmp")
+    try:
+        with os.fdopen(handle, "wb") as temporary:
+            temporary.write(data)
+            temporary.flush()
+            os.fsync(handle)
+        (os.replace if replace else os.link)(name, file)
+    finally:
+        Path(name).unlink(missing_ok=True)
+    _sync_directory(file.parent)
+
+
+def make_directory(directory: Path) -> None:
+    """Makes it and its missing parents, closed to other users, and syncs each new name."""
+    if not directory.is_dir():
+        make_directory(directory.parent)
+        directory.mkdir(0o700, exist_ok=True)
+        _sync_directory(directory.parent)
+
+
+def _sync_directory(directory: Path) -> None:
+    if os.name == "posix":
+        handle = os.open(directory, os.O_RDONLY)
+        try:
+            os.fsync(handle)
+        finally:
+            os.close(handle)

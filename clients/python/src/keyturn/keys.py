@@ -53,6 +53,11 @@ class PublicKey:
             and scheme.is_acceptable(self.key)
         )
 
+    def is_sound(self) -> bool:
+        """Whether it is well formed, and not one for which anyone is known to be able to sign."""
+        scheme = find_scheme(self.scheme)
+        return self.is_acceptable(scheme.since_version) and not scheme.is_trivial(self.key)
+
 
 @dataclass(frozen=True)
 class Keys:
@@ -69,6 +74,9 @@ class Keys:
         for key in keys:
             require(set(key) == {"scheme", "key"}, "a key needs just the fields scheme and key")
         return cls(tuple(PublicKey(scheme_named(k["scheme"]).id, from_hex(k["key"])) for k in keys))
+
+    def to_json(self) -> list[dict[str, str]]:
+        return [{"scheme": find_scheme(k.scheme).name, "key": k.key.hex()} for k in self.keys]
 
     @property
     def schemes(self) -> tuple[int, ...]:

@@ -1,25 +1,28 @@
-"""HTTP to nodes that may be down, slow or lying."""
+"""Chooses which node to ask, and when to give up on it."""
 
-import json
 import time
 from collections import Counter
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass
-from typing import Any, TypeVar
+from collections.abc import Callable, Collection, Sequence
+from concurrent.futures import Future, wait
+from functools import partial
+from threading import Thread
+from typing import Any, Generic, TypeVar
 
 import httpx
 
-from .encoding import decode, from_hex
 from .errors import Invalid, NodeError, Timeout, require
+from .node import Address, Node, field
 
 T = TypeVar("T")
 
-# Sixteen handovers of the largest committee, in hex.
-MAX_ANSWER_BYTES = 512 << 20
 RETRY_PAUSE_S = 0.1
 MAX_RETRY_PAUSE_S = 1.0
+# A node that holds this many abandoned attempts open gets no more, which bounds threads and sockets.
+MAX_ABANDONED = 16
+# A node that missed the last poll of heights gets this share of the usual time for the next.
+SILENT_NODE_PATIENCE = 1 / 8
 
-# Asking the same node again will not change these.
+# Once a node has had time to catch up, asking it again will not change these.
 _LASTING_CODES = frozenset(
     {
         "malformed",
@@ -29,131 +32,154 @@ _LASTING_CODES = frozenset(
         "not_found",
         "conflict",
         "pruned",
+        "refused",
         "too_large",
+        "unauthorized",
+        "wrong_network",
         "bad_answer",
     }
 )
 
 
-def field(answer: object, name: str, kind: type[T]) -> T:
-    value = answer.get(name) if isinstance(answer, dict) else None
-    if not isinstance(value, kind):
-        raise Invalid(f"the answer lacks the field {name}")
-    return value
+class _Attempt(Generic[T]):
+    """Runs a question on a thread of its own, so that the caller can leave at the deadline.
 
+    A socket's timeout starts anew with each byte, and resolving a name has none.
+    """
 
-def encoded_field(answer: object, name: str, kind: type[T]) -> T:
-    return decode(kind, from_hex(field(answer, name, str)))
+    def __init__(self, node: Node, question: Callable[[Node], T], abandoned: set[Any]) -> None:
+        self._node, self._abandoned = node, abandoned
+        self._answer: Future[T] = Future()
+        if len(abandoned) >= MAX_ABANDONED:
+            self._answer.set_exception(NodeError("timeout", "earlier requests are still open"))
+        else:
+            Thread(target=self._run, args=(question,), daemon=True).start()
 
-
-def refusal(answer: object) -> NodeError:
-    error = field(answer, "error", dict)
-    return NodeError(field(error, "code", str)[:40], field(error, "message", str)[:400])
-
-
-@dataclass(frozen=True)
-class Node:
-    """One attempt's access to one node. Nothing that it returns is verified."""
-
-    http: httpx.Client
-    url: str
-    deadline: float
-
-    def get(self, path: str) -> dict[str, Any]:
-        answer = self.request("GET", path)
-        if "error" in answer:
-            raise refusal(answer)
-        return answer
-
-    def request(self, method: str, path: str, body: object = None) -> dict[str, Any]:
-        """The JSON answer, whatever its status."""
-        data = bytearray()
+    def _run(self, question: Callable[[Node], T]) -> None:
         try:
-            with self.http.stream(
-                method,
-                self.url + path,
-                json=body,
-                # A compressed answer could grow past the limit within one chunk.
-                headers={"Accept-Encoding": "identity"},
-                timeout=self._seconds_left(),
-            ) as response:
-                require("Content-Encoding" not in response.headers, "the answer is compressed")
-                for chunk in response.iter_bytes():
-                    data += chunk
-                    require(len(data) <= MAX_ANSWER_BYTES, "the answer is too long")
-                    self._seconds_left()
-        except httpx.HTTPError as error:
-            raise NodeError("unreachable", repr(error)) from error
-        try:
-            answer = json.loads(data)
-        except (ValueError, RecursionError):
-            answer = None
-        if not isinstance(answer, dict):
-            # A proxy's error page, most likely, so the node may be back soon.
-            raise NodeError("unreachable", f"status {response.status_code} with no JSON object")
-        return answer
+            self._answer.set_result(question(self._node))
+        except Invalid as error:
+            self._answer.set_exception(NodeError("bad_answer", str(error)))
+        except Exception as error:  # noqa: BLE001 (the caller raises it)
+            self._answer.set_exception(error)
 
-    def _seconds_left(self) -> float:
-        left = self.deadline - time.monotonic()
-        if left <= 0:
-            raise NodeError("timeout", "the node is too slow")
-        return left
-
-
-def _base_url(text: str) -> str:
-    try:
-        url = httpx.URL(text.strip())
-    except httpx.InvalidURL as error:
-        raise Invalid(f"the node {text!r} is not a URL: {error}") from error
-    is_http = url.scheme in ("http", "https") and bool(url.host)
-    require(is_http, f"the node {text!r} is not an http:// or https:// URL")
-    return str(url).rstrip("/")
+    def result(self, leave_at: float = float("inf")) -> T:
+        while not self._answer.done():
+            left = min(leave_at, self._node.deadline) - time.monotonic()
+            if left <= 0:
+                self._abandoned.add(self._answer)
+                self._answer.add_done_callback(self._abandoned.discard)
+                raise NodeError("timeout", "the node is too slow")
+            wait([self._answer], left)
+        return self._answer.result()
 
 
 class Nodes:
-    """Puts a question to one node after another, starting with the last that answered well."""
+    """Threads may share one."""
 
-    def __init__(self, urls: Sequence[str], http: httpx.Client, patience_s: float) -> None:
+    def __init__(
+        self, urls: Sequence[str], http: httpx.Client, patience_s: float, block_s: float
+    ) -> None:
         require(bool(urls) and not isinstance(urls, str), "give a list of at least one node's URL")
         # One node that is named twice must not outvote another.
-        self._urls = list(dict.fromkeys(map(_base_url, urls)))
-        self._http = http
-        self._patience_s = patience_s
+        self._addresses = list({a.url: a for a in map(Address.parse, urls)}.values())
+        self._abandoned: list[set[Any]] = [set() for _ in self._addresses]
+        self._silent: set[int] = set()
         self._first = 0
+        self._http = http
+        self._patience_s, self._block_s = patience_s, block_s
 
-    def ask(self, question: Callable[[Node], T], deadline: float) -> T:
-        """Returns the first answer that `question` accepts.
+    def ask(
+        self, question: Callable[[Node], T], deadline: float, give_up_on: Collection[str] = ()
+    ) -> T:
+        """Asks one node after another, from the last that answered well, until `question` returns.
 
-        It gives up early only if all were asked, and more than half refuse for a lasting reason.
+        After a round of all nodes it raises a refusal whose code is in `give_up_on`. It also
+        raises what more than half refuse for a lasting reason, if they still do a block later.
         """
         patience_s, pause_s = self._patience_s, RETRY_PAUSE_S
         failures: dict[int, NodeError] = {}
+        refusal_stands_at = float("inf")
         while True:
-            first, count = self._first, len(self._urls)
+            first, count, round_began = self._first, len(self._addresses), time.monotonic()
             for index in ((first + step) % count for step in range(count)):
-                now = time.monotonic()
-                if now >= deadline:
-                    causes = (f"; {self._urls[i]}: {error}" for i, error in failures.items())
+                if time.monotonic() >= deadline:
+                    causes = (f"; {self._addresses[i].url}: {e}" for i, e in failures.items())
                     raise Timeout("no node gave a good answer in time" + "".join(causes))
                 try:
-                    answer = question(
-                        Node(self._http, self._urls[index], min(deadline, now + patience_s))
-                    )
+                    answer = self._start(index, question, deadline, patience_s).result()
                 except NodeError as error:
                     failures[index] = error
-                except Invalid as error:
-                    failures[index] = NodeError("bad_answer", str(error))
                 else:
                     self._first = index
                     return answer
             # The first node may be what led the caller astray, as with an old height.
             self._first = (first + 1) % count
-            self._raise_if_refused(list(failures.values()))
+            refused = self._refusal(list(failures.values()))
+            if refused is not None:
+                if round_began >= refusal_stands_at:
+                    raise refused
+                refusal_stands_at = min(refusal_stands_at, time.monotonic() + self._block_s)
             time.sleep(max(0, min(pause_s, deadline - time.monotonic())))
+            for failure in failures.values():
+                if failure.code in give_up_on:
+                    raise failure
             patience_s, pause_s = patience_s * 1.5, min(pause_s * 2, MAX_RETRY_PAUSE_S)
 
-    def _raise_if_refused(self, failures: list[NodeError]) -> None:
+    def ask_newest(self, question: Callable[[int, Node], T], deadline: float) -> T:
+        """Asks the nodes that claim the highest block first.
+
+        `question` takes the height that the node has claimed, and must refuse an older answer.
+        """
+        claims = self._poll_heights(deadline) if len(self._addresses) > 1 else {}
+        for index in sorted(claims, key=lambda i: (-claims[i], i != self._first)):
+            # A balancer may pass the question to a node that is a little behind the claim.
+            for pause_s in (0, self._block_s / 4, self._block_s):
+                time.sleep(max(0, min(pause_s, deadline - time.monotonic())))
+                try:
+                    asked = partial(question, claims[index])
+                    answer = self._start(index, asked, deadline, self._patience_s).result()
+                except NodeError as error:
+                    if error.code != "catching_up":
+                        break
+                else:
+                    self._first = index
+                    return answer
+        return self.ask(partial(question, 0), deadline)
+
+    def _poll_heights(self, deadline: float) -> dict[int, int]:
+        """Each node's own word on its height, from all at once."""
+
+        def height(node: Node) -> int:
+            return field(node.get("/v1/status"), "height", int)
+
+        brief = time.monotonic() + self._patience_s * SILENT_NODE_PATIENCE
+        # The rest of the call needs time too.
+        patience_s = min(self._patience_s, (deadline - time.monotonic()) / 2)
+        attempts = [
+            self._start(index, height, deadline, patience_s)
+            for index in range(len(self._addresses))
+        ]
+        claims = {}
+        for index, attempt in enumerate(attempts):
+            try:
+                claims[index] = attempt.result(brief if index in self._silent else deadline)
+                self._silent.discard(index)
+            except NodeError as error:
+                if error.code in ("timeout", "unreachable"):
+                    self._silent.add(index)
+        return claims
+
+    def _start(
+        self, index: int, question: Callable[[Node], T], deadline: float, patience_s: float
+    ) -> _Attempt[T]:
+        ends = min(deadline, time.monotonic() + patience_s)
+        node = Node(self._http, self._addresses[index], ends)
+        return _Attempt(node, question, self._abandoned[index])
+
+    def _refusal(self, failures: list[NodeError]) -> NodeError | None:
         lasting = [error for error in failures if error.code in _LASTING_CODES]
-        if 2 * len(lasting) > len(self._urls):
-            counts = Counter(error.code for error in lasting)
-            raise max(lasting, key=lambda error: counts[error.code])
+        if 2 * len(lasting) <= len(self._addresses):
+            return None
+        counts = Counter(error.code for error in lasting)
+        return max(lasting, key=lambda error: counts[error.code])

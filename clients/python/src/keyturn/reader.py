@@ -1,27 +1,31 @@
 """Reads from one node, and verifies what it says."""
 
-from dataclasses import dataclass
+import time
+from dataclasses import dataclass, replace
 
 from .accounts import AccountProof, Statement, StatementPage
-from .blocks import Ancestry, Evidence, Handover, Header
-from .encoding import decode, from_hex
+from .blocks import Header
 from .errors import NodeError, require
 from .keys import Keys
-from .nodes import Node, encoded_field, field
-from .proofs import ByCertificate, ByCheckpoint, Checkpoint, ProofFile, header_of
+from .node import Node, encoded_field, field
+from .proofs import ProofFile
+from .prover import Prover
 from .transfers import Order, Reason, Receipt
-from .verifier import Verifier
+
+# The longer of these is when a node, too, stops calling itself ready.
+STALE_S, STALE_BLOCKS = 5, 10
 
 
 @dataclass(frozen=True)
 class Account:
-    """An account as the block at `height` left it."""
+    """An account as the block at `height` left it. `time_ms` is that block's time."""
 
     id: bytes
     balance: int
     keys: Keys
     entries: int
     height: int
+    time_ms: int
 
 
 @dataclass(frozen=True)
@@ -32,40 +36,52 @@ class VerifiedReceipt:
     settled: bool
     reason: Reason | None
     height: int
+    time_ms: int
     proof: ProofFile
 
 
 @dataclass(frozen=True)
 class Reader:
-    verifier: Verifier
+    prover: Prover
     node: Node
+    floor: int
+    """The lowest height that may pass as the present."""
 
     def tip(self) -> Header:
         height = field(self.node.get("/v1/status"), "height", int)
         self._check_recent(height)
-        return self.header(height)
+        return self.header(height, known=True)
 
-    def header(self, height: int) -> Header:
-        header = self._header(height)
+    def header(self, height: int, known: bool = False) -> Header:
+        get = self.node.get_committed if known or height <= self.floor else self.node.get
+        header = encoded_field(get(f"/v1/blocks/{height}"), "header", Header)
         require(header.height == height, "the header is of another height")
-        return self._prove(header).header
+        return self.prover.prove(self.node, header).header
 
-    def account(self, account: bytes) -> Account:
-        answer = self.node.get(f"/v1/accounts/{account.hex()}")
+    def account(self, account: bytes, stale: bool = False) -> Account:
+        try:
+            answer = self._get_state(f"/v1/accounts/{account.hex()}?", stale)
+        except NodeError as error:
+            if error.code == "not_found":
+                self._check_network()
+            raise
         proof = encoded_field(answer, "proof", AccountProof)
         self._check_recent(proof.state.height)
         header = encoded_field(answer, "header", Header)
         proof.check(header, account)
-        self._prove(header)
-        posting = proof.posting
-        return Account(account, posting.balance, proof.keys, posting.entries, header.height)
+        self.prover.prove(self.node, header)
+        if not stale:
+            self._check_current(header)
+        balance, entries = proof.posting.balance, proof.posting.entries
+        return Account(account, balance, proof.keys, entries, header.height, header.time_ms)
 
     def statement_page(self, account: bytes, first: int, last: int, limit: int) -> Statement:
-        query = f"from={first}&to={last}&limit={limit}"
-        answer = self.node.get(f"/v1/accounts/{account.hex()}/statement?{query}")
+        query = f"from={first}&to={last}&limit={limit}&"
+        # A range of heights is as true from a node that has stopped as from any other.
+        answer = self._get_state(f"/v1/accounts/{account.hex()}/statement?{query}", stale=True)
         page = encoded_field(answer, "page", StatementPage)
         statement = page.check(account, first, last)
-        self._prove(page.header)
+        self.prover.prove(self.node, page.header)
         return statement
 
     def receipt(self, transfer_id: bytes) -> VerifiedReceipt:
@@ -75,52 +91,38 @@ class Reader:
 
     def verify_receipt(self, answer: object) -> VerifiedReceipt:
         receipt = encoded_field(answer, "receipt", Receipt)
-        outcome, order = receipt.outcome, receipt.transfer.order
-        proof = self._prove(receipt)
-        return VerifiedReceipt(order, outcome.settled, outcome.reason, proof.header.height, proof)
+        receipt.check()
+        header, outcome = receipt.header, receipt.outcome
+        return VerifiedReceipt(
+            order=receipt.transfer.order,
+            settled=outcome.settled,
+            reason=outcome.reason,
+            height=header.height,
+            time_ms=header.time_ms,
+            proof=replace(self.prover.prove(self.node, header), subject=receipt),
+        )
+
+    def _get_state(self, path: str, stale: bool) -> object:
+        """`path` ends where a parameter can follow. Nodes that never say `stalled` refuse it."""
+        try:
+            return self.node.get(path[:-1])
+        except NodeError as error:
+            if stale and error.code == "stalled":
+                return self.node.get(f"{path}stale=true")
+            raise
 
     def _check_recent(self, height: int) -> None:
-        """A caller must see its own payments, whichever node answers."""
-        checkpoint = self.verifier.checkpoint
-        if height < max(1, self.verifier.height, checkpoint.height if checkpoint else 0):
+        if height < self.floor:
             raise NodeError("catching_up", f"the node is only at height {height}")
 
-    def _prove(self, subject: Header | Receipt) -> ProofFile:
-        header = header_of(subject)
-        network, checkpoint = self.verifier.genesis.hash, self.verifier.checkpoint
-        if checkpoint is not None and header.height <= checkpoint.height:
-            proof = ProofFile(network, subject, ByCheckpoint(self._path(header, checkpoint)))
-        else:
-            answer = self.node.get(f"/v1/blocks/{header.height}/evidence")
-            evidence = encoded_field(answer, "evidence", Evidence)
-            support = ByCertificate(evidence.via, evidence.certificate)
-            anchor = self.verifier.checkpoint_header
-            if checkpoint is not None and anchor is None:
-                anchor = self._header(checkpoint.height)
-            proof = ProofFile(network, subject, support, self._handovers(header), anchor)
-        self.verifier.verify(proof)
-        return proof
+    def _check_current(self, header: Header) -> None:
+        """An old block is the present only if our clock is wrong, so the node has to confirm it."""
+        age_s = time.time() - header.time_ms / 1000
+        is_old = age_s > max(STALE_S, STALE_BLOCKS * self.prover.verifier.genesis.block_ms / 1000)
+        if is_old and not self.node.is_ready():
+            raise NodeError("stalled", f"its newest block, {header.height}, is {age_s:.0f} s old")
 
-    def _header(self, height: int) -> Header:
-        return encoded_field(self.node.get(f"/v1/blocks/{height}"), "header", Header)
-
-    def _path(self, header: Header, checkpoint: Checkpoint) -> Ancestry | None:
-        if header.height == checkpoint.height:
-            return None
-        answer = self.node.get(f"/v1/blocks/{header.height}/ancestry?to={checkpoint.height}")
-        return encoded_field(answer, "ancestry", Ancestry)
-
-    def _handovers(self, header: Header) -> tuple[Handover, ...]:
-        """Those that lead to the header's committee."""
-        schedule = self.verifier.schedule
-        while (
-            schedule.newest.hash != header.committee
-            and schedule.newest.first_height < header.height
-        ):
-            answer = self.node.get(f"/v1/handovers?after={schedule.newest.number}")
-            handovers = field(answer, "handovers", list)
-            require(bool(handovers), "no handover leads to the header's committee")
-            # Verified at once, so that a node cannot fill memory with false ones.
-            for handover in handovers:
-                schedule = schedule.add(decode(Handover, from_hex(handover)))
-        return schedule.handovers[: schedule.committee(header.height).number]
+    def _check_network(self) -> None:
+        network = field(self.node.get("/v1/status"), "network", str)
+        if network != self.prover.verifier.genesis.hash.hex():
+            raise NodeError("wrong_network", "the node has another genesis")

@@ -26,6 +26,13 @@ class Scheme:
     verify: Callable[[bytes, bytes, bytes], bool]
     """Takes a key, a message and a signature."""
     is_acceptable: Callable[[bytes], bool] = lambda _key: True
+    is_trivial: Callable[[bytes], bool] = lambda _key: False
+    """Whether anyone can sign for an acceptable key."""
+
+
+def _has_trivial_t1(key: bytes) -> bool:
+    """An ML-DSA key is a 32-byte seed and the vector t1. A t1 of all 0 or all -1 needs no secret."""
+    return set(key[32:]) in ({0}, {255})
 
 
 def _verify_ml_dsa(
@@ -63,6 +70,7 @@ ML_DSA_65 = Scheme(
     private_type=mldsa.MLDSA65PrivateKey,
     from_seed=mldsa.MLDSA65PrivateKey.from_seed_bytes,
     verify=partial(_verify_ml_dsa, mldsa.MLDSA65PublicKey.from_public_bytes),
+    is_trivial=_has_trivial_t1,
 )
 ML_DSA_87 = Scheme(
     id=3,
@@ -74,6 +82,7 @@ ML_DSA_87 = Scheme(
     private_type=mldsa.MLDSA87PrivateKey,
     from_seed=mldsa.MLDSA87PrivateKey.from_seed_bytes,
     verify=partial(_verify_ml_dsa, mldsa.MLDSA87PublicKey.from_public_bytes),
+    is_trivial=_has_trivial_t1,
 )
 SCHEMES = (ED25519, ML_DSA_65, ML_DSA_87)
 

@@ -1,16 +1,20 @@
 """Private keys, from PKCS#8 files or new."""
 
-import os
 import secrets
+from itertools import count
 from pathlib import Path
 from typing import Self
+from weakref import WeakKeyDictionary
 
-from cryptography.exceptions import UnsupportedAlgorithm
-from cryptography.hazmat.primitives import serialization
-
-from .errors import Invalid, KeyFileError
+from .errors import Invalid, KeyFileError, require
+from .files import make_directory
+from .keyfiles import read_key, write_key
 from .keys import Keys, PublicKey, Suite
 from .schemes import SCHEMES, PrivateKey, find_scheme
+
+# The keys that `generate` made and that are in no file yet. An entry lives as long as its public
+# key does, so `Signer.generate(suite).keys` can still be saved after the signer is gone.
+_UNSAVED: WeakKeyDictionary[PublicKey, PrivateKey] = WeakKeyDictionary()
 
 
 class Signer:
@@ -23,14 +27,27 @@ class Signer:
 
     @classmethod
     def generate(cls, suite: str) -> Self:
-        """New keys, in memory only. `keyturn account new` makes a wallet on disk."""
+        """New keys. No client gives them an account before they are saved."""
         schemes = map(find_scheme, Suite.parse(suite).schemes)
-        return cls(*(scheme.from_seed(secrets.token_bytes(32)) for scheme in schemes))
+        signer = cls(*(scheme.from_seed(secrets.token_bytes(32)) for scheme in schemes))
+        _UNSAVED.update(zip(signer.keys.keys, signer.private_keys, strict=True))
+        return signer
 
     @classmethod
     def load(cls, *files: str | Path, passphrase: str | None = None) -> Self:
         """Reads one PKCS#8 file for each scheme."""
         return cls(*(read_key(Path(file), passphrase) for file in files))
+
+    def save(self, directory: str | Path, passphrase: str | None = None) -> list[Path]:
+        """Writes each key to a new file `SCHEME.N.key`, and returns once all are on disk."""
+        try:
+            make_directory(Path(directory))
+            files = [_save_key(Path(directory), key, passphrase) for key in self.private_keys]
+        except OSError as error:
+            raise KeyFileError(f"cannot save keys in {directory}: {error.strerror}") from error
+        for key in self.keys.keys:
+            _UNSAVED.pop(key, None)
+        return files
 
     def sign(self, network: bytes, name: str, encoded: bytes) -> bytes:
         message = self.keys.message(network, name, encoded)
@@ -44,16 +61,31 @@ def public_key(key: PrivateKey) -> PublicKey:
     raise Invalid(f"{type(key).__name__} is no private key of a Keyturn scheme")
 
 
-def read_key(file: Path, passphrase: str | None) -> PrivateKey:
-    try:
-        if os.name == "posix" and file.stat().st_mode & 0o077:
-            raise KeyFileError(f"{file} is open to other users; give it mode 600")
-        pem = file.read_bytes()
-        # A wallet may mix plain and encrypted files, and the library refuses a needless password.
-        password = passphrase.encode() if passphrase and b"ENCRYPTED PRIVATE KEY" in pem else None
-        key = serialization.load_pem_private_key(pem, password)
-    except (OSError, TypeError, ValueError, UnsupportedAlgorithm) as error:
-        raise KeyFileError(f"cannot read the key {file}: {error}") from error
-    if not isinstance(key, PrivateKey):
-        raise KeyFileError(f"{file} holds a key of no Keyturn scheme")
-    return key
+def unsaved(keys: Keys) -> list[PrivateKey]:
+    """The private halves of those keys that exist only in this process's memory."""
+    return [private for key in keys.keys if (private := _UNSAVED.get(key)) is not None]
+
+
+def check_can_receive(keys: Keys) -> None:
+    """Refuses keys under which an account would be lost, or open to anyone."""
+    require(bool(keys.keys), "an account needs a key")
+    for key in keys.keys:
+        name = find_scheme(key.scheme).name
+        require(key.is_sound(), f"the {name} key is malformed, or anyone can sign for it")
+    if unsaved(keys):
+        raise KeyFileError(
+            "the new keys are in no file, so the account would be lost with this process; "
+            "make them with Wallet.create, or call signer.save first"
+        )
+
+
+def _save_key(directory: Path, key: PrivateKey, passphrase: str | None) -> Path:
+    name = find_scheme(public_key(key).scheme).name
+    files = (directory / f"{name}.{number}.key" for number in count())
+    while True:
+        file = next(file for file in files if not file.exists())
+        try:
+            write_key(file, key, passphrase)
+        except FileExistsError:
+            continue
+        return file

@@ -1,29 +1,15 @@
 """Orders, signed transfers and their receipts."""
 
-import re
 from dataclasses import dataclass, replace
 from enum import IntEnum
-from hashlib import sha256
-from typing import Annotated, Self
+from typing import Self
 
 from .blocks import Contents, Header
 from .encoding import U32, U64, Hash, encode
-from .errors import require
 from .hashing import Path, digest
 from .keys import Keys
+from .references import Reference
 from .signer import Signer
-
-Reference = Annotated[bytes, 16]
-
-
-def make_reference(name: str | bytes) -> bytes:
-    """As on the command line: 32 hex digits as they are, and other ASCII text by its hash."""
-    if isinstance(name, bytes):
-        return encode(name, Reference)
-    require(name != "" and name.isascii(), f"the reference {name!r} is not ASCII text")
-    if re.fullmatch("[0-9a-fA-F]{32}", name):
-        return bytes.fromhex(name)
-    return sha256(name.encode()).digest()[:16]
 
 
 @dataclass(frozen=True)
@@ -66,6 +52,9 @@ class Order:
 
     def is_same_payment(self, other: "Order") -> bool:
         return replace(other, last_valid=self.last_valid)._without_proof() == self._without_proof()
+
+    def has_action(self, action: Action) -> bool:
+        return self.is_same_payment(replace(self, action=action))
 
     def sign(self, signer: Signer, network: bytes) -> "Transfer":
         return Transfer(self, signer.sign(network, "transfer", encode(self)))

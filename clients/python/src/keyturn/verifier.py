@@ -45,13 +45,16 @@ class Verifier:
         if isinstance(proof.subject, Receipt):
             proof.subject.check()
         with self._lock:
-            if self._fork is not None:
-                raise Fork(self._fork)
+            self.check_no_fork()
             if isinstance(proof.support, ByCheckpoint):
                 self._verify_by_checkpoint(proof.header, proof.support)
             else:
                 self._verify_by_certificate(proof, proof.support)
         return proof.subject
+
+    def check_no_fork(self) -> None:
+        if self._fork is not None:
+            raise Fork(self._fork)
 
     def _verify_by_checkpoint(self, header: Header, support: ByCheckpoint) -> None:
         if self.checkpoint is None:

@@ -1,0 +1,132 @@
+"""HTTP to one node, which may be down, slow or lying, or stand behind a proxy."""
+
+import json
+import time
+from dataclasses import dataclass
+from typing import Any, Self, TypeVar
+
+import httpx
+
+from .encoding import decode, from_hex
+from .errors import Invalid, NodeError, require
+
+T = TypeVar("T")
+
+# Sixteen handovers of the largest committee, in hex.
+MAX_ANSWER_BYTES = 512 << 20
+LAG_PAUSES_S = (0.05, 0.2, 0)
+
+# A proxy's own refusals, which come with a page and no JSON. Any other page may be gone soon.
+_PROXY_CODES = {401: "unauthorized", 403: "unauthorized", 407: "unauthorized", 413: "too_large"}
+
+
+def field(answer: object, name: str, kind: type[T]) -> T:
+    value = answer.get(name) if isinstance(answer, dict) else None
+    if not isinstance(value, kind):
+        raise Invalid(f"the answer lacks the field {name}")
+    return value
+
+
+def encoded_field(answer: object, name: str, kind: type[T]) -> T:
+    return decode(kind, from_hex(field(answer, name, str)))
+
+
+def refusal(answer: object) -> NodeError:
+    error = field(answer, "error", dict)
+    return NodeError(field(error, "code", str)[:40], field(error, "message", str)[:400])
+
+
+@dataclass(frozen=True)
+class Address:
+    """A node's base URL. Its password is held apart, so that no message or log can show it."""
+
+    url: str
+    auth: httpx.BasicAuth | None
+
+    @classmethod
+    def parse(cls, text: str) -> Self:
+        shown = "…@" + text.rpartition("@")[2] if "@" in text else text
+        problem = f"the node {shown!r} is not an http:// or https:// URL"
+        if "@" in text:
+            problem += ", or its password has a / ? or # that is not percent-encoded"
+        try:
+            url = httpx.URL(text.strip())
+        except httpx.InvalidURL:
+            # The library's message quotes the text.
+            raise Invalid(problem) from None
+        bare = str(url.copy_with(userinfo=b"")).rstrip("/")
+        require(url.scheme in ("http", "https") and bool(url.host) and "@" not in bare, problem)
+        return cls(bare, httpx.BasicAuth(url.username, url.password) if url.userinfo else None)
+
+
+@dataclass
+class Node:
+    """One attempt's access to one node. Nothing that it returns is verified."""
+
+    http: httpx.Client
+    address: Address
+    deadline: float
+
+    def get(self, path: str) -> dict[str, Any]:
+        answer = self.request("GET", path)
+        if "error" in answer:
+            raise refusal(answer)
+        return answer
+
+    def get_committed(self, path: str) -> dict[str, Any]:
+        """Asks for something that must exist, since it belongs to a block that was shown to us.
+
+        Behind a balancer, the next request may reach a node that is a block behind.
+        """
+        for pause_s in LAG_PAUSES_S:
+            try:
+                return self.get(path)
+            except NodeError as error:
+                if error.code != "not_found":
+                    raise
+            time.sleep(pause_s)
+        raise NodeError("catching_up", f"the node does not have {path} yet")
+
+    def is_ready(self) -> bool:
+        """Whether the node says that it sees commits."""
+        return self._exchange("GET", "/readyz", None)[0] == httpx.codes.OK
+
+    def request(self, method: str, path: str, body: object = None) -> dict[str, Any]:
+        """The JSON answer, whatever its status."""
+        status, data = self._exchange(method, path, body)
+        try:
+            answer = json.loads(data)
+        except (ValueError, RecursionError):
+            answer = None
+        if not isinstance(answer, dict):
+            phrase = httpx.codes.get_reason_phrase(status)
+            code = _PROXY_CODES.get(status, "unreachable")
+            raise NodeError(code, f"status {status} {phrase} with no JSON object, as from a proxy")
+        return answer
+
+    def _exchange(self, method: str, path: str, body: object) -> tuple[int, bytearray]:
+        data = bytearray()
+        try:
+            with self.http.stream(
+                method,
+                self.address.url + path,
+                json=body,
+                auth=self.address.auth,
+                # A compressed answer could grow past the limit within one chunk.
+                headers={"Accept-Encoding": "identity"},
+                timeout=self.seconds_left(),
+            ) as response:
+                require("Content-Encoding" not in response.headers, "the answer is compressed")
+                for chunk in response.iter_bytes():
+                    data += chunk
+                    require(len(data) <= MAX_ANSWER_BYTES, "the answer is too long")
+                    self.seconds_left()
+        except httpx.HTTPError as error:
+            raise NodeError("unreachable", repr(error)) from error
+        return response.status_code, data
+
+    def seconds_left(self) -> float:
+        left = self.deadline - time.monotonic()
+        if left <= 0:
+            raise NodeError("timeout", "the node is too slow")
+        return left

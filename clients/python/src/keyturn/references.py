@@ -1,0 +1,43 @@
+"""Turns the name that a user gives a payment into its 16 bytes on the chain."""
+
+import re
+from hashlib import sha256
+from typing import Annotated
+from uuid import UUID
+
+from .encoding import encode
+from .errors import require
+
+Reference = Annotated[bytes, 16]
+
+_UUID = "[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}"
+_BYTES_AS_TEXT = re.compile(rf"[0-9a-f]{{32}}|{_UUID}|\{{{_UUID}\}}|urn:uuid:{_UUID}")
+
+
+def make_reference(name: str | bytes | UUID) -> bytes:
+    """A UUID or 32 hex digits stand for their own bytes, and other ASCII text for its hash."""
+    if isinstance(name, UUID):
+        return name.bytes
+    if isinstance(name, bytes):
+        return encode(name, Reference)
+    is_text = isinstance(name, str) and name.strip() != "" and name.isascii()
+    require(is_text, f"the reference {name!r} is not ASCII text")
+    text = name.strip()
+    return UUID(text.lower()).bytes if _BYTES_AS_TEXT.fullmatch(text.lower()) else _hashed(text)
+
+
+def known_as(name: str | bytes | UUID) -> list[bytes]:
+    """Every reference under which this payment may have been made, with today's first.
+
+    Version 0.1 hashed a UUID that had hyphens, and any white space around a name.
+    """
+    reference = make_reference(name)
+    spellings = [name] if isinstance(name, str) else []
+    if not isinstance(name, str) or reference != _hashed(name.strip()):
+        text = str(UUID(bytes=reference))
+        spellings += [text, text.upper(), f"{{{text}}}", f"{{{text.upper()}}}", f"urn:uuid:{text}"]
+    return list(dict.fromkeys([reference, *map(_hashed, spellings)]))
+
+
+def _hashed(text: str) -> bytes:
+    return sha256(text.encode()).digest()[:16]

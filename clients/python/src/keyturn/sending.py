@@ -1,0 +1,105 @@
+"""Sends signed transfers until a node proves each one's outcome."""
+
+from collections.abc import Collection, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+from .encoding import encode
+from .errors import KeyturnError, NodeError, require
+from .node import field, refusal
+from .queries import Queries
+from .reader import Reader, VerifiedReceipt
+from .signer import check_can_receive
+from .transfers import Order, Pay, Transfer
+
+MAX_REQUEST_TRANSFERS = 1024
+# nginx refuses a body of more than 1 MiB unless it is told otherwise.
+MAX_REQUEST_BYTES = 1_000_000
+PARALLEL_REQUESTS = 8
+
+
+class Conflict(KeyturnError):
+    """Another payment, `first`, has the reference, and this one was not made."""
+
+    def __init__(self, first: VerifiedReceipt) -> None:
+        super().__init__(f"another payment used the reference at height {first.height}")
+        self.first = first
+
+
+Result = VerifiedReceipt | Conflict
+_Request = list[tuple[Order, str]]
+
+
+class Sending:
+    """Transfers of one sender with different references."""
+
+    def __init__(self, queries: Queries, transfers: Sequence[Transfer]) -> None:
+        for transfer in transfers:
+            if not isinstance(transfer.order.action, Pay):
+                check_can_receive(transfer.order.action.keys)
+        self._queries = queries
+        self._requests = list(_requests(transfers))
+        self.results: dict[bytes, Result] = {}
+        """By reference. After an error it holds those that were proved before it."""
+
+    def run(self, deadline: float, give_up_on: Collection[str] = ()) -> None:
+        def send(request: _Request) -> None:
+            self._queries.ask(partial(self._send, request), deadline, give_up_on)
+
+        if len(self._requests) == 1:
+            send(self._requests[0])
+            return
+        with ThreadPoolExecutor(PARALLEL_REQUESTS) as pool:
+            list(pool.map(send, self._requests))
+
+    def _send(self, request: _Request, reader: Reader) -> None:
+        unanswered = [item for item in request if item[0].reference not in self.results]
+        if not unanswered:
+            return
+        body = {"transfers": [encoded for _, encoded in unanswered]}
+        answer = reader.node.request("POST", "/v1/transfers", body)
+        if "error" in answer:
+            raise refusal(answer)
+        results = field(answer, "results", list)
+        require(len(results) == len(unanswered), "the answer has another number of results")
+        refusals = []
+        for (order, _), result in zip(unanswered, results, strict=True):
+            require(isinstance(result, dict), "a result is not an object")
+            if "error" in result and result.get("first") is None:
+                refusals.append(refusal(result))
+                continue
+            try:
+                receipt = reader.verify_receipt(result.get("first") or result)
+                self.results[order.reference] = self._judge(order, receipt)
+            except NodeError as error:
+                if error.code != "conflict":
+                    raise
+                refusals.append(error)
+        if refusals:
+            raise refusals[0]
+
+    def _judge(self, order: Order, receipt: VerifiedReceipt) -> Result:
+        other = receipt.order
+        is_rival = other.sender == order.sender and other.reference == order.reference
+        require(is_rival, "the receipt is of another transfer")
+        if other.has_action(order.action):
+            return receipt
+        window = self._queries.prover.verifier.genesis.window_blocks
+        if 0 <= order.last_valid - receipt.height <= window:
+            return Conflict(receipt)
+        # That payment holds the reference for only some of the heights at which ours is valid.
+        raise NodeError("conflict", f"the reference was used at height {receipt.height}")
+
+
+def _requests(transfers: Sequence[Transfer]) -> Iterator[_Request]:
+    request: _Request = []
+    size = 0
+    for transfer in transfers:
+        encoded = encode(transfer).hex()
+        is_full = len(request) == MAX_REQUEST_TRANSFERS or size + len(encoded) > MAX_REQUEST_BYTES
+        if request and is_full:
+            yield request
+            request, size = [], 0
+        request.append((transfer.order, encoded))
+        size += len(encoded)
+    yield request
