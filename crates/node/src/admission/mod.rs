@@ -1,168 +1,117 @@
-//! admission takes clients' transfers, offers them to the replica until they have an outcome, and
-//! answers with receipts.
+//! The shell around [`keyturn_protocol::admission`]: its clock, its checks and its look-ups.
 
 mod lookup;
-mod shares;
-#[cfg(test)]
-mod tests;
-mod waiting;
-mod window;
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use keyturn_api::limits::COMMIT_TIMEOUT;
-use keyturn_api::{ApiError, ErrorCode, Progress};
+use keyturn_api::{ApiError, Progress};
 use keyturn_chain::Transfer;
-use keyturn_ledger::{Admissibility, Bundle, Refusal};
+use keyturn_ledger::Bundle;
+pub use keyturn_protocol::admission::Client;
+use keyturn_protocol::admission::{Admission, Census, Output, RequestId};
 use keyturn_protocol::executor::Committed;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use self::lookup::Lookups;
-pub use self::shares::Client;
-use self::waiting::{Request, Ticket, Waiting, busy};
-use self::window::{Load, Window};
 use crate::Handle;
 use crate::reader::Reader;
 
 /// The most signatures in one check, which is how long the first of them waits to be offered.
 const CHECKED_AT_ONCE: usize = 512;
 
-pub struct Admission {
+type Reply = Box<dyn Fn(Progress) + Send>;
+
+pub struct AdmissionShell {
     handle: Handle,
     reader: Reader,
-    waiting: Mutex<Waiting>,
+    origin: Instant,
+    inner: Mutex<Inner>,
     has_unchecked: Notify,
 }
 
-impl Admission {
+struct Inner {
+    admission: Admission,
+    replies: HashMap<RequestId, Reply>,
+}
+
+impl AdmissionShell {
     pub fn new(handle: Handle, reader: Reader) -> Self {
-        let window = Window::new(Duration::from_millis(handle.genesis.block_ms.into()));
-        let waiting = Mutex::new(Waiting::new(window));
-        Self { handle, reader, waiting, has_unchecked: Notify::new() }
+        let inner = Inner { admission: Admission::new(&handle.genesis), replies: HashMap::new() };
+        let (origin, has_unchecked) = (Instant::now(), Notify::new());
+        Self { handle, reader, origin, inner: Mutex::new(inner), has_unchecked }
     }
 
-    /// The transfers that are outstanding, and how many may be.
-    pub fn occupancy(&self) -> (usize, usize) {
-        let window = &self.waiting.lock().window;
-        (window.outstanding(), window.size())
+    pub fn look<T>(&self, look: impl FnOnce(&Admission) -> T) -> T {
+        look(&self.inner.lock().admission)
     }
 
-    pub fn require_room(&self, client: Client) -> Result<(), ApiError> {
-        if self.waiting.lock().window.has_room(client) { Ok(()) } else { Err(busy()) }
+    /// Calls the machine with the time, and does what it then asks for.
+    pub fn drive(self: &Arc<Self>, call: impl FnOnce(&mut Admission, Duration)) {
+        let mut inner = self.inner.lock();
+        call(&mut inner.admission, self.origin.elapsed());
+        self.act(&mut inner);
     }
 
     /// Takes as many of `transfers` as fit. `reply` gets one result for each, and is then dropped.
     pub fn submit(
-        &self,
+        self: &Arc<Self>,
         client: Client,
         transfers: Vec<(u32, Transfer)>,
-        reply: impl Fn(Progress) + Send + Sync + 'static,
+        reply: impl Fn(Progress) + Send + 'static,
     ) {
-        let request =
-            Request { client, deadline: Instant::now() + COMMIT_TIMEOUT, reply: Box::new(reply) };
-        self.waiting.lock().register(request, transfers);
+        let mut inner = self.inner.lock();
+        let request = inner.admission.submit(self.origin.elapsed(), client, transfers);
+        inner.replies.insert(request, Box::new(reply));
+        self.act(&mut inner);
         self.has_unchecked.notify_one();
     }
 
     /// Takes in the next block, with the time from when it was due to its commit, if that is known.
-    pub fn commit(&self, block: &Committed, delay: Option<Duration>) {
-        let lanes = self.reader.ledger(|ledger| ledger.state.committee().members.len());
-        let mut waiting = self.waiting.lock();
-        let transfers = waiting.commit(block);
-        if let Ok(lanes) = lanes {
-            let signatures = block.body.transfers.iter().map(|(sent, _)| sent.signatures.0.len());
-            let load =
-                Load { transfers: signatures.len(), signature_bytes: signatures.sum(), lanes };
-            waiting.window.adapt(load, delay);
-        }
-        self.offer(transfers, true);
+    pub fn commit(self: &Arc<Self>, block: &Committed, delay: Option<Duration>) {
+        let census = self.reader.ledger(|ledger| Census::of(&ledger.state)).ok();
+        self.drive(|admission, now| admission.commit(now, block, delay, census));
         self.has_unchecked.notify_one();
-    }
-
-    pub fn trail(&self, trails: bool) {
-        self.waiting.lock().window.trail(trails);
-    }
-
-    pub fn time_out(&self) {
-        let now = Instant::now();
-        self.waiting.lock().give_up(|request| request.deadline <= now, "no commit came in time");
-    }
-
-    /// Sends every waiting client on its way, since another node will answer sooner.
-    pub fn close(&self, cause: &str) {
-        self.waiting.lock().give_up(|_| true, cause);
     }
 
     /// Judges new transfers for ever. It uses one thread at most, and all that arrives during one
     /// check shares the next, so checks get cheaper as the load grows.
     pub async fn admit(self: Arc<Self>) {
         loop {
-            let (tickets, transfers) = self.waiting.lock().take_unchecked(CHECKED_AT_ONCE);
-            if tickets.is_empty() {
+            let Some(check) = self.inner.lock().admission.take_check(CHECKED_AT_ONCE) else {
                 self.has_unchecked.notified().await;
                 continue;
-            }
+            };
             let reader = self.reader.clone();
-            let check = tokio::task::spawn_blocking(move || {
-                let admitting = reader.ledger(|ledger| ledger.state.admit_many(&transfers))?;
-                Ok::<_, ApiError>((admitting.verify(&transfers), transfers))
+            let run = tokio::task::spawn_blocking(move || {
+                let admitting = reader.ledger(|ledger| ledger.state.admit_many(&check.transfers));
+                let verdicts: Result<_, ApiError> = admitting.map(|it| it.verify(&check.transfers));
+                (check, verdicts)
             });
-            match check.await.expect("checking a transfer does not panic") {
-                Ok((verdicts, transfers)) => self.act(tickets, transfers, verdicts),
-                Err(error) => self.refuse(&tickets, &error),
-            }
+            let (check, verdicts) = run.await.expect("checking a transfer does not panic");
+            self.drive(|admission, now| admission.checked(now, check, verdicts));
         }
     }
 
-    fn act(
-        self: &Arc<Self>,
-        tickets: Vec<Ticket>,
-        transfers: Vec<Transfer>,
-        verdicts: Vec<Admissibility>,
-    ) {
-        let (mut fit, mut refused, mut lookups) = (Vec::new(), Vec::new(), Lookups::default());
-        let mut waiting = self.waiting.lock();
-        for ((ticket, transfer), verdict) in tickets.into_iter().zip(transfers).zip(verdicts) {
-            match verdict {
-                Admissibility::Fit => fit.extend(waiting.admit(ticket).then_some(transfer)),
-                Admissibility::Repeat(place) => {
-                    lookups.repeat(ticket, place.height, place.position)
+    fn act(self: &Arc<Self>, Inner { admission, replies }: &mut Inner) {
+        let mut lookups = Lookups::default();
+        for output in admission.take_outputs() {
+            match output {
+                Output::Reply(request, progress) => replies[&request](progress),
+                Output::Finished(request) => drop(replies.remove(&request)),
+                Output::Offer { transfers, again } => {
+                    self.handle.offer(Bundle { controls: Vec::new(), transfers }, again);
                 }
-                Admissibility::Refused(refusal) => match explain(&refusal) {
-                    error if error.code == ErrorCode::Expired => {
-                        lookups.expired(ticket, transfer.order.id(), error);
-                    }
-                    error => refused.push((ticket, error)),
-                },
+                Output::Repeat(member, place) => {
+                    lookups.repeat(member, place.height, place.position)
+                }
+                Output::Expired(member, id, error) => lookups.expired(member, id, error),
             }
         }
-        self.offer(fit, false);
-        waiting.refuse(refused);
         if !lookups.is_empty() {
             tokio::spawn(lookups.run(self.clone()));
         }
     }
-
-    fn refuse(&self, tickets: &[Ticket], error: &ApiError) {
-        self.waiting.lock().refuse(tickets.iter().map(|&ticket| (ticket, error.clone())));
-    }
-
-    fn offer(&self, transfers: Vec<Transfer>, again: bool) {
-        if !transfers.is_empty() {
-            self.handle.offer(Bundle { controls: Vec::new(), transfers }, again);
-        }
-    }
-}
-
-fn explain(refusal: &Refusal) -> ApiError {
-    let code = match refusal {
-        Refusal::TooLarge => ErrorCode::TooLarge,
-        Refusal::UnknownSender => ErrorCode::UnknownSender,
-        Refusal::Expired { .. } => ErrorCode::Expired,
-        Refusal::TooFarAhead { .. } => ErrorCode::BeyondWindow,
-        Refusal::Signature(_) => ErrorCode::Forged,
-    };
-    code.because(refusal)
 }

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use keyturn_chain::{Height, ValidatorId, Vote};
 use keyturn_protocol::Event;
+use keyturn_protocol::admission::Admission;
 use keyturn_protocol::executor::Committed;
 
 use super::App;
@@ -26,6 +27,7 @@ pub struct Seen {
 pub async fn follow(app: &App) {
     let (mut blocks, mut events) = (app.handle.commits.subscribe(), app.handle.events.subscribe());
     let mut view = app.handle.view.clone();
+    view.mark_changed();
     let mut clock = tokio::time::interval(TIME_OUT_EVERY);
     loop {
         // Biased, since a block's delay must be known by the time that the block is.
@@ -33,12 +35,11 @@ pub async fn follow(app: &App) {
             biased;
             event = events.recv() => event.into_iter().for_each(|event| note(app, event)),
             block = blocks.recv() => block.into_iter().for_each(|block| commit(app, block)),
-            changed = view.changed() => match changed.map(|()| app.require_caught_up()) {
-                Ok(Ok(())) => app.admission.trail(view.borrow().status.trails),
-                Ok(Err(error)) => app.admission.close(&error.message),
+            changed = view.changed() => match changed {
+                Ok(()) => app.admission.drive(|admission, _| admission.set_status(&view.borrow().status)),
                 Err(_) => return,
             },
-            _ = clock.tick() => app.admission.time_out(),
+            _ = clock.tick() => app.admission.drive(Admission::tick),
         }
     }
 }
@@ -58,7 +59,7 @@ fn note(app: &App, event: Event) {
 fn commit(app: &App, block: Arc<Committed>) {
     let mut seen = app.seen.lock();
     seen.last_commit = Some(Instant::now());
-    // A executor that runs behind consensus gets the newest delay, which is the one that matters.
+    // An executor that runs behind consensus gets the newest delay, which is the one that matters.
     let decided = seen.decided.filter(|(height, _)| *height >= block.header.height);
     drop(seen);
     app.admission.commit(&block, decided.map(|(_, delay)| delay));

@@ -7,6 +7,7 @@ use keyturn_chain::Weight;
 use keyturn_chain::control::view::{GovernanceView, Stage};
 use keyturn_crypto::ProtocolVersion;
 use keyturn_ledger::Governance;
+use keyturn_protocol::admission::Admission;
 use keyturn_protocol::executor::Committed;
 use keyturn_protocol::{Event, Standing};
 use prometheus_client::encoding::prometheus_text;
@@ -229,7 +230,8 @@ impl Scrape {
     }
 
     fn api(&mut self, app: &App) {
-        let (connections, (outstanding, window)) = (&app.connections, app.admission.occupancy());
+        let (connections, (outstanding, window)) =
+            (&app.connections, app.admission.look(Admission::occupancy));
         self.gauge("outstanding_transfers", "Transfers that clients wait for", outstanding as u64);
         self.gauge("admission_window", "How many may be outstanding", window as u64);
         self.gauge("http_connections", "Open HTTP connections", connections.count() as u64);

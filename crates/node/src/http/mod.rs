@@ -11,9 +11,9 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Instant;
 
-use keyturn_api::{ApiError, ErrorCode};
+use keyturn_api::ApiError;
 use keyturn_crypto::Hash;
-use keyturn_protocol::Standing;
+use keyturn_protocol::admission;
 use parking_lot::Mutex;
 use tokio::runtime;
 
@@ -21,7 +21,7 @@ use self::connections::Connections;
 use self::feed::Seen;
 use self::metrics::Metrics;
 use crate::Handle;
-use crate::admission::Admission;
+use crate::admission::AdmissionShell;
 use crate::reader::{Reader, read_threads};
 
 /// What all requests share.
@@ -31,7 +31,7 @@ struct App {
     network: Hash,
     started: Instant,
     reader: Reader,
-    admission: Arc<Admission>,
+    admission: Arc<AdmissionShell>,
     connections: Arc<Connections>,
     metrics: Metrics,
     seen: Mutex<Seen>,
@@ -44,7 +44,7 @@ pub fn serve(handle: Handle, listener: TcpListener) -> anyhow::Result<()> {
     let app = Arc::new(App {
         started: Instant::now(),
         network: handle.genesis.hash(),
-        admission: Arc::new(Admission::new(handle.clone(), reader.clone())),
+        admission: Arc::new(AdmissionShell::new(handle.clone(), reader.clone())),
         handle,
         reader,
         connections: Arc::default(),
@@ -71,14 +71,7 @@ pub fn serve(handle: Handle, listener: TcpListener) -> anyhow::Result<()> {
 }
 
 impl App {
-    /// A node that is behind could give an old balance, or miss a repeat.
     fn require_caught_up(&self) -> Result<(), ApiError> {
-        let status = &self.handle.view.borrow().status;
-        let cause = match status.standing {
-            Standing::Stopping => "the node is stopping",
-            _ if status.caught_up => return Ok(()),
-            _ => "the node is catching up",
-        };
-        Err(ErrorCode::CatchingUp.because(cause))
+        admission::require_caught_up(&self.handle.view.borrow().status)
     }
 }

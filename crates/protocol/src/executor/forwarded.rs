@@ -8,6 +8,7 @@ use keyturn_chain::control::Ruling;
 use keyturn_ledger::{Admissibility, Bundle, Refusal, State, cost};
 
 use crate::Peer;
+use crate::admission::{Census, OpeningRation};
 
 /// How long a proposal may have to wait behind these checks, if the transfers are genuine.
 const SLICE: Duration = Duration::from_millis(2);
@@ -23,12 +24,15 @@ pub(super) struct Forwarded {
     /// They take turns, so a long one holds up no other.
     waiting: VecDeque<(Peer, Bundle, usize)>,
     wasted: BTreeMap<Peer, Duration>,
+    /// A guest can forward openings, and so would get round the ration of admission.
+    openings: OpeningRation,
 }
 
 impl Forwarded {
     pub fn new(genesis: &Genesis) -> Self {
         let max_bytes = genesis.max_block_bytes as usize / 2;
-        Self { max_bytes, bytes: 0, waiting: VecDeque::new(), wasted: BTreeMap::new() }
+        let (waiting, wasted) = Default::default();
+        Self { max_bytes, bytes: 0, waiting, wasted, openings: OpeningRation::new(genesis) }
     }
 
     /// Queues a bundle, if there is room. Its sender offers again what is lost.
@@ -67,6 +71,8 @@ impl Forwarded {
                 self.waiting.push_back((from, rest, bytes));
             }
         }
+        state.into_iter().for_each(|state| self.openings.observe(Census::of(state)));
+        fit.transfers.retain(|transfer| self.openings.allows(transfer));
         (fit != Bundle::default()).then_some(fit)
     }
 }

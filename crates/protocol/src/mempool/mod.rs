@@ -1,5 +1,6 @@
 //! Lanes: each validator sends its own batch to every peer, and proposals name batches by hash.
 
+pub mod admission;
 mod batch_store;
 mod drafts;
 mod own_lane;

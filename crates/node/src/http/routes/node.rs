@@ -10,6 +10,7 @@ use axum::{Extension, Json};
 use keyturn_api::{Earliest, ErrorCode, Health, Status, paths};
 use keyturn_chain::Genesis;
 use keyturn_protocol::Standing;
+use keyturn_protocol::admission::Admission;
 use keyturn_protocol::executor::Reached;
 use keyturn_storage::ChainReader;
 use utoipa::openapi::OpenApi;
@@ -39,10 +40,10 @@ pub async fn health() -> Json<Health> {
     Json(Health { ok: true })
 }
 
-/// Passes while the node is caught up and sees commits.
+/// Passes while the node is caught up, sees commits, and gets its transfers into them.
 #[utoipa::path(get, path = paths::READY, tag = "node", responses((status = OK, body = Health)))]
 pub async fn ready(State(app): State<Arc<App>>) -> Answer<Json<Health>> {
-    app.require_caught_up()?;
+    app.admission.look(Admission::require_fit)?;
     let block_time = Duration::from_millis(app.handle.genesis.block_ms.into());
     let cause = match app.seen.lock().last_commit.map(|at| at.elapsed()) {
         None => "the node has seen no commit since it started".to_owned(),

@@ -35,8 +35,7 @@ use crate::reader::Reader;
     ))),
 )]
 pub async fn submit(State(app): State<Arc<App>>, payload: Payload) -> Answer {
-    app.require_caught_up()?;
-    app.admission.require_room(payload.connection.client)?;
+    app.admission.look(|admission| admission.require_room(payload.connection.client))?;
     match payload.form {
         Form::Binary => submit_binary(&app, payload),
         Form::Json => submit_json(&app, payload).await,

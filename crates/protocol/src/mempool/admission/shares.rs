@@ -19,11 +19,17 @@ impl Client {
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Places {
+    /// Each payment of a bulk counts.
     pub transfers: usize,
     pub bytes: usize,
 }
 
 impl Places {
+    #[cfg(test)]
+    pub fn one(bytes: usize) -> Self {
+        Self { transfers: 1, bytes }
+    }
+
     /// Whether these are fewer than `parts` in `whole` of `limit`, in both measures.
     fn are_under(self, limit: Self, parts: usize, whole: usize) -> bool {
         self.transfers * whole < limit.transfers * parts && self.bytes * whole < limit.bytes * parts
@@ -48,18 +54,18 @@ impl Shares {
         self.total.are_under(window, 1, 1) || (self.total.are_under(window, 2, 1) && is_owed())
     }
 
-    pub fn take(&mut self, client: Client, bytes: usize) {
+    pub fn take(&mut self, client: Client, taken: Places) {
         for places in [&mut self.total, self.each.entry(client).or_default()] {
-            places.transfers += 1;
-            places.bytes += bytes;
+            places.transfers += taken.transfers;
+            places.bytes += taken.bytes;
         }
     }
 
-    pub fn release(&mut self, client: Client, bytes: usize) {
+    pub fn release(&mut self, client: Client, taken: Places) {
         let own = self.each.get_mut(&client).expect("only what was taken is released");
         for places in [&mut self.total, &mut *own] {
-            places.transfers -= 1;
-            places.bytes -= bytes;
+            places.transfers -= taken.transfers;
+            places.bytes -= taken.bytes;
         }
         if own.transfers == 0 {
             self.each.remove(&client);
@@ -80,7 +86,10 @@ mod tests {
     /// Takes all that it may, and returns how many transfers that is.
     fn fill(shares: &mut Shares, client: Client, bytes: usize) -> usize {
         let take = |_: &usize| {
-            shares.has_room(client, WINDOW).then(|| shares.take(client, bytes)).is_some()
+            shares
+                .has_room(client, WINDOW)
+                .then(|| shares.take(client, Places::one(bytes)))
+                .is_some()
         };
         (0..1000).take_while(take).count()
     }
@@ -89,7 +98,7 @@ mod tests {
     fn a_client_that_keeps_the_window_full_shrinks_to_half_when_another_comes() {
         let (mut shares, greedy, other) = (Shares::default(), client(1), client(2));
         assert_eq!([greedy, other].map(|client| fill(&mut shares, client, 1)), [100, 50]);
-        (0..100).for_each(|_| shares.release(greedy, 1));
+        (0..100).for_each(|_| shares.release(greedy, Places::one(1)));
         assert_eq!([greedy, other].map(|client| fill(&mut shares, client, 1)), [50, 0]);
     }
 

@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use keyturn_chain::Body;
+
 use super::shares::{Client, Places, Shares};
 
 /// The window of an idle network: a burst of this size is taken whole.
@@ -42,6 +44,13 @@ pub struct Load {
     pub lanes: usize,
 }
 
+impl Load {
+    pub fn of(body: &Body, lanes: usize) -> Self {
+        let signatures = body.transfers.iter().map(|(sent, _)| sent.signatures.0.len());
+        Self { transfers: signatures.len(), signature_bytes: signatures.sum(), lanes }
+    }
+}
+
 #[derive(Debug)]
 pub struct Window {
     block_time: Duration,
@@ -76,13 +85,13 @@ impl Window {
             && self.shares.has_room(client, Places { transfers: self.size, bytes: MAX_BYTES })
     }
 
-    pub fn take(&mut self, client: Client, bytes: usize) {
-        self.shares.take(client, bytes);
+    pub fn take(&mut self, client: Client, places: Places) {
+        self.shares.take(client, places);
         self.peak = self.peak.max(self.outstanding());
     }
 
-    pub fn release(&mut self, client: Client, bytes: usize) {
-        self.shares.release(client, bytes);
+    pub fn release(&mut self, client: Client, places: Places) {
+        self.shares.release(client, places);
     }
 
     /// A node that trails its peers takes nothing, since any of them would answer sooner.
@@ -151,10 +160,10 @@ mod tests {
     fn block(window: &mut Window, offered: usize) -> usize {
         let mut taken = 0;
         while taken < offered && window.has_room(client()) {
-            window.take(client(), 100);
+            window.take(client(), Places::one(100));
             taken += 1;
         }
-        (0..taken).for_each(|_| window.release(client(), 100));
+        (0..taken).for_each(|_| window.release(client(), Places::one(100)));
         let transfers = taken * NODES;
         let delay = BLOCK_TIME.mul_f64(0.3 + 0.7 * transfers as f64 / CAPACITY as f64);
         window.adapt(Load { transfers, signature_bytes: 0, lanes: NODES }, Some(delay));
@@ -211,9 +220,9 @@ mod tests {
     fn a_node_that_trails_takes_nothing_and_then_less_only_if_it_had_many_clients() {
         for (outstanding, sizes) in [(400, RESTING..=RESTING), (8000, 4000..=6000)] {
             let mut window = Window::new(BLOCK_TIME);
-            (0..outstanding).for_each(|_| window.take(client(), 100));
+            (0..outstanding).for_each(|_| window.take(client(), Places::one(100)));
             window.trail(true);
-            (0..outstanding).for_each(|_| window.release(client(), 100));
+            (0..outstanding).for_each(|_| window.release(client(), Places::one(100)));
             assert!(!window.has_room(client()));
             window.trail(false);
             let load = Load { transfers: CAPACITY, signature_bytes: 0, lanes: NODES };
@@ -225,7 +234,7 @@ mod tests {
     #[test]
     fn large_transfers_fill_it_by_their_bytes() {
         let mut window = Window::new(BLOCK_TIME);
-        (0..512).for_each(|_| window.take(client(), 32 << 10));
+        (0..512).for_each(|_| window.take(client(), Places::one(32 << 10)));
         assert!(!window.has_room(client()));
     }
 }

@@ -1,0 +1,241 @@
+//! Admission takes clients' transfers, offers them to the replica until each has an outcome, and
+//! answers with receipts.
+//!
+//! It reads no clock, ledger or disk. Its shell gives it the time, runs each [`Check`] against the
+//! ledger, and acts on [`Admission::take_outputs`] after every call.
+
+mod delivery;
+mod openings;
+mod shares;
+#[cfg(test)]
+mod tests;
+mod waiting;
+mod window;
+
+use std::time::Duration;
+
+use keyturn_api::limits::COMMIT_TIMEOUT;
+use keyturn_api::{ApiError, ErrorCode, Progress};
+use keyturn_chain::{Action, Genesis, Transfer, TransferId};
+use keyturn_ledger::{Admissibility, Place, Refusal};
+
+use self::delivery::Delivery;
+pub use self::openings::{Census, OpeningRation};
+pub use self::shares::Client;
+use self::waiting::Waiting;
+pub use self::waiting::{Member, RequestId, Ticket};
+use self::window::{Load, Window};
+use crate::executor::Committed;
+use crate::{Standing, Status};
+
+#[derive(Debug)]
+pub enum Output {
+    /// Results for some of a request's payments. Each payment gets exactly one.
+    Reply(RequestId, Progress),
+    /// Every payment of the request has had its result.
+    Finished(RequestId),
+    /// For [`Input::Offer`](crate::Input::Offer).
+    Offer { transfers: Vec<Transfer>, again: bool },
+    /// The reference of this payment is held by the transfer at that place. Give its block to
+    /// [`Admission::repeat`], or the reason why it cannot be had to [`Admission::refuse`].
+    Repeat(Member, Place),
+    /// The ledger calls this payment expired. It forgets a reference in time, so it also says that
+    /// of a committed one, and a client that believed it would pay again. Look the id up in the
+    /// index: go on as for a repeat if it is there, and else refuse with this error.
+    Expired(Member, TransferId, ApiError),
+}
+
+/// Transfers that wait for the ledger's verdicts, which go to [`Admission::checked`].
+#[derive(Debug)]
+pub struct Check {
+    tickets: Vec<Ticket>,
+    pub transfers: Vec<Transfer>,
+}
+
+pub struct Admission {
+    waiting: Waiting,
+    delivery: Delivery,
+    openings: OpeningRation,
+    /// Why the replica is in no state to take transfers.
+    unfit: Option<ApiError>,
+}
+
+impl Admission {
+    pub fn new(genesis: &Genesis) -> Self {
+        let block_time = Duration::from_millis(genesis.block_ms.into());
+        Self {
+            waiting: Waiting::new(Window::new(block_time)),
+            delivery: Delivery::default(),
+            openings: OpeningRation::new(genesis),
+            unfit: Some(catching_up()),
+        }
+    }
+
+    pub fn take_outputs(&mut self) -> Vec<Output> {
+        std::mem::take(&mut self.waiting.outputs)
+    }
+
+    /// The payments that are outstanding, and how many may be.
+    pub fn occupancy(&self) -> (usize, usize) {
+        (self.waiting.window.outstanding(), self.waiting.window.size())
+    }
+
+    /// Fails if this node cannot get transfers into blocks, whoever sends them.
+    pub fn require_fit(&self) -> Result<(), ApiError> {
+        let unheard = || ErrorCode::Stalled.because(delivery::UNHEARD);
+        self.unfit.clone().or_else(|| self.delivery.is_failing().then(unheard)).map_or(Ok(()), Err)
+    }
+
+    /// The cheap test that comes before a request is read or decoded.
+    pub fn require_room(&self, client: Client) -> Result<(), ApiError> {
+        self.require_fit()?;
+        if self.waiting.window.has_room(client) { Ok(()) } else { Err(waiting::busy()) }
+    }
+
+    /// Takes as many of `transfers` as fit. Each comes with the index of its first payment's result.
+    pub fn submit(
+        &mut self,
+        now: Duration,
+        client: Client,
+        transfers: Vec<(u32, Transfer)>,
+    ) -> RequestId {
+        let refusal = self.require_fit().err();
+        self.waiting.register(client, now + COMMIT_TIMEOUT, transfers, refusal)
+    }
+
+    /// The oldest transfers that need a verdict, if any do.
+    pub fn take_check(&mut self, most: usize) -> Option<Check> {
+        let (tickets, transfers) = self.waiting.take_unchecked(most);
+        (!tickets.is_empty()).then_some(Check { tickets, transfers })
+    }
+
+    /// Takes one verdict for each transfer of `check`, or the reason why the ledger gave none.
+    pub fn checked(
+        &mut self,
+        now: Duration,
+        Check { tickets, transfers }: Check,
+        verdicts: Result<Vec<Admissibility>, ApiError>,
+    ) {
+        let verdicts = match verdicts {
+            Ok(verdicts) => verdicts,
+            Err(error) => {
+                return self
+                    .waiting
+                    .refuse_whole(tickets.into_iter().map(|it| (it, error.clone())));
+            }
+        };
+        let (mut fit, mut refused) = (Vec::new(), Vec::new());
+        for ((ticket, transfer), verdict) in tickets.into_iter().zip(transfers).zip(verdicts) {
+            let Some(was_offered) = self.waiting.was_offered(ticket) else { continue };
+            let first = Member { ticket, place: 0 };
+            match verdict {
+                Admissibility::Fit if !was_offered && !self.openings.allows(&transfer) => {
+                    refused.push((ticket, ErrorCode::Busy.because(openings::USED_UP)));
+                }
+                Admissibility::Fit => {
+                    self.waiting.admit(ticket, now);
+                    fit.push(transfer);
+                }
+                Admissibility::Repeat(place) => {
+                    self.waiting.outputs.push(Output::Repeat(first, place))
+                }
+                Admissibility::Refused(refusal @ Refusal::Expired { .. }) => {
+                    let expired = Output::Expired(first, transfer.order.id(), explain(&refusal));
+                    self.waiting.outputs.push(expired);
+                }
+                Admissibility::Refused(refusal) => refused.push((ticket, explain(&refusal))),
+            }
+        }
+        self.waiting.offer(fit, false);
+        self.waiting.refuse_whole(refused);
+    }
+
+    /// Answers payments whose references are held by the transfers at these positions of `block`.
+    pub fn repeat(&mut self, block: &Committed, repeats: Vec<(Member, u32)>) {
+        self.waiting.repeat(block, repeats);
+    }
+
+    pub fn refuse(&mut self, refusals: Vec<(Member, ApiError)>) {
+        self.waiting.refuse(refusals);
+    }
+
+    /// Takes in the next block. `delay` is the time from when it was due to its commit, if this node
+    /// saw that. `census` is of the ledger at that block or later, if it is loaded.
+    pub fn commit(
+        &mut self,
+        now: Duration,
+        block: &Committed,
+        delay: Option<Duration>,
+        census: Option<Census>,
+    ) {
+        let has_delivered = self.waiting.commit(block);
+        if let Some(census) = census {
+            self.waiting.window.adapt(Load::of(&block.body, census.lanes), delay);
+            self.openings.observe(census);
+        }
+        self.delivery.note_block(
+            now,
+            block.header.height,
+            has_delivered,
+            self.waiting.oldest_offer(),
+        );
+        if self.delivery.is_failing() {
+            self.waiting.give_up(Duration::MAX, delivery::UNHEARD);
+        }
+        self.waiting.offer_again();
+    }
+
+    /// Takes the replica's status whenever that changes. A node that cannot answer soon sends every
+    /// waiting client on its way, since another node will. In a plain halt it keeps them: no node
+    /// can do better, and what it holds goes into the first block after.
+    pub fn set_status(&mut self, status: &Status) {
+        self.waiting.window.trail(status.trails);
+        self.unfit = unfitness(status);
+        if let Some(error) = &self.unfit {
+            self.waiting.give_up(Duration::MAX, &error.message);
+        }
+    }
+
+    /// Call it every second or two. It ends the requests that have waited too long.
+    pub fn tick(&mut self, now: Duration) {
+        self.waiting.give_up(now, "no commit came in time");
+    }
+}
+
+/// A node that is behind could give an old balance, or miss a repeat.
+pub fn require_caught_up(status: &Status) -> Result<(), ApiError> {
+    match status.standing {
+        Standing::Stopping => Err(ErrorCode::CatchingUp.because("the node is stopping")),
+        _ if status.caught_up => Ok(()),
+        _ => Err(catching_up()),
+    }
+}
+
+/// A node that is cut off cannot tell whether the chain has gone on without it.
+pub fn require_in_touch(status: &Status) -> Result<(), ApiError> {
+    let cause = "the node is cut off from its peers, so the chain may have gone on without it";
+    if status.cut_off { Err(ErrorCode::Stalled.because(cause)) } else { Ok(()) }
+}
+
+fn unfitness(status: &Status) -> Option<ApiError> {
+    require_caught_up(status).and_then(|()| require_in_touch(status)).err()
+}
+
+fn catching_up() -> ApiError {
+    ErrorCode::CatchingUp.because("the node is catching up")
+}
+
+fn is_opening(transfer: &Transfer) -> bool {
+    matches!(transfer.order.action, Action::Open { .. })
+}
+
+fn explain(refusal: &Refusal) -> ApiError {
+    let code = match refusal {
+        Refusal::TooLarge => ErrorCode::TooLarge,
+        Refusal::UnknownSender => ErrorCode::UnknownSender,
+        Refusal::Expired { .. } => ErrorCode::Expired,
+        Refusal::TooFarAhead { .. } => ErrorCode::BeyondWindow,
+        Refusal::Signature(_) => ErrorCode::Forged,
+    };
+    code.because(refusal)
+}

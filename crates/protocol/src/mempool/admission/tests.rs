@@ -1,0 +1,356 @@
+use std::collections::BTreeMap;
+
+use keyturn_api::Receipts;
+use keyturn_chain::{
+    AccountId, Amount, Body, Epochs, Height, History, Order, Outcome, Reference, Round,
+    StoredHeader,
+};
+use keyturn_crypto::{Hash, Keys, ProtocolVersion, SignatureError, Signatures};
+
+use super::*;
+
+const BLOCK_TIME: Duration = Duration::from_millis(500);
+
+type Outcomes = Vec<(u32, Result<Transfer, ErrorCode>)>;
+
+/// Admission, with a shell that keeps all its outputs.
+struct Entry {
+    admission: Admission,
+    now: Duration,
+    census: Census,
+    calls: BTreeMap<RequestId, Call>,
+    offered: Vec<Transfer>,
+    repeats: Vec<Member>,
+}
+
+#[derive(Default)]
+struct Call {
+    sent: Vec<Transfer>,
+    results: Outcomes,
+    has_ended: bool,
+}
+
+fn status() -> Status {
+    let (stalled, cut_off, trails, record_lost, attendance, open_height, round) =
+        Default::default();
+    let (standing, caught_up) = (Standing::Voting, true);
+    Status {
+        standing,
+        caught_up,
+        stalled,
+        cut_off,
+        attendance,
+        trails,
+        record_lost,
+        open_height,
+        round,
+    }
+}
+
+fn client() -> Client {
+    Client::at([192, 0, 2, 1].into())
+}
+
+fn opening(number: u128) -> Transfer {
+    let mut opening = pay(0, 0);
+    opening.order.action = Action::Open { keys: Keys::default(), amount: Amount(0) };
+    (opening.order.reference, opening.order.last_valid) =
+        (Reference(number.to_le_bytes()), Height(9999));
+    opening
+}
+
+fn pay(reference: u8, amount: u64) -> Transfer {
+    let action = Action::Pay { receiver: AccountId([2; 32]), amount: Amount(amount) };
+    let (sender, reference) = (AccountId([1; 32]), Reference([reference; 16]));
+    let order = Order { sender, reference, last_valid: Height(10), action };
+    Transfer { order, signatures: Signatures(vec![7; 64]) }
+}
+
+fn block(height: Height, transfers: &[&Transfer]) -> Committed {
+    let transfers = transfers.iter().map(|&transfer| (transfer.clone(), Outcome::Settled));
+    let body = Body { transfers: transfers.collect(), ..Body::default() };
+    let (contents, levels) = body.contents_and_paths();
+    let zero = Hash::default();
+    let stored =
+        StoredHeader { round: Round(0), time_ms: 0, contents: contents.hash(), state: zero };
+    let mut header = History::new(Epochs(100), zero).cursor().expand(&stored, zero, zero);
+    header.height = height;
+    Committed { header, body: body.into(), contents, levels: levels.into(), certificate: None }
+}
+
+impl Entry {
+    fn new() -> Self {
+        let genesis =
+            Genesis::new("test".into(), 0, Vec::new(), keyturn_ledger::allocation([]).unwrap());
+        let mut admission = Admission::new(&genesis);
+        admission.set_status(&status());
+        let census =
+            Census { height: Height::GENESIS, version: ProtocolVersion(1), accounts: 1, lanes: 4 };
+        let (now, calls, offered, repeats) = Default::default();
+        Self { admission, now, census, calls, offered, repeats }
+    }
+
+    fn send(&mut self, transfers: &[&Transfer]) -> RequestId {
+        let sent: Vec<_> = transfers.iter().map(|&transfer| transfer.clone()).collect();
+        let id = self.admission.submit(self.now, client(), (0..).zip(sent.clone()).collect());
+        self.calls.insert(id, Call { sent, ..Call::default() });
+        id
+    }
+
+    /// Returns how many transfers the verdicts offer.
+    fn judge(&mut self, check: Check, verdicts: Vec<Admissibility>) -> usize {
+        self.admission.checked(self.now, check, Ok(verdicts));
+        self.take_offers()
+    }
+
+    fn unchecked(&mut self) -> Check {
+        self.admission.take_check(usize::MAX).unwrap()
+    }
+
+    fn admit_all(&mut self) -> usize {
+        self.admission.take_check(usize::MAX).map_or(0, |check| {
+            let verdicts = vec![Admissibility::Fit; check.transfers.len()];
+            self.judge(check, verdicts)
+        })
+    }
+
+    /// Returns how many transfers are offered again.
+    fn commit(&mut self, transfers: &[&Transfer]) -> usize {
+        (self.census.height, self.now) = (self.census.height.next(), self.now + BLOCK_TIME);
+        self.census.accounts += transfers.iter().filter(|it| is_opening(it)).count() as u64;
+        let block = block(self.census.height, transfers);
+        self.admission.commit(self.now, &block, None, Some(self.census));
+        self.take_offers()
+    }
+
+    fn take_offers(&mut self) -> usize {
+        self.offered.clear();
+        self.drain();
+        self.offered.len()
+    }
+
+    fn drain(&mut self) {
+        for output in self.admission.take_outputs() {
+            match output {
+                Output::Reply(id, progress) => self.calls.get_mut(&id).unwrap().note(progress),
+                Output::Finished(id) => self.calls.get_mut(&id).unwrap().has_ended = true,
+                Output::Offer { transfers, .. } => self.offered.extend(transfers),
+                Output::Repeat(member, _) | Output::Expired(member, ..) => {
+                    self.repeats.push(member)
+                }
+            }
+        }
+    }
+
+    /// The new results: the transfer of each receipt, which is checked, or an error's code.
+    fn results(&mut self, id: RequestId) -> Outcomes {
+        self.drain();
+        std::mem::take(&mut self.calls.get_mut(&id).unwrap().results)
+    }
+
+    fn refusal(&self) -> Option<ErrorCode> {
+        self.admission.require_room(client()).err().map(|error| error.code)
+    }
+}
+
+impl Call {
+    fn note(&mut self, progress: Progress) {
+        assert!(!self.has_ended);
+        match progress {
+            Progress::Failed(errors) => {
+                self.results.extend(errors.into_iter().map(|(at, error)| (at, Err(error.code))));
+            }
+            Progress::Committed(receipts) => {
+                let Receipts { header, contents, inclusions } = *receipts;
+                for (at, inclusion) in inclusions {
+                    let receipt = inclusion.receipt(&self.sent[at as usize], &header, &contents);
+                    receipt.check_inclusion().unwrap();
+                    self.results.push((at, Ok(receipt.transfer)));
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn each_result_comes_with_its_own_block_and_none_before() {
+    let (mut entry, slow, quick) = (Entry::new(), pay(1, 5), pay(2, 5));
+    let call = entry.send(&[&slow, &quick]);
+    assert_eq!(entry.admit_all(), 2);
+    assert_eq!(entry.results(call), []);
+    entry.commit(&[&pay(3, 5), &quick]);
+    assert_eq!(entry.results(call), [(1, Ok(quick))]);
+    assert!(!entry.calls[&call].has_ended);
+    entry.commit(&[&slow]);
+    assert_eq!(entry.results(call), [(0, Ok(slow))]);
+    assert!(entry.calls[&call].has_ended);
+    assert_eq!(entry.admission.occupancy().0, 0);
+}
+
+#[test]
+fn resends_in_flight_share_one_check_and_one_offer() {
+    let (mut entry, transfer) = (Entry::new(), pay(1, 5));
+    let calls = [entry.send(&[&transfer]), entry.send(&[&transfer])];
+    assert_eq!(entry.admit_all(), 1);
+    let late = entry.send(&[&transfer]);
+    assert_eq!(entry.admit_all(), 0);
+    entry.commit(&[&transfer]);
+    for call in calls.into_iter().chain([late]) {
+        assert_eq!(entry.results(call), [(0, Ok(transfer.clone()))]);
+    }
+}
+
+#[test]
+fn a_commit_during_the_check_is_not_missed() {
+    let (mut entry, transfer) = (Entry::new(), pay(1, 5));
+    let call = entry.send(&[&transfer]);
+    let check = entry.unchecked();
+    entry.commit(&[&transfer]);
+    assert_eq!(entry.judge(check, vec![Admissibility::Fit]), 0);
+    assert_eq!(entry.results(call), [(0, Ok(transfer))]);
+}
+
+#[test]
+fn a_forgery_under_the_same_reference_harms_no_one_else() {
+    let (mut entry, honest) = (Entry::new(), pay(1, 5));
+    let forged = Transfer { signatures: Signatures(vec![0; 64]), ..honest.clone() };
+    let (forger, sender) = (entry.send(&[&forged]), entry.send(&[&honest]));
+    let (check, refused) = (entry.unchecked(), Refusal::Signature(SignatureError::NoKeys));
+    assert_eq!(entry.judge(check, vec![Admissibility::Refused(refused), Admissibility::Fit]), 1);
+    entry.commit(&[&honest]);
+    assert_eq!(entry.results(forger), [(0, Err(ErrorCode::Forged))]);
+    assert_eq!(entry.results(sender), [(0, Ok(honest))]);
+}
+
+#[test]
+fn the_loser_of_a_race_for_a_reference_gets_the_winners_receipt() {
+    let (mut entry, winner) = (Entry::new(), pay(1, 5));
+    let loser = entry.send(&[&pay(1, 6)]);
+    entry.admit_all();
+    entry.commit(&[&winner]);
+    assert_eq!(entry.results(loser), [(0, Ok(winner))]);
+}
+
+#[test]
+fn a_lost_transfer_is_offered_again_until_it_expires_while_others_get_through() {
+    let mut entry = Entry::new();
+    let call = entry.send(&[&pay(1, 5)]);
+    let mut next_block = |other| {
+        entry.send(&[&pay(other, 5)]);
+        entry.admit_all();
+        (entry.commit(&[&pay(other, 5)]), entry.results(call))
+    };
+    let blocks: Vec<_> = (2..11).map(&mut next_block).collect();
+    assert_eq!(blocks, [0, 0, 1, 0, 0, 1, 0, 0, 1].map(|offers| (offers, Vec::new())));
+    assert_eq!(next_block(11), (0, vec![(0, Err(ErrorCode::Expired))]));
+}
+
+#[test]
+fn a_node_whose_offers_reach_no_block_hands_them_back_and_takes_none_for_a_while() {
+    let mut entry = Entry::new();
+    let call = entry.send(&[&pay(1, 5)]);
+    entry.admit_all();
+    (0..4).for_each(|_| _ = entry.commit(&[&pay(9, 5)]));
+    assert_eq!((entry.results(call), entry.refusal()), (vec![], None));
+    entry.commit(&[]);
+    assert_eq!(entry.results(call), [(0, Err(ErrorCode::Undecided))]);
+    assert_eq!(entry.refusal(), Some(ErrorCode::Stalled));
+    let late = entry.send(&[&pay(2, 5)]);
+    assert_eq!(entry.results(late), [(0, Err(ErrorCode::Stalled))]);
+    (0..10).for_each(|_| _ = entry.commit(&[]));
+    assert_eq!((entry.refusal(), entry.admission.occupancy().0), (None, 0));
+}
+
+#[test]
+fn a_node_that_is_cut_off_hands_transfers_back_and_one_in_a_plain_halt_keeps_them() {
+    let mut entry = Entry::new();
+    let call = entry.send(&[&pay(1, 5)]);
+    entry.admit_all();
+    entry.admission.set_status(&Status { stalled: true, ..status() });
+    assert_eq!((entry.results(call), entry.refusal()), (vec![], None));
+    entry.admission.set_status(&Status { stalled: true, cut_off: true, ..status() });
+    assert_eq!(entry.results(call), [(0, Err(ErrorCode::Undecided))]);
+    assert_eq!(entry.refusal(), Some(ErrorCode::Stalled));
+}
+
+#[test]
+fn after_missed_blocks_the_ledger_is_asked_before_anything_is_called_expired() {
+    let (mut entry, transfer) = (Entry::new(), pay(1, 5));
+    let call = entry.send(&[&transfer]);
+    let before = entry.unchecked();
+    entry.census.height = Height(20);
+    entry.commit(&[]);
+    assert_eq!(
+        entry.judge(before, vec![Admissibility::Fit]),
+        0,
+        "a verdict from before the gap is void"
+    );
+    entry.commit(&[]);
+    let (after, place) = (entry.unchecked(), Place { height: Height(3), position: 0 });
+    entry.judge(after, vec![Admissibility::Repeat(place)]);
+    assert_eq!(entry.results(call), []);
+    entry.admission.repeat(&block(Height(3), &[&transfer]), vec![(entry.repeats[0], 0)]);
+    assert_eq!(entry.results(call), [(0, Ok(transfer))]);
+}
+
+#[test]
+fn after_a_change_of_keys_the_senders_transfers_are_not_offered_until_they_are_checked_again() {
+    let (mut entry, mut rekey) = (Entry::new(), pay(2, 0));
+    rekey.order.action = Action::Rekey { keys: Keys::default(), proof: Signatures::default() };
+    entry.send(&[&pay(1, 5)]);
+    entry.admit_all();
+    assert_eq!(entry.commit(&[&rekey]) + (0..4).map(|_| entry.commit(&[])).sum::<usize>(), 0);
+    assert_eq!(entry.admit_all(), 1);
+}
+
+#[test]
+fn one_clients_timeout_leaves_a_later_resend_waiting() {
+    let (mut entry, transfer) = (Entry::new(), pay(1, 5));
+    let first = entry.send(&[&transfer]);
+    entry.now += BLOCK_TIME;
+    let second = entry.send(&[&transfer]);
+    entry.admission.tick(COMMIT_TIMEOUT);
+    entry.commit(&[&transfer]);
+    assert_eq!(entry.results(first), [(0, Err(ErrorCode::Undecided))]);
+    assert_eq!(entry.results(second), [(0, Ok(transfer))]);
+}
+
+#[test]
+fn of_a_request_that_does_not_fit_the_rest_is_turned_away_unchecked() {
+    let (mut entry, filler) = (Entry::new(), pay(1, 5));
+    entry.send(&vec![&filler; entry.admission.occupancy().1 - 1]);
+    entry.admit_all();
+    let call = entry.send(&[&pay(2, 5), &pay(3, 5)]);
+    assert_eq!(entry.results(call), [(1, Err(ErrorCode::Busy))]);
+    assert_eq!(entry.admit_all(), 1);
+}
+
+/// How many accounts a client opens in 20 s, if it sends 2,000 for every block.
+fn opened_by_a_flood(entry: &mut Entry) -> usize {
+    let one_block = |first: u128| {
+        let openings: Vec<_> = (first..first + 2000).map(opening).collect();
+        entry.send(&openings.iter().collect::<Vec<_>>());
+        entry.admit_all();
+        let taken = entry.offered.clone();
+        entry.commit(&taken.iter().collect::<Vec<_>>());
+        taken.len()
+    };
+    (0..80_000).step_by(2000).map(one_block).sum()
+}
+
+#[test]
+fn openings_are_rationed_until_the_chain_bounds_them() {
+    let mut entry = Entry::new();
+    entry.commit(&[]);
+    let opened = opened_by_a_flood(&mut entry);
+    assert!((19_900..=20_056).contains(&opened), "{opened}");
+    let call = entry.send(&[&opening(0), &opening(1), &opening(2), &pay(1, 5)]);
+    entry.census.accounts += 1000;
+    entry.commit(&[]);
+    assert_eq!(entry.admit_all(), 1, "what other nodes open counts too, and payments go on");
+    assert_eq!(entry.results(call), [0, 1, 2].map(|at| (at, Err(ErrorCode::Busy))));
+
+    entry.census.version = ProtocolVersion::V3;
+    entry.commit(&[]);
+    assert_eq!(opened_by_a_flood(&mut entry), 80_000);
+}

@@ -1,0 +1,389 @@
+//! The transfers that clients wait for, and the one result that each of their payments gets.
+
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::time::Duration;
+
+use keyturn_api::{ApiError, ErrorCode, Inclusion, Progress, Receipts};
+use keyturn_chain::{AccountId, Action, Height, Outcome, Reference, Transfer};
+
+use super::delivery::Moment;
+use super::shares::{Client, Places};
+use super::window::Window;
+use super::{Output, is_opening};
+use crate::REOFFER_BLOCKS;
+use crate::executor::Committed;
+
+/// A resend is compared with only this many attempts, so that a flood of variants stays cheap.
+const COMPARED_ATTEMPTS: usize = 8;
+
+/// Names one call of a client.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId(u64);
+
+/// Names one check of one attempt. A verdict on an older ticket is void.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Ticket {
+    attempt: AttemptId,
+    check: u32,
+}
+
+/// One payment of an attempt, by its place there.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Member {
+    pub(super) ticket: Ticket,
+    pub(super) place: u32,
+}
+
+/// Rises with each attempt.
+type AttemptId = u64;
+type Key = (AccountId, Reference);
+
+struct Request {
+    client: Client,
+    deadline: Duration,
+    /// Its payments that have had no result.
+    open: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Waiter {
+    request: RequestId,
+    /// Where in its request the results of the attempt's payments start.
+    first_index: u32,
+}
+
+/// One signed transfer, and all who sent exactly those bytes. Attempts that share a reference are
+/// judged apart, so a forged one harms no other.
+struct Attempt {
+    transfer: Transfer,
+    /// What each waiter holds of the window.
+    places: Places,
+    /// The reference of each payment that has had no result.
+    open: Vec<Option<Reference>>,
+    open_count: usize,
+    check: u32,
+    first_offer: Option<Moment>,
+    /// The last committed height when it was last offered. `None` while it needs a verdict.
+    offered_at: Option<Height>,
+    waiters: Vec<Waiter>,
+}
+
+pub struct Waiting {
+    pub window: Window,
+    pub outputs: Vec<Output>,
+    requests: BTreeMap<RequestId, Request>,
+    attempts: BTreeMap<AttemptId, Attempt>,
+    /// The open payments under each reference, as an attempt and a place in it. It is only looked
+    /// into, so its order decides nothing.
+    holders: HashMap<Key, Vec<(AttemptId, u32)>>,
+    unchecked: VecDeque<Ticket>,
+    /// The last block that was looked through.
+    height: Height,
+    last_number: u64,
+}
+
+/// Results by request, oldest first, so that each request gets one frame for all of them.
+type Results<T> = BTreeMap<RequestId, Vec<(u32, T)>>;
+
+impl Waiting {
+    pub fn new(window: Window) -> Self {
+        let (outputs, requests, attempts, holders, unchecked) = Default::default();
+        let height = Height::GENESIS;
+        Self { window, outputs, requests, attempts, holders, unchecked, height, last_number: 0 }
+    }
+
+    /// Registers waiters while the window has room, and tells the rest "busy". That comes before
+    /// any check, so no commit can fall between the two. With a `refusal`, it takes nothing.
+    pub fn register(
+        &mut self,
+        client: Client,
+        deadline: Duration,
+        transfers: Vec<(u32, Transfer)>,
+        refusal: Option<ApiError>,
+    ) -> RequestId {
+        self.last_number += 1;
+        let request = RequestId(self.last_number);
+        let (mut transfers, mut open) = (transfers.into_iter(), 0);
+        while refusal.is_none()
+            && self.window.has_room(client)
+            && let Some((first_index, transfer)) = transfers.next()
+        {
+            let attempt = self.attempt_at(transfer);
+            attempt.waiters.push(Waiter { request, first_index });
+            let places = attempt.places;
+            self.window.take(client, places);
+            open += places.transfers;
+        }
+        if transfers.len() > 0 {
+            let error = refusal.unwrap_or_else(busy);
+            let indexes = transfers.flat_map(|(first, it)| (first..).take(references(&it).count()));
+            let failed = Progress::Failed(indexes.map(|index| (index, error.clone())).collect());
+            self.outputs.push(Output::Reply(request, failed));
+        }
+        if open == 0 {
+            self.outputs.push(Output::Finished(request));
+        } else {
+            self.requests.insert(request, Request { client, deadline, open });
+        }
+        request
+    }
+
+    /// The attempt that holds these very bytes and has had no result, or else a new one.
+    fn attempt_at(&mut self, transfer: Transfer) -> &mut Attempt {
+        let sender = transfer.order.sender;
+        let rivals = self.holders.get(&(sender, transfer.order.reference)).into_iter().flatten();
+        let same = rivals.take(COMPARED_ATTEMPTS).map(|(id, _)| *id).find(|id| {
+            let attempt = &self.attempts[id];
+            attempt.open_count == attempt.open.len() && attempt.transfer == transfer
+        });
+        let id = same.unwrap_or(self.last_number + 1);
+        self.attempts.entry(id).or_insert_with(|| {
+            self.last_number = id;
+            let open: Vec<_> = references(&transfer).map(Some).collect();
+            for (place, reference) in (0..).zip(open.iter().flatten()) {
+                let holders = self.holders.entry((sender, *reference));
+                holders.or_insert_with(|| Vec::with_capacity(1)).push((id, place));
+            }
+            self.unchecked.push_back(Ticket { attempt: id, check: 0 });
+            let bytes = borsh::object_length(&transfer).expect("counting takes every write");
+            let (places, open_count) = (Places { transfers: open.len(), bytes }, open.len());
+            let (check, first_offer, offered_at) = Default::default();
+            let waiters = Vec::with_capacity(1);
+            Attempt { transfer, places, open, open_count, check, first_offer, offered_at, waiters }
+        })
+    }
+
+    fn current(&self, ticket: Ticket) -> Option<&Attempt> {
+        self.attempts.get(&ticket.attempt).filter(|attempt| attempt.check == ticket.check)
+    }
+
+    /// The oldest attempts that need a verdict.
+    pub fn take_unchecked(&mut self, most: usize) -> (Vec<Ticket>, Vec<Transfer>) {
+        let mut unchecked = std::mem::take(&mut self.unchecked);
+        let tickets = std::iter::from_fn(|| unchecked.pop_front());
+        let wanted = tickets.filter_map(|it| Some((it, self.current(it)?.transfer.clone())));
+        let taken = wanted.take(most).unzip();
+        self.unchecked = unchecked;
+        taken
+    }
+
+    /// Whether the attempt has ever been offered. `None` if the verdict on `ticket` is not wanted.
+    pub fn was_offered(&self, ticket: Ticket) -> Option<bool> {
+        self.current(ticket).map(|attempt| attempt.first_offer.is_some())
+    }
+
+    /// Notes that an attempt is fit, and is offered now.
+    pub fn admit(&mut self, ticket: Ticket, time: Duration) {
+        let attempt = self.attempts.get_mut(&ticket.attempt).expect("its verdict is wanted");
+        attempt.offered_at = Some(self.height);
+        attempt.first_offer.get_or_insert(Moment { time, height: self.height });
+    }
+
+    pub fn offer(&mut self, transfers: Vec<Transfer>, again: bool) {
+        if !transfers.is_empty() {
+            self.outputs.push(Output::Offer { transfers, again });
+        }
+    }
+
+    /// Offers again what has waited too long. One sender's payments keep the order in which they came.
+    pub fn offer_again(&mut self) {
+        let mut lost = Vec::new();
+        for attempt in self.attempts.values_mut() {
+            if attempt.offered_at.is_some_and(|at| self.height >= at + REOFFER_BLOCKS) {
+                attempt.offered_at = Some(self.height);
+                lost.push(attempt.transfer.clone());
+            }
+        }
+        self.offer(lost, true);
+    }
+
+    /// The first offer of what has waited longest. Openings do not count, since a block has room
+    /// for only so many.
+    pub fn oldest_offer(&self) -> Option<Moment> {
+        let offered = self.attempts.values().filter(|attempt| attempt.offered_at.is_some());
+        offered.filter(|attempt| !is_opening(&attempt.transfer)).find_map(|it| it.first_offer)
+    }
+
+    pub fn refuse(&mut self, refusals: impl IntoIterator<Item = (Member, ApiError)>) {
+        let mut failures = Results::new();
+        for (Member { ticket, place }, error) in refusals {
+            if self.current(ticket).is_some() {
+                self.close(ticket.attempt, place, &mut failures, |_| error);
+            }
+        }
+        self.send(failures, Progress::Failed);
+    }
+
+    /// Gives each open payment of these attempts the error.
+    pub fn refuse_whole(&mut self, refusals: impl IntoIterator<Item = (Ticket, ApiError)>) {
+        let mut members = Vec::new();
+        for (ticket, error) in refusals {
+            let places = self.current(ticket).into_iter().flat_map(Attempt::open_places);
+            members.extend(places.map(|place| (Member { ticket, place }, error.clone())));
+        }
+        self.refuse(members);
+    }
+
+    pub fn repeat(&mut self, block: &Committed, mut repeats: Vec<(Member, u32)>) {
+        repeats.retain(|(member, _)| self.current(member.ticket).is_some());
+        let found =
+            repeats.into_iter().map(|(it, position)| ((it.ticket.attempt, it.place), position));
+        self.answer(block, found);
+    }
+
+    /// Answers from the next committed block. Returns whether it held anything that was offered here.
+    pub fn commit(&mut self, block: &Committed) -> bool {
+        let missed_blocks = block.header.height != self.height.next();
+        self.height = block.header.height;
+        if self.attempts.is_empty() {
+            return false;
+        }
+        let (mut found, mut rekeyed) = (Vec::new(), HashSet::new());
+        for (position, (transfer, outcome)) in (0..).zip(&block.body.transfers) {
+            let order = &transfer.order;
+            let holders = self.holders.remove(&(order.sender, order.reference));
+            found.extend(holders.into_iter().flatten().map(|holder| (holder, position)));
+            if matches!((&order.action, outcome), (Action::Rekey { .. }, Outcome::Settled)) {
+                rekeyed.insert(order.sender);
+            }
+        }
+        let has_delivered =
+            found.iter().any(|((id, _), _)| self.attempts[id].first_offer.is_some());
+        self.answer(block, found);
+        if missed_blocks || !rekeyed.is_empty() {
+            self.check_again(|sender| missed_blocks || rekeyed.contains(sender));
+        }
+        self.expire();
+        has_delivered
+    }
+
+    /// Tells each request whose deadline is at most `until` that its outcomes are unknown.
+    pub fn give_up(&mut self, until: Duration, cause: &str) {
+        let is_over = |request: &Request| request.deadline <= until;
+        if !self.requests.values().any(is_over) {
+            return;
+        }
+        let advice = "the transfer may still commit, so send the same bytes again";
+        let error = ErrorCode::Undecided.because(format!("{cause}; {advice}"));
+        let (mut failures, mut unwanted) = (Results::new(), Vec::new());
+        for (&id, attempt) in &mut self.attempts {
+            let over = attempt.waiters.extract_if(.., |it| is_over(&self.requests[&it.request]));
+            for Waiter { request, first_index } in over.collect::<Vec<_>>() {
+                self.window.release(self.requests[&request].client, attempt.places);
+                let failed =
+                    attempt.open_places().map(|place| (first_index + place, error.clone()));
+                failures.entry(request).or_default().extend(failed);
+            }
+            if attempt.waiters.is_empty() {
+                unwanted.extend(attempt.open_places().map(|place| (id, place)));
+            }
+        }
+        for (id, place) in unwanted {
+            self.close(id, place, &mut Results::new(), |_| ());
+        }
+        self.send(failures, Progress::Failed);
+    }
+
+    fn expire(&mut self) {
+        let height = self.height;
+        let error = || {
+            ErrorCode::Expired
+                .because(format!("the transfer expired with no outcome: the chain is at {height}"))
+        };
+        // One that is not admitted yet may be a repeat, which gets its receipt however late.
+        let expired = (self.attempts.iter())
+            .filter(|(_, it)| it.offered_at.is_some() && it.transfer.order.last_valid <= height)
+            .map(|(&attempt, it)| (Ticket { attempt, check: it.check }, error()));
+        self.refuse_whole(expired.collect::<Vec<_>>());
+    }
+
+    /// Voids the verdicts on the transfers of senders for whom they may have changed.
+    fn check_again(&mut self, is_in_doubt: impl Fn(&AccountId) -> bool) {
+        for (&id, attempt) in &mut self.attempts {
+            if is_in_doubt(&attempt.transfer.order.sender) {
+                (attempt.check, attempt.offered_at) = (attempt.check + 1, None);
+                self.unchecked.push_back(Ticket { attempt: id, check: attempt.check });
+            }
+        }
+    }
+
+    fn answer(
+        &mut self,
+        block: &Committed,
+        found: impl IntoIterator<Item = ((AttemptId, u32), u32)>,
+    ) {
+        let mut results = Results::new();
+        for ((id, place), position) in found {
+            self.close(id, place, &mut results, |submitted| {
+                let (listed, outcome) = &block.body.transfers[position as usize];
+                let other = (listed != submitted).then(|| listed.clone());
+                let path = block.levels.path(position as usize);
+                Inclusion { other, outcome: *outcome, position, path }
+            });
+        }
+        self.send(results, |inclusions| {
+            let (header, contents) = (block.header.clone(), block.contents);
+            Progress::Committed(Box::new(Receipts { header, contents, inclusions }))
+        });
+    }
+
+    /// Gives every waiter for a payment its result, unless it has had one. An attempt ends with its
+    /// last payment.
+    fn close<T: Clone>(
+        &mut self,
+        id: AttemptId,
+        place: u32,
+        results: &mut Results<T>,
+        result: impl FnOnce(&Transfer) -> T,
+    ) {
+        let Some(attempt) = self.attempts.get_mut(&id) else { return };
+        let Some(reference) = attempt.open[place as usize].take() else { return };
+        if let Entry::Occupied(mut holders) =
+            self.holders.entry((attempt.transfer.order.sender, reference))
+        {
+            holders.get_mut().retain(|holder| *holder != (id, place));
+            if holders.get().is_empty() {
+                holders.remove();
+            }
+        }
+        let copies = std::iter::repeat_n(result(&attempt.transfer), attempt.waiters.len());
+        for (waiter, result) in attempt.waiters.iter().zip(copies) {
+            results.entry(waiter.request).or_default().push((waiter.first_index + place, result));
+        }
+        attempt.open_count -= 1;
+        if attempt.open_count == 0 {
+            for waiter in &attempt.waiters {
+                self.window.release(self.requests[&waiter.request].client, attempt.places);
+            }
+            self.attempts.remove(&id);
+        }
+    }
+
+    fn send<T>(&mut self, results: Results<T>, frame: impl Fn(Vec<(u32, T)>) -> Progress) {
+        for (id, results) in results {
+            let request = self.requests.get_mut(&id).expect("a request outlives its waiters");
+            request.open -= results.len();
+            self.outputs.push(Output::Reply(id, frame(results)));
+            if request.open == 0 {
+                self.requests.remove(&id);
+                self.outputs.push(Output::Finished(id));
+            }
+        }
+    }
+}
+
+impl Attempt {
+    fn open_places(&self) -> impl Iterator<Item = u32> {
+        (0..).zip(&self.open).filter_map(|(place, open)| open.map(|_| place))
+    }
+}
+
+pub fn busy() -> ApiError {
+    ErrorCode::Busy.because("the node is busy and has not taken this")
+}
+
+/// That of each payment in `transfer`.
+fn references(transfer: &Transfer) -> impl Iterator<Item = Reference> + use<> {
+    std::iter::once(transfer.order.reference)
+}
