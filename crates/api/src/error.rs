@@ -39,7 +39,8 @@ pub enum ErrorCode {
     Timeout,
     /// Another payment holds the reference.
     Conflict,
-    /// The control message's sequence number or suite is no longer the current one. Sign it again.
+    /// The control message's sequence number or suite is no longer the current one, or another
+    /// payment of the bulk had its outcome too long ago. Sign it again, without that payment.
     Stale,
     /// This node does not hold the data. Another may.
     Pruned,
@@ -53,6 +54,12 @@ pub enum ErrorCode {
     Stalled,
     /// No outcome came in time. One still may: send the same bytes again.
     Undecided,
+    /// The sender's account is frozen, since it has no post-quantum key.
+    Frozen,
+    /// The claim's account is not frozen, or no proposal in force grants it these keys.
+    NotGranted,
+    /// A bulk or a claim came to a node that has not reached protocol version 3.
+    NeedsVersion3,
 }
 
 impl ErrorCode {
@@ -64,7 +71,10 @@ impl ErrorCode {
             | Self::Expired
             | Self::BeyondWindow
             | Self::UnknownSender
-            | Self::Refused => 400,
+            | Self::Refused
+            | Self::Frozen
+            | Self::NotGranted
+            | Self::NeedsVersion3 => 400,
             Self::NotFound => 404,
             Self::MethodNotAllowed => 405,
             Self::Timeout => 408,

@@ -92,6 +92,7 @@ pub enum ActionKind {
     Pay,
     Open,
     Rekey,
+    Claim,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -115,11 +116,14 @@ impl TransferSummary {
     pub fn new(transfer: &Transfer, outcome: Outcome) -> Self {
         let order = &transfer.order;
         let (action, receiver, amount) = match &order.action {
-            Action::Pay { receiver, amount } => (ActionKind::Pay, Some(*receiver), Some(*amount)),
+            Action::Pay { receiver, amount } | Action::Bulk { receiver, amount, .. } => {
+                (ActionKind::Pay, Some(*receiver), Some(*amount))
+            }
             Action::Open { keys, amount } => {
                 (ActionKind::Open, Some(AccountId::of(keys)), Some(*amount))
             }
             Action::Rekey { .. } => (ActionKind::Rekey, None, None),
+            Action::Claim { .. } => (ActionKind::Claim, None, None),
         };
         let (outcome, reason) = OutcomeKind::split(outcome);
         let (id, sender, reference) = (order.id(), order.sender, order.reference);
@@ -155,7 +159,7 @@ pub struct Receipts {
 /// The place in a block of the transfer that holds a submitted transfer's reference.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Inclusion {
-    /// That transfer, unless it is the submitted one byte for byte. If the two are not the same
+    /// That transfer, unless it is the submitted one, as that block lists it. If the two are not the same
     /// payment, this is a conflict.
     pub other: Option<Transfer>,
     pub outcome: Outcome,
@@ -164,10 +168,10 @@ pub struct Inclusion {
 }
 
 impl Inclusion {
-    /// The whole receipt, unverified.
+    /// The whole receipt, unverified. For a bulk, `submitted` is the member as a bare transfer.
     pub fn receipt(self, submitted: &Transfer, header: &Header, contents: &Contents) -> Receipt {
         let Self { other, outcome, position, path } = self;
-        let transfer = other.unwrap_or_else(|| submitted.clone());
+        let transfer = other.unwrap_or_else(|| contents.listed(submitted));
         Receipt { transfer, outcome, position, path, contents: *contents, header: header.clone() }
     }
 }

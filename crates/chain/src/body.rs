@@ -1,11 +1,13 @@
 //! What a committed block holds.
 
+use std::io::{self, Read};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_crypto::{Domain, Hash};
 
 use crate::control::{Control, Ruling};
 use crate::merkle::{self, Levels};
-use crate::{AccountId, Amount, Header, Outcome, Rejection, Transfer};
+use crate::{AccountId, Amount, Header, Outcome, Rejection, Transfer, Witnesses};
 
 /// An account as a block leaves it. These anchor statements at any height, with no old state kept.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -18,13 +20,15 @@ pub struct Posting {
 }
 
 /// A block's transfers and control messages with their outcomes. Dropped ones are not in it.
-#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Body {
     /// The proposer's clock, in milliseconds since 1970.
     pub clock_ms: u64,
     /// The hash of the list of batches that the proposal named. Only consensus reads that list.
     pub batches: Hash,
+    pub witnesses: Witnesses,
     pub controls: Vec<(Control, Ruling)>,
+    /// From protocol version 3 each is [bare](Transfer::bare), and a bulk stands as its members.
     pub transfers: Vec<(Transfer, Outcome)>,
     /// One for each account that got an entry, in order of first entry.
     pub postings: Vec<Posting>,
@@ -38,10 +42,12 @@ pub struct Tree {
 }
 
 /// A body with each list replaced by its tree. The header holds its hash.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Contents {
     pub clock_ms: u64,
     pub batches: Hash,
+    /// `None` before protocol version 3.
+    pub witnesses: Option<Tree>,
     pub controls: Tree,
     pub transfers: Tree,
     pub postings: Tree,
@@ -49,7 +55,11 @@ pub struct Contents {
 
 impl Tree {
     pub fn of<T: BorshSerialize>(items: &[T]) -> Self {
-        Self { size: items.len() as u32, root: Levels::new(merkle::leaves(items)).root() }
+        Self::over(&Levels::new(merkle::leaves(items)))
+    }
+
+    pub fn over(levels: &Levels) -> Self {
+        Self { size: levels.size() as u32, root: levels.root() }
     }
 
     /// Checks that `item` is at `position` in this tree.
@@ -65,19 +75,21 @@ impl Tree {
 
 impl Body {
     pub fn contents(&self) -> Contents {
-        self.contents_with(Tree::of(&self.transfers))
+        self.contents_and_paths().0
     }
 
     /// The contents, and the tree from which receipts take their paths.
     pub fn contents_and_paths(&self) -> (Contents, Levels) {
         let levels = Levels::new(merkle::leaves(&self.transfers));
-        (self.contents_with(Tree { size: levels.size() as u32, root: levels.root() }), levels)
+        (self.contents_with(Tree::over(&levels), self.witnesses.tree()), levels)
     }
 
-    fn contents_with(&self, transfers: Tree) -> Contents {
+    /// The contents, for a caller that has these two trees already.
+    pub fn contents_with(&self, transfers: Tree, witnesses: Option<Tree>) -> Contents {
         Contents {
             clock_ms: self.clock_ms,
             batches: self.batches,
+            witnesses,
             controls: Tree::of(&self.controls),
             transfers,
             postings: Tree::of(&self.postings),
@@ -87,10 +99,86 @@ impl Body {
 
 impl Contents {
     pub fn hash(&self) -> Hash {
-        Hash::of(Domain::new("keyturn/1/contents"), self)
+        match self.witnesses {
+            None => Hash::of(Domain::new("keyturn/1/contents"), self),
+            Some(_) => Hash::of(Domain::new("keyturn/1/contents-3"), self),
+        }
+    }
+
+    /// How a block with these contents lists `transfer`, which is no bulk.
+    pub fn listed(&self, transfer: &Transfer) -> Transfer {
+        match self.witnesses {
+            None => transfer.clone(),
+            Some(_) => Transfer::bare(transfer.order.clone()),
+        }
     }
 
     pub fn check(&self, header: &Header) -> Result<(), Rejection> {
         if self.hash() == header.contents { Ok(()) } else { Err(Rejection::Contents) }
+    }
+}
+
+/// Comes before the witnesses of a body or its contents. Before protocol version 3 the number of
+/// control messages stands there, which is never this.
+const WITNESS_MARK: [u8; 4] = [0xff; 4];
+
+/// Reads the witnesses if they are there, and then the control messages, or the trees of both.
+fn read_witnesses_and_controls<W: BorshDeserialize, C: BorshDeserialize>(
+    reader: &mut impl Read,
+) -> io::Result<(Option<W>, C)> {
+    match <[u8; 4]>::deserialize_reader(reader)? {
+        WITNESS_MARK => Ok((Some(W::deserialize_reader(reader)?), C::deserialize_reader(reader)?)),
+        count => Ok((None, C::deserialize_reader(&mut count.chain(reader))?)),
+    }
+}
+
+/// How witnesses that stand apart are encoded.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Apart<List> {
+    Kept(List),
+    Pruned(Tree),
+}
+
+impl BorshSerialize for Body {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.clock_ms, self.batches).serialize(writer)?;
+        let apart = match &self.witnesses {
+            Witnesses::Inline => None,
+            Witnesses::Kept(list) => Some(Apart::Kept(list)),
+            Witnesses::Pruned(tree) => Some(Apart::Pruned(*tree)),
+        };
+        apart.map(|apart| (WITNESS_MARK, apart).serialize(writer)).transpose()?;
+        (&self.controls, &self.transfers, &self.postings).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Body {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (clock_ms, batches) = BorshDeserialize::deserialize_reader(reader)?;
+        let (apart, controls) = read_witnesses_and_controls(reader)?;
+        let witnesses = match apart {
+            None => Witnesses::Inline,
+            Some(Apart::Kept(list)) => Witnesses::Kept(list),
+            Some(Apart::Pruned(tree)) => Witnesses::Pruned(tree),
+        };
+        let (transfers, postings) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { clock_ms, batches, witnesses, controls, transfers, postings })
+    }
+}
+
+impl BorshSerialize for Contents {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.clock_ms, self.batches).serialize(writer)?;
+        self.witnesses.map(|tree| (WITNESS_MARK, tree).serialize(writer)).transpose()?;
+        (self.controls, self.transfers, self.postings).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Contents {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (clock_ms, batches) = BorshDeserialize::deserialize_reader(reader)?;
+        let (witnesses, controls) = read_witnesses_and_controls(reader)?;
+        let (transfers, postings) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { clock_ms, batches, witnesses, controls, transfers, postings })
     }
 }

@@ -133,12 +133,15 @@ impl Posting {
 }
 
 impl Order {
-    /// The sender's role, the other account, and the amount that moves if the order settles.
+    /// The sender's role, the other account, and the amount that moves if the order settles. For a
+    /// bulk, they are those of its first member.
     pub fn effect(&self) -> (Role, AccountId, Amount) {
         match &self.action {
-            Action::Pay { receiver, amount } => (Role::Payer, *receiver, *amount),
+            Action::Pay { receiver, amount } | Action::Bulk { receiver, amount, .. } => {
+                (Role::Payer, *receiver, *amount)
+            }
             Action::Open { keys, amount } => (Role::Opener, AccountId::of(keys), *amount),
-            Action::Rekey { .. } => (Role::Rekeyer, self.sender, Amount(0)),
+            Action::Rekey { .. } | Action::Claim { .. } => (Role::Rekeyer, self.sender, Amount(0)),
         }
     }
 }

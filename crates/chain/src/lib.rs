@@ -4,6 +4,7 @@
 //! [`Verified`] vote, certificate or header.
 
 mod body;
+mod bulk;
 mod certificate;
 mod checkpoint;
 mod committee;
@@ -28,8 +29,10 @@ mod transfer;
 mod trust_anchor;
 mod units;
 mod vote;
+mod witness;
 
 pub use body::{Body, Contents, Posting, Tree};
+pub use bulk::Payment;
 pub use certificate::Certificate;
 pub use checkpoint::Checkpoint;
 pub use committee::{Committee, Member, Roster, check_ratchet};
@@ -47,10 +50,11 @@ pub use receipt::Receipt;
 pub use rejection::Rejection;
 pub use run::{CheckedRun, HeaderRun};
 pub use schedule::{Era, Schedule, Verified};
-pub use state::{Account, AccountProof, StateSummary};
+pub use state::{Account, AccountProof, ShortAccount, StateSummary};
 pub use transfer::{
     AccountId, Action, Order, Outcome, Reason, Reference, Rekeying, Transfer, TransferId,
 };
 pub use trust_anchor::TrustAnchor;
 pub use units::{Amount, Epochs, Height, Round, ValidatorId, Weight};
 pub use vote::{Ballot, Statement, Vote};
+pub use witness::{Witness, Witnesses};

@@ -1,13 +1,18 @@
 //! Transfers: everything that an account signs.
 
-use std::borrow::Cow;
+use std::borrow::Borrow;
+use std::io;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_crypto::{Domain, Hash, Keys, Signable, Signatures, Signer, hex_bytes};
+use keyturn_crypto::{
+    Domain, Hash, Keys, ProtocolVersion, Signable, Signatures, Signer, hex_bytes,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Amount, Height};
+use crate::control::GrantPath;
+use crate::{Amount, Height, Payment};
 
 hex_bytes!(
     /// Names an account. It comes from the account's first keys, and outlives them.
@@ -54,6 +59,36 @@ pub enum Action {
         keys: Keys,
         proof: Signatures,
     },
+    /// Stands for a `Pay` under the order's reference, and one for each of `rest`. Only those
+    /// [members](Order::members) have ids and outcomes, so no block lists a bulk.
+    Bulk {
+        receiver: AccountId,
+        amount: Amount,
+        rest: Arc<[Payment]>,
+    },
+    /// Gives a frozen account the keys that a proposal has granted it. Those keys sign the order.
+    Claim {
+        keys: Keys,
+        grant: GrantPath,
+    },
+}
+
+impl Action {
+    /// Whether `version` has this kind of action. A node that knows no later one cannot decode it
+    /// otherwise.
+    #[inline]
+    pub fn is_usable_in(&self, version: ProtocolVersion) -> bool {
+        version >= ProtocolVersion::V3 || !matches!(self, Self::Bulk { .. } | Self::Claim { .. })
+    }
+
+    /// The keys that the sender has from the next block on, if this settles.
+    #[inline]
+    pub fn new_keys(&self) -> Option<&Keys> {
+        match self {
+            Self::Rekey { keys, .. } | Self::Claim { keys, .. } => Some(keys),
+            Self::Pay { .. } | Self::Open { .. } | Self::Bulk { .. } => None,
+        }
+    }
 }
 
 /// What new keys sign, to show that the account's owner holds them.
@@ -84,24 +119,17 @@ impl Signable for Order {
 impl Order {
     const ID_DOMAIN: Domain = Domain::new("keyturn/1/transfer-id");
 
+    /// A bulk has none of use: take those of its [members](Self::members).
     pub fn id(&self) -> TransferId {
-        self.id_from(Hash::of(Self::ID_DOMAIN, &self.without_proof()))
+        self.id_from(Hash::of(Self::ID_DOMAIN, &WithoutProof(self)))
     }
 
     /// [`Self::id`] of each, faster than one by one.
-    pub fn ids<'a>(
-        orders: impl Iterator<Item = &'a Self> + Clone,
+    pub fn ids(
+        orders: impl Iterator<Item = impl Borrow<Self>> + Clone,
     ) -> impl Iterator<Item = TransferId> {
-        let hashes = Hash::of_each(Self::ID_DOMAIN, orders.clone().map(Self::without_proof));
-        orders.zip(hashes).map(|(order, hash)| order.id_from(hash))
-    }
-
-    /// A proof is a signature, and no id depends on one.
-    #[inline]
-    fn without_proof(&self) -> Cow<'_, Self> {
-        let Action::Rekey { keys, .. } = &self.action else { return Cow::Borrowed(self) };
-        let action = Action::Rekey { keys: keys.clone(), proof: Signatures::default() };
-        Cow::Owned(Self { action, ..*self })
+        let hashes = Hash::of_each(Self::ID_DOMAIN, orders.clone().map(WithoutProof));
+        orders.zip(hashes).map(|(order, hash)| order.borrow().id_from(hash))
     }
 
     #[inline]
@@ -113,7 +141,8 @@ impl Order {
     /// Whether `other` is an attempt at the same payment: alike in all but expiry and signatures.
     pub fn is_same_payment(&self, other: &Self) -> bool {
         let same_action = match (&self.action, &other.action) {
-            (Action::Rekey { keys, .. }, Action::Rekey { keys: others, .. }) => keys == others,
+            (Action::Rekey { keys, .. }, Action::Rekey { keys: others, .. })
+            | (Action::Claim { keys, .. }, Action::Claim { keys: others, .. }) => keys == others,
             (action, others) => action == others,
         };
         same_action && (self.sender, self.reference) == (other.sender, other.reference)
@@ -121,6 +150,21 @@ impl Order {
 
     pub fn sign(self, network: &Hash, signer: &Signer) -> Transfer {
         Transfer { signatures: signer.sign(network, &self), order: self }
+    }
+}
+
+/// An order as its id covers it. A proof is a signature, and no id depends on one.
+struct WithoutProof<T>(T);
+
+impl<T: Borrow<Order>> BorshSerialize for WithoutProof<T> {
+    #[inline]
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self.0.borrow() {
+            order @ Order { action: Action::Rekey { .. }, .. } => {
+                Transfer::bare(order.clone()).order.serialize(writer)
+            }
+            order => order.serialize(writer),
+        }
     }
 }
 
@@ -133,6 +177,15 @@ pub struct Transfer {
 impl Transfer {
     /// The longest encoding of a transfer. A longer one is malformed.
     pub const MAX_BYTES: usize = 32 * 1024;
+
+    /// `order` with no signatures and no proof, as a block lists it from protocol version 3.
+    #[inline]
+    pub fn bare(mut order: Order) -> Self {
+        if let Action::Rekey { proof, .. } = &mut order.action {
+            *proof = Signatures::default();
+        }
+        Self { order, signatures: Signatures::default() }
+    }
 }
 
 /// The one final outcome of a transfer that was not dropped.
@@ -169,4 +222,12 @@ pub enum Reason {
     BadKeys,
     #[error("the new keys' proof of possession is not valid")]
     BadProof,
+    #[error("the new keys would be weaker against a quantum computer than the present ones")]
+    WeakerKeys,
+    #[error("the sender is not among the accounts that may open others")]
+    NotAnOpener,
+    #[error("the network opens no more accounts with classical keys")]
+    ClassicalClosed,
+    #[error("the network has as many accounts as it allows")]
+    TooManyAccounts,
 }

@@ -1,14 +1,14 @@
-//! Which transfers the open height would drop, and why.
+//! What the open height would do with the transfers that clients and peers offer.
 
-use keyturn_chain::{Action, Height, Transfer};
-use keyturn_crypto::{Hash, SignatureError, Suite};
+use std::sync::Arc;
 
-use crate::parallel::{self, ITEMS_A_JOB};
-use crate::pre_verify::{self, Sender};
-use crate::references::Held;
-use crate::{Place, State};
+use keyturn_chain::Transfer;
 
-/// What the open height would do with a transfer.
+use crate::gate::Gated;
+use crate::verify::{Verdict, Verifier};
+use crate::{Place, Refusal, State};
+
+/// What the open height would do with a transfer, or with one member of a bulk.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Admissibility {
     /// It would get an outcome.
@@ -19,41 +19,47 @@ pub enum Admissibility {
     Refused(Refusal),
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-pub enum Refusal {
-    #[error("the transfer is longer than {} bytes", Transfer::MAX_BYTES)]
-    TooLarge,
-    #[error("the sender has no account")]
-    UnknownSender,
-    #[error("the transfer expired at height {last_valid}, and the next block is {open}")]
-    Expired { last_valid: Height, open: Height },
-    #[error("the last valid height is {last_valid}, and may be at most {most}")]
-    TooFarAhead { last_valid: Height, most: Height },
-    #[error("the transfer is not signed by the sender's keys: {0}")]
-    Signature(SignatureError),
-}
-
 /// Transfers that wait for their signature checks, which need no state.
 #[derive(Debug)]
 pub struct Admitting {
-    network: Hash,
-    senders: Vec<Result<Sender, Admissibility>>,
+    verifier: Arc<Verifier>,
+    gated: Vec<Gated>,
 }
 
 impl Admitting {
-    /// One answer for each of `transfers`, which must be those given to [`State::admit_many`].
+    /// One answer for each of `transfers`, which must be those given to [`State::admit_many`]. A
+    /// bulk is fit if any member is, and a repeat if all are.
     pub fn verify<'a>(
         self,
         transfers: impl IntoIterator<Item = &'a Transfer>,
     ) -> Vec<Admissibility> {
-        let senders = self.senders.iter().map(|sender| sender.as_ref().ok().cloned());
-        let verdicts = pre_verify::verify(&self.network, transfers.into_iter().zip(senders));
-        assert_eq!(verdicts.len(), self.senders.len(), "these are the transfers that were given");
-        let answer = |(sender, verdict): (Result<_, _>, Option<pre_verify::Verdict>)| {
+        self.judge(&Vec::from_iter(transfers))
+    }
+
+    /// As [`Self::verify`], but with one answer for each member of each transfer.
+    pub fn verify_members<'a>(
+        self,
+        transfers: impl IntoIterator<Item = &'a Transfer>,
+    ) -> Vec<Admissibility> {
+        let transfers = Vec::from_iter(transfers);
+        let each = transfers.iter().zip(&self.gated).zip(self.judge(&transfers));
+        let members = each.flat_map(|((transfer, gated), whole)| {
+            let member = move |index| gated.repeat(index).map_or(whole, Admissibility::Repeat);
+            (0..transfer.order.member_count()).map(member)
+        });
+        members.collect()
+    }
+
+    fn judge(&self, transfers: &[&Transfer]) -> Vec<Admissibility> {
+        assert_eq!(transfers.len(), self.gated.len(), "these are the transfers that were given");
+        let senders = self.gated.iter().map(|gated| gated.sender.as_ref().ok());
+        let verdicts = self.verifier.verify_and_remember(transfers.iter().copied().zip(senders));
+        let answer = |(gated, verdict): (&Gated, Option<Verdict>)| {
             let forged = verdict.and_then(|verdict| verdict.signed.err()).map(Refusal::Signature);
-            sender.err().or(forged.map(Admissibility::Refused)).unwrap_or(Admissibility::Fit)
+            let dropped = gated.sender.as_ref().err().copied();
+            dropped.or(forged.map(Admissibility::Refused)).unwrap_or(Admissibility::Fit)
         };
-        self.senders.into_iter().zip(verdicts).map(answer).collect()
+        self.gated.iter().zip(verdicts).map(answer).collect()
     }
 }
 
@@ -64,51 +70,16 @@ impl State {
 
     /// The quick part of [`Self::admit`], for a caller that holds a lock on the state.
     pub fn admit_many<'a>(&self, transfers: impl IntoIterator<Item = &'a Transfer>) -> Admitting {
-        let transfers: Vec<_> = transfers.into_iter().collect();
-        Admitting { network: self.network, senders: self.gate(&transfers) }
-    }
-
-    /// For each transfer, any reason to drop it but its signatures, or else its sender.
-    pub(crate) fn gate(&self, transfers: &[&Transfer]) -> Vec<Result<Sender, Admissibility>> {
-        parallel::flat_map(transfers, ITEMS_A_JOB, |some| self.gate_some(some))
-    }
-
-    fn gate_some(&self, transfers: &[&Transfer]) -> Vec<Result<Sender, Admissibility>> {
-        let senders = self.senders(transfers.iter().copied());
-        let held = |(transfer, sender): (&&Transfer, &Option<Sender>)| {
-            Some(Held { sender: sender.as_ref()?.number, reference: transfer.order.reference })
-        };
-        let held: Vec<_> = transfers.iter().zip(&senders).filter_map(held).collect();
-        let mut places = self.references.find_each(&held);
-        let judge = |(transfer, sender): (&&Transfer, Option<Sender>)| {
-            let sender = sender.ok_or(Admissibility::Refused(Refusal::UnknownSender))?;
-            let repeat = places.next().flatten().map(Admissibility::Repeat);
-            let refusal =
-                || self.refusal(transfer, sender.keys.suite()).map(Admissibility::Refused);
-            repeat.or_else(refusal).map_or(Ok(sender), Err)
-        };
-        transfers.iter().zip(senders).map(judge).collect()
-    }
-
-    fn refusal(&self, transfer: &Transfer, suite: Suite) -> Option<Refusal> {
-        let open = self.height().next();
-        let (last_valid, most) = (transfer.order.last_valid, open + self.window_blocks);
-        if last_valid < open {
-            Some(Refusal::Expired { last_valid, open })
-        } else if last_valid > most {
-            Some(Refusal::TooFarAhead { last_valid, most })
-        } else if is_too_large(transfer) {
-            Some(Refusal::TooLarge)
-        } else {
-            // Only genesis can hold such keys, and only some binaries could check them.
-            let is_usable = suite.usable_in(self.committee().version);
-            (!is_usable).then_some(Refusal::Signature(SignatureError::NoKeys))
+        let transfers = Vec::from_iter(transfers);
+        let mut gated = self.gate(&transfers);
+        for (transfer, Gated { sender, repeats }) in transfers.iter().zip(&mut gated) {
+            let oldest = repeats.iter().map(|(_, place)| place.height).min();
+            if let Some(outcome) = oldest.filter(|_| sender.is_ok())
+                && outcome + self.window_blocks < transfer.order.last_valid
+            {
+                *sender = Err(Admissibility::Refused(Refusal::OutlivesHold { outcome }));
+            }
         }
+        Admitting { verifier: self.verifier.clone(), gated }
     }
-}
-
-fn is_too_large(transfer: &Transfer) -> bool {
-    let is_surely_small = matches!(transfer.order.action, Action::Pay { .. })
-        && transfer.signatures.0.len() < Transfer::MAX_BYTES / 2;
-    !is_surely_small && !borsh::object_length(transfer).is_ok_and(|len| len <= Transfer::MAX_BYTES)
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::control::Control;
 use keyturn_chain::{Height, Transfer, ValidatorId, encode};
-use keyturn_crypto::{Domain, Hash};
+use keyturn_crypto::{Domain, Hash, ProtocolVersion};
 
 use crate::cost;
 
@@ -16,6 +16,15 @@ use crate::cost;
 pub struct Bundle {
     pub controls: Vec<Control>,
     pub transfers: Vec<Transfer>,
+}
+
+impl Bundle {
+    /// Whether a node that knows no version after `version` can decode it. Otherwise no block of
+    /// that version may name a batch that holds it.
+    pub fn is_usable_in(&self, version: ProtocolVersion) -> bool {
+        self.controls.iter().all(|control| control.request.since() <= version)
+            && self.transfers.iter().all(|transfer| transfer.order.action.is_usable_in(version))
+    }
 }
 
 /// A bundle with the lane and height that it claims. Its content never makes a block invalid.

@@ -18,11 +18,13 @@ const LONE_CHECK: Duration = micros(45);
 const SIGNER_CHECK: Duration = micros(100);
 
 /// To receive, hash and verify it: 7 µs with an Ed25519 signature, and 72 with one of ML-DSA-65.
+/// Each further member of a bulk adds 1.
 pub fn of_transfer(transfer: &Transfer) -> Duration {
     let signatures = micros(6) + Duration::from_nanos(20 * transfer.signatures.0.len() as u64);
     match transfer.order.action {
         Action::Pay { .. } => signatures,
-        Action::Open { .. } => signatures + micros(20),
+        Action::Bulk { ref rest, .. } => signatures + micros(rest.len() as u64),
+        Action::Open { .. } | Action::Claim { .. } => signatures + micros(20),
         Action::Rekey { .. } => signatures + SIGNER_CHECK,
     }
 }

@@ -5,15 +5,18 @@ use std::sync::Arc;
 use keyturn_chain::control::{Control, Ruling};
 use keyturn_chain::merkle::Levels;
 use keyturn_chain::{
-    Body, Committee, Contents, EpochCursor, Header, Outcome, Posting, Round, StateSummary,
-    StoredHeader, Transfer,
+    AccountId, Body, Committee, Contents, EpochCursor, Header, Outcome, Posting, Round,
+    StateSummary, StoredHeader, Transfer,
 };
 use keyturn_crypto::Hash;
 
 use crate::clock::Clock;
-use crate::pre_verify::{self, Sender, Verdict};
+use crate::gate::{Gated, Sender};
+use crate::listing::Listing;
+use crate::rules::Rules;
 use crate::settle::{Cleared, Settlement};
 use crate::simulation::{self, ExecutionKey};
+use crate::verify::{self, Ids, Verdict, Verifier};
 use crate::{Governance, Mismatch, PreVerified, State, accounts, parallel, references};
 
 /// A block that has been executed, and has not yet changed the state.
@@ -61,7 +64,16 @@ impl Authority<'_> {
     }
 }
 
+/// What a transfer's members need for their settlement, once its signatures are known to be good.
+struct Authorized {
+    sender: u32,
+    proved: bool,
+    ids: Ids,
+}
+
 pub(crate) struct Inputs<'a> {
+    /// For the signatures that have no verdict yet.
+    pub verifier: &'a Verifier,
     pub round: Round,
     pub clock_ms: u64,
     pub controls: Vec<&'a Control>,
@@ -70,7 +82,7 @@ pub(crate) struct Inputs<'a> {
 
 pub(crate) struct Results {
     pub controls: Vec<(Control, Ruling)>,
-    /// One for each transfer that came in: `None` if it was dropped.
+    /// One for each member that came in: `None` if it was dropped.
     pub outcomes: Vec<Option<Outcome>>,
     pub postings: Vec<Posting>,
     pub transition: Transition,
@@ -94,6 +106,14 @@ impl Execution {
     /// The committee of the height after the block's.
     pub fn next_committee(&self) -> &Arc<Committee> {
         self.transition.governance.committee()
+    }
+
+    /// The accounts that get new keys, and so void the verdicts on what their old ones signed.
+    pub fn rekeyed(&self) -> impl Iterator<Item = AccountId> {
+        let settled =
+            self.body.transfers.iter().filter(|(_, outcome)| *outcome == Outcome::Settled);
+        settled
+            .filter_map(|(Transfer { order, .. }, _)| order.action.new_keys().map(|_| order.sender))
     }
 
     /// The block's header, after the headers that led to `cursor`.
@@ -150,6 +170,7 @@ impl State {
     ) -> Execution {
         let offered = || batches.iter().flat_map(PreVerified::transfers);
         let Results { controls, outcomes, postings, transition } = self.run(Inputs {
+            verifier: &self.verifier,
             round,
             clock_ms,
             controls: batches
@@ -158,12 +179,11 @@ impl State {
                 .collect(),
             transfers: offered().map(|(sent, seen)| (sent, Authority::PreVerified(seen))).collect(),
         });
-        let kept = |((transfer, _), outcome): ((&Transfer, _), Option<_>)| {
-            outcome.map(|outcome| (transfer.clone(), outcome))
-        };
-        let mut transfers = Vec::with_capacity(outcomes.len());
-        transfers.extend(offered().zip(outcomes).filter_map(kept));
-        let body = Body { clock_ms, batches: batches_hash, controls, transfers, postings };
+        let version = self.committee().version;
+        let Listing { transfers, witnesses } =
+            Listing::new(version, offered().map(|(sent, _)| sent), &outcomes);
+        let body =
+            Body { clock_ms, batches: batches_hash, witnesses, controls, transfers, postings };
         let (contents, paths) = body.contents_and_paths();
         Execution { body: Arc::new(body), contents, paths: Arc::new(paths), transition }
     }
@@ -202,17 +222,24 @@ impl State {
     }
 
     pub(crate) fn run(&self, inputs: Inputs<'_>) -> Results {
-        let Inputs { round, clock_ms, controls, transfers } = inputs;
+        let Inputs { verifier, round, clock_ms, controls, transfers } = inputs;
+        let members = transfers.iter().map(|(transfer, _)| transfer.order.member_count()).sum();
         if let Some(hooks) = simulation::hooks() {
-            (hooks.count_payments)(transfers.len());
+            (hooks.count_payments)(members);
         }
         let height = self.height().next();
-        let mut settlement = Settlement::new(self, transfers.len());
-        let outcomes = settlement.settle_all(&self.clear(&transfers));
+        let rules = Rules::of(&self.governance);
+        let gated = self.gate(&transfers.iter().map(|(sent, _)| *sent).collect::<Vec<_>>());
+        let authorized = authorize(verifier, &transfers, &gated);
+        let each = transfers.iter().zip(&gated).zip(&authorized);
+        let cleared = each
+            .flat_map(|(((sent, _), gated), authorized)| clear(sent, gated, authorized.as_ref()));
+        let mut settlement = Settlement::new(self, rules.max_outcomes.min(members));
+        let outcomes = settlement.settle_all(cleared);
         let Settlement { touched, used, .. } = settlement;
         let postings = touched.iter().map(|(_, record)| record.posting).collect();
 
-        let accounts = self.accounts.change(touched);
+        let accounts = self.accounts.change(touched, rules.has_version_3());
         let references = self.references.change(height, self.window_blocks, &used);
         let mut governance = self.governance.clone();
         let controls = governance.run(round, controls);
@@ -230,29 +257,53 @@ impl State {
             Transition { from, round, committee, summary, accounts, references, governance, clock };
         Results { controls, outcomes, postings, transition }
     }
+}
 
-    /// Drops what the state at the block's start is enough to drop.
-    fn clear<'a>(&self, transfers: &[(&'a Transfer, Authority<'_>)]) -> Vec<Option<Cleared<'a>>> {
-        let senders = self.gate(&transfers.iter().map(|(sent, _)| *sent).collect::<Vec<_>>());
-        let unverified =
-            |(&(transfer, authority), sender): (&(_, Authority), &Result<Sender, _>)| {
-                let sender =
-                    sender.as_ref().ok().filter(|sender| authority.on(sender).is_none())?;
-                Some((transfer, Some(sender.clone())))
-            };
-        let unverified = transfers.iter().zip(&senders).filter_map(unverified);
-        let mut fresh = pre_verify::verify(&self.network, unverified).into_iter().flatten();
-        let clear =
-            |(&(transfer, authority), sender): (&(&'a Transfer, Authority), Result<_, _>)| {
-                let (order, sender): (_, Sender) = (&transfer.order, sender.ok()?);
-                let cleared = |id, proved| Cleared { order, id, sender: sender.number, proved };
-                let by = |seen: &Verdict| seen.signed.ok().map(|()| cleared(seen.id, seen.proved));
-                match authority.on(&sender) {
-                    Some(Authority::Certified { proved }) => Some(cleared(order.id(), proved)),
-                    Some(Authority::PreVerified(verdict)) => by(verdict?),
-                    None => by(&fresh.next().expect("a verdict for each that had none")),
-                }
-            };
-        transfers.iter().zip(senders).map(clear).collect()
-    }
+/// `None` for each transfer that the gate or its signatures drop.
+fn authorize(
+    verifier: &Verifier,
+    transfers: &[(&Transfer, Authority<'_>)],
+    gated: &[Gated],
+) -> Vec<Option<Authorized>> {
+    let passed = transfers.iter().zip(gated).map(|(&(transfer, authority), gated)| {
+        gated.sender.as_ref().ok().map(|sender| (transfer, sender, authority.on(sender)))
+    });
+    let unverified = passed.clone().flatten().filter(|(.., authority)| authority.is_none());
+    let mut fresh = verifier
+        .verify(unverified.map(|(sent, sender, _)| (sent, Some(sender))))
+        .into_iter()
+        .flatten();
+    let certified = passed.clone().flatten().filter_map(|(transfer, _, authority)| {
+        matches!(authority, Some(Authority::Certified { .. })).then_some(&transfer.order)
+    });
+    let mut certified_ids = verify::ids(certified);
+    let mut authorize = |(_, sender, authority): (_, &Sender, _)| {
+        let sender = sender.number;
+        let by = |Verdict { signed, proved, ids, .. }: &Verdict| {
+            signed.ok().map(|()| Authorized { sender, proved: *proved, ids: ids.clone() })
+        };
+        match authority {
+            Some(Authority::Certified { proved }) => {
+                Some(Authorized { sender, proved, ids: certified_ids.next()? })
+            }
+            Some(Authority::PreVerified(verdict)) => by(verdict?),
+            None => by(&fresh.next().expect("a verdict for each that had none")),
+        }
+    };
+    passed.map(|passed| authorize(passed?)).collect()
+}
+
+/// Each member of `transfer`, or `None` if the state at the block's start is enough to drop it.
+#[inline]
+fn clear(
+    transfer: &Transfer,
+    gated: &Gated,
+    authorized: Option<&Authorized>,
+) -> impl Iterator<Item = Option<Cleared>> {
+    (0..transfer.order.member_count()).map(move |index| {
+        let Authorized { sender, proved, ids } =
+            authorized.filter(|_| gated.repeat(index).is_none())?;
+        let (order, id) = (transfer.order.member(index), ids.get(index));
+        Some(Cleared { order, id, sender: *sender, proved: *proved })
+    })
 }

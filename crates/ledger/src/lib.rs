@@ -1,4 +1,5 @@
-//! Executes Keyturn's transfers and control messages. It does no I/O and reads no clock.
+//! Executes Keyturn's transfers and control messages. It reads no clock, and does no I/O but through
+//! the [`Scratch`] that a node gives it for accounts' keys.
 //!
 //! Execution is speculative: [`State::execute`] and [`State::replay`] change nothing, and give an
 //! [`Execution`] that [`State::apply`] takes once the block has committed.
@@ -10,25 +11,30 @@ mod block;
 mod clock;
 pub mod cost;
 mod execute;
+mod gate;
 mod governance;
 mod index;
 mod leaders;
+mod listing;
 mod parallel;
 mod pre_verify;
 mod redo;
 mod references;
 mod replay;
+mod rules;
 mod settle;
 #[doc(hidden)]
 pub mod simulation;
 mod snapshot;
 mod state;
+mod verify;
 
-pub use accounts::{AllocationError, Holding, allocation};
-pub use admit::{Admissibility, Admitting, Refusal};
+pub use accounts::{AllocationError, Holding, Scratch, allocation, spill_keys_to};
+pub use admit::{Admissibility, Admitting};
 pub use batch::{Batch, Bundle};
 pub use block::{BatchRef, Block};
 pub use execute::Execution;
+pub use gate::Refusal;
 pub use governance::{Governance, Reporter};
 pub use leaders::Leaders;
 pub use pre_verify::PreVerified;

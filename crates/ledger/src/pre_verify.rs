@@ -4,33 +4,11 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hashbrown::HashMap;
-use keyturn_chain::{Action, Order, Rekeying, Transfer, TransferId};
-use keyturn_crypto::{Checks, Hash, SignatureError};
+use keyturn_chain::Transfer;
 
-use crate::accounts::AccountKeys;
-use crate::{Batch, State, cost, parallel};
-
-/// Larger runs are hardly faster, and one bad signature makes its whole run be checked twice.
-const TRANSFERS_A_RUN: usize = 8192;
-
-/// An account and its keys, as some state had them.
-#[derive(Debug, Clone)]
-pub(crate) struct Sender {
-    pub number: u32,
-    pub keys: AccountKeys,
-}
-
-/// What a transfer's signatures are worth. It stands for as long as the sender has these keys.
-#[derive(Debug, Clone)]
-pub(crate) struct Verdict {
-    pub keys: AccountKeys,
-    pub signed: Result<(), SignatureError>,
-    /// Whether the new keys' proof is valid, if the transfer has one.
-    pub proved: bool,
-    /// Hashed here, where the time is not on a block's critical path.
-    pub id: TransferId,
-}
+use crate::gate::Sender;
+use crate::verify::Verdict;
+use crate::{Batch, State, cost};
 
 /// A batch with verdicts on none, some or all of its transfers. Execution checks the rest, so its
 /// result never depends on whether, or at which height, a batch was pre-verified.
@@ -148,73 +126,13 @@ impl State {
         let places =
             || parts.iter().flat_map(|(all, batch)| all.clone().map(move |at| (batch, at)));
         let transfers: Vec<_> = places().map(|(batch, at)| &batch.batch.transfers[at]).collect();
-        let senders = self.gate(&transfers);
-        let have_senders: Vec<_> = senders.iter().map(Result::is_ok).collect();
+        let gated = self.gate(&transfers);
+        let senders = gated.iter().map(|gated| gated.sender.as_ref().ok());
         let unknown = places()
-            .zip(senders)
-            .map(|((batch, at), sender)| sender.ok().filter(|sender| !batch.knows(at, sender)));
-        let verdicts = verify(&self.network, transfers.into_iter().zip(unknown));
-        let mut found = have_senders.into_iter().zip(verdicts);
+            .zip(senders.clone())
+            .map(|((batch, at), sender)| sender.filter(|sender| !batch.knows(at, sender)));
+        let verdicts = self.verifier.verify(transfers.into_iter().zip(unknown));
+        let mut found = senders.map(|sender| sender.is_some()).zip(verdicts);
         parts.into_iter().for_each(|(positions, batch)| batch.note(positions, &mut found));
     }
-
-    pub(crate) fn senders<'a>(
-        &self,
-        transfers: impl Iterator<Item = &'a Transfer> + Clone,
-    ) -> Vec<Option<Sender>> {
-        let sender = |number| Sender { number, keys: self.accounts.record(number).keys.clone() };
-        let numbers = self.accounts.numbers(transfers.map(|transfer| &transfer.order.sender));
-        numbers.into_iter().map(|number| number.map(sender)).collect()
-    }
-}
-
-/// A verdict for each transfer that comes with a sender.
-pub(crate) fn verify<'a>(
-    network: &Hash,
-    jobs: impl Iterator<Item = (&'a Transfer, Option<Sender>)>,
-) -> Vec<Option<Verdict>> {
-    let mut jobs: Vec<_> = jobs.collect();
-    let copies = take_copies(&mut jobs);
-    let run_len = parallel::even_chunks(jobs.len(), TRANSFERS_A_RUN);
-    let mut verdicts = parallel::flat_map(&jobs, run_len, |run| verify_run(network, run));
-    copies.into_iter().for_each(|(copy, original)| verdicts[copy] = verdicts[original].clone());
-    verdicts
-}
-
-/// Takes the sender from each transfer that an earlier one equals, and gives the places of both. A
-/// storm of resends puts one transfer in many lanes.
-fn take_copies(jobs: &mut [(&Transfer, Option<Sender>)]) -> Vec<(usize, usize)> {
-    let (mut firsts, mut copies) = (HashMap::with_capacity(jobs.len()), Vec::new());
-    for (at, (Transfer { order, signatures }, sender)) in jobs.iter_mut().enumerate() {
-        let Some(Sender { number, .. }) = *sender else { continue };
-        let key = (number, order.reference, signatures);
-        let &mut (first, first_order) = firsts.entry(key).or_insert((at, order));
-        if first != at && first_order == order {
-            *sender = None;
-            copies.push((at, first));
-        }
-    }
-    copies
-}
-
-fn verify_run(network: &Hash, jobs: &[(&Transfer, Option<Sender>)]) -> Vec<Option<Verdict>> {
-    let mut checks = Checks::default();
-    for (Transfer { order, signatures }, sender) in jobs {
-        let Some(sender) = sender else { continue };
-        checks.push(sender.keys.parts(), network, order, signatures);
-        if let Action::Rekey { keys, proof } = &order.action {
-            let rekeying = Rekeying { account: order.sender, reference: order.reference, keys };
-            checks.push(keys.parts(), network, &rekeying, proof);
-        }
-    }
-    let mut results = checks.run().into_iter();
-    let mut next = || results.next().expect("one result for each queued check");
-    let checked = jobs.iter().filter(|(_, sender)| sender.is_some());
-    let mut ids = Order::ids(checked.map(|(transfer, _)| &transfer.order));
-    let verdict = |(transfer, sender): &(&Transfer, Option<Sender>)| {
-        let (keys, signed) = (sender.as_ref()?.keys.clone(), next());
-        let proved = !matches!(transfer.order.action, Action::Rekey { .. }) || next().is_ok();
-        Some(Verdict { keys, signed, proved, id: ids.next().expect("one id for each sender") })
-    };
-    jobs.iter().map(verdict).collect()
 }

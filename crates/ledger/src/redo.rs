@@ -4,6 +4,7 @@ use keyturn_chain::{AccountId, Action, Amount, Body, Header, Height, Outcome, Ro
 
 use crate::accounts::{AccountKeys, Record};
 use crate::references::Held;
+use crate::rules::Rules;
 use crate::state::summarize;
 use crate::{Mismatch, State};
 
@@ -46,6 +47,13 @@ impl Redo {
         let senders = self.senders(body);
         self.change_keys(body, &senders);
         self.post(body);
+        if Rules::of(&self.state.governance).has_version_3() {
+            let stretch = self.state.accounts.widths.convert_next();
+            self.state
+                .accounts
+                .with_long_keys(stretch)
+                .for_each(|number| self.is_written[number as usize] = true);
+        }
         let State { references, governance, clock, window_blocks, .. } = &mut self.state;
         let used = body.transfers.iter().zip(senders).filter_map(|((transfer, _), sender)| {
             Some(Held { sender: sender?, reference: transfer.order.reference })
@@ -77,13 +85,13 @@ impl Redo {
         for ((transfer, outcome), sender) in body.transfers.iter().zip(senders) {
             let accounts = &self.state.accounts;
             let new = match (&transfer.order.action, outcome) {
-                (Action::Pay { .. }, _) | (_, Outcome::Rejected(_)) => None,
+                (Action::Pay { .. } | Action::Bulk { .. }, _) | (_, Outcome::Rejected(_)) => None,
                 (Action::Open { keys, .. }, Outcome::Settled) => {
                     AccountKeys::new(keys).map(|new| {
                         (accounts.records.len(), Record::new(AccountId::of(keys), new, Amount(0)))
                     })
                 }
-                (Action::Rekey { keys, .. }, Outcome::Settled) => {
+                (Action::Rekey { keys, .. } | Action::Claim { keys, .. }, Outcome::Settled) => {
                     let rekeyed = |(number, keys)| {
                         (number, Record { posting: accounts.record(number).posting, keys })
                     };

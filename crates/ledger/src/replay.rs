@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use keyturn_chain::merkle::Levels;
-use keyturn_chain::{Body, Contents, Header, Outcome, Reason};
-use keyturn_crypto::Hash;
+use keyturn_chain::{Action, Body, Contents, Header, Order, Outcome, Reason, Transfer, Witnesses};
 
 use crate::execute::{Authority, Inputs, Results};
-use crate::pre_verify::{self, Sender, Verdict};
+use crate::gate::Sender;
+use crate::listing::Listing;
+use crate::rules::Rules;
+use crate::verify::{Verdict, Verifier};
 use crate::{Execution, State};
 
 /// Why a body does not give its header.
@@ -17,6 +19,10 @@ pub enum Mismatch {
     Dropped(usize),
     #[error("transfer {0} has another outcome than the block records")]
     Outcome(usize),
+    #[error("the block's transfers and signatures are not listed as its protocol version asks")]
+    Listing,
+    #[error("the signatures of the block's transfers were pruned, so they cannot be checked")]
+    Pruned,
     #[error("the control messages have other rulings than the block records")]
     Controls,
     #[error("the transfers give other postings than the block records")]
@@ -28,15 +34,19 @@ pub enum Mismatch {
 /// A body and its senders' keys: all that the costly part of an audit needs.
 #[derive(Debug)]
 pub struct Unaudited {
-    network: Hash,
+    verifier: Verifier,
     body: Arc<Body>,
+    signed: Option<Vec<Transfer>>,
     senders: Vec<Option<Sender>>,
 }
 
 /// A body that is hashed, with verdicts on its signatures.
 #[derive(Debug)]
 pub struct Audited {
+    verifier: Verifier,
     body: Hashed,
+    /// As [`Body::signed_transfers`] gives them.
+    signed: Option<Vec<Transfer>>,
     verdicts: Vec<Option<Verdict>>,
 }
 
@@ -57,66 +67,115 @@ impl Hashed {
 impl Unaudited {
     /// Verifies the signatures and hashes the body. Blocks can take this step in any order.
     pub fn verify(self) -> Audited {
-        let transfers = self.body.transfers.iter().map(|(transfer, _)| transfer);
-        let verdicts = pre_verify::verify(&self.network, transfers.zip(self.senders));
-        Audited { body: Hashed::new(self.body), verdicts }
+        let Self { verifier, body, signed, senders } = self;
+        let jobs = signed.iter().flatten().zip(senders.iter().map(Option::as_ref));
+        let verdicts = verifier.verify(jobs);
+        Audited { verifier, body: Hashed::new(body), signed, verdicts }
     }
 }
 
 impl State {
     /// Executes the body of the open height's committed `header`, and trusts its transfers'
-    /// signatures.
+    /// signatures. So it needs no witnesses.
     pub fn replay(
         &self,
         header: &Header,
         body: impl Into<Arc<Body>>,
     ) -> Result<Execution, Mismatch> {
-        self.rerun(header, Hashed::new(body.into()), None)
-    }
-
-    /// The first step of an audit of any later block. [`Self::audit`] itself verifies the transfers
-    /// of senders that are opened or rekeyed before that block, so a nearer state is faster.
-    pub fn prepare_audit(&self, body: impl Into<Arc<Body>>) -> Unaudited {
-        let body = body.into();
-        let senders = self.senders(body.transfers.iter().map(|(transfer, _)| transfer));
-        Unaudited { network: self.network, body, senders }
-    }
-
-    /// As [`Self::replay`], but trusts nothing.
-    pub fn audit(&self, header: &Header, audited: Audited) -> Result<Execution, Mismatch> {
-        self.rerun(header, audited.body, Some(&audited.verdicts))
-    }
-
-    fn rerun(
-        &self,
-        header: &Header,
-        Hashed { body, contents, paths }: Hashed,
-        verdicts: Option<&[Option<Verdict>]>,
-    ) -> Result<Execution, Mismatch> {
-        contents.check(header).map_err(|_| Mismatch::Header("contents"))?;
-        let authority = |position: usize, outcome: Outcome| match verdicts {
-            Some(verdicts) => Authority::PreVerified(verdicts[position].as_ref()),
-            None => Authority::Certified { proved: outcome != Outcome::Rejected(Reason::BadProof) },
-        };
-        let recorded = || body.transfers.iter().enumerate();
-        let Results { controls, outcomes, postings, transition } = self.run(Inputs {
-            round: header.round,
-            clock_ms: body.clock_ms,
-            controls: body.controls.iter().map(|(control, _)| control).collect(),
-            transfers: recorded().map(|(at, (sent, end))| (sent, authority(at, *end))).collect(),
+        let hashed = Hashed::new(body.into());
+        let body = self.check_form(header, &hashed)?;
+        let certified = body.transfers.iter().map(|(transfer, outcome)| {
+            let proved = *outcome != Outcome::Rejected(Reason::BadProof);
+            (transfer, Authority::Certified { proved })
         });
-        for ((position, (_, recorded)), outcome) in recorded().zip(outcomes) {
+        let results = self.rerun(&self.verifier, header, body, certified.collect());
+        let outcomes = body.transfers.iter().zip(&results.outcomes);
+        for (position, ((_, recorded), outcome)) in outcomes.enumerate() {
             if outcome.ok_or(Mismatch::Dropped(position))? != *recorded {
                 return Err(Mismatch::Outcome(position));
             }
         }
-        if controls != body.controls {
-            return Err(Mismatch::Controls);
-        }
-        if postings != body.postings {
-            return Err(Mismatch::Postings);
-        }
-        let execution = Execution { body, contents, paths: Arc::new(paths), transition };
-        execution.check(header).map(|()| execution)
+        conclude(header, hashed, results)
     }
+
+    /// The first step of an audit of any later block. [`Self::audit`] itself verifies the transfers
+    /// of senders that are opened or get new keys before that block, so a nearer state is faster.
+    pub fn prepare_audit(&self, body: impl Into<Arc<Body>>) -> Unaudited {
+        let body = body.into();
+        let signed = body.signed_transfers();
+        let numbers = self.accounts.numbers(signed.iter().flatten().map(|it| &it.order.sender));
+        let sender = |number| Sender { number, keys: self.accounts.record(number).keys.clone() };
+        let senders = numbers.into_iter().map(|number| number.map(sender)).collect();
+        Unaudited { verifier: Verifier::for_audit(self.network), body, signed, senders }
+    }
+
+    /// As [`Self::replay`], but trusts nothing.
+    pub fn audit(&self, header: &Header, audited: Audited) -> Result<Execution, Mismatch> {
+        let Audited { verifier, body: hashed, signed, verdicts } = audited;
+        let body = self.check_form(header, &hashed)?;
+        let signed = signed.ok_or(match body.witnesses {
+            Witnesses::Pruned(_) => Mismatch::Pruned,
+            _ => Mismatch::Listing,
+        })?;
+        let authorities = verdicts.iter().map(|verdict| Authority::PreVerified(verdict.as_ref()));
+        let results = self.rerun(&verifier, header, body, signed.iter().zip(authorities).collect());
+        let listing = Listing::new(self.committee().version, signed.iter(), &results.outcomes);
+        for (position, (transfer, recorded)) in body.transfers.iter().enumerate() {
+            let found = listing.transfers.get(position).filter(|(found, _)| found == transfer);
+            if found.ok_or(Mismatch::Dropped(position))?.1 != *recorded {
+                return Err(Mismatch::Outcome(position));
+            }
+        }
+        if listing.witnesses != body.witnesses {
+            return Err(Mismatch::Listing);
+        }
+        conclude(header, hashed, results)
+    }
+
+    /// Checks that the body is the header's, and has the form of the open height's version.
+    fn check_form<'a>(&self, header: &Header, hashed: &'a Hashed) -> Result<&'a Body, Mismatch> {
+        let Hashed { body, contents, .. } = hashed;
+        contents.check(header).map_err(|_| Mismatch::Header("contents"))?;
+        let is_apart = Rules::of(&self.governance).has_version_3();
+        let is_listed_rightly =
+            |Transfer { order: Order { action, .. }, signatures }: &Transfer| match action {
+                Action::Bulk { .. } => false,
+                Action::Rekey { proof, .. } if is_apart && !proof.0.is_empty() => false,
+                _ => !is_apart || signatures.0.is_empty(),
+            };
+        let is_right = contents.witnesses.is_some() == is_apart
+            && body.transfers.iter().all(|(transfer, _)| is_listed_rightly(transfer));
+        is_right.then_some(&**body).ok_or(Mismatch::Listing)
+    }
+
+    fn rerun<'a>(
+        &self,
+        verifier: &'a Verifier,
+        header: &Header,
+        body: &'a Body,
+        transfers: Vec<(&'a Transfer, Authority<'a>)>,
+    ) -> Results {
+        let controls = body.controls.iter().map(|(control, _)| control).collect();
+        self.run(Inputs {
+            verifier,
+            round: header.round,
+            clock_ms: body.clock_ms,
+            controls,
+            transfers,
+        })
+    }
+}
+
+/// Checks all that is left once the transfers have their recorded outcomes.
+fn conclude(header: &Header, hashed: Hashed, results: Results) -> Result<Execution, Mismatch> {
+    let Hashed { body, contents, paths } = hashed;
+    if results.controls != body.controls {
+        return Err(Mismatch::Controls);
+    }
+    if results.postings != body.postings {
+        return Err(Mismatch::Postings);
+    }
+    let execution =
+        Execution { body, contents, paths: Arc::new(paths), transition: results.transition };
+    execution.check(header).map(|()| execution)
 }

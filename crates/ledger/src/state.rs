@@ -11,6 +11,7 @@ use keyturn_crypto::{Hash, Keys, Suite};
 use crate::accounts::Accounts;
 use crate::clock::Clock;
 use crate::references::{Held, References};
+use crate::verify::Verifier;
 use crate::{AllocationError, Governance, Holding, Leaders, Place};
 
 /// All that affects the verdicts of later blocks.
@@ -23,6 +24,8 @@ pub struct State {
     pub(crate) references: References,
     pub(crate) governance: Governance,
     pub(crate) clock: Clock,
+    /// No part of the state: it only saves work.
+    pub(crate) verifier: Arc<Verifier>,
 }
 
 impl State {
@@ -52,7 +55,8 @@ impl State {
         let governance = governance.on(genesis);
         let summary = summarize(height, &accounts, &references, &governance, &clock);
         let (network, window_blocks) = (genesis.hash(), genesis.window_blocks);
-        Self { network, window_blocks, summary, accounts, references, governance, clock }
+        let verifier = Arc::new(Verifier::for_node(network));
+        Self { network, window_blocks, summary, accounts, references, governance, clock, verifier }
     }
 
     /// The height of the last block that was applied.

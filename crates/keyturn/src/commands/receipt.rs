@@ -138,9 +138,11 @@ fn describe(subject: &Subject) -> (Value, String) {
     };
     let (_, other, amount) = order.effect();
     let action = match &order.action {
-        Action::Pay { .. } => format!("to         {other}\namount     {amount}"),
+        Action::Pay { .. } | Action::Bulk { .. } => {
+            format!("to         {other}\namount     {amount}")
+        }
         Action::Open { .. } => format!("opens      {other}\namount     {amount}"),
-        Action::Rekey { keys, .. } => {
+        Action::Rekey { keys, .. } | Action::Claim { keys, .. } => {
             format!(
                 "new keys   {}",
                 keys.suite().map_or("none".to_owned(), |suite| suite.to_string())

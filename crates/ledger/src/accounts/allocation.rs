@@ -27,7 +27,7 @@ pub fn allocation(
 ) -> Result<Allocation, AllocationError> {
     let accounts = Accounts::first(accounts)?;
     let weakness = |record: &&Record| {
-        let error = record.expand().keys.check(ProtocolVersion::newest()).err()?;
+        let error = record.keys.expand().check(ProtocolVersion::newest()).err()?;
         Some(AllocationError::Key(record.posting.account, error))
     };
     let records: Vec<_> = accounts.records.iter().collect();
@@ -52,7 +52,7 @@ impl Accounts {
         let records: Pages = accounts.into_iter().map(record).collect::<Result<_, _>>()?;
         let mut widths = KeyWidths::default();
         (0..).zip(records.iter()).for_each(|(number, record)| widths.note(number, &record.keys));
-        let tree = Levels::new(group_roots(records.iter()));
+        let tree = Levels::new(group_roots(widths.leaves(0, records.iter())));
         Self::new(records, tree, widths)
     }
 

@@ -2,20 +2,26 @@
 
 mod allocation;
 mod holdings;
+mod key_store;
+mod keys;
 mod pages;
 mod record;
 mod tree;
 mod widths;
 
+use std::ops::Range;
+
 pub(crate) use allocation::allocation_root;
 pub use allocation::{AllocationError, allocation};
 pub use holdings::Holding;
 use holdings::Holdings;
+pub use key_store::{Scratch, spill_keys_to};
+pub(crate) use keys::AccountKeys;
 use keyturn_chain::merkle::Levels;
 use keyturn_chain::{AccountId, Amount, Tree};
 use keyturn_crypto::Hash;
 pub(crate) use pages::Pages;
-pub(crate) use record::{AccountKeys, Record};
+pub(crate) use record::{Leaf, Record};
 pub(crate) use tree::{GROUP_ACCOUNTS, Subtree, group_roots};
 use tree::{Group, Patch, group_of};
 pub(crate) use widths::{KeyWidths, STRETCH_ACCOUNTS};
@@ -82,7 +88,7 @@ impl Accounts {
         // The tree may be wrong elsewhere meanwhile: each node is last hashed after its children.
         for groups in groups.chunks(GROUPS_A_REPAIR) {
             let groups: Vec<_> = groups.iter().map(|&group| (group, &[][..])).collect();
-            self.patch(&groups, size).apply(&mut self.tree);
+            self.patch(&groups, size, &self.widths).apply(&mut self.tree);
         }
     }
 
@@ -123,37 +129,52 @@ impl Accounts {
         Amount(self.holdings.by_suite().values().map(|holding| holding.money.0).sum())
     }
 
-    /// The change that gives accounts these `records`. New ones follow the old with no gap.
-    pub fn change(&self, mut records: Vec<(u32, Record)>) -> Change {
+    /// The change that gives accounts these `records`. New ones follow the old with no gap. If
+    /// it `converts`, one more stretch then gets short leaves.
+    pub fn change(&self, mut records: Vec<(u32, Record)>, converts: bool) -> Change {
         records.sort_by_cached_key(|(number, _)| *number);
         let mut widths = self.widths.clone();
         records.iter().for_each(|(number, record)| widths.note(*number, &record.keys));
         let size = self.records.len().max(records.last().map_or(0, |(last, _)| last + 1));
         let groups = records.chunk_by(|a, b| group_of(a) == group_of(b));
-        let groups: Vec<_> = groups.map(|new| (group_of(&new[0]), new)).collect();
-        Change { patch: self.patch(&groups, size), records, widths }
+        let mut groups: Vec<_> = groups.map(|new| (group_of(&new[0]), new)).collect();
+        if converts {
+            let converted = self.with_long_keys(widths.convert_next());
+            groups.extend(converted.map(|number| (number / GROUP_ACCOUNTS, &[][..])));
+            // The sort is stable, so a group that stays has its new records.
+            groups.sort_by_key(|(group, _)| *group);
+            groups.dedup_by_key(|(group, _)| *group);
+        }
+        Change { patch: self.patch(&groups, size, &widths), records, widths }
     }
 
-    fn patch(&self, groups: &[Group<'_>], size: u32) -> Patch {
+    /// Those of `numbers` whose leaves a conversion changes.
+    pub fn with_long_keys(&self, numbers: Range<u32>) -> impl Iterator<Item = u32> {
+        let existing = numbers.start..numbers.end.min(self.records.len());
+        existing.filter(|&number| matches!(self.record(number).keys, AccountKeys::Long { .. }))
+    }
+
+    fn patch(&self, groups: &[Group<'_>], size: u32, widths: &KeyWidths) -> Patch {
         Patch::new(&self.tree, size, groups, |groups| {
-            let roots = groups.chunks(GROUPS_AT_A_TIME).map(|some| self.group_roots(some, size));
+            let roots =
+                groups.chunks(GROUPS_AT_A_TIME).map(|some| self.group_roots(some, size, widths));
             roots.flatten().collect()
         })
     }
 
     /// The new roots of groups, when there are `count` accounts.
-    fn group_roots(&self, groups: &[Group<'_>], count: u32) -> Vec<Hash> {
+    fn group_roots(&self, groups: &[Group<'_>], count: u32, widths: &KeyWidths) -> Vec<Hash> {
         self.warm(groups.iter().flat_map(|&(group, _)| tree::members(group, count)));
         tree::group_roots(groups.iter().flat_map(|&(group, changed)| {
             tree::members(group, count).map(move |number| {
                 let new = changed.iter().find(|(changed, _)| *changed == number);
-                new.map_or_else(|| self.record(number), |(_, record)| record)
+                widths.leaf(number, new.map_or_else(|| self.record(number), |(_, record)| record))
             })
         }))
     }
 
     pub fn path(&self, number: u32) -> Vec<Hash> {
-        tree::path(&self.tree, &self.records, number)
+        tree::path(&self.tree, &self.records, &self.widths, number)
     }
 
     pub fn apply(&mut self, Change { records: new, patch, widths }: Change) {

@@ -68,7 +68,8 @@ impl Pages {
 
     /// Replaces a record, or adds one at the end.
     #[inline]
-    pub fn set(&mut self, number: u32, record: Record) {
+    pub fn set(&mut self, number: u32, mut record: Record) {
+        record.keys.store();
         assert!(number <= self.len, "accounts are opened in order");
         let (page, slot) = place(number);
         if page == self.pages.len() {
@@ -116,7 +117,12 @@ impl Pages {
 
 impl FromIterator<Record> for Pages {
     fn from_iter<I: IntoIterator<Item = Record>>(records: I) -> Self {
-        let (mut records, mut all) = (records.into_iter().fuse().peekable(), Self::default());
+        let stored = |mut record: Record| {
+            record.keys.store();
+            record
+        };
+        let (mut records, mut all) =
+            (records.into_iter().map(stored).fuse().peekable(), Self::default());
         while records.peek().is_some() {
             let next = |_| records.next().inspect(|_| all.len += 1).unwrap_or_else(Record::vacant);
             let page = Arc::new(std::array::from_fn(next));

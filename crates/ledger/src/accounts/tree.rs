@@ -8,7 +8,7 @@ use std::ops::Range;
 use keyturn_chain::merkle::{self, Levels};
 use keyturn_crypto::Hash;
 
-use super::{Pages, Record};
+use super::{KeyWidths, Leaf, Pages, Record};
 use crate::parallel::{self, ITEMS_A_JOB};
 
 /// How many levels are not kept. Each one more saves half as much memory, and costs more hashing.
@@ -21,9 +21,9 @@ const TOP_LEVELS: u32 = 6;
 /// A group's index, and those of its records that are new and not yet in the array.
 pub type Group<'a> = (u32, &'a [(u32, Record)]);
 
-/// The root of each group, given the records of whole groups and perhaps then of the last one.
-pub fn group_roots<'a>(records: impl IntoIterator<Item = &'a Record>) -> Vec<Hash> {
-    (0..GROUP_HEIGHT).fold(merkle::leaves(records), |level, _| merkle::parents(&level))
+/// The root of each group, given the leaves of whole groups and perhaps then of the last one.
+pub fn group_roots<'a>(leaves: impl IntoIterator<Item = Leaf<'a>>) -> Vec<Hash> {
+    (0..GROUP_HEIGHT).fold(merkle::leaves(leaves), |level, _| merkle::parents(&level))
 }
 
 pub fn group_of((number, _): &(u32, Record)) -> u32 {
@@ -36,9 +36,10 @@ pub fn members(group: u32, count: u32) -> Range<u32> {
 }
 
 /// The path from the account `number` to the root.
-pub fn path(tree: &Levels, records: &Pages, number: u32) -> Vec<Hash> {
+pub fn path(tree: &Levels, records: &Pages, widths: &KeyWidths, number: u32) -> Vec<Hash> {
     let group = number / GROUP_ACCOUNTS;
-    let leaves = merkle::leaves(members(group, records.len()).filter_map(|at| records.get(at)));
+    let leaf = |at| Some(widths.leaf(at, records.get(at)?));
+    let leaves = merkle::leaves(members(group, records.len()).filter_map(leaf));
     let within = Levels::new(leaves).path((number % GROUP_ACCOUNTS) as usize);
     [within, tree.path(group as usize)].concat()
 }

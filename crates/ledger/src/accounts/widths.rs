@@ -1,20 +1,26 @@
-//! How long the keys are along the array of accounts.
+//! How long the keys are along the array of accounts, and where they stand as short leaves.
 //!
 //! The state root covers this, so every node cuts a snapshot into the same chunks of bounded size,
 //! and a peer cannot offer a valid manifest that nobody else can serve.
+
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_crypto::{Domain, Hash};
 
 use super::pages::PAGE_ACCOUNTS;
-use super::{AccountKeys, Subtree};
+use super::{AccountKeys, Leaf, Record, Subtree};
 
 pub const STRETCH_ACCOUNTS: u32 = 8192;
 const MAX_CHUNK_BYTES: u32 = 1 << 20;
 /// The most that an account's encoding holds beside the bytes of its keys.
 const ACCOUNT_OVERHEAD_BYTES: u32 = 96;
 
-/// For each stretch of accounts, the most bytes of keys that one of them has ever had.
+/// Is added to the width of a stretch whose long keys stand in the tree as their fingerprints.
+const CONVERTED: u32 = 1 << 31;
+
+/// For each stretch of accounts, the most bytes of keys that one of them has ever had, and whether
+/// it is [`CONVERTED`].
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct KeyWidths(Vec<u32>);
 
@@ -22,7 +28,33 @@ impl KeyWidths {
     pub fn note(&mut self, number: u32, keys: &AccountKeys) {
         let stretch = (number / STRETCH_ACCOUNTS) as usize;
         self.0.resize(self.0.len().max(stretch + 1), 0);
-        self.0[stretch] = self.0[stretch].max(keys.width());
+        let item = &mut self.0[stretch];
+        *item = (*item).max(keys.width() | (*item & CONVERTED));
+    }
+
+    /// Converts the first stretch that is not yet, and gives the numbers that it has room for.
+    pub fn convert_next(&mut self) -> Range<u32> {
+        let mut stretches = (0..).step_by(STRETCH_ACCOUNTS as usize).zip(&mut self.0);
+        let next = stretches.find(|(_, item)| **item & CONVERTED == 0);
+        let Some((start, item)): Option<(u32, _)> = next else { return 0..0 };
+        *item |= CONVERTED;
+        start..start.saturating_add(STRETCH_ACCOUNTS)
+    }
+
+    /// How the account `number` stands in the tree.
+    #[inline]
+    pub fn leaf<'a>(&self, number: u32, record: &'a Record) -> Leaf<'a> {
+        let item = self.0.get((number / STRETCH_ACCOUNTS) as usize);
+        Leaf { record, is_converted: item.is_some_and(|item| item & CONVERTED != 0) }
+    }
+
+    /// [`Self::leaf`] of the accounts from the number `first` on.
+    pub fn leaves<'a>(
+        &self,
+        first: u32,
+        records: impl IntoIterator<Item = &'a Record>,
+    ) -> impl Iterator<Item = Leaf<'a>> {
+        records.into_iter().zip(first..).map(|(record, number)| self.leaf(number, record))
     }
 
     pub fn digest(&self) -> Hash {
@@ -32,8 +64,8 @@ impl KeyWidths {
     /// The chunks of a snapshot of `count` accounts. Those of one stretch are of one height.
     pub fn chunks(&self, count: u32) -> impl Iterator<Item = Subtree> + use<'_> {
         let stretches = (0..count).step_by(STRETCH_ACCOUNTS as usize).zip(&self.0);
-        stretches.flat_map(move |(start, width)| {
-            let fitting = MAX_CHUNK_BYTES / width.saturating_add(ACCOUNT_OVERHEAD_BYTES);
+        stretches.flat_map(move |(start, item)| {
+            let fitting = MAX_CHUNK_BYTES / ((item & !CONVERTED) + ACCOUNT_OVERHEAD_BYTES);
             let height = fitting.clamp(PAGE_ACCOUNTS as u32, STRETCH_ACCOUNTS).ilog2();
             let end = count.min(start.saturating_add(STRETCH_ACCOUNTS));
             let accounts = move |first: u32| first..end.min(first.saturating_add(1 << height));

@@ -93,8 +93,11 @@ impl Manifest {
 
     /// Checks a chunk of accounts, for a caller that only passes it on.
     pub fn check_accounts(&self, index: u32, chunk: &[u8]) -> Result<(), SnapshotError> {
-        let root = self.subtrees.get(index as usize).ok_or(SnapshotError::NoSuchChunk(index))?;
-        let is_right = Tree::of(&decode::<Vec<Record>>(chunk)?).root == *root;
+        let found = self.account_chunks().zip(&self.subtrees).nth(index as usize);
+        let (subtree, root) = found.ok_or(SnapshotError::NoSuchChunk(index))?;
+        let records: Vec<Record> = decode(chunk)?;
+        let leaves = Vec::from_iter(self.key_widths.leaves(subtree.accounts.start, &records));
+        let is_right = Tree::of(&leaves).root == *root;
         if is_right { Ok(()) } else { Err(SnapshotError::Chunk(index)) }
     }
 

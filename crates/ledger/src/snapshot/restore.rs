@@ -97,7 +97,8 @@ impl Restore {
             return Ok(false);
         }
         // A bad chunk leaves wrong nodes only where the right one will write.
-        self.tree.level_mut(0)[subtree.groups()].copy_from_slice(&group_roots(&records));
+        let roots = group_roots(self.manifest.key_widths.leaves(subtree.accounts.start, &records));
+        self.tree.level_mut(0)[subtree.groups()].copy_from_slice(&roots);
         self.tree.rehash(subtree.groups(), 0..subtree.level());
         let is_right = subtree.root_in(&self.tree) == self.manifest.subtrees[at];
         *kept = is_right.then(|| records.into_iter().collect());

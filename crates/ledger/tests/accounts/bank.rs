@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
+use keyturn_chain::control::{Author, Change, Control, Proposal, Request};
 use keyturn_chain::{
     AccountId, Action, Amount, Body, Founder, Genesis, Header, Height, History, Order, Outcome,
-    Reference, Rekeying, Round, Transfer, ValidatorId, Weight,
+    Payment, Reference, Rekeying, Round, Transfer, ValidatorId, Weight, decode, encode,
 };
-use keyturn_crypto::{Hash, Keys, SecretKey, Signer, Suite};
-use keyturn_ledger::{Batch, Bundle, Execution, PreVerified, State, allocation};
+use keyturn_crypto::{Hash, Keyring, Keys, ProtocolVersion, SecretKey, Signer, Suite};
+use keyturn_ledger::{Batch, Bundle, Execution, PreVerified, Reporter, State, allocation};
 
 pub const WINDOW: u64 = 10;
 pub const BALANCE: u64 = 100;
@@ -32,6 +33,10 @@ pub fn reference(number: u32) -> Reference {
 
 pub fn pay(receiver: u32, amount: u64) -> Action {
     Action::Pay { receiver: id(receiver), amount: Amount(amount) }
+}
+
+pub fn payment(number: u32, receiver: u32, amount: u64) -> Payment {
+    Payment { reference: reference(number), receiver: id(receiver), amount: Amount(amount) }
 }
 
 pub fn open(signer: &Signer, amount: u64) -> Action {
@@ -67,6 +72,11 @@ impl Bank {
         Self::with(funded(accounts))
     }
 
+    /// On a network that starts at protocol version 3.
+    pub fn of_version_3(accounts: Vec<(Keys, Amount)>) -> Self {
+        Self::of(Genesis { version: ProtocolVersion::V3, ..genesis(&accounts) }, accounts)
+    }
+
     pub fn with(accounts: Vec<(Keys, Amount)>) -> Self {
         Self::of(genesis(&accounts), accounts)
     }
@@ -92,6 +102,12 @@ impl Bank {
         self.sign(self.order(sender, number, action), &signer(sender))
     }
 
+    /// Signed with the sender's first keys, and valid for as long as [`Self::order`] is.
+    pub fn bulk(&self, sender: u32, payments: &[Payment]) -> Transfer {
+        let order = Order::bulk(id(sender), self.state.height() + WINDOW, payments).unwrap();
+        self.sign(order, &signer(sender))
+    }
+
     /// The action that gives `account` the keys of `new`, under the reference `number`.
     pub fn rekey(&self, account: u32, number: u32, new: &Signer) -> Action {
         let keys = new.keys();
@@ -115,6 +131,7 @@ impl Bank {
         let body = execution.body.clone();
         let unverified: Vec<_> = batches.iter().map(|seen| seen.batch().clone().into()).collect();
         assert_eq!(self.execute(&unverified).0, header, "pre-verifying changes no result");
+        assert_eq!(decode::<Body>(&encode(&body)).unwrap(), *body);
         self.state.replay(&header, body.clone()).unwrap();
         self.state.audit(&header, self.state.prepare_audit(body.clone()).verify()).unwrap();
         self.apply(header, execution);
@@ -129,12 +146,60 @@ impl Bank {
         self.blocks.push((header, body));
     }
 
+    /// Has the one validator pass `change`, and returns the first height at which it holds.
+    pub fn pass(&mut self, change: Change) -> Height {
+        let (validator, founder) = (ValidatorId(0), signer(u32::MAX));
+        let keyring = Keyring(founder.secrets().to_vec());
+        let (governance, epochs) = (self.state.governance(), self.genesis.epochs());
+        let activation = epochs.start(epochs.of(self.state.height() + 8) + 1);
+        let author = Author {
+            network: self.genesis.hash(),
+            validator,
+            sequence: governance.sequence(validator),
+            suite: Suite::CLASSICAL,
+            signer: founder,
+        };
+        self.commit_controls([
+            author.sign(Request::Propose(Proposal::new(change, activation, epochs)))
+        ]);
+        let mut reporter = Reporter::default();
+        while self.state.height() + 4 < activation {
+            let governance = self.state.governance();
+            self.commit_controls(reporter.report(
+                governance,
+                validator,
+                &keyring,
+                ProtocolVersion::newest(),
+            ));
+        }
+        activation
+    }
+
+    /// Passes `change`, and goes on until it holds for the open height.
+    pub fn enact(&mut self, change: Change) {
+        let activation = self.pass(change);
+        self.idle_until_open(activation);
+    }
+
+    pub fn idle_until_open(&mut self, height: Height) {
+        self.idle(height.0 - self.state.height().next().0);
+    }
+
+    fn commit_controls(&mut self, controls: impl IntoIterator<Item = Control>) {
+        let bundle = Bundle { controls: Vec::from_iter(controls), transfers: Vec::new() };
+        self.commit_pre_verified(&[Arc::new(Batch::new(ValidatorId(0), Height(1), bundle)).into()]);
+    }
+
     pub fn idle(&mut self, blocks: u64) {
         (0..blocks).for_each(|_| drop(self.commit(&[])));
     }
 
     pub fn tip(&self) -> Option<&Header> {
         self.blocks.last().map(|(header, _)| header)
+    }
+
+    pub fn last_body(&self) -> &Body {
+        &self.blocks.last().unwrap().1
     }
 
     pub fn balance(&self, who: u32) -> u64 {

@@ -1,6 +1,9 @@
 //! Transfers, statements and snapshots, through the ledger's public interface.
 
+mod account_rules;
 mod bank;
+mod bulks;
+mod conversion;
 mod genesis;
 mod model;
 mod redo;
@@ -10,3 +13,4 @@ mod specification;
 mod statements;
 mod transfers;
 mod used_keys;
+mod witnesses;

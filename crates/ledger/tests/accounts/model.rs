@@ -1,13 +1,14 @@
 //! Seeded random blocks, against a model that is too simple to be wrong in the same way.
 
+use keyturn_chain::control::Change;
 use keyturn_chain::{
     AccountId, Action, Entry, Height, Order, Outcome, Reason, Reference, Transfer, Tree,
 };
-use keyturn_crypto::{Hash, Keys};
+use keyturn_crypto::{Hash, Keys, ProtocolVersion};
 use keyturn_ledger::Place;
 use rand::prelude::*;
 
-use crate::bank::{BALANCE, Bank, WINDOW, batch, id, open, pay, reference, signer};
+use crate::bank::{BALANCE, Bank, WINDOW, batch, id, open, pay, payment, reference, signer};
 use crate::snapshots::restore;
 
 const FUNDED: u32 = 3;
@@ -42,9 +43,13 @@ impl Model {
         held.find(|used| (used.0, used.1) == (sender, reference)).map(|used| used.2)
     }
 
-    fn block(&mut self, height: Height, offers: &[Offer]) -> Vec<Outcome> {
+    fn block(&mut self, height: Height, has_bulks: bool, offers: &[Offer]) -> Vec<Outcome> {
         let (start, mut outcomes) = (self.people.clone(), Vec::new());
-        for Offer { transfer: Transfer { order, .. }, signed_by, proved } in offers {
+        let usable =
+            offers.iter().filter(|offer| has_bulks || offer.transfer.order.member_count() == 1);
+        let members =
+            usable.flat_map(|offer| offer.transfer.order.members().map(move |it| (it, offer)));
+        for (order, Offer { signed_by, proved, .. }) in members {
             let is_sender =
                 |person: &Person| person.id == order.sender && person.keys == *signed_by;
             if let Some(sender) = start.iter().position(is_sender)
@@ -76,6 +81,7 @@ impl Model {
                 self.people[sender].keys = keys.clone();
                 return Ok(());
             }
+            Action::Bulk { .. } | Action::Claim { .. } => unreachable!("no member is one"),
         };
         let left = self.people[sender].balance.checked_sub(amount);
         self.people[sender].balance = left.ok_or(Reason::InsufficientFunds)?;
@@ -100,7 +106,12 @@ fn offer(bank: &Bank, rng: &mut StdRng) -> Offer {
         _ => pay(other, amount),
     };
     let last_valid = bank.state.height() + rng.random_range(0..WINDOW + 4);
-    let order = Order { last_valid, ..bank.order(sender, number, action) };
+    let mut order = Order { last_valid, ..bank.order(sender, number, action) };
+    if let Some(first) = order.payment().filter(|_| rng.random_bool(0.3)) {
+        let mut another = |amount| payment(rng.random_range(0..REFERENCES), other, amount);
+        let payments = [first, another(1), another(amount), another(2)];
+        order = Order::bulk(order.sender, last_valid, &payments).unwrap();
+    }
     Offer { transfer: bank.sign(order, &signer_now), signed_by: signer_now.keys(), proved }
 }
 
@@ -124,7 +135,7 @@ fn assert_agree(bank: &Bank, model: &Model) {
 }
 
 #[test]
-fn the_ledger_agrees_with_the_model_through_late_batches_and_restores() {
+fn the_ledger_agrees_with_the_model_through_late_batches_restores_and_version_3() {
     let mut most_people = 0;
     for seed in 0..8 {
         println!("seed {seed}");
@@ -132,7 +143,11 @@ fn the_ledger_agrees_with_the_model_through_late_batches_and_restores() {
         let person = |who| Person { id: id(who), keys: signer(who).keys(), balance: BALANCE };
         let mut model = Model { people: (0..FUNDED).map(person).collect(), ..Model::default() };
         let mut waiting = Vec::new();
-        for _ in 0..100 {
+        let mut activation = Height(u64::MAX);
+        for step in 0..100 {
+            if step == 12 * seed {
+                activation = bank.pass(Change::Version(ProtocolVersion::V3));
+            }
             for _ in 0..2 {
                 let count = rng.random_range(0..20);
                 let offers: Vec<_> = (0..count).map(|_| offer(&bank, &mut rng)).collect();
@@ -143,7 +158,8 @@ fn the_ledger_agrees_with_the_model_through_late_batches_and_restores() {
             let named = waiting.iter().filter(|_| rng.random_bool(0.4)).cloned();
             let (offers, pre_verified): (Vec<_>, Vec<_>) = named.unzip();
             waiting.retain(|_| rng.random_bool(0.6));
-            let expected = model.block(bank.state.height().next(), &offers.concat());
+            let open = bank.state.height().next();
+            let expected = model.block(open, open >= activation, &offers.concat());
             assert_eq!(bank.commit_pre_verified(&pre_verified), expected);
             if rng.random_bool(0.2) {
                 bank.state = restore(&bank, bank.state.freeze());

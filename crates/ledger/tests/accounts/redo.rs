@@ -5,14 +5,14 @@ use keyturn_ledger::{Mismatch, Redo, State};
 use crate::bank::{Bank, WINDOW, batch, id, open, pay, reference, signer, signer_of};
 
 /// Redoes `bodies` in place of the last blocks of `bank`.
-fn redo(from: &State, bank: &Bank, bodies: &[Body]) -> Result<State, Mismatch> {
+pub fn redo(from: &State, bank: &Bank, bodies: &[Body]) -> Result<State, Mismatch> {
     let mut redo = Redo::new(from.clone());
     let headers = &bank.blocks[bank.blocks.len() - bodies.len()..];
     headers.iter().zip(bodies).for_each(|((header, _), body)| redo.add(header.round, body));
     redo.finish(bank.tip())
 }
 
-fn bodies(bank: &Bank) -> Vec<Body> {
+pub fn bodies(bank: &Bank) -> Vec<Body> {
     bank.blocks.iter().map(|(_, body)| Body::clone(body)).collect()
 }
 

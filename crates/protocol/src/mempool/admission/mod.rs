@@ -231,7 +231,11 @@ fn is_opening(transfer: &Transfer) -> bool {
 
 fn explain(refusal: &Refusal) -> ApiError {
     let code = match refusal {
-        Refusal::TooLarge => ErrorCode::TooLarge,
+        Refusal::TooLarge | Refusal::TooManyPayments(_) => ErrorCode::TooLarge,
+        Refusal::NeedsVersion3 => ErrorCode::NeedsVersion3,
+        Refusal::Frozen => ErrorCode::Frozen,
+        Refusal::NotGranted => ErrorCode::NotGranted,
+        Refusal::OutlivesHold { .. } => ErrorCode::Stale,
         Refusal::UnknownSender => ErrorCode::UnknownSender,
         Refusal::Expired { .. } => ErrorCode::Expired,
         Refusal::TooFarAhead { .. } => ErrorCode::BeyondWindow,

@@ -1,0 +1,96 @@
+//! Bulks: many payments of one sender under one signature.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{AccountId, Action, Amount, Height, Order, Reference};
+
+/// One member of a bulk, less the sender and the last valid height that all share.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Payment {
+    pub reference: Reference,
+    pub receiver: AccountId,
+    pub amount: Amount,
+}
+
+impl Payment {
+    /// The ordinary order that makes this payment.
+    #[inline]
+    pub fn order(self, sender: AccountId, last_valid: Height) -> Order {
+        let Self { reference, receiver, amount } = self;
+        Order { sender, reference, last_valid, action: Action::Pay { receiver, amount } }
+    }
+}
+
+impl Order {
+    /// The most payments in a bulk. A longer one is dropped whole.
+    pub const MAX_MEMBERS: usize = 256;
+
+    /// The order whose members are `payments`, or `None` if there are none. A lone payment gives its
+    /// ordinary order, which every protocol version takes.
+    ///
+    /// `last_valid` must be at most a window above a height up to which *every* payment is known
+    /// to have had no outcome. Otherwise the bulk outlives the hold on a reference, and anyone can
+    /// send it again to have that payment made twice.
+    pub fn bulk(sender: AccountId, last_valid: Height, payments: &[Payment]) -> Option<Self> {
+        let (&first, rest) = payments.split_first()?;
+        let order = match rest {
+            [] => first.order(sender, last_valid),
+            _ => Self::bulk_of(sender, last_valid, first, rest),
+        };
+        Some(order)
+    }
+
+    pub(crate) fn bulk_of(
+        sender: AccountId,
+        last_valid: Height,
+        Payment { reference, receiver, amount }: Payment,
+        rest: &[Payment],
+    ) -> Self {
+        let action = Action::Bulk { receiver, amount, rest: rest.into() };
+        Self { sender, reference, last_valid, action }
+    }
+
+    /// The orders that get ids, outcomes and receipts: a bulk's payments, or else this order alone.
+    pub fn members(&self) -> impl ExactSizeIterator<Item = Self> + Clone {
+        (0..self.member_count()).map(|index| self.member(index))
+    }
+
+    #[inline]
+    pub fn member_count(&self) -> usize {
+        1 + self.rest().len()
+    }
+
+    /// # Panics
+    /// Unless `index` is below [`Self::member_count`].
+    #[inline]
+    pub fn member(&self, index: usize) -> Self {
+        match (index, &self.action) {
+            (0, &Action::Bulk { receiver, amount, .. }) => {
+                Self { action: Action::Pay { receiver, amount }, ..*self }
+            }
+            (0, _) => self.clone(),
+            _ => self.rest()[index - 1].order(self.sender, self.last_valid),
+        }
+    }
+
+    /// The reference of each member.
+    #[inline]
+    pub fn references(&self) -> impl Iterator<Item = Reference> + Clone {
+        std::iter::once(self.reference).chain(self.rest().iter().map(|payment| payment.reference))
+    }
+
+    /// `None` unless its action is `Pay`.
+    #[inline]
+    pub fn payment(&self) -> Option<Payment> {
+        let Action::Pay { receiver, amount } = self.action else { return None };
+        Some(Payment { reference: self.reference, receiver, amount })
+    }
+
+    #[inline]
+    fn rest(&self) -> &[Payment] {
+        match &self.action {
+            Action::Bulk { rest, .. } => rest,
+            _ => &[],
+        }
+    }
+}

@@ -1,0 +1,196 @@
+//! Where the long keys of accounts are kept: in memory up to an allowance, and the rest on disk.
+//!
+//! The disk is used as swap space is. Snapshots hold every key, so a start fills a new, empty
+//! [`Scratch`], and nothing in it has to survive a crash. Like the allocator, the store belongs to
+//! the process: states, executions and snapshots share keys, and the last owner frees their place.
+
+use std::collections::BTreeMap;
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
+use std::{fmt, io};
+
+use keyturn_chain::{decode, encode};
+use keyturn_crypto::{Hash, Keys};
+
+/// Room on disk that only this process uses.
+pub trait Scratch: Send + Sync {
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
+
+    fn read_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<()>;
+}
+
+static STORE: OnceLock<KeyStore> = OnceLock::new();
+
+/// From now on, accounts' long keys take at most `memory_bytes` of this process's memory, and the
+/// rest go to `scratch`. Without this call all stay in memory. Only the first call counts.
+pub fn spill_keys_to(scratch: impl Scratch + 'static, memory_bytes: u64) {
+    STORE.get_or_init(|| KeyStore::new(scratch, memory_bytes));
+}
+
+pub struct KeyStore {
+    scratch: Box<dyn Scratch>,
+    room: Mutex<Room>,
+}
+
+struct Room {
+    memory_bytes: u64,
+    disk_end: u64,
+    /// The offsets of freed places, by length. Each suite has one length, so all get used again.
+    freed: BTreeMap<u32, Vec<u64>>,
+}
+
+#[derive(Debug)]
+pub enum Stored {
+    /// In memory and not counted, since no table of accounts has them, or there is no store.
+    Passing(Keys),
+    InMemory(Keys, &'static KeyStore),
+    OnDisk {
+        store: &'static KeyStore,
+        offset: u64,
+        len: u32,
+        width: u32,
+    },
+}
+
+impl KeyStore {
+    fn new(scratch: impl Scratch + 'static, memory_bytes: u64) -> Self {
+        let room = Room { memory_bytes, disk_end: 0, freed: BTreeMap::new() };
+        Self { scratch: Box::new(scratch), room: Mutex::new(room) }
+    }
+
+    fn room(&self) -> MutexGuard<'_, Room> {
+        self.room.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// # Panics
+    /// If the disk fails, since the memory would otherwise grow with no bound.
+    fn put(&'static self, keys: &Keys) -> Stored {
+        let (width, mut room) = (width(keys), self.room());
+        if let Some(left) = room.memory_bytes.checked_sub(width.into()) {
+            room.memory_bytes = left;
+            return Stored::InMemory(keys.clone(), self);
+        }
+        let bytes = encode(keys);
+        let len = bytes.len() as u32;
+        let offset = room.freed.get_mut(&len).and_then(Vec::pop).unwrap_or(room.disk_end);
+        room.disk_end = room.disk_end.max(offset + u64::from(len));
+        drop(room);
+        let written = self.scratch.write_at(&bytes, offset);
+        written.unwrap_or_else(|error| panic!("the disk fails to take accounts' keys: {error}"));
+        Stored::OnDisk { store: self, offset, len, width }
+    }
+}
+
+impl Stored {
+    /// The place that these keys take in a table of accounts, unless they have it already.
+    #[inline]
+    pub fn lasting(&self) -> Option<Self> {
+        let Self::Passing(keys) = self else { return None };
+        Some(STORE.get()?.put(keys))
+    }
+
+    pub fn width(&self) -> u32 {
+        match self {
+            Self::Passing(keys) | Self::InMemory(keys, _) => width(keys),
+            Self::OnDisk { width, .. } => *width,
+        }
+    }
+
+    /// # Panics
+    /// If the disk does not return the keys with this fingerprint. Going on would give valid
+    /// transfers another verdict than every other node does.
+    pub fn load(&self, fingerprint: &Hash) -> Keys {
+        match *self {
+            Self::Passing(ref keys) | Self::InMemory(ref keys, _) => keys.clone(),
+            Self::OnDisk { store, offset, len, .. } => {
+                let mut bytes = vec![0; len as usize];
+                let read = store.scratch.read_at(&mut bytes, offset);
+                read.unwrap_or_else(|error| {
+                    panic!("the disk fails to give accounts' keys: {error}")
+                });
+                let keys = decode(&bytes).ok().filter(|it: &Keys| it.fingerprint() == *fingerprint);
+                keys.expect("the disk has damaged an account's keys; a restart writes them anew")
+            }
+        }
+    }
+}
+
+impl Drop for Stored {
+    fn drop(&mut self) {
+        match *self {
+            Self::Passing(_) => {}
+            Self::InMemory(ref keys, store) => store.room().memory_bytes += u64::from(width(keys)),
+            Self::OnDisk { store, offset, len, .. } => {
+                store.room().freed.entry(len).or_default().push(offset);
+            }
+        }
+    }
+}
+
+fn width(keys: &Keys) -> u32 {
+    keys.iter().map(|key| key.bytes.len() as u32).sum()
+}
+
+impl fmt::Debug for KeyStore {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("KeyStore").finish_non_exhaustive()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use keyturn_crypto::{PublicKey, Scheme};
+
+    use super::*;
+
+    type Disk = Arc<Mutex<Vec<u8>>>;
+
+    impl Scratch for Disk {
+        fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+            let (mut disk, end) = (self.lock().unwrap(), offset as usize + bytes.len());
+            let len = disk.len().max(end);
+            disk.resize(len, 0);
+            disk[offset as usize..end].copy_from_slice(bytes);
+            Ok(())
+        }
+
+        fn read_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
+            bytes.copy_from_slice(&self.lock().unwrap()[offset as usize..][..bytes.len()]);
+            Ok(())
+        }
+    }
+
+    fn keys(fill: u8) -> Keys {
+        PublicKey { scheme: Scheme::ML_DSA_65, bytes: vec![fill; 1952] }.into()
+    }
+
+    fn store(memory_bytes: u64) -> (&'static KeyStore, Disk) {
+        let disk = Disk::default();
+        (Box::leak(Box::new(KeyStore::new(disk.clone(), memory_bytes))), disk)
+    }
+
+    #[test]
+    fn endless_rekeys_grow_neither_the_memory_nor_the_disk() {
+        let (store, disk) = store(2 * 1952);
+        let mut accounts: Vec<_> = (0..5).map(|fill| (fill, store.put(&keys(fill)))).collect();
+        for fill in 5..200 {
+            accounts[usize::from(fill) * 7 % 5] = (fill, store.put(&keys(fill)));
+            let in_memory = accounts.iter().filter(|(_, it)| matches!(it, Stored::InMemory(..)));
+            assert!(in_memory.count() <= 2);
+            for (fill, stored) in &accounts {
+                assert_eq!(stored.load(&keys(*fill).fingerprint()), keys(*fill));
+            }
+        }
+        assert_eq!(disk.lock().unwrap().len(), 4 * encode(&keys(0)).len());
+    }
+
+    #[test]
+    #[should_panic = "the disk has damaged an account's keys"]
+    fn a_damaged_key_is_never_used() {
+        let (store, disk) = store(0);
+        let stored = store.put(&keys(1));
+        disk.lock().unwrap()[100] ^= 1;
+        stored.load(&keys(1).fingerprint());
+    }
+}

@@ -1,0 +1,145 @@
+//! An account's keys, in the form that the table of accounts keeps.
+
+use std::io::{self, Read};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_crypto::{Hash, Keys, PublicKey, Scheme, Suite};
+
+use super::key_store::Stored;
+
+/// They are never empty, and encode as [`Keys`] do.
+#[derive(Debug, Clone)]
+pub enum AccountKeys {
+    /// No longer than a fingerprint, so the key itself is kept inline.
+    Ed25519([u8; 32]),
+    /// These take kilobytes, and may be on disk. Only a signature check needs more than the first
+    /// two fields.
+    Long { suite: Suite, fingerprint: Hash, stored: Arc<Stored> },
+}
+
+/// An account's keys in memory.
+pub enum Loaded<'a> {
+    Ed25519(&'a [u8; 32]),
+    Long(Keys),
+}
+
+impl AccountKeys {
+    /// `None` if there are no keys.
+    pub fn new(keys: &Keys) -> Option<Self> {
+        let suite = keys.suite()?;
+        let first = keys.iter().next().filter(|_| suite == Suite::CLASSICAL);
+        let inline = first.and_then(|key| key.bytes.as_slice().try_into().ok());
+        let long = || {
+            let stored = Arc::new(Stored::Passing(keys.clone()));
+            Self::Long { suite, fingerprint: keys.fingerprint(), stored }
+        };
+        Some(inline.map_or_else(long, Self::Ed25519))
+    }
+
+    #[inline]
+    pub fn suite(&self) -> Suite {
+        match self {
+            Self::Ed25519(_) => Suite::CLASSICAL,
+            Self::Long { suite, .. } => *suite,
+        }
+    }
+
+    pub fn fingerprint(&self) -> Hash {
+        match self {
+            Self::Ed25519(_) => self.expand().fingerprint(),
+            Self::Long { fingerprint, .. } => *fingerprint,
+        }
+    }
+
+    /// Tells these keys from all others, with no hashing.
+    #[inline]
+    pub fn identity(&self) -> (bool, &[u8; 32]) {
+        match self {
+            Self::Ed25519(key) => (false, key),
+            Self::Long { fingerprint, .. } => (true, &fingerprint.0),
+        }
+    }
+
+    /// The bytes of all its keys together.
+    #[inline]
+    pub fn width(&self) -> u32 {
+        match self {
+            Self::Ed25519(key) => key.len() as u32,
+            Self::Long { stored, .. } => stored.width(),
+        }
+    }
+
+    /// This may read the disk.
+    #[inline]
+    pub fn load(&self) -> Loaded<'_> {
+        match self {
+            Self::Ed25519(key) => Loaded::Ed25519(key),
+            Self::Long { fingerprint, stored, .. } => Loaded::Long(stored.load(fingerprint)),
+        }
+    }
+
+    pub fn expand(&self) -> Keys {
+        match self.load() {
+            Loaded::Ed25519(key) => PublicKey { scheme: Scheme::ED25519, bytes: key.into() }.into(),
+            Loaded::Long(keys) => keys,
+        }
+    }
+
+    /// Is called as they enter the table, and gives long keys their lasting place.
+    #[inline]
+    pub(super) fn store(&mut self) {
+        if let Self::Long { stored, .. } = self
+            && let Some(lasting) = stored.lasting()
+        {
+            *stored = Arc::new(lasting);
+        }
+    }
+}
+
+impl Loaded<'_> {
+    /// As [`Keys::parts`].
+    pub fn parts(&self) -> impl Iterator<Item = (Scheme, &[u8])> + Clone {
+        let (inline, long) = match self {
+            Self::Ed25519(key) => (Some((Scheme::ED25519, key.as_slice())), None),
+            Self::Long(keys) => (None, Some(keys.parts())),
+        };
+        inline.into_iter().chain(long.into_iter().flatten())
+    }
+}
+
+impl PartialEq for AccountKeys {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        self.identity() == other.identity()
+    }
+}
+
+impl Eq for AccountKeys {}
+
+/// How the encoding of a lone Ed25519 key starts: the count of keys, the scheme and the length. No
+/// encoding of any keys is shorter.
+const LONE_ED25519: [u8; 9] = [1, 0, 0, 0, Scheme::ED25519.0, 32, 0, 0, 0];
+
+impl BorshSerialize for AccountKeys {
+    #[inline]
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self.load() {
+            Loaded::Ed25519(key) => (LONE_ED25519, key).serialize(writer),
+            Loaded::Long(keys) => keys.serialize(writer),
+        }
+    }
+}
+
+impl BorshDeserialize for AccountKeys {
+    #[inline]
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let start = <[u8; LONE_ED25519.len()]>::deserialize_reader(reader)?;
+        if start == LONE_ED25519 {
+            return BorshDeserialize::deserialize_reader(reader).map(Self::Ed25519);
+        }
+        let keys = Keys::deserialize_reader(&mut start.chain(reader))?;
+        let empty = || io::Error::new(io::ErrorKind::InvalidData, "an account has no keys");
+        Self::new(&keys).ok_or_else(empty)
+    }
+}

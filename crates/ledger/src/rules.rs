@@ -1,0 +1,73 @@
+//! What the protocol version and the proposals in force ask of a block's transfers.
+
+use keyturn_chain::AccountId;
+use keyturn_chain::control::{AccountRules, ClassicalAccounts};
+use keyturn_crypto::{ProtocolVersion, Suite};
+
+use crate::Governance;
+
+/// The most `Open` orders in a block. It is below the accounts that a block converts to short
+/// leaves, so the conversion catches up with them.
+const MAX_OPENINGS: usize = 1024;
+/// A block has one outcome at most for each this many of its `max_block_bytes`. A member of a bulk
+/// takes 56 bytes in a batch but several times that in a body, and holds a reference for a window.
+const BLOCK_BYTES_AN_OUTCOME: u32 = 256;
+
+/// The rules of the open height.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Rules<'a> {
+    pub version: ProtocolVersion,
+    pub max_outcomes: usize,
+    pub max_openings: usize,
+    accounts: &'a AccountRules,
+}
+
+/// Before protocol version 3, nothing limits accounts.
+const UNLIMITED: AccountRules = AccountRules { max_accounts: u32::MAX, ..AccountRules::FIRST };
+
+impl<'a> Rules<'a> {
+    pub fn of(governance: &'a Governance) -> Self {
+        let version = governance.committee().version;
+        if version < ProtocolVersion::V3 {
+            let (max_outcomes, max_openings) = (usize::MAX, usize::MAX);
+            return Self { version, max_outcomes, max_openings, accounts: &UNLIMITED };
+        }
+        let block_bytes = governance.block_settings().max_block_bytes;
+        Self {
+            version,
+            max_outcomes: (block_bytes / BLOCK_BYTES_AN_OUTCOME) as usize,
+            max_openings: MAX_OPENINGS,
+            accounts: governance.account_rules(),
+        }
+    }
+
+    pub fn has_version_3(&self) -> bool {
+        self.version >= ProtocolVersion::V3
+    }
+
+    /// Whether an account with keys of `suite` is frozen.
+    #[inline]
+    pub fn freezes(&self, suite: Suite) -> bool {
+        self.accounts.classical == ClassicalAccounts::Frozen && is_classical(suite)
+    }
+
+    pub fn lets_open(&self, opener: &AccountId) -> bool {
+        self.accounts.openers.as_ref().is_none_or(|openers| openers.contains(opener))
+    }
+
+    pub fn is_open_to(&self, suite: Suite) -> bool {
+        self.accounts.classical == ClassicalAccounts::Open || !is_classical(suite)
+    }
+
+    pub fn has_room_after(&self, accounts: u32) -> bool {
+        accounts < self.accounts.max_accounts
+    }
+
+    pub fn allows_rekey(&self, old: Suite, new: Suite) -> bool {
+        !self.has_version_3() || new.strength() >= old.strength()
+    }
+}
+
+pub(crate) fn is_classical(suite: Suite) -> bool {
+    suite.strength() == 0
+}
