@@ -34,7 +34,7 @@ pub const WRITE: Cost = Cost(micros(16), 2_200);
 pub const READ: Cost = Cost(micros(9), 3_000);
 /// What the machine spends outside the node's process on each write and read. The measured machines
 /// reached each other through tunnels that used their one core.
-pub const TUNNEL: Cost = Cost(micros(14), 1_000);
+pub const TUNNEL: Cost = Cost(micros(45), 7_000);
 /// One end's part in a TLS handshake, without the proof of its keys.
 pub const HANDSHAKE: Duration = micros(500);
 /// The replica takes one input.
@@ -49,12 +49,12 @@ pub const BLOCK: Cost = Cost(micros(150), 1_500);
 /// The processor's part in a write to disk.
 pub const DISK_WRITE: Cost = Cost(micros(60), 1_300);
 /// The wait for the disk to make a write durable.
-pub const DISK_SYNC: Cost = Cost(micros(1_500), 2_000);
+pub const DISK_SYNC: Cost = Cost(micros(3_000), 4_000);
 /// A stored body is read and decoded, and perhaps redone.
 pub const BODY_READ: Cost = Cost(Duration::ZERO, 6_000);
 /// A committed body is indexed.
 pub const INDEX: Cost = Cost(micros(200), 4_000);
-pub const SNAPSHOT_READ: Cost = Cost(Duration::ZERO, 8_000);
+pub const SNAPSHOT_READ: Cost = Cost(Duration::ZERO, 14_000);
 pub const SNAPSHOT_WRITE: Cost = Cost(Duration::ZERO, 4_000);
 /// A client's request is parsed and answered.
 pub const REQUEST: Duration = micros(70);

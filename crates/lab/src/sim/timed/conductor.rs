@@ -12,6 +12,8 @@ use crate::bench::migration::topology::WAVES;
 /// A wave stays down for an activation that is due within this many blocks, and for a few after it.
 const BLOCKS_AHEAD: u64 = 16;
 const BLOCKS_PAST: u64 = 3;
+/// A loss of power reaches its machines one by one within this time, so some die in mid-vote.
+const CREEP: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -54,7 +56,11 @@ impl Conductor {
         let scenario = stage.scenario;
         let Some(down_for) = scenario.wave_down else { return };
         let mut tell = |validators: &BTreeSet<usize>, cue| {
-            validators.iter().for_each(|&to| wire.send_aside(now, to, Payload::Cue(cue)));
+            for (&to, place) in validators.iter().zip(0..) {
+                let lag = CREEP * place / validators.len() as u32;
+                let time = if cue == Cue::CutPower { now + lag } else { now };
+                wire.send_aside(time, to, Payload::Cue(cue));
+            }
         };
         if let Some(wave) = self.waves.last_mut().filter(|wave| !wave.absent.is_empty()) {
             let mut activations = scenario.migrations.iter().map(|it| stage.epoch_start_near(it.0));

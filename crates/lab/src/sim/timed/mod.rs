@@ -10,6 +10,7 @@ mod command;
 mod conductor;
 mod cpu;
 mod engine;
+mod host;
 mod node;
 mod operators;
 mod report;

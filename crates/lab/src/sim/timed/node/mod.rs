@@ -22,6 +22,7 @@ use super::Trouble;
 use super::client::{Call, Reply};
 use super::conductor::Cue;
 use super::cpu::{Core, Next, Thread};
+use super::host::{Host, about};
 use super::stage::Stage;
 use super::wire::{Frame, Packet, Payload, Wire};
 use crate::sim::costs;
@@ -36,6 +37,7 @@ pub struct Node<'a> {
     me: usize,
     now: Duration,
     rng: SimRng,
+    host: Host,
     wire: Wire<'a>,
     core: Core<Effect>,
     chain: MemoryChain,
@@ -78,11 +80,12 @@ struct Queues {
 }
 
 impl<'a> Node<'a> {
-    pub fn new(stage: &'a Stage, me: usize, (wire, rng): (Wire<'a>, SimRng)) -> Self {
+    pub fn new(stage: &'a Stage, me: usize, (wire, mut rng): (Wire<'a>, SimRng)) -> Self {
         let mut node = Self {
             stage,
             me,
             now: Duration::ZERO,
+            host: Host::draw(&mut rng),
             rng,
             wire,
             core: Core::new(),
@@ -212,7 +215,7 @@ impl<'a> Node<'a> {
     /// Has `thread` spend `cost` and all that the meter shows, and then bring about `effect`.
     fn work(&mut self, thread: Thread, cost: Duration, effect: Option<Effect>) {
         let cost = cost + costs::take_charges();
-        self.diary.usage.cpu[thread as usize] += cost;
+        self.diary.usage.cpu[thread as usize] += self.host.pace(cost);
         self.work_outside(thread, cost, effect);
     }
 
@@ -222,7 +225,8 @@ impl<'a> Node<'a> {
             Trouble::StarvedCore { slowdown } => Some(slowdown),
             _ => None,
         });
-        self.core.work(thread, cost * slowdown.unwrap_or(1), effect);
+        let span = self.host.stretch(self.host.pace(cost), &mut self.rng);
+        self.core.work(thread, span * slowdown.unwrap_or(1), effect);
     }
 
     /// Has `thread` wait until `bytes` are durable.
@@ -232,7 +236,7 @@ impl<'a> Node<'a> {
             _ => None,
         });
         let usual = slow.unwrap_or(costs::DISK_SYNC.of(bytes));
-        let span = usual * 3 / 4 + self.rng.up_to(usual / 2);
+        let span = usual * 2 / 3 + about(usual / 3, &mut self.rng);
         self.core.block(thread, span);
     }
 
