@@ -54,8 +54,12 @@ fn a_wiped_node_gets_back_all_its_votes_of_every_round() {
 fn a_restarted_node_does_not_count_itself_among_those_that_prove_the_height() {
     let mut network = running(3, 4);
     let twin = network.add_twin(0);
+    // A second process begins to sign only while the first is silent.
+    network.pause(0);
     network.start(twin);
     network.wait_until_voting(twin);
+    network.resume(0);
+    network.wait_until_voting([0, twin]);
     network.back_up(3);
     let cut = network.impose(Rule::partition([1, twin]));
     network.run_until(network.height() + 10);

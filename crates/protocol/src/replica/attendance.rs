@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_chain::{Height, ValidatorId};
+use keyturn_consensus::VoteSet;
 
 use super::Context;
 use super::effects::to;
 use super::tuning::{PING_AFTER, ROLL_CALL_EVERY, VOTED_LATELY_BLOCKS, stall_after};
-use super::vote_set::VoteSet;
 use crate::{Consensus, Want};
 
 /// Whether a member of the committee votes, and if not, what this node sees of it.
@@ -58,16 +58,15 @@ impl RollCall {
         self.next = Duration::ZERO;
     }
 
-    /// `gets_votes` is false on a follower, which goes by what its peers say of themselves.
-    pub fn act(&mut self, open: &VoteSet, voting: bool, gets_votes: bool, cx: &mut Context) {
+    pub fn act(&mut self, open: &VoteSet, cx: &mut Context) {
         if !cx.fx.every(&mut self.next, ROLL_CALL_EVERY) {
             return;
         }
         self.stalled = cx.fx.now >= cx.peers.opened + stall_after(cx.pacemaker.block);
         let attendance = |id| match Some(id) == cx.me {
-            true if voting => Attendance::Voting,
+            true if cx.core.is_voting() => Attendance::Voting,
             true => Attendance::Abstaining,
-            false => self.attendance_of(id, open.height, gets_votes, cx),
+            false => self.attendance_of(id, open.height, cx),
         };
         let members = open.committee.members.iter().map(|it| (it.id, attendance(it.id))).collect();
         if *self.members != members {
@@ -79,13 +78,7 @@ impl RollCall {
         self.ping_the_quiet(cx);
     }
 
-    fn attendance_of(
-        &self,
-        id: ValidatorId,
-        open: Height,
-        gets_votes: bool,
-        cx: &Context,
-    ) -> Attendance {
+    fn attendance_of(&self, id: ValidatorId, open: Height, cx: &Context) -> Attendance {
         let Some(link) = cx.peers.validator(id) else { return Attendance::Unlinked };
         let seen = self.seen.get(&id).copied().unwrap_or_default();
         // Whoever votes at a height that has stalled has at least skipped its first round.
@@ -98,7 +91,8 @@ impl RollCall {
             Attendance::Abstaining
         } else if link.heard < lately {
             Attendance::Behind(link.heard.back(1))
-        } else if gets_votes && seen.vote < lately {
+        } else if seen.vote < lately && cx.lane().is_some() {
+            // A node with no lane is sent no votes, and goes by what its peers say of themselves.
             Attendance::NoVotes
         } else {
             Attendance::Voting

@@ -8,17 +8,13 @@ use keyturn_ledger::{Batch, Bundle};
 
 use super::Context;
 use super::rounds::Rounds;
+use super::tuning::{BATCH_MARGIN, NEAR_LANE};
 use crate::mempool::Occasion;
 use crate::{Consensus, To};
 
-/// How long before it is needed a message should arrive. It covers the nodes' differing due times.
-const MARGIN: Duration = Duration::from_millis(20);
-/// Lanes this close can still take a share of what came in just before the cut.
-const NEAR: Duration = Duration::from_millis(5);
-
 /// How long before the due time a lane sends its batch, so that it gets to the leader just in time.
 pub fn lead(one_way: Duration, block: Duration) -> Duration {
-    (one_way + MARGIN).min(block / 2)
+    (one_way + BATCH_MARGIN).min(block / 2)
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -40,12 +36,12 @@ impl BatchTimer {
     pub fn act(&mut self, lane: ValidatorId, rounds: &Rounds, cx: &mut Context) {
         let cut_at = cx.pacemaker.due.saturating_sub(cx.lead);
         for (stage, reach, next) in [
-            (Self::SpreadFar, cx.lead.saturating_sub(MARGIN) + NEAR, Self::SpreadNear),
-            (Self::SpreadNear, NEAR, Self::Cut),
+            (Self::SpreadFar, cx.lead.saturating_sub(BATCH_MARGIN) + NEAR_LANE, Self::SpreadNear),
+            (Self::SpreadNear, NEAR_LANE, Self::Cut),
         ] {
-            if *self == stage && cx.fx.reached(cut_at.saturating_sub(reach + MARGIN)) {
+            if *self == stage && cx.fx.reached(cut_at.saturating_sub(reach + BATCH_MARGIN)) {
                 // After a late block, there is no time to reach the far lanes.
-                let left = cut_at.saturating_sub(cx.fx.now + MARGIN / 2).max(NEAR);
+                let left = cut_at.saturating_sub(cx.fx.now + BATCH_MARGIN / 2).max(NEAR_LANE);
                 spread(Occasion::InTime(reach.min(left)), cx);
                 *self = next;
             }
@@ -54,7 +50,7 @@ impl BatchTimer {
         if cx.follows_large_block() || cx.is_pressed() {
             let open = rounds.vote_set.height;
             if matches!(self, Self::SpreadFar | Self::SpreadNear) {
-                let left = cut_at.saturating_sub(cx.fx.now + 2 * MARGIN).max(NEAR);
+                let left = cut_at.saturating_sub(cx.fx.now + 2 * BATCH_MARGIN).max(NEAR_LANE);
                 spread(Occasion::Ahead(left, open), cx);
             } else if cx.fx.now >= cx.pacemaker.due {
                 spread(Occasion::Ahead(Duration::MAX, open.next()), cx);
@@ -80,8 +76,7 @@ impl BatchTimer {
     /// Call it once this node has voted, so that an early batch shares its prepare vote's packets.
     pub fn follow_votes(&mut self, lane: ValidatorId, rounds: &Rounds, cx: &mut Context) {
         let is_prepare = |ballot: Ballot| matches!(ballot, Ballot::Prepare(_));
-        let is_idle = cx.follows_large_block()
-            && cx.safety_rules.has_signed(rounds.vote_set.height, rounds.round, is_prepare);
+        let is_idle = cx.follows_large_block() && cx.core.has_signed(is_prepare);
         let is_held_up = cx.own_lane.has_transfers() && rounds.is_held_up();
         if matches!(self, Self::Straggler | Self::Early) && (is_idle || is_held_up) {
             let bundle = cx.own_lane.cut_early();

@@ -6,21 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_chain::{Ballot, Height, Round, ValidatorId};
+use keyturn_consensus::{Certified, VoteSet};
 use keyturn_crypto::Hash;
 use keyturn_ledger::Batch;
 
 use super::Context;
 use super::effects::to;
-use super::vote_set::{Certified, VoteSet};
+use super::tuning::{OUTLINE_GRACE, PULL_GRACE, PULL_RETRY};
 use crate::mempool::Limits;
 use crate::{BatchRef, Block, Consensus, Event, Record, Task, Verdict, Want};
-
-/// How long a batch may trail its proposal, at the least, before it is pulled.
-const PULL_GRACE: Duration = Duration::from_millis(30);
-/// The same for an outline, which does not tell whose batches are missing.
-const OUTLINE_GRACE: Duration = Duration::from_millis(15);
-/// How long a pull may take, beyond the way there and back, before another peer is asked.
-const PULL_RETRY: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Default)]
 struct Progress {
@@ -199,12 +193,8 @@ impl Blocks {
     ) -> Option<bool> {
         let progress = self.known.entry(hash).or_default();
         // With a lost record, this node's own commit vote may be all that is left of the certificate.
-        let is_prepared = vote_set.prepared().any(|(_, block)| block == hash)
-            || cx
-                .safety_rules
-                .signed_at(vote_set.height)
-                .iter()
-                .any(|own| own.statement.ballot == Ballot::Commit(hash));
+        let is_prepared = vote_set.certificates.prepared().any(|(_, block)| block == hash)
+            || cx.core.signed().any(|own| own.statement.ballot == Ballot::Commit(hash));
         if is_prepared && progress.verdict.take_if(|it| *it == Verdict::Declined).is_some() {
             progress.executing = false;
         }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_chain::{Certificate, Rejection, Schedule, Verified, Vote};
+use keyturn_consensus::{Answer, VerifiedAnswer};
 
-use super::answer::{Answer, RecoveryResponse};
 use crate::{Block, Input, Peer};
 
 /// What comes with a proposal's signature.
@@ -28,7 +28,7 @@ pub(super) enum Unchecked {
 pub(super) enum Valid {
     Vote(Verified<Vote>, Option<Proposed>),
     Certificate(Verified<Certificate>),
-    Answer(RecoveryResponse),
+    Answer(VerifiedAnswer),
     /// Another certificate on the same statement has just proved valid, so this one is not looked at.
     Superfluous,
 }

@@ -5,9 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use keyturn_chain::{Height, ValidatorId, Vote};
 
 use super::check::Proposed;
-
-const MAX_VOTES: usize = 24;
-const MAX_BLOCKS: usize = 2;
+use super::tuning::{MAX_EARLY_BLOCKS, MAX_EARLY_VOTES};
 
 /// The latest few from each validator, so that a node that catches up finds the newest height's.
 #[derive(Debug, Default)]
@@ -20,11 +18,11 @@ impl Early {
             return;
         }
         held.push_back((vote, proposed));
-        if held.len() > MAX_VOTES {
+        if held.len() > MAX_EARLY_VOTES {
             held.pop_front();
         }
         let mut blocks = held.iter_mut().rev().filter(|(_, proposed)| proposed.is_some());
-        if let Some((_, oldest)) = blocks.nth(MAX_BLOCKS) {
+        if let Some((_, oldest)) = blocks.nth(MAX_EARLY_BLOCKS) {
             *oldest = None;
         }
     }

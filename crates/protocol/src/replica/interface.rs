@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_chain::{Height, Round, ValidatorId, Vote};
-use keyturn_crypto::{Keyring, Scheme};
+use keyturn_consensus::Standing;
+use keyturn_crypto::Keyring;
 use keyturn_ledger::Bundle;
 
 use super::{Attendance, Checked};
@@ -47,38 +48,11 @@ pub enum Input {
 /// a cut needs two. With none to spare, each late batch would be sent twice, and make the next late.
 pub const REOFFER_BLOCKS: u64 = 3;
 
-/// Whether a node votes, and if not, why.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-pub enum Standing {
-    #[error("voting")]
-    Voting,
-    #[error("catching up")]
-    CatchingUp,
-    #[error("restarted: it signs from height {0} on")]
-    Waiting(Height),
-    #[error(
-        "held back: the chain has stalled and a third of the weight or more has lost its signing \
-         record, so an operator must decide whether to resume"
-    )]
-    HeldBack,
-    #[error("cut off: no block commits, and it hears nothing from over two thirds of the weight")]
-    CutOff,
-    #[error("stopped signing: another process signs with this validator's keys")]
-    Twin,
-    #[error("missing key: it has no registered {0} key in the committee")]
-    Unregistered(Scheme),
-    #[error("missing key: it does not hold the private half of its scheduled {0} key")]
-    MissingKey(Scheme),
-    #[error("not a validator of the committee")]
-    NotAMember,
-    #[error("stopping")]
-    Stopping,
-}
-
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Status {
     pub standing: Standing,
-    /// Until this is true, clients are told "catching up".
+    /// Whether more than two thirds of the weight has vouched for its height. Until then, clients are
+    /// told "catching up".
     pub caught_up: bool,
     /// Whether no block has committed here for two seconds and two block times.
     pub stalled: bool,

@@ -1,63 +1,55 @@
-//! Consensus for one node: it decides one height at a time, and does nothing slow itself.
+//! Drives the consensus core for one node, and does nothing slow itself.
+//!
+//! The core decides what is signed. The replica decides when: it keeps the pace, fetches what is
+//! missing, and has signatures and blocks checked. Its constants are in [`tuning`].
 
-mod answer;
 mod attendance;
 mod batch_timer;
 mod blocks;
 mod check;
 mod early;
 pub(crate) mod effects;
+mod inquiries;
 mod interface;
 mod opening;
 mod pacemaker;
 pub(crate) mod peers;
 mod receive;
-mod recovery;
 mod repair;
 mod rounds;
-mod safety_rules;
 mod tuning;
 mod vote_batcher;
-mod vote_set;
 
+use std::sync::Arc;
 use std::time::Duration;
 
-pub use answer::{Answer, Inquiry, Report};
 pub use attendance::Attendance;
 pub use check::{Check, Checked};
-pub use interface::{Event, Input, REOFFER_BLOCKS, Settings, Standing, Status};
+pub use interface::{Event, Input, REOFFER_BLOCKS, Settings, Status};
 use keyturn_chain::{Genesis, Height, ValidatorId};
-use keyturn_crypto::Keyring;
+pub use keyturn_consensus::{Answer, Inquiry, Report, Standing};
+use keyturn_consensus::{Core, Input as CoreInput, Start, VoteSet};
 use keyturn_ledger::Bundle;
 
 use self::attendance::RollCall;
 use self::batch_timer::BatchTimer;
 use self::early::Early;
 use self::effects::{EVERYONE, Effects};
+use self::inquiries::Inquiries;
 use self::pacemaker::Pacemaker;
 use self::peers::Peers;
-use self::recovery::Recovery;
 use self::repair::Repair;
 use self::rounds::Rounds;
-use self::safety_rules::{SafetyRules, SigningIdentity};
-use self::vote_set::VoteSet;
+use self::tuning::{FAR_BEHIND_BLOCKS, LARGE_BLOCK_PART, TRAILING_BLOCKS, stall_after};
 pub use crate::mempool::Limits;
 use crate::mempool::{BatchStore, Drafts, OwnLane, PreVerifying};
 use crate::{Consensus, Done, Peer, Ready, Record, Recovered, Task, To};
-
-/// A node that a third of the weight has left this far behind is catching up again.
-const FAR_BEHIND_BLOCKS: u64 = 4;
-/// A node that was behind at one height trails until it has opened this many more.
-const TRAILING_BLOCKS: u64 = 2;
-/// A block is large from this part of the limit on. By default that is about 6,000 transfers, for
-/// which an early batch saves more time than its messages take.
-const LARGE_BLOCK_PART: usize = 32;
 
 /// What outlasts a height and is shared by the replica's parts.
 struct Context {
     me: Option<ValidatorId>,
     fx: Effects,
-    safety_rules: SafetyRules,
+    core: Core,
     pacemaker: Pacemaker,
     peers: Peers,
     batch_store: BatchStore,
@@ -70,6 +62,11 @@ struct Context {
 }
 
 impl Context {
+    /// Peers take a node for a validator if it holds its registered keys, be they a whole suite or not.
+    fn lane(&self) -> Option<ValidatorId> {
+        self.me.filter(|_| self.core.holds_registered_keys())
+    }
+
     fn follows_large_block(&self) -> bool {
         self.batch_store.last_block_bytes >= self.limits.block / LARGE_BLOCK_PART
     }
@@ -84,8 +81,7 @@ impl Context {
 pub struct Replica {
     cx: Context,
     max_block_bytes: u32,
-    keyring: Keyring,
-    recovery: Recovery,
+    inquiries: Inquiries,
     /// The open height, and the votes and blocks of the one before.
     rounds: Option<Rounds>,
     previous: Option<Rounds>,
@@ -95,31 +91,26 @@ pub struct Replica {
     roll_call: RollCall,
     /// The part of the signing record that is for heights that are not open yet.
     recorded: Vec<Record>,
-    /// The keys to sign with at the open height, or why there are none.
-    identity: Result<SigningIdentity, Standing>,
-    /// Whether peers take this node for a validator, which needs no whole suite of keys.
-    has_lane: bool,
     was_voting: bool,
     trails_until: Height,
-    stopping: bool,
 }
 
 impl Replica {
     pub fn new(genesis: &Genesis, settings: Settings, record: Recovered) -> Self {
         let Settings { validator: me, keyring, nonce } = settings;
         let block = Duration::from_millis(genesis.block_ms.into());
-        let (mut safety_rules, mut recorded) = (SafetyRules::default(), Vec::new());
-        safety_rules.lost = record.lost;
+        let (mut signed, mut recorded) = (Vec::new(), Vec::new());
         for entry in record.records {
             match entry {
-                Record::Signed(vote) => safety_rules.remember(vote),
+                Record::Signed(vote) => signed.push(vote),
                 other => recorded.push(other),
             }
         }
+        let (signer, record_lost) = (Arc::new(keyring), record.lost);
         let cx = Context {
             me,
             fx: Effects::default(),
-            safety_rules,
+            core: Core::new(Start { validator: me, signer, nonce, signed, record_lost }),
             pacemaker: Pacemaker::new(block),
             peers: Peers::default(),
             batch_store: BatchStore::default(),
@@ -132,8 +123,7 @@ impl Replica {
         Self {
             cx,
             max_block_bytes: genesis.max_block_bytes,
-            keyring,
-            recovery: Recovery::new(me, nonce, block),
+            inquiries: Inquiries::default(),
             rounds: None,
             previous: None,
             repair: Repair::default(),
@@ -141,11 +131,8 @@ impl Replica {
             early: Early::default(),
             roll_call: RollCall::default(),
             recorded,
-            identity: Err(Standing::CatchingUp),
-            has_lane: false,
             was_voting: false,
             trails_until: Height::GENESIS,
-            stopping: false,
         }
     }
 
@@ -161,12 +148,16 @@ impl Replica {
             Input::Checked(checked) => self.on_checked(checked),
             Input::Done(done) => self.on_done(done),
             Input::Offer { bundle, again } => self.cx.own_lane.offer(bundle, again, self.cx.limits),
-            Input::Keys(keyring) => {
-                self.keyring = keyring;
-                self.take_identity();
-            }
-            Input::Resume => self.recovery.resume(),
-            Input::Goodbye => self.stopping = true,
+            Input::Keys(keyring) => self.step(CoreInput::Keys(Arc::new(keyring))),
+            Input::Resume => self.step(CoreInput::Resume),
+            Input::Goodbye => self.step(CoreInput::Stop),
+        }
+    }
+
+    fn step(&mut self, input: CoreInput) {
+        match &mut self.rounds {
+            Some(rounds) => rounds.step(input, &mut self.cx),
+            None => assert!(self.cx.core.step(input).is_empty(), "no height is open"),
         }
     }
 
@@ -174,28 +165,23 @@ impl Replica {
     pub fn ready(&mut self, now: Duration) -> Ready {
         self.cx.fx.now = now;
         self.cx.fx.wake_at = Duration::MAX;
+        let stalled = self.watch_for_stall();
+        for answer in std::mem::take(&mut self.inquiries.verified) {
+            self.step(CoreInput::Answer(answer));
+        }
         if let Some(rounds) = &self.rounds {
-            if self.is_far_behind() {
-                self.recovery.doubt_stall();
-            }
             if self.cx.follows_large_block() && self.most_have_committed(&rounds.vote_set) {
                 self.trails_until = rounds.vote_set.height + TRAILING_BLOCKS;
             }
-            self.recovery.act(
-                &rounds.vote_set,
-                &self.cx.peers,
-                self.has_lane,
-                &mut self.cx.safety_rules,
-                &mut self.cx.fx,
-            );
+            self.inquiries.act(&rounds.vote_set, stalled, &mut self.cx);
         }
-        let voting = self.standing() == Standing::Voting;
+        let voting = self.cx.core.is_voting();
         if std::mem::replace(&mut self.was_voting, voting) != voting {
             self.on_standing_changed(voting);
         }
-        self.act(voting);
+        self.act();
         if let Some(rounds) = &self.rounds {
-            self.roll_call.act(&rounds.vote_set, voting, self.has_lane, &mut self.cx);
+            self.roll_call.act(&rounds.vote_set, &mut self.cx);
         }
         std::mem::take(&mut self.cx.fx.ready)
     }
@@ -210,7 +196,7 @@ impl Replica {
         let far_behind = self.is_far_behind();
         let RollCall { stalled, cut_off, ref members, .. } = self.roll_call;
         Status {
-            standing: match self.standing() {
+            standing: match self.cx.core.standing() {
                 _ if far_behind => Standing::CatchingUp,
                 Standing::Voting if cut_off => Standing::CutOff,
                 standing => standing,
@@ -218,11 +204,11 @@ impl Replica {
             stalled,
             cut_off,
             attendance: members.clone(),
-            caught_up: self.recovery.caught_up && !far_behind,
+            caught_up: self.has_caught_up() && !far_behind,
             trails: open_height < self.trails_until,
-            record_lost: self.cx.safety_rules.lost,
+            record_lost: self.cx.core.is_record_lost(),
             open_height,
-            round: self.rounds.as_ref().map(|rounds| rounds.round).unwrap_or_default(),
+            round: self.cx.core.round(),
         }
     }
 
@@ -230,6 +216,23 @@ impl Replica {
     pub fn voters(&self) -> Vec<ValidatorId> {
         let members = self.roll_call.members.iter();
         members.filter(|(_, it)| **it == Attendance::Voting).map(|(id, _)| *id).collect()
+    }
+
+    fn has_caught_up(&self) -> bool {
+        self.cx.core.is_caught_up() || self.inquiries.is_vouched_for
+    }
+
+    /// Tells a core that may need it whether the chain has stalled, and returns that.
+    fn watch_for_stall(&mut self) -> bool {
+        if self.cx.core.is_settled() {
+            return false;
+        }
+        let stalls_at = self.cx.peers.opened + stall_after(self.cx.pacemaker.block);
+        let stalled = self.cx.fx.reached(stalls_at);
+        if stalled {
+            self.step(if self.is_far_behind() { CoreInput::Moving } else { CoreInput::Stalled });
+        }
+        stalled
     }
 
     fn is_far_behind(&self) -> bool {
@@ -250,29 +253,21 @@ impl Replica {
         self.rounds.as_ref().map_or(Height::GENESIS, |rounds| rounds.vote_set.height)
     }
 
-    fn standing(&self) -> Standing {
-        match &self.identity {
-            _ if self.stopping => Standing::Stopping,
-            Err(reason) => reason.clone(),
-            Ok(_) => self.recovery.standing(self.open_height()),
-        }
-    }
-
-    fn act(&mut self, voting: bool) {
-        let open = self.open_height();
+    fn act(&mut self) {
+        let (open, has_caught_up) = (self.open_height(), self.has_caught_up());
         let cx = &mut self.cx;
         let Some(rounds) = &mut self.rounds else {
             return cx.peers.tell_executor(open, Duration::ZERO, &mut cx.fx);
         };
-        let lane = cx.me.filter(|_| self.has_lane);
+        let lane = cx.lane();
         match lane {
             Some(lane) => self.batch_timer.act(lane, rounds, cx),
             None => cx.own_lane.hand_over(&cx.peers, cx.limits, &mut cx.fx),
         }
-        rounds.act(self.identity.as_ref().ok().filter(|_| voting), cx);
+        rounds.act(cx);
         lane.into_iter().for_each(|lane| self.batch_timer.follow_votes(lane, rounds, cx));
         if !rounds.blocks.is_committing() {
-            let takes_part = self.has_lane && self.recovery.caught_up;
+            let takes_part = lane.is_some() && has_caught_up;
             let patience = if takes_part { cx.pacemaker.commit_wait() } else { Duration::ZERO };
             cx.peers.tell_executor(open, patience, &mut cx.fx);
         }
@@ -295,10 +290,9 @@ impl Replica {
     }
 
     fn repeat_votes(&mut self) {
-        let Some(rounds) = self.rounds.as_mut().filter(|_| self.was_voting) else { return };
-        for vote in self.cx.safety_rules.signed_at(rounds.vote_set.height) {
-            rounds.enter(vote.statement.round, false, &self.cx);
-            let (me, message) = (vote.signer, rounds.message(vote, &self.cx));
+        let Some(rounds) = self.rounds.as_ref().filter(|_| self.was_voting) else { return };
+        for vote in self.cx.core.signed() {
+            let (me, message) = (vote.signer, rounds.message(vote.clone(), &self.cx));
             self.cx.fx.publish(me, message);
         }
     }
@@ -319,18 +313,17 @@ impl Replica {
         }
         self.announce(To::One(peer));
         let Peer::Validator(id) = peer else { return };
-        if !self.recovery.is_settled(self.open_height()) {
-            self.recovery.ask(id, &mut self.cx.fx);
+        if !self.cx.core.is_settled() {
+            self.inquiries.ask(id, &mut self.cx);
         }
         let Some(rounds) = self.rounds.as_ref().filter(|_| self.was_voting) else { return };
-        for vote in self.cx.safety_rules.signed_at(rounds.vote_set.height) {
-            let message = rounds.message(vote, &self.cx);
+        for vote in self.cx.core.signed() {
+            let message = rounds.message(vote.clone(), &self.cx);
             self.cx.fx.send_after_sync(To::One(peer), message);
         }
     }
 
     fn on_done(&mut self, done: Done) {
-        let voting = self.standing() == Standing::Voting;
         let cx = &mut self.cx;
         match (done, &mut self.rounds) {
             (Done::Advanced(tip), _) => self.advance(tip),
@@ -344,11 +337,7 @@ impl Replica {
             {
                 rounds.on_drafted(round, &batches, cx);
             }
-            (Done::Built(block), Some(rounds)) => {
-                if let Some(identity) = self.identity.as_ref().ok().filter(|_| voting) {
-                    rounds.on_built(block, identity, cx);
-                }
-            }
+            (Done::Built(block), Some(rounds)) => rounds.on_built(block, cx),
             (Done::Executed { block, verdict, .. }, Some(rounds)) => {
                 rounds.blocks.on_executed(block, verdict);
             }

@@ -1,23 +1,17 @@
-//! Opens a height: its limits and pace, what waited for it, and the keys to sign with.
+//! Opens a height: its limits and pace, and what has waited for it.
 
 use std::sync::Arc;
 
-use keyturn_chain::Height;
-use keyturn_crypto::MissingKey;
+use keyturn_consensus::Input as CoreInput;
 
+use super::Replica;
 use super::batch_timer::{self, BatchTimer};
 use super::check::Unchecked;
 use super::repair::Repair;
 use super::rounds::Rounds;
-use super::safety_rules::SigningIdentity;
-use super::{Replica, Standing};
+use super::tuning::REMIND_BLOCKS;
 use crate::mempool::{Limits, PreVerifying};
 use crate::{Peer, Record, Tip, To};
-
-/// A voter asks one peer this often whether another process signs with its keys.
-const TWIN_PROBE_BLOCKS: u64 = 4;
-/// How often the executor hears of the peers that are not ahead.
-const REMIND_BLOCKS: u64 = 16;
 
 impl Replica {
     /// Opens the height after `tip`.
@@ -40,35 +34,23 @@ impl Replica {
         cx.own_lane.advance(open, &cx.batch_store, &cx.peers, cx.limits);
         cx.lead = batch_timer::lead(cx.peers.one_way(), cx.pacemaker.block);
         cx.pacemaker.advance(cx.fx.now, open, blocks, cx.lead);
-        self.rounds = Some(Rounds::new(tip, cx));
+        let opened = CoreInput::Open(open, tip.schedule.clone());
+        self.rounds.insert(Rounds::new(tip, cx)).step(opened, cx);
         self.previous = closed;
         self.roll_call.outdate();
         (self.repair, self.batch_timer) = (Repair::default(), BatchTimer::SpreadFar);
-        self.take_identity();
         self.restore_record();
         for (vote, proposed) in self.early.take(open) {
             self.consider(vote, proposed);
         }
-        for answer in self.recovery.advance(open, &mut self.cx.fx) {
+        for answer in self.inquiries.advance(open, &mut self.cx) {
             let from = Peer::Validator(answer.report.signer);
             self.check(Some(from), Unchecked::Answer(Box::new(answer)));
         }
         self.announce(To::Guests);
-        self.probe_for_twin(open);
     }
 
-    fn probe_for_twin(&mut self, open: Height) {
-        let Some(me) = self.cx.me.filter(|_| self.was_voting) else { return };
-        // Validators probe at different heights and start at different peers.
-        let turn = open.0 + u64::from(me.0);
-        if turn.is_multiple_of(TWIN_PROBE_BLOCKS)
-            && let Some(peer) = self.cx.peers.in_turn(turn / TWIN_PROBE_BLOCKS + u64::from(me.0))
-        {
-            self.recovery.ask(peer, &mut self.cx.fx);
-        }
-    }
-
-    /// Takes up what an earlier life of this node stored for the open height.
+    /// Takes up what an earlier process stored for the open height.
     fn restore_record(&mut self) {
         let open = self.open_height();
         let reached: Vec<_> =
@@ -83,27 +65,5 @@ impl Replica {
                 (Record::Block(_) | Record::Signed(_), _) => {}
             }
         }
-    }
-
-    /// Works out which keys this node can use at the open height.
-    pub(super) fn take_identity(&mut self) {
-        let Some(Rounds { vote_set, .. }) = &self.rounds else { return };
-        let Some(member) = self.cx.me.and_then(|me| vote_set.committee.member(me)) else {
-            (self.identity, self.has_lane) = (Err(Standing::NotAMember), false);
-            return;
-        };
-        let signer = self.keyring.signer(&member.keys);
-        self.has_lane = signer.is_ok();
-        let mut schemes = vote_set.committee.suite.schemes().iter();
-        self.identity = match (schemes.find(|&&scheme| member.keys.get(scheme).is_none()), signer) {
-            (Some(&scheme), _) => Err(Standing::Unregistered(scheme)),
-            (None, Err(MissingKey::Private(key))) => Err(Standing::MissingKey(key.scheme)),
-            (None, Err(MissingKey::NoneRegistered)) => unreachable!("a suite has a scheme"),
-            (None, Ok(signer)) => {
-                let (network, committee) =
-                    (*vote_set.schedule.network(), vote_set.committee.hash());
-                Ok(SigningIdentity { id: member.id, network, committee, signer })
-            }
-        };
     }
 }

@@ -5,27 +5,10 @@ use std::time::Duration;
 
 use keyturn_chain::Height;
 
-const fn ms(milliseconds: u64) -> Duration {
-    Duration::from_millis(milliseconds)
-}
-
-/// A leader's disk and the queues on the way make its due time look this much later than it was.
-const UNSEEN_DELAY: Duration = ms(15);
-/// What a timeout allows on top of the multiple of recent delays.
-const PROPOSAL_SLACK: Duration = ms(170);
-const ROUND_SLACK: Duration = ms(500);
-/// Stands in for recent delays until some are measured.
-const FIRST_GUESS: Duration = ms(300);
-/// No measure counts for more than this. Beyond it, timeouts grow by themselves.
-const MAX_MEASURE: Duration = ms(2000);
-/// Each timeout adds half of the first to the next, up to a minute or two. If they grew by a
-/// factor, the wait for a dead leader after a bad spell would be as long as the spell.
-const MAX_BACKOFF: u32 = 200;
-/// How much of that growth outlasts its height. It wears off by one step a height.
-const MAX_CARRIED_BACKOFF: u32 = 3;
-
-/// For this many blocks after it has caught up, a node takes its due time from the leaders alone.
-const NEWCOMER_BLOCKS: u32 = 3;
+use super::tuning::{
+    FIRST_GUESS, MAX_BACKOFF, MAX_CARRIED_BACKOFF, MAX_MEASURE, NEWCOMER_BLOCKS, PROPOSAL_SLACK,
+    ROUND_SLACK, UNSEEN_DELAY, ms,
+};
 
 /// The last few measures of one delay.
 #[derive(Debug)]

@@ -6,16 +6,8 @@ use std::time::Duration;
 use keyturn_chain::{Height, ValidatorId};
 
 use super::effects::Effects;
+use super::tuning::{ANSWER_GAP, MAX_CHECKS, MAX_ROUND_TRIP, NEAR_BLOCKS};
 use crate::{Peer, Task};
-
-/// The most of one peer's messages that may wait for a signature check.
-const MAX_CHECKS: u32 = 64;
-/// The least time between two costly answers of one kind to one peer.
-const ANSWER_GAP: Duration = Duration::from_millis(100);
-/// A node that is no more than this many blocks behind holds their batches.
-const NEAR_BLOCKS: u64 = 2;
-/// Keeps a wild measure from upsetting the pace.
-const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
 pub struct Link {

@@ -1,24 +1,19 @@
 //! Takes each message from a peer, and each verdict on one, to where it belongs.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use keyturn_chain::{Ballot, ValidatorId, Vote};
+use keyturn_consensus::{Answer, Inquiry, Report};
 use keyturn_ledger::Batch;
 
-use super::answer::{Answer, Inquiry, Report};
+use super::Replica;
 use super::check::{Check, Checked, Proposed, Unchecked, Valid};
 use super::effects::to;
 use super::peers::Costly;
 use super::repair::send_certificates;
-use super::{Replica, Standing};
+use super::tuning::{MAX_SIGNATURE_BYTES, STEADY_LINK};
 use crate::mempool::Limits;
 use crate::{Consensus, Event, Peer, Proposal, Task, To, Want};
-
-/// More than one signer's signatures take in any suite. It bounds what waits unverified.
-const MAX_SIGNATURE_BYTES: usize = 16 * 1024;
-/// A link that is younger than this may have missed a batch through no fault of its lane.
-const STEADY_LINK: Duration = Duration::from_secs(2);
 
 impl Replica {
     pub(super) fn receive(&mut self, from: Peer, message: Consensus) {
@@ -42,7 +37,9 @@ impl Replica {
             }
             (_, Consensus::Inquiry(inquiry)) => self.answer(from, inquiry),
             (_, Consensus::Forward(bundle)) => {
-                if self.has_lane && self.cx.own_lane.admits(from, &bundle, self.cx.limits) {
+                if self.cx.lane().is_some()
+                    && self.cx.own_lane.admits(from, &bundle, self.cx.limits)
+                {
                     self.cx.fx.task(Task::CheckForwarded(from, bundle));
                 }
             }
@@ -166,14 +163,13 @@ impl Replica {
             return;
         }
         self.cx.peers.saw_claim(peer, answer.report.open_height.back(1), self.cx.fx.now);
-        if let Some(answer) = self.recovery.receive(answer, self.open_height()) {
+        if let Some(answer) = self.inquiries.receive(answer, &self.cx) {
             self.check(Some(peer), Unchecked::Answer(answer));
         }
     }
 
-    /// Answers in every state, so long as this node can sign under the open height's suite.
     fn answer(&mut self, to: Peer, inquiry: Inquiry) {
-        let (Some(rounds), Ok(identity)) = (&self.rounds, &self.identity) else { return };
+        let Some(rounds) = &self.rounds else { return };
         if !self.cx.peers.may_answer(to, Costly::Inquiry, self.cx.fx.now) {
             return;
         }
@@ -183,22 +179,10 @@ impl Replica {
                 .flat_map(move |height| height.statements_of(about))
                 .chain(self.early.statements_of(about))
         };
-        let report = Report {
-            inquiry,
-            signer: identity.id,
-            open_height: rounds.vote_set.height,
-            committee: identity.committee,
-            voting: self.standing() == Standing::Voting,
-            record_lost: self.cx.safety_rules.lost,
-            shown: inquiry
-                .about
-                .into_iter()
-                .flat_map(statements_of)
-                .take(Report::MAX_SHOWN)
-                .collect(),
-        };
-        let answer = Box::new(report.sign(&identity.network, &identity.signer));
-        self.cx.fx.send_after_sync(To::One(to), Consensus::Answer(answer));
+        let shown = inquiry.about.into_iter().flat_map(statements_of).take(Report::MAX_SHOWN);
+        if let Some(answer) = self.cx.core.answer(inquiry, shown.collect()) {
+            self.cx.fx.send_after_sync(To::One(to), Consensus::Answer(Box::new(answer)));
+        }
     }
 
     pub(super) fn check(&mut self, from: Option<Peer>, item: Unchecked) {
@@ -220,11 +204,9 @@ impl Replica {
             }
             Ok(Valid::Vote(..) | Valid::Superfluous) => {}
             Ok(Valid::Certificate(certificate)) => {
-                rounds.on_certificate(certificate, from.is_some(), cx);
+                rounds.on_certificate(Arc::new(certificate), from.is_none(), cx);
             }
-            Ok(Valid::Answer(response)) => {
-                self.recovery.hear(response, &mut cx.safety_rules, &mut cx.fx)
-            }
+            Ok(Valid::Answer(answer)) => self.inquiries.verified.push(answer),
             Err(rejection) => {
                 rounds.vote_batcher.distrust(cx.fx.now);
                 tracing::debug!(?from, %rejection, "refused a signed message");

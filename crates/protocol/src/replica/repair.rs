@@ -5,28 +5,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_chain::{Ballot, Certificate, Height, Round, ValidatorId};
+use keyturn_consensus::Certified;
 use keyturn_crypto::Hash;
 
 use super::Context;
 use super::effects::to;
 use super::peers::Costly;
 use super::rounds::Rounds;
-use super::vote_set::Certified;
+use super::tuning::{
+    ASK_CERTIFICATES_EVERY, BEHIND_GRACE, MAX_CERTIFICATES, MAX_REPEAT_PERIOD, MAX_TRICKLE,
+    REPEAT_EVERY,
+};
 use crate::mempool::{Limits, short};
 use crate::{Block, Consensus, To, Want};
-
-/// A stalled node repeats its votes after this long for each of them. Each goes to every peer, so
-/// at a fixed period a network that is slow for want of bandwidth or CPU would get ever slower.
-const REPEAT_EVERY: Duration = Duration::from_secs(1);
-const MAX_REPEAT_PERIOD: Duration = Duration::from_secs(5);
-/// How often it asks one peer for certificates.
-const ASK_EVERY: Duration = Duration::from_millis(300);
-/// Faulty validators could put off the repair for no longer than this, by sending votes slowly.
-const MAX_TRICKLE: Duration = Duration::from_secs(3);
-/// The votes behind a proposal's certificates usually arrive within this time.
-const BEHIND_GRACE: Duration = Duration::from_millis(60);
-/// Certificates are large, so an answer holds only the latest few that the asker lacks.
-const MAX_CERTIFICATES: usize = 4;
 
 #[derive(Debug, Default)]
 pub struct Repair {
@@ -53,13 +44,15 @@ impl Repair {
         let stalled = cx.fx.reached(stalls_at);
         // Validators that die in mid-vote can complete a certificate for some of their peers only.
         let left_out = cx.fx.reached(quiet_from + cx.pacemaker.to_prepared.typical())
-            && rounds.vote_set.committed().is_none()
-            && !rounds.vote_set.signers_ahead(rounds.round).is_empty();
-        if (behind || stalled || left_out) && cx.fx.every(&mut self.next_ask, ASK_EVERY) {
+            && rounds.vote_set.certificates.committed().is_none()
+            && rounds.vote_set.has_votes_ahead(rounds.round);
+        if (behind || stalled || left_out)
+            && cx.fx.every(&mut self.next_ask, ASK_CERTIFICATES_EVERY)
+        {
             self.ask(ahead, rounds, cx);
         }
         let repeats = cx.fx.reached(stalls_at + REPEAT_EVERY) && {
-            let votes = cx.safety_rules.signed_at(rounds.vote_set.height).len().max(1);
+            let votes = cx.core.signed().count().max(1);
             cx.fx.every(&mut self.next_repeat, MAX_REPEAT_PERIOD.min(REPEAT_EVERY * votes as u32))
         };
         if repeats {
@@ -78,8 +71,8 @@ impl Repair {
         let peer = likely.filter(|_| self.asked % 2 == 1).or_else(|| cx.peers.in_turn(turn));
         let want = Want::Certificates {
             height: rounds.vote_set.height,
-            prepared: rounds.vote_set.prepared().map(|(round, _)| round).collect(),
-            skipped: rounds.vote_set.skipped().collect(),
+            prepared: rounds.vote_set.certificates.prepared().map(|(round, _)| round).collect(),
+            skipped: rounds.vote_set.certificates.skipped().collect(),
         };
         if let Some(peer) = peer {
             cx.fx.send(to(peer), Consensus::Want(want));
@@ -144,9 +137,10 @@ pub fn send_certificates(
         Ballot::Skip => !skipped.contains(&held.statement.round),
         _ => !prepared.contains(&held.statement.round),
     };
-    let lacking = rounds.vote_set.certificates().into_iter().filter(lacks).take(MAX_CERTIFICATES);
-    let certificates: Vec<_> = match rounds.vote_set.committed() {
-        Some(committed) => vec![committed],
+    let lacking =
+        rounds.vote_set.certificates.of_rounds().into_iter().filter(lacks).take(MAX_CERTIFICATES);
+    let certificates: Vec<_> = match rounds.vote_set.certificates.committed() {
+        Some((_, committed)) => vec![committed],
         None => lacking.collect(),
     };
     for held in certificates {

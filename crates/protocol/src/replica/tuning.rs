@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-const fn ms(milliseconds: u64) -> Duration {
+pub const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }
 
@@ -22,3 +22,132 @@ pub const PING_AFTER: Duration = ms(500);
 /// A validator that voted this many heights ago still counts as voting, since one that is a little
 /// slow sees some blocks commit before it has voted.
 pub const VOTED_LATELY_BLOCKS: u64 = 2;
+
+// Inquiries after a start
+
+/// Answers are lost with their links, and peers that did not vote may do so by now.
+pub const INQUIRE_EVERY: Duration = ms(500);
+/// A node that already votes asks more rarely: it only wants to clear its mark and watch for twins.
+pub const INQUIRE_WHILE_VOTING_EVERY: Duration = ms(3000);
+/// Answers are dear to verify, so a peer may send one for each inquiry, and save up only this many.
+pub const MAX_ANSWERS_OWED: u32 = 4;
+/// A settled node only looks for a twin, which is not worth verifying a long answer for.
+pub const MAX_SHOWN_ONCE_SETTLED: usize = 32;
+
+// Opening a height
+
+/// A voter asks one peer this often whether another process signs with its keys.
+pub const TWIN_PROBE_BLOCKS: u64 = 4;
+/// How often the executor hears of the peers that are not ahead.
+pub const REMIND_BLOCKS: u64 = 16;
+
+// Falling behind
+
+/// A node that a third of the weight has left this far behind is catching up again.
+pub const FAR_BEHIND_BLOCKS: u64 = 4;
+/// A node that was behind at one height trails until it has opened this many more.
+pub const TRAILING_BLOCKS: u64 = 2;
+/// A block is large from this part of the limit on. By default that is about 6,000 transfers, for
+/// which an early batch saves more time than its messages take.
+pub const LARGE_BLOCK_PART: usize = 32;
+
+// Pace and timeouts
+
+/// A leader's disk and the queues on the way make its due time look this much later than it was.
+pub const UNSEEN_DELAY: Duration = ms(15);
+/// What a timeout allows on top of the multiple of recent delays.
+pub const PROPOSAL_SLACK: Duration = ms(170);
+/// The same for a whole round, which may include a pull.
+pub const ROUND_SLACK: Duration = ms(500);
+/// Stands in for recent delays until some are measured.
+pub const FIRST_GUESS: Duration = ms(300);
+/// No measure counts for more than this. Beyond it, timeouts grow by themselves.
+pub const MAX_MEASURE: Duration = ms(2000);
+/// Each timeout adds half of the first to the next, up to a minute or two. If they grew by a
+/// factor, the wait for a dead leader after a bad spell would be as long as the spell.
+pub const MAX_BACKOFF: u32 = 200;
+/// How much of that growth outlasts its height. It wears off by one step a height.
+pub const MAX_CARRIED_BACKOFF: u32 = 3;
+/// For this many blocks after it has caught up, a node takes its due time from the leaders alone.
+pub const NEWCOMER_BLOCKS: u32 = 3;
+
+// Leading
+
+/// How long a leader waits past the due time for the batches of busy lanes.
+pub const LANE_PATIENCE: Duration = ms(50);
+/// A round that starts this long after the block was due follows a timeout.
+pub const AFTER_TIMEOUT: Duration = ms(100);
+
+// Skipping
+
+/// How long a live leader's last vote may trail those of the quorum, beyond the way from there.
+pub const SILENCE: Duration = ms(30);
+
+// Taking in votes
+
+/// Votes further ahead than this are dropped. A node so far behind asks for certificates.
+pub const ROUNDS_AHEAD: u32 = 8;
+/// More than one signer's signatures take in any suite. It bounds what waits unverified.
+pub const MAX_SIGNATURE_BYTES: usize = 16 * 1024;
+/// A link that is younger than this may have missed a batch through no fault of its lane.
+pub const STEADY_LINK: Duration = ms(2000);
+/// What is held of one validator for heights that are not open yet: the votes of a few heights or
+/// rounds, and the blocks of its last proposals. It bounds the memory that a liar can take.
+pub const MAX_EARLY_VOTES: usize = 24;
+pub const MAX_EARLY_BLOCKS: usize = 2;
+
+// Verifying votes in groups
+
+/// A group goes at this size, so that little is left to do when the last vote of a quorum comes.
+pub const VOTE_GROUP: usize = 24;
+/// A smaller group waits no longer than this, so that skips and stragglers count soon.
+pub const MAX_GROUP_WAIT: Duration = ms(25);
+/// Spare votes are verified after all if their certificate has not formed within this time.
+pub const SPARE_WAIT: Duration = ms(200);
+/// Beyond this a signer's votes are verified, and so come under the limit on its checks.
+pub const MAX_SPARE_A_SIGNER: usize = 8;
+/// Only a flood makes this many. Forgetting the counts then costs a few checks and no vote.
+pub const MAX_STATEMENTS: usize = 4096;
+
+// Making up for lost messages
+
+/// A stalled node repeats its votes after this long for each of them. Each goes to every peer, so
+/// at a fixed period a network that is slow for want of bandwidth or CPU would get ever slower.
+pub const REPEAT_EVERY: Duration = ms(1000);
+/// It bounds how long a halt outlasts the loss that caused it.
+pub const MAX_REPEAT_PERIOD: Duration = ms(5000);
+/// How often it asks one peer for certificates.
+pub const ASK_CERTIFICATES_EVERY: Duration = ms(300);
+/// Faulty validators could put off the repair for no longer than this, by sending votes slowly.
+pub const MAX_TRICKLE: Duration = ms(3000);
+/// The votes behind a proposal's certificates usually arrive within this time.
+pub const BEHIND_GRACE: Duration = ms(60);
+/// Certificates are large, so an answer holds only the latest few that the asker lacks.
+pub const MAX_CERTIFICATES: usize = 4;
+
+// Pulling blocks
+
+/// How long a batch may trail its proposal, at the least, before it is pulled.
+pub const PULL_GRACE: Duration = ms(30);
+/// The same for an outline, which does not tell whose batches are missing.
+pub const OUTLINE_GRACE: Duration = ms(15);
+/// How long a pull may take, beyond the way there and back, before another peer is asked.
+pub const PULL_RETRY: Duration = ms(100);
+
+// Sending batches
+
+/// How long before it is needed a message should arrive. It covers the nodes' differing due times.
+pub const BATCH_MARGIN: Duration = ms(20);
+/// Lanes this close can still take a share of what came in just before the cut.
+pub const NEAR_LANE: Duration = ms(5);
+
+// Peers
+
+/// The most of one peer's messages that may wait for a signature check.
+pub const MAX_CHECKS: u32 = 64;
+/// The least time between two costly answers of one kind to one peer.
+pub const ANSWER_GAP: Duration = ms(100);
+/// A node that is no more than this many blocks behind holds their batches.
+pub const NEAR_BLOCKS: u64 = 2;
+/// Keeps a wild measure from upsetting the pace.
+pub const MAX_ROUND_TRIP: Duration = ms(2000);

@@ -7,18 +7,10 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use keyturn_chain::{Statement, ValidatorId, Vote, Weight};
+use keyturn_consensus::VoteSet;
 
 use super::effects::Effects;
-use super::vote_set::VoteSet;
-
-/// A group goes at this size, so that little is left to do when the last vote of a quorum comes.
-const GROUP: usize = 24;
-const MAX_WAIT: Duration = Duration::from_millis(25);
-/// Spare votes are verified after all if their certificate has not formed within this time.
-const SPARE_WAIT: Duration = Duration::from_millis(200);
-const MAX_SPARE_A_SIGNER: usize = 8;
-/// Only a flood makes this many. Forgetting the counts then costs a few checks and no vote.
-const MAX_STATEMENTS: usize = 4096;
+use super::tuning::{MAX_GROUP_WAIT, MAX_SPARE_A_SIGNER, MAX_STATEMENTS, SPARE_WAIT, VOTE_GROUP};
 
 #[derive(Debug, Default)]
 pub struct VoteBatcher {
@@ -58,8 +50,8 @@ impl VoteBatcher {
             return;
         }
         self.group.push(vote);
-        let is_urgent = vote_set.committee.is_quorum(*weight) || self.group.len() >= GROUP;
-        let due = if is_urgent { now } else { now + MAX_WAIT };
+        let is_urgent = vote_set.committee.is_quorum(*weight) || self.group.len() >= VOTE_GROUP;
+        let due = if is_urgent { now } else { now + MAX_GROUP_WAIT };
         self.group_due = Some(self.group_due.map_or(due, |earlier| earlier.min(due)));
     }
 

@@ -1,7 +1,5 @@
-//! The voting rules of one height.
-//!
-//! A commit certificate in round r rules out a skip certificate there, since no honest validator
-//! signs both. So every later justified proposal carries the same block.
+//! The rounds of one height: takes votes, proposals and blocks to the core, and carries out what it
+//! decides.
 
 mod leading;
 mod skipping;
@@ -11,26 +9,31 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_chain::{Ballot, Certificate, Round, Statement, ValidatorId, Verified, Vote};
+use keyturn_consensus::{Action, Certified, Input as CoreInput, Proposal, VoteSet};
 use keyturn_crypto::Hash;
 
 use super::Context;
 use super::blocks::Blocks;
 use super::check::Proposed;
-use super::safety_rules::SigningIdentity;
 use super::vote_batcher::VoteBatcher;
-use super::vote_set::{VoteSet, block_of};
-use crate::{Consensus, Event, Proposal, Record, Tip};
-
-/// Votes further ahead than this are dropped. A node so far behind asks for certificates.
-const ROUNDS_AHEAD: u32 = 8;
+use crate::replica::tuning::ROUNDS_AHEAD;
+use crate::{Consensus, Event, Record, Tip};
 
 #[derive(Debug, Clone, Copy)]
 struct Offered {
-    block: Hash,
-    /// The round whose prepare certificate it names.
-    prepared: Option<Round>,
+    proposal: Proposal,
     /// When its leader held the block to be due.
     due: Duration,
+}
+
+/// What may still come of the current round.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Outlook {
+    /// It has no justified proposal yet.
+    NoProposal,
+    MayCommit,
+    /// This node will not prepare the proposal's block.
+    Refused,
 }
 
 #[derive(Debug)]
@@ -41,6 +44,7 @@ pub struct Rounds {
     /// When the last vote was counted.
     pub heard_at: Duration,
     pub blocks: Blocks,
+    /// The core's round.
     pub round: Round,
     /// When this node entered the round, and when the round's leader should propose.
     pub entered: Duration,
@@ -49,8 +53,6 @@ pub struct Rounds {
     expects_commit: bool,
     /// The first valid proposal of each round.
     proposals: BTreeMap<Round, Offered>,
-    /// Certificates that the next signature may rest on, and that are not in the record yet.
-    unrecorded: Vec<Record>,
     building: Option<Round>,
     gave_up: Option<Round>,
 }
@@ -68,7 +70,6 @@ impl Rounds {
             starts: cx.pacemaker.due,
             expects_commit: false,
             proposals: BTreeMap::new(),
-            unrecorded: Vec::new(),
             building: None,
             gave_up: None,
         }
@@ -109,7 +110,7 @@ impl Rounds {
         }
         cx.fx.ready.events.extend(counted.conflict.map(|both| Event::Equivocation(both.into())));
         if let Some(certificate) = counted.certificate {
-            self.on_certificate(certificate, true, cx);
+            self.on_certificate(certificate, false, cx);
         }
     }
 
@@ -127,43 +128,52 @@ impl Rounds {
         }
         let drafted = cx.drafts.due(leader, (self.vote_set.height, round));
         let due = proposed.due.min(drafted.unwrap_or(Duration::MAX));
-        self.proposals.insert(round, Offered { block, prepared, due });
+        let proposal = Proposal { round, block, prepared };
+        self.proposals.insert(round, Offered { proposal, due });
+        self.step(CoreInput::Proposed(proposal), cx);
         if round == self.round {
             cx.pacemaker.to_proposal.push(proposed.arrived.saturating_sub(self.starts));
         }
     }
 
-    /// Takes a certificate. It is `unrecorded` unless it comes from this node's own record.
-    pub fn on_certificate(
-        &mut self,
-        held: Verified<Certificate>,
-        unrecorded: bool,
-        cx: &mut Context,
-    ) {
+    /// Takes a certificate. It `is_stored` if it comes from this node's own record.
+    pub fn on_certificate(&mut self, held: Certified, is_stored: bool, cx: &mut Context) {
         let Statement { height, round, ballot } = held.statement;
         if !self.vote_set.lacks_certificate(&held.statement) {
             return;
         }
-        if let Ballot::Commit(_) = ballot {
-            let delay = cx.fx.now.saturating_sub(cx.pacemaker.due);
-            cx.fx.event(Event::Decided { height, round, delay });
-        } else if unrecorded {
-            self.unrecorded.push(Record::Certificate(Arc::new(Certificate::clone(&held))));
+        match ballot {
+            Ballot::Commit(_) => {
+                let delay = cx.fx.now.saturating_sub(cx.pacemaker.due);
+                cx.fx.event(Event::Decided { height, round, delay });
+            }
+            Ballot::Prepare(_) if round == self.round && self.gave_up != Some(round) => {
+                cx.pacemaker.to_prepared.push(cx.fx.now.saturating_sub(self.starts));
+            }
+            _ => {}
         }
-        self.vote_set.keep(Arc::new(held));
-        let prepared = matches!(ballot, Ballot::Prepare(_));
-        if prepared && round == self.round && self.gave_up != Some(round) {
-            cx.pacemaker.to_prepared.push(cx.fx.now.saturating_sub(self.starts));
-        }
-        self.enter(round.next(), prepared, cx);
+        self.vote_set.certificates.keep(held.clone());
+        let input = if is_stored { CoreInput::StoredCertificate } else { CoreInput::Certificate };
+        self.step(input(held), cx);
     }
 
-    /// Enters `round`, unless this node is past it: its round never falls.
-    pub fn enter(&mut self, round: Round, expects_commit: bool, cx: &Context) {
-        if round > self.round {
-            (self.round, self.entered, self.expects_commit) = (round, cx.fx.now, expects_commit);
-            let wait = if expects_commit { cx.pacemaker.commit_wait() } else { Duration::ZERO };
-            self.starts = cx.pacemaker.due.max(cx.fx.now + wait);
+    /// Gives the core an input, and carries out its actions.
+    pub fn step(&mut self, input: CoreInput, cx: &mut Context) {
+        for action in cx.core.step(input) {
+            match action {
+                Action::Cast(vote) => self.cast(vote, cx),
+                Action::Adopt(vote) => cx.fx.record(Record::Signed(vote)),
+                Action::Store(held) => {
+                    cx.fx.record(Record::Certificate(Arc::new(Certificate::clone(&held))));
+                }
+                Action::MarkLost(lost) => cx.fx.gated().lost = Some(lost),
+                Action::DiscardBelow(height) => cx.fx.gated().discard_below = Some(height),
+                Action::Enter { round, prepared } => {
+                    (self.round, self.entered, self.expects_commit) = (round, cx.fx.now, prepared);
+                    let wait = if prepared { cx.pacemaker.commit_wait() } else { Duration::ZERO };
+                    self.starts = cx.pacemaker.due.max(cx.fx.now + wait);
+                }
+            }
         }
     }
 
@@ -176,96 +186,81 @@ impl Rounds {
     /// This round's proposal, if the certificates at hand justify it.
     fn justified(&self) -> Option<Offered> {
         let offered = self.proposals.get(&self.round).copied();
-        offered.filter(|it| self.vote_set.justifies(self.round, it.block, it.prepared))
+        offered.filter(|it| self.vote_set.certificates.justify(it.proposal))
     }
 
     /// The leader of a proposal that rests on certificates that this node lacks.
     pub fn leader_ahead(&self) -> Option<ValidatorId> {
-        let (&round, &Offered { block, prepared, .. }) =
-            self.proposals.range(self.round..).next_back()?;
-        (!self.vote_set.justifies(round, block, prepared)).then(|| self.leader(round))
+        let (&round, offered) = self.proposals.range(self.round..).next_back()?;
+        (!self.vote_set.certificates.justify(offered.proposal)).then(|| self.leader(round))
     }
 
     /// Whether the height is decided, and this node is still pulling a part of the block.
     pub fn is_held_up(&self) -> bool {
-        let decided = self.vote_set.committed().and_then(|held| block_of(&held.statement));
-        decided.is_some_and(|block| self.blocks.is_pulling(&block))
+        let decided = self.vote_set.certificates.committed();
+        decided.is_some_and(|(block, _)| self.blocks.is_pulling(&block))
     }
 
-    /// Does all that the height allows now. Without a `identity` the node follows and signs nothing.
-    pub fn act(&mut self, identity: Option<&SigningIdentity>, cx: &mut Context) {
-        if let Some(identity) = identity {
-            self.record_certificates(cx);
-            // Even if the height is decided here: with many down, peers need nearly every vote.
-            for (round, block) in self.vote_set.prepared() {
-                self.cast(identity, round, Ballot::Commit(block), cx);
-            }
-        }
-        if let Some(certificate) = self.vote_set.committed() {
-            let block = block_of(&certificate.statement).expect("a commit names a block");
+    /// Does all that the height allows now. A node that does not vote only follows.
+    pub fn act(&mut self, cx: &mut Context) {
+        if let Some((block, certificate)) = self.vote_set.certificates.committed() {
             return self.blocks.commit(block, certificate, &self.vote_set, cx);
         }
-        if let Some(identity) = identity.filter(|_| cx.safety_rules.lost) {
-            self.prepare_again(identity, cx);
+        let votes = cx.core.is_voting();
+        if votes {
+            for (round, block) in cx.core.blocks_to_prepare_again() {
+                self.execute(round, block, cx);
+            }
         }
-        let Some(Offered { block, due, .. }) = self.justified() else {
-            let prepared = self.vote_set.prepared().next_back();
-            if let Some((_, block)) = prepared.filter(|(_, block)| !self.blocks.is_gathered(block))
-            {
-                self.blocks.gather(block, None, &self.vote_set, cx);
+        let outlook = match self.justified() {
+            Some(Offered { proposal, due }) => {
+                // A liar leads some later round of most heights, so only a justified proposal sets
+                // the pace.
+                cx.pacemaker.observe_leader(due);
+                self.execute(self.round, proposal.block, cx)
             }
-            let leader = self.leader(self.round);
-            self.blocks.speculate(leader, self.round, identity.is_some(), &self.vote_set, cx);
-            if let Some(identity) = identity {
-                self.propose(identity, cx);
-                self.watch_leader(identity, None, cx);
+            None => {
+                let prepared = self.vote_set.certificates.prepared().next_back();
+                if let Some((_, block)) = prepared.filter(|it| !self.blocks.is_gathered(&it.1)) {
+                    self.blocks.gather(block, None, &self.vote_set, cx);
+                }
+                self.blocks.speculate(
+                    self.leader(self.round),
+                    self.round,
+                    votes,
+                    &self.vote_set,
+                    cx,
+                );
+                self.propose(cx);
+                Outlook::NoProposal
             }
-            return;
         };
-        // A liar leads some later round of most heights, so only a justified proposal sets the pace.
-        cx.pacemaker.observe_leader(due);
-        let proposer = self.leader(self.round);
-        let valid = self.blocks.execute(block, proposer, identity.is_some(), &self.vote_set, cx);
-        if let Some(identity) = identity {
-            if valid == Some(true) {
-                self.cast(identity, self.round, Ballot::Prepare(block), cx);
-            }
-            self.watch_leader(identity, Some(valid != Some(false)), cx);
+        if votes {
+            self.watch_leader(outlook, cx);
         }
     }
 
-    /// A lost record may have held the only certificate behind a commit vote that peers have shown.
-    /// This node cannot skip that round, so it helps to form the certificate again. Its commit shows
-    /// that the block was justified.
-    fn prepare_again(&mut self, identity: &SigningIdentity, cx: &mut Context) {
-        for Vote { statement, .. } in cx.safety_rules.signed_at(self.vote_set.height) {
-            let Statement { round, ballot: Ballot::Commit(block), .. } = statement else {
-                continue;
-            };
-            let ballot = Ballot::Prepare(block);
-            if self.vote_set.lacks_certificate(&Statement { ballot, ..statement })
-                && self.blocks.execute(block, self.leader(round), true, &self.vote_set, cx)
-                    == Some(true)
-            {
-                self.cast(identity, round, ballot, cx);
-            }
+    /// Has the block of `round` executed, and tells the core once it is valid and in the record.
+    fn execute(&mut self, round: Round, block: Hash, cx: &mut Context) -> Outlook {
+        let votes = cx.core.is_voting();
+        match self.blocks.execute(block, self.leader(round), votes, &self.vote_set, cx) {
+            Some(false) => return Outlook::Refused,
+            Some(true) if votes => self.step(CoreInput::Valid(block), cx),
+            Some(true) | None => {}
         }
+        Outlook::MayCommit
     }
 
-    fn record_certificates(&mut self, cx: &mut Context) {
-        self.unrecorded.drain(..).for_each(|record| cx.fx.record(record));
-    }
-
-    fn cast(&self, identity: &SigningIdentity, round: Round, ballot: Ballot, cx: &mut Context) {
-        let statement = Statement { height: self.vote_set.height, round, ballot };
-        let Some(vote) = cx.safety_rules.sign(identity, statement, &mut cx.fx) else { return };
+    fn cast(&self, vote: Vote, cx: &mut Context) {
+        cx.fx.record(Record::Signed(vote.clone()));
+        let (me, ballot) = (vote.signer, vote.statement.ballot);
         let mut message = self.message(vote, cx);
         if let (Consensus::Proposal(drafted), Ballot::Propose { prepared: None, .. }) =
             (&mut message, ballot)
         {
             drafted.block = Arc::new(drafted.block.with_batches(Vec::new()));
         }
-        cx.fx.publish(identity.id, message);
+        cx.fx.publish(me, message);
     }
 
     /// This node's own statement as a message. A proposal goes with its block, if that is at hand.
@@ -276,7 +271,7 @@ impl Rounds {
         };
         let late_us = cx.pacemaker.late_us(cx.fx.now);
         match block {
-            Some(block) => Consensus::Proposal(Proposal { vote, block, late_us }),
+            Some(block) => Consensus::Proposal(crate::Proposal { vote, block, late_us }),
             None => Consensus::Vote(vote),
         }
     }

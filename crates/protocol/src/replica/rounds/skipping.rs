@@ -3,27 +3,19 @@
 use std::time::Duration;
 
 use keyturn_chain::{Ballot, Round, ValidatorId};
+use keyturn_consensus::Input as CoreInput;
 use keyturn_ledger::Leaders;
 
-use super::Rounds;
+use super::{Outlook, Rounds};
 use crate::mempool::short;
 use crate::replica::Context;
 use crate::replica::effects::to;
-use crate::replica::safety_rules::SigningIdentity;
+use crate::replica::tuning::SILENCE;
 use crate::{Consensus, Event};
-
-/// How long a live leader's last vote may trail those of the quorum, beyond the way from there.
-const SILENCE: Duration = Duration::from_millis(30);
 
 impl Rounds {
     /// Skips the round once it times out, or sooner if its leader is known to be of no use.
-    /// `proposal` says whether the justified proposal, if there is one, may still prove valid.
-    pub(super) fn watch_leader(
-        &mut self,
-        identity: &SigningIdentity,
-        proposal: Option<bool>,
-        cx: &mut Context,
-    ) {
+    pub(super) fn watch_leader(&mut self, outlook: Outlook, cx: &mut Context) {
         if self.gave_up == Some(self.round) {
             return;
         }
@@ -43,20 +35,15 @@ impl Rounds {
         // an honest node among them has waited its full time, so nobody waits for the most patient.
         let is_lost = !skips.is_under_a_third_of(self.vote_set.committee.total_weight());
         let timed_out = cx.fx.reached(self.starts + timeout) || (is_lost && !is_fast);
-        if timed_out || is_lost || (is_fast && self.is_hopeless(identity, proposal, cx)) {
-            self.skip(identity, timed_out, cx);
+        if timed_out || is_lost || (is_fast && self.is_hopeless(outlook, cx)) {
+            self.skip(timed_out, cx);
         }
     }
 
-    fn is_hopeless(
-        &self,
-        identity: &SigningIdentity,
-        proposal: Option<bool>,
-        cx: &mut Context,
-    ) -> bool {
+    fn is_hopeless(&self, outlook: Outlook, cx: &mut Context) -> bool {
         let leader = self.leader(self.round);
-        if proposal.is_some() || leader == identity.id {
-            return proposal == Some(false);
+        if outlook != Outlook::NoProposal || Some(leader) == cx.me {
+            return outlook == Outlook::Refused;
         }
         if self.expects_commit && !cx.fx.reached(self.starts) {
             return false;
@@ -85,9 +72,7 @@ impl Rounds {
                 .is_under_a_third_of(committee.total_weight())
     }
 
-    /// Skips every round so far in which this node has not sent commit. Skipping only the current
-    /// one could leave an earlier round with no certificate, and then no proposal is ever justified.
-    fn skip(&mut self, identity: &SigningIdentity, timed_out: bool, cx: &mut Context) {
+    fn skip(&mut self, timed_out: bool, cx: &mut Context) {
         let (height, round) = (self.vote_set.height, self.round);
         self.gave_up = Some(round);
         if timed_out {
@@ -97,7 +82,7 @@ impl Rounds {
         if cx.fx.now >= cx.pacemaker.due {
             self.tell_holding(round.next(), cx);
         }
-        (0..=round.0).for_each(|earlier| self.cast(identity, Round(earlier), Ballot::Skip, cx));
+        self.step(CoreInput::GiveUp, cx);
     }
 
     /// Tells the leader of `round` which batches wait here.

@@ -39,10 +39,27 @@ pub struct Answer {
 }
 
 /// A report whose signature is verified, and those of its shown statements that are valid.
-#[derive(Debug)]
-pub(super) struct RecoveryResponse {
-    pub report: Report,
-    pub shown: Vec<Verified<Vote>>,
+#[derive(Debug, Clone)]
+pub struct VerifiedAnswer {
+    report: Report,
+    shown: Vec<Vote>,
+}
+
+impl VerifiedAnswer {
+    /// The report, and the shown votes in rising order of height.
+    pub(crate) fn into_parts(self) -> (Report, Vec<Vote>) {
+        (self.report, self.shown)
+    }
+}
+
+impl Inquiry {
+    /// Whether `report` is another validator's answer to this attempt or an earlier one.
+    pub fn is_answered_by(&self, report: &Report) -> bool {
+        let Self { nonce, attempt, about } = report.inquiry;
+        (nonce, about) == (self.nonce, self.about)
+            && attempt <= self.attempt
+            && Some(report.signer) != about
+    }
 }
 
 impl Report {
@@ -55,7 +72,7 @@ impl Report {
 }
 
 impl Answer {
-    pub(super) fn verify(self, schedule: &Schedule) -> Result<RecoveryResponse, Rejection> {
+    pub fn verify(self, schedule: &Schedule) -> Result<VerifiedAnswer, Rejection> {
         let Self { mut report, signatures } = self;
         let committee = schedule.committee_at(report.open_height);
         if committee.hash() != report.committee {
@@ -66,7 +83,9 @@ impl Answer {
             .map_err(|error| Rejection::Signature(report.signer, error))?;
         let mut shown = std::mem::take(&mut report.shown);
         shown.retain(|vote| Some(vote.signer) == report.inquiry.about);
-        let shown = schedule.verify_votes(shown).into_iter().flatten().collect();
-        Ok(RecoveryResponse { report, shown })
+        shown.sort_by_key(|vote| vote.statement.height);
+        let valid = schedule.verify_votes(shown).into_iter().flatten();
+        let shown = valid.map(Verified::into_inner).collect();
+        Ok(VerifiedAnswer { report, shown })
     }
 }

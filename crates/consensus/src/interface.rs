@@ -1,0 +1,108 @@
+//! What goes into the core, and what comes out.
+
+use std::sync::Arc;
+
+use keyturn_chain::{Height, Round, Schedule, ValidatorId, Vote};
+use keyturn_crypto::{Hash, Scheme};
+
+use crate::{Certified, Signer, VerifiedAnswer};
+
+/// What a process knows when it starts.
+#[derive(Debug)]
+pub struct Start {
+    /// The validator that it runs, or `None` for a node that only follows.
+    pub validator: Option<ValidatorId>,
+    pub signer: Arc<dyn Signer>,
+    /// Fresh random bytes for each start.
+    pub nonce: [u8; 16],
+    /// The votes and proposals in its signing record.
+    pub signed: Vec<Vote>,
+    /// Whether that record is marked as lost.
+    pub record_lost: bool,
+}
+
+/// A block that is put forward in a round of the open height.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Proposal {
+    pub round: Round,
+    pub block: Hash,
+    /// The earlier round whose prepare certificate is on this block, unless the block is new.
+    pub prepared: Option<Round>,
+}
+
+#[derive(Debug, Clone)]
+pub enum Input {
+    /// The chain is on disk up to the height before this one. The schedule holds its committee.
+    Open(Height, Arc<Schedule>),
+    /// A certificate that this node has built or received.
+    Certificate(Certified),
+    /// A certificate from this node's own signing record.
+    StoredCertificate(Certified),
+    /// A round's leader has made this proposal.
+    Proposed(Proposal),
+    /// The block is valid, and it and its batches will be on disk before any later vote leaves.
+    Valid(Hash),
+    /// Sign this proposal. [`Core::may_propose`](crate::Core::may_propose) must allow it.
+    Propose(Proposal),
+    /// Wait no longer for the current round.
+    GiveUp,
+    /// A peer's answer to [`Core::inquiry`](crate::Core::inquiry).
+    Answer(VerifiedAnswer),
+    /// No block has committed for a while.
+    Stalled,
+    /// The chain seems to have moved on without this node, so it has not stalled after all.
+    Moving,
+    /// The operator's decision to resume a node that is [`Standing::HeldBack`].
+    Resume,
+    /// The private keys have changed.
+    Keys(Arc<dyn Signer>),
+    /// Sign no further vote.
+    Stop,
+}
+
+/// What the caller must do. Whatever an action writes must be on disk before the vote of that
+/// action, or of any later one, leaves the node or counts toward a certificate (rule 6).
+#[derive(Debug, Clone)]
+pub enum Action {
+    /// Write this new vote or proposal to the signing record, and then send it to every validator.
+    Cast(Vote),
+    /// Write this vote, which an earlier process signed, back into the record.
+    Adopt(Vote),
+    /// Write this certificate to the record.
+    Store(Certified),
+    /// Set or clear the record's mark of being lost.
+    MarkLost(bool),
+    /// The record no longer needs what is below this height.
+    DiscardBelow(Height),
+    /// The node is now in this round. `prepared` says that a prepare certificate ended the last.
+    Enter { round: Round, prepared: bool },
+}
+
+/// Whether a node votes, and if not, why.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Standing {
+    #[error("voting")]
+    Voting,
+    #[error("catching up")]
+    CatchingUp,
+    #[error("restarted: it signs from height {0} on")]
+    Waiting(Height),
+    #[error(
+        "held back: the chain has stalled and a third of the weight or more has lost its signing \
+         record, so an operator must decide whether to resume"
+    )]
+    HeldBack,
+    /// The core knows no links, so only a node reports this. Its core goes on signing.
+    #[error("cut off: no block commits, and it hears nothing from over two thirds of the weight")]
+    CutOff,
+    #[error("stopped signing: another process signs with this validator's keys")]
+    Twin,
+    #[error("missing key: it has no registered {0} key in the committee")]
+    Unregistered(Scheme),
+    #[error("missing key: it does not hold the private half of its scheduled {0} key")]
+    MissingKey(Scheme),
+    #[error("not a validator of the committee")]
+    NotAMember,
+    #[error("stopping")]
+    Stopping,
+}

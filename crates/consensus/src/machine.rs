@@ -1,0 +1,230 @@
+//! Takes each input to its rule, and signs what the rules then call for.
+
+use std::sync::Arc;
+
+use keyturn_chain::{Ballot, Height, Round, Statement, ValidatorId, Vote};
+use keyturn_crypto::{Hash, MissingKey};
+
+use crate::own_votes::OwnVotes;
+use crate::recovery::Recovery;
+use crate::voting::OpenHeight;
+use crate::{Action, Answer, Input, Inquiry, Report, Seat, Signer, Standing, Start};
+
+/// One process of one validator. It signs nothing until its first [`Input::Open`].
+#[derive(Debug, Clone)]
+pub struct Core {
+    validator: Option<ValidatorId>,
+    signer: Arc<dyn Signer>,
+    own: OwnVotes,
+    recovery: Recovery,
+    open: Option<OpenHeight>,
+    /// Whether it holds a whole suite of keys at the open height, or why not.
+    keys: Result<(), Standing>,
+    holds_registered_keys: bool,
+    stopping: bool,
+}
+
+impl Core {
+    pub fn new(Start { validator, signer, nonce, signed, record_lost }: Start) -> Self {
+        Self {
+            validator,
+            signer,
+            own: OwnVotes::new(signed, record_lost),
+            recovery: Recovery::new(validator, nonce),
+            open: None,
+            keys: Err(Standing::CatchingUp),
+            holds_registered_keys: false,
+            stopping: false,
+        }
+    }
+
+    /// # Panics
+    /// If the height falls, or if a proposal is asked for that rule 1 forbids.
+    pub fn step(&mut self, input: Input) -> Vec<Action> {
+        let mut actions = Vec::new();
+        let mut proposal = None;
+        match (input, &mut self.open) {
+            (Input::Open(height, schedule), open) => {
+                assert!(open.as_ref().is_none_or(|open| open.height < height), "the chain grows");
+                self.recovery.on_open(open.insert(OpenHeight::new(height, schedule)));
+                self.find_keys();
+            }
+            (Input::Keys(signer), _) => {
+                self.signer = signer;
+                self.find_keys();
+            }
+            (Input::Stop, _) => self.stopping = true,
+            (_, None) => {}
+            (Input::Certificate(held), Some(open)) => {
+                open.on_certificate(held, false, &mut actions)
+            }
+            (Input::StoredCertificate(held), Some(open)) => {
+                open.on_certificate(held, true, &mut actions);
+            }
+            (Input::Proposed(proposal), Some(open)) => open.on_proposal(proposal),
+            (Input::Valid(block), Some(open)) => open.on_valid(block),
+            (Input::GiveUp, Some(open)) => open.give_up(),
+            (Input::Propose(wanted), Some(open)) => {
+                proposal = Some(open.propose(wanted).expect("rule 1: a proposal is justified"));
+                assert!(self.may_propose(), "rule 1: a voter signs one proposal a round");
+            }
+            (Input::Answer(answer), Some(open)) => {
+                self.recovery.on_answer(answer, open, &mut self.own, &mut actions);
+            }
+            (Input::Stalled, Some(open)) => {
+                self.recovery.on_stalled(open, &mut self.own, &mut actions);
+            }
+            (Input::Moving, Some(_)) => self.recovery.on_moving(),
+            (Input::Resume, Some(_)) => self.recovery.on_resume(),
+        }
+        if let Some(open) = &self.open {
+            self.recovery.conclude(open, &mut self.own, &mut actions);
+        }
+        while self.is_voting()
+            && let Some(open) = &mut self.open
+        {
+            open.take_part(&self.own, &mut actions);
+            let Some(statement) = proposal.take().or_else(|| open.next_vote(&self.own)) else {
+                break;
+            };
+            self.sign(statement, &mut actions);
+        }
+        actions
+    }
+
+    /// The only place where a vote or a proposal is signed.
+    fn sign(&mut self, statement: Statement, actions: &mut Vec<Action>) {
+        assert!(self.own.allows(&statement), "a validator never equivocates");
+        let seat = self.seat().expect("a voter is a member");
+        match self.signer.vote(seat, statement) {
+            Ok(vote) => self.own.cast(vote, actions),
+            Err(missing) => self.keys = Err(standing_without(missing)),
+        }
+    }
+
+    /// Answers a peer in any standing, if it holds its keys. `shown` is all that this node holds of
+    /// the asker's votes. Like a vote, the answer leaves only once earlier writes are on disk.
+    pub fn answer(&self, inquiry: Inquiry, shown: Vec<Vote>) -> Option<Answer> {
+        let seat = self.seat().filter(|_| self.keys.is_ok())?;
+        let report = Report {
+            inquiry,
+            signer: seat.member.id,
+            open_height: self.height(),
+            committee: seat.committee,
+            voting: self.is_voting(),
+            record_lost: self.own.is_lost(),
+            shown,
+        };
+        self.signer.answer(seat, report).ok()
+    }
+
+    fn seat(&self) -> Option<Seat<'_>> {
+        let open = self.open.as_ref()?;
+        let member = open.committee().member(self.validator?)?;
+        Some(Seat { network: open.schedule.network(), committee: open.committee().hash(), member })
+    }
+
+    fn find_keys(&mut self) {
+        let Some(open) = &self.open else { return };
+        let Some(Seat { member, .. }) = self.seat() else {
+            (self.keys, self.holds_registered_keys) = (Err(Standing::NotAMember), false);
+            return;
+        };
+        let held = self.signer.holds(&member.keys);
+        let mut schemes = open.committee().suite.schemes().iter();
+        let unregistered = schemes.find(|&&scheme| member.keys.get(scheme).is_none()).copied();
+        self.holds_registered_keys = held.is_ok();
+        self.keys = match unregistered {
+            Some(scheme) => Err(Standing::Unregistered(scheme)),
+            None => held.map_err(standing_without),
+        };
+    }
+}
+
+fn standing_without(missing: MissingKey) -> Standing {
+    match missing {
+        MissingKey::Private(key) => Standing::MissingKey(key.scheme),
+        MissingKey::NoneRegistered => unreachable!("a whole suite has a key"),
+    }
+}
+
+/// What the caller may learn, to choose its next input.
+impl Core {
+    pub fn standing(&self) -> Standing {
+        match (&self.keys, self.recovery.standing(self.height())) {
+            _ if self.stopping => Standing::Stopping,
+            (Err(reason), _) => reason.clone(),
+            (_, Standing::Voting) if self.height() < self.own.floor() => {
+                Standing::Waiting(self.own.floor())
+            }
+            (_, standing) => standing,
+        }
+    }
+
+    pub fn is_voting(&self) -> bool {
+        self.standing() == Standing::Voting
+    }
+
+    /// The open height.
+    pub fn height(&self) -> Height {
+        self.open.as_ref().map_or(Height::GENESIS, |open| open.height)
+    }
+
+    pub fn round(&self) -> Round {
+        self.open.as_ref().map_or(Round(0), |open| open.round)
+    }
+
+    /// Whether it holds every key that the committee has for it, even if those are no whole suite.
+    pub fn holds_registered_keys(&self) -> bool {
+        self.holds_registered_keys
+    }
+
+    /// Its votes and proposals of the open height, in rising order of round.
+    pub fn signed(&self) -> impl Iterator<Item = &Vote> {
+        self.own.at(self.height())
+    }
+
+    /// Whether it has signed a ballot of this `kind` in the current round.
+    pub fn has_signed(&self, kind: fn(Ballot) -> bool) -> bool {
+        self.signed().any(|own| own.statement.round == self.round() && kind(own.statement.ballot))
+    }
+
+    /// Whether it may sign a justified proposal in the current round.
+    pub fn may_propose(&self) -> bool {
+        self.is_voting() && !self.has_signed(|ballot| matches!(ballot, Ballot::Propose { .. }))
+    }
+
+    /// The blocks that it would prepare again, each in its round, once they are [`Input::Valid`].
+    pub fn blocks_to_prepare_again(&self) -> Vec<(Round, Hash)> {
+        self.open.iter().flat_map(|open| open.uncertified_commits(&self.own)).collect()
+    }
+
+    pub fn is_record_lost(&self) -> bool {
+        self.own.is_lost()
+    }
+
+    /// Whether more than two thirds of the weight has vouched for a height that this node holds.
+    pub fn is_caught_up(&self) -> bool {
+        self.recovery.caught_up
+    }
+
+    /// Whether this process is past all that an earlier one can have signed.
+    pub fn is_settled(&self) -> bool {
+        self.recovery.is_settled(self.height())
+    }
+
+    /// The question to put to peers.
+    pub fn inquiry(&self) -> Inquiry {
+        self.recovery.inquiry
+    }
+
+    /// Whether a new answer of `peer` could bring this node closer to being settled.
+    pub fn awaits(&self, peer: ValidatorId) -> bool {
+        self.recovery.awaits(peer, self.height())
+    }
+
+    /// The peers that have answered that they vote, each with its open height.
+    pub fn answered_voters(&self) -> impl Iterator<Item = (ValidatorId, Height)> {
+        self.recovery.voters()
+    }
+}

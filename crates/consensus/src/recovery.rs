@@ -1,0 +1,222 @@
+//! When a process that has started may sign.
+//!
+//! A restored backup looks like an intact disk, so every start takes this same path. If the chain
+//! moves, the node signs from a height that no earlier process can have reached. If the chain
+//! stalls, it resumes from its record, merged with the votes that its peers show.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use keyturn_chain::{Height, ValidatorId, Vote, Weight};
+
+use crate::own_votes::OwnVotes;
+use crate::voting::OpenHeight;
+use crate::{Action, Inquiry, Report, Standing, VerifiedAnswer};
+
+#[derive(Debug, Clone)]
+pub struct Recovery {
+    pub inquiry: Inquiry,
+    /// Each peer's latest report under the open height's committee.
+    reports: BTreeMap<ValidatorId, Report>,
+    /// No earlier process of this validator can have signed at this height or above.
+    fresh_from: Option<Height>,
+    /// The highest height at which a peer has shown a vote of this validator.
+    last_shown: Option<Height>,
+    /// Whether a quorum has gone on beyond that vote, and heard no later one.
+    key_is_silent: bool,
+    /// Whether the chain has stalled since the inquiry's current attempt began.
+    stalled: bool,
+    resumed: bool,
+    held_back: bool,
+    twin: bool,
+    /// Whether more than two thirds of the weight has vouched for a height that this node holds.
+    pub caught_up: bool,
+}
+
+impl Recovery {
+    pub fn new(about: Option<ValidatorId>, nonce: [u8; 16]) -> Self {
+        Self {
+            inquiry: Inquiry { nonce, attempt: 0, about },
+            reports: BTreeMap::new(),
+            fresh_from: None,
+            last_shown: None,
+            key_is_silent: false,
+            stalled: false,
+            resumed: false,
+            held_back: false,
+            twin: false,
+            caught_up: false,
+        }
+    }
+
+    /// What keeps a validator that holds its keys from signing at `open`, if anything.
+    pub fn standing(&self, open: Height) -> Standing {
+        match self.fresh_from {
+            _ if self.twin => Standing::Twin,
+            _ if self.resumed || self.is_settled(open) => Standing::Voting,
+            _ if self.held_back => Standing::HeldBack,
+            Some(from) => Standing::Waiting(from.max(self.silent_from())),
+            None => Standing::CatchingUp,
+        }
+    }
+
+    /// Whether this process is past all that an earlier one can have signed.
+    pub fn is_settled(&self, open: Height) -> bool {
+        self.fresh_from.is_some_and(|from| open >= from) && (self.key_is_silent || self.resumed)
+    }
+
+    /// An answer shows the votes of two heights, so one from here on is past the last vote shown.
+    fn silent_from(&self) -> Height {
+        self.last_shown.map_or(Height::GENESIS, |height| height + 2)
+    }
+
+    /// Whether a new answer of `peer` could bring this node closer to being settled.
+    pub fn awaits(&self, peer: ValidatorId, open: Height) -> bool {
+        let report = self.reports.get(&peer);
+        let votes_from = |height| report.is_some_and(|it| it.voting && it.open_height >= height);
+        match self.fresh_from {
+            _ if self.twin || self.is_settled(open) => false,
+            _ if self.stalled => true,
+            None => !votes_from(Height::GENESIS),
+            Some(_) if self.key_is_silent || self.resumed => false,
+            Some(_) => open >= self.silent_from() && !votes_from(self.silent_from()),
+        }
+    }
+
+    /// The peers that have said that they vote, each with its open height.
+    pub fn voters(&self) -> impl Iterator<Item = (ValidatorId, Height)> {
+        let voting = self.reports.values().filter(|report| report.voting);
+        voting.map(|report| (report.signer, report.open_height))
+    }
+
+    pub fn on_open(&mut self, open: &OpenHeight) {
+        self.on_moving();
+        self.reports.retain(|_, report| report.committee == open.committee().hash());
+    }
+
+    /// Begins a new attempt. A node that is cut off also sees no commits, so only answers to this
+    /// attempt show that the chain has stalled for the others too.
+    pub fn on_stalled(&mut self, open: &OpenHeight, own: &mut OwnVotes, actions: &mut Vec<Action>) {
+        if self.stalled || self.resumed || self.is_settled(open.height) {
+            return;
+        }
+        self.stalled = true;
+        self.inquiry.attempt += 1;
+        // Rule R6: the disk has lost a block that it held, and perhaps the votes on that block.
+        if open.height.next() == own.newest() {
+            own.mark_lost(true, actions);
+        }
+    }
+
+    pub fn on_moving(&mut self) {
+        (self.stalled, self.held_back) = (false, false);
+    }
+
+    pub fn on_resume(&mut self) {
+        if self.held_back {
+            (self.resumed, self.stalled, self.held_back) = (true, false, false);
+        }
+    }
+
+    pub fn on_answer(
+        &mut self,
+        answer: VerifiedAnswer,
+        open: &OpenHeight,
+        own: &mut OwnVotes,
+        actions: &mut Vec<Action>,
+    ) {
+        let (report, shown) = answer.into_parts();
+        // Rule R1. The keys of an earlier committee may be retired, and its schemes broken.
+        let counts = self.inquiry.is_answered_by(&report)
+            && report.open_height <= open.height
+            && report.committee == open.committee().hash();
+        if !counts {
+            return;
+        }
+        shown.into_iter().for_each(|vote| self.on_shown(vote, open, own, actions));
+        let age = |report: &Report| (report.inquiry.attempt, report.open_height);
+        if self.reports.get(&report.signer).is_none_or(|held| age(held) <= age(&report)) {
+            self.reports.insert(report.signer, report);
+        }
+    }
+
+    /// Rule R2: holds a vote by this validator's keys against its record.
+    fn on_shown(
+        &mut self,
+        vote: Vote,
+        open: &OpenHeight,
+        own: &mut OwnVotes,
+        actions: &mut Vec<Action>,
+    ) {
+        let height = vote.statement.height;
+        // This node does not know the committees beyond, so it verified the vote under the wrong one.
+        let is_last = open.schedule.epochs().is_last(open.height);
+        if height > if is_last { open.height } else { open.height.next() } {
+            return;
+        }
+        self.last_shown = self.last_shown.max(Some(height));
+        // The record has forgotten what is below its floor, and anyone can replay that.
+        let is_current = height >= own.floor() && height >= open.committee().first_height;
+        // Only another statement counts: whoever breaks one scheme can sign its half anew.
+        if !is_current || own.contains(&vote.statement) {
+            return;
+        }
+        if self.fresh_from.is_some_and(|from| height >= from) {
+            self.twin = true;
+        } else {
+            own.mark_lost(true, actions);
+            own.adopt(vote, actions);
+        }
+    }
+
+    /// Draws the conclusions from the reports so far.
+    pub fn conclude(&mut self, open: &OpenHeight, own: &mut OwnVotes, actions: &mut Vec<Action>) {
+        if !self.is_settled(open.height) {
+            self.fresh_from = self.fresh_from.or_else(|| self.unreached_height(open, None));
+            self.caught_up |= self.fresh_from.is_some();
+            // Rule R4: a running copy of this validator would have voted since.
+            let beyond = self.voters().filter(|(_, at)| *at >= self.silent_from());
+            let weight = open.committee().weight_of(beyond.map(|(id, _)| id));
+            self.key_is_silent = open.committee().is_quorum(weight);
+            self.resume_in_stall(open, own.is_lost());
+        }
+        // Rule R7. The others may never be a quorum without this node. Once it has resumed with a
+        // lost record it counts as faulty anyway, so its own weight can stand in that quorum.
+        let is_past = |from: Height| open.height >= from;
+        let has_passed = || self.unreached_height(open, self.inquiry.about).is_some_and(is_past);
+        if own.is_lost() && (self.is_settled(open.height) || (self.resumed && has_passed())) {
+            own.mark_lost(false, actions);
+        }
+    }
+
+    /// Rule R3. If an earlier process signed at height X, a quorum had reached X - 1, and an honest
+    /// member of it is among any quorum of answers. Other restarted nodes may have forgotten, so
+    /// only answers of voters count. The quorum with the lowest heights lets this node sign soonest.
+    fn unreached_height(&self, open: &OpenHeight, with: Option<ValidatorId>) -> Option<Height> {
+        let is_quorum = |highest: &Height| {
+            let voters = self.voters().filter(|(_, at)| at <= highest).map(|(id, _)| id);
+            open.committee().is_quorum(open.committee().weight_of(voters.chain(with)))
+        };
+        let heights = BTreeSet::from_iter(self.voters().map(|(_, at)| at));
+        let highest = heights.into_iter().find(is_quorum)?;
+        // The two quorums meet only if the next height has the same committee.
+        let stays = open.height > highest || !open.schedule.epochs().is_last(highest);
+        stays.then_some(highest + 2)
+    }
+
+    /// Rule R5.
+    fn resume_in_stall(&mut self, open: &OpenHeight, is_lost: bool) {
+        let committee = open.committee();
+        let weigh = |counts: &dyn Fn(&Report) -> bool| -> Weight {
+            let here = self.reports.values().filter(|report| report.open_height == open.height);
+            let others = here.filter(|report| counts(report)).map(|report| report.signer);
+            committee.weight_of(others.chain(self.inquiry.about))
+        };
+        let attempt = self.inquiry.attempt;
+        if self.stalled && committee.is_quorum(weigh(&|report| report.inquiry.attempt == attempt)) {
+            // Answers from before the stall count too: the first quorum may leave out the lost.
+            let lost = weigh(&|report| report.record_lost);
+            self.held_back = is_lost && !lost.is_under_a_third_of(committee.total_weight());
+            (self.resumed, self.stalled, self.caught_up) = (!self.held_back, self.held_back, true);
+        }
+    }
+}

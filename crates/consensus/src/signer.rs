@@ -1,0 +1,42 @@
+//! What the core asks of a validator's private keys, wherever those are kept.
+
+use std::fmt::Debug;
+
+use keyturn_chain::{Member, Statement, Vote};
+use keyturn_crypto::{Hash, Keyring, Keys, MissingKey};
+
+use crate::{Answer, Report};
+
+/// A member of a committee, in whose name and with whose keys something is signed.
+#[derive(Debug, Clone, Copy)]
+pub struct Seat<'a> {
+    /// The genesis hash.
+    pub network: &'a Hash,
+    pub committee: Hash,
+    pub member: &'a Member,
+}
+
+/// It signs typed statements and never raw bytes, so it can keep a guard of its own.
+pub trait Signer: Debug + Send + Sync {
+    /// Whether it can sign with all of `keys`.
+    fn holds(&self, keys: &Keys) -> Result<(), MissingKey>;
+
+    fn vote(&self, seat: Seat<'_>, statement: Statement) -> Result<Vote, MissingKey>;
+
+    fn answer(&self, seat: Seat<'_>, report: Report) -> Result<Answer, MissingKey>;
+}
+
+impl Signer for Keyring {
+    fn holds(&self, keys: &Keys) -> Result<(), MissingKey> {
+        self.signer(keys).map(drop)
+    }
+
+    fn vote(&self, seat: Seat<'_>, statement: Statement) -> Result<Vote, MissingKey> {
+        let keys = self.signer(&seat.member.keys)?;
+        Ok(Vote::sign(seat.network, seat.committee, statement, seat.member.id, &keys))
+    }
+
+    fn answer(&self, seat: Seat<'_>, report: Report) -> Result<Answer, MissingKey> {
+        Ok(report.sign(seat.network, &self.signer(&seat.member.keys)?))
+    }
+}

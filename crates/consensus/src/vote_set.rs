@@ -1,0 +1,128 @@
+//! Counts the verified votes of one height into certificates.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+
+use keyturn_chain::{
+    Ballot, Committee, Height, Round, Schedule, Statement, ValidatorId, Verified, Vote, Weight,
+};
+use keyturn_crypto::Hash;
+
+use crate::{Certificates, Certified};
+
+/// Counting a vote takes no pass over the committee, unless it completes a certificate.
+#[derive(Debug)]
+pub struct VoteSet {
+    pub height: Height,
+    pub schedule: Arc<Schedule>,
+    pub committee: Arc<Committee>,
+    pub certificates: Certificates,
+    votes: BTreeMap<ValidatorId, Vec<Verified<Vote>>>,
+    weights: HashMap<Statement, Weight>,
+    highest_round: Round,
+    rounds_with_commits: BTreeSet<Round>,
+}
+
+/// What a vote added to a vote set.
+#[derive(Debug)]
+pub struct Counted {
+    pub conflict: Option<[Vote; 2]>,
+    pub certificate: Option<Certified>,
+}
+
+impl VoteSet {
+    pub fn new(height: Height, schedule: Arc<Schedule>) -> Self {
+        Self {
+            height,
+            committee: schedule.committee_at(height).clone(),
+            schedule,
+            certificates: Certificates::default(),
+            votes: BTreeMap::new(),
+            weights: HashMap::new(),
+            highest_round: Round(0),
+            rounds_with_commits: BTreeSet::new(),
+        }
+    }
+
+    fn votes_of(&self, signer: ValidatorId) -> impl Iterator<Item = &Verified<Vote>> {
+        self.votes.get(&signer).into_iter().flatten()
+    }
+
+    /// Whether `vote` is news. One pair proves an equivocation, so a third of a kind is not.
+    pub fn lacks(&self, vote: &Vote) -> bool {
+        let held = || self.votes_of(vote.signer).map(|held| held.statement);
+        held().all(|held| held != vote.statement)
+            && held().filter(|held| held.conflicts_with(&vote.statement)).count() < 2
+    }
+
+    pub fn conflict(&self, vote: &Vote) -> Option<&Vote> {
+        let mut held = self.votes_of(vote.signer).map(|held| &**held);
+        held.find(|held| held.statement.conflicts_with(&vote.statement))
+    }
+
+    /// Counts a vote of this height that the vote set [lacks](Self::lacks).
+    pub fn count(&mut self, vote: Verified<Vote>) -> Counted {
+        let statement = vote.statement;
+        let conflict = self.conflict(&vote).map(|held| [held.clone(), Vote::clone(&vote)]);
+        let weight = self.weights.entry(statement).or_default();
+        *weight += self.committee.weight_of([vote.signer]);
+        let is_quorum = self.committee.is_quorum(*weight);
+        self.votes.entry(vote.signer).or_default().push(vote);
+        self.highest_round = self.highest_round.max(statement.round);
+        if let Ballot::Commit(_) = statement.ballot {
+            self.rounds_with_commits.insert(statement.round);
+        }
+        let certificate = (is_quorum && self.lacks_certificate(&statement))
+            .then(|| self.schedule.certify(statement, self.votes.values().flatten()))
+            .map(|built| Arc::new(built.expect("a quorum of verified votes is a certificate")));
+        Counted { conflict, certificate }
+    }
+
+    pub fn lacks_certificate(&self, statement: &Statement) -> bool {
+        statement.height == self.height && self.certificates.lacks(statement)
+    }
+
+    pub fn weight_on(&self, round: Round, ballot: Ballot) -> Weight {
+        let statement = Statement { height: self.height, round, ballot };
+        self.weights.get(&statement).copied().unwrap_or_default()
+    }
+
+    /// The validators that have said that they hold all of `block`.
+    pub fn preparers(&self, block: Hash) -> Vec<ValidatorId> {
+        let prepares = |statement: &Statement| statement.ballot == Ballot::Prepare(block);
+        let mut certified = self.certificates.of_rounds().into_iter();
+        let votes = self.votes.values().flatten().filter(|vote| prepares(&vote.statement));
+        match certified.rfind(|held| prepares(&held.statement)) {
+            Some(certificate) => certificate.signers.iter().map(|(id, _)| *id).collect(),
+            None => votes.map(|vote| vote.signer).collect(),
+        }
+    }
+
+    /// Whether any vote rests on a certificate that a node in `round` here lacks.
+    pub fn has_votes_ahead(&self, round: Round) -> bool {
+        self.highest_round > round
+            || self.rounds_with_commits.iter().any(|it| !self.certificates.is_prepared(*it))
+    }
+
+    /// The signers of those votes.
+    pub fn signers_ahead(&self, round: Round) -> Vec<ValidatorId> {
+        let is_ahead = |vote: &&Verified<Vote>| {
+            let commits = matches!(vote.statement.ballot, Ballot::Commit(_));
+            vote.statement.round > round
+                || (commits && !self.certificates.is_prepared(vote.statement.round))
+        };
+        self.votes.values().flatten().filter(is_ahead).map(|vote| vote.signer).collect()
+    }
+
+    /// All that `signer` is known to have signed at this height.
+    pub fn statements_of(&self, signer: ValidatorId) -> Vec<Vote> {
+        let mut all: Vec<_> = self.votes_of(signer).map(|vote| Vote::clone(vote)).collect();
+        let committed = self.certificates.committed().map(|(_, certificate)| certificate);
+        for certificate in self.certificates.of_rounds().into_iter().chain(committed) {
+            if all.iter().all(|vote| vote.statement != certificate.statement) {
+                all.extend(certificate.vote_of(signer));
+            }
+        }
+        all
+    }
+}

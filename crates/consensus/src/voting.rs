@@ -1,0 +1,153 @@
+//! The voting rules of one height.
+//!
+//! No honest validator signs both commit and skip in a round. So a commit certificate rules out a
+//! skip certificate of its round, and every later justified proposal carries the same block.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use keyturn_chain::{Ballot, Committee, Height, Round, Schedule, Statement};
+use keyturn_crypto::Hash;
+
+use crate::own_votes::OwnVotes;
+use crate::{Action, Certificates, Certified, Proposal};
+
+/// What the core knows of the height that is being decided.
+#[derive(Debug, Clone)]
+pub struct OpenHeight {
+    pub height: Height,
+    pub schedule: Arc<Schedule>,
+    pub round: Round,
+    certificates: Certificates,
+    /// Certificates that a vote may rest on, and that are not in the record yet.
+    unstored: Vec<Certified>,
+    /// The first proposal of each round that is not over.
+    proposals: BTreeMap<Round, Proposal>,
+    valid: BTreeSet<Hash>,
+    /// The last round on which this node has given up.
+    given_up: Option<Round>,
+}
+
+impl OpenHeight {
+    pub fn new(height: Height, schedule: Arc<Schedule>) -> Self {
+        Self {
+            height,
+            schedule,
+            round: Round(0),
+            certificates: Certificates::default(),
+            unstored: Vec::new(),
+            proposals: BTreeMap::new(),
+            valid: BTreeSet::new(),
+            given_up: None,
+        }
+    }
+
+    pub fn committee(&self) -> &Committee {
+        self.schedule.committee_at(self.height)
+    }
+
+    /// Rule 5: a certificate of a round ends that round.
+    pub fn on_certificate(&mut self, held: Certified, is_stored: bool, actions: &mut Vec<Action>) {
+        let Statement { height, round, ballot } = held.statement;
+        if height != self.height || !self.certificates.lacks(&held.statement) {
+            return;
+        }
+        // A commit certificate goes to disk with its block, and no vote rests on it.
+        if !is_stored && !matches!(ballot, Ballot::Commit(_)) {
+            self.unstored.push(held.clone());
+        }
+        self.certificates.keep(held);
+        self.enter(round.next(), matches!(ballot, Ballot::Prepare(_)), actions);
+    }
+
+    pub fn on_proposal(&mut self, proposal: Proposal) {
+        if proposal.round >= self.round {
+            self.proposals.entry(proposal.round).or_insert(proposal);
+        }
+    }
+
+    pub fn on_valid(&mut self, block: Hash) {
+        self.valid.insert(block);
+    }
+
+    pub fn give_up(&mut self) {
+        self.given_up = Some(self.round);
+    }
+
+    /// Rule 5: its round never falls.
+    fn enter(&mut self, round: Round, prepared: bool, actions: &mut Vec<Action>) {
+        if round > self.round {
+            self.round = round;
+            self.proposals.retain(|earlier, _| *earlier >= round);
+            actions.push(Action::Enter { round, prepared });
+        }
+    }
+
+    /// Readies a node that may sign: it goes on in the round in which it last signed (rule 5), and
+    /// stores the certificates that its next votes rest on (rule 6).
+    pub fn take_part(&mut self, own: &OwnVotes, actions: &mut Vec<Action>) {
+        if let Some(last) = own.at(self.height).last() {
+            self.enter(last.statement.round, false, actions);
+        }
+        actions.extend(self.unstored.drain(..).map(Action::Store));
+    }
+
+    /// Rule 1: the statement for a proposal of the current round that the certificates justify.
+    pub fn propose(&self, proposal: Proposal) -> Option<Statement> {
+        let Proposal { round, block, prepared } = proposal;
+        (round == self.round && self.certificates.justify(proposal))
+            .then(|| self.statement(round, Ballot::Propose { block, prepared }))
+    }
+
+    /// The next vote that the rules call for, beside those in `own`.
+    pub fn next_vote(&self, own: &OwnVotes) -> Option<Statement> {
+        // Commits go out even once the height is decided here, since peers may need every vote.
+        let is_undecided = self.certificates.committed().is_none();
+        let others = self.prepares_again(own).chain(self.prepare()).chain(self.skips());
+        let mut votes = self.commits().chain(others.filter(|_| is_undecided));
+        votes.find(|statement| own.allows(statement))
+    }
+
+    /// Rule 2: prepare the current round's proposal, if it is justified and its block is valid.
+    fn prepare(&self) -> Option<Statement> {
+        let proposal = *self.proposals.get(&self.round)?;
+        (self.certificates.justify(proposal) && self.valid.contains(&proposal.block))
+            .then(|| self.statement(proposal.round, Ballot::Prepare(proposal.block)))
+    }
+
+    /// Rule 3: commit in each round that has a prepare certificate, unless it skipped that round.
+    fn commits(&self) -> impl Iterator<Item = Statement> {
+        let prepared = self.certificates.prepared();
+        prepared.map(|(round, block)| self.statement(round, Ballot::Commit(block)))
+    }
+
+    /// Rule 4: skip every round up to the one given up, but for those in which it sent commit. An
+    /// earlier round that is left with no certificate would bar every later proposal.
+    fn skips(&self) -> impl Iterator<Item = Statement> {
+        let rounds = self.given_up.into_iter().flat_map(|last| 0..=last.0);
+        rounds.map(|round| self.statement(Round(round), Ballot::Skip))
+    }
+
+    /// Rule 7: prepare each block of [`Self::uncertified_commits`] again, once it is valid.
+    fn prepares_again(&self, own: &OwnVotes) -> impl Iterator<Item = Statement> {
+        let valid = self.uncertified_commits(own).filter(|(_, block)| self.valid.contains(block));
+        valid.map(|(round, block)| self.statement(round, Ballot::Prepare(block)))
+    }
+
+    /// The commit votes of a lost record whose prepare certificate this node no longer has. It cannot
+    /// skip those rounds, so it helps to form the certificates again. Each commit shows that its
+    /// block was justified.
+    pub fn uncertified_commits(&self, own: &OwnVotes) -> impl Iterator<Item = (Round, Hash)> {
+        let votes = own.at(self.height).filter(|_| own.is_lost());
+        votes.filter_map(|vote| match vote.statement {
+            Statement { round, ballot: Ballot::Commit(block), .. } => {
+                (!self.certificates.is_prepared(round)).then_some((round, block))
+            }
+            _ => None,
+        })
+    }
+
+    fn statement(&self, round: Round, ballot: Ballot) -> Statement {
+        Statement { height: self.height, round, ballot }
+    }
+}

@@ -1,0 +1,80 @@
+//! What operators do to a validator's home: they empty it, copy it, and delete parts of it.
+
+use std::time::Duration;
+
+use keyturn_chain::Height;
+use keyturn_crypto::Scheme;
+use keyturn_lab::sim::{Kind, Rule, Setup};
+use keyturn_protocol::Standing;
+
+use crate::{ALL, running, running_with, seconds};
+
+#[test]
+fn a_validator_that_every_quorum_needs_loses_its_mark_and_later_restarts_by_itself() {
+    let mut network = running_with(3, Setup { weights: vec![2, 1, 1, 1], ..Setup::new(4) });
+    network.wipe(0);
+    network.start(0);
+    network.wait_for(|network| network.status(0).standing == Standing::HeldBack);
+    network.overrule(0);
+    network.run_until(network.height() + 20);
+    assert!(!network.status(0).record_lost);
+
+    network.kill(0);
+    network.start(0);
+    network.run_until(network.height() + 5);
+}
+
+#[test]
+fn a_node_that_kept_only_its_record_helps_to_decide_its_last_block_again() {
+    let mut network = running(13, 4);
+    let open = network.height().next();
+    network.impose(Rule::lose(ALL, 0..3).of_kinds([Kind::Commit, Kind::Certificate, Kind::Sync]));
+    network.wait_for(|network| !network.signed_by(3, open + 1).is_empty());
+    network.run_for(Duration::from_millis(200));
+    let (signed, record) = (network.signed_by(3, open), network.record_of(3));
+    assert!(!signed.is_empty() && signed.iter().all(|statement| record.contains(statement)));
+
+    network.lose_chain(3);
+    network.kill(0);
+    network.heal();
+    network.start(3);
+    network.run_until(open + 2);
+    assert_eq!(network.counts().equivocations, 0);
+}
+
+#[test]
+fn a_copy_of_a_running_validator_never_signs_and_the_first_goes_on() {
+    for seed in 0..20 {
+        let mut network = running(seed, 4);
+        network.run_for(Duration::from_millis(seed * 27));
+        let copy = network.add_twin(3);
+        network.skew_clock(copy, 1_000_000, 7);
+        network.start(copy);
+        network.run_while(seconds(15), |network| {
+            network.status(3).standing == Standing::Voting
+                && network.status(copy).standing != Standing::Voting
+        });
+        assert_eq!(network.status(copy).standing, Standing::Twin);
+        assert_eq!(network.counts().equivocations, 0);
+    }
+}
+
+#[test]
+fn a_wiped_validator_beside_one_restored_peer_is_not_caught_up() {
+    let mut network = running(5, 4);
+    network.back_up(1);
+    network.register_keys(0..4, Scheme::ML_DSA_65);
+    network.run_until(Height(30));
+    network.kill(0..4);
+
+    // As after a rotation, it no longer holds its key of the heights that the backup has.
+    network.wipe(0);
+    network.withhold_keys(0, Scheme::ED25519);
+    network.restore(1);
+    network.start(0..2);
+    network.run_while(seconds(30), |network| !network.status(0).caught_up);
+
+    network.start(2..4);
+    network.wait_for(|network| network.status(0).caught_up);
+    assert!(network.status(0).open_height > Height(30));
+}
