@@ -77,6 +77,8 @@ struct Member {
     /// The probes that it must still pass to count as up.
     probation: u32,
     probe_at: Duration,
+    /// How often it has missed a deadline since its last receipt.
+    strikes: u32,
     heard_at: Duration,
     delivered: Height,
     queue: Vec<usize>,
@@ -261,6 +263,7 @@ impl<'a> Client<'a> {
                 self.verify(height, self.now + SIGNER_CHECK * signers as u32);
             }
             Reply::Receipts(height, receipts) => {
+                member.strikes = 0;
                 member.delivered = member.delivered.max(height);
                 let fetched_at = self.now + CERTIFICATE_GRACE + 2 * self.round_trip(from);
                 let waiting = self.unverified.entry(height).or_insert((fetched_at, Vec::new()));
@@ -315,7 +318,8 @@ impl<'a> Client<'a> {
         let is_late = request.taken_at.is_some_and(|taken_at| has_passed(taken_at + MAX_BLOCKS));
         let member = &mut self.members[request.node];
         if is_failing && member.probation == 0 {
-            member.probation = PROBATION_PROBES;
+            member.probe_at = now + PROBE_PAUSE * ((1 << member.strikes.min(6)) - 1);
+            (member.probation, member.strikes) = (1, member.strikes + 1);
         }
         let resends = (is_failing || is_late || member.probation > 0) && self.budget > 0.0;
         self.budget -= if resends { request.rows.len() as f64 } else { 0.0 };
