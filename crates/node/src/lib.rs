@@ -4,6 +4,7 @@ mod admission;
 mod handle;
 pub mod home;
 pub mod http;
+mod key_scratch;
 mod memory;
 pub mod mesh;
 mod reader;
@@ -11,6 +12,7 @@ mod runtime;
 
 pub use handle::{Counters, Handle, View};
 pub use home::{Config, Home, HomeError};
+pub use key_scratch::spill_keys_into;
 pub use keyturn_protocol::Standing;
 pub use memory::Memory;
 pub use runtime::run;

@@ -1,16 +1,17 @@
-//! `bench ledger`: what a transfer costs a validator, from its signature to the state root.
+//! `bench ledger`: what a payment costs a validator, from the bytes of its batch to the state root.
 
 use std::sync::Arc;
 use std::time::Instant;
 
+use anyhow::bail;
 use keyturn::failure::Result;
 use keyturn::output::{Report, progress};
 use keyturn::test_accounts::TestAccounts;
 use keyturn_chain::{
-    AccountId, Action, Amount, Founder, Genesis, Header, Height, History, Order, Reference, Round,
+    AccountId, Amount, Founder, Genesis, Header, History, Order, Payment, Reference, Round,
     ValidatorId, Weight, decode, encode,
 };
-use keyturn_crypto::{Hash, Suite};
+use keyturn_crypto::{Hash, ProtocolVersion, Suite};
 use keyturn_ledger::{Batch, Bundle, Restore, State, allocation};
 use rand::prelude::*;
 use rand_distr::Zipf;
@@ -27,8 +28,13 @@ pub struct Args {
     /// The suite of every account.
     #[arg(long, default_value = "classical")]
     suite: Suite,
-    /// Transfers a block.
-    #[arg(long, default_value_t = 15_000, value_parser = clap::value_parser!(u32).range(1..=200_000))]
+    /// Payments under one signature.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=256))]
+    bulk: u16,
+    #[arg(long, default_value_t = ProtocolVersion::newest().0)]
+    protocol_version: u16,
+    /// Payments a block.
+    #[arg(long, default_value_t = 15_000, value_parser = clap::value_parser!(u32).range(1..=131_072))]
     transfers: u32,
     /// From block 1,200 on, as many references are released as are taken.
     #[arg(long, default_value_t = 40, value_parser = clap::value_parser!(u32).range(1..))]
@@ -36,6 +42,9 @@ pub struct Args {
     /// Transfers with a bad signature in each block, all in one lane.
     #[arg(long, default_value_t = 0)]
     forged: usize,
+    /// The percentage of each block that this node has admitted before, which is not timed.
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=100))]
+    admitted: u8,
     /// Threads for the timed steps. Making keys and signing use every core.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     threads: u16,
@@ -43,15 +52,22 @@ pub struct Args {
     seed: u64,
 }
 
-/// Microseconds a transfer are medians over the blocks.
+/// Microseconds a payment are medians over the blocks.
 #[derive(Debug, Serialize)]
 struct Figures {
+    /// To decode and hash the batches.
+    receive_us: f64,
     pre_verify_us: f64,
+    /// All that is left between the last signature check and the header.
     execute_us: f64,
+    /// To encode the batches and the body for the disk.
+    encode_us: f64,
+    /// To change the state, and free the block's memory.
     apply_us: f64,
     /// In place of pre-verifying and execution, for a node that catches up.
     replay_us: f64,
     transfers_per_s: f64,
+    body_bytes_a_payment: usize,
     slowest_apply_ms: f64,
     /// The whole process, before the snapshot. Only Linux tells.
     rss_mb: Option<u64>,
@@ -71,8 +87,11 @@ struct Bench {
 impl Args {
     pub fn run(self) -> Result<Report> {
         progress(format_args!("making {} accounts", self.accounts));
+        keyturn_accelerator::install();
+        keyturn_node::spill_keys_into(&std::env::temp_dir())?;
         let accounts = TestAccounts::new([0; 32], self.accounts.into());
-        let (genesis, state) = first_state(&accounts, self.suite)?;
+        let (genesis, state) =
+            first_state(&accounts, self.suite, ProtocolVersion(self.protocol_version))?;
         let pool = rayon::ThreadPoolBuilder::new().thread_name(|_| "timed".to_owned());
         let pool = pool.num_threads(self.threads.into()).build()?;
         let figures = Bench { args: self, accounts, genesis, pool }.measure(state)?;
@@ -80,7 +99,11 @@ impl Args {
     }
 }
 
-fn first_state(accounts: &TestAccounts, suite: Suite) -> Result<(Genesis, State)> {
+fn first_state(
+    accounts: &TestAccounts,
+    suite: Suite,
+    version: ProtocolVersion,
+) -> Result<(Genesis, State)> {
     // In one allocation, which leaves no trace in the process's memory once it is freed.
     let encoded = |index| encode(&accounts.signer_of_suite(index, suite).keys());
     let width = encoded(0).len();
@@ -90,6 +113,8 @@ fn first_state(accounts: &TestAccounts, suite: Suite) -> Result<(Genesis, State)
     let funded = || keys.chunks(width).map(|one| (decode(one).expect("it was encoded"), BALANCE));
     let founder = Founder::sign("bench", "bench".to_owned(), Weight(1), &accounts.signer(0));
     let genesis = Genesis::new("bench".to_owned(), 0, vec![founder], allocation(funded())?);
+    let genesis = Genesis { version, ..genesis };
+    genesis.check()?;
     let state = State::genesis(&genesis, funded())?;
     Ok((genesis, state))
 }
@@ -99,38 +124,57 @@ impl Bench {
         progress(format_args!("running {} blocks", self.args.blocks));
         let mut history = History::new(self.genesis.epochs(), self.genesis.hash());
         let mut rng = StdRng::seed_from_u64(self.args.seed);
-        let (mut steps, mut tip) = ([const { Vec::new() }; 4], None);
+        let (mut steps, mut tip, mut body_bytes) = ([const { Vec::new() }; 6], None, 0);
         for _ in 0..self.args.blocks {
-            let batches = self.batches(state.height(), &mut rng)?;
+            let sent = self.batches(&state, &mut rng)?;
+            let received = |bytes: &Vec<u8>| decode(bytes).map(Arc::<Batch>::new);
+            let (batches, receive) =
+                self.time(|| sent.iter().map(received).collect::<Result<Vec<_>, _>>());
+            let batches = batches?;
             let (pre_verified, pre_verify) = self.time(|| state.pre_verify(&batches));
             let (block, execute) =
                 self.time(|| state.execute(Round(0), 0, Hash::default(), &pre_verified));
+            if self.args.forged == 0 && block.body.transfers.len() != self.args.transfers as usize {
+                bail!("a block dropped payments: bulks need protocol version 3");
+            }
             let header = block.header(history.cursor());
+            let encoding;
+            (body_bytes, encoding) = self.time(|| {
+                batches.iter().for_each(|batch| drop(std::hint::black_box(encode(batch))));
+                encode(&block.body).len()
+            });
             let (replayed, replay) = self.time(|| state.replay(&header, block.body.clone()));
-            let replayed = replayed?;
-            let ((), apply) = self.time(|| state.apply(replayed));
-            steps
-                .iter_mut()
-                .zip([pre_verify, execute, apply, replay])
-                .for_each(|(all, ms)| all.push(ms));
+            replayed?;
+            let ((), apply) = self.time(|| {
+                state.apply(block);
+                drop((batches, pre_verified));
+            });
+            let times = [receive, pre_verify, execute, encoding, apply, replay];
+            steps.iter_mut().zip(times).for_each(|(all, ms)| all.push(ms));
             history.push(header.hash());
             tip = Some(header);
         }
         steps.iter_mut().for_each(|step| step.sort_by(f64::total_cmp));
         let each_us = |step: &Vec<f64>| step[step.len() / 2] * 1e3 / f64::from(self.args.transfers);
-        let [pre_verify_us, execute_us, apply_us, replay_us] = steps.each_ref().map(each_us);
+        let [receive_us, pre_verify_us, execute_us, encode_us, apply_us, replay_us] =
+            steps.each_ref().map(each_us);
         let rss_mb =
             keyturn_node::Memory::of_this_process().map(|memory| memory.resident_bytes / 1_000_000);
         let (snapshot_mb, [freeze_ms, chunks_ms, restore_ms]) =
             self.snapshot(state, tip.as_ref())?;
         let round = |value: f64| (value * 100.0).round() / 100.0;
         Ok(Figures {
+            receive_us: round(receive_us),
             pre_verify_us: round(pre_verify_us),
             execute_us: round(execute_us),
+            encode_us: round(encode_us),
             apply_us: round(apply_us),
             replay_us: round(replay_us),
-            transfers_per_s: (1e6 / (pre_verify_us + execute_us + apply_us)).round(),
-            slowest_apply_ms: round(steps[2].last().copied().unwrap_or_default()),
+            transfers_per_s: (1e6
+                / (receive_us + pre_verify_us + execute_us + encode_us + apply_us))
+                .round(),
+            body_bytes_a_payment: body_bytes / self.args.transfers as usize,
+            slowest_apply_ms: round(steps[4].last().copied().unwrap_or_default()),
             rss_mb,
             snapshot_mb,
             freeze_ms: round(freeze_ms),
@@ -163,30 +207,34 @@ impl Bench {
         })
     }
 
-    /// One block's batches. The busy accounts are scattered, since neighbours share their hashing.
-    fn batches(&self, tip: Height, rng: &mut StdRng) -> Result<Vec<Arc<Batch>>> {
+    /// The encodings of one block's batches. The busy accounts are scattered, since neighbours share
+    /// their hashing.
+    fn batches(&self, state: &State, rng: &mut StdRng) -> Result<Vec<Vec<u8>>> {
         const LARGE_PRIME: u64 = 4_294_967_291;
         let ranks = Zipf::new(self.args.accounts.into(), 1.0_f64)?;
         let draw = |rng: &mut StdRng| ranks.sample(rng) as u64 * LARGE_PRIME % self.accounts.count;
         let drawn: Vec<_> =
             (0..self.args.transfers).map(|_| (draw(rng), draw(rng), rng.random())).collect();
-        let network = self.genesis.hash();
-        let transfer = |(sender, receiver, reference)| {
-            let signer = |index| self.accounts.signer_of_suite(index, self.args.suite);
-            let (signer, receiver) = (signer(sender), AccountId::of(&signer(receiver).keys()));
-            let order = Order {
-                sender: AccountId::of(&signer.keys()),
-                reference: Reference(reference),
-                last_valid: tip + 100,
-                action: Action::Pay { receiver, amount: Amount(1) },
-            };
-            order.sign(&network, &signer)
+        let (network, open) = (self.genesis.hash(), state.height().next());
+        let signer = |index| self.accounts.signer_of_suite(index, self.args.suite);
+        let payment = |&(_, receiver, reference): &(u64, u64, _)| Payment {
+            reference: Reference(reference),
+            receiver: AccountId::of(&signer(receiver).keys()),
+            amount: Amount(1),
         };
-        let mut transfers: Vec<_> = drawn.into_par_iter().map(transfer).collect();
+        let transfer = |drawn: &[(u64, u64, _)]| {
+            let (signer, payments) =
+                (signer(drawn[0].0), Vec::from_iter(drawn.iter().map(payment)));
+            let order = Order::bulk(AccountId::of(&signer.keys()), open + 100, &payments);
+            order.expect("no chunk is empty").sign(&network, &signer)
+        };
+        let mut transfers: Vec<_> = drawn.par_chunks(self.args.bulk.into()).map(transfer).collect();
         transfers.iter_mut().take(self.args.forged).for_each(|sent| sent.signatures.0[32] ^= 1);
+        let admitted = &transfers[..transfers.len() * usize::from(self.args.admitted) / 100];
+        state.admit_many(admitted).verify(admitted);
         let batch = |(lane, transfers): (u32, &[_])| {
             let bundle = Bundle { controls: Vec::new(), transfers: transfers.to_vec() };
-            Arc::new(Batch::new(ValidatorId(lane), tip.next(), bundle))
+            encode(&Batch::new(ValidatorId(lane), open, bundle))
         };
         Ok((0..).zip(transfers.chunks(transfers.len().div_ceil(LANES))).map(batch).collect())
     }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_chain::control::Control;
+use keyturn_chain::control::{BlockSettings, Control};
 use keyturn_chain::{Format, Genesis, Header, Height, StateSummary, Tree, decode, merkle};
 use keyturn_crypto::Hash;
 
@@ -36,14 +36,15 @@ const CHUNK_HASHES_BYTES: usize = 8 << 20;
 const PAST_BYTES: usize = 4 << 20;
 /// A member's proposal, everyone's approval of it, and its present, coming and registered keys.
 const MEMBER_BYTES: usize = Control::MAX_BYTES + (24 << 10);
-/// Less than any transfer that gets an outcome.
+/// Less than any outcome takes of a block's size.
 const MIN_TRANSFER_BYTES: usize = 128;
 
 impl Manifest {
     /// The longest encoding that a node must take, with a committee of this many members.
     pub fn max_bytes(genesis: &Genesis, members: usize) -> usize {
-        let runs_a_block =
-            (genesis.max_block_bytes as usize).div_ceil(MIN_TRANSFER_BYTES * MAX_RUN);
+        // A proposal may raise the size of a block.
+        let block_bytes = *BlockSettings::MAX_BLOCK_BYTES.end() as usize;
+        let runs_a_block = block_bytes.div_ceil(MIN_TRANSFER_BYTES * MAX_RUN);
         let runs_bytes = genesis.window_blocks as usize * runs_a_block * size_of::<RunDigest>();
         CHUNK_HASHES_BYTES + PAST_BYTES + runs_bytes + members * MEMBER_BYTES
     }

@@ -48,6 +48,7 @@ pub fn run(home: &Home) -> Result<()> {
     let (record, recovered) =
         SigningRecord::open(&home.data_dir()).context("cannot open the signing record")?;
     let probe = DiskProbe::new(&home.data_dir()).context("cannot write to the disk")?;
+    crate::spill_keys_into(&home.data_dir()).context("cannot make a file for accounts' keys")?;
     let (validator, keyring) = (config.validator, watch.keyring());
     let settings = executor::Settings {
         validator,
