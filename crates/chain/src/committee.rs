@@ -175,8 +175,9 @@ impl Committee {
         for member in &self.members {
             require(member.weight.is_allowed(), "a weight is outside 1 to 2^40")?;
             require(Member::is_name(&member.operator), "an operator's name is not 1 to 64 bytes")?;
-            member.keys.check(self.version).map_err(|error| Rejection::Key(member.id, error))?;
             for key in member.keys.iter() {
+                key.check_registered(self.version)
+                    .map_err(|error| Rejection::Key(member.id, error))?;
                 require(self.suite.contains(key.scheme), "a key is outside its suite")?;
                 require(seen.insert(key), "two members have the same key")?;
             }

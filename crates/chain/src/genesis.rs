@@ -157,6 +157,7 @@ impl Genesis {
         committee.check()?;
         for (member, founder) in committee.members.iter().zip(&self.validators) {
             committee.signer(member.id)?;
+            founder.keys.check(self.version).map_err(|error| Rejection::Key(member.id, error))?;
             founder.verify(&self.name).map_err(|error| Rejection::Signature(member.id, error))?;
         }
         Ok(())

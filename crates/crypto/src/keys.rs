@@ -41,11 +41,21 @@ pub enum KeyError {
 impl PublicKey {
     /// Whether the key may be registered while `version` is in force.
     pub fn check(&self, version: ProtocolVersion) -> Result<(), KeyError> {
+        self.check_registered(version)?;
+        let is_blank = self.scheme.algorithm().is_some_and(|of| of.is_blank_key(&self.bytes));
+        if is_blank && version >= ProtocolVersion::V3 {
+            Err(KeyError::Weak(self.scheme))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Whether the key may be in use under `version`, having been registered under that or an
+    /// earlier one. A rule that came later must not apply, or one such key would halt the chain.
+    pub fn check_registered(&self, version: ProtocolVersion) -> Result<(), KeyError> {
         let algorithm = self.scheme.algorithm().filter(|_| version.allows(self.scheme));
         let algorithm = algorithm.ok_or(KeyError::OutsideVersion(self.scheme, version))?;
-        let is_blank = version >= ProtocolVersion::V3 && algorithm.is_blank_key(&self.bytes);
-        let is_sound = algorithm.accepts_key(&self.bytes) && !is_blank;
-        is_sound.then_some(()).ok_or(KeyError::Weak(self.scheme))
+        algorithm.accepts_key(&self.bytes).then_some(()).ok_or(KeyError::Weak(self.scheme))
     }
 
     pub fn fingerprint(&self) -> Hash {

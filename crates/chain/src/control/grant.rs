@@ -11,7 +11,9 @@ use keyturn_crypto::{Hash, Keys};
 use crate::merkle::{self, Levels};
 use crate::{AccountId, Tree, ValidatorId};
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub enum Holder {
     /// One that the end of a late-key window has left with no keys.
     Validator(ValidatorId),

@@ -181,6 +181,11 @@ impl Share {
     pub const DEFAULT_READY: Self = Self(9_000);
     pub const ALL: Self = Self(10_000);
 
+    /// The ready weight that it takes to lock in, with this `min_ready` of `total`.
+    pub fn gate(self, total: Weight) -> Weight {
+        self.of(total).max(total.least_quorum())
+    }
+
     /// The least weight that is at least this share of `total`.
     pub fn of(self, total: Weight) -> Weight {
         let weight = (u128::from(total.0) * u128::from(self.0)).div_ceil(Self::ALL.0.into());

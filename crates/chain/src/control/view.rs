@@ -98,6 +98,9 @@ pub struct ProposalView {
     pub has_quorum: bool,
     /// What it makes of classical accounts, if it sets that.
     pub classical_accounts: Option<ClassicalAccounts>,
+    /// The root of its list of grants, if it has one.
+    #[schema(value_type = Option<String>)]
+    pub grants_root: Option<Hash>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

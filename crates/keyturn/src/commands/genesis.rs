@@ -53,6 +53,9 @@ pub struct Build {
     /// How many blocks ahead a transfer may expire [default: 1200]
     #[arg(long, value_name = "W")]
     window_blocks: Option<u64>,
+    /// The network's first protocol version [default: 1]
+    #[arg(long, value_name = "VERSION", value_parser = ceremony::protocol_version)]
+    protocol_version: Option<ProtocolVersion>,
     /// Where to write the genesis
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -81,10 +84,6 @@ impl Command {
     pub fn run(self) -> Result<Report> {
         match self {
             Self::Descriptor { name, candidate, suite } => {
-                if !suite.usable_in(ProtocolVersion::FIRST) {
-                    let why = "is outside protocol version 1, under which a network starts";
-                    return Err(failure(BAD_INPUT, format_args!("{suite} {why}")));
-                }
                 let signer = candidate.signer(suite)?;
                 let Candidate { operator, weight, out, .. } = candidate;
                 let founder = Founder::sign(&name, operator, weight, &signer);
@@ -105,6 +104,7 @@ impl Build {
         let usual = Genesis::new(self.name, time_ms, founders, accounts.code(BAD_INPUT)?);
         let genesis = Genesis {
             suite,
+            version: self.protocol_version.unwrap_or(usual.version),
             epoch_blocks: self.epoch_blocks.unwrap_or(usual.epoch_blocks),
             block_ms: self.block_ms.unwrap_or(usual.block_ms),
             window_blocks: self.window_blocks.unwrap_or(usual.window_blocks),
@@ -143,11 +143,13 @@ impl Verify {
 }
 
 fn describe(genesis: &Genesis) -> Report {
-    let Genesis { name, suite, epoch_blocks, block_ms, window_blocks, accounts, .. } = genesis;
+    let Genesis { name, version, suite, epoch_blocks, block_ms, window_blocks, accounts, .. } =
+        genesis;
     let (hash, committee) = (genesis.hash(), genesis.committee());
     let mut text = format!(
         "Genesis {hash}\nNetwork {name:?}: {suite}, a block every {block_ms} ms, epochs of \
-         {epoch_blocks}, a window of {window_blocks}\nAccounts: {}, with a supply of {}\n",
+         {epoch_blocks}, a window of {window_blocks}\nProtocol version {version}\n\
+         Accounts: {}, with a supply of {}\n",
         accounts.count, accounts.supply
     );
     let mut validators = Vec::new();
@@ -167,7 +169,7 @@ fn describe(genesis: &Genesis) -> Report {
     let fields = json!({
         "hash": hash, "name": name, "suite": suite, "epoch_blocks": epoch_blocks,
         "block_ms": block_ms, "window_blocks": window_blocks, "accounts": accounts,
-        "validators": validators,
+        "validators": validators, "version": version,
     });
     Report::new(&fields, text)
 }

@@ -12,7 +12,7 @@ use serde_json::json;
 use super::block_on;
 use super::homes::{Homes, Via};
 use crate::failure::{BAD_INPUT, Result, WithCode};
-use crate::operator::{Descriptor, Link, OperatorClient, Outcome};
+use crate::operator::{Descriptor, Link, OperatorClient, Outcome, grants};
 use crate::output::{Report, progress};
 
 #[derive(Debug, clap::Subcommand)]
@@ -40,6 +40,14 @@ pub enum Command {
         #[command(flatten)]
         via: Via,
     },
+    /// Take up the keys that a proposal of `--grant-keys` has granted a validator with none
+    Claim {
+        #[command(flatten)]
+        homes: Homes,
+        /// The list that the proposal was made from
+        #[arg(long, value_name = "FILE")]
+        grant_keys: PathBuf,
+    },
     /// Erase the keys of a scheme that the chain no longer needs
     Retire {
         #[command(flatten)]
@@ -60,7 +68,7 @@ pub struct Enrol {
     /// Such as ml-dsa-65
     #[arg(long)]
     scheme: Scheme,
-    /// Also wait until the key is in the committee
+    /// Also wait until the key is in the committee, and the home's node votes with it
     #[arg(long)]
     wait: bool,
 }
@@ -99,6 +107,15 @@ impl Command {
                 let new =
                     block_on(via.timeout.wait_for("the node", operator_client.replacement()))?;
                 Descriptor::Replacement(new).publish(&out)
+            }
+            Self::Claim { homes, grant_keys } => {
+                let list = grants::read(&grant_keys)?;
+                let outcomes =
+                    homes.each("the commit", async |client| client.claim(&list).await)?;
+                let lines = outcomes.iter().map(|Outcome { validator, height, .. }| {
+                    format!("validator {validator} has its new keys at height {height}\n")
+                });
+                Ok(Report::new(&json!({"validators": outcomes}), lines.collect::<String>()))
             }
             Self::Retire { homes, scheme, number } => {
                 let erased = homes.each("the node", async |s| s.retire(scheme, number).await)?;

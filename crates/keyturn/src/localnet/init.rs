@@ -7,7 +7,7 @@ use std::time::SystemTime;
 
 use anyhow::Context;
 use keyturn_chain::{Amount, Founder, Genesis, ValidatorId};
-use keyturn_crypto::{Keys, Scheme, SecretKey};
+use keyturn_crypto::{Keys, ProtocolVersion, Scheme, SecretKey};
 use keyturn_ledger::State;
 use keyturn_node::home::Retention;
 use keyturn_node::{Config, Home};
@@ -19,6 +19,7 @@ use super::{Localnet, home_in};
 use crate::failure::{BAD_INPUT, Result, USAGE, WithCode, failure};
 use crate::files;
 use crate::network::{GENESIS_FILE, NETWORK_FILE, Network, Validator};
+use crate::operator::ceremony;
 use crate::test_accounts::{SEED_FILE, TestAccounts};
 
 const NAME: &str = "localnet";
@@ -45,6 +46,9 @@ pub struct Init {
     /// How many blocks ahead a transfer may expire [default: 1200]
     #[arg(long, value_name = "W")]
     pub window_blocks: Option<u64>,
+    /// The network's first protocol version [default: 1]
+    #[arg(long, value_name = "VERSION", value_parser = ceremony::protocol_version)]
+    pub protocol_version: Option<ProtocolVersion>,
     /// The number of funded test accounts [default: 10000]
     #[arg(long, value_name = "A")]
     pub accounts: Option<u64>,
@@ -79,6 +83,11 @@ impl Init {
             ("--epoch-blocks", self.epoch_blocks, genesis.epoch_blocks),
             ("--block-ms", self.block_ms.map(u64::from), genesis.block_ms.into()),
             ("--window-blocks", self.window_blocks, genesis.window_blocks),
+            (
+                "--protocol-version",
+                self.protocol_version.map(|v| v.0.into()),
+                genesis.version.0.into(),
+            ),
             ("--accounts", self.accounts, genesis.accounts.count),
         ] {
             if asked.is_some_and(|asked| asked != actual) {
@@ -148,6 +157,7 @@ fn draft_genesis(init: &Init, seats: &[Seat], secrets: &[SecretKey]) -> Result<G
     let time_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
     let usual = Genesis::new(NAME.to_owned(), time_ms, founders, keyturn_ledger::allocation([])?);
     let genesis = Genesis {
+        version: init.protocol_version.unwrap_or(usual.version),
         epoch_blocks: init.epoch_blocks.unwrap_or(20),
         block_ms: init.block_ms.unwrap_or(usual.block_ms),
         window_blocks: init.window_blocks.unwrap_or(usual.window_blocks),

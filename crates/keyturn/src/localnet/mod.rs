@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 pub use init::Init;
+use keyturn_chain::control::Change;
 use keyturn_chain::{Genesis, Height};
 use keyturn_client::Node;
 use keyturn_crypto::Suite;
@@ -23,6 +24,7 @@ use crate::failure::{BAD_INPUT, Result, failure};
 use crate::files;
 use crate::network::{GENESIS_FILE, NETWORK_FILE, Network};
 use crate::operator::{self, OperatorClient, Terms};
+use crate::timeout::Timeout;
 
 #[derive(Debug, Clone)]
 pub struct Localnet {
@@ -162,12 +164,21 @@ impl Localnet {
 
     /// Takes every operator's steps to `suite`, and returns the height at which it activated.
     pub async fn migrate(&self, suite: Suite, terms: Terms) -> Result<Height> {
+        let timeout = Timeout { timeout: self.timeout };
+        timeout
+            .wait_for("the activation", operator::migrate(&self.operators()?, suite, terms))
+            .await
+    }
+
+    /// As [`Self::migrate`], for a change that needs no new keys.
+    pub async fn enact(&self, change: Change, terms: Terms) -> Result<Height> {
+        let timeout = Timeout { timeout: self.timeout };
+        timeout.wait_for("the activation", operator::enact(&self.operators()?, change, terms)).await
+    }
+
+    fn operators(&self) -> Result<Vec<OperatorClient>> {
         let validators = self.network.validators.iter();
-        let operator_clients =
-            validators.map(|each| OperatorClient::open(&each.home, Some(&each.api)));
-        let operator_clients = operator_clients.collect::<Result<Vec<_>>>()?;
-        let timeout = crate::timeout::Timeout { timeout: self.timeout };
-        timeout.wait_for("the activation", operator::migrate(&operator_clients, suite, terms)).await
+        validators.map(|each| OperatorClient::open(&each.home, Some(&each.api))).collect()
     }
 
     fn signal(&self, indexes: &[usize], signal: Signal) -> Result<Vec<usize>> {

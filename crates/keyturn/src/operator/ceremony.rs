@@ -63,7 +63,7 @@ pub fn read_founders(name: &str, paths: &[PathBuf]) -> Result<(Vec<Founder>, u64
             other => return Err(other.misplaced(path)),
         };
         let mut check = || {
-            founder.keys.check(ProtocolVersion::FIRST)?;
+            founder.keys.check(ProtocolVersion::newest())?;
             let changed = || format!("it was changed, or made for another network than {name:?}");
             founder.verify(name).with_context(changed)?;
             ensure!(Member::is_name(&founder.operator), NOT_A_NAME);
@@ -123,4 +123,11 @@ pub fn name(text: &str) -> Result<String, &'static str> {
 
 fn weight(text: &str) -> Result<Weight, &'static str> {
     text.parse().ok().filter(|&weight| Weight::is_allowed(weight)).ok_or(NOT_A_WEIGHT)
+}
+
+/// Parses a protocol version that this build can run, so that a slip proposes nothing.
+pub fn protocol_version(text: &str) -> Result<ProtocolVersion, String> {
+    let known = ProtocolVersion::FIRST..=ProtocolVersion::newest();
+    let version = text.parse().ok().map(ProtocolVersion).filter(|version| known.contains(version));
+    version.ok_or_else(|| format!("this build runs protocol versions 1 to {}", known.end()))
 }

@@ -87,6 +87,13 @@ impl OperatorClient {
             if let Some(earlier) = sent.iter().find(|sent| view.live(sent.proposal).is_some()) {
                 return Ok(*earlier);
             }
+            if change.since() > view.version {
+                let first = format!("first raise the protocol version to {}", change.since());
+                return Err(failure(
+                    REFUSED,
+                    format_args!("it is too new for this network: {first}"),
+                ));
+            }
             let activation = terms.at.unwrap_or(view.earliest_activation);
             let mut proposal = Proposal::new(change.clone(), activation, Epochs(view.epoch_blocks));
             proposal.min_ready = terms.min_ready.unwrap_or(proposal.min_ready);
@@ -142,7 +149,7 @@ impl OperatorClient {
         }
     }
 
-    async fn send(&self, control: &Control) -> Result<Option<Outcome>> {
+    pub(super) async fn send(&self, control: &Control) -> Result<Option<Outcome>> {
         let outcome = |(height, ruling)| match ruling {
             Ruling::Refused(refusal) => Err(failure(REFUSED, refusal)),
             _ => Ok(Outcome {

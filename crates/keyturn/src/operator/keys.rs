@@ -5,8 +5,12 @@ use keyturn_chain::control::{Refusal, Replacement};
 use keyturn_crypto::{Scheme, SecretKey, Signer};
 use keyturn_node::home::KeyFile;
 
+use super::link::PAUSE;
 use super::{OperatorClient, Outcome, REFUSED};
 use crate::failure::{BAD_INPUT, Result, WithCode, code_of, failure};
+
+/// More than a node that has its keys takes to vote, even just after a restart.
+const VOTES_WITHIN_BLOCKS: u64 = 20;
 
 impl OperatorClient {
     /// Registers a key of `scheme`, unless one that this home holds is registered.
@@ -42,13 +46,29 @@ impl OperatorClient {
         Ok((file, registered?))
     }
 
-    /// Waits until the committee holds `file`'s key.
+    /// Waits until the committee holds `file`'s key, and the validator's own node votes with it.
     pub async fn until_active(&self, file: &KeyFile) -> Result<()> {
         let is_active = |view: &GovernanceView| match self.state(view, file) {
-            Some(state) => Ok((state == KeyState::Active).then_some(())),
+            Some(state) => Ok((state == KeyState::Active).then_some(view.height)),
             None => Err(failure(REFUSED, "the key is no longer registered")),
         };
-        self.link.watch(is_active).await
+        let since = self.link.watch(is_active).await?;
+        // A late key enters the committee with no report that its node can use it.
+        loop {
+            let status = self.link.status().await?;
+            if status.voting || status.validator != Some(self.validator) {
+                return Ok(());
+            }
+            if status.caught_up && status.height.since(since) > VOTES_WITHIN_BLOCKS {
+                let why = status.reason.unwrap_or_default();
+                let hint = "it must be able to read the key's file, under the same passphrase";
+                let message = format!(
+                    "the key is in the committee, but the node does not vote: {why}; {hint}"
+                );
+                return Err(failure("missing_key", message));
+            }
+            tokio::time::sleep(PAUSE).await;
+        }
     }
 
     /// Makes a whole set of new keys, for another validator to propose.

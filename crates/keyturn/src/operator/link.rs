@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keyturn_api::ErrorCode;
+use keyturn_api::{ErrorCode, Status};
 use keyturn_chain::Height;
 use keyturn_chain::control::view::{Ending, GovernanceView, Stage};
 use keyturn_chain::control::{Control, ProposalId, Ruling};
@@ -14,7 +14,7 @@ use super::REFUSED;
 use crate::failure::{BAD_INPUT, Result, failure};
 use crate::output::progress;
 
-const PAUSE: Duration = Duration::from_millis(100);
+pub(super) const PAUSE: Duration = Duration::from_millis(100);
 /// Enough for a node that has just been started to open its port.
 const UNREACHABLE_PATIENCE: Duration = Duration::from_secs(10);
 /// How far one node may be behind the one that told the operator of a proposal.
@@ -42,6 +42,10 @@ impl Link {
 
     pub async fn view(&self) -> Result<GovernanceView> {
         Ok(self.persist(|node| async move { node.schedule().await }).await?.governance)
+    }
+
+    pub(super) async fn status(&self) -> Result<Status> {
+        Ok(self.persist(|node| async move { node.status().await }).await?)
     }
 
     /// Checks that the node that gave `view` runs the genesis whose hash is `network`.

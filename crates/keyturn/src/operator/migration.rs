@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use futures_util::future::join_all;
-use keyturn_chain::control::view::{PendingView, Stage};
+use keyturn_chain::control::view::{GovernanceView, PendingView, Stage};
 use keyturn_chain::control::{Change, ProposalId};
 use keyturn_chain::{Height, check_ratchet};
 use keyturn_crypto::Suite;
@@ -37,8 +37,24 @@ pub async fn migrate(
         each(&operator_clients, |operator_client| operator_client.register(scheme)).await?;
     }
     let proposal = agree(&operator_clients, suite, terms).await?;
-    let height = first.link.activation(proposal).await?;
-    // So that whoever asks any node next finds the new suite.
+    activation(&operator_clients, proposal).await
+}
+
+/// Proposes any other change and approves it, then waits for the activation and returns its height.
+pub async fn enact(
+    operator_clients: &[OperatorClient],
+    change: Change,
+    terms: Terms,
+) -> Result<Height> {
+    let operator_clients = through_live_nodes(operator_clients).await;
+    let view = operator_clients.first().context("the network has no validators")?.view().await?;
+    let proposal = pass(&operator_clients, &view, change, terms).await?;
+    activation(&operator_clients, proposal).await
+}
+
+async fn activation(operator_clients: &[OperatorClient], proposal: ProposalId) -> Result<Height> {
+    let height = operator_clients[0].link.activation(proposal).await?;
+    // So that whoever asks any node next finds the change.
     join_all(operator_clients.iter().map(|each| timeout(PATIENCE, each.link.activation(proposal))))
         .await;
     Ok(height)
@@ -64,12 +80,21 @@ async fn agree(
         progress("cancelling the pending proposal, which has other terms");
         each(operator_clients, |operator_client| operator_client.cancel(pending.proposal)).await?;
     }
+    pass(operator_clients, &view, Change::Suite(suite), terms).await
+}
+
+async fn pass(
+    operator_clients: &[OperatorClient],
+    view: &GovernanceView,
+    change: Change,
+    terms: Terms,
+) -> Result<ProposalId> {
     let able = |operator_client: &&OperatorClient| {
-        operator_client.author(&view).is_ok_and(|author| author.signer.suite() == view.suite)
+        operator_client.author(view).is_ok_and(|author| author.signer.suite() == view.suite)
     };
     let proposer =
         operator_clients.iter().find(able).context("no home holds its scheduled keys")?;
-    let proposal = proposer.propose(Change::Suite(suite), terms).await?.proposal;
+    let proposal = proposer.propose(change, terms).await?.proposal;
     each(operator_clients, |operator_client| operator_client.approve(proposal)).await?;
     Ok(proposal)
 }

@@ -6,6 +6,7 @@
 pub mod ceremony;
 mod client;
 mod descriptor;
+pub mod grants;
 mod keys;
 mod link;
 mod migration;
@@ -13,7 +14,7 @@ mod migration;
 pub use client::{OperatorClient, Outcome, Proposed, Terms};
 pub use descriptor::Descriptor;
 pub use link::Link;
-pub use migration::migrate;
+pub use migration::{enact, migrate};
 
 /// The error code of a step that the chain's rules refuse.
 pub const REFUSED: &str = "refused";

@@ -59,7 +59,7 @@ fn a_bad_contribution_fails_at_the_build_and_is_named() {
     for (file, cause) in [
         ("weight.json", "it was changed"),
         ("format.json", "format version 2 is unknown"),
-        ("keys.json", "small order"),
+        ("keys.json", "anyone can sign"),
         ("elsewhere.json", "another network"),
         ("twin.json", "the same key as a.json"),
         ("hybrid.json", "its suite is not that of a.json"),

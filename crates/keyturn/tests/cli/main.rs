@@ -24,3 +24,4 @@ mod schedule;
 mod support;
 #[cfg(feature = "protocol-2")]
 mod upgrade;
+mod version_3;

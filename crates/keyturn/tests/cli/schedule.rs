@@ -89,6 +89,9 @@ fn a_bad_proposal_is_refused_with_its_cause() {
         ("--suite classical", "refused", "changes nothing"),
         ("--suite rsa", "usage", "unknown signature scheme"),
         ("--suite hybrid --remove 0", "usage", "one action"),
+        ("--protocol-version 33", "usage", "this build runs protocol versions 1 to"),
+        ("--late-key-epochs 3", "usage", "--suite"),
+        ("--suite hybrid --block-ms 50", "usage", "one action"),
         ("--remove 0", "refused", "less than a third"),
         ("--reweigh 7=1", "refused", "not in the committee"),
         ("--add net/genesis.json", "bad_input", "not a descriptor"),
@@ -131,4 +134,43 @@ fn migrate_gets_past_a_dead_node_once_its_terms_allow_for_it() {
 
     net.start(&[3]).unwrap();
     until("it votes with its new key", || get(&net, 3, "/v1/status")["voting"] == true);
+}
+
+#[test]
+fn operators_see_the_gate_before_they_propose_and_what_they_approve() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(4));
+    let check = |options| sandbox.run(&format!("schedule check --node {} {options}", api(&net, 0)));
+    sandbox.ok(&format!("key register {} --scheme ml-dsa-65", homes(0..3)));
+    until("all three are seen to vote", || check("--suite hybrid --min-ready 0.75").0 == 0);
+    let (status, gate) = check("--suite hybrid");
+    assert_eq!((status, &gate["would_pass"]), (1, &json!(false)));
+    let [late] = &gate["not_ready"].as_array().unwrap()[..] else { panic!("{gate}") };
+    assert_eq!(
+        (&late["validator"], &late["reason"]),
+        (&json!(3), &json!("no ml-dsa-65 key is registered"))
+    );
+    assert_eq!(check("--suite lattice").1["error"]["code"], "refused");
+
+    pass(&sandbox, 0..4, "--suite hybrid");
+    let second = sandbox.ok("schedule propose --home net/node1 --protocol-version 3 --at 1000000");
+    let id = second["proposal"].as_str().unwrap_or_default();
+    let approved = sandbox.ok(&format!("schedule approve {} --proposal {id}", homes(0..3)));
+    assert_eq!(approved["action"], "raise the protocol version to 3");
+    let shown =
+        sandbox.command("keyturn").args(["schedule", "show", "--node", api(&net, 0)]).output();
+    let shown = String::from_utf8(shown.unwrap().stdout).unwrap();
+    assert!(shown.contains("waits for   the pending proposal to end"), "{shown}");
+}
+
+#[test]
+fn a_late_key_that_the_node_cannot_open_fails_the_wait() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(4));
+    sandbox.ok(&format!("key register {} --scheme ml-dsa-65", homes(0..3)));
+    activation(&sandbox, &net, &pass(&sandbox, 0..4, "--suite hybrid --min-ready 0.7"));
+    let mut register = sandbox.keyturn("key register --home net/node3 --scheme ml-dsa-65 --wait");
+    let output = register.env("KEYTURN_PASSPHRASE", "unknown to the node").output().unwrap();
+    let said = String::from_utf8(output.stdout).unwrap();
+    assert!(!output.status.success() && said.contains("the same passphrase"), "{said}");
 }

@@ -160,7 +160,7 @@ impl Slot {
 
     /// The ready weight that it takes to lock in, of a new committee that weighs `total`.
     pub fn needed(&self, total: Weight) -> Weight {
-        self.motion.proposal.min_ready.of(total).max(total.least_quorum())
+        self.motion.proposal.min_ready.gate(total)
     }
 
     pub fn postpone(&mut self, to: Height, delay: Delay) {

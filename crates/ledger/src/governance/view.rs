@@ -127,6 +127,10 @@ impl Governance {
             deadline: motion.proposal.deadline,
             approvals: motion.approvals.iter().copied().collect(),
             approved_weight: self.approved_weight(motion),
+            grants_root: match motion.proposal.change {
+                Change::Grants(tree) => Some(tree.root),
+                _ => None,
+            },
             has_quorum: self.has_quorum(motion),
             classical_accounts: classical_accounts(&motion.proposal.change),
             cancellations: motion.cancellations.iter().copied().collect(),

@@ -3,8 +3,8 @@
 use keyturn_chain::control::{
     Author, Change, Control, Dropped, Grant, Grants, Refusal, Request, Ruling,
 };
-use keyturn_chain::{Height, ValidatorId, encode};
-use keyturn_crypto::{Keys, Signer, Suite};
+use keyturn_chain::{Committee, Height, Roster, ValidatorId, encode};
+use keyturn_crypto::{Keys, ProtocolVersion, PublicKey, Signer, Suite};
 
 use crate::chain::*;
 
@@ -168,4 +168,13 @@ fn a_grant_does_not_replace_keys_that_a_validator_has() {
         let control = claim(&chain, 0, &signer, &grants, granted);
         assert_eq!(chain.governance.dry_run(&control), Err(Dropped::NotGranted));
     }
+}
+
+#[test]
+fn a_blank_key_from_before_version_3_does_not_spoil_the_committee_that_activates_it() {
+    let mut roster = Roster::clone(Chain::hybrid(10).governance.committee());
+    let classical = roster.members[9].keys.get(ED25519).unwrap().clone();
+    let blank = PublicKey { scheme: ML_DSA_65, bytes: vec![0; 1952] };
+    roster.members[9].keys = Keys::new([classical, blank]).unwrap();
+    assert_eq!(Committee::new(Roster { version: ProtocolVersion::V3, ..roster }).check(), Ok(()));
 }

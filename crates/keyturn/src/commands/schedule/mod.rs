@@ -1,19 +1,21 @@
 //! `keyturn schedule`: proposals, and where they stand.
 
+mod action;
+mod check;
 mod show;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use keyturn_chain::control::{Change, Membership, ProposalId};
-use keyturn_chain::{ValidatorId, Weight};
+use keyturn_chain::control::{ProposalId, Share};
 use keyturn_client::Node;
-use keyturn_crypto::{ProtocolVersion, Suite};
+use keyturn_crypto::Suite;
 use serde_json::json;
 
+use self::action::Action;
 use super::block_on;
 use super::homes::{Homes, Via};
-use crate::failure::{Result, USAGE, failure};
-use crate::operator::{Descriptor, Link, OperatorClient, Outcome, Proposed, Terms};
+use crate::failure::Result;
+use crate::operator::{Link, OperatorClient, Outcome, Proposed, Terms, grants};
 use crate::output::{Report, progress};
 use crate::timeout::Timeout;
 
@@ -25,18 +27,35 @@ pub enum Command {
         #[arg(long, value_name = "DIR")]
         home: PathBuf,
         #[command(flatten)]
-        action: Action,
+        action: Box<Action>,
         #[command(flatten)]
         terms: Terms,
         #[command(flatten)]
         via: Via,
     },
-    /// Approve a proposal
-    Approve(Ballot),
+    /// Approve a proposal, and show what it does
+    Approve {
+        #[command(flatten)]
+        ballot: Ballot,
+        /// The list that a proposal of `--grant-keys` was made from. The chain holds only its root
+        #[arg(long, value_name = "FILE")]
+        grant_keys: Option<PathBuf>,
+    },
     /// Ask to cancel a proposal; more than two thirds must, before it locks in
     Cancel(Ballot),
     /// Show the eras, the proposals, and whom they wait for
     Show(Source),
+    /// Say whether a suite would pass the gate today, and whom to chase. It proposes nothing
+    Check {
+        #[command(flatten)]
+        source: Source,
+        /// Such as hybrid or ml-dsa-65
+        #[arg(long)]
+        suite: Suite,
+        /// The share of weight that must be ready
+        #[arg(long, value_name = "FRACTION", default_value_t = Share::DEFAULT_READY)]
+        min_ready: Share,
+    },
     /// Wait until a proposal has activated
     Wait {
         #[command(flatten)]
@@ -45,29 +64,6 @@ pub enum Command {
         #[arg(long, value_name = "ID")]
         proposal: ProposalId,
     },
-}
-
-#[derive(Debug, clap::Args)]
-#[group(required = true, multiple = true)]
-pub struct Action {
-    /// Change the suite, such as to hybrid or ml-dsa-65
-    #[arg(long)]
-    suite: Option<Suite>,
-    /// Raise the protocol version
-    #[arg(long, value_name = "VERSION")]
-    protocol_version: Option<u16>,
-    /// Add the validator whose descriptor this is; may be repeated
-    #[arg(long, value_name = "FILE")]
-    add: Vec<PathBuf>,
-    /// Remove a validator; may be repeated
-    #[arg(long, value_name = "VALIDATOR")]
-    remove: Vec<ValidatorId>,
-    /// Give a validator a new weight; may be repeated
-    #[arg(long, value_name = "VALIDATOR=WEIGHT", value_parser = new_weight)]
-    reweigh: Vec<(ValidatorId, Weight)>,
-    /// Replace a validator's keys, as this file from `key replace` asks
-    #[arg(long, value_name = "FILE")]
-    replace_keys: Option<PathBuf>,
 }
 
 #[derive(Debug, clap::Args)]
@@ -102,13 +98,22 @@ impl Command {
                 // The id alone, so that a script can keep it.
                 Ok(Report::new(&proposed, proposal))
             }
-            Self::Approve(ballot) => ballot.cast("approved it", OperatorClient::approve),
+            Self::Approve { ballot, grant_keys } => {
+                let list = grant_keys.as_deref().map(grants::read).transpose()?;
+                ballot.cast("approved it", async |client, proposal| {
+                    client.require_grants_of(proposal, list.as_ref()).await?;
+                    client.approve(proposal).await
+                })
+            }
             Self::Cancel(ballot) => ballot.cast("asked to cancel it", OperatorClient::cancel),
             Self::Show(Source { node, timeout }) => block_on(timeout.wait_for("the node", async {
                 let node = Node::new(&node)?;
-                let (report, genesis) = tokio::try_join!(node.schedule(), node.genesis())?;
-                Ok(Report::new(&report, show::text(&report, genesis.block_ms)?))
+                show::report(&node).await
             })),
+            Self::Check { source: Source { node, timeout }, suite, min_ready } => {
+                let node = Node::new(&node)?;
+                block_on(timeout.wait_for("the node", check::report(&node, suite, min_ready)))
+            }
             Self::Wait { source: Source { node, timeout }, proposal } => {
                 let link = Link::new(&node)?;
                 let height =
@@ -120,53 +125,24 @@ impl Command {
     }
 }
 
-impl Action {
-    fn change(self) -> Result<Change> {
-        let applicant = |path: &PathBuf| match Descriptor::read(path)? {
-            Descriptor::Applicant(applicant) => Ok(applicant),
-            other => Err(other.misplaced(path)),
-        };
-        let replacement = |path: &Path| match Descriptor::read(path)? {
-            Descriptor::Replacement(replacement) => Ok(Change::Keys(replacement)),
-            other => Err(other.misplaced(path)),
-        };
-        let add = self.add.iter().map(applicant).collect::<Result<_>>()?;
-        let members = Membership { add, remove: self.remove, reweigh: self.reweigh };
-        let changes = [
-            self.suite.map(Change::Suite),
-            self.protocol_version.map(|version| Change::Version(ProtocolVersion(version))),
-            (members != Membership::default()).then_some(Change::Members(members)),
-            self.replace_keys.as_deref().map(replacement).transpose()?,
-        ];
-        let changes: Vec<_> = changes.into_iter().flatten().collect();
-        let [change] = changes.try_into().map_err(|_| {
-            failure(
-                USAGE,
-                "a proposal has one action; only --add, --remove and --reweigh go together",
-            )
-        })?;
-        Ok(change)
-    }
-}
-
 impl Ballot {
     fn cast(
         self,
         done: &str,
         step: impl AsyncFn(&OperatorClient, ProposalId) -> Result<Outcome>,
     ) -> Result<Report> {
-        let outcomes = self.homes.each("the commit", async |s| step(s, self.proposal).await)?;
+        let cast = self.homes.each("the commit", async |client| {
+            let view = client.link().view_of(self.proposal).await?;
+            let subject = show::subject(&view, self.proposal);
+            Ok((subject, step(client, self.proposal).await?))
+        })?;
+        let (subjects, outcomes): (Vec<_>, Vec<_>) = cast.into_iter().unzip();
+        let (action, subject) = &subjects[0];
         let lines = outcomes.iter().map(|Outcome { validator, height, changed }| match changed {
             true => format!("validator {validator} {done} at height {height}\n"),
             false => format!("validator {validator} had nothing more to do\n"),
         });
-        let fields = json!({"proposal": self.proposal, "validators": outcomes});
-        Ok(Report::new(&fields, lines.collect::<String>()))
+        let fields = json!({"proposal": self.proposal, "action": action, "validators": outcomes});
+        Ok(Report::new(&fields, format!("{subject}\n{}", lines.collect::<String>())))
     }
-}
-
-fn new_weight(text: &str) -> Result<(ValidatorId, Weight), &'static str> {
-    let pair =
-        text.split_once('=').and_then(|(id, weight)| id.parse().ok().zip(weight.parse().ok()));
-    pair.ok_or("expected a validator's id and a weight, such as 3=20")
 }

@@ -3,22 +3,72 @@
 use std::collections::BTreeMap;
 use std::fmt::{self, Write};
 
-use keyturn_api::ScheduleReport;
-use keyturn_chain::control::view::{GovernanceView, PendingView, ProposalView};
-use keyturn_chain::{Era, Height, Weight};
+use keyturn_chain::control::view::{
+    GovernanceView, NotReady, ParametersView, PendingView, ProposalView,
+};
+use keyturn_chain::control::{AccountRules, ClassicalAccounts, ProposalId};
+use keyturn_chain::{Amount, Epochs, Era, Height, Weight};
+use keyturn_client::Node;
+use serde::Serialize;
 
 use crate::failure::Result;
+use crate::output::Report;
 
-pub fn text(report: &ScheduleReport, block_ms: u32) -> Result<String> {
-    let mut out = String::new();
-    Shown { view: &report.governance, block_ms }.write(&mut out, &report.eras)?;
-    // Operators choose their own names, which must not steer a terminal.
-    Ok(out.replace(|letter: char| letter.is_control() && letter != '\n', "\u{fffd}"))
+/// The accounts with no post-quantum key, which are those that a freeze catches.
+#[derive(Clone, Copy, Serialize)]
+struct Classical {
+    accounts: u64,
+    balance: Amount,
+    supply: Amount,
+}
+
+pub async fn report(node: &Node) -> Result<Report> {
+    let (report, genesis, supply) =
+        tokio::try_join!(node.schedule(), node.genesis(), node.supply())?;
+    let view = &report.governance;
+    let blocks = view.parameters.as_ref().map_or(genesis.first_block_settings(), |set| set.blocks);
+    let classical = supply.suites.iter().filter(|holding| holding.suite.strength() == 0);
+    let accounts = classical.map(|holding| holding.accounts).sum();
+    let classical = Classical { accounts, balance: supply.classical, supply: supply.total };
+    let mut text = String::new();
+    Shown { view, block_ms: blocks.block_ms, classical }.write(&mut text, &report.eras)?;
+    let mut fields = serde_json::to_value(&report)?;
+    fields["classical"] = serde_json::to_value(classical)?;
+    Ok(Report::new(&fields, printable(&text)))
+}
+
+/// What the proposal `id` does, and a sentence that has its terms too.
+pub fn subject(view: &GovernanceView, id: ProposalId) -> (String, String) {
+    let (action, terms) = match (view.live(id), view.closed(id)) {
+        (Some(live), _) => {
+            let ProposalView { activation_height: at, min_ready, deadline, .. } = live;
+            (
+                &*live.action,
+                format!("at height {at}, with min_ready {min_ready} and the deadline {deadline}"),
+            )
+        }
+        (None, Some(past)) => (&*past.action, format!("{} at height {}", past.ending, past.height)),
+        (None, None) => ("", String::new()),
+    };
+    (action.to_owned(), printable(&format!("The proposal is to {action} ({terms})")))
+}
+
+/// Operators choose their own names, which must not steer a terminal.
+pub fn printable(text: &str) -> String {
+    text.replace(|letter: char| letter.is_control() && letter != '\n', "\u{fffd}")
 }
 
 struct Shown<'a> {
     view: &'a GovernanceView,
     block_ms: u32,
+    classical: Classical,
+}
+
+impl fmt::Display for Classical {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { accounts, balance, supply } = self;
+        write!(f, "{accounts} accounts, which hold {balance} of the supply of {supply}")
+    }
 }
 
 impl Shown<'_> {
@@ -32,6 +82,7 @@ impl Shown<'_> {
         for Era { from_height, suite } in eras {
             writeln!(out, "  from height {from_height}: {suite}")?;
         }
+        view.parameters.iter().try_for_each(|set| self.write_parameters(out, set))?;
         match &view.pending {
             Some(pending) => self.write_pending(out, pending)?,
             None => {
@@ -80,16 +131,37 @@ impl Shown<'_> {
         if let Some(why) = &pending.postponed_because {
             writeln!(out, "  postponed   {} time(s); last because {why}", pending.postponements)?;
         }
-        let mut chased: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for late in &pending.not_ready {
-            chased
-                .entry((&late.operator, &late.reason))
-                .or_default()
-                .push(late.validator.to_string());
+        self.write_catch(out, terms)?;
+        write_not_ready(out, &pending.not_ready)
+    }
+
+    fn write_parameters(&self, out: &mut String, set: &ParametersView) -> fmt::Result {
+        let ParametersView { blocks, accounts, grants, grants_root, .. } = set;
+        let AccountRules { classical, max_accounts, openers } = accounts;
+        let (block_ms, bytes) = (blocks.block_ms, blocks.max_block_bytes);
+        writeln!(out, "  blocks      every {block_ms} ms, of at most {bytes} bytes")?;
+        let openers = openers
+            .as_ref()
+            .map_or("any account".to_owned(), |ids| format!("{} listed accounts", ids.len()));
+        writeln!(out, "  accounts    at most {max_accounts}, opened by {openers}")?;
+        writeln!(out, "  classical   {classical}: {}", self.classical)?;
+        if *grants > 0 {
+            writeln!(out, "  grants      {grants}, with the root {grants_root}")?;
         }
-        chased.iter().try_for_each(|((operator, reason), ids)| {
-            writeln!(out, "  not ready   {operator} (validator {}): {reason}", ids.join(", "))
-        })
+        match set.late_keys_until {
+            Some(until) => {
+                let last = self.when(Epochs(self.view.epoch_blocks).cut_off_for(until));
+                writeln!(out, "  late keys   may be registered until {last}")
+            }
+            None => writeln!(out, "  late keys   need a proposal"),
+        }
+    }
+
+    fn write_catch(&self, out: &mut String, proposal: &ProposalView) -> fmt::Result {
+        match proposal.classical_accounts {
+            Some(ClassicalAccounts::Frozen) => writeln!(out, "  freezes     {}", self.classical),
+            _ => Ok(()),
+        }
     }
 
     fn write_open(&self, out: &mut String, open: &ProposalView) -> fmt::Result {
@@ -102,8 +174,12 @@ impl Shown<'_> {
         let (approved, needed) =
             (share(open.approved_weight), share(view.total_weight.least_quorum()));
         writeln!(out, "  approved    {approved}; it takes {needed}")?;
-        let silent =
-            view.validators.iter().filter(|each| !open.approvals.contains(&each.validator));
+        self.write_catch(out, open)?;
+        if open.approved_weight.is_quorum_of(view.total_weight) {
+            return writeln!(out, "  waits for   the pending proposal to end");
+        }
+        let able = view.validators.iter().filter(|each| each.keyed);
+        let silent = able.filter(|each| !open.approvals.contains(&each.validator));
         let mut operators: Vec<_> = silent.map(|each| each.operator.as_str()).collect();
         operators.sort_unstable();
         operators.dedup();
@@ -125,6 +201,16 @@ impl Shown<'_> {
     }
 }
 
+pub fn write_not_ready(out: &mut String, not_ready: &[NotReady]) -> fmt::Result {
+    let mut chased: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for late in not_ready {
+        chased.entry((&late.operator, &late.reason)).or_default().push(late.validator.to_string());
+    }
+    chased.iter().try_for_each(|((operator, reason), ids)| {
+        writeln!(out, "  not ready   {operator} (validator {}): {reason}", ids.join(", "))
+    })
+}
+
 fn write_operators(out: &mut String, view: &GovernanceView) -> fmt::Result {
     let names = view.operators.iter().map(|each| each.operator.chars().count());
     let width = names.fold("operator".len(), usize::max);
@@ -141,6 +227,6 @@ fn write_operators(out: &mut String, view: &GovernanceView) -> fmt::Result {
     Ok(())
 }
 
-fn share(weight: Weight, total: Weight) -> String {
+pub fn share(weight: Weight, total: Weight) -> String {
     format!("{weight} of {total} ({:.1}%)", 100.0 * weight.0 as f64 / total.0 as f64)
 }

@@ -1,0 +1,110 @@
+//! The options that say what a proposal changes.
+
+use std::path::{Path, PathBuf};
+
+use keyturn_chain::control::{Change, ClassicalAccounts, Membership, Parameter};
+use keyturn_chain::{AccountId, ValidatorId, Weight};
+use keyturn_crypto::{ProtocolVersion, Suite};
+
+use crate::failure::{Result, USAGE, failure};
+use crate::operator::{Descriptor, ceremony, grants};
+
+#[derive(Debug, clap::Args)]
+#[group(required = true, multiple = true)]
+pub struct Action {
+    /// Change the suite, such as to hybrid or ml-dsa-65
+    #[arg(long)]
+    suite: Option<Suite>,
+    /// With a suite that adds a scheme: for how many epochs a validator that misses the change may
+    /// still register with its old keys alone [default: 24]
+    #[arg(long, value_name = "N", requires = "suite")]
+    late_key_epochs: Option<u16>,
+    /// Raise the protocol version
+    #[arg(long, value_name = "VERSION", value_parser = ceremony::protocol_version)]
+    protocol_version: Option<ProtocolVersion>,
+    /// Add the validator whose descriptor this is; may be repeated
+    #[arg(long, value_name = "FILE")]
+    add: Vec<PathBuf>,
+    /// Remove a validator; may be repeated
+    #[arg(long, value_name = "VALIDATOR")]
+    remove: Vec<ValidatorId>,
+    /// Give a validator a new weight; may be repeated
+    #[arg(long, value_name = "VALIDATOR=WEIGHT", value_parser = new_weight)]
+    reweigh: Vec<(ValidatorId, Weight)>,
+    /// Replace a validator's keys, as this file from `key replace` asks
+    #[arg(long, value_name = "FILE")]
+    replace_keys: Option<PathBuf>,
+    /// Let keyless validators and frozen accounts claim the new keys that this CSV file lists, in
+    /// the columns holder, old_keys and new_keys. It takes the place of any earlier list
+    #[arg(long, value_name = "FILE")]
+    grant_keys: Option<PathBuf>,
+    /// What accounts with no post-quantum key may do
+    #[arg(long, value_name = "open|closed|frozen")]
+    classical_accounts: Option<ClassicalAccounts>,
+    /// Limit the number of accounts
+    #[arg(long, value_name = "N")]
+    max_accounts: Option<u32>,
+    /// Let only these accounts, separated by commas, open others
+    #[arg(long, value_name = "ACCOUNT", value_delimiter = ',', conflicts_with = "any_opener")]
+    openers: Option<Vec<AccountId>>,
+    /// Let any account open others
+    #[arg(long)]
+    any_opener: bool,
+    /// Change the time between blocks, to at most double or half
+    #[arg(long, value_name = "MS")]
+    block_ms: Option<u32>,
+    /// Change the most bytes of a block, to at most double or half
+    #[arg(long, value_name = "BYTES")]
+    max_block_bytes: Option<u32>,
+}
+
+impl Action {
+    pub fn change(self) -> Result<Change> {
+        let applicant = |path: &PathBuf| match Descriptor::read(path)? {
+            Descriptor::Applicant(applicant) => Ok(applicant),
+            other => Err(other.misplaced(path)),
+        };
+        let replacement = |path: &Path| match Descriptor::read(path)? {
+            Descriptor::Replacement(replacement) => Ok(Change::Keys(replacement)),
+            other => Err(other.misplaced(path)),
+        };
+        let add = self.add.iter().map(applicant).collect::<Result<_>>()?;
+        let members = Membership { add, remove: self.remove, reweigh: self.reweigh };
+        let grants = self.grant_keys.as_deref().map(grants::read).transpose()?;
+        let openers = self.openers.map(|ids| Some(ids.into_iter().collect()));
+        let parameters = [
+            self.classical_accounts.map(Parameter::ClassicalAccounts),
+            self.max_accounts.map(Parameter::MaxAccounts),
+            openers.or(self.any_opener.then_some(None)).map(Parameter::Openers),
+            self.block_ms.map(Parameter::BlockMs),
+            self.max_block_bytes.map(Parameter::MaxBlockBytes),
+        ];
+        let parameters: Vec<_> = parameters.into_iter().flatten().collect();
+        let changes = [
+            self.suite.map(|suite| match self.late_key_epochs {
+                Some(epochs) => Change::SuiteWithWindow(suite, epochs),
+                None => Change::Suite(suite),
+            }),
+            self.protocol_version.map(Change::Version),
+            (members != Membership::default()).then_some(Change::Members(members)),
+            self.replace_keys.as_deref().map(replacement).transpose()?,
+            grants.map(|grants| Change::Grants(grants.tree())),
+            (!parameters.is_empty()).then_some(Change::Parameters(parameters)),
+        ];
+        let changes: Vec<_> = changes.into_iter().flatten().collect();
+        let [change] = changes.try_into().map_err(|_| {
+            failure(
+                USAGE,
+                "a proposal has one action; only --add, --remove and --reweigh go together, and \
+                 so do the options for accounts and blocks",
+            )
+        })?;
+        Ok(change)
+    }
+}
+
+fn new_weight(text: &str) -> Result<(ValidatorId, Weight), &'static str> {
+    let pair =
+        text.split_once('=').and_then(|(id, weight)| id.parse().ok().zip(weight.parse().ok()));
+    pair.ok_or("expected a validator's id and a weight, such as 3=20")
+}

@@ -1,0 +1,61 @@
+//! Whether a suite would pass the gate today, before anyone proposes it.
+
+use std::fmt::Write;
+
+use keyturn_api::ValidatorSummary;
+use keyturn_chain::control::view::{GovernanceView, KeyState, NotReady};
+use keyturn_chain::control::{Refusal, Share};
+use keyturn_chain::{Weight, check_ratchet};
+use keyturn_client::Node;
+use keyturn_crypto::Suite;
+use serde_json::json;
+
+use super::show::{printable, share, write_not_ready};
+use crate::failure::{Result, WithCode, failure};
+use crate::operator::REFUSED;
+use crate::output::Report;
+
+/// Readiness is reported only for an approved proposal, so a node that votes is taken to be ready.
+pub async fn report(node: &Node, suite: Suite, min_ready: Share) -> Result<Report> {
+    let (schedule, committee) = tokio::try_join!(node.schedule(), node.validators())?;
+    let view = schedule.governance;
+    for (holds, refusal) in [
+        (suite.usable_in(view.version), Refusal::OutsideVersion),
+        (suite != view.suite, Refusal::NoChange),
+        (min_ready >= Share::LEAST_READY, Refusal::MinReady),
+    ] {
+        holds.then_some(()).ok_or_else(|| failure(REFUSED, refusal))?;
+    }
+    check_ratchet(view.suite, suite).code(REFUSED)?;
+
+    let late = |member: &ValidatorSummary| {
+        let (validator, operator, weight) =
+            (member.validator, member.operator.clone(), member.weight);
+        Some(NotReady { validator, operator, weight, reason: obstacle(&view, suite, member)? })
+    };
+    let not_ready: Vec<_> = committee.validators.iter().filter_map(late).collect();
+    let total: Weight = committee.validators.iter().map(|member| member.weight).sum();
+    let ready = Weight(total.0 - not_ready.iter().map(|late| late.weight.0).sum::<u64>());
+    let needed = min_ready.gate(total);
+    let would_pass = ready >= needed;
+
+    let verdict = if would_pass { "would pass" } else { "would be postponed" };
+    let mut text = format!("Today a change to {suite} {verdict}\n");
+    writeln!(text, "  ready       {}; it takes {}", share(ready, total), share(needed, total))?;
+    write_not_ready(&mut text, &not_ready)?;
+    let fields = json!({
+        "suite": suite, "would_pass": would_pass, "total_weight": total, "ready_weight": ready,
+        "needed_weight": needed, "not_ready": not_ready,
+    });
+    Ok(Report::new(&fields, printable(&text)).ok_if(would_pass))
+}
+
+fn obstacle(view: &GovernanceView, suite: Suite, member: &ValidatorSummary) -> Option<String> {
+    let keys = view.validator(member.validator).map_or(&[][..], |own| &own.keys);
+    let has =
+        |scheme| keys.iter().any(|key| key.scheme == scheme && key.state != KeyState::Proposed);
+    match suite.schemes().iter().find(|&&scheme| !has(scheme)) {
+        Some(scheme) => Some(format!("no {scheme} key is registered")),
+        None => (!member.voting).then(|| "its node is not voting".to_owned()),
+    }
+}

@@ -1,0 +1,79 @@
+//! What protocol version 3 lets operators do, on real processes.
+
+use std::fs;
+
+use keyturn::localnet::Init;
+use keyturn_crypto::ProtocolVersion;
+use serde_json::json;
+
+use crate::operators::{Traffic, activation, api, get, homes, pass};
+use crate::support::{Sandbox, quick, until, wait_blocks};
+
+fn of_version(version: u16, validators: usize) -> Init {
+    Init { protocol_version: Some(ProtocolVersion(version)), ..quick(validators) }
+}
+
+#[test]
+fn an_older_network_is_told_to_raise_its_version_first() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&of_version(1, 1));
+    let close = "schedule propose --home net/node0 --classical-accounts closed";
+    assert!(sandbox.fails("refused", close).contains("first raise the protocol version to 3"));
+    activation(&sandbox, &net, &pass(&sandbox, 0..1, "--protocol-version 3"));
+    activation(
+        &sandbox,
+        &net,
+        &pass(&sandbox, 0..1, "--classical-accounts Closed --max-accounts 500"),
+    );
+    let shown = sandbox.ok(&format!("schedule show --node {}", api(&net, 0)));
+    let rules = json!({"classical": "closed", "max_accounts": 500, "openers": null});
+    assert_eq!(shown["parameters"]["accounts"], rules);
+    assert_eq!(shown["classical"]["accounts"], 100);
+}
+
+#[test]
+fn after_the_window_old_keys_take_no_seat_and_laggards_return_by_one_proposal() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&of_version(3, 7));
+    let traffic = Traffic::start(&net);
+    sandbox.ok(&format!("key register {} --scheme ml-dsa-65", homes(0..5)));
+    let hybrid = "--suite hybrid --min-ready 0.7 --late-key-epochs 1";
+    activation(&sandbox, &net, &pass(&sandbox, 0..7, hybrid));
+    let window = || get(&net, 0, "/v1/schedule")["parameters"]["late_keys_until"].take();
+    until("the window closes", || window().is_null());
+    let late = format!("key register --home net/node6 --scheme ml-dsa-65 --node {}", api(&net, 0));
+    assert!(sandbox.fails("missing_key", &late).contains("it has no key in the committee"));
+
+    let mut list = "holder,old_keys,new_keys\n".to_owned();
+    for index in [5, 6] {
+        let made = sandbox.ok(&format!("key replace --home net/node{index} --out {index}.json"));
+        list += &format!("{index},,{}\n", made["keys"].as_str().unwrap());
+    }
+    fs::write(sandbox.path("grants.csv"), &list).unwrap();
+    fs::write(sandbox.path("other.csv"), list.replace("\n6,", "\n4,")).unwrap();
+    let claim = format!("key claim {} --grant-keys grants.csv", homes(5..7));
+    assert!(sandbox.fails("refused", &claim).contains("not the one in force"));
+
+    let propose = "schedule propose --home net/node0 --grant-keys grants.csv --min-ready 0.7";
+    let id = sandbox.ok(propose)["proposal"].as_str().unwrap().to_owned();
+    let approve = format!("schedule approve {} --proposal {id}", homes(0..5));
+    sandbox.fails("usage", &approve);
+    sandbox.fails("bad_input", &format!("{approve} --grant-keys other.csv"));
+    sandbox.ok(&format!("{approve} --grant-keys grants.csv"));
+    activation(&sandbox, &net, &id);
+    until("the laggards know of it", || {
+        (5..7).all(|index| get(&net, index, "/v1/schedule")["parameters"]["grants"] == 2)
+    });
+    sandbox.ok(&claim);
+    assert_eq!(sandbox.ok(&claim)["validators"][0]["changed"], false);
+    until("the laggards vote", || {
+        (5..7).all(|index| get(&net, index, "/v1/status")["voting"] == true)
+    });
+    traffic.finish();
+
+    // With two others gone, no block commits without both laggards' votes.
+    net.kill(&[3, 4]).unwrap();
+    wait_blocks(&net, 0, 5);
+    sandbox
+        .ok(&format!("audit --genesis net/genesis.json --node {} --depth transfers", api(&net, 6)));
+}
