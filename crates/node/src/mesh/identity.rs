@@ -86,9 +86,16 @@ impl Credentials {
         Some(Prover { validator, network, signer, keys })
     }
 
-    /// Newest first.
+    /// Newest first. Once a late-key window has closed, older keys count only if they include every
+    /// scheme of the suite at that time: a forger may have the others. No later window undoes that.
     fn recent_keys(&self, validator: ValidatorId) -> impl Iterator<Item = &Keys> {
-        self.committees.iter().filter_map(move |committee| Some(&committee.member(validator)?.keys))
+        let closed = self.committees.iter().find(|committee| !committee.trusts_old_keys());
+        self.committees.iter().filter_map(move |committee| {
+            let keys = &committee.member(validator)?.keys;
+            let required = closed.filter(|closed| closed.number >= committee.number);
+            let mut schemes = required.into_iter().flat_map(|closed| closed.suite.schemes());
+            schemes.all(|&scheme| keys.get(scheme).is_some()).then_some(keys)
+        })
     }
 }
 
@@ -170,6 +177,10 @@ impl Identity {
     pub fn tick(&mut self, credentials: &Credentials) {
         self.grace_ticks = self.grace_ticks.saturating_sub(1);
         self.renew(credentials);
+        let is_void = |(validator, keys): &mut (_, Keys)| {
+            credentials.recent_keys(*validator).all(|recent| recent != keys)
+        };
+        self.proved.take_if(|proved| self.grace_ticks == 0 && is_void(proved));
     }
 
     fn renew(&mut self, credentials: &Credentials) {
