@@ -1,13 +1,14 @@
 //! What protocol version 3 lets operators do, on real processes.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use keyturn::localnet::Init;
 use keyturn_crypto::ProtocolVersion;
 use serde_json::json;
 
 use crate::operators::{Traffic, activation, api, get, homes, pass};
-use crate::support::{Sandbox, quick, until, wait_blocks};
+use crate::support::{Sandbox, height, quick, until, wait_blocks};
 
 fn of_version(version: u16, validators: usize) -> Init {
     Init { protocol_version: Some(ProtocolVersion(version)), ..quick(validators) }
@@ -76,4 +77,32 @@ fn after_the_window_old_keys_take_no_seat_and_laggards_return_by_one_proposal() 
     wait_blocks(&net, 0, 5);
     sandbox
         .ok(&format!("audit --genesis net/genesis.json --node {} --depth transfers", api(&net, 6)));
+}
+
+#[test]
+fn the_block_time_and_size_are_doubled_under_load_and_put_back() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&Init { block_ms: Some(200), ..of_version(3, 4) });
+    let traffic = Traffic::start(&net);
+    let too_far = "schedule propose --home net/node0 --block-ms 401";
+    assert!(sandbox.fails("refused", too_far).contains("at most double or halve"));
+    let slower = pass(&sandbox, 0..4, "--block-ms 400 --max-block-bytes 67108864");
+    let slowed_at = activation(&sandbox, &net, &slower);
+
+    // A busy machine only makes blocks later, so the old pace alone could be this quick.
+    let (from, started) = (height(&net, 0), Instant::now());
+    wait_blocks(&net, 0, 12);
+    assert!(from >= slowed_at && started.elapsed() > Duration::from_millis(10 * 320));
+
+    // A wiped validator returns across the change, and across the change back.
+    net.kill(&[3]).unwrap();
+    fs::remove_dir_all(net.home(3).data_dir()).unwrap();
+    let back = "--block-ms 200 --max-block-bytes 33554432 --min-ready 0.7";
+    activation(&sandbox, &net, &pass(&sandbox, 0..3, back));
+    net.start(&[3]).unwrap();
+    until("it votes", || get(&net, 3, "/v1/status")["voting"] == true);
+    assert_eq!(get(&net, 3, "/v1/schedule")["parameters"]["blocks"]["block_ms"], 200);
+    traffic.finish();
+    sandbox
+        .ok(&format!("audit --genesis net/genesis.json --node {} --depth transfers", api(&net, 0)));
 }

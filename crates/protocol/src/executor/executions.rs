@@ -160,9 +160,9 @@ impl Executions {
     }
 
     /// Forgets what is of no use once `height` has committed, with the batches `named` in it.
-    pub fn advance(&mut self, height: Height, named: &[BatchRef]) {
+    pub fn advance(&mut self, height: Height, named: &[BatchRef], max_block_bytes: u32) {
         self.abandon();
-        self.pre_verifier.advance(height, named);
+        self.pre_verifier.advance(height, named, max_block_bytes);
     }
 }
 

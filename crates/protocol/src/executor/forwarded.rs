@@ -19,7 +19,7 @@ const PEER_WASTE: Duration = Duration::from_millis(10);
 const FORGERY: Duration = Duration::from_micros(50);
 
 pub(super) struct Forwarded {
-    max_bytes: usize,
+    max_block_bytes: u32,
     bytes: usize,
     /// They take turns, so a long one holds up no other.
     waiting: VecDeque<(Peer, Bundle, usize)>,
@@ -30,14 +30,14 @@ pub(super) struct Forwarded {
 
 impl Forwarded {
     pub fn new(genesis: &Genesis) -> Self {
-        let max_bytes = genesis.max_block_bytes as usize / 2;
+        let max_block_bytes = genesis.max_block_bytes;
         let (waiting, wasted) = Default::default();
-        Self { max_bytes, bytes: 0, waiting, wasted, openings: OpeningRation::new(genesis) }
+        Self { max_block_bytes, bytes: 0, waiting, wasted, openings: OpeningRation::new(genesis) }
     }
 
     /// Queues a bundle, if there is room. Its sender offers again what is lost.
     pub fn push(&mut self, from: Peer, bundle: Bundle) {
-        if self.bytes < self.max_bytes {
+        if self.bytes < self.max_block_bytes as usize / 2 {
             let bytes =
                 size_of::<Bundle>() + borsh::object_length(&bundle).expect("it has a length");
             self.bytes += bytes;
@@ -50,7 +50,8 @@ impl Forwarded {
     }
 
     /// Gives every peer a new allowance.
-    pub fn advance(&mut self) {
+    pub fn advance(&mut self, max_block_bytes: u32) {
+        self.max_block_bytes = max_block_bytes;
         self.wasted.clear();
     }
 

@@ -204,8 +204,9 @@ impl Executor {
             let tip = Tip { height, hash, schedule, leaders: state.leaders() };
             out(Output::Done(Done::Advanced(Arc::new(tip))));
             tracing::trace!(height = height.0, "advanced");
-            self.executions.advance(height, named);
-            self.forwarded.advance();
+            let max_block_bytes = state.governance().block_settings().max_block_bytes;
+            self.executions.advance(height, named, max_block_bytes);
+            self.forwarded.advance(max_block_bytes);
             if height == self.chain.height() {
                 self.look_ahead(state.governance(), out);
             }

@@ -30,7 +30,7 @@ const FORGER_SLICE: Duration = Duration::from_micros(500);
 const FORGER_BLOCKS: u64 = 256;
 
 pub(super) struct PreVerifier {
-    max_bytes: u64,
+    max_block_bytes: u32,
     bytes: u64,
     held: BTreeMap<Hash, PreVerified>,
     /// The held batches that are to be verified further when nothing else is wanted.
@@ -53,7 +53,7 @@ pub(super) enum Readiness {
 impl PreVerifier {
     pub fn new(genesis: &Genesis) -> Self {
         Self {
-            max_bytes: MAX_BLOCKS_OF_BATCHES * u64::from(genesis.max_block_bytes),
+            max_block_bytes: genesis.max_block_bytes,
             bytes: 0,
             held: BTreeMap::new(),
             pending: BTreeSet::new(),
@@ -68,7 +68,8 @@ impl PreVerifier {
 
     /// Queues a batch for [`Self::verify_pending`], if there is room.
     pub fn hint(&mut self, batch: &Arc<Batch>) {
-        if self.bytes < self.max_bytes && self.held.len() < MAX_BATCHES && self.hold(batch) {
+        let max_bytes = MAX_BLOCKS_OF_BATCHES * u64::from(self.max_block_bytes);
+        if self.bytes < max_bytes && self.held.len() < MAX_BATCHES && self.hold(batch) {
             self.pending.insert(batch.hash());
         }
     }
@@ -189,7 +190,8 @@ impl PreVerifier {
     }
 
     /// Forgets what is of no use once `height` has committed, with the batches `named` in it.
-    pub fn advance(&mut self, height: Height, named: &[BatchRef]) {
+    pub fn advance(&mut self, height: Height, named: &[BatchRef], max_block_bytes: u32) {
+        self.max_block_bytes = max_block_bytes;
         let used = named.iter().filter_map(|batch| self.held.remove(&batch.hash));
         self.last_block = used.map(|held| held.batch().cost()).sum();
         self.held.retain(|_, held| held.batch().height().0.abs_diff(height.0) < BATCH_LIFE_BLOCKS);

@@ -26,6 +26,7 @@ use std::time::Duration;
 pub use attendance::Attendance;
 pub use check::{Check, Checked};
 pub use interface::{Event, Input, REOFFER_BLOCKS, Settings, Status};
+use keyturn_chain::control::BlockSettings;
 use keyturn_chain::{Genesis, Height, ValidatorId};
 pub use keyturn_consensus::{Answer, Inquiry, Report, Standing};
 use keyturn_consensus::{Core, Input as CoreInput, Start, VoteSet};
@@ -80,7 +81,8 @@ impl Context {
 /// Times are monotonic, from any fixed origin. It waits for the executor's first `Done::Advanced`.
 pub struct Replica {
     cx: Context,
-    max_block_bytes: u32,
+    /// Those of genesis, which hold until a committee has its own.
+    first_settings: BlockSettings,
     inquiries: Inquiries,
     /// The open height, and the votes and blocks of the one before.
     rounds: Option<Rounds>,
@@ -98,7 +100,7 @@ pub struct Replica {
 impl Replica {
     pub fn new(genesis: &Genesis, settings: Settings, record: Recovered) -> Self {
         let Settings { validator: me, keyring, nonce } = settings;
-        let block = Duration::from_millis(genesis.block_ms.into());
+        let block = genesis.first_block_settings().block_time();
         let (mut signed, mut recorded) = (Vec::new(), Vec::new());
         for entry in record.records {
             match entry {
@@ -122,7 +124,7 @@ impl Replica {
         };
         Self {
             cx,
-            max_block_bytes: genesis.max_block_bytes,
+            first_settings: genesis.first_block_settings(),
             inquiries: Inquiries::default(),
             rounds: None,
             previous: None,

@@ -30,7 +30,10 @@ impl Replica {
         if open.0 % REMIND_BLOCKS < blocks {
             cx.peers.remind_executor(open, &mut cx.fx);
         }
-        cx.limits = Limits::new(self.max_block_bytes, tip.schedule.committee_at(open));
+        let committee = tip.schedule.committee_at(open);
+        let settings = committee.block_settings(self.first_settings);
+        cx.limits = Limits::new(settings.max_block_bytes, committee);
+        cx.pacemaker.block = settings.block_time();
         cx.own_lane.advance(open, &cx.batch_store, &cx.peers, cx.limits);
         cx.lead = batch_timer::lead(cx.peers.one_way(), cx.pacemaker.block);
         cx.pacemaker.advance(cx.fx.now, open, blocks, cx.lead);

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use keyturn_chain::{Certificate, Genesis, Height, Rejection};
+use keyturn_chain::control::BlockSettings;
+use keyturn_chain::{Certificate, Genesis, Height, Rejection, Schedule};
 
 use super::certificates::Certificates;
 use super::peers::{Peers, Worth};
@@ -29,7 +30,7 @@ pub(super) struct Fetched {
 #[derive(Debug)]
 pub(super) struct Bodies {
     certificates: bool,
-    max_body_bytes: usize,
+    first_settings: BlockSettings,
     usual_bytes: usize,
     /// For an archive: those that bodies came without.
     pub lacking: Certificates,
@@ -42,8 +43,7 @@ impl Bodies {
     pub fn new(genesis: &Genesis, certificates: bool) -> Self {
         Self {
             certificates,
-            // A transfer's outcome and two postings are never twice as long as the transfer.
-            max_body_bytes: 3 * genesis.max_block_bytes as usize,
+            first_settings: genesis.first_block_settings(),
             usual_bytes: REQUEST_BYTES / 2,
             lacking: Certificates::default(),
             whole: BTreeMap::new(),
@@ -104,6 +104,7 @@ impl Bodies {
     /// Takes the pieces of the heights that were `asked`, the first from the byte `offset` on.
     pub fn on_pieces(
         &mut self,
+        schedule: &Schedule,
         peer: Peer,
         asked: Range<Height>,
         mut offset: usize,
@@ -117,7 +118,10 @@ impl Bodies {
         }
         for (height, piece) in (asked.start.0..asked.end.0).map(Height).zip(pieces) {
             let (offset, length) = (std::mem::take(&mut offset), piece.bytes.len());
-            if (!piece.is_last && length != PIECE_BYTES) || offset + length > self.max_body_bytes {
+            let settings = schedule.committee_at(height).block_settings(self.first_settings);
+            // A transfer's outcome and two postings are never twice as long as the transfer.
+            let max_bytes = 3 * settings.max_block_bytes as usize;
+            if (!piece.is_last && length != PIECE_BYTES) || offset + length > max_bytes {
                 return Err(malformed());
             }
             let held = self.begun.get(&(height, peer)).map_or(0, Vec::len);

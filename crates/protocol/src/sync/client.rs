@@ -139,7 +139,14 @@ impl Client {
     ) -> Result<Worth, Rejection> {
         let is_wanted =
             |height| is_ahead(chain, applied_state, height) || self.backfill.wants(height);
-        self.bodies.on_pieces(peer, first..first + count.into(), offset as usize, pieces, is_wanted)
+        self.bodies.on_pieces(
+            chain.schedule(),
+            peer,
+            first..first + count.into(),
+            offset as usize,
+            pieces,
+            is_wanted,
+        )
     }
 
     /// Does one slice of work, and asks for what is lacking.

@@ -170,6 +170,7 @@ impl Admission {
     ) {
         let has_delivered = self.waiting.commit(block);
         if let Some(census) = census {
+            self.waiting.window.block_time = census.block_time;
             self.waiting.window.adapt(Load::of(&block.body, census.lanes), delay);
             self.openings.observe(census);
         }

@@ -5,6 +5,8 @@
 //! as a whole. It is no rule: a block is valid whatever it opens. From protocol version 3 the chain
 //! has limits of its own, and nothing is rationed.
 
+use std::time::Duration;
+
 use keyturn_chain::{Genesis, Height, Transfer};
 use keyturn_crypto::ProtocolVersion;
 use keyturn_ledger::State;
@@ -29,6 +31,7 @@ pub struct Census {
     pub accounts: u64,
     /// The members of the open height's committee.
     pub lanes: usize,
+    pub block_time: Duration,
 }
 
 impl Census {
@@ -40,6 +43,7 @@ impl Census {
             version: committee.version,
             accounts,
             lanes: committee.members.len(),
+            block_time: state.governance().block_settings().block_time(),
         }
     }
 }

@@ -84,8 +84,13 @@ impl Entry {
             Genesis::new("test".into(), 0, Vec::new(), keyturn_ledger::allocation([]).unwrap());
         let mut admission = Admission::new(&genesis);
         admission.set_status(&status());
-        let census =
-            Census { height: Height::GENESIS, version: ProtocolVersion(1), accounts: 1, lanes: 4 };
+        let census = Census {
+            height: Height::GENESIS,
+            version: ProtocolVersion(1),
+            accounts: 1,
+            lanes: 4,
+            block_time: Duration::from_millis(500),
+        };
         let (now, calls, offered, repeats) = Default::default();
         Self { admission, now, census, calls, offered, repeats }
     }

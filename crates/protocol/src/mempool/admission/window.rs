@@ -53,7 +53,7 @@ impl Load {
 
 #[derive(Debug)]
 pub struct Window {
-    block_time: Duration,
+    pub block_time: Duration,
     size: usize,
     shares: Shares,
     /// The most that was outstanding since the last block.
