@@ -18,6 +18,9 @@ pub struct AccountRecord {
     #[schema(value_type = String)]
     pub balance: Amount,
     pub height: Height,
+    /// That block's time, in milliseconds since 1970.
+    #[serde(default)]
+    pub time: u64,
     /// The suite of its current keys.
     #[schema(value_type = String)]
     pub suite: Suite,
@@ -40,6 +43,17 @@ pub struct StatementQuery {
     pub to: Option<Height>,
     /// The page ends with the block in which it reaches this many entries. At most 1,000.
     pub limit: Option<u32>,
+    /// Answer also if the node is cut off from its peers, and so may be behind.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub stale: Option<bool>,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct StateQuery {
+    /// Answer also if the node is cut off from its peers, and so may be behind.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub stale: Option<bool>,
 }
 
 /// All of an account's entries from the height `from` through the height `through`.

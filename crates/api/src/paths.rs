@@ -4,6 +4,8 @@ use std::fmt::Display;
 
 /// [`Status`](crate::Status). It answers in every state.
 pub const STATUS: &str = "/v1/status";
+/// [`NetworkStatus`](crate::NetworkStatus). It answers in every state.
+pub const NETWORK: &str = "/v1/network";
 /// [`Genesis`](keyturn_chain::Genesis), as in `genesis.json`. It answers in every state.
 pub const GENESIS: &str = "/v1/genesis";
 
@@ -63,6 +65,9 @@ pub const HEALTH: &str = "/healthz";
 pub const READY: &str = "/readyz";
 pub const OPENAPI: &str = "/openapi.json";
 pub const PAGE: &str = "/";
+
+/// The routes that a node with an `admin` address serves only there.
+pub const FOR_OPERATORS: [&str; 5] = [METRICS, PAGE, NETWORK, CONTROLS, EQUIVOCATIONS];
 
 /// Replaces the first `{parameter}` of `route` with `value`.
 pub fn fill(route: &str, value: impl Display) -> String {

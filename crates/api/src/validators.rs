@@ -78,7 +78,7 @@ pub enum Absence {
     OldBuild,
     /// It is catching up.
     Behind,
-    /// A write to its disk has not returned.
+    /// Its disk is too slow for it to keep up, or hangs.
     SlowDisk,
     /// It has just started, and does not sign yet.
     Restarting,
@@ -106,6 +106,23 @@ impl Absence {
         Self::Stopping,
         Self::CutOff,
     ];
+
+    /// The cause, for people.
+    pub fn explain(self) -> &'static str {
+        match self {
+            Self::Silent => "silent: it is linked, but sends no votes",
+            Self::NoLink => "no link",
+            Self::NoKey => "no key: it lacks a key of the suite in force",
+            Self::OldBuild => "old build: it lacks the protocol version in force",
+            Self::Behind => "behind: it is catching up",
+            Self::SlowDisk => "slow disk",
+            Self::Restarting => "restarting: it does not sign yet",
+            Self::HeldBack => "held back: it lost its signing record, and waits for its operator",
+            Self::Twin => "twin: another process signs with its keys",
+            Self::Stopping => "stopping",
+            Self::CutOff => "cut off: it hears too few of its peers",
+        }
+    }
 
     /// Its number between nodes.
     pub fn code(self) -> u8 {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use keyturn_chain::{Genesis, ValidatorId};
+use keyturn_crypto::Hash;
 use keyturn_ledger::Bundle;
 use keyturn_protocol::executor::{Committed, Reached, Shared};
 use keyturn_protocol::{Event, Input, Status};
@@ -13,7 +14,7 @@ use tokio::sync::{broadcast, watch};
 
 use crate::Config;
 use crate::mesh::Board;
-use crate::runtime::{Command, Inbox};
+use crate::runtime::{Command, DiskWatch, Inbox};
 
 /// The replica as of its last change of standing, height or round.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -53,6 +54,9 @@ pub struct Handle {
     pub view: watch::Receiver<View>,
     pub counters: Arc<Counters>,
     pub board: Arc<Board>,
+    pub(crate) disk: DiskWatch,
+    /// The fingerprints of the keys that the node can sign with.
+    pub usable_keys: Arc<RwLock<Vec<Hash>>>,
     /// Subscribe to hear the replica's events. A receiver that lags loses the oldest.
     pub events: broadcast::Sender<Event>,
     /// Likewise for blocks, once they are durable.

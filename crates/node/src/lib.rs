@@ -1,6 +1,7 @@
 //! A Keyturn node: the sockets, disks, timers and HTTP API around the protocol's state machines.
 
 mod admission;
+mod descriptors;
 mod handle;
 pub mod home;
 pub mod http;

@@ -95,7 +95,7 @@ impl Light {
         from: Height,
         to: Height,
     ) -> Result<Statement> {
-        let query = StatementQuery { from: Some(from), to: Some(to), limit: None };
+        let query = StatementQuery { from: Some(from), to: Some(to), limit: None, stale: None };
         self.read(async |node| {
             let page = node.statement(account, &query).await?.page.0;
             let proved = page.check(&account, from, to).map_err(|error| node.bad_answer(error))?;

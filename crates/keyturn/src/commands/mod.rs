@@ -16,6 +16,7 @@ mod node;
 mod pay;
 mod receipt;
 mod schedule;
+mod status;
 mod transfer;
 
 use tokio::signal::unix::{SignalKind, signal};
@@ -34,6 +35,8 @@ pub enum Command {
     Localnet(localnet::Command),
     /// Run one node in the foreground
     Node(node::Run),
+    /// Say whether the chain has halted, for how long, and whose votes are missing and why
+    Status(status::Args),
     /// Let a node vote that is held back after a third of the weight lost its signing record
     Resume(node::Resume),
     /// Pay an account, and wait for the verified receipt
@@ -80,6 +83,7 @@ impl Command {
             Self::Demo(args) => args.run(),
             Self::Localnet(command) => command.run(),
             Self::Node(args) => args.run(),
+            Self::Status(args) => args.run(),
             Self::Resume(args) => args.run(),
             Self::Audit(args) => args.run(),
             Self::Export(args) => args.run(),

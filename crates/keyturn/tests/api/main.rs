@@ -1,10 +1,12 @@
 //! The HTTP API, on real processes. Every JSON answer is held against the node's own OpenAPI.
 
 mod abuse;
+mod crowds;
 mod harness;
 mod lagging;
 mod monitoring;
 mod page;
 mod reading;
+mod sickness;
 mod statements;
 mod submitting;

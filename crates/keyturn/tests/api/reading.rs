@@ -44,6 +44,7 @@ async fn every_described_route_answers_as_described() {
     ];
     let plain = [
         paths::STATUS,
+        paths::NETWORK,
         paths::GENESIS,
         paths::SUPPLY,
         paths::HANDOVERS,

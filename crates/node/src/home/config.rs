@@ -22,6 +22,8 @@ pub struct Config {
     pub p2p: SocketAddr,
     /// Where it listens for HTTP.
     pub api: SocketAddr,
+    /// Where it listens for its operator. Metrics, the page and control messages are then only there.
+    pub admin: Option<SocketAddr>,
     /// The nodes that it dials. The list may name this node too, and is read again when it changes.
     pub peers: Vec<PeerAddress>,
     /// The address that a validator announces, if others cannot reach it where it listens.
@@ -54,6 +56,7 @@ impl Default for Config {
             validator: None,
             p2p: (Ipv4Addr::LOCALHOST, 7600).into(),
             api: (Ipv4Addr::LOCALHOST, 7601).into(),
+            admin: None,
             peers: Vec::new(),
             advertise: None,
             discover: true,
@@ -72,9 +75,9 @@ impl Config {
         self.sync_mbit_s.min(self.uplink_mbit_s.map_or(NonZeroU32::MAX, third))
     }
 
-    /// The base URL at which this machine reaches the node's API.
+    /// The base URL at which this machine reaches every route of the node.
     pub fn api_url(&self) -> String {
-        let mut address = self.api;
+        let mut address = self.admin.unwrap_or(self.api);
         if address.ip().is_unspecified() {
             address.set_ip(Ipv4Addr::LOCALHOST.into());
         }

@@ -12,22 +12,36 @@ use bytes::Bytes;
 use keyturn_api::limits::IDLE_TIMEOUT;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep_until};
 
 use crate::admission::Client;
 use crate::reader::Turn;
 
-const MAX_CONNECTIONS: usize = 2048;
 /// Requests that are being read or served, and answers that have not been written yet.
 const MAX_HELD_BYTES: usize = 96 << 20;
 
-#[derive(Default)]
+/// Answers from this size on are worth recognising when several connections hold the same bytes.
+const SHAREABLE_BYTES: usize = 4 << 10;
+
 pub struct Connections {
+    most: usize,
+    /// One for each socket, which an evicted connection keeps until its task has closed it.
+    sockets: Arc<Semaphore>,
+    shared: Mutex<Shared>,
     open: Mutex<HashMap<u64, Arc<Connection>>>,
     held: AtomicUsize,
     pub accepted: Counter,
     pub evicted: Counter,
+}
+
+/// A new block goes to every subscriber, but takes its memory once.
+#[derive(Default)]
+struct Shared {
+    /// By address and length.
+    holders: HashMap<(usize, usize), usize>,
+    /// What the connections' charges count more than once.
+    repeated_bytes: usize,
 }
 
 pub struct Connection {
@@ -49,13 +63,25 @@ pub struct Charge {
 
 struct Charged {
     bytes: Bytes,
-    _charge: Charge,
+    charge: Charge,
 }
 
 impl Connections {
+    pub fn new(most: usize) -> Arc<Self> {
+        let (shared, open, held, accepted, evicted) = Default::default();
+        // The one more is for the newcomer that takes another's place.
+        let sockets = Arc::new(Semaphore::new(most + 1));
+        Arc::new(Self { most, sockets, shared, open, held, accepted, evicted })
+    }
+
+    /// Waits until one more socket may be opened. Keep the permit until that is closed.
+    pub async fn room_for_a_socket(&self) -> OwnedSemaphorePermit {
+        self.sockets.clone().acquire_owned().await.expect("it is never closed")
+    }
+
     pub fn accept(self: &Arc<Self>, client: Client) -> Arc<Connection> {
         let mut open = self.open.lock();
-        if open.len() >= MAX_CONNECTIONS {
+        if open.len() >= self.most {
             self.evict(&mut open, |connection| Reverse(*connection.active_at.lock()));
         }
         let connection = Arc::new(Connection {
@@ -76,7 +102,7 @@ impl Connections {
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.held.load(Relaxed)
+        self.held.load(Relaxed).saturating_sub(self.shared.lock().repeated_bytes)
     }
 
     /// Closes the connection that has been quiet for longest.
@@ -91,7 +117,8 @@ impl Connections {
         }
         let mut open = self.open.lock();
         let held = |connection: &Arc<Connection>| connection.held.load(Relaxed);
-        while open.values().map(held).sum::<usize>() > MAX_HELD_BYTES {
+        let most = MAX_HELD_BYTES + self.shared.lock().repeated_bytes;
+        while open.values().map(held).sum::<usize>() > most {
             self.evict(&mut open, held);
         }
     }
@@ -118,7 +145,14 @@ impl Connection {
 
     /// The same bytes, which count against this connection until they have been written.
     pub fn hold(self: &Arc<Self>, bytes: Bytes) -> Bytes {
-        Bytes::from_owner(Charged { _charge: self.charge(bytes.len()), bytes })
+        let charge = self.charge(bytes.len());
+        if let Some(key) = sharing_key(&bytes) {
+            let mut shared = self.all.shared.lock();
+            let holders = shared.holders.entry(key).or_default();
+            *holders += 1;
+            shared.repeated_bytes += if *holders > 1 { bytes.len() } else { 0 };
+        }
+        Bytes::from_owner(Charged { charge, bytes })
     }
 
     /// Runs `serve` until it ends, or the connection is evicted or has been idle for too long.
@@ -157,6 +191,24 @@ impl Drop for Charge {
     }
 }
 
+fn sharing_key(bytes: &Bytes) -> Option<(usize, usize)> {
+    (bytes.len() >= SHAREABLE_BYTES).then(|| (bytes.as_ptr().addr(), bytes.len()))
+}
+
+impl Drop for Charged {
+    fn drop(&mut self) {
+        let Some(key) = sharing_key(&self.bytes) else { return };
+        let mut shared = self.charge.connection.all.shared.lock();
+        match shared.holders.remove(&key).expect("it was counted in") {
+            1 => {}
+            holders => {
+                shared.holders.insert(key, holders - 1);
+                shared.repeated_bytes -= self.bytes.len();
+            }
+        }
+    }
+}
+
 impl AsRef<[u8]> for Charged {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
@@ -171,6 +223,8 @@ mod tests {
 
     use super::*;
 
+    const MAX_CONNECTIONS: usize = 100;
+
     fn client() -> Client {
         Client::at([192, 0, 2, 1].into())
     }
@@ -181,7 +235,7 @@ mod tests {
 
     #[tokio::test]
     async fn the_connection_that_holds_most_is_closed_and_no_other() {
-        let all = Arc::new(Connections::default());
+        let all = Connections::new(MAX_CONNECTIONS);
         let (stalled, honest) = (all.accept(client()), all.accept(client()));
         let _small = honest.charge(1000);
         let unread = stalled.charge(MAX_HELD_BYTES);
@@ -192,9 +246,21 @@ mod tests {
         assert_eq!(all.held_bytes(), 3000);
     }
 
+    #[tokio::test]
+    async fn bytes_that_many_connections_hold_count_once() {
+        let (all, block) = (Connections::new(MAX_CONNECTIONS), Bytes::from(vec![0; 4 << 20]));
+        let subscribers: Vec<_> = (0..MAX_CONNECTIONS).map(|_| all.accept(client())).collect();
+        let mut held: Vec<_> = subscribers.iter().map(|it| it.hold(block.clone())).collect();
+        assert!(!subscribers.iter().any(|subscriber| is_closed(subscriber)));
+        for left in [MAX_CONNECTIONS, 1, 0] {
+            held.truncate(left);
+            assert_eq!(all.held_bytes(), left.min(1) * block.len());
+        }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_newcomer_takes_the_place_of_the_quietest_connection() {
-        let all = Arc::new(Connections::default());
+        let all = Connections::new(MAX_CONNECTIONS);
         let (oldest, quietest) = (all.accept(client()), all.accept(client()));
         tokio::time::advance(IDLE_TIMEOUT / 2).await;
         oldest.charge(1);
@@ -205,7 +271,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn traffic_puts_off_the_idle_timeout() {
-        let connection = Arc::new(Connections::default()).accept(client());
+        let connection = Connections::new(MAX_CONNECTIONS).accept(client());
         let start = Instant::now();
         let one_request = async {
             tokio::time::sleep(IDLE_TIMEOUT / 2).await;

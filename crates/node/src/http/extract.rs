@@ -53,6 +53,15 @@ pub fn typed(media_type: &'static str, body: impl Into<Body>) -> Response {
     ([(CONTENT_TYPE, HeaderValue::from_static(media_type))], body.into()).into_response()
 }
 
+/// An answer whose parts the client waits for. nginx and its kin hold those back unless told not to.
+pub fn streamed(media_type: &'static str, body: Body) -> Response {
+    (
+        [("x-accel-buffering", "no"), ("cache-control", "no-store, no-transform")],
+        typed(media_type, body),
+    )
+        .into_response()
+}
+
 pub fn malformed(cause: impl ToString) -> Failure {
     /// Parsers quote their input, which can be megabytes long.
     const MAX_LETTERS: usize = 400;
@@ -83,7 +92,7 @@ impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Query<T> {
 }
 
 /// The form of answer that the `Accept` header asks for.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Form {
     Json,
     Binary,

@@ -10,9 +10,10 @@ use keyturn_protocol::admission::Admission;
 use keyturn_protocol::executor::Committed;
 
 use super::App;
+use super::milestones::Milestones;
 
-/// How closely admission keeps its deadlines.
-const TIME_OUT_EVERY: Duration = Duration::from_secs(2);
+/// How closely admission keeps its deadlines, and how soon peers hear of a disk that hangs.
+const TICK: Duration = Duration::from_secs(1);
 
 /// What the API remembers of the feed.
 #[derive(Default)]
@@ -20,7 +21,7 @@ pub struct Seen {
     pub last_commit: Option<Instant>,
     /// The first of each validator, which bounds the list and is all the proof that anyone needs.
     pub equivocations: BTreeMap<ValidatorId, [Vote; 2]>,
-    decided: Option<(Height, Duration)>,
+    pub decided: Option<(Height, Duration)>,
 }
 
 /// Runs until the node stops. A block that it is too slow for shows as a gap, which admission notices.
@@ -28,19 +29,26 @@ pub async fn follow(app: &App) {
     let (mut blocks, mut events) = (app.handle.commits.subscribe(), app.handle.events.subscribe());
     let mut view = app.handle.view.clone();
     view.mark_changed();
-    let mut clock = tokio::time::interval(TIME_OUT_EVERY);
+    let mut milestones = Milestones::default();
+    let mut clock = tokio::time::interval(TICK);
     loop {
         // Biased, since a block's delay must be known by the time that the block is.
         tokio::select! {
             biased;
             event = events.recv() => event.into_iter().for_each(|event| note(app, event)),
-            block = blocks.recv() => block.into_iter().for_each(|block| commit(app, block)),
+            block = blocks.recv() => if let Ok(block) = block {
+                commit(app, block.clone());
+                // Receipts go out first.
+                tokio::task::yield_now().await;
+                milestones.note(&block, &app.handle.genesis, &app.reader);
+            },
             changed = view.changed() => match changed {
                 Ok(()) => app.admission.drive(|admission, _| admission.set_status(&view.borrow().status)),
                 Err(_) => return,
             },
             _ = clock.tick() => app.admission.drive(Admission::tick),
         }
+        *app.handle.board.trouble.lock() = app.own_absence();
     }
 }
 
@@ -64,5 +72,6 @@ fn commit(app: &App, block: Arc<Committed>) {
     drop(seen);
     app.admission.commit(&block, decided.map(|(_, delay)| delay));
     app.metrics.count_block(&block);
+    app.shared_commits.advance(block.header.height);
     app.reader.push(block);
 }

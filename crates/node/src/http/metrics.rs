@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use axum::http::StatusCode;
 use keyturn_chain::Weight;
-use keyturn_chain::control::view::{GovernanceView, Stage};
+use keyturn_chain::control::view::{GovernanceView, KeyState, Stage};
 use keyturn_crypto::ProtocolVersion;
 use keyturn_ledger::Governance;
 use keyturn_protocol::admission::Admission;
@@ -91,11 +91,12 @@ impl Metrics {
         let mut scrape = Scrape(Registry::with_prefix("keyturn"));
         scrape.events(self);
         scrape.node(app);
+        scrape.network(app);
         scrape.mesh(&app.handle.counters);
         scrape.api(app);
         scrape.process();
         if let Ok(governance) = app.reader.ledger(|ledger| ledger.state.governance().clone()) {
-            scrape.committee(app, &governance);
+            scrape.committee(&governance);
             scrape.proposal(app, &governance.view());
         }
         let mut text = String::new();
@@ -164,17 +165,45 @@ impl Scrape {
         self.gauge("voting", "1 if this node votes", status.voting);
         self.gauge("caught_up", "1 if this node serves clients", status.caught_up);
         self.gauge("record_lost", "1 if its signing record is marked as lost", status.record_lost);
-        let quiet = app.seen.lock().last_commit.unwrap_or(app.started).elapsed().as_secs_f64();
-        self.seconds("last_commit_age_seconds", "Since the last commit, or the start", quiet);
+        self.seconds("last_commit_age_seconds", "Since the last commit", app.quiet().as_secs_f64());
+        let is_disk_slow = app.disk_trouble().is_some();
+        self.gauge(
+            "disk_slow",
+            "1 if its disk hangs, or is too slow for it to keep up",
+            is_disk_slow,
+        );
     }
 
-    fn committee(&mut self, app: &App, governance: &Governance) {
+    fn network(&mut self, app: &App) {
+        let network = app.network_status();
+        self.gauge("halted", "1 if no block commits, as far as this node can tell", network.halted);
+        self.gauge("cut_off", "1 if the others may be committing without it", network.cut_off);
+        self.gauge(
+            "follower",
+            "1 if it is no member, and so links to only a few",
+            network.follower,
+        );
+        self.gauge("total_weight", "The committee's weight", network.total_weight.0);
+        self.gauge("needed_weight", "The least with which blocks commit", network.needed_weight.0);
+        self.gauge("voting_weight", "The weight that is not missing", network.voting_weight.0);
+        let [weights, missing] = [(); 2].map(|()| Family::<Vec<(&str, String)>, Gauge>::default());
+        for member in &app.committee().members {
+            let mut labels =
+                vec![("validator", member.id.to_string()), ("operator", member.operator.clone())];
+            weights.get_or_create(&labels).set(member.weight.0 as i64);
+            if let Some(absent) = network.missing.iter().find(|it| it.validator == member.id) {
+                labels.push(("reason", absent.reason.to_string()));
+                missing.get_or_create(&labels).set(1);
+            }
+        }
+        self.add("validator_weight", "Each member's weight", &weights);
+        self.add("validator_missing", "1 for each member whose votes are missing", &missing);
+    }
+
+    fn committee(&mut self, governance: &Governance) {
         let committee = governance.committee();
-        let voting = committee.weight_of(app.handle.view.borrow().voters.iter().copied());
         let keyed: Weight = committee.keyed().map(|member| member.weight).sum();
-        self.gauge("total_weight", "The committee's weight", committee.total_weight().0);
         self.gauge("keyed_weight", "The weight with keys of the whole suite", keyed.0);
-        self.gauge("voting_weight", "The weight whose votes were seen lately", voting.0);
         let proposed = governance.proposed_version();
         let is_too_old = proposed.is_some_and(|(version, _)| version > ProtocolVersion::newest());
         self.gauge(
@@ -193,6 +222,24 @@ impl Scrape {
         });
         let is_postponed = pending.is_some_and(|pending| pending.state == Stage::Postponed);
         let lacks_key = pending.is_some() && own.is_some_and(|own| !own.registered);
+        let usable = app.handle.usable_keys.read().clone();
+        let awaits_own = pending.zip(own).is_some_and(|(pending, own)| {
+            pending.state == Stage::Locked || (own.registered && !own.ready)
+        });
+        let lacks_half = own.iter().flat_map(|own| &own.keys).any(|key| {
+            let is_coming = match key.state {
+                KeyState::Active => false,
+                KeyState::Scheduled | KeyState::Registered => true,
+                // Anyone can propose keys for anyone.
+                KeyState::Proposed => awaits_own,
+            };
+            is_coming && !usable.contains(&key.fingerprint)
+        });
+        self.gauge(
+            "coming_key_unusable",
+            "1 if it cannot sign with a key that it will need",
+            lacks_half,
+        );
         self.gauge("pending_activation_height", "When the approved proposal is due", activation);
         self.gauge("pending_ready_weight", "The weight that is ready for it", ready);
         self.gauge("pending_needed_weight", "The ready weight that locks it in", needed);

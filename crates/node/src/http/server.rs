@@ -1,6 +1,7 @@
 //! Accepts connections and speaks HTTP/1.1 and h2c on them.
 
 use std::convert::Infallible;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
 use keyturn_api::limits::MAX_REQUEST_BYTES;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 
 use super::connections::{Connection, Connections};
 use crate::admission::Client;
@@ -25,23 +26,33 @@ const MAX_HEAD_BYTES: u32 = 16 << 10;
 const MAX_STREAMS: u32 = 8192;
 /// About what a request costs in tasks and buffers, whatever its size.
 const REQUEST_OVERHEAD_BYTES: usize = 4 << 10;
+#[cfg(target_os = "linux")]
+const UNSENT_BYTES: u32 = 16 << 10;
 const ACCEPT_RETRY: Duration = Duration::from_millis(10);
 
-pub async fn run(listener: TcpListener, router: Router, connections: Arc<Connections>) {
+/// Ends only if the listener cannot be used at all.
+pub async fn run(
+    listener: std::net::TcpListener,
+    router: Router,
+    connections: Arc<Connections>,
+) -> io::Result<()> {
+    listener.set_nonblocking(true)?;
+    let listener = TcpListener::from_std(listener)?;
     let builder = Arc::new(builder());
     let router = TowerToHyperService::new(router);
     loop {
+        let permit = connections.room_for_a_socket().await;
         let (socket, address) = match listener.accept().await {
             Ok(accepted) => accepted,
             Err(error) => {
-                // The usual cause is the limit on open files, which the stores need room under.
+                // The usual cause is that the whole machine is short of files or memory.
                 tracing::warn!(%error, "cannot accept an HTTP connection");
                 connections.evict_quietest();
                 tokio::time::sleep(ACCEPT_RETRY).await;
                 continue;
             }
         };
-        if socket.set_nodelay(true).is_err() {
+        if configure(&socket).is_err() {
             continue;
         }
         let connection = connections.accept(Client::at(address.ip()));
@@ -49,8 +60,21 @@ pub async fn run(listener: TcpListener, router: Router, connections: Arc<Connect
         tokio::spawn(async move {
             let service = service_fn(|request| answer(&router, connection.clone(), request));
             connection.supervise(builder.serve_connection(TokioIo::new(socket), service)).await;
+            drop(permit);
         });
     }
+}
+
+fn configure(socket: &TcpStream) -> io::Result<()> {
+    // What the kernel has queued escapes the bound on held bytes, and it would queue megabytes for
+    // a client that does not read. Bytes in flight are not limited by this, so speed is not either.
+    #[cfg(target_os = "linux")]
+    {
+        let socket = socket2::SockRef::from(socket);
+        socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;
+        socket.set_tcp_user_timeout(Some(keyturn_api::limits::IDLE_TIMEOUT))?;
+    }
+    socket.set_nodelay(true)
 }
 
 fn builder() -> Builder<TokioExecutor> {

@@ -43,13 +43,12 @@ pub const GRACE_TICKS: u32 = 300;
 /// The committees whose keys still earn a guest a slot of its own.
 pub const RECENT_COMMITTEES: usize = 16;
 
-pub const MAX_GUESTS: usize = 64;
 pub const MAX_GUESTS_A_HOST: usize = 16;
 /// A validator's processes that may be linked at once: twins, and earlier lives that seem alive.
 pub const MAX_INSTANCES: usize = 3;
-pub const MAX_HANDSHAKES: usize = 512;
 /// A flood of connections can use these up, but not the links that this node dials.
 pub const ACCEPTS_A_TICK: usize = 20;
+pub const ACCEPT_BURST: usize = 512;
 /// Handshakes and proofs are dear, so votes are handled between every few.
 pub const DEAR_STEPS_A_TURN: usize = 4;
 
@@ -102,8 +101,10 @@ impl Allowance {
         let algorithms = Scheme::known().map(|entry| entry.algorithm);
         let vote_bytes = ITEM_BYTES + algorithms.map(|each| each.signature_len()).sum::<usize>();
         // The newest committee may not have begun, and a smaller one has larger batches.
-        let lanes =
-            credentials.committees.iter().map(|of| Limits::new(genesis.max_block_bytes, of));
+        let lanes = credentials
+            .committees
+            .iter()
+            .map(|of| Limits::new(genesis.block_settings(of).max_block_bytes, of));
         // A snapshot may be of a larger committee than the newest.
         let members = credentials.committees.iter().map(|of| of.members.len()).fold(0, usize::max);
         Self {

@@ -57,6 +57,7 @@ use tls::Tls;
 use uplink::Uplink;
 
 use crate::Counters;
+use crate::descriptors::Descriptors;
 use crate::home::PeerAddress;
 
 const LISTENER: Token = Token(usize::MAX);
@@ -101,6 +102,7 @@ pub struct Mesh {
     to_read: BTreeSet<LinkId>,
     to_write: VecDeque<LinkId>,
     to_prove: Vec<LinkId>,
+    descriptors: Descriptors,
     has_callers: bool,
     accepts_left: usize,
     next_tick: Instant,
@@ -150,8 +152,9 @@ impl Mesh {
             to_read: BTreeSet::new(),
             to_write: VecDeque::new(),
             to_prove: Vec::new(),
+            descriptors: Descriptors::of_this_process(),
             has_callers: false,
-            accepts_left: limits::MAX_HANDSHAKES,
+            accepts_left: limits::ACCEPT_BURST,
             next_tick: Instant::now(),
             last_warning: None,
             scratch: vec![0; READ_BYTES],

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use keyturn_protocol::Peer;
 
 use super::fault::Fault;
-use super::limits::{Allowance, MAX_GUESTS, MAX_GUESTS_A_HOST, MAX_INSTANCES};
+use super::limits::{Allowance, MAX_GUESTS_A_HOST, MAX_INSTANCES};
 use super::link::{Link, LinkId, Session};
 use super::process::Instance;
 use super::{Mesh, News};
@@ -93,7 +93,7 @@ impl Mesh {
                 by_instance.entry(session.instance).or_insert_with(Vec::new).push(rank);
             } else {
                 let of_host = by_host.entry(link.remote.ip()).or_insert(0);
-                if guests < MAX_GUESTS && *of_host < MAX_GUESTS_A_HOST {
+                if guests < self.descriptors.guests && *of_host < MAX_GUESTS_A_HOST {
                     (guests, *of_host) = (guests + 1, *of_host + 1);
                 } else {
                     surplus.push((id, Fault::Full("guest")));

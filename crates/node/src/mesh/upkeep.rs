@@ -8,7 +8,7 @@ use super::Mesh;
 use super::fault::Fault;
 use super::frame::Signal;
 use super::identity::{Credentials, Prover};
-use super::limits::{ACCEPTS_A_TICK, Allowance, DEAR_STEPS_A_TURN, MAX_HANDSHAKES, TICK};
+use super::limits::{ACCEPT_BURST, ACCEPTS_A_TICK, Allowance, DEAR_STEPS_A_TURN, TICK};
 use super::link::{Link, LinkId};
 
 impl Mesh {
@@ -18,6 +18,7 @@ impl Mesh {
                 Ok((socket, remote)) => {
                     self.accepts_left -= 1;
                     self.open(socket, remote, None);
+                    self.shed_handshakes();
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.has_callers = false,
                 Err(error) => {
@@ -30,7 +31,7 @@ impl Mesh {
 
     pub(super) fn tick(&mut self) {
         self.next_tick = Instant::now() + TICK;
-        self.accepts_left = (self.accepts_left + ACCEPTS_A_TICK).min(MAX_HANDSHAKES);
+        self.accepts_left = (self.accepts_left + ACCEPTS_A_TICK).min(ACCEPT_BURST);
         let routed: HashSet<_> = self.routes.values().flatten().copied().collect();
         for id in self.links.keys().copied().collect::<Vec<_>>() {
             self.review(id, |link, credentials, _| link.tick(credentials));
@@ -39,7 +40,6 @@ impl Mesh {
             }
         }
         self.queue_proofs();
-        self.shed_handshakes();
         self.shed_memory();
         let linked = self.linked();
         self.use_learned();
@@ -106,7 +106,7 @@ impl Mesh {
     fn shed_handshakes(&mut self) {
         let callers = self.links.iter().rev();
         let callers = callers.filter(|(_, link)| link.dialed.is_none() && link.peer().is_none());
-        let oldest: Vec<_> = callers.skip(MAX_HANDSHAKES).map(|(id, _)| *id).collect();
+        let oldest: Vec<_> = callers.skip(self.descriptors.handshakes).map(|(id, _)| *id).collect();
         oldest.into_iter().for_each(|id| self.close(id, Fault::Full("handshake")));
     }
 

@@ -1,5 +1,6 @@
 //! Runs a node: the threads around the replica and the executor.
 
+mod disk;
 mod inbox;
 mod net;
 mod process;
@@ -12,7 +13,8 @@ mod workers;
 use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+pub(crate) use disk::{DiskTrouble, DiskWatch};
 pub(crate) use inbox::{Command, Inbox};
 use keyturn_protocol::executor::{self, Executor};
 use keyturn_protocol::{Replica, Settings};
@@ -26,7 +28,7 @@ use watch::Watch;
 use workers::{Parts, Workers};
 
 use crate::mesh::{Credentials, Mesh, RECENT_COMMITTEES};
-use crate::{Config, Counters, Handle, Home, View, http};
+use crate::{Config, Counters, Handle, Home, View, descriptors, http};
 
 /// How far the API's thread may fall behind before it misses some.
 const FEED_BLOCKS: usize = 8;
@@ -43,6 +45,7 @@ pub fn run(home: &Home) -> Result<()> {
     std::mem::forget(home.lock()?);
     let p2p = process::listen(config.p2p, "peers")?;
     let api = process::listen(config.api, "HTTP")?;
+    let admin = config.admin.map(|address| process::listen(address, "operators")).transpose()?;
 
     let store = ChainStore::open(&home.data_dir(), &genesis).context("cannot open the chain")?;
     let (record, recovered) =
@@ -67,6 +70,12 @@ pub fn run(home: &Home) -> Result<()> {
     for committee in store.link_committees(first).context("cannot read the schedule")? {
         credentials.push(committee);
     }
+    let (limit, needed) =
+        (descriptors::limit(), descriptors::needed(credentials.newest().members.len()));
+    ensure!(
+        limit >= needed,
+        "the hard limit on open files is {limit}, and this committee needs {needed}"
+    );
     let committee = credentials.newest().number;
     let mut mesh = Mesh::new(p2p, &config.peers, genesis.clone(), credentials, counters.clone())?;
     mesh.set_uplink(config.uplink_mbit_s);
@@ -77,6 +86,7 @@ pub fn run(home: &Home) -> Result<()> {
     let view = tokio::sync::watch::Sender::new(View { status: replica.status(), voters: vec![] });
     let (events, commits) =
         (broadcast::Sender::new(FEED_EVENTS), broadcast::Sender::new(FEED_BLOCKS));
+    let disk = DiskWatch::default();
     let handle = Handle {
         genesis: genesis.clone(),
         config: config.clone(),
@@ -86,6 +96,8 @@ pub fn run(home: &Home) -> Result<()> {
         view: view.subscribe(),
         counters: counters.clone(),
         board: mesh.board(),
+        disk: disk.clone(),
+        usable_keys: watch.usable_keys(),
         commits: commits.clone(),
         events: events.clone(),
         inbox: inbox.clone(),
@@ -97,7 +109,10 @@ pub fn run(home: &Home) -> Result<()> {
         api = %config.api,
         "starting"
     );
-    process::spawn("api", Priority::Normal, &inbox, |_| http::serve(handle, api))?;
+    process::spawn("api", Priority::Normal, &inbox, |_| http::serve(handle, api, admin))?;
+    let (timed, lagging) =
+        (DiskProbe::new(&home.data_dir()).context("cannot write to the disk")?, view.subscribe());
+    process::spawn("disk", Priority::Normal, &inbox, move |_| disk.run(&timed, &lagging))?;
     let reload = Reload::new(home.clone(), Config::clone(&config), mesh.board());
     process::spawn("watch", Priority::Normal, &inbox, |inbox| watch.run(reload, inbox))?;
     let parts = Parts {

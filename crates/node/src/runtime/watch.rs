@@ -1,15 +1,17 @@
-//! The thread that notices what the operator does: signals, new key files and peers, a request to resume.
+//! The thread that notices what the operator does: signals, edited files, a request to resume.
 
 use std::collections::BTreeMap;
 use std::io::{ErrorKind, Read};
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use keyturn_crypto::{Keyring, SecretKey};
+use keyturn_crypto::{Hash, Keyring, SecretKey};
 use keyturn_protocol::Input;
+use parking_lot::RwLock;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2};
 
 use super::inbox::{Command, Inbox};
@@ -26,6 +28,7 @@ pub struct Watch {
     signals: UnixStream,
     keys: KeyDir,
     files: BTreeMap<PathBuf, Seen>,
+    usable: Arc<RwLock<Vec<Hash>>>,
 }
 
 /// A key file as it was last read.
@@ -51,16 +54,27 @@ impl Watch {
         // These ask a daemon to read its files or reopen its log. A node does the first all the
         // time, and logs to standard error, so they only must not end it.
         for signal in [SIGHUP, SIGUSR1, SIGUSR2] {
-            signal_hook::flag::register(signal, std::sync::Arc::default())?;
+            signal_hook::flag::register(signal, Arc::default())?;
         }
         // A request that an earlier life left behind was about another situation.
         home.take_resume_request();
-        let mut watch = Self { home: home.clone(), signals, keys: home.keys()?, files: [].into() };
+        let mut watch = Self {
+            home: home.clone(),
+            signals,
+            keys: home.keys()?,
+            files: [].into(),
+            usable: Arc::default(),
+        };
         watch.scan().1.into_iter().next().map_or(Ok(watch), |error| Err(error.into()))
     }
 
     pub fn keyring(&self) -> Keyring {
         Keyring(self.files.values().filter_map(|seen| seen.secret.clone()).collect())
+    }
+
+    /// The fingerprints of the keys that the node can sign with, kept current.
+    pub fn usable_keys(&self) -> Arc<RwLock<Vec<Hash>>> {
+        self.usable.clone()
     }
 
     pub fn run(mut self, mut reload: Reload, inbox: &Inbox) -> Result<()> {
@@ -111,6 +125,10 @@ impl Watch {
             let old = self.files.remove(&path).and_then(|seen| seen.secret);
             has_changed |= read.is_ok();
             self.files.insert(path, Seen { stamp, secret: read.ok().map(|it| it.secret).or(old) });
+        }
+        if has_changed {
+            *self.usable.write() =
+                self.keyring().0.iter().map(|it| it.public().fingerprint()).collect();
         }
         (has_changed, errors)
     }

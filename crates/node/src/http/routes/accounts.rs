@@ -1,24 +1,37 @@
 //! Balances.
 
+use std::sync::Arc;
+
 use axum::Json;
-use keyturn_api::{AccountRecord, ApiError, Encoded, ErrorCode, Holding, Supply, paths};
+use axum::extract::State;
+use keyturn_api::{
+    AccountRecord, ApiError, Encoded, ErrorCode, Holding, StateQuery, Supply, paths,
+};
 use keyturn_chain::{AccountId, AccountProof, Amount, Header};
 
-use crate::http::extract::{Answer, Path};
+use crate::http::App;
+use crate::http::extract::{Answer, Path, Query};
 use crate::reader::Reader;
 
 /// An account's balance, with its proof.
 #[utoipa::path(
     get, path = paths::ACCOUNT, tag = "accounts",
-    params(("id" = String, Path, description = "The account's id.")),
+    params(("id" = String, Path, description = "The account's id."), StateQuery),
     responses((status = OK, body = AccountRecord)),
 )]
-pub async fn account(Path(id): Path<AccountId>, reader: Reader) -> Answer<Json<AccountRecord>> {
+pub async fn account(
+    Path(id): Path<AccountId>,
+    Query(query): Query<StateQuery>,
+    State(app): State<Arc<App>>,
+    reader: Reader,
+) -> Answer<Json<AccountRecord>> {
+    app.require_current(query.stale)?;
     let (proof, header) = prove(&reader, &id)?;
     Ok(Json(AccountRecord {
         id,
         balance: proof.account.posting.balance,
         height: proof.state.height,
+        time: header.as_ref().map_or(app.handle.genesis.time_ms, |header| header.time_ms),
         suite: proof.account.keys.suite().expect("every account has keys"),
         entries: proof.account.posting.entries,
         proof: Encoded(proof),
@@ -35,8 +48,15 @@ pub fn prove(reader: &Reader, id: &AccountId) -> Result<(AccountProof, Option<He
 }
 
 /// All money, by the suite of the keys that hold it.
-#[utoipa::path(get, path = paths::SUPPLY, tag = "accounts", responses((status = OK, body = Supply)))]
-pub async fn supply(reader: Reader) -> Answer<Json<Supply>> {
+#[utoipa::path(get, path = paths::SUPPLY, tag = "accounts", params(StateQuery), responses(
+    (status = OK, body = Supply),
+))]
+pub async fn supply(
+    Query(query): Query<StateQuery>,
+    State(app): State<Arc<App>>,
+    reader: Reader,
+) -> Answer<Json<Supply>> {
+    app.require_current(query.stale)?;
     let (height, holdings) = reader.ledger(|at| (at.height, at.state.holdings()))?;
     let suites: Vec<_> = (holdings.into_iter())
         .map(|(suite, held)| Holding { suite, accounts: held.accounts, balance: held.money })

@@ -30,42 +30,50 @@ pub async fn runs(Query(span): Query<Span>, State(app): State<Arc<App>>, reader:
     let first = epochs.first_header(span.from);
     reader.require_committed("header", first)?;
     let read: Read = |store, epoch| Ok(store.header_run(epoch)?.as_ref().map(encode));
-    stream_of(reader, clip(span, epochs.of(tip))?, read, lacks("header", first)).await
+    stream_of(app, reader, clip(span, epochs.of(tip))?, read, lacks("header", first)).await
 }
 
 /// Each block's own commit certificate.
 #[utoipa::path(get, path = paths::CERTIFICATES, tag = "archive", params(Span), responses(
     (status = OK, content_type = "application/octet-stream"),
 ))]
-pub async fn certificates(Query(span): Query<Span>, reader: Reader) -> Answer {
+pub async fn certificates(
+    Query(span): Query<Span>,
+    State(app): State<Arc<App>>,
+    reader: Reader,
+) -> Answer {
     let read: Read = |store, height| Ok(store.certificate(Height(height))?.as_ref().map(encode));
-    by_height(reader, span, "own certificate", read).await
+    by_height(app, reader, span, "own certificate", read).await
 }
 
 /// Each block's body.
 #[utoipa::path(get, path = paths::BODIES, tag = "archive", params(Span), responses(
     (status = OK, content_type = "application/octet-stream"),
 ))]
-pub async fn bodies(Query(span): Query<Span>, reader: Reader) -> Answer {
-    by_height(reader, span, "body", |store, height| store.body_bytes(Height(height))).await
+pub async fn bodies(
+    Query(span): Query<Span>,
+    State(app): State<Arc<App>>,
+    reader: Reader,
+) -> Answer {
+    by_height(app, reader, span, "body", |store, height| store.body_bytes(Height(height))).await
 }
 
 /// The parts of the snapshot at height 0, which holds the first accounts.
 #[utoipa::path(get, path = paths::GENESIS_SNAPSHOT, tag = "archive", responses(
     (status = OK, content_type = "application/octet-stream"),
 ))]
-pub async fn genesis_snapshot(reader: Reader) -> Answer {
+pub async fn genesis_snapshot(State(app): State<Arc<App>>, reader: Reader) -> Answer {
     let read: Read =
         |store, index| Ok(store.snapshot_part(Height::GENESIS, index as u32)?.as_ref().map(encode));
     let missing = ErrorCode::Pruned.because("this node does not hold the first accounts yet");
-    stream_of(reader, Span { from: 0, to: u32::MAX.into() }, read, missing).await
+    stream_of(app, reader, Span { from: 0, to: u32::MAX.into() }, read, missing).await
 }
 
-async fn by_height(reader: Reader, span: Span, what: &str, read: Read) -> Answer {
+async fn by_height(app: Arc<App>, reader: Reader, span: Span, what: &str, read: Read) -> Answer {
     let first = Height(span.from);
     reader.require_committed(what, first)?;
     let span = clip(span, reader.tip()?.0)?;
-    stream_of(reader, span, read, lacks(what, first)).await
+    stream_of(app, reader, span, read, lacks(what, first)).await
 }
 
 fn clip(Span { from, to }: Span, last: u64) -> Answer<Span> {
@@ -75,16 +83,22 @@ fn clip(Span { from, to }: Span, last: u64) -> Answer<Span> {
     Ok(Span { from, to: to.min(last) })
 }
 
-async fn stream_of(reader: Reader, span: Span, read: Read, missing: ApiError) -> Answer {
-    let (first, rest) = reader.slowly(move |store| chunk(store, span, read)).await?;
+async fn stream_of(
+    app: Arc<App>,
+    reader: Reader,
+    span: Span,
+    read: Read,
+    missing: ApiError,
+) -> Answer {
+    let (first, rest) = app.in_bulk(reader.slowly(move |store| chunk(store, span, read))).await?;
     if first.is_empty() {
         return Err(missing.into());
     }
     let later = stream::try_unfold(rest, move |rest| {
-        let reader = reader.clone();
+        let (app, reader) = (app.clone(), reader.clone());
         async move {
             let Some(span) = rest else { return Ok(None) };
-            reader.slowly(move |store| chunk(store, span, read)).await.map(Some)
+            app.in_bulk(reader.slowly(move |store| chunk(store, span, read))).await.map(Some)
         }
     });
     Ok(typed(BINARY, Body::from_stream(stream::iter([Ok(first)]).chain(later))))

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
@@ -34,6 +33,7 @@ pub async fn block(
         let (suite, time) = (app.handle.genesis.suite, app.handle.genesis.time_ms);
         return Ok(Json(BlockRecord { height, hash: app.network, suite, time, header: None }));
     }
+    app.await_block(height).await;
     Ok(Json(block_record(&reader, reader.header(height).await?)?))
 }
 
@@ -57,11 +57,7 @@ pub async fn evidence(
     form: Form,
     reader: Reader,
 ) -> Answer {
-    // The client may hold a receipt from a node that committed a moment sooner.
-    if height == reader.tip()?.next() {
-        let block_time = Duration::from_millis(app.handle.genesis.block_ms.into());
-        let _ = tokio::time::timeout(block_time, reader.wait_for(height)).await;
-    }
+    app.await_block(height).await;
     let bytes = reader.evidence(height).await?;
     if form == Form::Binary {
         return Ok(typed(BINARY, bytes));
@@ -89,11 +85,13 @@ pub fn decode_evidence(bytes: &Bytes) -> io::Result<Evidence> {
 pub async fn ancestry(
     Path(height): Path<Height>,
     Query(AncestryQuery { to }): Query<AncestryQuery>,
+    State(app): State<Arc<App>>,
     reader: Reader,
 ) -> Answer<Json<AncestryRecord>> {
     if to <= height {
         return Err(malformed(format!("`to` must be above the block's height, {height}")));
     }
+    app.await_block(to).await;
     let header = Encoded(reader.header(height).await?);
     let path = reader.held("header", to, move |store| store.ancestry(height, to)).await?;
     Ok(Json(AncestryRecord { header, ancestry: Encoded(path) }))

@@ -3,28 +3,49 @@
 //! Each reader has only a position in the chain, and its next block is fetched when its socket has
 //! room. So a slow reader falls behind, but misses nothing and holds no queue.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::body::Body;
+use axum::extract::State;
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, stream};
 use keyturn_api::{
     ApiError, BINARY, CommitQuery, CommitRecord, Encoded, JSON_LINES, TransferSummary, frames,
     paths,
 };
 use keyturn_chain::{Header, Height, encode};
 use keyturn_store::ChainStore;
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 
 use super::blocks::{block_record, decode_evidence};
-use crate::http::extract::{Answer, Form, Query, typed};
+use crate::http::App;
+use crate::http::extract::{Answer, Form, Query, streamed};
 use crate::reader::Reader;
 
-#[derive(Clone)]
-struct Subscription {
-    reader: Reader,
+/// Readers that keep up want one of this many newest blocks.
+const SHARED_BLOCKS: u64 = 2;
+
+/// What a reader gets of each block.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Shape {
     form: Form,
     certificates: bool,
     transfers: bool,
+}
+
+/// The newest blocks as readers get them. Each shape is made once, for all who want it.
+#[derive(Default)]
+pub struct SharedCommits(Mutex<BTreeMap<(Height, Shape), Rendered>>);
+
+type Rendered = Arc<OnceCell<Bytes>>;
+
+#[derive(Clone)]
+struct Subscription {
+    app: Arc<App>,
+    reader: Reader,
+    shape: Shape,
 }
 
 /// Every block from a height on, without end.
@@ -37,34 +58,58 @@ struct Subscription {
         (CommitRecord = "application/x-ndjson"), ("application/octet-stream"),
     ))),
 )]
-pub async fn commits(Query(query): Query<CommitQuery>, form: Form, reader: Reader) -> Answer {
+pub async fn commits(
+    Query(query): Query<CommitQuery>,
+    State(app): State<Arc<App>>,
+    form: Form,
+    reader: Reader,
+) -> Answer {
     let tip = reader.tip()?;
     let from = query.from.unwrap_or(tip).max(Height(1));
     let certificates = query.certificates.unwrap_or(true);
     let transfers = query.transfers.unwrap_or(false);
-    let subscription = Subscription { reader, form, certificates, transfers };
+    let subscription = Subscription { app, reader, shape: Shape { form, certificates, transfers } };
     // A first block that the node lacks gets a proper error. A later one can only end the stream.
-    let first = if from <= tip { Some(subscription.clone().parts(from).await?) } else { None };
+    let first = if from <= tip { Some(subscription.clone().next(from).await?) } else { None };
     let later = stream::iter(from.0 + u64::from(first.is_some())..=u64::MAX)
-        .then(move |height| subscription.clone().parts(Height(height)));
+        .then(move |height| subscription.clone().next(Height(height)));
     let blocks = stream::iter(first.map(Ok)).chain(later);
-    let parts = blocks.map_ok(|parts| stream::iter(parts).map(Ok::<_, ApiError>)).try_flatten();
-    Ok(typed(if form == Form::Binary { BINARY } else { JSON_LINES }, Body::from_stream(parts)))
+    Ok(streamed(if form == Form::Binary { BINARY } else { JSON_LINES }, Body::from_stream(blocks)))
+}
+
+impl SharedCommits {
+    /// Drops what no reader that keeps up will want after `tip`.
+    pub fn advance(&self, tip: Height) {
+        self.0.lock().retain(|(height, _), _| *height + SHARED_BLOCKS > tip);
+    }
 }
 
 impl Subscription {
-    /// Waits for the block at `height`, and gives the bytes to send for it.
-    async fn parts(self, height: Height) -> Result<Vec<Bytes>, ApiError> {
-        let Self { reader, form, certificates, transfers } = self;
-        reader.wait_for(height).await;
+    /// Waits for the block at `height`, and gives the bytes to send for it. They are one piece, since
+    /// HTTP/2 clients take many tiny frames for an attack.
+    async fn next(self, height: Height) -> Result<Bytes, ApiError> {
+        self.reader.wait_for(height).await;
+        if height + SHARED_BLOCKS > self.reader.tip()? {
+            let cell =
+                self.app.shared_commits.0.lock().entry((height, self.shape)).or_default().clone();
+            // It takes a turn of its own, so one reader's other requests hold up nobody else.
+            let reader = self.reader.taking(Arc::default());
+            return cell.get_or_try_init(|| self.shape.render(reader, height)).await.cloned();
+        }
+        self.app.in_bulk(self.shape.render(self.reader.clone(), height)).await
+    }
+}
+
+impl Shape {
+    async fn render(self, reader: Reader, height: Height) -> Result<Bytes, ApiError> {
         let header = reader.header(height).await?;
-        let evidence = if certificates { Some(reader.evidence(height).await?) } else { None };
-        let body = if transfers { Some(reader.body(height).await?) } else { None };
-        match (form, body) {
-            (Form::Binary, None) => Ok(frame(&header, evidence, None)),
+        let evidence = if self.certificates { Some(reader.evidence(height).await?) } else { None };
+        let body = if self.transfers { Some(reader.body(height).await?) } else { None };
+        match (self.form, body) {
+            (Form::Binary, None) => Ok(frame(&header, evidence.as_deref(), None)),
             (Form::Binary, Some(body)) => {
                 reader
-                    .slowly(move |_| Ok(frame(&header, evidence, Some(encode(&body).into()))))
+                    .slowly(move |_| Ok(frame(&header, evidence.as_deref(), Some(&encode(&body)))))
                     .await
             }
             (Form::Json, body) => {
@@ -80,7 +125,7 @@ impl Subscription {
                     let record = CommitRecord { block, parent, evidence, body, transfers };
                     let mut line = serde_json::to_vec(&record)?;
                     line.push(b'\n');
-                    Ok(vec![line.into()])
+                    Ok(line.into())
                 };
                 reader.slowly(line).await
             }
@@ -88,14 +133,11 @@ impl Subscription {
     }
 }
 
-/// A frame of [`keyturn_api::Commit`] in parts, so that all readers share the bytes of the evidence.
-fn frame(header: &Header, evidence: Option<Bytes>, body: Option<Bytes>) -> Vec<Bytes> {
-    let mut parts = vec![encode(header).into()];
-    for optional in [evidence, body] {
-        parts.push(encode(&optional.is_some()).into());
-        parts.extend(optional);
-    }
-    let prefix = frames::prefix(parts.iter().map(Bytes::len).sum());
-    parts.insert(0, prefix.to_vec().into());
-    parts
+/// A frame of [`keyturn_api::Commit`], from parts that are encoded already.
+fn frame(header: &Header, evidence: Option<&[u8]>, body: Option<&[u8]>) -> Bytes {
+    let (header, flags) = (encode(header), [evidence, body].map(|it| encode(&it.is_some())));
+    let parts =
+        [&header, &flags[0], evidence.unwrap_or_default(), &flags[1], body.unwrap_or_default()];
+    let prefix = frames::prefix(parts.iter().map(|part| part.len()).sum());
+    [&[&prefix[..]], &parts[..]].concat().concat().into()
 }

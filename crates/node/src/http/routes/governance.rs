@@ -117,7 +117,9 @@ fn explain(dropped: Dropped) -> ApiError {
 pub async fn validators(State(app): State<Arc<App>>, reader: Reader) -> Answer<Json<Validators>> {
     let (height, committee) =
         reader.ledger(|at| (at.height, at.schedule.committee_at(at.height.next()).clone()))?;
-    let voters = app.handle.view.borrow().voters.clone();
+    let mut voters = app.handle.view.borrow().voters.clone();
+    let missing = app.network_status().missing;
+    voters.retain(|id| missing.iter().all(|missing| missing.validator != *id));
     let summary = |member: &Member| ValidatorSummary {
         validator: member.id,
         operator: member.operator.clone(),

@@ -12,16 +12,17 @@ mod transfers;
 
 use std::sync::Arc;
 
-use axum::extract::State;
-use axum::http::{Method, Uri};
-use axum::response::Response;
+use axum::extract::{Request, State};
+use axum::http::{Method, StatusCode, Uri};
+use axum::response::{IntoResponse, Response};
 use axum::{Extension, Router, middleware};
-use keyturn_api::{ErrorBody, ErrorCode};
+use keyturn_api::{ErrorBody, ErrorCode, paths};
 use utoipa::OpenApi;
 use utoipa::openapi::{Content, Ref, RefOr, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+pub use self::commits::SharedCommits;
 use super::App;
 use super::extract::Failure;
 
@@ -40,6 +41,7 @@ struct Description;
 pub fn router(app: Arc<App>) -> Router {
     let (router, description) = OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(node::status))
+        .routes(routes!(node::network))
         .routes(routes!(node::genesis))
         .routes(routes!(node::health))
         .routes(routes!(node::ready))
@@ -69,11 +71,32 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(archive::genesis_snapshot))
         .split_for_parts();
     router
+        .route_layer(middleware::map_response_with_state(app.clone(), doubt_absence))
         .fallback(unknown_route)
         .method_not_allowed_fallback(wrong_method)
         .layer(Extension(Arc::new(with_errors(description))))
         .layer(middleware::map_response_with_state(app.clone(), count))
         .with_state(app)
+}
+
+/// The same routes without the operator's.
+pub fn for_clients(router: Router) -> Router {
+    router.layer(middleware::map_request(async |request: Request| {
+        let path = request.uri().path();
+        if !paths::FOR_OPERATORS.contains(&path) {
+            return Ok(request);
+        }
+        let message = format!("this node serves {path} only on its `admin` address");
+        Err(Failure(ErrorCode::NotFound.because(message)))
+    }))
+}
+
+/// What a node that is cut off has not got may well exist, and a client told otherwise might pay again.
+async fn doubt_absence(State(app): State<Arc<App>>, response: Response) -> Response {
+    match app.require_current(None) {
+        Err(error) if response.status() == StatusCode::NOT_FOUND => Failure(error).into_response(),
+        _ => response,
+    }
 }
 
 /// Any route can fail, and all fail in the same way.

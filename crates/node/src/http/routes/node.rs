@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::http::header::{CONTENT_SECURITY_POLICY, X_CONTENT_TYPE_OPTIONS};
 use axum::response::{Html, IntoResponse, Response};
 use axum::{Extension, Json};
-use keyturn_api::{Earliest, ErrorCode, Health, Status, paths};
+use keyturn_api::{Earliest, ErrorCode, Health, NetworkStatus, Status, paths};
 use keyturn_chain::Genesis;
 use keyturn_protocol::Standing;
 use keyturn_protocol::admission::Admission;
@@ -28,6 +28,21 @@ pub async fn status(State(app): State<Arc<App>>) -> Json<Status> {
     Json(app.status())
 }
 
+/// Whether the chain has halted, and whose votes are missing and why.
+#[utoipa::path(get, path = paths::NETWORK, tag = "node", responses((status = OK, body = NetworkStatus)))]
+pub async fn network(State(app): State<Arc<App>>) -> Json<NetworkStatus> {
+    // A node that has just started cannot tell a halt from links that are still coming up.
+    let is_moving = || {
+        let has_committed = app.seen.lock().last_commit.is_some();
+        has_committed && app.quiet() < app.block_time()
+    };
+    let mut view = app.handle.view.clone();
+    let can_tell = view.wait_for(|view| view.status.stalled || is_moving());
+    let patience = (STUCK_AFTER + 2 * app.block_time()).saturating_sub(app.started.elapsed());
+    drop(tokio::time::timeout(patience.min(STUCK_AFTER), can_tell).await);
+    Json(app.network_status())
+}
+
 /// The network's genesis. Take it from a source that you trust, or compare its hash.
 #[utoipa::path(get, path = paths::GENESIS, tag = "node", responses((status = OK, body = Object)))]
 pub async fn genesis(State(app): State<Arc<App>>) -> Json<Arc<Genesis>> {
@@ -43,8 +58,8 @@ pub async fn health() -> Json<Health> {
 /// Passes while the node is caught up, sees commits, and gets its transfers into them.
 #[utoipa::path(get, path = paths::READY, tag = "node", responses((status = OK, body = Health)))]
 pub async fn ready(State(app): State<Arc<App>>) -> Answer<Json<Health>> {
-    app.admission.look(Admission::require_fit)?;
-    let block_time = Duration::from_millis(app.handle.genesis.block_ms.into());
+    app.admission.look(Admission::require_fit).map_err(|error| app.blame_disk(error))?;
+    let block_time = app.block_time();
     let cause = match app.seen.lock().last_commit.map(|at| at.elapsed()) {
         None => "the node has seen no commit since it started".to_owned(),
         Some(quiet) if quiet > STUCK_AFTER.max(STUCK_AFTER_BLOCKS * block_time) => {
@@ -90,7 +105,9 @@ impl App {
     pub fn status(&self) -> Status {
         let store = &self.handle.store;
         let replica = self.handle.view.borrow().status.clone();
-        let voting = replica.standing == Standing::Voting;
+        let standing = Some(&replica.standing).filter(|it| **it != Standing::Voting);
+        let reason =
+            self.disk_trouble().map(|it| it.to_string()).or(standing.map(Standing::to_string));
         // The store is read second, since it is never behind the ledger.
         let Reached { height, hash, suite, time_ms, committee } = *self.handle.reached.read();
         let extent = store.extent();
@@ -102,8 +119,8 @@ impl App {
             time: time_ms,
             headers: extent.headers,
             committee,
-            voting,
-            reason: (!voting).then(|| replica.standing.to_string()),
+            voting: reason.is_none(),
+            reason,
             caught_up: replica.caught_up,
             validator: self.handle.config.validator,
             round: replica.round,

@@ -1,8 +1,10 @@
 //! Pages of an account's statement.
 
 use std::io;
+use std::sync::Arc;
 
 use axum::Json;
+use axum::extract::State;
 use keyturn_api::limits::MAX_STATEMENT_ENTRIES;
 use keyturn_api::{Encoded, ErrorCode, StatementQuery, StatementRecord, paths};
 use keyturn_chain::{AccountId, AccountProof, Anchor, Entry, Header, Height, StatementPage};
@@ -11,6 +13,7 @@ use keyturn_storage::{ChainReader, Proofs, damaged};
 use keyturn_store::ChainStore;
 
 use super::accounts::prove;
+use crate::http::App;
 use crate::http::extract::{Answer, Path, Query, malformed};
 use crate::reader::Reader;
 
@@ -34,6 +37,7 @@ struct Wanted {
 pub async fn statement(
     Path(account): Path<AccountId>,
     Query(query): Query<StatementQuery>,
+    State(app): State<Arc<App>>,
     reader: Reader,
 ) -> Answer<Json<StatementRecord>> {
     let (from, limit) = (query.from.unwrap_or_default(), query.limit);
@@ -42,6 +46,11 @@ pub async fn statement(
     }
     if limit.is_some_and(|limit| !(1..=MAX_STATEMENT_ENTRIES).contains(&limit)) {
         return Err(malformed(format!("`limit` must be from 1 to {MAX_STATEMENT_ENTRIES}")));
+    }
+    app.await_block(query.to.unwrap_or(from)).await;
+    // A range that has ended is history, which any node that holds it can tell.
+    if query.to.is_none_or(|to| reader.tip().is_ok_and(|tip| tip < to)) {
+        app.require_current(query.stale)?;
     }
     reader.require_committed("statement", from.max(Height(1)))?;
     let (proof, tip) = prove(&reader, &account)?;

@@ -20,7 +20,7 @@ use keyturn_storage::receipt_at;
 use tokio::sync::mpsc::unbounded_channel;
 
 use crate::http::App;
-use crate::http::extract::{Answer, Form, Path, Payload, Query, failed, malformed, typed};
+use crate::http::extract::{Answer, Form, Path, Payload, Query, failed, malformed, streamed};
 use crate::reader::Reader;
 
 /// Submits one or many signed transfers, and answers after the commit with a result for each.
@@ -35,7 +35,8 @@ use crate::reader::Reader;
     ))),
 )]
 pub async fn submit(State(app): State<Arc<App>>, payload: Payload) -> Answer {
-    app.admission.look(|admission| admission.require_room(payload.connection.client))?;
+    let room = app.admission.look(|admission| admission.require_room(payload.connection.client));
+    room.map_err(|error| app.blame_disk(error))?;
     match payload.form {
         Form::Binary => submit_binary(&app, payload),
         Form::Json => submit_json(&app, payload).await,
@@ -53,7 +54,7 @@ fn submit_binary(app: &App, Payload { bytes, connection, .. }: Payload) -> Answe
     let frames = stream::poll_fn(move |context| {
         unsent.poll_recv(context).map(|frame| frame.map(Ok::<_, Infallible>))
     });
-    Ok(typed(BINARY, Body::from_stream(frames)))
+    Ok(streamed(BINARY, Body::from_stream(frames)))
 }
 
 async fn submit_json(app: &App, payload: Payload) -> Answer {

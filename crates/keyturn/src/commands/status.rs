@@ -1,0 +1,120 @@
+//! `keyturn status`.
+
+use std::fmt::{self, Write};
+use std::path::PathBuf;
+
+use keyturn_api::{Missing, NetworkStatus, Status, paths};
+use keyturn_client::Node;
+use keyturn_node::Home;
+use serde::Serialize;
+
+use super::block_on;
+use crate::failure::{BAD_INPUT, Result, USAGE, WithCode, failure};
+use crate::network::Network;
+use crate::output::Report;
+use crate::timeout::Timeout;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// A node's base URL. Of several, the first that answers is shown
+    #[arg(long = "node", value_name = "URL", env = "KEYTURN_NODES", value_delimiter = ',')]
+    nodes: Vec<String>,
+    /// Ask the node of this home
+    #[arg(long, value_name = "H")]
+    home: Option<PathBuf>,
+    /// A test network's network.json, which gives the nodes
+    #[arg(long, value_name = "FILE", env = "KEYTURN_NETWORK")]
+    network: Option<PathBuf>,
+    #[command(flatten)]
+    timeout: Timeout,
+}
+
+#[derive(Serialize)]
+struct Seen {
+    url: String,
+    #[serde(flatten)]
+    network: NetworkStatus,
+    node: Status,
+}
+
+impl Args {
+    pub fn run(self) -> Result<Report> {
+        let urls = match (&self.home, &self.network) {
+            (Some(home), _) => vec![Home::new(home).config().code(BAD_INPUT)?.api_url()],
+            _ if !self.nodes.is_empty() => self.nodes.clone(),
+            (None, Some(network)) => Network::read(network)?.apis(),
+            (None, None) => return Err(failure(USAGE, "give --node URL or --home H")),
+        };
+        let ask = async |url: &String| {
+            let node = Node::new(url)?;
+            let network = node.get(paths::NETWORK, &()).await?;
+            Ok(Seen { url: node.url().to_owned(), network, node: node.status().await? })
+        };
+        // A frozen node must not keep the operator from the next one.
+        let first = futures_util::future::select_ok(urls.iter().map(|url| Box::pin(ask(url))));
+        let seen = block_on(
+            self.timeout.wait_for("a node's answer", async { first.await.map(|(seen, _)| seen) }),
+        )?;
+        let mut text = String::new();
+        seen.write(&mut text)?;
+        // Operators choose their own names, which must not steer a terminal.
+        Ok(Report::new(&seen, text.replace(|it: char| it.is_control() && it != '\n', "\u{fffd}")))
+    }
+}
+
+impl Seen {
+    fn write(&self, out: &mut String) -> fmt::Result {
+        let NetworkStatus { height, quiet_ms, total_weight, needed_weight, voting_weight, .. } =
+            self.network;
+        let quiet = span(quiet_ms / 1000);
+        match (self.network.halted, self.node.caught_up) {
+            (true, _) => writeln!(out, "Halted at height {height}: no block for {quiet}")?,
+            (false, true) => writeln!(out, "Committing blocks, at height {height}")?,
+            (false, false) => writeln!(out, "This node is behind, at height {height}")?,
+        }
+        let margin = match voting_weight.0.checked_sub(needed_weight.0) {
+            Some(0) => "none to spare".to_owned(),
+            Some(spare) => format!("{spare} to spare"),
+            None => format!("{} short", needed_weight.0 - voting_weight.0),
+        };
+        writeln!(
+            out,
+            "Weight {voting_weight} of {total_weight} votes, and it takes {needed_weight}: {margin}"
+        )?;
+        match (self.node.validator, &self.node.reason) {
+            (None, _) => {
+                writeln!(out, "{} is a follower. Only a validator has links to all.", self.url)?
+            }
+            (Some(id), None) => writeln!(out, "{} is validator {id}, and votes", self.url)?,
+            (Some(id), Some(why)) => {
+                writeln!(out, "{} is validator {id}, and does not vote: {why}", self.url)?
+            }
+        }
+        if self.network.cut_off {
+            writeln!(
+                out,
+                "It hears so few that the others may be committing without it. Ask another node too."
+            )?;
+        }
+        if !self.network.missing.is_empty() {
+            writeln!(out, "\nMissing")?;
+        }
+        self.network.missing.iter().try_for_each(
+            |Missing { validator, operator, weight, reason }| {
+                writeln!(
+                    out,
+                    "  validator {validator} of {operator}, weight {weight}: {}",
+                    reason.explain()
+                )
+            },
+        )
+    }
+}
+
+fn span(seconds: u64) -> String {
+    match seconds {
+        0..120 => format!("{seconds} s"),
+        120..7200 => format!("{} min {} s", seconds / 60, seconds % 60),
+        _ => format!("{} h {} min", seconds / 3600, seconds % 3600 / 60),
+    }
+}

@@ -1,0 +1,40 @@
+//! Divides the process's open files, so that callers can never use up those that the disk needs.
+
+use rustix::process::{Resource, getrlimit};
+
+/// The most sockets that each kind of caller may hold. Together they get under half of the limit.
+/// The rest is for the disk and for links to peers.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Descriptors {
+    pub clients: usize,
+    pub operators: usize,
+    /// Callers on the mesh's port that have not said hello.
+    pub handshakes: usize,
+    pub guests: usize,
+}
+
+impl Descriptors {
+    pub fn of_this_process() -> Self {
+        Self::within(limit())
+    }
+
+    fn within(limit: usize) -> Self {
+        let part = |whole: usize, most| (limit / whole).clamp(1, most);
+        Self {
+            clients: part(4, 2048),
+            operators: part(32, 64),
+            handshakes: part(8, 512),
+            guests: part(16, 64),
+        }
+    }
+}
+
+pub fn limit() -> usize {
+    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
+}
+
+/// The least limit that is safe in a committee of `members`. Each peer may have a link from either
+/// end and a dial under way, and the disk needs a few dozen files.
+pub fn needed(members: usize) -> usize {
+    2 * (3 * members + 48)
+}
