@@ -78,6 +78,14 @@ impl Planned {
 pub(super) type Rows = Box<dyn Iterator<Item = Planned> + Send>;
 
 impl Plan {
+    /// The nodes in falling order of the share of rows that enter there, in a plan with `seed`.
+    pub fn busiest_entries(seed: u64, nodes: usize) -> Vec<usize> {
+        let weights = entry_weights(nodes, &mut StdRng::seed_from_u64(seed));
+        let mut order: Vec<_> = (0..nodes).collect();
+        order.sort_by(|&a, &b| weights[b].total_cmp(&weights[a]));
+        order
+    }
+
     /// With `entries`, only the rows that enter there. A storm's resends go with their original,
     /// since no other run has its bytes.
     pub(super) fn rows(
@@ -224,7 +232,7 @@ mod tests {
         let rows: Vec<_> = plan.rows(1_000_000, 150, None).unwrap().collect();
         let share = |count: usize| count as f64 / rows.len() as f64;
         let through = |node| rows.iter().filter(|row| row.entry == Some(node)).count();
-        let busiest_entry = share((0..150).map(through).max().unwrap());
+        let busiest_entry = share(through(Plan::busiest_entries(7, 150)[0]));
         let first_account = share(rows.iter().filter(|row| row.payment.from == 0).count());
         assert_eq!(rows.len(), 100_000);
         assert!((0.19..0.21).contains(&busiest_entry), "{busiest_entry}");

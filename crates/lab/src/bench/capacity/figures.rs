@@ -3,7 +3,7 @@
 use std::fmt;
 use std::ops::Range;
 
-use keyturn::load::{Fate, Row, nearest_rank};
+use keyturn::load::{Fate, Row, Summary, nearest_rank};
 use serde::Serialize;
 
 /// A rate holds if the p99 wait is under this.
@@ -20,6 +20,8 @@ pub struct Stretch {
     pub unanswered: usize,
     pub p50_ms: Option<f64>,
     pub p99_ms: Option<f64>,
+    pub worst_10s_p99_ms: Option<f64>,
+    pub max_ms: Option<f64>,
     /// Of the rows that got a receipt.
     pub answered_p99_ms: Option<f64>,
     /// From this far into the stretch on, the p99 of each second was under the limit. `None` if
@@ -38,6 +40,7 @@ impl Stretch {
         let count = |fate| rows.iter().filter(|row| row.outcome == fate).count();
         let mut waits = waits(rows);
         let (p50_ms, p99_ms) = (nearest_rank(&mut waits, 50), nearest_rank(&mut waits, 99));
+        let Summary { worst_10s_p99_ms, max_ms, .. } = Summary::of(rows);
         waits.retain(|wait| wait.is_finite());
         Self {
             offered_per_s: per_s(rows.len()),
@@ -46,6 +49,8 @@ impl Stretch {
             unanswered: count(Fate::Unanswered),
             p50_ms,
             p99_ms,
+            worst_10s_p99_ms,
+            max_ms,
             answered_p99_ms: nearest_rank(&mut waits, 99),
             recovery_s,
         }

@@ -15,13 +15,13 @@ use keyturn::operator::Terms;
 use keyturn::output::{Report, progress};
 use keyturn_audit::Depth;
 use keyturn_crypto::Suite;
-use keyturn_node::Config;
 use serde::Serialize;
 
 use self::cores::Cores;
 pub use self::figures::Stretch;
 use self::phases::{Climb, Hold, Overload, Phases, Storm};
-use super::migration::clients::Record;
+use super::migration::builds::Builds;
+use super::migration::clients::{Record, Traffic};
 use super::migration::disk::Appetite;
 use super::migration::stage::Stage;
 use super::migration::topology::Topology;
@@ -58,9 +58,10 @@ pub struct Args {
     /// keeps about 300 bytes a transfer [default: the system's temporary directory]
     #[arg(long, value_name = "D")]
     dir: Option<PathBuf>,
-    /// Run this in place of the `keyturn` beside this program
-    #[arg(long, value_name = "FILE")]
-    keyturn: Option<PathBuf>,
+    #[command(flatten)]
+    builds: Builds,
+    #[command(flatten)]
+    traffic: Traffic,
     #[command(flatten)]
     links: Links,
 }
@@ -106,13 +107,13 @@ impl Args {
         let cores = Cores::deal(self.validators.into(), self.cores.get())?;
         cores.make_way()?;
         let topology = Topology::draw(self.validators.into(), seed)?;
-        let stage = Stage::set(self.links, &topology)?;
+        let stage = Stage::set(self.links, &topology)?.with_builds(&self.builds);
         let scratch = super::scratch(self.dir.as_deref())?;
         let localnet = self.init(scratch.path(), &stage, &topology)?;
         progress(format_args!("Seed {seed}: starting {} validators", self.validators));
         cores.start(|index| stage.start(&localnet, &[index]))?;
         stage.enter_client(topology.0[0].region())?;
-        let mut phases = Phases::new(&localnet, seed);
+        let mut phases = Phases::new(&localnet, self.traffic, seed);
         let measured = block_on(interruptible(self.drive(&localnet, &mut phases)))?;
 
         progress("Auditing from genesis");
@@ -128,7 +129,7 @@ impl Args {
         let seconds = if self.phases.contains(&Phase::Hold) { self.seconds } else { 0 };
         let transfers = f64::from(self.rate.get()) * seconds as f64;
         let (validators, accounts) = (self.validators.into(), self.accounts);
-        Appetite { validators, accounts, transfers, is_pruned: false }
+        Appetite { validators, accounts, transfers, traffic: self.traffic, is_pruned: false }
             .require_room(scratch, "use --dir, or fewer validators, seconds or accounts")?;
         let weights = scratch.join("weights.csv");
         topology.write(&weights)?;
@@ -140,13 +141,11 @@ impl Args {
             epoch_blocks: Some(10),
             ..Init::default()
         };
-        let localnet = Localnet::init(scratch, &init)?;
+        let localnet = self.builds.init(scratch, &init)?;
         for home in localnet.all().into_iter().map(|index| localnet.home(index)) {
-            let uplink_mbit_s = self.links.uplink_mbit_s();
-            home.write_config(&Config { uplink_mbit_s, ..home.config()? })?;
+            Stage::configure(&home, |config| config.uplink_mbit_s = self.links.uplink_mbit_s())?;
         }
-        let binary = self.keyturn.clone().unwrap_or_else(|| localnet.binary.clone());
-        Ok(Owned(localnet.with_binary(binary)))
+        Ok(Owned(localnet))
     }
 
     async fn drive(&self, localnet: &Localnet, phases: &mut Phases<'_>) -> Result<Measured> {

@@ -12,7 +12,7 @@ use serde::Serialize;
 use tokio::time::sleep;
 
 use super::figures::Stretch;
-use crate::bench::migration::clients::Record;
+use crate::bench::migration::clients::{Record, Traffic};
 use crate::bench::migration::meter::{self, Usage};
 
 /// How long a sender goes on against "busy".
@@ -61,14 +61,15 @@ pub struct Storm {
 
 pub struct Phases<'a> {
     localnet: &'a Localnet,
+    traffic: Traffic,
     seed: u64,
     /// All that was sent, to be held against the chain.
     pub records: Vec<Record>,
 }
 
 impl<'a> Phases<'a> {
-    pub fn new(localnet: &'a Localnet, seed: u64) -> Self {
-        Self { localnet, seed, records: Vec::new() }
+    pub fn new(localnet: &'a Localnet, traffic: Traffic, seed: u64) -> Self {
+        Self { localnet, traffic, seed, records: Vec::new() }
     }
 
     pub async fn hold(&mut self, rate: f64, seconds: u64) -> Result<Hold> {
@@ -131,7 +132,7 @@ impl<'a> Phases<'a> {
     }
 
     async fn offer(&self, plan: Plan) -> Result<Outcome> {
-        let load = Load::new(&self.localnet.network_file(), plan)?;
+        let load = self.traffic.load(self.localnet, plan)?;
         Load { busy_patience: Some(BUSY_PATIENCE), ..load }.run(&Progress::default()).await
     }
 

@@ -20,6 +20,7 @@ use super::clients::Record;
 use super::laggards::Laggards;
 use super::meter::Usage;
 use super::operators::{Intent, Timetable};
+use super::scenario::{Phases, Scenario};
 use super::topology::Topology;
 use super::verdict::Verdict;
 use super::waves::Wave;
@@ -29,7 +30,9 @@ use crate::bench::table;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
-    /// Writes operators, weights, regions and waves, for `localnet init --weights`.
+    /// Writes operators, weights, regions and waves, for `localnet init --weights`, and names whom
+    /// each scenario strikes under a load with the same seed.
+    #[command(name = "cast")]
     Topology {
         #[arg(long, value_name = "N", default_value_t = 150)]
         validators: usize,
@@ -49,6 +52,9 @@ pub enum Command {
         /// Activate hybrid and lattice about this many seconds from now, or with one value only hybrid
         #[arg(long, num_args = 1..=2, value_names = ["HYBRID", "LATTICE"], value_parser = seconds)]
         migrate_at: Option<Vec<Duration>>,
+        /// Activate protocol version 3 about this many seconds from now, or once all are ready
+        #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+        version_3_at: Option<Duration>,
         /// Validators that take no step
         #[arg(long, value_name = "INDEX", value_delimiter = ',')]
         absent: Vec<usize>,
@@ -74,6 +80,9 @@ pub enum Command {
         /// Also give the figures of each stretch between these seconds of the run
         #[arg(long, value_name = "S", value_delimiter = ',')]
         stretches: Vec<u64>,
+        /// Also give the figures before, during and after a fault between these seconds
+        #[arg(long, num_args = 2, value_names = ["FROM", "UNTIL"])]
+        fault: Vec<u64>,
     },
 }
 
@@ -83,17 +92,27 @@ impl Command {
             Self::Topology { validators, seed, weights } => {
                 let topology = Topology::draw(validators, seed)?;
                 topology.write(&weights)?;
-                table(
-                    &serde_json::json!({ "wave_shares": topology.shares(), "laggards": topology.laggards() }),
-                )
+                let victims = |scenario: Scenario| scenario.victims(&topology, seed);
+                table(&serde_json::json!({
+                    "wave_shares": topology.shares(),
+                    "laggards": topology.laggards(),
+                    "limping": victims(Scenario::ThinLinks),
+                    "unheard": victims(Scenario::Unheard),
+                    "split_off": victims(Scenario::Halt),
+                }))
             }
-            Self::Operate { dir, seconds, migrate_at, absent, laggards } => {
-                let intent = Intent { times: migrate_at.unwrap_or_default(), absent, laggards };
+            Self::Operate { dir, seconds, migrate_at, version_3_at, absent, laggards } => {
+                let intent = Intent {
+                    times: migrate_at.unwrap_or_default(),
+                    version_3: version_3_at,
+                    absent,
+                    laggards,
+                };
                 table(&block_on(operate(&Localnet::open(&dir)?, intent, seconds))?)
             }
-            Self::Judge { genesis, node, load, plot, waves, stretches } => {
-                if !stretches.is_sorted_by(|a, b| a < b) {
-                    return Err(failure(USAGE, "the seconds of --stretches must rise"));
+            Self::Judge { genesis, node, load, plot, waves, stretches, fault } => {
+                if ![&stretches, &fault].iter().all(|list| list.is_sorted_by(|a, b| a < b)) {
+                    return Err(failure(USAGE, "the seconds of --stretches and --fault must rise"));
                 }
                 let records = load.chunks(2).map(|pair| read_record(&pair[0], &pair[1]));
                 let Record { mut rows, summary } = Record::merge(records.collect::<Result<_>>()?);
@@ -116,8 +135,10 @@ impl Command {
                 rows.sort_by(|a, b| a.due_ms.total_cmp(&b.due_ms));
                 let spans = stretches.windows(2).map(|pair| pair[0]..pair[1]);
                 let stretches = spans.map(|seconds| Stretch::of(&rows, seconds)).collect();
+                let phases =
+                    fault.first_chunk().map(|&[from, until]| Phases::of(&rows, from..until));
                 let is_ok = verdict.is_ok();
-                Ok(table(&Judged { verdict, stretches })?.ok_if(is_ok))
+                Ok(table(&Judged { verdict, stretches, phases })?.ok_if(is_ok))
             }
         }
     }
@@ -129,6 +150,8 @@ struct Judged {
     verdict: Verdict,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     stretches: Vec<Stretch>,
+    #[serde(flatten)]
+    phases: Option<Phases>,
 }
 
 #[derive(Serialize)]
@@ -140,7 +163,7 @@ struct Operated {
 
 async fn operate(localnet: &Localnet, intent: Intent, length: Duration) -> Result<Operated> {
     let migrate = async {
-        if intent.times.is_empty() {
+        if intent.times.is_empty() && intent.version_3.is_none() {
             return Ok(None);
         }
         let timetable = Timetable::new(localnet, intent, Instant::now()).await?;

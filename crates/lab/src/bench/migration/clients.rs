@@ -7,6 +7,7 @@ use futures_util::future::try_join_all;
 use keyturn::failure::Result;
 use keyturn::load::{Load, Outcome, Plan, Progress, Row, Summary};
 use keyturn::localnet::Localnet;
+use keyturn_crypto::Suite;
 use tokio::runtime::Runtime;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
@@ -21,6 +22,20 @@ pub enum Clients {
     Far,
     /// A client in each region, for the transfers that enter there
     Near,
+}
+
+/// What kind of transfers the clients send.
+#[derive(Debug, Clone, Copy, clap::Args)]
+pub struct Traffic {
+    /// The accounts' suite. Accounts of any but the classical one are opened first
+    #[arg(long, default_value = "classical")]
+    pub suite: Suite,
+}
+
+impl Traffic {
+    pub fn load(self, localnet: &Localnet, plan: Plan) -> Result<Load> {
+        Ok(Load { suite: self.suite, ..Load::new(&localnet.network_file(), plan)? })
+    }
 }
 
 /// What clients saw.
@@ -40,6 +55,7 @@ impl Clients {
     pub async fn send(
         self,
         plan: Plan,
+        traffic: Traffic,
         stage: &Stage,
         localnet: &Localnet,
         topology: &Topology,
@@ -50,7 +66,7 @@ impl Clients {
         };
         let (mut outcomes, mut watched) = (Vec::new(), Vec::new());
         for (region, entries) in entries.into_iter().enumerate() {
-            let load = Load { entries, ..Load::new(&localnet.network_file(), plan.clone())? };
+            let load = Load { entries, ..traffic.load(localnet, plan.clone())? };
             let ((sender, outcome), progress) = (oneshot::channel(), Progress::default());
             watched.push(progress.clone());
             outcomes.push(outcome);

@@ -1,12 +1,15 @@
 //! The migration run: load through both migrations, while waves of operators restart.
 
 pub mod apart;
+pub(super) mod builds;
 pub(super) mod clients;
 pub(super) mod disk;
 mod laggards;
 pub(super) mod meter;
 mod operators;
 mod plot;
+mod scenario;
+mod slow_disk;
 pub(super) mod stage;
 pub(crate) mod topology;
 pub(super) mod verdict;
@@ -22,16 +25,17 @@ use keyturn::localnet::{Init, Localnet, Owned};
 use keyturn::output::{Report, progress};
 use keyturn::timeout::{Timeout, seconds};
 use keyturn_audit::Depth;
-use keyturn_node::Config;
 use keyturn_node::home::Retention;
 use serde::Serialize;
 use tokio::task::spawn_blocking;
 
-use self::clients::{Clients, Record};
+use self::builds::Builds;
+use self::clients::{Clients, Record, Traffic};
 use self::disk::{Appetite, PRUNED_WINDOW_BLOCKS};
 use self::laggards::Laggards;
 use self::meter::Usage;
 use self::operators::{Intent, Timetable};
+use self::scenario::{Harm, Phases, Scenario};
 use self::stage::Stage;
 use self::topology::Topology;
 use self::verdict::Verdict;
@@ -63,8 +67,17 @@ pub struct Args {
     /// hybrid activation
     #[arg(long)]
     laggards: bool,
+    /// In place of the waves, this befalls the network for the middle third of the run
+    #[arg(long, value_enum, conflicts_with_all = ["laggards", "no_waves"])]
+    scenario: Option<Scenario>,
+    /// Each wave comes back on this build, and then protocol version 3 activates
+    #[arg(long, requires = "keyturn", conflicts_with_all = ["laggards", "no_waves", "scenario"])]
+    upgrade: bool,
+    /// Activate protocol version 3 near this second [default with --upgrade: two thirds of the run]
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    version_3_at: Option<Duration>,
     /// Activate hybrid and lattice near these seconds. With one, the run stays hybrid [default: a
-    /// third and two thirds of the run]
+    /// third and two thirds of the run, or with --scenario or --upgrade only hybrid, at once]
     #[arg(long, num_args = 1..=2, value_names = ["HYBRID", "LATTICE"], value_parser = seconds)]
     migrate_at: Option<Vec<Duration>>,
     /// The time between blocks
@@ -80,9 +93,10 @@ pub struct Args {
     /// Keep the network's files and logs in this directory [default: a temporary one]
     #[arg(long, value_name = "D")]
     dir: Option<PathBuf>,
-    /// Run the validators on this build of `keyturn` [default: the one beside this program]
-    #[arg(long, value_name = "FILE")]
-    keyturn: Option<PathBuf>,
+    #[command(flatten)]
+    builds: Builds,
+    #[command(flatten)]
+    traffic: Traffic,
     /// How deep the audit goes. A build with other state roots than this one passes only `seals`
     #[arg(long, value_name = "DEPTH", default_value_t = Depth::Transfers)]
     audit_depth: Depth,
@@ -100,6 +114,8 @@ struct Figures {
     verdict: Verdict,
     #[serde(flatten)]
     course: Course,
+    #[serde(flatten)]
+    phases: Option<Phases>,
     relay: Option<Carried>,
 }
 
@@ -110,25 +126,39 @@ struct Course {
     usage: Usage,
     waves: Vec<Wave>,
     laggards: Option<Laggards>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    scenario: Option<Harm>,
 }
 
 impl Args {
     pub fn run(self) -> Result<Report> {
         let seed = self.seed.unwrap_or_else(rand::random);
         let topology = Topology::draw(self.validators, seed)?;
-        let stage = Stage::set(self.links, &topology)?;
+        let needs_regions = self.scenario.is_some_and(Scenario::needs_regions);
+        let links = if needs_regions { self.links.in_regions() } else { self.links };
+        let mut stage = Stage::set(links, &topology)?.with_builds(&self.builds);
         block_on(interruptible(async {
             let scratch = scratch(None)?;
             let localnet = self.init(scratch.path(), &stage, &topology)?;
+            if let Some(scenario @ Scenario::SlowDisks) = self.scenario {
+                stage.mount_slow_disk(
+                    scratch.path(),
+                    &localnet,
+                    &scenario.victims(&topology, seed),
+                )?;
+            }
             progress(format_args!("Seed {seed}: starting {} validators", self.validators));
             stage.start(&localnet, &localnet.all())?;
             localnet.wait_until_voting(&localnet.all()).await?;
-            let (record, course) = self.drive(&stage, &localnet, &topology, seed).await?;
+            let (mut record, course) = self.drive(&stage, &localnet, &topology, seed).await?;
+            record.rows.sort_by(|a, b| a.due_ms.total_cmp(&b.due_ms));
+            let phases =
+                self.scenario.map(|_| Phases::of(&record.rows, Scenario::span(self.seconds)));
 
             progress("Auditing from genesis");
             let verdict = self.judge(&localnet, &topology, record, course.waves.clone()).await?;
             let is_ok = verdict.is_ok();
-            let figures = Figures { seed, verdict, course, relay: stage.finish()? };
+            let figures = Figures { seed, verdict, course, phases, relay: stage.finish()? };
             Ok(table(&figures)?.ok_if(is_ok))
         }))
     }
@@ -149,21 +179,21 @@ impl Args {
             ..Init::default()
         };
         let dir = self.dir.clone().unwrap_or_else(|| scratch.join("network"));
-        let localnet = Localnet::init(&dir, &init)?;
+        let localnet = self.builds.init(&dir, &init)?;
         let (validators, accounts, is_pruned) = (self.validators, self.accounts, self.prune);
         let transfers = self.rate * self.seconds as f64;
         let remedy = "use --prune, --dir, or fewer validators, seconds or accounts";
-        Appetite { validators, accounts, transfers, is_pruned }.require_room(&dir, remedy)?;
+        Appetite { validators, accounts, transfers, traffic: self.traffic, is_pruned }
+            .require_room(&dir, remedy)?;
         for index in 0..validators {
-            let (home, uplink_mbit_s) = (localnet.home(index), self.links.uplink_mbit_s());
-            let mut config = Config { uplink_mbit_s, ..home.config()? };
-            if index == topology.witness() {
-                config.retention = Retention::default();
-            }
-            home.write_config(&config)?;
+            Stage::configure(&localnet.home(index), |config| {
+                config.uplink_mbit_s = self.links.uplink_mbit_s();
+                if index == topology.witness() {
+                    config.retention = Retention::default();
+                }
+            })?;
         }
-        let binary = self.keyturn.clone().unwrap_or_else(|| localnet.binary.clone());
-        Ok(Owned(localnet.with_binary(binary)))
+        Ok(Owned(localnet))
     }
 
     async fn drive(
@@ -175,10 +205,15 @@ impl Args {
     ) -> Result<(Record, Course)> {
         let length = Duration::from_secs(self.seconds);
         let plan = Plan::Rate { rate: self.rate, seconds: length.as_secs_f64(), seed };
-        let sending = self.clients.send(plan, stage, localnet, topology).await?;
+        let sending = self.clients.send(plan, self.traffic, stage, localnet, topology).await?;
         let span = (sending.start, length);
+        let usual_times = match self.upgrade || self.scenario.is_some() {
+            true => vec![Duration::ZERO],
+            false => vec![length / 3, length * 2 / 3],
+        };
         let intent = Intent {
-            times: self.migrate_at.clone().unwrap_or_else(|| vec![length / 3, length * 2 / 3]),
+            times: self.migrate_at.clone().unwrap_or(usual_times),
+            version_3: self.version_3_at.or(self.upgrade.then_some(length * 2 / 3)),
             absent: Vec::new(),
             laggards: if self.laggards { topology.laggards() } else { Vec::new() },
         };
@@ -193,15 +228,27 @@ impl Args {
             patience.wait_for("the migrations", steps.migrate(&own)).await
         });
         let waves = async {
-            match self.no_waves || self.laggards {
+            match self.no_waves || self.laggards || self.scenario.is_some() {
                 true => Ok(Vec::new()),
-                false => waves::roll(stage, localnet, topology, &timetable, span).await,
+                false => {
+                    waves::roll(stage, localnet, topology, &timetable, span, self.upgrade).await
+                }
             }
         };
+        let harm = async {
+            let Some(scenario) = self.scenario else { return Ok(None) };
+            let (seconds, victims) =
+                (Scenario::span(self.seconds), scenario.victims(topology, seed));
+            let at = |second| span.0 + Duration::from_secs(second);
+            scenario
+                .strike(stage, localnet, victims, at(seconds.start)..at(seconds.end))
+                .await
+                .map(Some)
+        };
         let (usage, migration) = (async { usage.await? }, async { migration.await? });
-        let (record, usage, waves, laggards) =
-            tokio::try_join!(sending.record(), usage, waves, migration)?;
-        Ok((record, Course { usage, waves, laggards }))
+        let (record, usage, waves, laggards, scenario) =
+            tokio::try_join!(sending.record(), usage, waves, migration, harm)?;
+        Ok((record, Course { usage, waves, laggards, scenario }))
     }
 
     async fn judge(

@@ -1,5 +1,6 @@
 //! The operators' part in a migration run.
 
+use std::fmt;
 use std::time::Duration;
 
 use keyturn::failure::{BAD_INPUT, Result, failure};
@@ -7,7 +8,8 @@ use keyturn::localnet::Localnet;
 use keyturn::operator::{self, OperatorClient, Terms};
 use keyturn::output::progress;
 use keyturn_chain::Height;
-use keyturn_crypto::Suite;
+use keyturn_chain::control::Change;
+use keyturn_crypto::{ProtocolVersion, Suite};
 use tokio::time::{Instant, sleep_until};
 
 use super::laggards::{self, LATE_EPOCHS, Laggards, RETURN_EPOCHS};
@@ -21,10 +23,27 @@ const NOTICE_EPOCHS: u64 = 4;
 pub struct Intent {
     /// When hybrid is to activate, and then lattice, from the start of the run.
     pub times: Vec<Duration>,
+    /// When protocol version 3 is to activate, if all validators are ready for it by then.
+    pub version_3: Option<Duration>,
     /// Validators that take no step.
     pub absent: Vec<usize>,
     /// Validators that take none until hybrid has activated.
     pub laggards: Vec<usize>,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub enum Activation {
+    Suite(Suite),
+    Version3,
+}
+
+impl fmt::Display for Activation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Suite(suite) => suite.fmt(f),
+            Self::Version3 => f.write_str("protocol version 3"),
+        }
+    }
 }
 
 /// The heights at which the migrations are to activate.
@@ -35,7 +54,7 @@ pub struct Timetable {
     /// A moment, and the chain's height then.
     seen: (Instant, Height),
     block: Duration,
-    pub activations: Vec<(Suite, Height)>,
+    pub activations: Vec<(Activation, Height)>,
 }
 
 impl Timetable {
@@ -50,14 +69,19 @@ impl Timetable {
         let (epochs, block) = (genesis.epochs(), Duration::from_millis(genesis.block_ms.into()));
         let lag = if intent.laggards.is_empty() { 0 } else { LATE_EPOCHS + RETURN_EPOCHS };
         let mut free_from = epochs.of(first);
-        let height_at = |time: &Duration| {
+        let mut height_at = |time: Duration| {
             let nearest = epochs.of(first + time.div_duration_f64(block) as u64 + epochs.0 / 2);
             let epoch = nearest.max(free_from + LEAST_NOTICE_EPOCHS);
             free_from = epoch + lag;
             epochs.start(epoch)
         };
-        let suites = [Suite::HYBRID, Suite::LATTICE].into_iter();
-        let activations = suites.zip(intent.times.iter().map(height_at)).collect();
+        let suites = [Suite::HYBRID, Suite::LATTICE].map(Activation::Suite).into_iter();
+        let mut timed: Vec<_> = suites.zip(intent.times.iter().copied()).collect();
+        if let Some(time) = intent.version_3 {
+            let place = timed.iter().take_while(|(_, other)| *other <= time).count();
+            timed.insert(place, (Activation::Version3, time));
+        }
+        let activations = timed.into_iter().map(|(what, time)| (what, height_at(time))).collect();
         Ok(Self { intent, start, seen: (Instant::now(), first), block, activations })
     }
 
@@ -67,10 +91,10 @@ impl Timetable {
 
     /// Refuses a run that would end before its last era, and so say nothing about it.
     pub fn require_within(&self, length: Duration) -> Result<()> {
-        let is_late = |&&(_, at): &&(Suite, Height)| self.time_of(at) >= self.start + length;
-        let Some((suite, at)) = self.activations.iter().find(is_late) else { return Ok(()) };
+        let is_late = |&&(_, at): &&(Activation, Height)| self.time_of(at) >= self.start + length;
+        let Some((what, at)) = self.activations.iter().find(is_late) else { return Ok(()) };
         let due = (self.time_of(*at) - self.start).as_secs();
-        Err(failure(BAD_INPUT, format_args!("{suite} would activate at {due} s: raise --seconds")))
+        Err(failure(BAD_INPUT, format_args!("{what} would activate at {due} s: raise --seconds")))
     }
 
     /// Takes the migrations with `min_ready` 0.67.
@@ -85,13 +109,28 @@ impl Timetable {
         };
         let (mut operator_clients, mut late) = (operator_clients(false)?, operator_clients(true)?);
         let (epoch_blocks, mut returned) = (localnet.genesis()?.epoch_blocks, None);
-        for &(suite, at) in &self.activations {
+        let mut reached = Height(0);
+        for &(what, at) in &self.activations {
             sleep_until(self.time_of(at.back(NOTICE_EPOCHS * epoch_blocks))).await;
-            let terms = Terms { at: Some(at), min_ready: Some("0.67".parse()?), deadline: None };
-            let height = operator::migrate(&operator_clients, suite, terms).await?;
+            // An earlier one that was postponed may have taken this one's height.
+            let at = Some(at).filter(|&at| at > reached + epoch_blocks);
+            let terms = Terms { at, min_ready: Some("0.67".parse()?), deadline: None };
+            let height = match what {
+                Activation::Suite(suite) => {
+                    operator::migrate(&operator_clients, suite, terms).await?
+                }
+                Activation::Version3 => {
+                    // A validator on an older build would stop, so this waits until all are ready.
+                    let all = absent.is_empty() && late.is_empty();
+                    let min_ready = if all { Some("1".parse()?) } else { terms.min_ready };
+                    let change = Change::Version(ProtocolVersion::V3);
+                    operator::enact(&operator_clients, change, Terms { min_ready, ..terms }).await?
+                }
+            };
+            reached = height;
             let now = self.start.elapsed().as_secs_f64();
-            progress(format_args!("{now:4.0} s  {suite} from height {height}"));
-            if !late.is_empty() {
+            progress(format_args!("{now:4.0} s  {what} from height {height}"));
+            if !late.is_empty() && matches!(what, Activation::Suite(_)) {
                 let register_at = height + LATE_EPOCHS * epoch_blocks;
                 returned = Some(laggards::bring_back(&late, register_at, self.start).await?);
                 operator_clients.append(&mut late);

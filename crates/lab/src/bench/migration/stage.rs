@@ -3,17 +3,25 @@
 use std::path::{Path, PathBuf};
 use std::thread;
 
+use anyhow::Context;
 use keyturn::failure::Result;
 use keyturn::files;
 use keyturn::localnet::Localnet;
+use keyturn_node::{Config, Home};
+use parking_lot::Mutex;
 
+use super::builds::Builds;
+use super::slow_disk::SlowDisk;
 use super::topology::{REGIONS, Topology};
-use crate::bench::regions::{Carried, Links, Place, Regions, address};
+use crate::bench::regions::{Carried, Health, Links, Place, Regions, address};
 
 /// Its machines are the validators', then one for each region's client, then the observer's.
 pub struct Stage {
     regions: Option<Regions>,
     validators: usize,
+    /// What each validator is started with, unless that is this build's `keyturn`.
+    programs: Mutex<Vec<Option<PathBuf>>>,
+    slow_disk: Option<SlowDisk>,
 }
 
 impl Stage {
@@ -22,8 +30,16 @@ impl Stage {
         let nodes = topology.0.iter().map(|part| Place::Node(part.region()));
         let others = (0..REGIONS).map(Place::Client).chain([Place::Observer]);
         let places: Vec<_> = nodes.chain(others).collect();
-        let stage = Self { regions: links.emulate(&places)?, validators: topology.0.len() };
+        let validators = topology.0.len();
+        let programs = Mutex::new(vec![None; validators]);
+        let stage =
+            Self { regions: links.emulate(&places)?, validators, programs, slow_disk: None };
         stage.enter(places.len() - 1).map(|()| stage)
+    }
+
+    pub fn with_builds(self, builds: &Builds) -> Self {
+        let programs = (0..self.validators).map(|index| builds.other(index).map(Path::to_owned));
+        Self { programs: Mutex::new(programs.collect()), ..self }
     }
 
     /// Writes the validators' addresses into `dir`, unless they are on loopback.
@@ -36,6 +52,16 @@ impl Stage {
         self.regions.as_ref().map(write).transpose()
     }
 
+    /// Changes a home's settings. One that stays as it is keeps the text that its build wrote.
+    pub fn configure(home: &Home, change: impl FnOnce(&mut Config)) -> Result<()> {
+        let (old, mut new) = (home.config()?, home.config()?);
+        change(&mut new);
+        if new != old {
+            home.write_config(&new)?;
+        }
+        Ok(())
+    }
+
     /// Moves this thread to the client's machine of `region`.
     pub fn enter_client(&self, region: usize) -> Result<()> {
         self.enter(self.validators + region)
@@ -46,8 +72,39 @@ impl Stage {
         each(members, |index| {
             self.regions.iter().try_for_each(|regions| regions.power_on(index))?;
             self.enter(index)?;
-            localnet.start(&[index]).map(drop)
+            localnet.clone().with_binary(self.program(localnet, index)).start(&[index]).map(drop)
         })
+    }
+
+    /// From their next start on, these run this build.
+    pub fn upgrade(&self, members: &[usize]) {
+        members.iter().for_each(|&index| self.programs.lock()[index] = None);
+    }
+
+    /// From their next start on, these have a disk that can be made slow. Its files go into `dir`.
+    pub fn mount_slow_disk(
+        &mut self,
+        dir: &Path,
+        localnet: &Localnet,
+        members: &[usize],
+    ) -> Result<()> {
+        let disk = SlowDisk::build(dir)?;
+        for &index in members {
+            let launcher = disk.launcher(index, &self.program(localnet, index))?;
+            self.programs.get_mut()[index] = Some(launcher);
+        }
+        self.slow_disk = Some(disk);
+        Ok(())
+    }
+
+    pub fn slow_disk(&self) -> Option<&SlowDisk> {
+        self.slow_disk.as_ref()
+    }
+
+    pub fn set_health(&self, members: &[usize], health: Health) -> Result<()> {
+        let regions = self.regions.as_ref().context("links on loopback cannot be harmed")?;
+        members.iter().for_each(|&index| regions.set_health(index, health));
+        Ok(())
     }
 
     /// The validators fall silent and close no connection.
@@ -63,6 +120,10 @@ impl Stage {
 
     pub fn finish(self) -> Result<Option<Carried>> {
         self.regions.map(Regions::finish).transpose()
+    }
+
+    fn program(&self, localnet: &Localnet, index: usize) -> PathBuf {
+        self.programs.lock()[index].clone().unwrap_or_else(|| localnet.binary.clone())
     }
 
     fn enter(&self, machine: usize) -> Result<()> {

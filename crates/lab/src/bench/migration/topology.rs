@@ -85,12 +85,30 @@ impl Topology {
         self.0.iter().position(|part| part.wave.is_none()).expect("the waves leave some out")
     }
 
+    pub fn share(&self, members: &[usize]) -> f64 {
+        let weight: u64 = members.iter().map(|&index| self.0[index].weight).sum();
+        weight as f64 / self.weight(|_| true) as f64
+    }
+
+    /// Takes `candidates` in order, and skips those that would outweigh a wave.
+    pub fn up_to_a_wave(&self, candidates: Vec<usize>) -> Vec<usize> {
+        let mut taken = Vec::new();
+        for index in candidates {
+            if self.share(&taken) + self.share(&[index]) <= WAVE_SHARE.1 {
+                taken.push(index);
+            }
+        }
+        taken
+    }
+
+    /// Those that no wave takes down.
+    pub fn rest(&self) -> Vec<usize> {
+        self.members(|part| part.wave.is_none())
+    }
+
     /// Each wave's share of the weight.
     pub fn shares(&self) -> Vec<f64> {
-        let share = |wave| {
-            self.weight(|part| part.wave == Some(wave)) as f64 / self.weight(|_| true) as f64
-        };
-        (0..WAVES).map(share).collect()
+        (0..WAVES).map(|wave| self.share(&self.wave(wave))).collect()
     }
 
     /// Writes the file that `localnet init --weights` reads.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use keyturn::failure::Result;
 use keyturn::load::{Fate, Row, Summary, nearest_rank};
 use keyturn_audit::{Depth, NodeSource, Options, Source};
-use keyturn_chain::{AccountId, Body, Era, Genesis, Height, Outcome, TransferId};
+use keyturn_chain::{AccountId, Action, Body, Era, Genesis, Height, Outcome, TransferId};
 use serde::Serialize;
 
 #[derive(Debug, Serialize)]
@@ -82,6 +82,16 @@ impl Verdict {
 impl Books<'_> {
     fn read(&mut self, height: Height, body: &Body) {
         for (transfer, outcome) in &body.transfers {
+            if let Action::Open { keys, amount } = &transfer.order.action {
+                // A load opens its accounts of other suites, which had nothing in genesis.
+                if *outcome == Outcome::Settled {
+                    let amount = i128::from(amount.0);
+                    self.moved.entry(transfer.order.sender).or_default().0 -= amount;
+                    self.moved.entry(AccountId::of(keys)).or_default().0 +=
+                        amount - self.opening_balance;
+                }
+                continue;
+            }
             let Some(row) = self.unmatched.remove(&transfer.order.id()) else {
                 self.unexpected += 1;
                 continue;

@@ -29,16 +29,19 @@ pub struct Wave {
 }
 
 /// Takes waves down in turn from a sixth of `length` to five sixths, each for a fifteenth of it.
+///
+/// In an upgrade each comes back on this build, and those in no wave follow the last one.
 pub async fn roll(
     stage: &Stage,
     localnet: &Localnet,
     topology: &Topology,
     timetable: &Timetable,
     (start, length): (Instant, Duration),
+    is_upgrade: bool,
 ) -> Result<Vec<Wave>> {
     sleep_until(start + length / 6).await;
     let (mut waves, now) = (Vec::new(), || start.elapsed().as_secs_f64());
-    while start.elapsed() < length * 5 / 6 {
+    while start.elapsed() < length * 5 / 6 || (is_upgrade && waves.len() < WAVES) {
         let (members, down_s) = (topology.wave(waves.len() % WAVES), now());
         let until = Instant::now() + length / 15;
         // Shifting by one each time round gives each wave every kind of failure.
@@ -57,9 +60,22 @@ pub async fn roll(
         }
         localnet.kill(&members)?;
         let started_s = now();
+        if is_upgrade {
+            stage.upgrade(&members);
+        }
         stage.start(localnet, &members)?;
         localnet.wait_until_voting(&members).await?;
         waves.push(Wave { kind: kind.to_owned(), down_s, started_s, voting_s: now() });
+        if is_upgrade && waves.len() == WAVES {
+            let (rest, down_s) = (topology.rest(), now());
+            localnet.stop(&rest)?;
+            stage.upgrade(&rest);
+            let started_s = now();
+            stage.start(localnet, &rest)?;
+            localnet.wait_until_voting(&rest).await?;
+            waves.push(Wave { kind: "upgrade".to_owned(), down_s, started_s, voting_s: now() });
+            progress(format_args!("{:4.0} s  all run this build", now()));
+        }
     }
     Ok(waves)
 }

@@ -40,7 +40,7 @@ impl Machine {
     pub fn boot(index: usize, mtu: u16) -> Result<Self> {
         let boot = move || {
             unshare(CloneFlags::CLONE_NEWNET).map_err(|error| match error {
-                Errno::EPERM => failure("not_root", "--round-trip-ms needs root, for namespaces"),
+                Errno::EPERM => failure("not_root", "emulated regions need root, for namespaces"),
                 other => anyhow::Error::new(other).context("cannot make a network namespace"),
             })?;
             // With offload nobody computes checksums, and a run of segments is copied in one piece.

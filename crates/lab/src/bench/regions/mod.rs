@@ -15,8 +15,10 @@ use self::machine::Machine;
 pub use self::machine::address;
 pub use self::relay::Carried;
 use self::relay::Relay;
-pub use self::wire::Place;
 use self::wire::{Conditions, Wire};
+pub use self::wire::{Health, Place};
+
+const USUAL_ROUND_TRIP_MS: u64 = 80;
 
 #[derive(Debug, Clone, Copy, clap::Args)]
 pub struct Links {
@@ -47,6 +49,11 @@ pub struct Regions {
 }
 
 impl Links {
+    /// Emulates regions, with the usual round trip if none was given.
+    pub fn in_regions(self) -> Self {
+        Self { round_trip_ms: self.round_trip_ms.or(Some(USUAL_ROUND_TRIP_MS)), ..self }
+    }
+
     pub fn uplink_mbit_s(self) -> Option<NonZeroU32> {
         NonZeroU32::new(self.mbit).filter(|_| self.paced)
     }
@@ -85,6 +92,10 @@ impl Regions {
             *self.relay.machine(index).write() = Some(machine);
         }
         Ok(())
+    }
+
+    pub fn set_health(&self, index: usize, health: Health) {
+        self.relay.wire().set_health(index, health);
     }
 
     pub fn finish(self) -> Result<Carried> {

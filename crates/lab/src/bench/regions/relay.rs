@@ -76,6 +76,10 @@ impl Relay {
         &self.shared.machines[index]
     }
 
+    pub fn wire(&self) -> &Wire {
+        &self.shared.wire
+    }
+
     pub fn finish(mut self) -> Result<Carried> {
         self.shared.is_over.store(true, Ordering::Relaxed);
         let join = |thread: JoinHandle<_>| thread.join().expect("the relay does not panic");

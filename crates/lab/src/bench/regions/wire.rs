@@ -27,6 +27,22 @@ pub struct Conditions {
     pub queue: Duration,
 }
 
+/// The state of one node's link.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Health {
+    Sound,
+    /// The rate holds each way. The loss and the delay befall what the node sends.
+    Thin {
+        mbit: u32,
+        loss_percent: u32,
+        extra_delay: Duration,
+    },
+    /// Other nodes get nothing that it sends. Clients do.
+    Unheard,
+    /// It reaches clients, and only those nodes that are split off too.
+    SplitOff,
+}
+
 pub struct Packet {
     pub bytes: Vec<u8>,
     /// Its size on a link, with every header.
@@ -41,6 +57,7 @@ pub struct Wire {
 
 struct Port {
     place: Place,
+    health: Mutex<Health>,
     /// When the outward link will have sent all that it holds.
     uplink_free: Mutex<Instant>,
     inbox: Mutex<Inbox>,
@@ -64,14 +81,42 @@ impl Place {
     }
 }
 
+impl Port {
+    /// The delay that the links' health adds to a packet, or `None` if the packet is lost.
+    fn passage_to(&self, to: &Port) -> Option<Duration> {
+        let own = *self.health.lock();
+        let other = *to.health.lock();
+        let is_cut =
+            own == Health::Unheard || (own == Health::SplitOff) != (other == Health::SplitOff);
+        match (self.place, to.place, own) {
+            (Place::Node(_), Place::Node(_), _) if is_cut => None,
+            (
+                _,
+                Place::Node(_) | Place::Client(_),
+                Health::Thin { loss_percent, extra_delay, .. },
+            ) => (!rand::random_ratio(loss_percent, 100)).then_some(extra_delay),
+            _ => Some(Duration::ZERO),
+        }
+    }
+}
+
 impl Wire {
     pub fn new(conditions: Conditions, places: &[Place], now: Instant) -> Self {
         let port = |&place| {
             let (flying, queued) = Default::default();
             let inbox = Inbox { flying, count: 0, downlink_free: now, queued };
-            Port { place, uplink_free: now.into(), inbox: inbox.into() }
+            Port {
+                place,
+                health: Health::Sound.into(),
+                uplink_free: now.into(),
+                inbox: inbox.into(),
+            }
         };
         Self { conditions, ports: places.iter().map(port).collect(), dropped: 0.into() }
+    }
+
+    pub fn set_health(&self, node: usize, health: Health) {
+        *self.ports[node].health.lock() = health;
     }
 
     /// A packet for a machine that does not exist vanishes.
@@ -80,6 +125,8 @@ impl Wire {
         let Some(left) = self.board(from, &mut from.uplink_free.lock(), &packet, now) else {
             return;
         };
+        let Some(extra_delay) = from.passage_to(to) else { return };
+        let left = left + extra_delay;
         let is_far = from.place.region().zip(to.place.region()).is_some_and(|(a, b)| a != b);
         let arrival = if is_far { left + self.conditions.delay } else { left };
         let inbox = &mut *to.inbox.lock();
@@ -94,7 +141,7 @@ impl Wire {
         while let Some(first) = inbox.flying.first_entry().filter(|first| first.key().0 <= now) {
             let ((arrival, _), packet) = first.remove_entry();
             if let Some(start) = self.board(port, &mut inbox.downlink_free, &packet, arrival) {
-                inbox.queued.push_back((start + self.time_on_link(&packet), packet));
+                inbox.queued.push_back((start + self.time_on_link(port, &packet), packet));
             }
         }
         inbox.queued.pop_front_if(|(due, _)| *due <= now)
@@ -121,12 +168,16 @@ impl Wire {
             self.dropped.fetch_add(1, Ordering::Relaxed);
             return None;
         }
-        *free = start + self.time_on_link(packet);
+        *free = start + self.time_on_link(port, packet);
         Some(start)
     }
 
-    fn time_on_link(&self, packet: &Packet) -> Duration {
-        Duration::from_nanos(packet.link_bytes as u64 * 8000 / u64::from(self.conditions.mbit))
+    fn time_on_link(&self, port: &Port, packet: &Packet) -> Duration {
+        let mbit = match *port.health.lock() {
+            Health::Thin { mbit, .. } => mbit,
+            _ => self.conditions.mbit,
+        };
+        Duration::from_nanos(packet.link_bytes as u64 * 8000 / u64::from(mbit))
     }
 }
 
@@ -137,8 +188,18 @@ mod tests {
 
     /// Sends the packets at once, each a millisecond long. Returns when each machine got its own.
     fn arrivals_ms(places: &[Place], sends: &[(usize, usize)]) -> (Vec<Vec<u128>>, u64) {
+        arrivals_when(places, &[], sends)
+    }
+
+    /// The same, where the first machines have `healths`.
+    fn arrivals_when(
+        places: &[Place],
+        healths: &[Health],
+        sends: &[(usize, usize)],
+    ) -> (Vec<Vec<u128>>, u64) {
         let (ms, start) = (Duration::from_millis, Instant::now());
         let wire = Wire::new(Conditions { delay: ms(40), mbit: 8, queue: ms(2) }, places, start);
+        healths.iter().enumerate().for_each(|(node, &health)| wire.set_health(node, health));
         for &(from, to) in sends {
             wire.send(from, to, Packet { bytes: Vec::new(), link_bytes: 1000 }, start);
         }
@@ -160,6 +221,27 @@ mod tests {
     fn a_node_sends_at_its_rate_and_drops_beyond_its_queue() {
         let sent = arrivals_ms(&[Node(0), Client(1)], &[(0, 1); 5]);
         assert_eq!(sent, (vec![vec![], vec![41, 42, 43]], 2));
+    }
+
+    #[test]
+    fn a_cut_between_nodes_spares_their_clients() {
+        let places = [Node(0), Node(0), Node(0), Client(0)];
+        let counts = |healths: &[Health]| {
+            let sends = [(0, 1), (0, 2), (0, 3), (2, 0)];
+            arrivals_when(&places, healths, &sends).0.iter().map(Vec::len).collect::<Vec<_>>()
+        };
+        assert_eq!(counts(&[Health::Unheard]), [1, 0, 0, 1]);
+        assert_eq!(counts(&[Health::SplitOff; 2]), [0, 1, 0, 1]);
+    }
+
+    #[test]
+    fn a_thin_link_is_slower_later_and_lossy() {
+        let thin = |loss_percent| {
+            let health =
+                Health::Thin { mbit: 4, loss_percent, extra_delay: Duration::from_millis(10) };
+            arrivals_when(&[Node(0), Client(0)], &[health], &[(0, 1); 2]).0.remove(1)
+        };
+        assert_eq!((thin(0), thin(100)), (vec![11, 13], vec![]));
     }
 
     #[test]

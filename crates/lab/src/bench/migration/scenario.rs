@@ -1,0 +1,144 @@
+//! Runs in which part of the network limps, goes unheard or is split off for a while.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::Context;
+use keyturn::failure::Result;
+use keyturn::load::{Plan, Row};
+use keyturn::localnet::Localnet;
+use keyturn::output::progress;
+use serde::Serialize;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::meter::{self, Costs};
+use super::stage::Stage;
+use super::topology::Topology;
+use crate::bench::capacity::Stretch;
+use crate::bench::regions::Health;
+
+const THIN_LINK: Health =
+    Health::Thin { mbit: 50, loss_percent: 2, extra_delay: Duration::from_millis(40) };
+/// A starved node runs for the first of these, and then stands for the second.
+const STARVED_TURN: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(80));
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Scenario {
+    /// 29% of the weight is on 50 Mbit/s links with 2% loss and 40 ms more delay
+    ThinLinks,
+    /// Each sync to disk takes 200 ms longer for 29% of the weight
+    SlowDisks,
+    /// 29% of the weight runs for only 20 ms of every 100
+    StarvedCores,
+    /// The busiest entry nodes, up to 29% of the weight, reach their clients but not their peers
+    Unheard,
+    /// The network is split, and neither side has a quorum
+    Halt,
+}
+
+/// The waits around a fault, by when the transfers were due.
+#[derive(Debug, Serialize)]
+pub struct Phases {
+    fault_s: Range<u64>,
+    before: Stretch,
+    during: Stretch,
+    after: Stretch,
+}
+
+/// What a scenario did to whom.
+#[derive(Debug, Serialize)]
+pub struct Harm {
+    name: Scenario,
+    validators: Vec<usize>,
+    /// What those spent meanwhile, which shows how hard they were hit.
+    costs: Costs,
+}
+
+impl Scenario {
+    pub fn needs_regions(self) -> bool {
+        matches!(self, Self::ThinLinks | Self::Unheard | Self::Halt)
+    }
+
+    /// Whom it strikes, in a run whose load has `seed`.
+    pub fn victims(self, topology: &Topology, seed: u64) -> Vec<usize> {
+        match self {
+            Self::ThinLinks | Self::SlowDisks | Self::StarvedCores => topology.wave(0),
+            Self::Unheard => topology.up_to_a_wave(Plan::busiest_entries(seed, topology.0.len())),
+            Self::Halt => [topology.wave(0), topology.wave(1)].concat(),
+        }
+    }
+
+    /// The middle third of a run.
+    pub fn span(seconds: u64) -> Range<u64> {
+        seconds / 3..seconds * 2 / 3
+    }
+
+    pub async fn strike(
+        self,
+        stage: &Stage,
+        localnet: &Localnet,
+        validators: Vec<usize>,
+        span: Range<Instant>,
+    ) -> Result<Harm> {
+        let apis = localnet.network.apis();
+        let apis: Vec<_> = validators.iter().map(|&index| apis[index].clone()).collect();
+        sleep_until(span.start).await;
+        progress(format_args!("{self:?} begins for {} validators", validators.len()));
+        let fault = async {
+            self.set(stage, &validators, true)?;
+            while self == Self::StarvedCores && Instant::now() < span.end {
+                localnet.pause(&validators)?;
+                sleep(STARVED_TURN.1).await;
+                localnet.resume(&validators)?;
+                sleep(STARVED_TURN.0).await;
+            }
+            sleep_until(span.end).await;
+            self.set(stage, &validators, false)
+        };
+        let (usage, ()) = tokio::try_join!(meter::measure(&apis, span.end - span.start), fault)?;
+        progress(format_args!("{self:?} ends"));
+        Ok(Harm { name: self, validators, costs: usage.overall })
+    }
+
+    fn set(self, stage: &Stage, validators: &[usize], is_on: bool) -> Result<()> {
+        let health = match self {
+            Self::StarvedCores => return Ok(()),
+            Self::SlowDisks => return stage.slow_disk().context("no slow disk")?.set_slow(is_on),
+            _ if !is_on => Health::Sound,
+            Self::ThinLinks => THIN_LINK,
+            Self::Unheard => Health::Unheard,
+            Self::Halt => Health::SplitOff,
+        };
+        stage.set_health(validators, health)
+    }
+}
+
+impl Phases {
+    /// `rows` are in order of due time.
+    pub fn of(rows: &[Row], fault_s: Range<u64>) -> Self {
+        let end = rows.last().map_or(0, |row| (row.due_ms / 1e3).ceil() as u64).max(fault_s.end);
+        Self {
+            before: Stretch::of(rows, 0..fault_s.start),
+            during: Stretch::of(rows, fault_s.clone()),
+            after: Stretch::of(rows, fault_s.end..end),
+            fault_s,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_halt_takes_the_quorum_away() {
+        for (validators, seed) in [(4, 1), (16, 2), (150, 3), (500, 4)] {
+            let topology = Topology::draw(validators, seed).unwrap();
+            let share = |scenario: Scenario| topology.share(&scenario.victims(&topology, seed));
+            assert!((0.34..0.66).contains(&share(Scenario::Halt)), "{validators}");
+            assert!((0.15..=0.30).contains(&share(Scenario::ThinLinks)), "{validators}");
+            assert!((0.05..=0.30).contains(&share(Scenario::Unheard)), "{validators}");
+        }
+    }
+}
