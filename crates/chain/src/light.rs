@@ -233,6 +233,34 @@ impl Trust {
         }
     }
 
+    /// The highest header that it has remembered, started at, or taken a handover from.
+    pub fn top(&self) -> Option<&Header> {
+        let known = [self.newest(), self.base_header(), self.schedule.naming_header()];
+        known.into_iter().flatten().max_by_key(|header| header.height)
+    }
+
+    /// A copy that remembers no block but the newest, and so is quick to make.
+    pub fn top_only(&self) -> Self {
+        let (checkpoint_header, resumed) = (self.checkpoint_header.clone(), self.resumed.clone());
+        let (schedule, newest) = (self.schedule.clone(), self.newest.clone());
+        Self { schedule, checkpoint_header, resumed, newest, remembered: BTreeMap::new(), ..*self }
+    }
+
+    /// Checks that `header` is [`Self::top`], or that `path` leads from it to that. This rests on no
+    /// key of the header's own time, and costs a few hashes in place of a certificate.
+    pub fn verify_ancestor(
+        &self,
+        header: &Header,
+        path: Option<&Ancestry>,
+    ) -> Result<Verified<Header>, Distrust> {
+        let reached = path.map_or(header, |path| &path.descendant);
+        if self.top() != Some(reached) {
+            return Err(Distrust::OtherBlock(reached.height));
+        }
+        path.map_or(Ok(()), |path| path.check(self.schedule.epochs(), header))?;
+        Ok(Verified::under_checkpoint(header.clone()))
+    }
+
     /// Whether `header` is one of those remembered.
     pub fn knows(&self, header: &Header) -> bool {
         self.remembered.get(&header.height) == Some(&header.hash())

@@ -129,6 +129,11 @@ impl Schedule {
         })
     }
 
+    /// The committed header that names the newest committee, unless that is genesis's.
+    pub fn naming_header(&self) -> Option<&Header> {
+        self.naming_header.as_ref()
+    }
+
     /// The genesis hash, which every signature binds.
     pub fn network(&self) -> &Hash {
         &self.network

@@ -2,6 +2,7 @@
 
 use keyturn_api::{ApiError, ErrorCode};
 use keyturn_chain::{Checkpoint, Distrust, Height, Rejection};
+use keyturn_files::FileError;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -25,6 +26,26 @@ pub enum Error {
          once that hold lapses, up to height {last_valid}"
     )]
     Reused { used: Height, last_valid: Height },
+    #[error(
+        "the search for earlier attempts cannot start at height {since}, since the newest block is \
+         {tip}. Give a block's height, not a date"
+    )]
+    SinceAboveTip { since: Height, tip: Height },
+    #[error(
+        "the newest block that any node proves is {height}, from {age_s} s ago, and its node sees no \
+         commits: the chain has halted, or the nodes are cut off from it"
+    )]
+    Stale { height: Height, age_s: u64 },
+    /// The remembered anchor is damaged. The message names its file.
+    #[error("{0}")]
+    BadAnchor(String),
+    /// A certified history contradicts the remembered anchor. The message names its file.
+    #[error("{0}")]
+    AnchorConflict(String),
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error("cannot sign for the sender: {0}")]
+    MissingKey(String),
     #[error(transparent)]
     Distrust(#[from] Distrust),
 }
@@ -50,6 +71,21 @@ impl Error {
             || self.api_code().is_some_and(ErrorCode::is_transient)
     }
 
+    /// Whether two histories are both certified, so that nothing more can be believed.
+    pub(crate) fn is_conflict(&self) -> bool {
+        matches!(self, Self::AnchorConflict(_) | Self::Distrust(Distrust::Conflict { .. }))
+    }
+
+    /// For a read of something that is known to be committed: a node that lacks it is behind.
+    pub(crate) fn if_absent_behind(mut self) -> Self {
+        if let Self::Api { error, .. } = &mut self
+            && error.code == ErrorCode::NotFound
+        {
+            error.code = ErrorCode::CatchingUp;
+        }
+        self
+    }
+
     /// Whether the node will soon be able to answer.
     pub(crate) fn is_passing(&self) -> bool {
         matches!(
@@ -65,21 +101,25 @@ impl Error {
             Self::Unreachable { .. } => 1,
             Self::Api { error, .. } if error.code.status() >= 500 => 2,
             Self::Api { error, .. } if error.code == ErrorCode::NotFound => 3,
-            Self::Api { .. } | Self::Reused { .. } => 4,
+            Self::Api { .. } | Self::Reused { .. } | Self::Stale { .. } => 4,
+            Self::SinceAboveTip { .. } | Self::File(_) | Self::MissingKey(_) => 4,
             Self::BadAnswer { .. } | Self::Distrust(_) => 5,
-            Self::Disagreement { .. } => 6,
+            Self::Disagreement { .. } | Self::BadAnchor(_) | Self::AnchorConflict(_) => 6,
         }
     }
 
     /// A `snake_case` name of the cause, for scripts.
     pub fn code(&self) -> String {
         match self {
-            Self::BadUrl(_) | Self::NoNodes => "bad_input",
+            Self::BadUrl(_) | Self::NoNodes | Self::SinceAboveTip { .. } => "bad_input",
+            Self::BadAnchor(_) | Self::File(_) => "bad_input",
+            Self::MissingKey(_) => "missing_key",
+            Self::Stale { .. } => "stalled",
             Self::Unreachable { .. } => "unreachable",
             Self::BadAnswer { .. } => "bad_answer",
-            Self::Disagreement { .. } | Self::Distrust(Distrust::Conflict { .. }) => {
-                "nodes_disagree"
-            }
+            Self::Disagreement { .. }
+            | Self::AnchorConflict(_)
+            | Self::Distrust(Distrust::Conflict { .. }) => "nodes_disagree",
             Self::Distrust(_) => "invalid",
             Self::Reused { .. } => "undecided",
             Self::Api { error, .. } => {

@@ -1,5 +1,6 @@
-//! The connection to one node.
+//! The connection to one node, which may be behind a proxy.
 
+use std::fmt;
 use std::marker::PhantomData;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,10 +10,12 @@ use keyturn_api::frames::FrameReader;
 use keyturn_api::limits::MAX_FRAME_BYTES;
 use keyturn_api::{BINARY, ErrorBody, ErrorCode};
 use keyturn_chain::decode;
+use parking_lot::Mutex;
 use reqwest::header::{ACCEPT, CONTENT_TYPE};
-use reqwest::{RequestBuilder, Response, Url};
+use reqwest::{Method, RequestBuilder, Response, StatusCode, Url};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::{Error, Result};
 
@@ -21,138 +24,241 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const READ_TIMEOUT: Duration = Duration::from_secs(40);
 /// Room for several certificates in flight, so that flow control never costs a round trip.
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
+/// A long answer has no deadline, but must bring this many more bytes within each such time.
+const LEAST_PROGRESS: (usize, Duration) = (64 << 10, Duration::from_secs(5));
 
 /// One node's HTTP API, typed. It verifies nothing and retries nothing. Clones share a connection.
-#[derive(Debug, Clone)]
-pub struct Node {
-    url: Arc<str>,
-    http: reqwest::Client,
+#[derive(Clone)]
+pub struct Node(Arc<Endpoint>);
+
+struct Endpoint {
+    /// With any user name and password, so it is never shown.
+    base: String,
+    shown: String,
+    connections: Mutex<Connections>,
+}
+
+#[derive(Clone)]
+struct Connections {
+    /// HTTP/2 if it is plain. With TLS, the handshake chooses.
+    first: reqwest::Client,
+    /// HTTP/1.1, for a plain proxy. Nothing tells a client beforehand that one is there.
+    fallback: Option<reqwest::Client>,
+    /// Which of the two has worked since the last failure.
+    working: Option<reqwest::Client>,
+}
+
+impl Connections {
+    fn new(is_plain: bool) -> reqwest::Result<Self> {
+        let builder = || {
+            reqwest::Client::builder()
+                .redirect(reqwest::redirect::Policy::none())
+                .connect_timeout(CONNECT_TIMEOUT)
+                .read_timeout(READ_TIMEOUT)
+                .http2_initial_stream_window_size(STREAM_WINDOW_BYTES)
+                .http2_initial_connection_window_size(4 * STREAM_WINDOW_BYTES)
+        };
+        if !is_plain {
+            return Ok(Self { first: builder().build()?, fallback: None, working: None });
+        }
+        // Plain HTTP/2 passes no forward proxy, and needs none of the system's root certificates.
+        let plain = || builder().no_proxy().tls_certs_only([]);
+        let (first, fallback) = (plain().http2_prior_knowledge(), plain().http1_only());
+        Ok(Self { first: first.build()?, fallback: Some(fallback.build()?), working: None })
+    }
 }
 
 impl Node {
-    /// `url` is a base URL such as `http://127.0.0.1:7000`. It connects on first use.
+    /// `url` is a base URL such as `http://127.0.0.1:7000`. A user name and password in it are sent
+    /// as basic authentication, and are never shown. It connects on first use.
     pub fn new(url: &str) -> Result<Self> {
         let parsed = Url::parse(url).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
-        let parsed = parsed.filter(|url| url.query().is_none() && url.fragment().is_none());
-        let parsed = parsed.ok_or_else(|| Error::BadUrl(url.to_owned()))?;
-        let mut builder = reqwest::Client::builder()
-            .redirect(reqwest::redirect::Policy::none())
-            .connect_timeout(CONNECT_TIMEOUT)
-            .read_timeout(READ_TIMEOUT)
-            .http2_initial_stream_window_size(STREAM_WINDOW_BYTES)
-            .http2_initial_connection_window_size(4 * STREAM_WINDOW_BYTES);
-        if parsed.scheme() == "http" {
-            // Plain HTTP/2 passes no proxy, and needs none of the system's root certificates.
-            builder = builder.http2_prior_knowledge().no_proxy().tls_certs_only([]);
-        }
-        let url: Arc<str> = parsed.as_str().trim_end_matches('/').into();
-        let http = builder.build().map_err(|error| unreachable(&url, &error))?;
-        Ok(Self { url, http })
+        // An `@` in the path is the end of a password that holds a `/`.
+        let is_base = |url: &Url| {
+            url.query().is_none() && url.fragment().is_none() && !url.path().contains('@')
+        };
+        let mut parsed = parsed.filter(is_base).ok_or_else(|| Error::BadUrl(censored(url)))?;
+        let base = parsed.as_str().trim_end_matches('/').to_owned();
+        parsed.set_password(None).and(parsed.set_username("")).expect("the URL has a host");
+        let shown = parsed.as_str().trim_end_matches('/').to_owned();
+        let connections = Connections::new(parsed.scheme() == "http");
+        let connections = connections.map_err(|error| unreachable(&shown, error))?.into();
+        Ok(Self(Arc::new(Endpoint { base, shown, connections })))
     }
 
+    /// Its base URL, without any user name and password.
     pub fn url(&self) -> &str {
-        &self.url
+        &self.0.shown
     }
 
     /// Gets JSON. `query` is `&()` for none.
     pub async fn get<T: DeserializeOwned>(&self, path: &str, query: &impl Serialize) -> Result<T> {
-        self.json(self.request(path, query)).await
+        self.json(self.send(Method::GET, path, |request| request.query(query)).await?).await
     }
 
     /// Posts and gets JSON.
     pub async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T> {
-        self.json(self.http.post(format!("{}{path}", self.url)).json(body)).await
+        self.json(self.send(Method::POST, path, |request| request.json(body)).await?).await
     }
 
-    /// Gets one value in the canonical encoding.
+    /// Gets one value in the canonical encoding. It fails if the answer makes no progress.
     pub async fn get_binary<T: BorshDeserialize>(
         &self,
         path: &str,
         query: &impl Serialize,
     ) -> Result<T> {
-        let response = self.send(self.request(path, query).header(ACCEPT, BINARY)).await?;
+        let response = timeout(2 * LEAST_PROGRESS.1, self.ask_for_binary(path, query)).await;
+        let response = response.map_err(|_| self.unreachable("it does not answer"))??;
         decode(&self.body(response).await?).map_err(|error| self.bad_answer(error))
     }
 
     /// Gets a stream of frames.
     pub async fn get_frames<T>(&self, path: &str, query: &impl Serialize) -> Result<Frames<T>> {
-        self.frames(self.request(path, query)).await
+        Ok(self.frames(self.ask_for_binary(path, query).await?))
     }
 
     pub(crate) async fn post_for_frames<T>(&self, path: &str, body: Vec<u8>) -> Result<Frames<T>> {
-        let request = self.http.post(format!("{}{path}", self.url));
-        self.frames(request.header(CONTENT_TYPE, BINARY).body(body)).await
+        let body = bytes::Bytes::from(body);
+        let fill = |request: RequestBuilder| {
+            request.header(ACCEPT, BINARY).header(CONTENT_TYPE, BINARY).body(body.clone())
+        };
+        Ok(self.frames(self.send(Method::POST, path, fill).await?))
+    }
+
+    /// Leaves its connections to the requests that are using them, and opens new ones.
+    pub(crate) fn reconnect(&self) {
+        if let Ok(fresh) = Connections::new(self.url().starts_with("http:")) {
+            *self.0.connections.lock() = fresh;
+        }
     }
 
     pub(crate) fn bad_answer(&self, cause: impl ToString) -> Error {
-        Error::BadAnswer { node: self.url.to_string(), cause: cause.to_string() }
+        Error::BadAnswer { node: self.url().to_owned(), cause: cause.to_string() }
     }
 
     /// An error as the node itself might have given it.
     pub(crate) fn lacks(&self, code: ErrorCode, cause: impl ToString) -> Error {
-        Error::Api { node: self.url.to_string(), error: code.because(cause) }
+        Error::Api { node: self.url().to_owned(), error: code.because(cause) }
     }
 
     pub(crate) fn unreachable(&self, cause: &str) -> Error {
-        Error::Unreachable { node: self.url.to_string(), cause: cause.to_owned() }
+        Error::Unreachable { node: self.url().to_owned(), cause: cause.to_owned() }
     }
 
-    fn request(&self, path: &str, query: &impl Serialize) -> RequestBuilder {
-        self.http.get(format!("{}{path}", self.url)).query(query)
+    async fn ask_for_binary(&self, path: &str, query: &impl Serialize) -> Result<Response> {
+        self.send(Method::GET, path, |request| request.query(query).header(ACCEPT, BINARY)).await
     }
 
-    async fn json<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T> {
-        let body = self.body(self.send(request).await?).await?;
-        serde_json::from_slice(&body).map_err(|error| self.bad_answer(error))
+    async fn json<T: DeserializeOwned>(&self, response: Response) -> Result<T> {
+        serde_json::from_slice(&self.body(response).await?).map_err(|error| self.bad_answer(error))
     }
 
-    async fn frames<T>(&self, request: RequestBuilder) -> Result<Frames<T>> {
-        let response = self.send(request.header(ACCEPT, BINARY)).await?;
-        Ok(Frames {
-            node: self.clone(),
-            response,
-            reader: FrameReader::default(),
-            item: PhantomData,
-        })
+    fn frames<T>(&self, response: Response) -> Frames<T> {
+        Frames { node: self.clone(), response, reader: FrameReader::default(), item: PhantomData }
     }
 
-    async fn send(&self, request: RequestBuilder) -> Result<Response> {
-        let response = request.send().await.map_err(|error| unreachable(&self.url, &error))?;
+    async fn send(
+        &self,
+        method: Method,
+        path: &str,
+        fill: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<Response> {
+        let url = format!("{}{path}", self.0.base);
+        let sent = self.transmit(|http| fill(http.request(method.clone(), &url))).await;
+        let response = sent.map_err(|error| unreachable(self.url(), error))?;
         let status = response.status();
         if status.is_success() {
             return Ok(response);
         }
-        Err(match serde_json::from_slice(&self.body(response).await?) {
-            Ok(ErrorBody { error }) => Error::Api { node: self.url.to_string(), error },
-            Err(_) => self.unreachable(&format!("something else answered with status {status}")),
+        Err(match (serde_json::from_slice(&self.body(response).await?), status) {
+            (Ok(ErrorBody { error }), _) => Error::Api { node: self.url().to_owned(), error },
+            // These are how a proxy limits its clients' rates.
+            (Err(_), StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) => {
+                self.lacks(ErrorCode::Busy, format_args!("a proxy gave the status {status}"))
+            }
+            (Err(_), _) => {
+                self.unreachable(&format!("something else answered with status {status}"))
+            }
         })
     }
 
+    async fn transmit(
+        &self,
+        request: impl Fn(&reqwest::Client) -> RequestBuilder,
+    ) -> reqwest::Result<Response> {
+        let Connections { first, fallback, working } = self.0.connections.lock().clone();
+        if let Some(working) = working {
+            let sent = request(&working).send().await;
+            return sent.inspect_err(|_| self.0.connections.lock().working = None);
+        }
+        let (response, http) = match (request(&first).send().await, fallback) {
+            (Err(error), Some(fallback)) if !error.is_connect() && !error.is_timeout() => {
+                (request(&fallback).send().await?, fallback)
+            }
+            (sent, _) => (sent?, first),
+        };
+        self.0.connections.lock().working = Some(http);
+        Ok(response)
+    }
+
     async fn body(&self, mut response: Response) -> Result<Vec<u8>> {
-        let mut body = Vec::new();
-        while let Some(chunk) = response.chunk().await.map_err(|e| unreachable(&self.url, &e))? {
-            if body.len() + chunk.len() > MAX_FRAME_BYTES {
+        let (least_bytes, period) = LEAST_PROGRESS;
+        let (mut body, mut deadline) = (Vec::new(), Instant::now() + period);
+        loop {
+            let chunk = timeout_at(deadline, response.chunk()).await;
+            let chunk = chunk.map_err(|_| self.unreachable("its answer makes no progress"))?;
+            let Some(chunk) = chunk.map_err(|error| unreachable(self.url(), error))? else {
+                return Ok(body);
+            };
+            let length = body.len() + chunk.len();
+            if length > MAX_FRAME_BYTES {
                 return Err(self.bad_answer("it is longer than 256 MiB"));
+            }
+            if length / least_bytes > body.len() / least_bytes {
+                deadline = Instant::now() + period;
             }
             body.extend_from_slice(&chunk);
         }
-        Ok(body)
+    }
+}
+
+impl fmt::Debug for Node {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Node").field(&self.url()).finish()
+    }
+}
+
+/// Text that was meant as a URL, without anything that may be a password or a token. A comma in a
+/// password cuts a list of URLs there, so the `@` may be missing.
+fn censored(text: &str) -> String {
+    let (scheme, rest) = text.split_at(text.find("://").map_or(0, |at| at + "://".len()));
+    let rest = rest.rsplit_once('@').map_or(rest, |(_, host)| host);
+    let is_port = |at: usize| rest[at + 1..].bytes().all(|byte| byte.is_ascii_digit());
+    match rest.find([':', '?', '#']).filter(|&at| !is_port(at)) {
+        Some(at) => format!("{scheme}{}...", &rest[..=at]),
+        None => format!("{scheme}{rest}"),
     }
 }
 
 /// The innermost cause is the one that helps, such as "Connection refused".
-fn unreachable(url: &str, error: &(dyn std::error::Error + 'static)) -> Error {
+fn unreachable(url: &str, error: reqwest::Error) -> Error {
+    let error: &dyn std::error::Error = &error.without_url();
     let cause = std::iter::successors(Some(error), |error| error.source()).last().unwrap_or(error);
     Error::Unreachable { node: url.to_owned(), cause: cause.to_string() }
 }
 
 /// A streamed answer.
-#[derive(Debug)]
 pub struct Frames<T> {
     node: Node,
     response: Response,
     reader: FrameReader,
     item: PhantomData<fn() -> T>,
+}
+
+impl<T> fmt::Debug for Frames<T> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Frames").field(&self.node).finish()
+    }
 }
 
 impl<T: BorshDeserialize> Frames<T> {
@@ -162,7 +268,7 @@ impl<T: BorshDeserialize> Frames<T> {
             if let Some(item) = self.reader.pop().map_err(|error| self.node.bad_answer(error))? {
                 return Ok(Some(item));
             }
-            match self.response.chunk().await.map_err(|e| unreachable(&self.node.url, &e))? {
+            match self.response.chunk().await.map_err(|e| unreachable(self.node.url(), e))? {
                 Some(chunk) => self.reader.push(&chunk),
                 None if self.reader.is_empty() => return Ok(None),
                 None => return Err(self.node.unreachable("the answer was cut short")),

@@ -3,19 +3,33 @@
 //! - [`Node`] is one node's HTTP API, typed and unverified.
 //! - [`Light`] asks any of several nodes, and believes only what it can verify.
 //! - [`Client`] submits transfers with failover, and answers with verified receipts.
+//! - [`Wallet`] keeps an account's keys, and what it has read of its statement.
+//!
+//! # Example
+//!
+//! This program pays an invoice once, however often it is run:
+//!
+//! ```no_run
+#![doc = include_str!("../examples/pay_once.rs")]
+//! ```
 
 mod error;
-mod feed;
+pub mod failover;
 mod http;
 mod light;
-mod member;
 mod pay;
 mod pool;
+mod reference;
 mod routes;
+mod sent;
 mod submit;
+mod wallet;
 
 pub use error::{Error, Result};
 pub use http::{Frames, Node};
-pub use light::{Commits, Light, Lookup, Statement, Survey};
-pub use pay::{Paid, Payer, Payment, Record};
+pub use light::{Commits, Light, Lookup, Notice, Options, Statement, Survey};
+pub use pay::{Paid, Payer, Payment, Payments};
+pub use reference::ReferenceText;
+pub use sent::{Record, Search};
 pub use submit::{Answer, Client, Pending, Statistics};
+pub use wallet::{AccountFile, Wallet};

@@ -1,18 +1,19 @@
 //! Paying exactly once, however long ago an earlier attempt was.
 
-use std::collections::HashMap;
+use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use keyturn_api::ErrorCode;
-use keyturn_chain::{
-    AccountId, Action, Entry, Height, Order, Outcome, Receipt, Reference, Transfer, TransferId,
-};
-use keyturn_crypto::Signer;
+use keyturn_chain::{AccountId, Action, Height, Order, Outcome, Receipt, Reference, Transfer};
+use keyturn_crypto::{ProtocolVersion, Signer};
 
-use crate::{Answer, Client, Error, Pending, Result};
+use crate::sent::{Sent, Wanted};
+use crate::{Answer, Client, Error, Light, Pending, Record, Result, Search};
 
 /// The most payments that wait for receipts at one time.
-const IN_FLIGHT: usize = 4096;
+const IN_FLIGHT: usize = 16_384;
 
 /// An account, with its current keys.
 #[derive(Debug, Clone)]
@@ -28,12 +29,15 @@ pub struct Payment {
     pub action: Action,
 }
 
-/// A committed transfer, proved by its receipt or by the statement.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Record {
-    pub id: TransferId,
-    pub height: Height,
-    pub outcome: Outcome,
+/// Payments of one sender whose references differ, and how to find earlier attempts at them.
+#[derive(Debug, Clone, Copy)]
+pub struct Payments<'a> {
+    pub list: &'a [Payment],
+    /// Other references that a payment may have been made under, each with its place in the list.
+    /// See [`ReferenceText::former`](crate::ReferenceText::former).
+    pub former: &'a [(Reference, u32)],
+    /// `None` says that the references have never been used.
+    pub search: Option<&'a Search>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -48,13 +52,60 @@ pub enum Paid {
     Refused(Error),
 }
 
+impl Paid {
+    /// Of a reference's several outcomes, the one that counts most: money that moved must not be
+    /// reported as unpaid.
+    fn weight(&self) -> u8 {
+        match self {
+            Self::Now(record) | Self::Before(record) if record.outcome == Outcome::Settled => 3,
+            Self::Now(_) | Self::Before(_) => 2,
+            Self::Conflict(_) => 1,
+            Self::Refused(_) => 0,
+        }
+    }
+}
+
+impl Light {
+    /// What has become of each of `payments` already, and the height up to which that is proved.
+    pub async fn earlier_attempts(
+        &self,
+        sender: AccountId,
+        payments: Payments<'_>,
+    ) -> Result<(Vec<Option<Paid>>, Height)> {
+        let mut tally = Tally::new(sender, payments);
+        let proved = tally.search_to_tip(self, &mut |_, _| ()).await?;
+        Ok((tally.results, proved))
+    }
+
+    /// Groups `payments` into as few orders as the network's protocol version allows. Each must have
+    /// had no outcome up to the verified height `proved`.
+    pub fn orders<'a>(
+        &self,
+        sender: AccountId,
+        payments: impl IntoIterator<Item = &'a Payment>,
+        proved: Height,
+    ) -> Vec<Order> {
+        let last_valid = self.last_valid(proved);
+        let most = if self.version() >= ProtocolVersion::V3 { Order::MAX_MEMBERS } else { 1 };
+        let singles: Vec<_> = payments.into_iter().map(|it| it.order(sender, last_valid)).collect();
+        let alike =
+            singles.chunk_by(|one, next| one.payment().is_some() && next.payment().is_some());
+        let join = |orders: &[Order]| {
+            let members: Vec<_> = orders.iter().filter_map(Order::payment).collect();
+            Order::bulk(sender, last_valid, &members).unwrap_or_else(|| orders[0].clone())
+        };
+        alike.flat_map(|orders| orders.chunks(most)).map(join).collect()
+    }
+}
+
 impl Client {
     /// Makes each of `payments`, whose references differ, take effect at most once, and returns
     /// what became of each. `on_result` sees each as it ends.
     ///
     /// A reference is held only for a window of blocks, so the statement is read first: `since` is
     /// a height at or before the first attempt at any of them. `None` says that the references have
-    /// never been used. A payment that expires with no outcome is signed again.
+    /// never been used. A payment that expires with no outcome is signed again. From protocol
+    /// version 3, one signature covers many payments.
     pub async fn pay(
         &self,
         payer: &Payer,
@@ -62,50 +113,136 @@ impl Client {
         since: Option<Height>,
         mut on_result: impl FnMut(&Paid),
     ) -> Result<Vec<Paid>> {
-        let light = self.light();
-        let places: HashMap<_, _> = payments.iter().map(|each| each.reference).zip(0..).collect();
-        let mut results: Vec<Option<Paid>> = vec![None; payments.len()];
-        let window = light.genesis().window_blocks;
-        let mut proved = light.tip().await?.height;
-        let (mut unread, mut first_open) = (since, 0);
+        let search = since.map(Search::since);
+        let payments = Payments { list: payments, former: &[], search: search.as_ref() };
+        self.pay_all(payer, payments, |_, paid| on_result(paid)).await
+    }
+
+    /// As [`Self::pay`], with a wallet's cache and former references. `on_result` also gets the
+    /// payment's place.
+    pub async fn pay_all(
+        &self,
+        payer: &Payer,
+        payments: Payments<'_>,
+        mut on_result: impl FnMut(usize, &Paid),
+    ) -> Result<Vec<Paid>> {
+        let (light, window) = (self.light(), self.light().genesis().window_blocks);
+        let mut tally = Tally::new(payer.account, payments);
+        let mut proved = tally.search_to_tip(light, &mut on_result).await?;
+        let mut unsent: VecDeque<_> = (0..payments.list.len()).collect();
+        let mut attempts = FuturesUnordered::new();
         loop {
-            if let Some(from) = unread {
-                let note = |entry: &Entry| {
-                    let Some(&place) = places.get(&entry.reference) else { return };
-                    let found = payments[place].judge(payer, entry);
-                    match &results[place] {
-                        None => on_result(&found),
-                        Some(Paid::Conflict(_)) => {}
-                        Some(_) => return,
-                    }
-                    results[place] = Some(found);
-                };
-                light.scan_sent(payer.account, from, proved, note).await?;
+            // New attempts need most of a window to live in, and so a newer proof of absence.
+            if !unsent.is_empty() && light.height().since(proved) > window / 4 {
+                let (from, to) = (proved.next(), light.height());
+                tally.search(light, from, to, &mut on_result).await?;
+                proved = to;
             }
-            let open = (first_open..payments.len()).filter(|&place| results[place].is_none());
-            let open: Vec<_> = open.take(IN_FLIGHT).collect();
-            let Some(&first) = open.first() else { break };
-            let (last_valid, network) = (light.last_valid(proved), light.network());
-            let sign = |&place: &usize| -> Transfer {
-                payments[place].order(payer, last_valid).sign(&network, &payer.signer)
-            };
-            let sent: Vec<_> = open.iter().map(|place| self.submit(sign(place), None)).collect();
-            for (place, pending) in open.into_iter().zip(sent) {
-                results[place] = conclude(pending, last_valid.back(window)..=last_valid)
-                    .await
-                    .inspect(&mut on_result);
+            while attempts.len() + Order::MAX_MEMBERS <= IN_FLIGHT && !unsent.is_empty() {
+                let open =
+                    std::iter::from_fn(|| unsent.pop_front()).filter(|&at| tally.is_open(at));
+                let places: Vec<_> = open.take(Order::MAX_MEMBERS).collect();
+                let orders = light.orders(
+                    payer.account,
+                    places.iter().map(|&at| &payments.list[at]),
+                    proved,
+                );
+                let signed = orders.into_iter().map(|it| it.sign(&light.network(), &payer.signer));
+                let pending =
+                    signed.flat_map(|transfer: Transfer| self.submit_bulk(transfer, None));
+                let last_valid = light.last_valid(proved);
+                for (place, pending) in places.into_iter().zip(pending) {
+                    tally.was_sent[place] = true;
+                    let valid = last_valid.back(window)..=last_valid;
+                    attempts.push(async move { (place, conclude(pending, valid).await) });
+                }
             }
-            // The next attempts need a window of their own, and so a newer proof of absence.
-            let is_stale = light.height().since(proved) > window / 4;
-            let is_done = results[first..].iter().all(Option::is_some);
-            (first_open, unread) = (first, (is_stale && !is_done).then(|| proved.next()));
-            proved = if is_stale { light.height() } else { proved };
+            match attempts.next().await {
+                Some((place, Some(paid))) => tally.note(place, paid, &mut on_result),
+                Some((place, None)) => unsent.push_back(place),
+                None => break,
+            }
         }
-        Ok(results.into_iter().flatten().collect())
+        Ok(tally.results.into_iter().map(|paid| paid.expect("each has ended")).collect())
     }
 }
 
-/// What became of an attempt, or `None` if it expired. Only a rival at one of the `valid` heights
+/// What is known of each payment.
+struct Tally<'a> {
+    sender: AccountId,
+    payments: Payments<'a>,
+    wanted: Wanted,
+    results: Vec<Option<Paid>>,
+    was_sent: Vec<bool>,
+}
+
+impl<'a> Tally<'a> {
+    fn new(sender: AccountId, payments: Payments<'a>) -> Self {
+        let own = payments.list.iter().map(|payment| payment.reference).zip(0..);
+        let wanted = Wanted::new(own.chain(payments.former.iter().copied()));
+        let count = payments.list.len();
+        Self { sender, payments, wanted, results: vec![None; count], was_sent: vec![false; count] }
+    }
+
+    fn is_open(&self, place: usize) -> bool {
+        self.results[place].is_none()
+    }
+
+    async fn search_to_tip(
+        &mut self,
+        light: &Light,
+        on_result: &mut impl FnMut(usize, &Paid),
+    ) -> Result<Height> {
+        let since = self.payments.search.map(|search| search.since);
+        let tip = light.end_of_search(since.unwrap_or_default()).await?;
+        if let Some(since) = since {
+            self.search(light, since, tip, on_result).await?;
+        }
+        Ok(tip)
+    }
+
+    async fn search(
+        &mut self,
+        light: &Light,
+        since: Height,
+        to: Height,
+        on_result: &mut impl FnMut(usize, &Paid),
+    ) -> Result<()> {
+        let search = Search { since, cache: self.payments.search.and_then(|it| it.cache.clone()) };
+        let found = light.search(self.sender, &self.wanted, &search, to).await?;
+        let places = |sent: Sent| self.wanted.places(sent.reference).map(move |at| (at, sent));
+        let mut found: Vec<_> = found.into_iter().flat_map(places).collect();
+        found.sort_by_key(|&(place, _)| place);
+        for outcomes in found.chunk_by(|one, next| one.0 == next.0) {
+            let place = outcomes[0].0;
+            let judged = outcomes.iter().map(|(_, sent)| self.judge(place, sent));
+            self.note(place, judged.rev().max_by_key(Paid::weight).expect("it has one"), on_result);
+        }
+        Ok(())
+    }
+
+    /// Whether a transfer under one of this payment's references is the payment or another.
+    fn judge(&self, place: usize, &Sent { reference, record }: &Sent) -> Paid {
+        let own = self.payments.list[place].order(self.sender, record.id.last_valid());
+        match (Order { reference, ..own }).id() == record.id {
+            true if self.was_sent[place] => Paid::Now(record),
+            true => Paid::Before(record),
+            false => Paid::Conflict(record),
+        }
+    }
+
+    fn note(&mut self, place: usize, paid: Paid, on_result: &mut impl FnMut(usize, &Paid)) {
+        let known = &mut self.results[place];
+        if known.is_none() {
+            on_result(place, &paid);
+        }
+        if known.as_ref().is_none_or(|known| known.weight() < paid.weight()) {
+            *known = Some(paid);
+        }
+    }
+}
+
+/// What became of an attempt, or `None` if it must be signed again. Only a rival at one of the `valid` heights
 /// holds the reference for as long as the attempt lives.
 async fn conclude(mut pending: Pending, valid: RangeInclusive<Height>) -> Option<Paid> {
     let record = |receipt: Box<Receipt>| Record {
@@ -122,21 +259,17 @@ async fn conclude(mut pending: Pending, valid: RangeInclusive<Height>) -> Option
             }))
         }
         Answer::Conflict(receipt) => Some(Paid::Conflict(record(receipt))),
-        Answer::Refused(error) if error.api_code() == Some(ErrorCode::Expired) => None,
-        Answer::Refused(error) => Some(Paid::Refused(error)),
+        Answer::Refused(error) => match error.api_code() {
+            // A bulk is stale if it would outlive the hold on another member's reference. That member
+            // has its answer by now, and is left out of the next.
+            Some(ErrorCode::Expired | ErrorCode::Stale | ErrorCode::NeedsVersion3) => None,
+            _ => Some(Paid::Refused(error)),
+        },
     }
 }
 
 impl Payment {
-    fn order(&self, payer: &Payer, last_valid: Height) -> Order {
-        let (reference, action) = (self.reference, self.action.clone());
-        Order { sender: payer.account, reference, last_valid, action }
-    }
-
-    /// Whether the statement's `entry` under this reference is this payment or another.
-    fn judge(&self, payer: &Payer, entry: &Entry) -> Paid {
-        let record = Record { id: entry.transfer, height: entry.height, outcome: entry.outcome };
-        let is_own = self.order(payer, entry.transfer.last_valid()).id() == entry.transfer;
-        if is_own { Paid::Before(record) } else { Paid::Conflict(record) }
+    fn order(&self, sender: AccountId, last_valid: Height) -> Order {
+        Order { sender, reference: self.reference, last_valid, action: self.action.clone() }
     }
 }

@@ -1,75 +1,73 @@
-//! The nodes that a client may use, and the choice among them.
+//! The nodes that a client may read from, and the order in which it asks them.
 
 use std::time::Duration;
 
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryFutureExt};
 use keyturn_api::ErrorCode;
-use keyturn_chain::Distrust;
+use parking_lot::Mutex;
 use rand::RngExt;
+use tokio::sync::Mutex as Turn;
 use tokio::time::{Instant, sleep};
 
-use crate::member::{Member, State};
+use crate::failover::Health;
 use crate::{Error, Node, Result};
 
-/// How many usable nodes are drawn for one choice. More would crowd the nearest ones.
-const CANDIDATES: usize = 3;
 /// A read gives up once this many nodes have said that there is no such thing.
 const MAX_DENIALS: usize = 4;
+/// A read may be far larger than a probe: a hybrid certificate takes 0.3 s at 10 Mbit/s.
+const LEAST_PATIENCE: Duration = Duration::from_millis(400);
 
 #[derive(Debug)]
 pub(crate) struct Pool {
-    pub members: Vec<Member>,
+    pub nodes: Vec<Node>,
+    /// As a client's failover last had it. Without one, first reads stand in for probes.
+    health: Mutex<Vec<Health>>,
+    /// Held while handovers are fetched. That can take minutes, and is not a node being slow.
+    pub download: Turn<()>,
 }
 
 impl Pool {
-    pub fn new(urls: &[String]) -> Result<Self> {
-        let members = urls.iter().map(|url| Node::new(url).map(Member::new));
-        let members = members.collect::<Result<Vec<_>>>()?;
-        if members.is_empty() { Err(Error::NoNodes) } else { Ok(Self { members }) }
+    pub fn new(nodes: Vec<Node>) -> Result<Self> {
+        if nodes.is_empty() {
+            return Err(Error::NoNodes);
+        }
+        let health = Mutex::new(vec![Health::new(); nodes.len()]);
+        Ok(Self { nodes, health, download: Turn::default() })
     }
 
-    pub fn count(&self, state: State) -> usize {
-        self.members.iter().filter(|member| member.state() == state).count()
+    pub fn health(&self, node: usize) -> Health {
+        self.health.lock()[node].clone()
     }
 
-    /// Looks after the node at `index`, for ever.
-    pub async fn monitor(&self, index: usize) {
-        self.members[index].monitor(|| 3 * self.count(State::Up) < self.members.len()).await;
+    pub fn learn<'a>(&self, health: impl Iterator<Item = &'a Health>) {
+        *self.health.lock() = health.cloned().collect();
     }
 
-    /// A node for a transfer: the cheapest of a few random ones, and `avoid` only as the last one.
-    pub fn choose(&self, avoid: Option<usize>) -> Option<usize> {
-        let (now, mut random, count) = (Instant::now(), rand::rng(), self.members.len());
-        let start = random.random_range(0..count);
-        let draws = std::iter::repeat_with(|| random.random_range(0..count)).take(3 * CANDIDATES);
-        let others = draws.chain((start..count).chain(0..start)).filter(|&i| Some(i) != avoid);
-        let priced = |index: usize| Some((self.members[index].cost(now)?, index));
-        let cheapest = others.filter_map(priced).take(CANDIDATES).min();
-        cheapest.or_else(|| priced(avoid?)).map(|(_, index)| index)
+    /// Notes a finished read that left at `sent`, unless the node's distance is known.
+    pub fn note_read(&self, node: usize, sent: Instant) {
+        let delay = &mut self.health.lock()[node].delay;
+        if !delay.is_measured() {
+            delay.note(sent.elapsed());
+        }
     }
 
-    /// Every node: those that are up first, and near ones before far ones. Nodes that are about
-    /// as near come in random order, so that clients do not all pick the same.
+    /// Every node: healthy ones first, and near ones before far ones. Nodes that are about as near
+    /// come in random order, so that clients do not all pick the same.
     pub fn by_nearness(&self) -> Vec<usize> {
-        let mut random = rand::rng();
-        let mut order: Vec<_> = (0..self.members.len()).collect();
-        order.sort_by_cached_key(|&index| {
-            let member = &self.members[index];
-            let delay = member.delay() + Duration::from_millis(2);
-            (member.state() != State::Up, delay.mul_f64(random.random_range(1.0..2.0)))
+        let (mut random, health) = (rand::rng(), self.health.lock());
+        let mut order: Vec<_> = (0..self.nodes.len()).collect();
+        order.sort_by_cached_key(|&node| {
+            let delay = health[node].delay.usual() + Duration::from_millis(2);
+            (!health[node].is_trusted(), delay.mul_f64(random.random_range(1.0..2.0)))
         });
         order
     }
 
-    /// Takes a node that missed a deadline out of use, and says whether it did. When half of the
-    /// nodes are late, the cause is not theirs, and resending would only add to it.
-    pub fn suspect(&self, member: &Member) -> bool {
-        let plausible = self.count(State::Suspected) + 1 < self.count(State::Up);
-        if plausible && member.state() == State::Up {
-            member.fall(State::Suspected);
-        }
-        plausible
+    /// Waits for `time`, and then for as long as handovers are being fetched.
+    pub async fn wait_out(&self, time: Duration) {
+        sleep(time).await;
+        drop(self.download.lock().await);
     }
 
     /// Asks nodes in turn until `read` succeeds. A slow node is not given up on; the next one is
@@ -78,27 +76,28 @@ impl Pool {
         &self,
         read: impl Fn(Node) -> F,
     ) -> Result<T> {
-        let mut untried = self.by_nearness().into_iter().map(|index| &self.members[index]);
+        let mut untried = self.by_nearness().into_iter();
         let mut asked = FuturesUnordered::new();
         let (mut failure, mut denials) = (Error::NoNodes, 0);
         loop {
             let next = untried.next().filter(|_| denials < MAX_DENIALS);
-            asked.extend(next.map(|member| {
+            asked.extend(next.map(|node| {
                 let sent = Instant::now();
-                read(member.node()).inspect_ok(move |_| member.note_read(sent))
+                read(self.nodes[node].clone()).inspect_ok(move |_| self.note_read(node, sent))
             }));
-            let patience = next.map_or(Duration::ZERO, Member::patience) * asked.len() as u32;
+            let patience = next.map(|node| self.health(node).delay.patience().max(LEAST_PATIENCE));
+            let patience = patience.unwrap_or_default() * asked.len() as u32;
             tokio::select! {
                 answer = asked.next() => match answer {
                     None => return Err(failure),
                     Some(Ok(value)) => return Ok(value),
-                    Some(Err(fork @ Error::Distrust(Distrust::Conflict { .. }))) => return Err(fork),
+                    Some(Err(error)) if error.is_conflict() => return Err(error),
                     Some(Err(error)) => {
                         denials += usize::from(error.api_code() == Some(ErrorCode::NotFound));
                         failure = std::cmp::max_by_key(error, failure, Error::gravity);
                     }
                 },
-                () = sleep(patience), if next.is_some() => {}
+                () = self.wait_out(patience), if next.is_some() => {}
             }
         }
     }

@@ -3,8 +3,9 @@
 use keyturn_api::paths::{self, fill};
 use keyturn_api::{
     AccountRecord, AncestryQuery, AncestryRecord, BlockRecord, Commit, CommitQuery, ControlRecord,
-    ControlSubmission, Encoded, HandoverQuery, Handovers, Health, Progress, ScheduleReport,
-    StatementQuery, StatementRecord, Status, Supply, TransferRecord, Validators,
+    ControlSubmission, Encoded, HandoverDiffs, HandoverQuery, Handovers, Health, NextCommittee,
+    Progress, ScheduleReport, StatementQuery, StatementRecord, Status, Supply, TransferRecord,
+    Validators,
 };
 use keyturn_chain::control::Control;
 use keyturn_chain::{
@@ -47,6 +48,16 @@ impl Node {
         let handovers: Vec<_> = page.handovers.into_iter().map(|Encoded(each)| each).collect();
         let more = handovers.last().is_some_and(|last| last.committee.number < page.newest);
         Ok((handovers, more))
+    }
+
+    /// As [`Self::handovers`], each as its difference from the committee before.
+    pub async fn handover_diffs(&self, after: u32) -> Result<HandoverDiffs> {
+        self.get_binary(paths::HANDOVER_DIFFS, &HandoverQuery { after }).await
+    }
+
+    /// The header at `height`, and the committee that it names for the next height.
+    pub async fn next_committee(&self, height: Height) -> Result<NextCommittee> {
+        self.get_binary(&fill(paths::NEXT_COMMITTEE, height), &()).await
     }
 
     pub async fn commits(&self, query: &CommitQuery) -> Result<Frames<Commit>> {

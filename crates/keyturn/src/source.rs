@@ -2,18 +2,26 @@
 
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use keyturn_chain::{Checkpoint, Genesis, Header, Trust};
-use keyturn_client::Light;
+use keyturn_client::{Light, Notice, Options};
+use parking_lot::Mutex;
 use serde_json::{Value, json};
+use tokio::sync::Notify;
 
 use crate::commands::block_on;
-use crate::failure::{BAD_INPUT, Result, USAGE, failure};
+use crate::failure::{BAD_INPUT, Result, TIMEOUT, USAGE, code_of, failure};
 use crate::files;
 use crate::network::Network;
-use crate::output::Report;
+use crate::output::{Report, progress};
 use crate::test_accounts::TestAccounts;
-use crate::timeout::Timeout;
+use crate::timeout::{Timeout, seconds};
+
+/// Unless a timeout is given, a command gives up after this long without progress.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+const PROGRESS_PERIOD: Duration = Duration::from_secs(2);
 
 /// What a verifier takes on trust.
 #[derive(Debug, clap::Args)]
@@ -37,9 +45,16 @@ pub struct Source {
     pub roots: Roots,
     /// A node's base URL. Give several, and any may fail
     #[arg(long = "node", value_name = "URL", env = "KEYTURN_NODES", value_delimiter = ',')]
+    #[arg(hide_env_values = true)]
     nodes: Vec<String>,
-    #[command(flatten)]
-    pub timeout: Timeout,
+    /// Take the newest state that any node proves, even if that node sees no commits
+    #[arg(long)]
+    allow_stale: bool,
+    /// Give up after this many seconds [default: after 120 without progress]
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    timeout: Option<Duration>,
+    #[arg(skip)]
+    progressed: Arc<Notify>,
 }
 
 impl Roots {
@@ -64,7 +79,7 @@ impl Roots {
         TestAccounts::read(files::directory_of(network))
     }
 
-    fn genesis(&self) -> Result<Genesis> {
+    pub fn genesis(&self) -> Result<Genesis> {
         match (&self.genesis, &self.network) {
             (Some(genesis), _) => files::read_genesis(genesis),
             (None, Some(network)) => files::read_genesis(&Network::read(network)?.genesis),
@@ -101,13 +116,84 @@ impl Source {
             None => return Err(failure(USAGE, "give --node URL or --network FILE")),
         };
         let checkpoint = self.roots.checkpoint()?.map(|(checkpoint, _)| checkpoint);
-        Ok(Light::new(genesis, checkpoint, &nodes)?)
+        let on_notice = Arc::new(self.notice_printer());
+        let options = Options { allow_stale: self.allow_stale, on_notice, ..Options::default() };
+        Ok(Light::with_options(genesis, checkpoint, &nodes, options)?)
+    }
+
+    /// Whether any nodes are named.
+    pub fn has_nodes(&self) -> bool {
+        !self.nodes.is_empty() || self.roots.network.is_some()
     }
 
     /// Runs `work` with a light client, within the timeout.
     pub fn run<T>(&self, awaited: &str, work: impl AsyncFnOnce(Light) -> Result<T>) -> Result<T> {
-        block_on(self.timeout.wait_for(awaited, work(self.light()?)))
+        let light = self.light()?;
+        let work = async { work(light.clone()).await.map_err(|error| explain(&light, error)) };
+        match self.timeout {
+            Some(timeout) => block_on(Timeout { timeout }.wait_for(awaited, work)),
+            None => block_on(self.while_it_progresses(awaited, work)),
+        }
     }
+
+    /// Tells [`Self::run`] that the work has got further.
+    pub fn note_progress(&self) {
+        self.progressed.notify_one();
+    }
+
+    async fn while_it_progresses<T>(
+        &self,
+        awaited: &str,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let idle = async {
+            while tokio::time::timeout(IDLE_TIMEOUT, self.progressed.notified()).await.is_ok() {}
+        };
+        tokio::select! {
+            result = work => result,
+            () = idle => {
+                let seconds = IDLE_TIMEOUT.as_secs();
+                Err(failure(TIMEOUT, format!("no progress for {seconds} s waiting for {awaited}")))
+            }
+        }
+    }
+
+    /// Short work prints nothing, and long work a line now and then.
+    fn notice_printer(&self) -> impl Fn(Notice) + use<> {
+        let (progressed, printed) = (self.progressed.clone(), Mutex::new(Instant::now()));
+        move |notice| {
+            let line = match notice {
+                Notice::Warning(warning) => return progress(format_args!("warning: {warning}")),
+                Notice::Committees { done, newest } => {
+                    format!("{done} of {newest} changes of committee verified")
+                }
+                Notice::Statement { through, to } => {
+                    format!("statement read through height {through} of {to}")
+                }
+                _ => return,
+            };
+            progressed.notify_one();
+            let mut printed = printed.lock();
+            if printed.elapsed() >= PROGRESS_PERIOD {
+                *printed = Instant::now();
+                progress(line);
+            }
+        }
+    }
+}
+
+/// Adds the way out to errors that have one.
+fn explain(light: &Light, error: anyhow::Error) -> anyhow::Error {
+    let advice = match (code_of(&error).as_str(), light.remembered_anchor()) {
+        ("stalled", _) => "--allow-stale takes the last state that a node has".to_owned(),
+        ("bad_answer" | "catching_up", Some(anchor)) => format!(
+            "only the history of the remembered anchor {} is believed. If that is wrong, remove it, \
+             and give a checkpoint that you trust",
+            anchor.display()
+        ),
+        _ => return error,
+    };
+    failure(&code_of(&error), format_args!("{error:#}; {advice}"))
 }
 
 /// A report of verified `fields`, which also says whether the verifier was anchored.

@@ -1,10 +1,13 @@
 //! Asking every node, to find the newest block and any two that disagree.
 
+use std::sync::Arc;
+
 use futures_util::{StreamExt, stream};
-use keyturn_chain::{Checkpoint, Distrust, Header, Height, ProofFile, Subject, Support};
+use keyturn_api::Status;
+use keyturn_chain::{Checkpoint, Committee, Header, Height};
 use tokio::time::{Duration, timeout};
 
-use super::Light;
+use super::{Light, Options, behind};
 use crate::{Error, Node, Result};
 
 const NODES_AT_ONCE: usize = 32;
@@ -15,47 +18,32 @@ const NODE_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct Survey {
     /// Each node's URL, with its verified tip or why it has none.
     pub tips: Vec<(String, Result<Header>)>,
-    /// The proof of the newest block. [`Light::resume`] takes it in a later run.
-    pub newest: ProofFile,
+    pub newest: Header,
 }
 
 impl Light {
-    /// Trusts again what an earlier [`Survey`] found, unless the checkpoint has overtaken it.
-    pub async fn resume(&self, saved: &ProofFile) -> Result<()> {
-        if self.0.trust.read().needs_path(saved.subject.header().height) {
-            return Ok(());
-        }
-        self.pool().ask(async |node| self.checkpoint_header(&node).await).await?;
-        let verified = {
-            let mut trust = self.0.trust.write();
-            let verified = saved.verify(&mut trust)?;
-            let mut handovers = self.0.handovers.lock();
-            // A short file adds no committee to those trusted.
-            let (known, trusted) = (handovers.len(), trust.schedule().newest().number as usize);
-            handovers.extend(saved.handovers.iter().take(trusted).skip(known).cloned());
-            verified
-        };
-        self.remember(&verified)
-    }
-
-    /// Verifies every node's tip, and that all of them and the newest trusted header are of one
-    /// history. If two are not, the error names both.
-    pub async fn survey(&self) -> Result<Survey> {
-        let remembered = self.newest();
-        let nodes: Vec<_> = self.pool().members.iter().map(|member| member.node()).collect();
+    /// Verifies every node's tip, and that all of them, the newest trusted header and `saved` are of
+    /// one history. If two are not, the error names both.
+    pub async fn survey(&self, saved: Option<&Header>) -> Result<Survey> {
+        let remembered: Vec<_> = self.newest().into_iter().chain(saved.cloned()).collect();
+        // Committees are followed first, from one node at a time and for as long as that takes.
+        let followed = self.pool().ask(async |node| self.tip_from(&node).await).await;
+        followed
+            .map(drop)
+            .or_else(|error| if error.is_conflict() { Err(error) } else { Ok(()) })?;
+        let nodes = &self.pool().nodes;
         let asked = nodes.iter().map(|node| within_time(node, self.tip_or_fork(node)));
         let answers: Vec<_> = stream::iter(asked).buffered(NODES_AT_ONCE).collect().await;
         let tips: Vec<_> = nodes.iter().zip(answers).collect();
         let errors = tips.iter().filter_map(|(_, tip)| tip.as_ref().err());
         let gravest = errors.max_by_key(|error| error.gravity()).cloned();
         let verified = || tips.iter().filter_map(|(node, tip)| Some((*node, tip.as_ref().ok()?)));
-        let (leader, (newest, support)) =
-            match (verified().max_by_key(|(_, tip)| tip.0.height), gravest) {
-                (_, Some(fork @ Error::Disagreement { .. })) => return Err(fork),
-                (Some(highest), _) => highest,
-                (None, error) => return Err(error.expect("there is a node")),
-            };
-        let mut older: Vec<_> = verified().map(|(node, tip)| (node.url(), &tip.0)).collect();
+        let (leader, newest) = match (verified().max_by_key(|(_, tip)| tip.height), gravest) {
+            (_, Some(fork @ Error::Disagreement { .. })) => return Err(fork),
+            (Some(highest), _) => highest,
+            (None, error) => return Err(error.expect("there is a node")),
+        };
+        let mut older: Vec<_> = verified().map(|(node, tip)| (node.url(), tip)).collect();
         older.extend(remembered.iter().map(|header| (REMEMBERED, header)));
         older.sort_by_key(|(_, header)| header.height);
         older.dedup_by_key(|(_, header)| header.hash());
@@ -63,26 +51,47 @@ impl Light {
             within_time(leader, self.require_ancestor(holder, header, leader, newest)).await?;
         }
         // The checkpoint's own block is trusted with no committee, and callers want its suite.
-        within_time(leader, self.follow_committees(leader, newest)).await?;
-        let newest = self.proof_file(Subject::Block(newest.clone().into()), support.clone());
-        let tips =
-            tips.into_iter().map(|(node, tip)| (node.url().to_owned(), tip.map(|tip| tip.0)));
+        self.follow_committees(leader, newest.next_committee).await?;
+        let newest = newest.clone();
+        let tips = tips.into_iter().map(|(node, tip)| (node.url().to_owned(), tip));
         Ok(Survey { tips: tips.collect(), newest })
     }
 
-    /// A node's tip. One that is refused here, but that a new client would accept, is a second
-    /// certified history.
-    async fn tip_or_fork(&self, node: &Node) -> Result<(Header, Support)> {
-        let error = match self.tip_from(node, Height::GENESIS).await {
-            Err(error) if !error.is_transient() => error,
+    /// The block that `node` has as its last, which a hash path proves if a later one is trusted.
+    async fn tip_from(&self, node: &Node) -> Result<Header> {
+        let Status { height, hash, .. } = self.status_from(node).await?;
+        let floor = self.0.trust.read().base().map_or(Height(1), |base| base.height);
+        if height < floor {
+            return Err(behind(node, floor));
+        }
+        self.start(node).await?;
+        if self.is_below_top(height) {
+            let own = self.pool().ask(async |any| self.by_path(&any, height).await).await;
+            if let Some(own) = own.ok().filter(|own| own.hash() == hash) {
+                return Ok(own);
+            }
+        }
+        self.by_certificate(node, height).await
+    }
+
+    /// A node's tip. One that is refused here, but that this client would have accepted when it
+    /// started, is a second certified history.
+    async fn tip_or_fork(&self, node: &Node) -> Result<Header> {
+        let error = match self.tip_from(node).await {
+            Err(error) if !matches!(error, Error::Unreachable { .. }) => error,
             tip => return tip,
         };
-        let alone = Self::new(self.genesis().clone(), self.checkpoint(), &[node.url().to_owned()])?;
-        let (theirs, _) = alone.tip_from(node, Height::GENESIS).await?;
+        let (genesis, trust) = (self.genesis().clone(), self.0.first_trust.clone());
+        let (options, anchoring) = (Options::default(), self.0.anchoring.without_file());
+        let alone = Self::assemble(genesis, options, vec![node.clone()], trust, anchoring)?;
+        let Ok(theirs) = alone.tip_from(node).await else { return Err(error) };
         let (own, other) = (self.schedule(), alone.schedule());
+        let differs = |theirs: &Arc<Committee>| {
+            own.committee(theirs.number).is_some_and(|own| own.hash() != theirs.hash())
+        };
         let contradicts = own.committee_at(theirs.height).hash() != theirs.committee
-            || own.committees().iter().zip(other.committees()).any(|(a, b)| a.hash() != b.hash());
-        if !contradicts && !matches!(error, Error::Distrust(Distrust::Conflict { .. })) {
+            || other.committees().iter().any(differs);
+        if !contradicts && !error.is_conflict() {
             return Err(error);
         }
         let rival = "a history that was verified first";
@@ -98,7 +107,7 @@ impl Light {
         newest: &Header,
     ) -> Result<()> {
         let ancestor = if older.height > newest.height {
-            return Err(super::reads::behind(node, older.height));
+            return Err(behind(node, older.height));
         } else if older.height == newest.height {
             newest.clone()
         } else {

@@ -1,31 +1,31 @@
-//! Submission with failover. The same signed bytes are sent again, which never pays twice.
+//! Submission: the sockets, timers and checks around the [`Failover`].
 
-mod budget;
+mod answer;
+mod feed;
 mod request;
-mod ticket;
 
+use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
-use keyturn_api::limits::{MAX_REQUEST_BYTES, MAX_TRANSFERS};
+use futures_util::FutureExt;
 use keyturn_chain::{Height, Transfer};
 use parking_lot::Mutex;
-use tokio::runtime::Handle;
-use tokio::sync::mpsc;
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, interval, sleep, sleep_until, timeout};
 
-use self::budget::Budget;
+use self::answer::Submitted;
+pub use self::answer::{Answer, Pending};
 use self::request::Request;
-pub use self::ticket::{Answer, Pending};
-use self::ticket::{Setback, Ticket};
-use crate::member::State;
-use crate::{Error, Light, feed};
+use crate::failover::{Failover, Failure, Output, Reach, Size};
+use crate::{Error, Light};
 
-/// The pause after a request to a node, for each request that it has open. A lone transfer leaves
-/// at once, and a steady flow settles at about one request every 10 ms.
-const PAUSE_PER_OPEN_REQUEST: Duration = Duration::from_micros(200);
+/// How often reads learn what submission has seen of the nodes.
+const SHARING_PERIOD: Duration = Duration::from_millis(100);
+/// A payment that takes this many block times is not an ordinary one.
+const BRIEF_BLOCKS: u32 = 3;
 
 /// Submits transfers through many nodes, and answers with verified receipts.
 ///
@@ -33,14 +33,14 @@ const PAUSE_PER_OPEN_REQUEST: Duration = Duration::from_micros(200);
 /// is dropped.
 #[derive(Debug)]
 pub struct Client {
-    router: Arc<Router>,
+    driver: Arc<Driver>,
     _tasks: JoinSet<()>,
 }
 
 /// What failover has done so far.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Statistics {
-    /// Transfers that were sent again, counted each time.
+    /// Payments that were sent again, counted each time.
     pub resent: u64,
     /// Receipts and certificates that failed verification, and why the first did.
     pub lies: u64,
@@ -48,44 +48,53 @@ pub struct Statistics {
 }
 
 #[derive(Debug)]
-struct Router {
+struct Driver {
     light: Light,
-    runtime: Handle,
-    /// One for each node. What waits in them is bounded by the callers' open [`Pending`]s.
-    queues: Vec<mpsc::UnboundedSender<Arc<Ticket>>>,
-    open_requests: Vec<AtomicU32>,
-    budget: Mutex<Budget>,
-    resent: AtomicU64,
+    start: Instant,
+    failover: Mutex<Failover<Arc<Submitted>>>,
+    /// Tells the main task that the failover has news.
+    news: Notify,
+    open_streams: AtomicUsize,
+    last_errors: Mutex<Vec<Option<Error>>>,
     lies: Mutex<(u64, Option<Error>)>,
 }
 
 impl Client {
     /// Starts its tasks on the current Tokio runtime.
     pub fn start(light: Light) -> Self {
-        let channels = light.pool().members.iter().map(|_| mpsc::unbounded_channel());
-        let (queues, receivers): (Vec<_>, Vec<_>) = channels.unzip();
-        let router = Arc::new(Router {
-            light,
-            runtime: Handle::current(),
-            open_requests: queues.iter().map(|_| AtomicU32::new(0)).collect(),
-            queues,
-            budget: Mutex::new(Budget::new(Instant::now())),
-            resent: AtomicU64::new(0),
+        Self::with_streams_after(light, Duration::ZERO)
+    }
+
+    /// As [`Self::start`], for a program that makes a payment and ends. It fetches that block's
+    /// certificate alone, and follows the commit stream only if it lives for some blocks.
+    pub fn start_briefly(light: Light) -> Self {
+        let delay = BRIEF_BLOCKS * light.block_time();
+        Self::with_streams_after(light, delay)
+    }
+
+    fn with_streams_after(light: Light, delay: Duration) -> Self {
+        let nodes = light.pool().nodes.len();
+        let driver = Arc::new(Driver {
+            start: Instant::now(),
+            failover: Mutex::new(Failover::new(nodes, light.block_time(), rand::random())),
+            news: Notify::new(),
+            open_streams: AtomicUsize::new(0),
+            last_errors: Mutex::new(vec![None; nodes]),
             lies: Mutex::default(),
+            light,
         });
         let mut tasks = JoinSet::new();
-        for (index, queue) in receivers.into_iter().enumerate() {
-            let light = router.light.clone();
-            tasks.spawn(async move { light.pool().monitor(index).await });
-            tasks.spawn(router.clone().send_queued(index, queue));
-        }
-        let own = router.clone();
-        tasks.spawn(async move { feed::run(&own.light, |error| own.note_if_lie(error)).await });
-        Self { router, _tasks: tasks }
+        tasks.spawn(driver.clone().run());
+        let own = driver.clone();
+        tasks.spawn(async move {
+            sleep(delay).await;
+            feed::run(&own).await;
+        });
+        Self { driver, _tasks: tasks }
     }
 
     pub fn light(&self) -> &Light {
-        &self.router.light
+        &self.driver.light
     }
 
     /// Waits until a block is verified, and returns the newest verified height.
@@ -97,97 +106,120 @@ impl Client {
 
     /// Why no node is up, if none is.
     pub fn outage(&self) -> Option<Error> {
-        let pool = self.light().pool();
-        let errors = pool.members.iter().filter_map(|member| member.last_error());
-        errors.max_by_key(Error::gravity).filter(|_| pool.count(State::Up) == 0)
+        let is_out = self.driver.failover.lock().health().all(|node| node.reach != Reach::Up);
+        let errors = self.driver.last_errors.lock();
+        errors.iter().flatten().max_by_key(|error| error.gravity()).filter(|_| is_out).cloned()
     }
 
     /// Sends `transfer`, and keeps sending it until there is an answer. `entry` is the place in the
     /// list of nodes of the one to try first.
+    ///
+    /// # Panics
+    /// If it is a bulk, which has an answer for each payment: use [`Self::submit_bulk`].
     pub fn submit(&self, transfer: Transfer, entry: Option<usize>) -> Pending {
-        let (ticket, pending) = Ticket::new(transfer);
-        let (members, now) = (&self.light().pool().members, Instant::now());
-        self.router.budget.lock().earn(now);
-        let usable = |&index: &usize| members.get(index).and_then(|m| m.cost(now)).is_some();
-        match entry.filter(usable) {
-            Some(index) => self.router.enqueue(index, ticket),
-            None => self.router.route(ticket, None),
-        }
-        pending
+        assert_eq!(transfer.order.member_count(), 1, "a bulk goes through `submit_bulk`");
+        self.submit_bulk(transfer, entry).pop().expect("it has one payment")
+    }
+
+    /// As [`Self::submit`], with an answer to wait for for each of the transfer's payments.
+    pub fn submit_bulk(&self, transfer: Transfer, entry: Option<usize>) -> Vec<Pending> {
+        let bytes = borsh::object_length(&transfer).expect("a transfer has an encoding");
+        let size = Size { bytes, payments: transfer.order.member_count() };
+        let (submitted, answers) = Submitted::new(transfer);
+        let ticket = self
+            .driver
+            .report(|failover, now| failover.submit(now, submitted.clone(), size, entry));
+        let pending = |(member, answer)| {
+            let (driver, submitted) = (self.driver.clone(), submitted.clone());
+            Pending { driver, ticket, submitted, member, answer: Some(answer) }
+        };
+        answers.into_iter().enumerate().map(pending).collect()
     }
 
     pub fn statistics(&self) -> Statistics {
-        let (lies, first_lie) = self.router.lies.lock().clone();
-        Statistics { resent: self.router.resent.load(Relaxed), lies, first_lie }
+        let (lies, first_lie) = self.driver.lies.lock().clone();
+        Statistics { resent: self.driver.failover.lock().resent(), lies, first_lie }
     }
 }
 
-impl Router {
-    fn enqueue(&self, index: usize, ticket: Arc<Ticket>) {
-        // The queue is closed only once the client is dropped.
-        let _ = self.queues[index].send(ticket);
+impl Driver {
+    /// Tells the failover something. The time is read under its lock, so it never runs backwards.
+    fn report<R>(&self, event: impl FnOnce(&mut Failover<Arc<Submitted>>, Duration) -> R) -> R {
+        let mut failover = self.failover.lock();
+        let result = event(&mut failover, self.start.elapsed());
+        drop(failover);
+        self.news.notify_one();
+        result
     }
 
-    /// Queues the transfer for a usable node, or for another try later.
-    fn route(self: &Arc<Self>, ticket: Arc<Ticket>, avoid: Option<usize>) {
-        let pool = self.light.pool();
-        if let Some(index) = pool.choose(avoid) {
-            return self.enqueue(index, ticket);
-        }
-        let setback = if pool.count(State::Up) > 0 { Setback::Busy } else { Setback::Outage };
-        let pause = ticket.note_setback(setback).max(Duration::from_millis(10));
-        self.route_after(pause, ticket, avoid);
-    }
-
-    fn route_after(self: &Arc<Self>, pause: Duration, ticket: Arc<Ticket>, avoid: Option<usize>) {
-        if pause.is_zero() {
-            return self.route(ticket, avoid);
-        }
-        let router = self.clone();
-        self.runtime.spawn(async move {
-            sleep(pause).await;
-            if ticket.is_open() && !router.queues[0].is_closed() {
-                router.route(ticket, avoid);
+    async fn run(self: Arc<Self>) {
+        let (mut tasks, mut requests) = (JoinSet::new(), HashMap::new());
+        let (mut heights, mut sharing) = (self.light.heights(), interval(SHARING_PERIOD));
+        heights.mark_changed();
+        loop {
+            let (outputs, wake) = {
+                let mut failover = self.failover.lock();
+                (failover.poll(self.start.elapsed()), failover.next_wake())
+            };
+            for output in outputs {
+                match output {
+                    Output::Send { request, node, tickets } => {
+                        let sent = Request::new(self.clone(), request, node, tickets);
+                        let task = sent.run().map(move |()| Some(request));
+                        requests.insert(request, tasks.spawn(task));
+                    }
+                    Output::Abandon(request) => {
+                        requests.remove(&request).into_iter().for_each(|task| task.abort())
+                    }
+                    Output::Probe { node, patience } => {
+                        tasks.spawn(self.clone().probe(node, patience).map(|()| None));
+                    }
+                    Output::Reconnect(node) => self.light.pool().nodes[node].reconnect(),
+                    Output::Refused(submitted) => submitted.refuse(),
+                }
             }
-        });
-    }
-
-    /// Turns one node's queue into requests.
-    async fn send_queued(
-        self: Arc<Self>,
-        index: usize,
-        mut queue: mpsc::UnboundedReceiver<Arc<Ticket>>,
-    ) {
-        let member = &self.light.pool().members[index];
-        let mut waiting = Vec::new();
-        while queue.recv_many(&mut waiting, usize::MAX).await > 0 {
-            waiting.retain(|ticket| ticket.is_open());
-            if member.cost(Instant::now()).is_none() {
-                waiting.drain(..).for_each(|ticket| self.route(ticket, Some(index)));
+            while let Some(ended) = tasks.try_join_next() {
+                match ended {
+                    Ok(request) => drop(request.and_then(|request| requests.remove(&request))),
+                    Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+                    Err(_abandoned) => {}
+                }
             }
-            while !waiting.is_empty() {
-                let tickets = waiting.drain(..request_len(&waiting));
-                self.runtime.spawn(Request::new(self.clone(), index, tickets).run());
+            tokio::select! {
+                () = self.news.notified() => {}
+                () = sleep_until(self.start + wake) => {}
+                Ok(()) = heights.changed() => {
+                    let (height, block_time) = (self.light.height(), self.light.block_time());
+                    self.report(|failover, now| {
+                        failover.set_block_time(block_time);
+                        failover.committed(now, height);
+                    });
+                }
+                _ = sharing.tick() => self.light.pool().learn(self.failover.lock().health()),
             }
-            sleep(PAUSE_PER_OPEN_REQUEST * self.open_requests[index].load(Relaxed)).await;
         }
     }
 
-    fn note_if_lie(&self, error: &Error) {
+    async fn probe(self: Arc<Self>, index: usize, patience: Duration) {
+        let node = &self.light.pool().nodes[index];
+        let result = match timeout(patience, node.ready()).await {
+            Ok(answer) => answer.map_err(|error| self.note_failure(index, &error)),
+            Err(_) => {
+                self.note_failure(index, &node.unreachable("it does not answer"));
+                Err(Failure::Silent)
+            }
+        };
+        self.report(|failover, now| failover.probed(now, index, result));
+    }
+
+    /// Keeps what users may ask about `error`, and returns what the failover needs of it.
+    fn note_failure(&self, node: usize, error: &Error) -> Failure {
         if matches!(error, Error::BadAnswer { .. } | Error::Distrust(_)) {
             let (count, first) = &mut *self.lies.lock();
             *count += 1;
             first.get_or_insert_with(|| error.clone());
         }
+        self.last_errors.lock()[node] = Some(error.clone());
+        error.api_code().map_or(Failure::Broken, Failure::Code)
     }
-}
-
-/// How many of `tickets` fit in one request. An oversized one goes alone, for the node to refuse.
-fn request_len(tickets: &[Arc<Ticket>]) -> usize {
-    let mut bytes = size_of::<u32>();
-    let fits = |ticket: &&Arc<Ticket>| {
-        bytes += ticket.bytes;
-        bytes <= MAX_REQUEST_BYTES
-    };
-    tickets.iter().take(MAX_TRANSFERS).take_while(fits).count().max(1)
 }

@@ -1,211 +1,133 @@
-//! One request to one node, and the deadlines after which its transfers also go elsewhere.
+//! One request to one node, and the checking of its receipts.
 
-use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use keyturn_api::{ErrorCode, Progress, Receipts};
-use keyturn_chain::Distrust;
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use keyturn_api::{ApiError, ErrorCode, Progress, Receipts};
+use keyturn_chain::Transfer;
 
-use super::Router;
-use super::ticket::{Answer, Setback, Ticket};
-use crate::member::Member;
+use super::Driver;
+use super::answer::{Answer, Submitted};
+use crate::failover::{Failure, RequestId, TicketId};
 use crate::{Error, Node, Result};
 
 /// How long a receipt waits for the commit stream's certificate before that is asked for.
 const CERTIFICATE_GRACE: Duration = Duration::from_millis(100);
-/// A node that answers other requests gets this long to take this one.
-const MAX_ADMISSION: Duration = Duration::from_secs(3);
-/// A transfer that just misses a proposal is in the block after it.
-const USUAL_BLOCKS: u64 = 2;
-/// A node that delivers other receipts gets this many blocks, doubled with each earlier try.
-const MAX_BLOCKS: u64 = 6;
-/// A node may lie or lag, so its word that a transfer is invalid is not enough alone.
-const REFUSALS: u32 = 3;
 
 pub(super) struct Request {
-    router: Arc<Router>,
-    index: usize,
-    node: Node,
-    slots: Vec<Slot>,
-    admitted: watch::Sender<bool>,
-}
-
-struct Slot {
-    ticket: Arc<Ticket>,
-    /// Whether another request now sees to the transfer. This one may still bring its receipt.
-    handed_on: AtomicBool,
+    driver: Arc<Driver>,
+    id: RequestId,
+    node: usize,
+    tickets: Vec<(TicketId, Arc<Submitted>)>,
+    /// The place of each transfer's first payment. A node's results count payments.
+    starts: Vec<usize>,
 }
 
 impl Request {
     pub fn new(
-        router: Arc<Router>,
-        index: usize,
-        tickets: impl Iterator<Item = Arc<Ticket>>,
+        driver: Arc<Driver>,
+        id: RequestId,
+        node: usize,
+        tickets: Vec<(TicketId, Arc<Submitted>)>,
     ) -> Self {
-        let slots = tickets.map(|ticket| Slot { ticket, handed_on: false.into() }).collect();
-        let node = router.light.pool().members[index].node();
-        router.open_requests[index].fetch_add(1, Relaxed);
-        Self { router, index, node, slots, admitted: watch::Sender::new(false) }
+        let counts = tickets.iter().map(|(_, submitted)| submitted.transfer.order.member_count());
+        let starts = counts.scan(0, |next, count| Some(std::mem::replace(next, *next + count)));
+        Self { driver, id, node, starts: starts.collect(), tickets }
     }
 
     pub async fn run(self) {
-        let mut exchange = pin!(self.exchange());
-        let ended = tokio::select! {
-            biased;
-            ended = &mut exchange => Some(ended),
-            () = self.hedge() => None,
-        };
-        if let Some(Err(error)) = &ended {
-            self.fail(&self.slots, error);
-        }
-        self.slots.iter().for_each(|slot| self.hand_on(slot, Setback::Silence, Duration::ZERO));
-        self.router.open_requests[self.index].fetch_sub(1, Relaxed);
-        // The node may only be slow, and its receipts are as good as any.
-        while ended.is_none() && self.slots.iter().any(|slot| slot.ticket.is_open()) {
-            if let Ok(late) = timeout(self.router.light.block_time(), &mut exchange).await {
-                return late.unwrap_or_else(|error| self.router.note_if_lie(&error));
-            }
-        }
+        let failure = self.exchange().await.err().map(|error| self.fail(&error));
+        self.driver.report(|failover, now| failover.ended(now, self.id, failure));
     }
 
-    fn member(&self) -> &Member {
-        &self.router.light.pool().members[self.index]
+    fn node(&self) -> &Node {
+        &self.driver.light.pool().nodes[self.node]
     }
 
     async fn exchange(&self) -> Result<()> {
-        let transfers: Vec<_> = self.slots.iter().map(|slot| &slot.ticket.transfer).collect();
-        let sent = Instant::now();
-        let mut frames = self.node.submit(&transfers).await?;
-        self.member().note_answer(sent);
-        self.slots.iter().for_each(|slot| slot.ticket.note_taken());
-        self.admitted.send_replace(true);
+        let transfers: Vec<_> = self.tickets.iter().map(|(_, sent)| &sent.transfer).collect();
+        let mut frames = self.node().submit(&transfers).await?;
+        self.driver.report(|failover, now| failover.admitted(now, self.id));
         while let Some(progress) = frames.next().await? {
             match progress {
                 Progress::Committed(receipts) => self.verify(*receipts).await?,
-                Progress::Failed(failures) => {
-                    for (place, error) in failures {
-                        let slot = self.slot(place)?;
-                        slot.ticket.note_returned();
-                        let error = Error::Api { node: self.node.url().to_owned(), error };
-                        self.fail(std::slice::from_ref(slot), &error);
-                    }
-                }
+                Progress::Failed(errors) => self.take_back(&errors)?,
             }
         }
         Ok(())
     }
 
-    fn slot(&self, place: u32) -> Result<&Slot> {
-        self.slots
-            .get(place as usize)
-            .ok_or_else(|| self.node.bad_answer("a result for no transfer"))
+    /// The transfer of the payment at `place`, and which of its members that is.
+    fn payment(&self, place: u32) -> Result<(TicketId, &Submitted, usize)> {
+        let index = self.starts.partition_point(|&start| start <= place as usize) - 1;
+        let ((ticket, submitted), member) =
+            (&self.tickets[index], place as usize - self.starts[index]);
+        if member >= submitted.transfer.order.member_count() {
+            return Err(self.node().bad_answer("a result for no transfer"));
+        }
+        Ok((*ticket, submitted, member))
     }
 
     async fn verify(&self, Receipts { header, contents, inclusions }: Receipts) -> Result<()> {
-        self.member().note_receipts(header.height);
-        self.router.light.confirm(&self.node, &header, CERTIFICATE_GRACE).await?;
-        for (place, inclusion) in inclusions {
-            let ticket = &self.slot(place)?.ticket;
-            let receipt = Box::new(inclusion.receipt(&ticket.transfer, &header, &contents));
-            receipt.check_inclusion().map_err(|rejection| self.node.bad_answer(rejection))?;
-            let (own, held) = (&ticket.transfer.order, &receipt.transfer.order);
-            if (own.sender, own.reference) != (held.sender, held.reference) {
-                return Err(self.node.bad_answer("a receipt is of another reference"));
+        let has_stream = self.driver.open_streams.load(Relaxed) > 0;
+        let grace = if has_stream { CERTIFICATE_GRACE } else { Duration::ZERO };
+        self.driver.light.confirm(self.node(), &header, grace).await.map_err(|error| {
+            // Other nodes gave these errors, so they do not say that this one is down.
+            match error.api_code().is_some() || error.is_transient() {
+                true => self.node().lacks(ErrorCode::Undecided, "no node proves its block"),
+                false => error,
             }
-            let is_own = own.is_same_payment(held);
-            ticket.close(if is_own {
-                Answer::Committed(receipt)
-            } else {
-                Answer::Conflict(receipt)
-            });
+        })?;
+        let mut finished = Vec::new();
+        let checked = inclusions.into_iter().try_for_each(|(place, inclusion)| {
+            let (ticket, submitted, member) = self.payment(place)?;
+            let (own, signatures) = (&submitted.transfer.order, &submitted.transfer.signatures);
+            let is_bulk = own.member_count() > 1;
+            let signatures = if is_bulk { Default::default() } else { signatures.clone() };
+            let own = Transfer { order: own.member(member), signatures };
+            let receipt = Box::new(inclusion.receipt(&own, &header, &contents));
+            receipt.check_inclusion().map_err(|rejection| self.node().bad_answer(rejection))?;
+            let (own, held) = (&own.order, &receipt.transfer.order);
+            if (own.sender, own.reference) != (held.sender, held.reference) {
+                return Err(self.node().bad_answer("a receipt is of another reference"));
+            }
+            let answer =
+                if own.is_same_payment(held) { Answer::Committed } else { Answer::Conflict };
+            finished.extend(submitted.finish(member, Some(answer(receipt))).then_some(ticket));
+            Ok(())
+        });
+        self.driver
+            .report(|failover, now| failover.receipts(now, self.id, header.height, &finished));
+        checked
+    }
+
+    fn take_back(&self, errors: &[(u32, ApiError)]) -> Result<()> {
+        for alike in errors.chunk_by(|(_, one), (_, next)| one == next) {
+            let (code, mut tickets) = (alike[0].1.code, Vec::new());
+            let error =
+                Error::Api { node: self.node().url().to_owned(), error: alike[0].1.clone() };
+            for &(place, _) in alike {
+                let (ticket, submitted, _) = self.payment(place)?;
+                if tickets.last() != Some(&ticket) {
+                    submitted.note_error(&error);
+                    tickets.push(ticket);
+                }
+            }
+            self.driver.note_failure(self.node, &error);
+            self.driver.report(|failover, now| failover.returned(now, self.id, &tickets, code));
         }
-        self.member().note_verified();
         Ok(())
     }
 
-    fn fail(&self, slots: &[Slot], error: &Error) {
-        self.router.note_if_lie(error);
-        if matches!(error, Error::Distrust(Distrust::Conflict { .. })) {
-            return slots.iter().for_each(|slot| slot.ticket.close(Answer::Refused(error.clone())));
-        }
-        let setback = match error.api_code() {
-            Some(ErrorCode::Busy) => {
-                self.member().note_busy();
-                Setback::Busy
-            }
-            // These are about the transfer, and say nothing against the node.
-            Some(ErrorCode::Undecided | ErrorCode::Pruned) => Setback::Failure,
-            Some(code) if !code.is_transient() && code != ErrorCode::NotFound => {
-                return slots.iter().for_each(|slot| self.refused(slot, error));
-            }
-            code => {
-                self.member().mark_down(error.clone());
-                code.map_or(Setback::Silence, |_| Setback::Failure)
-            }
-        };
-        slots.iter().for_each(|slot| self.hand_on(slot, setback, Duration::ZERO));
-    }
-
-    /// Asks elsewhere, and then again after a block, in which a lagging node catches up.
-    fn refused(&self, slot: &Slot, error: &Error) {
-        let refusals = slot.ticket.note_refusal();
-        if refusals >= REFUSALS {
-            slot.ticket.close(Answer::Refused(error.clone()));
-        }
-        self.hand_on(slot, Setback::Failure, self.router.light.block_time() * (refusals - 1));
-    }
-
-    fn hand_on(&self, slot: &Slot, setback: Setback, least_pause: Duration) {
-        if !slot.handed_on.swap(true, Relaxed) && slot.ticket.is_open() {
-            self.router.resent.fetch_add(1, Relaxed);
-            let pause = slot.ticket.note_setback(setback).max(least_pause);
-            self.router.route_after(pause, slot.ticket.clone(), Some(self.index));
-        }
-    }
-
-    /// Returns once the transfers should be sent elsewhere too, and the budget allows it.
-    async fn hedge(&self) {
-        loop {
-            tokio::select! {
-                () = self.member().fallen() => {}
-                () = self.overdue() => {}
-            }
-            let open = self.slots.iter().filter(|slot| slot.ticket.is_open()).count();
-            if open == 0 || self.router.budget.lock().spend(open, Instant::now()) {
-                return;
-            }
-            sleep(self.router.light.block_time()).await;
-        }
-    }
-
-    /// Returns once the node has missed a deadline.
-    async fn overdue(&self) {
-        let (light, member, sent) = (&self.router.light, self.member(), Instant::now());
-        let patience = member.patience();
-        let mut admitted = self.admitted.subscribe();
-        while timeout(patience, admitted.wait_for(|&admitted| admitted)).await.is_err() {
-            let silent = !member.heard_within(patience) && light.pool().suspect(member);
-            if silent || sent.elapsed() > MAX_ADMISSION {
-                return;
+    fn fail(&self, error: &Error) -> Failure {
+        for (ticket, submitted) in &self.tickets {
+            submitted.note_error(error);
+            if error.is_conflict() {
+                submitted.refuse();
+                self.driver.failover.lock().close(*ticket);
             }
         }
-        let (mut heights, admitted_at) = (light.heights(), light.height());
-        let tries = self.slots.iter().map(|slot| slot.ticket.tries()).min().unwrap_or(0);
-        for blocks in USUAL_BLOCKS..=MAX_BLOCKS << tries.min(3) {
-            let due = admitted_at + blocks;
-            let _ = heights.wait_for(|&height| height >= due).await.map(drop);
-            sleep(patience).await;
-            // One block may go by without a lane, so at first a sign of life makes up for that one.
-            // It makes up for no more, since a node that is cut off from its peers still answers.
-            let is_excused = blocks > USUAL_BLOCKS || member.heard_within(patience);
-            let working = member.delivered() >= due.back(is_excused.into());
-            if !working && light.pool().suspect(member) {
-                return;
-            }
-        }
+        self.driver.note_failure(self.node, error)
     }
 }

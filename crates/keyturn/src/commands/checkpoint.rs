@@ -73,20 +73,20 @@ impl Command {
 
 impl Take {
     async fn take(&self, light: &Light) -> Result<Report> {
-        let survey = light.survey().await?;
+        let survey = light.survey(None).await?;
         let (nodes, agreement) = describe_nodes(&survey);
         self.require_agreement(&survey)?;
         // The lowest tip is the newest block that every one of the nodes holds.
         let tips = survey.tips.into_iter().filter_map(|(_, tip)| tip.ok());
         let header = tips.min_by_key(|tip| tip.height).expect("a survey has a verified tip");
-        let (checkpoint, suite) =
-            (Checkpoint::of(&header), light.schedule().committee_at(header.height).suite);
+        let (checkpoint, suite) = (Checkpoint::of(&header), light.suite_of(&header).await?);
         let post_quantum = suite.strength() > 0;
         if !post_quantum {
             progress(
                 "warning: this block is classical; take another checkpoint after the migration",
             );
         }
+        let time = header.time_ms;
         if let Some(path) = &self.out {
             let file = ProofFile {
                 network: light.network(),
@@ -99,7 +99,7 @@ impl Take {
         }
         let fields = json!({
             "checkpoint": checkpoint, "height": checkpoint.height, "hash": checkpoint.hash,
-            "suite": suite, "post_quantum": post_quantum, "nodes": nodes,
+            "time": time, "suite": suite, "post_quantum": post_quantum, "nodes": nodes,
         });
         progress(agreement);
         Ok(Report::new(&fields, checkpoint))
@@ -138,7 +138,7 @@ impl Prove {
         self.source.run("the proof", async |light| {
             let subject = if let Some(height) = self.wanted.block {
                 require_covered(height)?;
-                Subject::Block(light.block(height).await?.0.into())
+                Subject::Block(light.header(height).await?.into())
             } else if let Some(id) = self.wanted.transfer {
                 Subject::Transfer(light.receipt(id).await?.into())
             } else {

@@ -4,13 +4,14 @@ use std::fmt::Write;
 use std::path::PathBuf;
 use std::time::Instant;
 
-use keyturn_chain::{Header, Subject};
+use keyturn_chain::{Distrust, Header, Subject};
 use keyturn_client::{Light, Survey};
 use serde_json::{Value, json};
 
 use crate::failure::Result;
 use crate::files;
 use crate::output::{Report, progress};
+use crate::period::format_time;
 use crate::source::{Source, verified_report};
 
 #[derive(Debug, clap::Args)]
@@ -29,44 +30,51 @@ impl Args {
     pub fn run(self) -> Result<Report> {
         self.source.run("the nodes", async |light| {
             let started = Instant::now();
-            if let Some(path) = self.state.as_ref().filter(|path| path.exists()) {
-                light.resume(&files::read_proof(path)?).await?;
-            }
-            let mut survey = light.survey().await?;
-            if self.follow > 0 {
-                let last = follow(&light, survey.newest.subject.header(), self.follow).await?;
-                survey.newest = light.prove(Subject::Block(last.into())).await?;
+            let saved = self.state.as_ref().filter(|path| path.exists());
+            let saved = match saved.map(|path| files::read_proof(path)).transpose()? {
+                Some(file) if file.network != light.network() => {
+                    return Err(Distrust::OtherNetwork(file.network).into());
+                }
+                Some(file) => {
+                    light.learn_handovers(file.handovers).await?;
+                    Some(file.subject.header().clone())
+                }
+                None => None,
+            };
+            // A checkpoint that has overtaken the saved block takes its place.
+            let is_needed =
+                |saved: &Header| light.checkpoint().is_none_or(|it| it.height < saved.height);
+            let mut survey = light.survey(saved.filter(is_needed).as_ref()).await?;
+            let (last, mut commits) = (
+                survey.newest.height + self.follow,
+                light.commits(survey.newest.height.next(), false),
+            );
+            while survey.newest.height < last {
+                (survey.newest, _) = commits.next().await?;
+                progress(format_args!("block {}: {}", survey.newest.height, survey.newest.hash()));
+                self.source.note_progress();
             }
             if let Some(path) = &self.state {
-                files::replace(path, &survey.newest.to_bytes())?;
+                let proof = light.prove(Subject::Block(survey.newest.clone().into())).await?;
+                files::replace(path, &proof.to_bytes())?;
             }
-            report(&light, &survey, started.elapsed().as_secs_f64())
+            report(&light, &survey, started.elapsed().as_secs_f64()).await
         })
     }
 }
 
-async fn follow(light: &Light, tip: &Header, blocks: u64) -> Result<Header> {
-    let mut commits = light.commits(tip.height.next(), false);
-    loop {
-        let (header, _) = commits.next().await?;
-        progress(format_args!("block {}: {}", header.height, header.hash()));
-        if header.height >= tip.height + blocks {
-            return Ok(header);
-        }
-    }
-}
-
-fn report(light: &Light, survey: &Survey, seconds: f64) -> Result<Report> {
-    let (header, schedule) = (survey.newest.subject.header(), light.schedule());
+async fn report(light: &Light, survey: &Survey, seconds: f64) -> Result<Report> {
+    let (header, schedule) = (&survey.newest, light.schedule());
     let (height, hash, eras) = (header.height, header.hash(), schedule.eras(header.height));
-    let committee = schedule.committee_at(height);
-    let mut text = format!("block {height}: {hash}\n");
+    // A schedule that starts right after this block holds only the committee that follows its own.
+    let committee = schedule.committee_at(height).number - u32::from(!schedule.covers(height));
+    let mut text = format!("block {height}: {hash}, of {}\n", format_time(header.time_ms));
     for era in &eras {
         writeln!(text, "  from height {}: {}", era.from_height, era.suite)?;
     }
     let (nodes, agreement) = describe_nodes(survey);
     let fields = json!({
-        "height": height, "hash": hash, "suite": committee.suite, "committee": committee.number,
+        "height": height, "hash": hash, "time": header.time_ms, "suite": light.suite_of(header).await?, "committee": committee,
         "eras": eras, "nodes": nodes, "seconds": seconds,
     });
     Ok(verified_report(light.checkpoint(), fields, text + &agreement))

@@ -2,19 +2,18 @@
 
 use std::path::{Path, PathBuf};
 
-use keyturn_api::TransferSummary;
-use keyturn_chain::{
-    Action, Checkpoint, Height, Outcome, Receipt, Reference, Subject, Support, TransferId,
-};
-use keyturn_client::{Light, Lookup};
+use keyturn_api::{OutcomeKind, TransferSummary};
+use keyturn_chain::{Action, Checkpoint, Height, Outcome, Receipt, Subject, Support, TransferId};
+use keyturn_client::{Light, Lookup, Record, ReferenceText};
 use serde_json::{Value, json};
 
 use super::transfer::explain_pruned;
 use crate::failure::{Result, failure};
 use crate::files;
 use crate::output::Report;
+use crate::party::Party;
+use crate::period::format_time;
 use crate::source::{Roots, Source, verified_report};
-use crate::wallet::{self, Party};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -33,8 +32,8 @@ pub struct Get {
     #[arg(long, value_name = "ACCOUNT", requires = "reference")]
     from: Option<Party>,
     /// The sender's reference
-    #[arg(long, value_name = "TEXT", requires = "from", value_parser = wallet::reference)]
-    reference: Option<Reference>,
+    #[arg(long, value_name = "TEXT", requires = "from")]
+    reference: Option<ReferenceText>,
     /// Search the sender's statement from this height on
     #[arg(long, value_name = "HEIGHT", default_value = "0", requires = "reference")]
     since: Height,
@@ -65,25 +64,54 @@ impl Command {
 impl Get {
     fn run(self) -> Result<Report> {
         self.source.run("the receipt", async |light| {
-            let receipt = match self.from.as_ref().zip(self.reference) {
-                None => light.receipt(self.id.expect("clap requires an id or a sender")).await?,
-                Some((sender, reference)) => {
-                    let lookup =
-                        light.lookup(sender.id(&self.source.roots)?, reference, self.since);
-                    match lookup.await.map_err(explain_pruned)? {
-                        Lookup::Found(receipt) => *receipt,
-                        Lookup::Absent { through } => {
-                            let range = format!("from height {} through {through}", self.since);
-                            let proved = format!(
-                                "the statement proves that no transfer had this reference {range}"
-                            );
-                            return Err(failure("absent", proved));
-                        }
-                    }
-                }
+            let Some((sender, text)) = self.from.as_ref().zip(self.reference.as_ref()) else {
+                let receipt = light.receipt(self.id.expect("clap requires an id or a sender"));
+                return report_receipt(&light, receipt.await?, self.out.as_deref()).await;
             };
-            report_receipt(&light, receipt, self.out.as_deref()).await
+            let references = [vec![text.reference()], text.former()].concat();
+            let (id, search) = (sender.id(&self.source.roots)?, sender.search(self.since)?);
+            match light.outcomes(id, &references, &search).await.map_err(explain_pruned)? {
+                (Lookup::Found(receipt), all) => self.report(&light, receipt, all).await,
+                (Lookup::Absent { through }, _) => {
+                    let time = format_time(light.time(through).await?);
+                    let range = format!("from height {} through {through}, of {time}", self.since);
+                    let proved = "the statement proves that no transfer had this reference";
+                    Err(failure("absent", format_args!("{proved} {range}")))
+                }
+            }
         })
+    }
+
+    /// A reference can be used again once its hold has lapsed, so one receipt may not be all.
+    async fn report(
+        &self,
+        light: &Light,
+        receipt: Box<Receipt>,
+        all: Option<Vec<Record>>,
+    ) -> Result<Report> {
+        let (id, height, outcome) =
+            (receipt.transfer.order.id(), receipt.header.height, receipt.outcome);
+        let (mut fields, mut text) =
+            describe_and_write(light, Subject::Transfer(receipt), self.out.as_deref()).await?;
+        fields["complete"] = json!(all.is_some());
+        if all.is_none() {
+            text +=
+                "\nno node holds the whole statement, so this reference may have other outcomes";
+        }
+        let all = all.unwrap_or_else(|| vec![Record { id, height, outcome }]);
+        let mut outcomes = Vec::new();
+        for &Record { id, height, outcome } in &all {
+            let ((kind, reason), time) = (OutcomeKind::split(outcome), light.time(height).await?);
+            outcomes.push(json!({"id": id, "height": height, "time": time, "outcome": kind, "reason": reason}));
+        }
+        if all.len() > 1 {
+            text += &format!("\nthis reference has had {} outcomes:", all.len());
+            for Record { id, height, outcome } in all {
+                text += &format!("\n  {id} {}", outcome_in_block(outcome, height));
+            }
+        }
+        fields["outcomes"] = outcomes.into();
+        Ok(verified_report(light.checkpoint(), fields, text))
     }
 }
 
@@ -114,28 +142,36 @@ pub async fn report_receipt(light: &Light, receipt: Receipt, out: Option<&Path>)
 
 /// As [`report_receipt`], for a block too.
 pub async fn report_subject(light: &Light, subject: Subject, out: Option<&Path>) -> Result<Report> {
+    let (fields, text) = describe_and_write(light, subject, out).await?;
+    Ok(verified_report(light.checkpoint(), fields, text))
+}
+
+async fn describe_and_write(
+    light: &Light,
+    subject: Subject,
+    out: Option<&Path>,
+) -> Result<(Value, String)> {
     let (mut fields, mut text) = describe(&subject);
     if let Some(path) = out {
-        let bytes = light.prove(subject).await?.shortened().to_bytes();
+        let bytes = light.prove(subject).await?.to_bytes();
         files::replace(path, &bytes)?;
         text += &format!("\nwrote {} ({} bytes)", path.display(), bytes.len());
         (fields["file"], fields["bytes"]) = (json!(path.to_string_lossy()), json!(bytes.len()));
     }
-    Ok(verified_report(light.checkpoint(), fields, text))
+    Ok((fields, text))
 }
 
 fn describe(subject: &Subject) -> (Value, String) {
     let Checkpoint { height, hash } = Checkpoint::of(subject.header());
+    let time = subject.header().time_ms;
     let Subject::Transfer(receipt) = subject else {
-        return (json!({"height": height, "hash": hash}), format!("block {height}: {hash}"));
+        let text = format!("block {height}: {hash}\ntime       {}", format_time(time));
+        return (json!({"height": height, "hash": hash, "time": time}), text);
     };
     let order = &receipt.transfer.order;
     let mut fields = json!(TransferSummary::new(&receipt.transfer, receipt.outcome));
-    (fields["height"], fields["hash"]) = (json!(height), json!(hash));
-    let outcome = match receipt.outcome {
-        Outcome::Settled => format!("settled in block {height}"),
-        Outcome::Rejected(reason) => format!("rejected in block {height}: {reason}"),
-    };
+    (fields["height"], fields["hash"], fields["time"]) = (json!(height), json!(hash), json!(time));
+    let outcome = outcome_in_block(receipt.outcome, height);
     let (_, other, amount) = order.effect();
     let action = match &order.action {
         Action::Pay { .. } | Action::Bulk { .. } => {
@@ -153,7 +189,15 @@ fn describe(subject: &Subject) -> (Value, String) {
     (
         fields,
         format!(
-            "{outcome}\nid         {id}\nfrom       {sender}\n{action}\nreference  {reference}"
+            "{outcome}\nid         {id}\nfrom       {sender}\n{action}\nreference  {reference}\ntime       {}",
+            format_time(time)
         ),
     )
+}
+
+fn outcome_in_block(outcome: Outcome, height: Height) -> String {
+    match outcome {
+        Outcome::Settled => format!("settled in block {height}"),
+        Outcome::Rejected(reason) => format!("rejected in block {height}: {reason}"),
+    }
 }

@@ -4,13 +4,13 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use keyturn_chain::{Action, Amount, Height, Outcome, Reference};
-use keyturn_client::{Client, Light, Paid, Payer, Payment};
+use keyturn_client::{Client, Light, Paid, Payment, Payments, ReferenceText};
 
 use super::receipt::report_receipt;
 use crate::failure::{Result, failure};
 use crate::output::{Report, progress};
+use crate::party::Party;
 use crate::source::Source;
-use crate::wallet::{self, Party};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -32,8 +32,8 @@ pub struct Args {
 #[derive(Debug, clap::Args)]
 pub struct Sending {
     /// Names this payment, so that running the command again never pays twice [default: random]
-    #[arg(long, value_name = "TEXT", value_parser = wallet::reference)]
-    reference: Option<Reference>,
+    #[arg(long, value_name = "TEXT")]
+    reference: Option<ReferenceText>,
     /// Look for an earlier attempt from this height on. It must not be after the first attempt
     #[arg(long, value_name = "HEIGHT", default_value = "0", requires = "reference")]
     since: Height,
@@ -49,8 +49,7 @@ impl Args {
     pub fn run(self) -> Result<Report> {
         let roots = &self.source.roots;
         let action = Action::Pay { receiver: self.to.id(roots)?, amount: self.amount };
-        self.sending
-            .run(&self.source, async |light, _| Ok((self.from.payer(roots, light).await?, action)))
+        self.sending.run(&self.source, &self.from, |_, _| Ok(action))
     }
 }
 
@@ -63,25 +62,31 @@ impl Sending {
     pub fn run(
         &self,
         source: &Source,
-        prepare: impl AsyncFnOnce(&Light, Reference) -> Result<(Payer, Action)>,
+        sender: &Party,
+        prepare: impl FnOnce(&Light, Reference) -> Result<Action>,
     ) -> Result<Report> {
-        let reference = self.reference.unwrap_or_else(|| Reference(rand::random()));
+        let named = self.reference.as_ref();
+        let reference = named.map_or_else(|| Reference(rand::random()), ReferenceText::reference);
+        let former = named.into_iter().flat_map(ReferenceText::former);
+        let former: Vec<_> = former.map(|reference| (reference, 0)).collect();
         let mut awaited = "a receipt".to_owned();
         if !self.repeatable {
             awaited +=
                 &format!("; it may still commit, so retry only with --reference {reference}");
         }
         source.run(&awaited, async |light| {
-            let (payer, action) = prepare(&light, reference).await?;
+            let payer = sender.payer(&source.roots, &light).await?;
+            let list = &[Payment { reference, action: prepare(&light, reference)? }];
             if self.reference.is_none() && !self.repeatable {
                 progress(format_args!(
                     "sending with --reference {reference} --since {}",
                     light.height()
                 ));
             }
-            let (client, since) =
-                (Client::start(light.clone()), self.reference.map(|_| self.since));
-            let paid = client.pay(&payer, &[Payment { reference, action }], since, |_| ()).await;
+            let search = named.map(|_| sender.search(self.since)).transpose()?;
+            let payments = Payments { list, former: &former, search: search.as_ref() };
+            let paid =
+                Client::start_briefly(light.clone()).pay_all(&payer, payments, |_, _| ()).await;
             let record = match paid.map_err(explain_pruned)?.remove(0) {
                 Paid::Now(record) => record,
                 Paid::Before(record) => {
@@ -97,7 +102,7 @@ impl Sending {
                 Paid::Refused(error) => return Err(error.into()),
             };
             let report = async {
-                report_receipt(&light, light.receipt(record.id).await?, self.receipt.as_deref())
+                report_receipt(&light, light.receipt_of(&record).await?, self.receipt.as_deref())
                     .await
             };
             let committed = || {
@@ -114,6 +119,6 @@ pub fn explain_pruned(error: keyturn_client::Error) -> anyhow::Error {
         return error.into();
     }
     let advice =
-        "cannot search the statement; give a later --since, or a node that keeps all bodies";
+        "cannot search the statement; give a later --since, or name a node that keeps all bodies";
     anyhow::Error::from(error).context(advice)
 }

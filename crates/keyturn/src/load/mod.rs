@@ -11,7 +11,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use keyturn_chain::{Genesis, Height};
-use keyturn_client::{Client, Light};
+use keyturn_client::{Client, Light, Options};
 use keyturn_crypto::Suite;
 
 pub use self::plan::{Plan, Step};
@@ -83,7 +83,9 @@ impl Load {
     /// Runs to the end of the plan, or until `progress` is stopped.
     pub async fn run(self, progress: &Progress) -> Result<Outcome> {
         let rows = self.plan.rows(self.accounts.count, self.nodes.len(), self.entries)?;
-        let client = Client::start(Light::new(self.genesis, None, &self.nodes)?);
+        // A test network is not worth remembering.
+        let options = Options { anchors: None, ..Options::default() };
+        let client = Client::start(Light::with_options(self.genesis, None, &self.nodes, options)?);
         // A network that is down is a result, not an error: its rows are unanswered.
         tokio::select! {
             _ = tokio::time::timeout(self.patience.min(FIRST_BLOCK), client.height()) => {}

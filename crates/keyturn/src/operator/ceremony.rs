@@ -10,8 +10,8 @@ use keyturn_node::Home;
 
 use super::Descriptor;
 use crate::failure::{BAD_INPUT, Result, WithCode, failure};
-use crate::wallet::AccountFile;
 use crate::{files, table};
+use keyturn_client::AccountFile;
 
 /// A would-be validator.
 #[derive(Debug, clap::Args)]

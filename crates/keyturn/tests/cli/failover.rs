@@ -9,7 +9,7 @@ use keyturn::test_accounts::TestAccounts;
 use keyturn::timeout::Timeout;
 use keyturn_api::{AccountRecord, ErrorCode, Progress, StatementRecord, paths};
 use keyturn_chain::{Action, Amount, Header, Height, Order, Outcome, Reason, Reference, Transfer};
-use keyturn_client::{Answer, Client, Light, Pending};
+use keyturn_client::{Answer, Client, Light, Options, Pending};
 
 use crate::relay::{Fault, Relay};
 use crate::support::{DEADLINE, Sandbox, quick, until};
@@ -23,7 +23,12 @@ fn with_client<T>(
     let accounts = TestAccounts::read(&net.dir).unwrap();
     let (signer, sender, receiver) = (accounts.signer(0), accounts.id(0), accounts.id(1));
     let story = async {
-        let light = Light::new(net.genesis()?, None, nodes)?;
+        let light = Light::with_options(
+            net.genesis()?,
+            None,
+            nodes,
+            Options { anchors: None, ..Options::default() },
+        )?;
         let client = Client::start(light.clone());
         light.tip().await?;
         let payment = || {
@@ -99,19 +104,20 @@ fn a_forged_transfer_is_refused_with_the_cause() {
 }
 
 #[test]
-fn with_no_commit_stream_each_certificate_is_fetched_once() {
+fn with_no_commit_stream_each_block_is_proved_once() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(1));
     let relay = Relay::new(&net.network.validators[0].api, paths::COMMITS, Fault::Hang);
     let (before, heights) =
         with_client(&net, std::slice::from_ref(&relay.url), async |client, payment| {
-            let before = relay.requests("evidence").len();
+            let before = relay.requests("/blocks/").len();
             // More than one request holds.
             let sent: Vec<_> = (0..3000).map(|_| settled(client.submit(payment(), None))).collect();
             let headers = futures_util::future::join_all(sent).await;
             (before, headers.iter().map(|header| header.height).collect::<HashSet<_>>())
         });
-    assert_eq!(relay.requests("evidence").len() - before, heights.len());
+    // A header also proves its parent, which then needs no request.
+    assert!((1..=heights.len()).contains(&(relay.requests("/blocks/").len() - before)));
 }
 
 #[test]

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 
 use keyturn::commands::block_on;
 use keyturn::localnet::{Init, Localnet, free_ports};
+use keyturn_chain::{Checkpoint, Header, Height};
 use keyturn_crypto::Suite;
 use keyturn_node::Config;
 
@@ -33,6 +34,10 @@ fn fork(sandbox: &Sandbox) -> [Localnet; 2] {
     [honest, forged]
 }
 
+async fn first_header(net: &Localnet) -> anyhow::Result<Header> {
+    Ok(net.node(0)?.block(Height(1)).await?.header.unwrap().0)
+}
+
 fn migrate(net: &Localnet) {
     for suite in [Suite::HYBRID, Suite::LATTICE] {
         block_on(net.migrate(suite, Default::default())).unwrap();
@@ -45,6 +50,7 @@ fn a_forged_history_with_its_own_migration_fools_only_unanchored_verifiers() {
     let [honest, forged] = fork(&sandbox);
     let [good, bad] =
         [&honest, &forged].map(|net| format!("--node {}", net.network.validators[0].api));
+    let classical = Checkpoint::of(&block_on(first_header(&honest)).unwrap());
     sandbox.ok(&format!("{PAY} --amount 1 --receipt true-old {good}"));
     sandbox.ok(&format!("{PAY} --amount 999 --receipt false-old {bad}"));
     std::thread::scope(|scope| {
@@ -57,6 +63,22 @@ fn a_forged_history_with_its_own_migration_fools_only_unanchored_verifiers() {
     assert_eq!(taken["post_quantum"], true);
     until("the forgery passes the checkpoint", || height(&forged, 0) > anchor_height);
     sandbox.ok(&format!("{PAY} --amount 1 --receipt true-new {good}"));
+
+    // A client that has run before refuses the forgery with no checkpoint, and is not stopped by it.
+    let true_balance = sandbox.ok(&format!("account show test:1 {good}"))["balance"].take();
+    for command in ["light", "account show test:1", "account statement test:1"] {
+        let (status, refusal) = sandbox.run(&format!("{command} {bad}"));
+        let message = refusal["error"]["message"].as_str().unwrap();
+        assert!(status == 1 && message.contains(".anchor"), "{message}");
+        assert_eq!(sandbox.ok(&format!("{command} {bad} {good}"))["anchored"], false);
+    }
+    assert_eq!(sandbox.ok(&format!("account show test:1 {bad} {good}"))["balance"], true_balance);
+    // Nor does an older, classical checkpoint make it forget.
+    let shared = format!("light --checkpoint {classical}");
+    assert_eq!(sandbox.run(&format!("{shared} {bad}")).0, 1);
+    sandbox.ok(&format!("{shared} {bad} {good}"));
+
+    sandbox.forget_anchors();
     sandbox.ok(&format!("{PAY} --amount 999 --receipt false-new {bad}"));
 
     let audit = "audit --genesis net/genesis.json --depth certificates";
@@ -69,6 +91,10 @@ fn a_forged_history_with_its_own_migration_fools_only_unanchored_verifiers() {
         assert_eq!(sandbox.ok(fooled)["anchored"], false, "{fooled}");
     }
     assert_eq!(sandbox.ok(&format!("light {bad}"))["suite"], "ml-dsa-65");
+    // Its first contact was the forger, so the true checkpoint contradicts what it remembers.
+    let (status, refusal) = sandbox.run(&format!("light {good} --checkpoint {anchor}"));
+    assert!(status == 1 && refusal.to_string().contains(".anchor"), "{refusal}");
+    sandbox.forget_anchors();
 
     let (status, report) = sandbox.run(&format!("{audit} {bad} --checkpoint {anchor}"));
     assert_eq!((status, &report["ok"]), (1, &false.into()));
@@ -101,6 +127,7 @@ fn a_forged_history_with_its_own_migration_fools_only_unanchored_verifiers() {
     );
     assert!(sandbox.fails("invalid", "receipt verify short").contains("needs a checkpoint"));
     for command in ["light", "checkpoint take"] {
+        sandbox.forget_anchors();
         sandbox.fails("nodes_disagree", &format!("{command} {good} {bad}"));
     }
 }

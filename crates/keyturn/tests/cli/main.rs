@@ -3,6 +3,7 @@
 mod addresses;
 mod auditing;
 mod ceremony;
+mod current_state;
 mod demo;
 mod docs;
 mod equivocation;
@@ -17,7 +18,9 @@ mod localnet;
 mod node;
 mod operators;
 mod paying;
+mod paying_once;
 mod peer;
+mod proxied;
 mod relay;
 mod restarts;
 mod schedule;

@@ -11,7 +11,7 @@ use serde_json::Value;
 use crate::support::{Sandbox, quick, until, wait_blocks};
 
 /// Writes `rows` payments of 1 to `test:1` as `day.csv`.
-fn write_payments(sandbox: &Sandbox, rows: usize) {
+pub fn write_payments(sandbox: &Sandbox, rows: usize) {
     let receiver = sandbox.ok("account show test:1")["id"].take();
     let mut text = "to,amount,reference\n".to_owned();
     (0..rows).for_each(|row| writeln!(text, "{receiver},1,invoice-{row}").unwrap());
@@ -27,7 +27,7 @@ fn assert_paid_once(sandbox: &Sandbox, rows: usize) {
     assert_eq!(statement["debits"], rows.to_string());
 }
 
-fn short_window(validators: usize) -> Init {
+pub fn short_window(validators: usize) -> Init {
     Init { window_blocks: Some(40), ..quick(validators) }
 }
 
@@ -43,7 +43,8 @@ fn a_reference_pays_once_even_after_its_window() {
         assert!(
             sandbox.fails("conflict", &format!("{pay} 2")).contains(first["id"].as_str().unwrap())
         );
-        assert_eq!(sandbox.ok("receipt get --from test:0 --reference rent"), first);
+        let found = sandbox.ok("receipt get --from test:0 --reference rent");
+        assert!(first.as_object().unwrap().iter().all(|(name, value)| found[name] == *value));
     }
     sandbox.fails("absent", "receipt get --from test:1 --reference rent");
     assert_paid_once(&sandbox, 1);

@@ -22,6 +22,8 @@ pub enum Fault {
     /// It takes the request, and then says nothing.
     Swallow,
     Refuse(ErrorCode),
+    /// The fault strikes only the first this many requests.
+    Times(usize, Box<Self>),
     Edit(Arc<dyn Fn(Bytes) -> Vec<u8> + Send + Sync>),
 }
 
@@ -76,7 +78,12 @@ impl Relay {
             let body = axum::body::to_bytes(body, usize::MAX).await.unwrap_or_default();
             let onward =
                 http.request(parts.method, upstream + &path).headers(parts.headers).body(body);
-            let answer = relay(onward, path.contains(route).then_some(fault)).await;
+            let count = seen.lock().iter().filter(|path| path.contains(route)).count();
+            let fault = match fault {
+                Fault::Times(times, fault) => (count <= times).then_some(*fault),
+                fault => Some(fault),
+            };
+            let answer = relay(onward, fault.filter(|_| path.contains(route))).await;
             answer.unwrap_or_else(|_| StatusCode::BAD_GATEWAY.into_response())
         };
         runtime.spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
@@ -91,7 +98,7 @@ impl Relay {
 
 async fn relay(onward: reqwest::RequestBuilder, fault: Option<Fault>) -> reqwest::Result<Response> {
     Ok(match fault {
-        None => {
+        None | Some(Fault::Times(..)) => {
             let answer = onward.send().await?;
             (answer.status(), Body::from_stream(answer.bytes_stream())).into_response()
         }

@@ -65,8 +65,14 @@ impl Sandbox {
         }
         let (binaries, path) =
             (Path::new(BINARY).parent().unwrap(), std::env::var("PATH").unwrap());
+        command.env("XDG_STATE_HOME", self.path("state-home"));
         command.current_dir(&self.0).env("PATH", format!("{}:{path}", binaries.display()));
         command
+    }
+
+    /// Makes the next command one of a machine that has never run any.
+    pub fn forget_anchors(&self) {
+        let _ = fs::remove_dir_all(self.path("state-home"));
     }
 
     /// `keyturn --json` with `words`, which are split at spaces.

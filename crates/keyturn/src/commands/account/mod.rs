@@ -5,15 +5,17 @@ mod statement;
 use std::fmt::Write;
 use std::path::PathBuf;
 
-use keyturn_chain::{Action, Amount, Rekeying};
+use keyturn_chain::{Action, Amount};
+use keyturn_client::{AccountFile, Wallet};
 use keyturn_crypto::Suite;
 use serde_json::json;
 
 use super::transfer::Sending;
 use crate::failure::Result;
 use crate::output::Report;
+use crate::party::Party;
+use crate::period::format_time;
 use crate::source::{Source, verified_report};
-use crate::wallet::{AccountFile, Party, Wallet};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -36,7 +38,7 @@ pub enum Command {
     },
     /// Replace an account's keys with new ones of any suite. Its id stays
     Rekey(Rekey),
-    /// List an account's entries in a range of heights, proved complete
+    /// List an account's entries in a range of heights or dates, proved complete
     Statement(statement::Args),
     /// Report how much money rests on each suite of keys
     Supply(Source),
@@ -73,7 +75,8 @@ impl Command {
     pub fn run(self) -> Result<Report> {
         match self {
             Self::New { wallet, suite } => {
-                let (id, file) = Wallet::create(&wallet, suite)?;
+                let wallet = Wallet::create(&wallet, suite)?;
+                let (id, file) = (wallet.id, wallet.account_file());
                 let file = file.to_string_lossy();
                 let next = format!(
                     "A funded account opens it with `keyturn account open`, from the public file {file}"
@@ -94,22 +97,15 @@ impl Open {
     fn run(self) -> Result<Report> {
         let action =
             Action::Open { keys: AccountFile::read(&self.account)?.keys, amount: self.amount };
-        self.sending.run(&self.source, async |light, _| {
-            Ok((self.from.payer(&self.source.roots, light).await?, action))
-        })
+        self.sending.run(&self.source, &self.from, |_, _| Ok(action))
     }
 }
 
 impl Rekey {
     fn run(self) -> Result<Report> {
         let wallet = Wallet::open(&self.wallet)?;
-        Sending::REPEATABLE.run(&self.source, async |light, reference| {
-            let payer = wallet.payer(light).await?;
-            let signer = wallet.new_keys(self.suite)?;
-            let keys = signer.keys();
-            let rekeying = Rekeying { account: wallet.id, reference, keys: &keys };
-            let proof = signer.sign(&light.network(), &rekeying);
-            Ok((payer, Action::Rekey { keys, proof }))
+        Sending::REPEATABLE.run(&self.source, &Party::Path(self.wallet), |light, reference| {
+            Ok(wallet.rekey(&light.network(), reference, self.suite)?)
         })
     }
 }
@@ -117,11 +113,12 @@ impl Rekey {
 fn show(account: &Party, source: &Source) -> Result<Report> {
     let id = account.id(&source.roots)?;
     source.run("the account", async |light| {
-        let (account, height) = light.account(id).await?;
+        let (account, header) = light.account_with_block(id).await?;
+        let (height, time) = (header.height, header.time_ms);
         let (balance, entries) = (account.posting.balance, account.posting.entries);
         let suite = account.keys.suite().expect("the ledger gives every account keys");
-        let fields = json!({"id": id, "balance": balance, "height": height, "suite": suite, "entries": entries});
-        let text = format!("account  {id}\nbalance  {balance}\nkeys     {suite}\nentries  {entries}\nproved at height {height}");
+        let fields = json!({"id": id, "balance": balance, "height": height, "time": time, "suite": suite, "entries": entries});
+        let text = format!("account  {id}\nbalance  {balance}\nkeys     {suite}\nentries  {entries}\nproved at height {height}, of {}", format_time(time));
         Ok(verified_report(light.checkpoint(), fields, text))
     })
 }

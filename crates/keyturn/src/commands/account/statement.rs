@@ -1,18 +1,20 @@
 //! `keyturn account statement`.
 
-use std::fmt::Write;
+use std::io::{self, Write};
 use std::path::PathBuf;
 
+use jiff::tz::TimeZone;
 use keyturn_api::EntryRecord;
-use keyturn_chain::{Entry, Height, Outcome};
-use keyturn_client::Statement;
-use serde_json::json;
+use keyturn_chain::{AccountId, Entry, Height, Outcome};
+use keyturn_client::Light;
+use serde_json::{Value, json};
 
 use crate::failure::{BAD_INPUT, Result, failure};
-use crate::output::Report;
+use crate::output::{List, Report};
+use crate::party::Party;
+use crate::period::{When, format_time, time_zone};
 use crate::source::{Source, verified_report};
 use crate::table;
-use crate::wallet::Party;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -24,6 +26,18 @@ pub struct Args {
     /// The last height [default: the newest]
     #[arg(long, value_name = "HEIGHT")]
     to: Option<Height>,
+    /// One day, such as 2027-01-06
+    #[arg(long, conflicts_with_all = ["from", "to", "from_date", "to_date"])]
+    date: Option<When>,
+    /// The first day, or a time such as 2027-01-06T17:00:00+01:00
+    #[arg(long, value_name = "DATE", conflicts_with = "from")]
+    from_date: Option<When>,
+    /// The last day, or a time before which the statement ends
+    #[arg(long, value_name = "DATE", conflicts_with = "to")]
+    to_date: Option<When>,
+    /// Where those days start and end, such as Europe/Berlin [default: UTC]
+    #[arg(long, value_name = "ZONE", value_parser = time_zone)]
+    time_zone: Option<TimeZone>,
     /// Write the entries to this CSV file, and print only the totals
     #[arg(long, value_name = "FILE")]
     csv: Option<PathBuf>,
@@ -31,7 +45,7 @@ pub struct Args {
     source: Source,
 }
 
-const COLUMNS: [&str; 9] = [
+const COLUMNS: &[&str] = &[
     "height",
     "transfer",
     "reference",
@@ -41,57 +55,128 @@ const COLUMNS: [&str; 9] = [
     "outcome",
     "reason",
     "balance",
+    "time",
 ];
+
+/// The heights to list.
+struct Heights {
+    from: Height,
+    to: Height,
+    /// False if a date was given, and later blocks may still fall on it.
+    is_closed: bool,
+}
+
+/// Entries, each with its block's time.
+struct Entries(Vec<(Entry, u64)>);
 
 impl Args {
     pub fn run(self) -> Result<Report> {
         let id = self.account.id(&self.source.roots)?;
-        let (statement, checkpoint) = self.source.run("the statement", async |light| {
-            let tip = light.tip().await?.height;
-            let (from, to) = (self.from, self.to.unwrap_or(tip));
-            if from > to || to > tip {
-                let rule = format!("the range must run upward and end by the newest height, {tip}");
-                return Err(failure(
-                    BAD_INPUT,
-                    format!("cannot list heights {from} to {to}: {rule}"),
-                ));
+        self.source.run("the statement", async |light| self.read(&light, id).await)
+    }
+
+    async fn heights(&self, light: &Light) -> Result<Heights> {
+        // A range that ends in the past is as true on a halted chain, so it needs no current tip.
+        let tip = match self.to {
+            Some(to) if light.time(to).await.is_ok() => light.height().max(to),
+            _ => light.tip().await?.height,
+        };
+        let zone = self.time_zone.clone().unwrap_or(TimeZone::UTC);
+        let (mut from, mut to, mut is_closed) = (self.from, self.to.unwrap_or(tip), true);
+        if let Some(first) = self.date.or(self.from_date) {
+            from = light.first_height_at(first.millis(&zone)?.start, tip).await?;
+        }
+        if let Some(last) = self.date.or(self.to_date) {
+            let after = light.first_height_at(last.millis(&zone)?.end, tip).await?;
+            (to, is_closed) = (after.back(1), after <= tip);
+            if after <= from {
+                return Err(failure(BAD_INPUT, "no block has a time in that period"));
             }
-            Ok((light.statement(id, from, to).await?, light.checkpoint()))
-        })?;
-        let Statement { from, through, opening_balance, entries, closing_balance } = statement;
-        let changes = || entries.iter().map(Entry::change);
-        let credits: i128 = changes().filter(|&change| change > 0).sum();
-        let debits: i128 = -changes().filter(|&change| change < 0).sum::<i128>();
-        let mut fields = json!({
-            "id": id, "from": from, "through": through, "count": entries.len(),
-            "opening_balance": opening_balance, "closing_balance": closing_balance,
+        }
+        if from > to || to > tip {
+            let rule = format!("the range must run upward and end by the newest height, {tip}");
+            return Err(failure(BAD_INPUT, format!("cannot list heights {from} to {to}: {rule}")));
+        }
+        Ok(Heights { from, to, is_closed })
+    }
+
+    async fn read(&self, light: &Light, id: AccountId) -> Result<Report> {
+        let Heights { from, to, is_closed } = self.heights(light).await?;
+        let mut csv =
+            self.csv.as_ref().map(|path| table::Writer::create(path, COLUMNS)).transpose()?;
+        let (mut kept, mut count, mut credits, mut debits) = (Vec::new(), 0, 0, 0);
+        let mut page = light.statement_page(id, from, to).await?;
+        let opening = page.opening_balance;
+        loop {
+            let next = async {
+                match page.through < to {
+                    true => light.statement_page(id, page.through.next(), to).await.map(Some),
+                    false => Ok(None),
+                }
+            };
+            let (times, next) = tokio::try_join!(light.times(&page.entries), next)?;
+            for (entry, time) in page.entries.iter().zip(times) {
+                count += 1;
+                credits += entry.change().max(0);
+                debits -= entry.change().min(0);
+                match &mut csv {
+                    Some(csv) => csv.write(&describe_entry(entry, format_time(time).into()))?,
+                    None => kept.push((*entry, time)),
+                }
+            }
+            let Some(next) = next else { break };
+            page = next;
+        }
+        csv.map(table::Writer::finish).transpose()?;
+        let (closing, from_time, time) =
+            (page.closing_balance, light.time(from).await?, light.time(to).await?);
+        let fields = json!({
+            "id": id, "from": from, "through": to, "from_time": from_time, "time": time,
+            "closed": is_closed, "count": count,
+            "opening_balance": opening, "closing_balance": closing,
             "credits": credits.to_string(), "debits": debits.to_string(),
         });
-        let mut text = format!("account {id}, heights {from} through {through}\n");
-        let records = entries.iter().map(|entry| json!(EntryRecord::from(entry)));
-        if let Some(path) = &self.csv {
-            let mut file = table::Writer::create(path, &COLUMNS)?;
-            records.into_iter().try_for_each(|row| file.write(&row))?;
-            file.finish()?;
-        } else {
-            fields["entries"] = records.collect();
-            entries.iter().try_for_each(|entry| write_line(&mut text, entry))?;
-        }
-        writeln!(
-            text,
-            "opening {opening_balance} + credits {credits} - debits {debits} = closing {closing_balance}"
-        )?;
-        write!(text, "{} entries, proved complete", entries.len())?;
-        Ok(verified_report(checkpoint, fields, text))
+        let (first, last) = (format_time(from_time), format_time(time));
+        let text = format!(
+            "account {id}, heights {from} through {to}\nfrom {first} through {last}{}\n\
+             opening {opening} + credits {credits} - debits {debits} = closing {closing}\n\
+             {count} entries, proved complete",
+            if is_closed { "" } else { "; the period is not over" }
+        );
+        let report = verified_report(light.checkpoint(), fields, text);
+        Ok(if self.csv.is_some() { report } else { report.with_list(Entries(kept)) })
     }
 }
 
-fn write_line(text: &mut String, entry: &Entry) -> std::fmt::Result {
+impl List for Entries {
+    fn name(&self) -> &'static str {
+        "entries"
+    }
+
+    fn items(&self) -> Box<dyn Iterator<Item = Value> + '_> {
+        Box::new(self.0.iter().map(|(entry, time)| describe_entry(entry, (*time).into())))
+    }
+
+    fn write_text(&self, to: &mut dyn Write) -> io::Result<()> {
+        self.0.iter().try_for_each(|(entry, time)| write_line(to, entry, *time))
+    }
+}
+
+pub(super) fn describe_entry(entry: &Entry, time: Value) -> Value {
+    let mut fields = json!(EntryRecord::from(entry));
+    fields["time"] = time;
+    fields
+}
+
+pub(super) fn write_line(to: &mut dyn Write, entry: &Entry, time: u64) -> io::Result<()> {
     let Entry { height, reference, counterparty, balance, .. } = entry;
-    let change = entry.change();
-    write!(text, "{height:>10}  {reference}  {counterparty:.16}  {change:>+14}  {balance:>16}")?;
+    let (change, time) = (entry.change(), format_time(time));
+    write!(
+        to,
+        "{height:>10}  {time}  {reference}  {counterparty:.16}  {change:>+14}  {balance:>16}"
+    )?;
     match entry.outcome {
-        Outcome::Settled => writeln!(text),
-        Outcome::Rejected(reason) => writeln!(text, "  rejected: {reason}"),
+        Outcome::Settled => writeln!(to),
+        Outcome::Rejected(reason) => writeln!(to, "  rejected: {reason}"),
     }
 }

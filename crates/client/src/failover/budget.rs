@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use tokio::time::Instant;
-
 /// Resends may add this share to the traffic.
 const SHARE: f64 = 0.1;
 /// Unspent credit fades over this time, so it settles at one second of traffic. A wave of silent
@@ -15,22 +13,22 @@ const RESTING: f64 = 1000.0;
 #[derive(Debug)]
 pub(super) struct Budget {
     credit: f64,
-    updated: Instant,
+    updated: Duration,
 }
 
 impl Budget {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(now: Duration) -> Self {
         Self { credit: RESTING, updated: now }
     }
 
     /// Notes a first submission.
-    pub fn earn(&mut self, now: Instant) {
+    pub fn earn(&mut self, transfers: usize, now: Duration) {
         self.fade(now);
-        self.credit += SHARE;
+        self.credit += SHARE * transfers as f64;
     }
 
     /// Whether `transfers` may be sent again. Any credit will do, so a large request is not starved.
-    pub fn spend(&mut self, transfers: usize, now: Instant) -> bool {
+    pub fn spend(&mut self, transfers: usize, now: Duration) -> bool {
         self.fade(now);
         let is_allowed = self.credit > 0.0;
         if is_allowed {
@@ -39,8 +37,8 @@ impl Budget {
         is_allowed
     }
 
-    fn fade(&mut self, now: Instant) {
-        let kept = (-now.duration_since(self.updated).div_duration_f64(MEMORY)).exp();
+    fn fade(&mut self, now: Duration) {
+        let kept = (-now.saturating_sub(self.updated).div_duration_f64(MEMORY)).exp();
         self.credit = RESTING + (self.credit - RESTING) * kept;
         self.updated = self.updated.max(now);
     }
@@ -55,7 +53,7 @@ mod tests {
         let start = budget.updated;
         let step = |count: u32| {
             let now = start + Duration::from_secs(1) * count / 3000;
-            budget.earn(now);
+            budget.earn(1, now);
             u32::from(resend_all && budget.spend(1, now))
         };
         (0..3000 * seconds).map(step).sum()
@@ -63,7 +61,7 @@ mod tests {
 
     #[test]
     fn a_wave_is_resent_whole_but_a_slow_network_gets_little_more() {
-        let mut budget = Budget::new(Instant::now());
+        let mut budget = Budget::new(Duration::ZERO);
         run(&mut budget, 10, false);
         assert!((0..1500).all(|_| budget.spend(1, budget.updated)));
         let resent = run(&mut budget, 100, true);

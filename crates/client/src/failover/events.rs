@@ -1,0 +1,191 @@
+//! What the driver reports.
+
+use std::time::Duration;
+
+use keyturn_api::ErrorCode;
+use keyturn_chain::Height;
+
+use super::ticket::Setback;
+use super::{Failover, Failure, Output, Reach, RequestId, TicketId};
+
+/// How long a node that said "busy" gets nothing new.
+const BUSY_PAUSE: Duration = Duration::from_millis(200);
+/// A node may lie or lag, so its word that a transfer is invalid is not enough alone.
+const REFUSALS: u32 = 3;
+/// A gap between commits of this many block times, and this long, is a halt.
+const HALT_BLOCKS: u32 = 4;
+const HALT: Duration = Duration::from_secs(2);
+
+impl<T: Clone> Failover<T> {
+    /// The node has taken the request: its answer has begun.
+    pub fn admitted(&mut self, now: Duration, id: RequestId) {
+        let Some(request) = self.requests.get(&id) else { return };
+        let health = &mut self.nodes[request.node].health;
+        health.delay.note(now - request.sent);
+        health.heard = now;
+        for ticket in &request.tickets {
+            self.tickets.get_mut(ticket).into_iter().for_each(|ticket| ticket.holders += 1);
+        }
+        self.stop_awaiting_admission(id);
+    }
+
+    /// The request brought verified receipts of the block at `height`, which finish `answered`.
+    pub fn receipts(
+        &mut self,
+        now: Duration,
+        id: RequestId,
+        height: Height,
+        answered: &[TicketId],
+    ) {
+        self.committed(now, height);
+        answered.iter().for_each(|&ticket| self.close(ticket));
+        let Some(request) = self.requests.get(&id) else { return };
+        self.nodes[request.node].health.note_receipts(now, request.sent, height);
+        // A transfer that was committed already is answered at once, which says nothing of blocks.
+        if request.tries == 0 && height > request.height {
+            self.frontier.note_receipts(now, request.sent, height);
+        }
+    }
+
+    /// The node had taken the request, and answered `tickets` with an error.
+    pub fn returned(
+        &mut self,
+        now: Duration,
+        id: RequestId,
+        tickets: &[TicketId],
+        code: ErrorCode,
+    ) {
+        for ticket in tickets {
+            let ticket = self.tickets.get_mut(ticket);
+            ticket.into_iter().for_each(|ticket| ticket.holders = ticket.holders.saturating_sub(1));
+        }
+        self.fail(now, id, tickets, Failure::Code(code));
+    }
+
+    /// The request is over. Any of its transfers that still has no answer goes elsewhere.
+    pub fn ended(&mut self, now: Duration, id: RequestId, failure: Option<Failure>) {
+        let Some(request) = self.requests.get_mut(&id) else { return };
+        let (tickets, has_unanswered) = (std::mem::take(&mut request.tickets), request.owned > 0);
+        if let Some(failure) = failure.or(has_unanswered.then_some(Failure::Broken)) {
+            self.fail(now, id, &tickets, failure);
+        }
+        self.forget(id);
+    }
+
+    /// A block at `height` is verified. After a halt, every node that waited it out is used at once.
+    pub fn committed(&mut self, now: Duration, height: Height) {
+        if height <= self.frontier.height() {
+            return;
+        }
+        let halt = HALT.max(HALT_BLOCKS * self.block_time);
+        if self.frontier.last_commit().is_some_and(|last| last + halt < now) {
+            self.resumed = Some(now);
+            for health in self.nodes.iter_mut().map(|entry| &mut entry.health) {
+                health.pardon();
+                if health.reach == Reach::Stalled {
+                    health.reach = Reach::Up;
+                }
+            }
+        }
+        self.frontier.note_commit(now, height);
+    }
+
+    /// The node's stream of commits broke, or failed verification.
+    pub fn stream_broke(&mut self, now: Duration, node: usize) {
+        self.mark_down(now, node, Failure::Broken);
+    }
+
+    /// The committee has changed the time between blocks.
+    pub fn set_block_time(&mut self, block_time: Duration) {
+        self.block_time = block_time;
+    }
+
+    fn fail(&mut self, now: Duration, id: RequestId, tickets: &[TicketId], failure: Failure) {
+        let Some(request) = self.requests.get(&id) else { return };
+        let (node, sent) = (request.node, request.sent);
+        let setback = match failure {
+            Failure::Code(ErrorCode::Busy) => {
+                self.nodes[node].busy_until = now + BUSY_PAUSE;
+                Setback::Busy
+            }
+            // This is about the transfer's age, and says nothing against the node.
+            Failure::Code(ErrorCode::Pruned) => Setback::Failure,
+            Failure::Code(ErrorCode::Undecided) => {
+                if !self.nodes[node].health.was_struck_since(sent) {
+                    self.strike(now, node);
+                }
+                Setback::Failure
+            }
+            Failure::Code(code) if !code.is_transient() && code != ErrorCode::NotFound => {
+                return tickets.iter().for_each(|&ticket| self.refused(now, id, ticket));
+            }
+            Failure::Code(_) => {
+                self.mark_down(now, node, failure);
+                Setback::Failure
+            }
+            Failure::Broken | Failure::Silent => {
+                self.mark_down(now, node, failure);
+                Setback::Silence
+            }
+        };
+        tickets.iter().for_each(|&ticket| self.hand_on(now, id, ticket, setback, Duration::ZERO));
+    }
+
+    /// Asks elsewhere, and then again after a block, in which a lagging node catches up.
+    fn refused(&mut self, now: Duration, request: RequestId, id: TicketId) {
+        let ticket = self.tickets.get_mut(&id).filter(|ticket| ticket.owner == Some(request));
+        let Some(ticket) = ticket else { return };
+        ticket.refusals += 1;
+        if ticket.refusals < REFUSALS {
+            let pause = self.block_time * (ticket.refusals - 1);
+            return self.hand_on(now, request, id, Setback::Failure, pause);
+        }
+        self.outputs.push(Output::Refused(ticket.cargo.clone()));
+        self.close(id);
+    }
+
+    /// Sends a transfer elsewhere, if `request` still sees to it.
+    pub(super) fn hand_on(
+        &mut self,
+        now: Duration,
+        request: RequestId,
+        id: TicketId,
+        setback: Setback,
+        least_pause: Duration,
+    ) {
+        let Some(ticket) = self.tickets.get(&id).filter(|it| it.owner == Some(request)) else {
+            return;
+        };
+        self.resent += ticket.size.payments as u64;
+        self.disown(id);
+        self.retry(now, id, Some(self.requests[&request].node), setback, least_pause);
+    }
+
+    pub(super) fn mark_down(&mut self, now: Duration, node: usize, failure: Failure) {
+        let is_stalled = failure == Failure::Code(ErrorCode::Stalled);
+        let reach = if is_stalled { Reach::Stalled } else { Reach::Down };
+        let was_up = std::mem::replace(&mut self.nodes[node].health.reach, reach) == Reach::Up;
+        // Nodes learn of a halt's end at slightly different times.
+        let is_excused = is_stalled && self.resumed.is_some_and(|resumed| now < resumed + HALT);
+        if was_up && !is_excused {
+            self.strike(now, node);
+        } else if was_up {
+            self.nodes[node].probe.due = now;
+            self.keep_half_in_use();
+        }
+    }
+
+    pub(super) fn forget(&mut self, id: RequestId) {
+        self.stop_awaiting_admission(id);
+        let request = self.requests.remove(&id).expect("a request is forgotten once");
+        assert_eq!(request.owned, 0, "a request's transfers are handed on before it ends");
+    }
+
+    fn stop_awaiting_admission(&mut self, id: RequestId) {
+        let request = &self.requests[&id];
+        let entry = &mut self.nodes[request.node];
+        if entry.unadmitted.remove(&id) {
+            entry.untaken -= request.payments;
+        }
+    }
+}

@@ -1,0 +1,245 @@
+//! Which node gets each transfer, and when it also goes to another. The same signed bytes never pay
+//! twice, so a wrong choice costs only time.
+//!
+//! This is a state machine with no I/O or clock: [`Client`](crate::Client) drives it with sockets,
+//! and a simulator can drive it with its own. Tell it what happened, then call [`Failover::poll`]
+//! and carry out the [`Output`]s, and call that again by [`Failover::next_wake`]. Times count from
+//! any fixed moment.
+
+mod budget;
+mod events;
+mod frontier;
+mod health;
+mod sending;
+#[cfg(test)]
+mod tests;
+mod ticket;
+mod watching;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::time::Duration;
+
+use keyturn_api::ErrorCode;
+use keyturn_chain::Height;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use self::budget::Budget;
+use self::frontier::Frontier;
+pub use self::health::{Delay, Health, Reach};
+use self::ticket::Ticket;
+
+/// Names a submitted transfer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct TicketId(u64);
+
+/// Names one request to one node. Later requests have higher ids.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId(u64);
+
+/// What a signed transfer takes up in a request.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Size {
+    pub bytes: usize,
+    /// More than one in a bulk.
+    pub payments: usize,
+}
+
+/// How a request or a probe went wrong.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Failure {
+    /// The node answered with this error.
+    Code(ErrorCode),
+    /// The connection failed, or the node's answer failed verification.
+    Broken,
+    /// A probe's time ran out.
+    Silent,
+}
+
+/// What the driver must do. A node is its place in the list of nodes.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Output<T> {
+    /// Submit these transfers in one request. Report [`Failover::admitted`], any
+    /// [`Failover::receipts`] and [`Failover::returned`], and at last [`Failover::ended`].
+    Send { request: RequestId, node: usize, tickets: Vec<(TicketId, T)> },
+    /// Close the request. Its transfers no longer wait for it.
+    Abandon(RequestId),
+    /// Ask whether the node is ready, and report [`Failover::probed`] within `patience`.
+    Probe { node: usize, patience: Duration },
+    /// Open a new connection. A machine that lost power never closes its old ones.
+    Reconnect(usize),
+    /// Nodes keep saying that the ledger drops this transfer, so it is no longer sent.
+    Refused(T),
+}
+
+/// The failover of one client. `T` is whatever the driver needs to send a transfer.
+#[derive(Debug)]
+pub struct Failover<T> {
+    block_time: Duration,
+    random: StdRng,
+    nodes: Vec<Entry>,
+    /// Never iterated, so that a seed fixes a run.
+    tickets: HashMap<TicketId, Ticket<T>>,
+    requests: BTreeMap<RequestId, Request>,
+    /// Transfers that pause after a setback, by the pause's end, with the node to avoid.
+    pausing: BTreeMap<(Duration, TicketId), Option<usize>>,
+    /// Transfers for which no node is up or has room.
+    parked: VecDeque<TicketId>,
+    frontier: Frontier,
+    budget: Budget,
+    /// When the last halt ended.
+    resumed: Option<Duration>,
+    next_id: u64,
+    next_check: Duration,
+    resent: u64,
+    outputs: Vec<Output<T>>,
+}
+
+/// An entry node.
+#[derive(Debug)]
+struct Entry {
+    health: Health,
+    /// Transfers for its next request.
+    queue: Vec<TicketId>,
+    next_send: Duration,
+    busy_until: Duration,
+    /// The payments in its queue and in requests that it has not taken yet.
+    untaken: usize,
+    /// Its requests that see to some transfer, and those that it has not taken yet.
+    owning: BTreeSet<RequestId>,
+    unadmitted: BTreeSet<RequestId>,
+    /// Its requests whose transfers have all been handed on or answered.
+    spare: Vec<RequestId>,
+    probe: Probe,
+}
+
+#[derive(Debug, Default)]
+struct Probe {
+    /// When the one that is under way left.
+    sent: Option<Duration>,
+    due: Duration,
+    passed: u32,
+}
+
+#[derive(Debug)]
+struct Request {
+    node: usize,
+    sent: Duration,
+    /// The newest height that was known then.
+    height: Height,
+    tickets: Vec<TicketId>,
+    payments: usize,
+    /// How many of its transfers it sees to.
+    owned: usize,
+    /// The most earlier tries of any of them.
+    tries: u32,
+}
+
+impl<T: Clone> Failover<T> {
+    /// # Panics
+    /// If there are no nodes.
+    pub fn new(nodes: usize, block_time: Duration, seed: u64) -> Self {
+        assert!(nodes > 0, "a client has a node");
+        let entry = |_| Entry {
+            health: Health::new(),
+            queue: Vec::new(),
+            next_send: Duration::ZERO,
+            busy_until: Duration::ZERO,
+            untaken: 0,
+            owning: BTreeSet::new(),
+            unadmitted: BTreeSet::new(),
+            spare: Vec::new(),
+            probe: Probe::default(),
+        };
+        Self {
+            block_time,
+            random: StdRng::seed_from_u64(seed),
+            nodes: (0..nodes).map(entry).collect(),
+            tickets: HashMap::new(),
+            requests: BTreeMap::new(),
+            pausing: BTreeMap::new(),
+            parked: VecDeque::new(),
+            frontier: Frontier::default(),
+            budget: Budget::new(Duration::ZERO),
+            resumed: None,
+            next_id: 0,
+            next_check: Duration::ZERO,
+            resent: 0,
+            outputs: Vec::new(),
+        }
+    }
+
+    /// Takes a transfer, which it keeps sending until [`Self::close`]. It goes to the node `entry`
+    /// first, if that is in good health.
+    pub fn submit(
+        &mut self,
+        now: Duration,
+        cargo: T,
+        size: Size,
+        entry: Option<usize>,
+    ) -> TicketId {
+        let id = TicketId(self.fresh_id());
+        self.tickets.insert(id, Ticket::new(cargo, size));
+        self.budget.earn(size.payments, now);
+        match entry.filter(|&node| self.nodes.get(node).is_some_and(|it| it.takes_more(now))) {
+            Some(node) => self.enqueue(id, node),
+            None => self.route(now, id, None),
+        }
+        id
+    }
+
+    /// Ends a transfer that has its answer, or that nobody waits for any more.
+    pub fn close(&mut self, ticket: TicketId) {
+        self.disown(ticket);
+        self.tickets.remove(&ticket);
+    }
+
+    /// All that is due by `now`.
+    pub fn poll(&mut self, now: Duration) -> Vec<Output<T>> {
+        if self.next_check <= now {
+            self.check_nodes(now);
+        }
+        self.route_waiting(now);
+        (0..self.nodes.len()).for_each(|node| self.send_queue(now, node));
+        std::mem::take(&mut self.outputs)
+    }
+
+    /// When to call [`Self::poll`] again if nothing happens before.
+    pub fn next_wake(&self) -> Duration {
+        let sends = self.nodes.iter().filter(|it| !it.queue.is_empty()).map(|it| it.next_send);
+        let pauses = self.pausing.first_key_value().map(|(&(ends, _), _)| ends);
+        sends.chain(pauses).fold(self.next_check, Duration::min)
+    }
+
+    /// Each node's health, in order.
+    pub fn health(&self) -> impl Iterator<Item = &Health> {
+        self.nodes.iter().map(|entry| &entry.health)
+    }
+
+    /// Whether "busy" has been the transfer's only answer, so that no node is known to hold it.
+    pub fn only_busy(&self, ticket: TicketId) -> bool {
+        self.tickets.get(&ticket).is_some_and(Ticket::only_busy)
+    }
+
+    /// Payments that were sent again, counted each time.
+    pub fn resent(&self) -> u64 {
+        self.resent
+    }
+
+    fn fresh_id(&mut self) -> u64 {
+        self.next_id += 1;
+        self.next_id
+    }
+
+    /// Frees the transfer from the request that sees to it.
+    fn disown(&mut self, ticket: TicketId) {
+        let Some(id) = self.tickets.get_mut(&ticket).and_then(|it| it.owner.take()) else { return };
+        let request = self.requests.get_mut(&id).expect("a request ends after it is disowned");
+        request.owned -= 1;
+        if request.owned == 0 {
+            let entry = &mut self.nodes[request.node];
+            entry.owning.remove(&id);
+            entry.spare.push(id);
+        }
+    }
+}

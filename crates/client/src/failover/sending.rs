@@ -1,0 +1,174 @@
+//! Choosing a node for each transfer, and cutting each node's queue into requests.
+
+use std::time::Duration;
+
+use keyturn_api::limits::MAX_TRANSFERS;
+use rand::RngExt;
+
+use super::ticket::Setback;
+use super::{Entry, Failover, Output, Request, RequestId, TicketId};
+
+/// How many usable nodes are drawn for one choice. More would crowd the nearest ones.
+const CANDIDATES: usize = 3;
+/// The most that a node's silence counts against it, since an idle node is silent too.
+const MAX_SILENCE_COST: Duration = Duration::from_millis(300);
+/// The most payments on their way to one node: what its admission takes at rest. After an outage,
+/// the first node to return would otherwise get the whole backlog.
+const MAX_UNTAKEN: usize = 8192;
+/// A node takes 4 MiB, but nginx by default only 1 MiB.
+const MAX_REQUEST_BYTES: usize = 1 << 20;
+/// The pause after a request to a node, for each request that it has open. A lone transfer leaves
+/// at once, and a steady flow settles at about one request every 10 ms.
+const PAUSE_PER_OPEN_REQUEST: Duration = Duration::from_micros(200);
+/// A receipt of one of this many last blocks shows that a node works.
+const RECENT_BLOCKS: u64 = 4;
+const MIN_BUSY_PAUSE: Duration = Duration::from_millis(10);
+
+impl Entry {
+    /// Whether it may have another transfer now. On trial it holds one at a time.
+    pub(super) fn takes_more(&self, now: Duration) -> bool {
+        let is_idle = self.queue.is_empty() && self.owning.is_empty();
+        (self.health.is_trusted() || (is_idle && self.health.is_on_trial(now)))
+            && self.busy_until <= now
+            && self.untaken < MAX_UNTAKEN
+    }
+
+    /// Nodes fail in waves, so one that has just been heard from is a better guess than one that
+    /// is merely not known to be down.
+    fn cost(&self, now: Duration) -> Duration {
+        self.health.delay.usual() + now.saturating_sub(self.health.heard).min(MAX_SILENCE_COST)
+    }
+}
+
+impl<T: Clone> Failover<T> {
+    pub(super) fn enqueue(&mut self, id: TicketId, node: usize) {
+        self.nodes[node].queue.push(id);
+        self.nodes[node].untaken += self.tickets[&id].size.payments;
+    }
+
+    /// Queues the transfer for a node, or has it wait.
+    pub(super) fn route(&mut self, now: Duration, id: TicketId, avoid: Option<usize>) {
+        let Some(ticket) = self.tickets.get(&id) else { return };
+        let was_unanswered = ticket.was_unanswered;
+        if let Some(drawn) = self.choose(now, avoid) {
+            let node = if was_unanswered { self.with_receipts(now, drawn, avoid) } else { drawn };
+            self.enqueue(id, node);
+        } else if self.nodes.iter().any(|it| it.health.is_trusted() && it.busy_until > now) {
+            self.retry(now, id, avoid, Setback::Busy, MIN_BUSY_PAUSE);
+        } else {
+            self.parked.push_back(id);
+        }
+    }
+
+    /// Routes the transfer again after a setback, and at least `least_pause`.
+    pub(super) fn retry(
+        &mut self,
+        now: Duration,
+        id: TicketId,
+        avoid: Option<usize>,
+        setback: Setback,
+        least_pause: Duration,
+    ) {
+        let Some(ticket) = self.tickets.get_mut(&id) else { return };
+        let pause = ticket.note_setback(setback).mul_f64(self.random.random_range(0.5..1.0));
+        match pause.max(least_pause) {
+            Duration::ZERO => self.route(now, id, avoid),
+            pause => drop(self.pausing.insert((now + pause, id), avoid)),
+        }
+    }
+
+    pub(super) fn route_waiting(&mut self, now: Duration) {
+        while let Some(first) = self.pausing.first_entry().filter(|first| first.key().0 <= now) {
+            let ((_, id), avoid) = first.remove_entry();
+            self.route(now, id, avoid);
+        }
+        while let Some(&id) = self.parked.front() {
+            if self.tickets.contains_key(&id) {
+                let Some(node) = self.choose(now, None) else { return };
+                self.enqueue(id, node);
+            }
+            self.parked.pop_front();
+        }
+    }
+
+    /// The cheapest of a few random nodes, and `avoid` only if there is no other.
+    fn choose(&mut self, now: Duration, avoid: Option<usize>) -> Option<usize> {
+        let (nodes, random, count) = (&self.nodes, &mut self.random, self.nodes.len());
+        let start = random.random_range(0..count);
+        let draws = std::iter::repeat_with(|| random.random_range(0..count)).take(3 * CANDIDATES);
+        let others = draws.chain((start..count).chain(0..start)).filter(|&i| Some(i) != avoid);
+        let is_usable = |&node: &usize| nodes[node].takes_more(now);
+        let cheapest =
+            others.filter(is_usable).take(CANDIDATES).min_by_key(|&i| nodes[i].cost(now));
+        cheapest.or(avoid.filter(is_usable))
+    }
+
+    /// With little traffic, most nodes have not shown lately that they work, and a resend could meet
+    /// the same fault again. It then goes to the node that sent the newest receipt.
+    fn with_receipts(&self, now: Duration, drawn: usize, avoid: Option<usize>) -> usize {
+        let delivered = |node: usize| self.nodes[node].health.delivered;
+        if delivered(drawn) + RECENT_BLOCKS >= self.frontier.height() {
+            return drawn;
+        }
+        let is_other = |&node: &usize| Some(node) != avoid && self.nodes[node].takes_more(now);
+        let newest = (0..self.nodes.len()).filter(is_other).max_by_key(|&node| delivered(node));
+        newest.filter(|&node| delivered(node) > delivered(drawn) + RECENT_BLOCKS).unwrap_or(drawn)
+    }
+
+    pub(super) fn send_queue(&mut self, now: Duration, node: usize) {
+        let entry = &mut self.nodes[node];
+        let is_usable = entry.health.is_trusted() || entry.health.is_on_trial(now);
+        let is_usable = is_usable && entry.busy_until <= now;
+        if entry.queue.is_empty() || (is_usable && now < entry.next_send) {
+            return;
+        }
+        let mut queue = std::mem::take(&mut entry.queue);
+        entry.untaken = entry.unadmitted.iter().map(|id| self.requests[id].payments).sum();
+        if !is_usable {
+            return queue.into_iter().for_each(|id| self.route(now, id, Some(node)));
+        }
+        queue.retain(|id| self.tickets.contains_key(id));
+        let mut rest = queue.as_slice();
+        while !rest.is_empty() {
+            let tickets = rest.split_off(..self.request_len(rest)).expect("it is no longer");
+            self.send(now, node, tickets);
+        }
+        let entry = &mut self.nodes[node];
+        entry.next_send = now + PAUSE_PER_OPEN_REQUEST * entry.owning.len() as u32;
+    }
+
+    /// How many of `tickets` fit in one request. An oversized one goes alone, for the node to refuse.
+    fn request_len(&self, tickets: &[TicketId]) -> usize {
+        let (mut bytes, mut payments) = (size_of::<u32>(), 0);
+        let fits = |id: &&TicketId| {
+            let size = self.tickets[id].size;
+            (bytes, payments) = (bytes + size.bytes, payments + size.payments);
+            bytes <= MAX_REQUEST_BYTES && payments <= MAX_TRANSFERS
+        };
+        tickets.iter().take_while(fits).count().max(1)
+    }
+
+    fn send(&mut self, now: Duration, node: usize, ids: &[TicketId]) {
+        let (id, height) = (RequestId(self.fresh_id()), self.frontier.height());
+        let (mut payments, mut tries) = (0, 0);
+        let own = |&ticket_id: &TicketId| {
+            let ticket = self.tickets.get_mut(&ticket_id).expect("closed ones were left out");
+            ticket.owner = Some(id);
+            (payments, tries) = (payments + ticket.size.payments, tries.max(ticket.tries));
+            (ticket_id, ticket.cargo.clone())
+        };
+        self.outputs.push(Output::Send {
+            request: id,
+            node,
+            tickets: ids.iter().map(own).collect(),
+        });
+        let (tickets, owned) = (ids.to_vec(), ids.len());
+        self.requests
+            .insert(id, Request { node, sent: now, height, tickets, payments, owned, tries });
+        let entry = &mut self.nodes[node];
+        entry.owning.insert(id);
+        entry.unadmitted.insert(id);
+        entry.untaken += payments;
+        self.next_check = self.next_check.min(now + super::watching::CHECK_PERIOD);
+    }
+}

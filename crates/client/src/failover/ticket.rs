@@ -1,0 +1,77 @@
+//! One signed transfer on its way to its receipts.
+
+use std::time::Duration;
+
+use super::{RequestId, Size};
+
+/// Tries that follow a failure at once. A wave takes under a third of the nodes, so these nearly
+/// always find a live one.
+const QUICK_TRIES: u32 = 3;
+const FIRST_BACKOFF: Duration = Duration::from_millis(50);
+const MAX_BACKOFF: Duration = Duration::from_millis(200);
+/// Longer, so that a backlog does not keep an overloaded network down.
+const MAX_BUSY_BACKOFF: Duration = Duration::from_secs(2);
+
+/// Why a transfer is sent again.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Setback {
+    /// The node did not take it.
+    Busy,
+    /// The node gave no answer.
+    Silence,
+    /// The node answered with an error of its own.
+    Failure,
+}
+
+#[derive(Debug)]
+pub(super) struct Ticket<T> {
+    pub cargo: T,
+    pub size: Size,
+    /// The request that sees to it. Earlier ones may still bring its receipt.
+    pub owner: Option<RequestId>,
+    pub tries: u32,
+    /// How often a node has said that the ledger drops it.
+    pub refusals: u32,
+    /// Nodes that have taken it and have not answered.
+    pub holders: u32,
+    /// Whether its last try met silence.
+    pub was_unanswered: bool,
+    heard_busy: bool,
+    heard_other: bool,
+}
+
+impl<T> Ticket<T> {
+    pub fn new(cargo: T, size: Size) -> Self {
+        let (tries, refusals, holders) = (0, 0, 0);
+        let (owner, was_unanswered, heard_busy, heard_other) = (None, false, false, false);
+        Self {
+            cargo,
+            size,
+            owner,
+            tries,
+            refusals,
+            holders,
+            was_unanswered,
+            heard_busy,
+            heard_other,
+        }
+    }
+
+    pub fn only_busy(&self) -> bool {
+        self.heard_busy && !self.heard_other && self.holders == 0
+    }
+
+    /// Counts a failed try, and returns the longest pause before the next.
+    pub fn note_setback(&mut self, setback: Setback) -> Duration {
+        self.was_unanswered = setback == Setback::Silence;
+        self.heard_busy |= setback == Setback::Busy;
+        self.heard_other |= setback == Setback::Failure;
+        self.tries = self.tries.saturating_add(1);
+        let (quick, most) = match setback {
+            Setback::Busy => (1, MAX_BUSY_BACKOFF),
+            Setback::Silence | Setback::Failure => (QUICK_TRIES, MAX_BACKOFF),
+        };
+        let doublings = self.tries.checked_sub(quick + 1);
+        doublings.map_or(Duration::ZERO, |count| (FIRST_BACKOFF * (1 << count.min(8))).min(most))
+    }
+}

@@ -1,0 +1,157 @@
+//! Noticing nodes that are late or silent, and probing those that are down.
+
+use std::time::Duration;
+
+use super::health::SLACK;
+use super::ticket::Setback;
+use super::{Failover, Failure, Health, Output, Reach, Request, RequestId};
+
+/// How often deadlines are checked while a request is open, and otherwise.
+pub(super) const CHECK_PERIOD: Duration = Duration::from_millis(10);
+const IDLE_CHECK_PERIOD: Duration = Duration::from_millis(100);
+/// A node that answers other requests gets this long to take one.
+const MAX_ADMISSION: Duration = Duration::from_secs(3);
+/// With nothing to compare it with, a request is late after [`MAX_ADMISSION`] and this many block
+/// times. Each earlier try doubles that, up to three times.
+const MAX_BLOCKS: u32 = 6;
+/// A node that sent a receipt of one of the last this many blocks is slow, but works.
+const WORKING_BLOCKS: u64 = 2;
+const PROBE_PAUSE: Duration = Duration::from_millis(250);
+const PROBE_PATIENCE: Duration = Duration::from_secs(2);
+/// Keeps an idle connection open, well inside the node's idle timeout.
+const KEEP_WARM: Duration = Duration::from_secs(5);
+
+impl<T: Clone> Failover<T> {
+    /// The answer to an [`Output::Probe`].
+    pub fn probed(&mut self, now: Duration, node: usize, result: Result<(), Failure>) {
+        let entry = &mut self.nodes[node];
+        let sent = entry.probe.sent.take().expect("a probe is answered once");
+        entry.probe.due = now + PROBE_PAUSE;
+        match result {
+            Ok(()) => {
+                // The first probe opens the connection, so only the second measures the distance.
+                entry.probe.passed += 1;
+                if entry.probe.passed == 1 {
+                    entry.probe.due = now;
+                } else {
+                    entry.health.delay.note(now - sent);
+                    entry.probe.due = now + KEEP_WARM;
+                }
+                (entry.health.heard, entry.health.reach) = (now, Reach::Up);
+                self.keep_half_in_use();
+            }
+            // It is slow, but answers other requests.
+            Err(Failure::Silent) if entry.health.heard > sent => {}
+            Err(failure) => {
+                if !matches!(failure, Failure::Code(_)) {
+                    entry.probe.passed = 0;
+                }
+                self.outputs
+                    .extend((failure == Failure::Silent).then_some(Output::Reconnect(node)));
+                self.mark_down(now, node, failure);
+                self.nodes[node].probe.due = now + PROBE_PAUSE;
+            }
+        }
+    }
+
+    pub(super) fn check_nodes(&mut self, now: Duration) {
+        let is_idle = self.requests.is_empty() && self.parked.is_empty();
+        self.next_check = now + if is_idle { IDLE_CHECK_PERIOD } else { CHECK_PERIOD };
+        for node in 0..self.nodes.len() {
+            self.check_requests(now, node);
+            self.abandon_spare(now, node);
+            let (health, probe) = (&self.nodes[node].health, &self.nodes[node].probe);
+            let is_known_to_answer =
+                health.is_trusted() && health.delay.is_measured() && now < health.heard + KEEP_WARM;
+            if probe.sent.is_none() && probe.due <= now && !is_known_to_answer {
+                let patience = PROBE_PATIENCE.max(health.delay.patience());
+                self.nodes[node].probe.sent = Some(now);
+                self.outputs.push(Output::Probe { node, patience });
+            }
+        }
+    }
+
+    pub(super) fn strike(&mut self, now: Duration, node: usize) {
+        self.nodes[node].health.strike(now);
+        self.nodes[node].probe.due = now;
+        self.keep_half_in_use();
+    }
+
+    /// When more than half of the nodes are late, the cause is not theirs. Those whose strikes are
+    /// oldest are used again.
+    pub(super) fn keep_half_in_use(&mut self) {
+        let all = self.nodes.iter_mut().map(|entry| &mut entry.health);
+        let up: Vec<_> = all.filter(|health| health.reach == Reach::Up).collect();
+        let most = up.len() / 2;
+        let mut shunned: Vec<_> = up.into_iter().filter(|health| !health.is_trusted()).collect();
+        shunned.sort_by_key(|health| std::cmp::Reverse(health.struck));
+        shunned.into_iter().skip(most).for_each(|health| health.recall());
+    }
+
+    fn check_requests(&mut self, now: Duration, node: usize) {
+        let entry = &self.nodes[node];
+        let (health, patience) = (&entry.health, entry.health.delay.patience());
+        let untaken = entry.unadmitted.iter().find(|id| entry.owning.contains(id));
+        let silent = untaken
+            .map(|id| self.requests[id].sent)
+            .filter(|&sent| sent.max(health.heard) + patience < now || sent + MAX_ADMISSION < now);
+        let margin = health.delay.usual() + SLACK;
+        let oldest = entry.owning.first().map(|id| &self.requests[id]);
+        let late = oldest.filter(|request| {
+            self.frontier.has_passed(request.sent, margin, now) || self.is_lost(now, request)
+        });
+        let fault = silent.max(late.map(|request| request.sent));
+        if fault.is_some_and(|sent| !health.was_struck_since(sent)) {
+            self.strike(now, node);
+        }
+        while let Some(&id) = self.nodes[node].owning.first() {
+            if !self.may_hedge(now, id, silent.is_some()) {
+                return;
+            }
+            for ticket in self.requests[&id].tickets.clone() {
+                self.hand_on(now, id, ticket, Setback::Silence, Duration::ZERO);
+            }
+        }
+    }
+
+    /// Whether the request's transfers now go elsewhere too. If so, the budget has paid for it.
+    fn may_hedge(&mut self, now: Duration, id: RequestId, is_silent: bool) -> bool {
+        let request = &self.requests[&id];
+        let health = &self.nodes[request.node].health;
+        // The budget guards against feeding an overload, and a node that is down carries no load.
+        if health.reach == Reach::Down {
+            return true;
+        }
+        if !health.was_struck_since(request.sent) {
+            return false;
+        }
+        let works = !is_silent && self.frontier.height() < health.delivered + WORKING_BLOCKS;
+        let is_other = |(node, other): (_, &Health)| node != request.node && other.is_trusted();
+        if !self.is_lost(now, request) && (works || !self.health().enumerate().any(is_other)) {
+            return false;
+        }
+        let payments = request.payments * request.owned / request.tickets.len();
+        health.reach == Reach::Stalled || self.budget.spend(payments, now)
+    }
+
+    fn is_lost(&self, now: Duration, request: &Request) -> bool {
+        let patience = MAX_ADMISSION + MAX_BLOCKS * self.block_time;
+        request.sent + patience * (1 << request.tries.min(3)) < now
+    }
+
+    /// A request whose transfers went elsewhere stays open while one has no answer: its node may
+    /// only be slow, and its receipts are as good as any.
+    fn abandon_spare(&mut self, now: Duration, node: usize) {
+        for id in std::mem::take(&mut self.nodes[node].spare) {
+            let Some(request) = self.requests.get(&id) else { continue };
+            // One that was answered in full ends by itself in a moment.
+            let is_recent = now < request.sent + MAX_ADMISSION;
+            if is_recent || request.tickets.iter().any(|id| self.tickets.contains_key(id)) {
+                self.nodes[node].spare.push(id);
+            } else {
+                self.forget(id);
+                self.outputs.push(Output::Abandon(id));
+            }
+        }
+    }
+}

@@ -1,0 +1,249 @@
+//! Reads of the current state. A proof shows that something was once true, not that it still is, so
+//! these ask every node and take the newest answer (journal/current-state.md).
+
+use std::time::{Duration, SystemTime};
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use keyturn_api::paths::{self, fill};
+use keyturn_api::{AccountRecord, ErrorCode, Status, Supply};
+use keyturn_chain::{Account, AccountId, Header, Height};
+use serde::de::{DeserializeOwned, IgnoredAny};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::{Light, behind};
+use crate::failover::Reach;
+use crate::{Error, Node, Result};
+
+/// How long the other nodes get after the first has answered.
+const GRACE: Duration = Duration::from_secs(1);
+/// How long they get if the newest block so far is old.
+const STALE_GRACE: Duration = Duration::from_secs(5);
+/// A block is old after this many block times, and this long. A node then fails its own probe too.
+const OLD_BLOCKS: u32 = 10;
+const OLD: Duration = Duration::from_secs(5);
+
+/// What one node says is current.
+struct Claim<'a, C> {
+    node: &'a Node,
+    height: Height,
+    content: C,
+}
+
+struct Proved<'a, T> {
+    node: &'a Node,
+    header: Header,
+    value: T,
+}
+
+impl Light {
+    /// The newest block that any node proves.
+    ///
+    /// # Errors
+    /// [`Error::Stale`] if that is old and its node sees no commits.
+    pub async fn tip(&self) -> Result<Header> {
+        let claim = async |node: &Node| Ok((self.status_from(node).await?.height, ()));
+        let prove = async |_: &Node, height, ()| {
+            let header = self.pool().ask(async |node| self.header_from(&node, height).await);
+            Ok((header.await.map_err(Error::if_absent_behind)?, ()))
+        };
+        Ok(self.persist(|| self.newest_of(&claim, &prove)).await?.0)
+    }
+
+    /// The account, and the height that it is proved at: the newest that any node proves.
+    pub async fn account(&self, id: AccountId) -> Result<(Account, Height)> {
+        self.account_with_block(id).await.map(|(account, header)| (account, header.height))
+    }
+
+    /// As [`Self::account`], with the block's whole header, which has its time.
+    pub async fn account_with_block(&self, id: AccountId) -> Result<(Account, Header)> {
+        let claim = async |node: &Node| {
+            let record: AccountRecord = self.current(node, &fill(paths::ACCOUNT, id)).await?;
+            let (header, proof) =
+                (record.header.ok_or_else(|| behind(node, Height(1)))?.0, record.proof.0);
+            proof.check(&header).map_err(|rejection| node.bad_answer(rejection))?;
+            if proof.account.posting.account != id {
+                return Err(node.bad_answer("its proof is of another account"));
+            }
+            Ok((header.height, (header, proof.account)))
+        };
+        let prove = async |node: &Node, _, (header, account)| {
+            self.confirm(node, &header, Duration::ZERO).await.map(|()| (header, account))
+        };
+        let read = self.persist(|| self.newest_of(&claim, &prove)).await;
+        if let Err(Error::Api { .. } | Error::BadAnswer { .. }) = &read {
+            self.require_network().await?;
+        }
+        read.map(|(header, account)| (account, header))
+    }
+
+    /// Whether some node says that the account exists. This has no proof.
+    pub async fn is_said_to_exist(&self, id: AccountId) -> Result<bool> {
+        let path = &fill(paths::ACCOUNT, id);
+        let ask = async || match self.pool().ask(async |node| self.current(&node, path).await).await
+        {
+            Err(error) if error.api_code() == Some(ErrorCode::NotFound) => Ok(false),
+            answer => answer.map(|IgnoredAny| true),
+        };
+        self.persist(ask).await
+    }
+
+    /// All money by the suite of its keys. This alone is one node's word, with no proof.
+    pub async fn supply(&self) -> Result<Supply> {
+        let floor = self.tip().await?.height;
+        self.read(async |node| {
+            let supply: Supply = self.current(&node, paths::SUPPLY).await?;
+            if supply.height < floor { Err(behind(&node, floor)) } else { Ok(supply) }
+        })
+        .await
+    }
+
+    /// A node's status, if it is of this network.
+    pub(super) async fn status_from(&self, node: &Node) -> Result<Status> {
+        let status = node.status().await?;
+        if status.network != self.network() {
+            return Err(node.bad_answer(format_args!(
+                "it runs another network, whose genesis hash is {}",
+                status.network
+            )));
+        }
+        Ok(status)
+    }
+
+    /// No answer about the current state may be older than this.
+    pub(super) fn floor(&self) -> Height {
+        let base = self.0.trust.read().base().map_or(Height(1), |base| base.height);
+        self.height().max(base)
+    }
+
+    /// Whether `header` is of a moment ago, by this machine's clock.
+    pub(crate) fn is_recent(&self, header: &Header) -> bool {
+        age(header) < OLD.max(OLD_BLOCKS * self.block_time())
+    }
+
+    /// Nodes of another network know none of this one's accounts, which would be the wrong cause.
+    pub(super) async fn require_network(&self) -> Result<()> {
+        let asked = timeout(GRACE, self.pool().ask(async |node| self.status_from(&node).await));
+        match asked.await {
+            Ok(Err(other @ Error::BadAnswer { .. })) => Err(other),
+            _ => Ok(()),
+        }
+    }
+
+    async fn current<T: DeserializeOwned>(&self, node: &Node, path: &str) -> Result<T> {
+        self.stale_if_allowed(async |stale| node.get(path, &stale).await).await
+    }
+
+    /// A node that sees no commits gives its state only if the query says that old state will do.
+    pub(super) async fn stale_if_allowed<T>(
+        &self,
+        read: impl AsyncFn(&[(&str, bool)]) -> Result<T>,
+    ) -> Result<T> {
+        match read(&[]).await {
+            Err(error)
+                if self.0.options.allow_stale && error.api_code() == Some(ErrorCode::Stalled) =>
+            {
+                read(&[("stale", true)]).await
+            }
+            answer => answer,
+        }
+    }
+
+    /// Asks every node for its `claim`, and returns the highest that `prove` accepts.
+    async fn newest_of<'a, C, T, A, P>(
+        &'a self,
+        claim: &impl Fn(&'a Node) -> A,
+        prove: &impl Fn(&'a Node, Height, C) -> P,
+    ) -> Result<(Header, T)>
+    where
+        A: Future<Output = Result<(Height, C)>>,
+        P: Future<Output = Result<(Header, T)>>,
+    {
+        let (pool, floor, sent) = (self.pool(), self.floor(), Instant::now());
+        let ask = |index: usize| async move {
+            let node = &pool.nodes[index];
+            let (height, content) = claim(node).await?;
+            pool.note_read(index, sent);
+            if height < floor {
+                Err(behind(node, floor))
+            } else {
+                Ok(Claim { node, height, content })
+            }
+        };
+        let mut asked: FuturesUnordered<_> = (0..pool.nodes.len()).map(ask).collect();
+        let down = (0..pool.nodes.len()).filter(|&node| pool.health(node).reach == Reach::Down);
+        let (mut excused, mut grace) = (down.count(), GRACE);
+        let (mut best, mut failure) = (None::<Proved<T>>, Error::NoNodes);
+        let mut note =
+            |error| failure = std::cmp::max_by_key(error, failure.clone(), Error::gravity);
+        while !asked.is_empty() {
+            let mut claims = Vec::new();
+            let mut deadline = best.is_some().then(|| Instant::now() + grace);
+            while asked.len() > excused || deadline.is_none() {
+                let far = Instant::now() + Duration::from_secs(86_400);
+                match timeout_at(deadline.unwrap_or(far), asked.next()).await {
+                    Ok(Some(Ok(claim))) => {
+                        deadline.get_or_insert_with(|| Instant::now() + grace);
+                        claims.push(claim);
+                    }
+                    Ok(Some(Err(error))) => note(error),
+                    Ok(None) | Err(_) => break,
+                }
+            }
+            let was_last_chance = best.is_some();
+            claims
+                .retain(|claim| best.as_ref().is_none_or(|best| claim.height > best.header.height));
+            best = self.highest_proved(claims, prove, &mut note).await.or(best);
+            self.no_conflict()?;
+            match &best {
+                Some(best) if was_last_chance || self.is_recent(&best.header) => break,
+                Some(_) => (excused, grace) = (0, STALE_GRACE),
+                None => {}
+            }
+        }
+        let Proved { node, header, value } = best.ok_or(failure)?;
+        // This machine's clock may be wrong, so the node has the last word.
+        let is_ready = async || matches!(timeout(STALE_GRACE, node.ready()).await, Ok(Ok(())));
+        if self.0.options.allow_stale || self.is_recent(&header) || is_ready().await {
+            return Ok((header, value));
+        }
+        Err(Error::Stale { height: header.height, age_s: age(&header).as_secs() })
+    }
+
+    /// A false claim may hang instead of failing, so the next is tried beside one that takes long.
+    async fn highest_proved<'a, C, T, P: Future<Output = Result<(Header, T)>>>(
+        &'a self,
+        mut claims: Vec<Claim<'a, C>>,
+        prove: &impl Fn(&'a Node, Height, C) -> P,
+        mut note: impl FnMut(Error),
+    ) -> Option<Proved<'a, T>> {
+        claims.sort_by_key(|claim| claim.height);
+        let top = claims.last()?.height;
+        let (mut proving, mut best) = (FuturesUnordered::new(), None::<Proved<T>>);
+        loop {
+            let next = claims.pop().filter(|_| best.is_none());
+            proving.extend(next.map(|Claim { node, height, content }| async move {
+                let (header, value) = prove(node, height, content).await?;
+                Ok(Proved { node, header, value })
+            }));
+            tokio::select! {
+                proved = proving.next() => match proved {
+                    None => return best,
+                    Some(Ok(proved)) if proved.header.height == top => return Some(proved),
+                    Some(Ok(proved)) => {
+                        best = best.into_iter().chain([proved]).max_by_key(|it| it.header.height);
+                    }
+                    Some(Err(error)) => note(error),
+                },
+                () = self.pool().wait_out(2 * GRACE) => if best.is_some() {
+                    return best;
+                },
+            }
+        }
+    }
+}
+
+fn age(header: &Header) -> Duration {
+    let time = SystemTime::UNIX_EPOCH + Duration::from_millis(header.time_ms);
+    time.elapsed().unwrap_or_default()
+}

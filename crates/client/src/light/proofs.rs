@@ -1,0 +1,114 @@
+//! Proof files. What one holds depends on the checkpoint alone, never on a remembered anchor.
+
+use std::ops::RangeInclusive;
+
+use keyturn_api::ErrorCode;
+use keyturn_chain::{Distrust, Handover, Header, Height, ProofFile, Subject, Support, Trust};
+
+use super::committees::handovers_after;
+use super::{Light, Notice, off_thread};
+use crate::{Node, Result};
+
+impl Light {
+    /// A file that proves `subject` offline. At or below the checkpoint that is by hashes alone.
+    /// Above it, the file has the handovers from the checkpoint's committee on, or with no
+    /// checkpoint those since genesis.
+    pub async fn prove(&self, subject: Subject) -> Result<ProofFile> {
+        if let Subject::Transfer(receipt) = &subject {
+            receipt.check_inclusion()?;
+        }
+        let height = subject.header().height;
+        if self.header(height).await? != *subject.header() {
+            return Err(Distrust::OtherBlock(height).into());
+        }
+        let checkpoint_header = match self.checkpoint() {
+            Some(checkpoint) => Some(self.header(checkpoint.height).await?),
+            None => None,
+        };
+        let (subject, checkpoint_header) = (&subject, checkpoint_header.as_ref());
+        self.read_known(async |node| {
+            let file = self.unverified_file(&node, subject.clone(), checkpoint_header).await?;
+            let mut trust = Trust::new(self.genesis(), self.checkpoint())?;
+            let checked = off_thread(move || file.verify(&mut trust).map(|_| file)).await;
+            checked.map_err(|distrust| {
+                self.0.handovers.lock().clear();
+                node.bad_answer(distrust)
+            })
+        })
+        .await
+    }
+
+    async fn unverified_file(
+        &self,
+        node: &Node,
+        subject: Subject,
+        checkpoint: Option<&Header>,
+    ) -> Result<ProofFile> {
+        let (network, height) = (self.network(), subject.header().height);
+        let (support, handovers, checkpoint_header) = match checkpoint {
+            Some(checkpoint) if height == checkpoint.height => {
+                (Support::Checkpoint(None), vec![], None)
+            }
+            Some(checkpoint) if height < checkpoint.height => {
+                let path = node.ancestry(height, checkpoint.height).await?.ancestry.0;
+                (Support::Checkpoint(Some(path)), vec![], None)
+            }
+            _ => {
+                let support = node.evidence(height).await?.into_support().1;
+                let first = match checkpoint {
+                    Some(checkpoint) => self.committee_after(node, checkpoint.height).await?,
+                    None => 0,
+                };
+                let last = self.committee_after(node, height.back(1)).await?;
+                let handovers = self.handovers_from(node, first.max(1)..=last, height).await?;
+                (support, handovers, checkpoint.cloned())
+            }
+        };
+        Ok(ProofFile { network, subject, support, handovers, checkpoint_header }.shortened())
+    }
+
+    /// The number of the committee of the block after `height`. If `node` cannot say, it is a bound
+    /// that takes in more handovers.
+    async fn committee_after(&self, node: &Node, height: Height) -> Result<u32> {
+        let schedule = self.schedule();
+        if schedule.covers(height.next()) {
+            return Ok(schedule.committee_at(height.next()).number);
+        }
+        let is_checkpoint = self.checkpoint().is_some_and(|it| it.height == height);
+        match node.next_committee(height).await {
+            Ok(next) => Ok(next.committee.0.number),
+            Err(error) if error.api_code() == Some(ErrorCode::NotFound) => {
+                Ok(if is_checkpoint { 0 } else { schedule.first().number })
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// The unverified handovers to the committees `numbers` that come before the block at `height`.
+    async fn handovers_from(
+        &self,
+        node: &Node,
+        numbers: RangeInclusive<u32>,
+        height: Height,
+    ) -> Result<Vec<Handover>> {
+        let _turn = self.pool().download.lock().await;
+        let mut handovers: Vec<Handover> = Vec::new();
+        let mut wanted = numbers.clone();
+        while let Some(number) = wanted.clone().next() {
+            let kept = self.0.handovers.lock().get(&number).cloned();
+            let page = match (kept, handovers.last()) {
+                (Some(kept), _) => vec![kept],
+                (None, Some(last)) => handovers_after(node, &last.committee).await?.0,
+                (None, None) => node.handovers(number - 1).await?.0,
+            };
+            if page.is_empty() {
+                return Err(super::behind(node, height));
+            }
+            handovers.extend(page.into_iter().zip(&mut wanted).map(|(handover, _)| handover));
+            let done = numbers.start() + handovers.len() as u32 - 1;
+            self.notify(Notice::Committees { done, newest: *numbers.end() });
+        }
+        handovers.retain(|next| next.header.height < height);
+        Ok(handovers)
+    }
+}

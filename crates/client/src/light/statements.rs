@@ -1,0 +1,103 @@
+//! Statements, by height or by time.
+
+use std::time::Duration;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use keyturn_api::StatementRecord;
+use keyturn_api::paths::{self, fill};
+use keyturn_chain::{AccountId, Amount, Entry, Height};
+use keyturn_crypto::Hash;
+
+use super::{Light, Notice};
+use crate::Result;
+
+/// Enough to hide the round trips to a far node.
+const HEADERS_AT_ONCE: usize = 64;
+
+/// Every entry of one account in a range of heights, proved complete.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Statement {
+    pub from: Height,
+    pub through: Height,
+    pub opening_balance: Amount,
+    pub entries: Vec<Entry>,
+    pub closing_balance: Amount,
+    /// The account's running hash of entries before the range, and after it.
+    pub opening_hash: Hash,
+    pub closing_hash: Hash,
+}
+
+impl Light {
+    /// The statement from `from` through `to`, which must be committed. It is held in memory.
+    pub async fn statement(
+        &self,
+        account: AccountId,
+        from: Height,
+        to: Height,
+    ) -> Result<Statement> {
+        let mut whole = self.statement_page(account, from, to).await?;
+        while whole.through < to {
+            let page = self.statement_page(account, whole.through.next(), to).await?;
+            whole.entries.extend(page.entries);
+            (whole.through, whole.closing_balance) = (page.through, page.closing_balance);
+            whole.closing_hash = page.closing_hash;
+        }
+        Ok(whole)
+    }
+
+    /// The first part of [`Self::statement`]. The next page starts after its `through`.
+    pub async fn statement_page(
+        &self,
+        account: AccountId,
+        from: Height,
+        to: Height,
+    ) -> Result<Statement> {
+        let path = &format!("{}?from={from}&to={to}", fill(paths::STATEMENT, account));
+        let read = async |node: crate::Node| {
+            let record = self.stale_if_allowed(async |stale| node.get(path, &stale).await);
+            let StatementRecord { page, .. } = record.await?;
+            let page = page.0;
+            let proved = page.check(&account, from, to).map_err(|error| node.bad_answer(error))?;
+            self.confirm(&node, &page.header, Duration::ZERO).await?;
+            let hash_after = |hash, entry: &Entry| entry.hash_after(&hash);
+            let before = page.entries.iter().take_while(|entry| entry.height < from);
+            let opening_hash = before.fold(page.hash_before, hash_after);
+            Ok(Statement {
+                from,
+                through: proved.through,
+                opening_balance: proved.opening_balance,
+                entries: proved.entries.to_vec(),
+                closing_balance: proved.closing_balance,
+                opening_hash,
+                closing_hash: proved.entries.iter().fold(opening_hash, hash_after),
+            })
+        };
+        let page = self.read(read).await?;
+        self.notify(Notice::Statement { through: page.through, to });
+        Ok(page)
+    }
+
+    /// The verified time of each entry's block, in milliseconds since 1970.
+    pub async fn times(&self, entries: &[Entry]) -> Result<Vec<u64>> {
+        let blocks = entries.chunk_by(|one, next| one.height == next.height);
+        let blocks: Vec<_> = blocks.map(|block| (block[0].height, block.len())).collect();
+        let times = stream::iter(blocks)
+            .map(async |(height, count)| self.time(height).await.map(|time| vec![time; count]));
+        times.buffered(HEADERS_AT_ONCE).try_concat().await
+    }
+
+    /// The first height whose block's time is `time_ms` or later, or the one after the trusted
+    /// height `tip` if there is none up to that.
+    pub async fn first_height_at(&self, time_ms: u64, tip: Height) -> Result<Height> {
+        let (mut low, mut high) = (Height::GENESIS, tip.next());
+        while low < high {
+            let middle = low + high.since(low) / 2;
+            if self.time(middle).await? < time_ms {
+                low = middle.next();
+            } else {
+                high = middle;
+            }
+        }
+        Ok(low)
+    }
+}

@@ -1,0 +1,201 @@
+//! A directory with all that one account sent in a range of heights: sorted runs that never change,
+//! and a manifest that names them and is replaced at once. Every byte is under a checksum.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_chain::{AccountId, Format, Height, Reference, decode, encode};
+use keyturn_crypto::Hash;
+use keyturn_files::{FileError, files};
+
+use super::Sent;
+use super::run::{Run, RunName};
+
+const MANIFEST: &str = "manifest";
+const LOCK: &str = "lock";
+
+/// The heights that are covered, and the account's running hash after the last of them.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Range {
+    pub from: Height,
+    pub through: Height,
+    pub entries_hash: Hash,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Manifest {
+    format: Format,
+    network: Hash,
+    account: AccountId,
+    range: Range,
+    runs: Vec<RunName>,
+}
+
+pub(super) struct Cache {
+    dir: PathBuf,
+    network: Hash,
+    account: AccountId,
+    /// The manifest's bytes as this process last saw them, usable or not.
+    seen: Option<Vec<u8>>,
+    range: Option<Range>,
+    /// From large to small. They stay readable if another process removes their files.
+    runs: Vec<Run>,
+}
+
+impl Cache {
+    /// What cannot be read, or is of another account, counts as empty.
+    pub fn open(dir: &Path, network: Hash, account: AccountId) -> Self {
+        let seen = files::read(&dir.join(MANIFEST)).ok();
+        let load = |bytes: &Vec<u8>| {
+            let (manifest, checksum): (Manifest, Hash) = decode(bytes).ok()?;
+            let is_own = (manifest.network, manifest.account) == (network, account);
+            (is_own && checksum == Hash::raw(&encode(&manifest))).then_some(())?;
+            let runs = manifest.runs.iter().map(|&name| Run::open(dir, name).ok());
+            Some((Some(manifest.range), runs.collect::<Option<_>>()?))
+        };
+        let (range, runs) = seen.as_ref().and_then(load).unwrap_or_default();
+        Self { dir: dir.to_owned(), network, account, seen, range, runs }
+    }
+
+    pub fn range(&self) -> Option<Range> {
+        self.range
+    }
+
+    /// Starts anew. The files stay until it is next extended.
+    pub fn clear(&mut self) {
+        (self.range, self.runs) = (None, Vec::new());
+    }
+
+    /// Every transfer under one of the sorted references.
+    pub fn find(&self, wanted: &[(Reference, u32)]) -> io::Result<Vec<Sent>> {
+        let mut found = Vec::new();
+        self.runs.iter().try_for_each(|run| run.find(wanted, &mut found))?;
+        Ok(found)
+    }
+
+    /// Adds the transfers by which `range` goes beyond its own. Returns false, and writes nothing,
+    /// if another process is writing or has written.
+    pub fn extend(&mut self, range: Range, sent: Vec<Sent>) -> Result<bool, FileError> {
+        let extended = self.try_extend(range, sent);
+        if extended.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::InvalidData) {
+            // A damaged run would fail every later merge too.
+            let _ = fs::remove_file(self.dir.join(MANIFEST));
+        }
+        extended.map_err(FileError::at(&self.dir))
+    }
+
+    fn try_extend(&mut self, range: Range, mut sent: Vec<Sent>) -> io::Result<bool> {
+        files::create_directory(&self.dir, 0o700)?;
+        let lock = File::options().append(true).create(true).open(self.dir.join(LOCK))?;
+        let path = self.dir.join(MANIFEST);
+        if lock.try_lock().is_err() || files::read(&path).ok() != self.seen {
+            return Ok(false);
+        }
+        if !sent.is_empty() {
+            // Each run stays over twice as large as the next, so there are few, and a transfer is
+            // rewritten only a few times.
+            let (mut count, mut merged) = (sent.len() as u64, Vec::new());
+            while let Some(run) = self.runs.pop_if(|run| run.name.count <= 2 * count) {
+                count += run.name.count;
+                merged.push(run);
+            }
+            sent.sort_by_key(|sent| sent.reference);
+            self.runs.push(Run::write(&self.dir, sent, &merged)?);
+        }
+        let (network, account) = (self.network, self.account);
+        let runs: Vec<_> = self.runs.iter().map(|run| run.name).collect();
+        let mut kept: Vec<_> = runs.iter().map(|name| name.path(&self.dir)).collect();
+        let manifest = Manifest { format: Format, network, account, range, runs };
+        let bytes = encode(&(&manifest, Hash::raw(&encode(&manifest))));
+        files::replace(&path, &bytes)?;
+        (self.seen, self.range) = (Some(bytes), Some(range));
+        kept.extend([path, self.dir.join(LOCK)]);
+        for entry in fs::read_dir(&self.dir)? {
+            let path = entry?.path();
+            if RunName::is_left_over(&path) && !kept.contains(&path) {
+                fs::remove_file(path)?;
+            }
+        }
+        Ok(true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keyturn_chain::{Outcome, Reason, TransferId};
+
+    use super::*;
+    use crate::Record;
+
+    fn reference(number: u64) -> Reference {
+        Reference(*Hash::raw(&number.to_le_bytes()).0.first_chunk().unwrap())
+    }
+
+    /// Sends the references `numbers` at `height`.
+    fn extend(cache: &mut Cache, height: u64, numbers: impl Iterator<Item = u64>) -> bool {
+        let outcome = Outcome::Rejected(Reason::ZeroAmount);
+        let record = Record { id: TransferId::default(), height: Height(height), outcome };
+        let sent = numbers.map(|number| Sent { reference: reference(number), record }).collect();
+        let range =
+            Range { from: Height(0), through: Height(height), entries_hash: Hash::default() };
+        cache.extend(range, sent).unwrap()
+    }
+
+    fn open(dir: &Path) -> Cache {
+        Cache::open(dir, Hash::default(), AccountId::default())
+    }
+
+    /// How many transfers had the references `numbers`, if the cache can say.
+    fn count(dir: &Path, numbers: impl Iterator<Item = u64>) -> Option<usize> {
+        let mut wanted: Vec<_> = numbers.map(|number| (reference(number), 0)).collect();
+        wanted.sort();
+        let cache = open(dir);
+        cache.range().and(cache.find(&wanted).ok()).map(|found| found.len())
+    }
+
+    #[test]
+    fn every_transfer_is_found_through_merges_and_few_files_remain() {
+        let dir = tempfile::tempdir().unwrap();
+        for height in 0..40 {
+            // Reference 0 is used in every block, and so comes to fill more than a page.
+            let numbers = (1..=50).map(|number| height * 50 + number).chain([0; 5]);
+            assert!(extend(&mut open(dir.path()), height, numbers));
+        }
+        assert_eq!(count(dir.path(), 0..1), Some(200));
+        assert_eq!(count(dir.path(), 1..5000), Some(2000));
+        assert!((1..=2000).step_by(7).all(|n| count(dir.path(), n..=n) == Some(1)));
+        assert!(fs::read_dir(dir.path()).unwrap().count() <= 8);
+    }
+
+    #[test]
+    fn damage_never_hides_a_transfer() {
+        let dir = tempfile::tempdir().unwrap();
+        extend(&mut open(dir.path()), 1, 0..150);
+        for entry in fs::read_dir(dir.path()).unwrap() {
+            let path = entry.unwrap().path();
+            let bytes = fs::read(&path).unwrap();
+            for place in (0..bytes.len()).step_by(13) {
+                let mut flipped = bytes.clone();
+                flipped[place] ^= 1;
+                for damaged in [&flipped, &bytes[..place]] {
+                    fs::write(&path, damaged).unwrap();
+                    assert_eq!(count(dir.path(), 0..150), None, "byte {place} of {path:?}");
+                }
+            }
+            fs::write(&path, bytes).unwrap();
+        }
+        assert_eq!(count(dir.path(), 0..150), Some(150));
+        assert!(Cache::open(dir.path(), Hash::default(), AccountId([1; 32])).range().is_none());
+    }
+
+    #[test]
+    fn of_two_processes_the_second_to_write_gives_way() {
+        let dir = tempfile::tempdir().unwrap();
+        extend(&mut open(dir.path()), 1, 0..10);
+        let (mut first, mut second) = (open(dir.path()), open(dir.path()));
+        assert!(extend(&mut first, 2, 10..20) && !extend(&mut second, 2, 10..20));
+        assert_eq!(count(dir.path(), 0..20), Some(20));
+    }
+}

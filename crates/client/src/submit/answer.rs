@@ -1,0 +1,108 @@
+//! A submitted transfer, and the answers that its payments wait for.
+
+use std::sync::Arc;
+
+use keyturn_chain::{Receipt, Transfer};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use super::Driver;
+use crate::Error;
+use crate::failover::TicketId;
+
+/// The last word on a submitted payment.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Answer {
+    /// The verified receipt of this payment, settled or rejected. After a resend it is the first.
+    Committed(Box<Receipt>),
+    /// The verified receipt of another payment that holds the reference. This one can still take
+    /// effect if it is valid for longer than that hold, a window from the receipt's height.
+    Conflict(Box<Receipt>),
+    /// Nodes say that the ledger drops it, or they disagree about the chain. That proves nothing:
+    /// only a statement shows that a transfer never happened.
+    Refused(Error),
+}
+
+#[derive(Debug)]
+pub(super) struct Submitted {
+    pub transfer: Transfer,
+    waiting: Mutex<Waiting>,
+}
+
+#[derive(Debug)]
+struct Waiting {
+    /// One for each payment, until it is answered or given up.
+    senders: Vec<Option<oneshot::Sender<Answer>>>,
+    open: usize,
+    last_error: Option<Box<Error>>,
+}
+
+impl Submitted {
+    pub fn new(transfer: Transfer) -> (Arc<Self>, Vec<oneshot::Receiver<Answer>>) {
+        let open = transfer.order.member_count();
+        let channels = std::iter::repeat_with(oneshot::channel).take(open);
+        let (senders, receivers) = channels.map(|(to, from)| (Some(to), from)).unzip();
+        let waiting = Mutex::new(Waiting { senders, open, last_error: None });
+        (Arc::new(Self { transfer, waiting }), receivers)
+    }
+
+    /// Ends the wait of the payment `member`, and says whether no other still waits.
+    pub fn finish(&self, member: usize, answer: Option<Answer>) -> bool {
+        let mut waiting = self.waiting.lock();
+        if let Some(sender) = waiting.senders[member].take() {
+            waiting.open -= 1;
+            // The caller may be about to stop waiting.
+            let _ = answer.map(|answer| sender.send(answer));
+        }
+        waiting.open == 0
+    }
+
+    pub fn note_error(&self, error: &Error) {
+        self.waiting.lock().last_error = Some(error.clone().into());
+    }
+
+    /// Answers each payment that still waits with the last error.
+    pub fn refuse(&self) {
+        let error = self.waiting.lock().last_error.clone().expect("a refusal follows an error");
+        for member in 0..self.transfer.order.member_count() {
+            self.finish(member, Some(Answer::Refused(Error::clone(&error))));
+        }
+    }
+}
+
+/// A submitted payment. Dropping this stops the retries, though the payment may still commit.
+#[derive(Debug)]
+pub struct Pending {
+    pub(super) driver: Arc<Driver>,
+    pub(super) ticket: TicketId,
+    pub(super) submitted: Arc<Submitted>,
+    pub(super) member: usize,
+    /// `None` once it has answered.
+    pub(super) answer: Option<oneshot::Receiver<Answer>>,
+}
+
+impl Pending {
+    /// Waits for as long as it takes; cancelling loses nothing. It never returns if the
+    /// [`Client`](crate::Client) is dropped first.
+    ///
+    /// # Panics
+    /// If it has already returned.
+    pub async fn answer(&mut self) -> Answer {
+        let answer = self.answer.as_mut().expect("a payment is answered once").await;
+        self.answer = None;
+        answer.expect("only this can give up the wait")
+    }
+
+    /// Whether "busy" has been the only answer so far, so that no node is known to hold it.
+    pub fn only_busy(&self) -> bool {
+        self.driver.failover.lock().only_busy(self.ticket)
+    }
+}
+
+impl Drop for Pending {
+    fn drop(&mut self) {
+        if self.answer.is_some() && self.submitted.finish(self.member, None) {
+            self.driver.failover.lock().close(self.ticket);
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! Reading a file of payments.
+
+use std::collections::HashMap;
+use std::path::PathBuf;
+
+use keyturn_chain::{AccountId, Action, Amount, Reference};
+use keyturn_client::{Payment, Payments, ReferenceText, Search};
+
+use crate::failure::{BAD_INPUT, Result, failure};
+use crate::table;
+
+/// The most digits of a number that a spreadsheet keeps.
+const EXACT_DIGITS: usize = 15;
+const HEX_DIGITS: usize = 32;
+const UUID_LENGTH: usize = 36;
+const MONTHS: &str =
+    "january february march april may june july august september october november december";
+
+#[derive(Debug, clap::Args)]
+pub struct File {
+    /// CSV with the columns to,amount,reference. Each reference names one payment for good
+    pub file: PathBuf,
+    /// Refuse the file unless it has this many payments
+    #[arg(long, value_name = "N")]
+    expect_rows: Option<usize>,
+    /// Refuse the file unless its amounts add up to this
+    #[arg(long, value_name = "AMOUNT")]
+    expect_total: Option<u128>,
+}
+
+/// A whole file. Its rows and its payments are in the same order.
+#[derive(Default)]
+pub struct Payroll {
+    pub rows: Vec<Row>,
+    pub payments: Vec<Payment>,
+    pub former: Vec<(Reference, u32)>,
+    pub total: u128,
+}
+
+/// A payment, as the user wrote it.
+pub struct Row {
+    pub line: u64,
+    pub reference: ReferenceText,
+    pub to: AccountId,
+    pub amount: Amount,
+}
+
+impl Payroll {
+    pub fn payments<'a>(&'a self, search: &'a Search) -> Payments<'a> {
+        Payments { list: &self.payments, former: &self.former, search: Some(search) }
+    }
+
+    pub fn push(&mut self, row: Row) {
+        let place = self.rows.len() as u32;
+        self.former.extend(row.reference.former().into_iter().map(|former| (former, place)));
+        let action = Action::Pay { receiver: row.to, amount: row.amount };
+        self.payments.push(Payment { reference: row.reference.reference(), action });
+        self.total += u128::from(row.amount.0);
+        self.rows.push(row);
+    }
+}
+
+impl File {
+    /// Reads the whole file first, so that a bad row stops it before anything is paid.
+    pub fn read(&self) -> Result<Payroll> {
+        let (mut payroll, mut seen) = (Payroll::default(), HashMap::new());
+        let required = &["to", "amount", "reference"];
+        table::read(&self.file, table::Columns { required, quantity: Some("amount") }, |row| {
+            let (to, amount, reference): (_, Amount, ReferenceText) =
+                (row.get("to")?, row.get("amount")?, row.get("reference")?);
+            let text = reference.as_str();
+            if !outlasts_a_spreadsheet(text) {
+                return Err(row.error(format_args!(
+                    "a spreadsheet takes the reference {text:?} for a number or a date and saves it \
+                     changed, so the row could be paid twice. Give references a prefix such as PAY-"
+                )));
+            }
+            if amount == Amount(0) {
+                return Err(row.error("the amount is zero"));
+            }
+            if let Some(first) = seen.insert(reference.reference(), row.line) {
+                return Err(
+                    row.error(format_args!("line {first} has the same reference, {text:?}"))
+                );
+            }
+            payroll.push(Row { line: row.line, reference, to, amount });
+            Ok(())
+        })?;
+        let (rows, total) = (payroll.rows.len(), payroll.total);
+        if self.expect_rows.is_some_and(|it| it != rows)
+            || self.expect_total.is_some_and(|it| it != total)
+        {
+            let (file, found) = (self.file.display(), format!("{rows} payments, {total} in all"));
+            return Err(failure(
+                BAD_INPUT,
+                format!("{file} has {found}, which is not as expected"),
+            ));
+        }
+        Ok(payroll)
+    }
+}
+
+/// Whether a spreadsheet saves this reference either unchanged, or in a form that fails this test.
+fn outlasts_a_spreadsheet(text: &str) -> bool {
+    if text.bytes().all(|byte| byte.is_ascii_digit()) {
+        // Hex can be all digits by chance. A number that long is saved with an exponent.
+        let is_hex = text.len() == HEX_DIGITS && !text.starts_with("00000000");
+        return is_hex || text == "0" || (text.len() <= EXACT_DIGITS && !text.starts_with('0'));
+    }
+    // A UUID may be all digits by chance, and no spreadsheet reads five groups as a date.
+    if text.len() == UUID_LENGTH && text.split('-').count() == 5 {
+        return true;
+    }
+    let mantissa = text.split_once("E+").map_or(text, |(mantissa, _)| mantissa);
+    let letters = mantissa.to_ascii_lowercase().replace(|c: char| !c.is_ascii_alphabetic(), "");
+    let is_month = letters.len() >= 3 && MONTHS.split(' ').any(|month| month.starts_with(&letters));
+    !letters.is_empty() && !is_month
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn references_that_a_spreadsheet_changes_are_told_from_those_that_it_keeps() {
+        let (hex, counter) = ("07".repeat(16), format!("{:032x}", 5));
+        for kept in ["0", "123", "123456789012345", "INV-0012", "SIZE+1", "PAY-MAR-27", "0a", &hex]
+        {
+            assert!(outlasts_a_spreadsheet(kept), "{kept}");
+        }
+        assert!(outlasts_a_spreadsheet("12345678-1234-4234-8234-123456789012"));
+        let numbers =
+            ["00123", "1234567890123456", "1.10", "+5", "1.23457E+15", "1,2E+15", &counter];
+        for changed in numbers.into_iter().chain(["2027-01-06", "1/2", "10:30", "MAR-27"]) {
+            assert!(!outlasts_a_spreadsheet(changed), "{changed}");
+        }
+    }
+}

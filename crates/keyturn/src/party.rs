@@ -1,0 +1,86 @@
+//! How users name accounts.
+
+use std::convert::Infallible;
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use keyturn_chain::{AccountId, Height};
+use keyturn_client::{AccountFile, Light, Payer, Search, Wallet};
+use keyturn_crypto::{Keyring, Signer};
+
+use crate::failure::{BAD_INPUT, Result, failure};
+use crate::source::Roots;
+
+/// An account, as a user names it.
+#[derive(Debug, Clone)]
+pub enum Party {
+    Id(AccountId),
+    /// `test:N`.
+    Test(u64),
+    /// A wallet, or a copy of its `account.json`.
+    Path(PathBuf),
+}
+
+impl FromStr for Party {
+    type Err = Infallible;
+
+    fn from_str(text: &str) -> Result<Self, Infallible> {
+        let test = text.strip_prefix("test:").and_then(|index| index.parse().ok()).map(Self::Test);
+        Ok(text.parse().ok().map(Self::Id).or(test).unwrap_or_else(|| Self::Path(text.into())))
+    }
+}
+
+impl Party {
+    pub fn id(&self, roots: &Roots) -> Result<AccountId> {
+        match self {
+            Self::Id(id) => Ok(*id),
+            Self::Test(index) => Ok(AccountId::of(&test_signer(roots, *index)?.keys())),
+            Self::Path(path) if path.exists() => Ok(AccountFile::read(path)?.id),
+            Self::Path(path) => {
+                let forms = "an id of 64 hex digits, a wallet, an account file, or test:N";
+                Err(failure(BAD_INPUT, format!("{path:?} names no account; expected {forms}")))
+            }
+        }
+    }
+
+    /// Every private key that it has.
+    pub fn keyring(&self, roots: &Roots) -> Result<Keyring> {
+        match self {
+            Self::Id(_) => Err(failure(BAD_INPUT, "an id cannot sign; give the sender's wallet")),
+            Self::Test(index) => Ok(Keyring(test_signer(roots, *index)?.secrets().to_vec())),
+            Self::Path(wallet) => Ok(Wallet::open(wallet)?.keyring()?),
+        }
+    }
+
+    /// The account with its current keys.
+    pub async fn payer(&self, roots: &Roots, light: &Light) -> Result<Payer> {
+        let keyring = self.keyring(roots)?;
+        Payer::with_current_keys(light, self.id(roots)?, &keyring).await.map_err(about_sender)
+    }
+
+    /// A search of what it has sent, which a wallet's cache makes short.
+    pub fn search(&self, since: Height) -> Result<Search> {
+        match self {
+            Self::Path(wallet) if wallet.is_dir() => Ok(Wallet::open(wallet)?.search(since)),
+            _ => Ok(Search::since(since)),
+        }
+    }
+}
+
+pub fn about_sender(error: keyturn_client::Error) -> anyhow::Error {
+    match error {
+        keyturn_client::Error::MissingKey(_) => error.into(),
+        _ => anyhow::Error::from(error).context("cannot look up the sender"),
+    }
+}
+
+fn test_signer(roots: &Roots, index: u64) -> Result<Signer> {
+    let accounts = roots.test_accounts()?;
+    if index >= accounts.count {
+        return Err(failure(
+            BAD_INPUT,
+            format!("the test accounts count from 0 to below {}", accounts.count),
+        ));
+    }
+    Ok(accounts.signer(index))
+}

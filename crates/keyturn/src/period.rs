@@ -1,0 +1,73 @@
+//! Dates and times, as users give and see them.
+
+use std::ops::Range;
+
+use jiff::civil::Date;
+use jiff::tz::TimeZone;
+use jiff::{Timestamp, ToSpan};
+
+use crate::failure::{BAD_INPUT, Result, WithCode};
+
+/// A block's time, in UTC.
+pub fn format_time(time_ms: u64) -> String {
+    let time = i64::try_from(time_ms).ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
+    time.map_or_else(|| format!("{time_ms} ms"), |time| format!("{time:.3}"))
+}
+
+/// A whole day, or one moment.
+#[derive(Debug, Clone, Copy)]
+pub enum When {
+    Day(Date),
+    Moment(Timestamp),
+}
+
+impl std::str::FromStr for When {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        // The parser would also take a day from a time with no zone, and drop the time.
+        let day = text.parse().ok().filter(|_| text.len() == "2027-01-06".len()).map(Self::Day);
+        day.or_else(|| text.parse().ok().map(Self::Moment)).ok_or(
+            "expected a date such as 2027-01-06, or a time such as 2027-01-06T17:00:00+01:00",
+        )
+    }
+}
+
+impl When {
+    /// The milliseconds since 1970 that it covers. A moment covers none, so periods that end and
+    /// start at one moment do not overlap.
+    pub fn millis(self, zone: &TimeZone) -> Result<Range<u64>> {
+        let midnight =
+            |day: Date| day.to_zoned_datetime(zone.clone()).map(|start| start.timestamp());
+        let ends = match self {
+            Self::Day(day) => [Ok(day), day.checked_add(1.day())].map(|day| day.and_then(midnight)),
+            Self::Moment(moment) => [Ok(moment), Ok(moment)],
+        };
+        let [start, end] = ends.map(|time| time.map(|it| it.as_millisecond().max(0) as u64));
+        Ok(start.code(BAD_INPUT)?..end.code(BAD_INPUT)?)
+    }
+}
+
+pub fn time_zone(name: &str) -> Result<TimeZone, String> {
+    TimeZone::get(name).map_err(|_| "expected a name such as UTC or Europe/Berlin".to_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_day_runs_from_midnight_to_midnight_in_its_zone() {
+        let berlin = TimeZone::posix("CET-1CEST,M3.5.0,M10.5.0/3").unwrap();
+        let day = "2027-03-28".parse::<When>().unwrap().millis(&berlin).unwrap();
+        assert_eq!(format_time(day.start), "2027-03-27T23:00:00.000Z");
+        assert_eq!(day.end - day.start, 23 * 3_600_000);
+    }
+
+    #[test]
+    fn an_ambiguous_date_is_refused() {
+        for text in ["01/02/2027", "20270106", "2027-01-06T17:00", "2027-02-30"] {
+            assert!(text.parse::<When>().is_err(), "{text}");
+        }
+    }
+}
