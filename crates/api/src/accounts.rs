@@ -24,6 +24,9 @@ pub struct AccountRecord {
     /// The suite of its current keys.
     #[schema(value_type = String)]
     pub suite: Suite,
+    /// Whether the chain drops what those keys sign, since none is post-quantum. It still receives.
+    #[serde(default)]
+    pub frozen: bool,
     /// The number of entries in its statement.
     pub entries: u64,
     #[schema(value_type = String)]

@@ -6,6 +6,8 @@ use std::time::Duration;
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 /// The most transfers in one request.
 pub const MAX_TRANSFERS: usize = 1024;
+/// The most payments in one request in JSON, where each member of a bulk gets a whole receipt.
+pub const MAX_JSON_PAYMENTS: usize = 4096;
 /// The most handovers in one answer.
 pub const MAX_HANDOVERS: usize = 16;
 /// The most entries on one page of a statement.

@@ -1,11 +1,8 @@
 //! Submitting transfers, and their receipts.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{
-    AccountId, Action, Amount, Contents, Header, Height, Outcome, Reason, Receipt, Reference,
-    Transfer, TransferId,
+    AccountId, Action, Amount, Height, Outcome, Reason, Receipt, Reference, Transfer, TransferId,
 };
-use keyturn_crypto::Hash;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -21,6 +18,13 @@ pub struct Submission {
     /// Many transfers. The answer is a list of results.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub transfers: Option<Vec<String>>,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct SubmissionQuery {
+    /// In binary: leave out of each receipt's path what it shares with the one before.
+    pub shared_paths: Option<bool>,
 }
 
 /// What became of one submitted transfer.
@@ -41,7 +45,7 @@ pub enum TransferResult {
 #[serde(untagged)]
 pub enum SubmissionAnswer {
     Many {
-        /// In the order of the request.
+        /// One for each payment, in the order of the request. A bulk has one for each member.
         results: Vec<TransferResult>,
     },
     One(TransferResult),
@@ -135,43 +139,5 @@ impl From<Receipt> for TransferRecord {
     fn from(receipt: Receipt) -> Self {
         let summary = TransferSummary::new(&receipt.transfer, receipt.outcome);
         Self { summary, height: receipt.header.height, receipt: Encoded(receipt) }
-    }
-}
-
-/// One frame of the binary answer to a submission.
-///
-/// The status line comes as soon as the node has taken the request. Frames follow as results come
-/// in, until each transfer has had exactly one. An index is a transfer's place in the request.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Progress {
-    Committed(Box<Receipts>),
-    Failed(Vec<(u32, ApiError)>),
-}
-
-/// Receipts of one block, less what they share and what the client has already.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Receipts {
-    pub header: Header,
-    pub contents: Contents,
-    pub inclusions: Vec<(u32, Inclusion)>,
-}
-
-/// The place in a block of the transfer that holds a submitted transfer's reference.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Inclusion {
-    /// That transfer, unless it is the submitted one, as that block lists it. If the two are not the same
-    /// payment, this is a conflict.
-    pub other: Option<Transfer>,
-    pub outcome: Outcome,
-    pub position: u32,
-    pub path: Vec<Hash>,
-}
-
-impl Inclusion {
-    /// The whole receipt, unverified. For a bulk, `submitted` is the member as a bare transfer.
-    pub fn receipt(self, submitted: &Transfer, header: &Header, contents: &Contents) -> Receipt {
-        let Self { other, outcome, position, path } = self;
-        let transfer = other.unwrap_or_else(|| contents.listed(submitted));
-        Receipt { transfer, outcome, position, path, contents: *contents, header: header.clone() }
     }
 }

@@ -87,7 +87,8 @@ impl AdmissionShell {
             let reader = self.reader.clone();
             let run = tokio::task::spawn_blocking(move || {
                 let admitting = reader.ledger(|ledger| ledger.state.admit_many(&check.transfers));
-                let verdicts: Result<_, ApiError> = admitting.map(|it| it.verify(&check.transfers));
+                let verdicts: Result<_, ApiError> =
+                    admitting.map(|it| it.verify_members(&check.transfers));
                 (check, verdicts)
             });
             let (check, verdicts) = run.await.expect("checking a transfer does not panic");

@@ -1,12 +1,13 @@
 //! Prometheus metrics. Events are counted as they happen, and all else is read at a scrape.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use axum::http::StatusCode;
 use keyturn_chain::Weight;
 use keyturn_chain::control::view::{GovernanceView, KeyState, Stage};
-use keyturn_crypto::ProtocolVersion;
-use keyturn_ledger::Governance;
+use keyturn_crypto::{ProtocolVersion, Suite};
+use keyturn_ledger::{Governance, Holding};
 use keyturn_protocol::admission::Admission;
 use keyturn_protocol::executor::Committed;
 use keyturn_protocol::{Event, Standing};
@@ -98,6 +99,9 @@ impl Metrics {
         if let Ok(governance) = app.reader.ledger(|ledger| ledger.state.governance().clone()) {
             scrape.committee(&governance);
             scrape.proposal(app, &governance.view());
+        }
+        if let Ok(holdings) = app.reader.ledger(|ledger| ledger.state.holdings()) {
+            scrape.accounts(&holdings);
         }
         let mut text = String::new();
         prometheus_text::encode(&mut text, &scrape.0).expect("a string takes every write");
@@ -204,6 +208,14 @@ impl Scrape {
         let committee = governance.committee();
         let keyed: Weight = committee.keyed().map(|member| member.weight).sum();
         self.gauge("keyed_weight", "The weight with keys of the whole suite", keyed.0);
+        let rules = governance.account_rules();
+        self.gauge("protocol_version", "The protocol version in force", committee.version.0);
+        self.state("classical_accounts", "What classical accounts may do", rules.classical);
+        self.gauge(
+            "max_accounts",
+            "The limit on accounts, from protocol version 3",
+            rules.max_accounts,
+        );
         let proposed = governance.proposed_version();
         let is_too_old = proposed.is_some_and(|(version, _)| version > ProtocolVersion::newest());
         self.gauge(
@@ -211,6 +223,14 @@ impl Scrape {
             "1 if a proposal names a version this build lacks",
             is_too_old,
         );
+    }
+
+    fn accounts(&mut self, holdings: &BTreeMap<Suite, Holding>) {
+        let accounts = Labelled::<String, Gauge>::default();
+        for (suite, held) in holdings {
+            accounts.get_or_create(&[("suite", suite.to_string())]).set(held.accounts as i64);
+        }
+        self.add("accounts", "Accounts by the suite of their keys", &accounts);
     }
 
     /// Each is 0 while no proposal is pending.

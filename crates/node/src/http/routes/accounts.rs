@@ -7,6 +7,7 @@ use axum::extract::State;
 use keyturn_api::{
     AccountRecord, ApiError, Encoded, ErrorCode, Holding, StateQuery, Supply, paths,
 };
+use keyturn_chain::control::ClassicalAccounts;
 use keyturn_chain::{AccountId, AccountProof, Amount, Header};
 
 use crate::http::App;
@@ -27,12 +28,15 @@ pub async fn account(
 ) -> Answer<Json<AccountRecord>> {
     app.require_current(query.stale)?;
     let (proof, header) = prove(&reader, &id)?;
+    let suite = proof.account.keys.suite().expect("every account has keys");
+    let classical = reader.ledger(|ledger| ledger.state.governance().account_rules().classical)?;
     Ok(Json(AccountRecord {
         id,
         balance: proof.account.posting.balance,
         height: proof.state.height,
         time: header.as_ref().map_or(app.handle.genesis.time_ms, |header| header.time_ms),
-        suite: proof.account.keys.suite().expect("every account has keys"),
+        suite,
+        frozen: classical == ClassicalAccounts::Frozen && suite.strength() == 0,
         entries: proof.account.posting.entries,
         proof: Encoded(proof),
         header: header.map(Encoded),

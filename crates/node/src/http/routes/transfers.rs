@@ -10,12 +10,14 @@ use axum::response::IntoResponse;
 use borsh::BorshDeserialize;
 use futures_util::stream;
 use keyturn_api::frames::frame;
-use keyturn_api::limits::MAX_TRANSFERS;
+use keyturn_api::limits::{MAX_JSON_PAYMENTS, MAX_TRANSFERS};
 use keyturn_api::{
-    ApiError, BINARY, ErrorCode, Progress, Receipts, ReferenceQuery, Submission, SubmissionAnswer,
-    TransferRecord, TransferResult, paths,
+    ApiError, BINARY, ErrorCode, Progress, Receipts, ReferenceQuery, SharingPaths, Submission,
+    SubmissionAnswer, SubmissionQuery, TransferRecord, TransferResult, paths,
 };
-use keyturn_chain::{AccountId, Height, Receipt, Reference, Transfer, TransferId, decode};
+use keyturn_chain::{
+    AccountId, Action, Height, Order, Receipt, Reference, Transfer, TransferId, decode,
+};
 use keyturn_storage::receipt_at;
 use tokio::sync::mpsc::unbounded_channel;
 
@@ -23,34 +25,55 @@ use crate::http::App;
 use crate::http::extract::{Answer, Form, Path, Payload, Query, failed, malformed, streamed};
 use crate::reader::Reader;
 
-/// Submits one or many signed transfers, and answers after the commit with a result for each.
+/// Submits one or many signed transfers, and answers after the commit with a result for each payment.
 ///
 /// A resend gets the first receipt. In binary, the body is a list of transfers; the status comes as
 /// soon as the node has taken them, and frames of results follow.
 #[utoipa::path(
     post, path = paths::TRANSFERS, tag = "transfers",
+    params(SubmissionQuery),
     request_body(content((Submission = "application/json"), ("application/octet-stream"))),
     responses((status = OK, content(
         (SubmissionAnswer = "application/json"), ("application/octet-stream"),
     ))),
 )]
-pub async fn submit(State(app): State<Arc<App>>, payload: Payload) -> Answer {
+pub async fn submit(
+    State(app): State<Arc<App>>,
+    Query(query): Query<SubmissionQuery>,
+    payload: Payload,
+) -> Answer {
     let room = app.admission.look(|admission| admission.require_room(payload.connection.client));
     room.map_err(|error| app.blame_disk(error))?;
     match payload.form {
-        Form::Binary => submit_binary(&app, payload),
+        Form::Binary => submit_binary(&app, payload, query.shared_paths.unwrap_or(false)),
         Form::Json => submit_json(&app, payload).await,
     }
 }
 
-fn submit_binary(app: &App, Payload { bytes, connection, .. }: Payload) -> Answer {
-    require_count(u32::deserialize(&mut &*bytes).map_or(0, |count| count as usize))?;
+fn submit_binary(
+    app: &App,
+    Payload { bytes, connection, .. }: Payload,
+    shares_paths: bool,
+) -> Answer {
+    require_at_most(
+        MAX_TRANSFERS,
+        "transfers",
+        u32::deserialize(&mut &*bytes).map_or(0, |count| count as usize),
+    )?;
     let transfers: Vec<Transfer> = decode(&bytes).map_err(malformed)?;
-    // No more than one frame a transfer goes in, and the connection is charged for each.
+    let mut payments = 0;
+    let with_index = |transfer: Transfer| {
+        let next = payments + transfer.order.member_count() as u32;
+        (std::mem::replace(&mut payments, next), transfer)
+    };
+    let transfers = transfers.into_iter().map(with_index).collect();
+    // No more than one frame a payment goes in, and the connection is charged for each.
     let (frames, mut unsent) = unbounded_channel();
     let client = connection.client;
-    let reply = move |progress| drop(frames.send(connection.hold(frame(&progress).into())));
-    app.admission.submit(client, (0..).zip(transfers).collect(), reply);
+    app.admission.submit(client, transfers, move |progress| {
+        let bytes = if shares_paths { frame(&SharingPaths(&progress)) } else { frame(&progress) };
+        drop(frames.send(connection.hold(bytes.into())));
+    });
     let frames = stream::poll_fn(move |context| {
         unsent.poll_recv(context).map(|frame| frame.map(Ok::<_, Infallible>))
     });
@@ -58,30 +81,38 @@ fn submit_binary(app: &App, Payload { bytes, connection, .. }: Payload) -> Answe
 }
 
 async fn submit_json(app: &App, payload: Payload) -> Answer {
-    match payload.json()? {
-        Submission { transfer: Some(one), transfers: None } => {
-            let result = settle(app, &payload, &[one]).await?.pop().expect("one result for each");
-            Ok(match &result {
-                TransferResult::Failed { error, .. } => failed(error.code, &result),
-                TransferResult::Committed(_) => Json(SubmissionAnswer::One(result)).into_response(),
-            })
-        }
-        Submission { transfer: None, transfers: Some(many) } => {
-            let results = settle(app, &payload, &many).await?;
-            Ok(Json(SubmissionAnswer::Many { results }).into_response())
-        }
-        _ => Err(malformed("the body needs exactly one of `transfer` and `transfers`")),
-    }
+    let (texts, is_alone) = match payload.json()? {
+        Submission { transfer: Some(one), transfers: None } => (vec![one], true),
+        Submission { transfer: None, transfers: Some(many) } => (many, false),
+        _ => return Err(malformed("the body needs exactly one of `transfer` and `transfers`")),
+    };
+    let mut results = settle(app, &payload, &texts).await?;
+    let only = is_alone && results.len() == 1;
+    Ok(match results.pop_if(|_| only) {
+        Some(result) => match &result {
+            TransferResult::Failed { error, .. } => failed(error.code, &result),
+            TransferResult::Committed(_) => Json(SubmissionAnswer::One(result)).into_response(),
+        },
+        None => Json(SubmissionAnswer::Many { results }).into_response(),
+    })
 }
 
 async fn settle(app: &App, payload: &Payload, texts: &[String]) -> Answer<Vec<TransferResult>> {
-    require_count(texts.len())?;
-    let parsed: Vec<_> = texts.iter().map(|text| parse(text)).collect();
-    let transfers = (0..).zip(&parsed).filter_map(|(at, one)| Some((at, one.clone().ok()?)));
+    require_at_most(MAX_TRANSFERS, "transfers", texts.len())?;
+    // One for each result: the payment as its receipt is made from it, or why there is none.
+    let (mut parsed, mut transfers) = (Vec::new(), Vec::new());
+    for transfer in texts.iter().map(|text| parse(text)) {
+        transfers.extend(transfer.iter().map(|transfer| (parsed.len() as u32, transfer.clone())));
+        match transfer {
+            Ok(Transfer { order: order @ Order { action: Action::Bulk { .. }, .. }, .. }) => {
+                parsed.extend(order.members().map(|member| Ok(Transfer::bare(member))));
+            }
+            other => parsed.push(other),
+        }
+    }
+    require_at_most(MAX_JSON_PAYMENTS, "payments in JSON", parsed.len())?;
     let (sender, mut progress) = unbounded_channel();
-    app.admission.submit(payload.connection.client, transfers.collect(), move |next| {
-        drop(sender.send(next))
-    });
+    app.admission.submit(payload.connection.client, transfers, move |next| drop(sender.send(next)));
     let failure = |error| TransferResult::Failed { error, first: None };
     let mut results: Vec<_> = parsed.iter().map(|one| one.clone().err().map(failure)).collect();
     let mut charge = payload.connection.charge(0);
@@ -104,12 +135,11 @@ async fn settle(app: &App, payload: &Payload, texts: &[String]) -> Answer<Vec<Tr
     Ok(results.into_iter().map(|result| result.expect("admission answers each")).collect())
 }
 
-fn require_count(transfers: usize) -> Result<(), ApiError> {
-    if transfers <= MAX_TRANSFERS {
+fn require_at_most(most: usize, what: &str, count: usize) -> Result<(), ApiError> {
+    if count <= most {
         return Ok(());
     }
-    let message = format!("a request has at most {MAX_TRANSFERS} transfers, not {transfers}");
-    Err(ErrorCode::TooLarge.because(message))
+    Err(ErrorCode::TooLarge.because(format!("a request has at most {most} {what}, not {count}")))
 }
 
 fn parse(text: &str) -> Result<Transfer, ApiError> {

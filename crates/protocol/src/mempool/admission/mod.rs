@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use keyturn_api::limits::COMMIT_TIMEOUT;
 use keyturn_api::{ApiError, ErrorCode, Progress};
+use keyturn_chain::control::ClassicalAccounts;
 use keyturn_chain::{Action, Genesis, Transfer, TransferId};
 use keyturn_ledger::{Admissibility, Place, Refusal};
 
@@ -56,6 +57,7 @@ pub struct Admission {
     waiting: Waiting,
     delivery: Delivery,
     openings: OpeningRation,
+    classical: ClassicalAccounts,
     /// Why the replica is in no state to take transfers.
     unfit: Option<ApiError>,
 }
@@ -67,6 +69,7 @@ impl Admission {
             waiting: Waiting::new(Window::new(block_time)),
             delivery: Delivery::default(),
             openings: OpeningRation::new(genesis),
+            classical: ClassicalAccounts::Open,
             unfit: Some(catching_up()),
         }
     }
@@ -109,7 +112,7 @@ impl Admission {
         (!tickets.is_empty()).then_some(Check { tickets, transfers })
     }
 
-    /// Takes one verdict for each transfer of `check`, or the reason why the ledger gave none.
+    /// Takes one verdict for each payment of `check`, as `verify_members` gives them, or the reason why the ledger gave none.
     pub fn checked(
         &mut self,
         now: Duration,
@@ -124,30 +127,41 @@ impl Admission {
                     .refuse_whole(tickets.into_iter().map(|it| (it, error.clone())));
             }
         };
-        let (mut fit, mut refused) = (Vec::new(), Vec::new());
-        for ((ticket, transfer), verdict) in tickets.into_iter().zip(transfers).zip(verdicts) {
+        let (mut fit, mut refused, mut verdicts) = (Vec::new(), Vec::new(), &verdicts[..]);
+        for (ticket, transfer) in tickets.into_iter().zip(transfers) {
+            let own = verdicts
+                .split_off(..transfer.order.member_count())
+                .expect("each payment has a verdict");
             let Some(was_offered) = self.waiting.was_offered(ticket) else { continue };
-            let first = Member { ticket, place: 0 };
-            match verdict {
-                Admissibility::Fit if !was_offered && !self.openings.allows(&transfer) => {
-                    refused.push((ticket, ErrorCode::Busy.because(openings::USED_UP)));
+            for (place, verdict) in (0..).zip(own) {
+                let member = Member { ticket, place };
+                match verdict {
+                    Admissibility::Fit => {}
+                    Admissibility::Repeat(held) => {
+                        self.waiting.outputs.push(Output::Repeat(member, *held))
+                    }
+                    Admissibility::Refused(refusal @ Refusal::Expired { .. }) => {
+                        let id = transfer.order.member(place as usize).id();
+                        self.waiting.outputs.push(Output::Expired(member, id, explain(refusal)));
+                    }
+                    Admissibility::Refused(refusal) => refused.push((member, explain(refusal))),
                 }
-                Admissibility::Fit => {
-                    self.waiting.admit(ticket, now);
-                    fit.push(transfer);
-                }
-                Admissibility::Repeat(place) => {
-                    self.waiting.outputs.push(Output::Repeat(first, place))
-                }
-                Admissibility::Refused(refusal @ Refusal::Expired { .. }) => {
-                    let expired = Output::Expired(first, transfer.order.id(), explain(&refusal));
-                    self.waiting.outputs.push(expired);
-                }
-                Admissibility::Refused(refusal) => refused.push((ticket, explain(&refusal))),
+            }
+            if !own.contains(&Admissibility::Fit) {
+                continue;
+            }
+            if was_offered || self.openings.allows(&transfer) {
+                self.waiting.admit(ticket, now);
+                fit.push(transfer);
+            } else {
+                refused.push((
+                    Member { ticket, place: 0 },
+                    ErrorCode::Busy.because(openings::USED_UP),
+                ));
             }
         }
         self.waiting.offer(fit, false);
-        self.waiting.refuse_whole(refused);
+        self.waiting.refuse(refused);
     }
 
     /// Answers payments whose references are held by the transfers at these positions of `block`.
@@ -168,7 +182,9 @@ impl Admission {
         delay: Option<Duration>,
         census: Option<Census>,
     ) {
-        let has_delivered = self.waiting.commit(block);
+        let classical = census.map_or(self.classical, |census| census.classical);
+        let has_delivered = self.waiting.commit(block, classical != self.classical);
+        self.classical = classical;
         if let Some(census) = census {
             self.waiting.window.block_time = census.block_time;
             self.waiting.window.adapt(Load::of(&block.body, census.lanes), delay);

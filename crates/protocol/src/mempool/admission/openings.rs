@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use keyturn_chain::control::ClassicalAccounts;
 use keyturn_chain::{Genesis, Height, Transfer};
 use keyturn_crypto::ProtocolVersion;
 use keyturn_ledger::State;
@@ -29,6 +30,7 @@ pub struct Census {
     pub height: Height,
     pub version: ProtocolVersion,
     pub accounts: u64,
+    pub classical: ClassicalAccounts,
     /// The members of the open height's committee.
     pub lanes: usize,
     pub block_time: Duration,
@@ -42,6 +44,7 @@ impl Census {
             height: state.height(),
             version: committee.version,
             accounts,
+            classical: state.governance().account_rules().classical,
             lanes: committee.members.len(),
             block_time: state.governance().block_settings().block_time(),
         }

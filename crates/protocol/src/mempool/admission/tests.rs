@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 
 use keyturn_api::Receipts;
 use keyturn_chain::{
-    AccountId, Amount, Body, Epochs, Height, History, Order, Outcome, Reference, Round,
+    AccountId, Amount, Body, Epochs, Height, History, Order, Outcome, Payment, Reference, Round,
     StoredHeader,
 };
 use keyturn_crypto::{Hash, Keys, ProtocolVersion, SignatureError, Signatures};
@@ -88,6 +88,7 @@ impl Entry {
             height: Height::GENESIS,
             version: ProtocolVersion(1),
             accounts: 1,
+            classical: ClassicalAccounts::Open,
             lanes: 4,
             block_time: Duration::from_millis(500),
         };
@@ -114,7 +115,10 @@ impl Entry {
 
     fn admit_all(&mut self) -> usize {
         self.admission.take_check(usize::MAX).map_or(0, |check| {
-            let verdicts = vec![Admissibility::Fit; check.transfers.len()];
+            let verdicts = vec![
+                Admissibility::Fit;
+                check.transfers.iter().map(|it| it.order.member_count()).sum()
+            ];
             self.judge(check, verdicts)
         })
     }
@@ -358,4 +362,36 @@ fn openings_are_rationed_until_the_chain_bounds_them() {
     entry.census.version = ProtocolVersion::V3;
     entry.commit(&[]);
     assert_eq!(opened_by_a_flood(&mut entry), 80_000);
+}
+
+#[test]
+fn a_freeze_has_every_waiting_transfer_checked_again() {
+    let mut entry = Entry::new();
+    entry.commit(&[]);
+    let call = entry.send(&[&pay(1, 5)]);
+    entry.admit_all();
+    entry.census.classical = ClassicalAccounts::Frozen;
+    entry.commit(&[]);
+    let check = entry.unchecked();
+    entry.judge(check, vec![Admissibility::Refused(Refusal::Frozen)]);
+    assert_eq!(entry.results(call), [(0, Err(ErrorCode::Frozen))]);
+}
+
+#[test]
+fn a_member_that_was_paid_before_is_not_called_expired_with_its_bulk() {
+    let mut entry = Entry::new();
+    let payments: Vec<Payment> =
+        [1, 2].iter().filter_map(|&it| pay(it, 5).order.payment()).collect();
+    let order = Order::bulk(pay(1, 5).order.sender, Height(1), &payments).unwrap();
+    let call = entry.send(&[&Transfer { order, ..pay(1, 5) }]);
+    assert_eq!(entry.admission.occupancy().0, 2);
+    let repeat = Admissibility::Repeat(Place { height: Height(0), position: 0 });
+    let check = entry.unchecked();
+    assert_eq!(entry.judge(check, vec![repeat, Admissibility::Fit]), 1);
+    entry.commit(&[]);
+    assert_eq!(entry.results(call), []);
+    let (check, expired) =
+        (entry.unchecked(), Refusal::Expired { last_valid: Height(1), open: Height(2) });
+    assert_eq!(entry.judge(check, vec![repeat, Admissibility::Refused(expired)]), 0);
+    assert_eq!(entry.repeats.iter().map(|it| it.place).collect::<Vec<_>>(), [0, 0, 1]);
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::time::Duration;
 
 use keyturn_api::{ApiError, ErrorCode, Inclusion, Progress, Receipts};
-use keyturn_chain::{AccountId, Action, Height, Outcome, Reference, Transfer};
+use keyturn_chain::{AccountId, Height, Outcome, Reference, Transfer};
 
 use super::delivery::Moment;
 use super::shares::{Client, Places};
@@ -117,7 +117,7 @@ impl Waiting {
         }
         if transfers.len() > 0 {
             let error = refusal.unwrap_or_else(busy);
-            let indexes = transfers.flat_map(|(first, it)| (first..).take(references(&it).count()));
+            let indexes = transfers.flat_map(|(first, it)| (first..).take(it.order.member_count()));
             let failed = Progress::Failed(indexes.map(|index| (index, error.clone())).collect());
             self.outputs.push(Output::Reply(request, failed));
         }
@@ -140,7 +140,7 @@ impl Waiting {
         let id = same.unwrap_or(self.last_number + 1);
         self.attempts.entry(id).or_insert_with(|| {
             self.last_number = id;
-            let open: Vec<_> = references(&transfer).map(Some).collect();
+            let open: Vec<_> = transfer.order.references().map(Some).collect();
             for (place, reference) in (0..).zip(open.iter().flatten()) {
                 let holders = self.holders.entry((sender, *reference));
                 holders.or_insert_with(|| Vec::with_capacity(1)).push((id, place));
@@ -233,8 +233,9 @@ impl Waiting {
     }
 
     /// Answers from the next committed block. Returns whether it held anything that was offered here.
-    pub fn commit(&mut self, block: &Committed) -> bool {
-        let missed_blocks = block.header.height != self.height.next();
+    /// With `new_rules`, any verdict may have changed.
+    pub fn commit(&mut self, block: &Committed, new_rules: bool) -> bool {
+        let doubts_all = new_rules || block.header.height != self.height.next();
         self.height = block.header.height;
         if self.attempts.is_empty() {
             return false;
@@ -244,16 +245,22 @@ impl Waiting {
             let order = &transfer.order;
             let holders = self.holders.remove(&(order.sender, order.reference));
             found.extend(holders.into_iter().flatten().map(|holder| (holder, position)));
-            if matches!((&order.action, outcome), (Action::Rekey { .. }, Outcome::Settled)) {
+            if order.action.new_keys().is_some() && *outcome == Outcome::Settled {
                 rekeyed.insert(order.sender);
             }
         }
         let has_delivered =
             found.iter().any(|((id, _), _)| self.attempts[id].first_offer.is_some());
         self.answer(block, found);
-        if missed_blocks || !rekeyed.is_empty() {
-            self.check_again(|sender| missed_blocks || rekeyed.contains(sender));
-        }
+        let height = self.height;
+        self.check_again(|attempt| {
+            let order = &attempt.transfer.order;
+            // Some members of a bulk that expires may be repeats, which only the ledger can tell.
+            let is_expiring_bulk = attempt.open.len() > 1
+                && attempt.offered_at.is_some()
+                && order.last_valid <= height;
+            doubts_all || is_expiring_bulk || rekeyed.contains(&order.sender)
+        });
         self.expire();
         has_delivered
     }
@@ -298,10 +305,10 @@ impl Waiting {
         self.refuse_whole(expired.collect::<Vec<_>>());
     }
 
-    /// Voids the verdicts on the transfers of senders for whom they may have changed.
-    fn check_again(&mut self, is_in_doubt: impl Fn(&AccountId) -> bool) {
+    /// Voids the verdicts that may have changed.
+    fn check_again(&mut self, is_in_doubt: impl Fn(&Attempt) -> bool) {
         for (&id, attempt) in &mut self.attempts {
-            if is_in_doubt(&attempt.transfer.order.sender) {
+            if is_in_doubt(attempt) {
                 (attempt.check, attempt.offered_at) = (attempt.check + 1, None);
                 self.unchecked.push_back(Ticket { attempt: id, check: attempt.check });
             }
@@ -317,7 +324,11 @@ impl Waiting {
         for ((id, place), position) in found {
             self.close(id, place, &mut results, |submitted| {
                 let (listed, outcome) = &block.body.transfers[position as usize];
-                let other = (listed != submitted).then(|| listed.clone());
+                let is_own = match block.contents.witnesses {
+                    None => listed == submitted,
+                    Some(_) => *listed == Transfer::bare(submitted.order.member(place as usize)),
+                };
+                let other = (!is_own).then(|| listed.clone());
                 let path = block.levels.path(position as usize);
                 Inclusion { other, outcome: *outcome, position, path }
             });
@@ -381,9 +392,4 @@ impl Attempt {
 
 pub fn busy() -> ApiError {
     ErrorCode::Busy.because("the node is busy and has not taken this")
-}
-
-/// That of each payment in `transfer`.
-fn references(transfer: &Transfer) -> impl Iterator<Item = Reference> + use<> {
-    std::iter::once(transfer.order.reference)
 }

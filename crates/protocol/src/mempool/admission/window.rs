@@ -46,8 +46,7 @@ pub struct Load {
 
 impl Load {
     pub fn of(body: &Body, lanes: usize) -> Self {
-        let signatures = body.transfers.iter().map(|(sent, _)| sent.signatures.0.len());
-        Self { transfers: signatures.len(), signature_bytes: signatures.sum(), lanes }
+        Self { transfers: body.transfers.len(), signature_bytes: body.signature_bytes(), lanes }
     }
 }
 

@@ -1,0 +1,97 @@
+//! Many payments under one signature, each with a result of its own.
+
+use keyturn::localnet::Init;
+use keyturn_api::frames::FrameReader;
+use keyturn_api::{BINARY, Progress, paths};
+use keyturn_chain::{Order, Outcome, Transfer, encode};
+use keyturn_crypto::ProtocolVersion;
+use serde_json::{Value, json};
+
+use crate::harness::{BALANCE, Net, hex_of, receipts, settings};
+
+async fn network(version: ProtocolVersion) -> Net {
+    Net::up(&Init { protocol_version: Some(version), ..settings(1) }).await
+}
+
+/// Account 0's payments to account 1, each as its amount and its reference.
+fn bulk(net: &Net, payments: impl IntoIterator<Item = (u64, u128)>) -> Transfer {
+    let orders: Vec<_> =
+        payments.into_iter().map(|(amount, at)| net.order(0, 1, amount, at)).collect();
+    let payments: Vec<_> = orders.iter().filter_map(Order::payment).collect();
+    net.sign(0, Order::bulk(orders[0].sender, orders[0].last_valid, &payments).unwrap())
+}
+
+/// Each result's outcome, or its error's code.
+async fn results(net: &Net, transfers: &[String]) -> Vec<Value> {
+    let answer = net.post(0, paths::TRANSFERS, json!({ "transfers": transfers })).await.ok();
+    let word = |it: &Value| it.get("outcome").unwrap_or(&it["error"]["code"]).clone();
+    answer["results"].as_array().unwrap().iter().map(word).collect()
+}
+
+#[tokio::test]
+async fn each_member_of_a_bulk_gets_its_own_result_and_is_paid_once() {
+    let net = network(ProtocolVersion::V3).await;
+    net.settle(0, &[net.pay(0, 1, 1, 1), net.pay(0, 1, 10, 2)]).await;
+    // A resend, a rival for a reference, a new one twice, a rival of that one, and an overdraft.
+    let mixed = bulk(&net, [(1, 1), (20, 2), (100, 3), (100, 3), (200, 3), (BALANCE, 4)]);
+    let sent = [hex_of(&mixed), "no hex".to_owned(), hex_of(&net.pay(0, 1, 1000, 5))];
+    let expected = [
+        "settled",
+        "conflict",
+        "settled",
+        "settled",
+        "conflict",
+        "rejected",
+        "malformed",
+        "settled",
+    ];
+    for _ in 0..2 {
+        assert_eq!(results(&net, &sent).await, expected);
+        assert_eq!(net.balance(0, 0).await, BALANCE - 1111);
+    }
+    let alone = net.submit(0, &bulk(&net, [(1, 6), (1, 7)])).await.ok();
+    assert_eq!(alone["results"].as_array().unwrap().len(), 2);
+}
+
+#[tokio::test]
+async fn every_member_of_a_bulk_that_cannot_be_taken_is_told_why() {
+    let net = network(ProtocolVersion::V3).await;
+    let too_long = bulk(&net, (0..=Order::MAX_MEMBERS as u128).map(|at| (1, at)));
+    assert_eq!(results(&net, &[hex_of(&too_long)]).await, ["too_large"; Order::MAX_MEMBERS + 1]);
+    let forged = net.sign(5, bulk(&net, [(1, 1), (1, 2)]).order);
+    assert_eq!(results(&net, &[hex_of(&forged)]).await, ["forged"; 2]);
+    let too_many = json!({ "transfers": vec![hex_of(&too_long); 16] });
+    net.post(0, paths::TRANSFERS, too_many).await.assert_error(413, "too_large");
+    assert_eq!(net.balance(0, 0).await, BALANCE);
+
+    let old = network(ProtocolVersion::FIRST).await;
+    assert_eq!(
+        results(&old, &[hex_of(&bulk(&old, [(1, 1), (1, 2)]))]).await,
+        ["needs_version3"; 2]
+    );
+}
+
+#[tokio::test]
+async fn receipts_that_share_their_paths_are_the_same_in_a_third_of_the_bytes() {
+    let net = network(ProtocolVersion::V3).await;
+    let bulks =
+        [0, 1000, 2000, 3000].map(|first| bulk(&net, (first..first + 256).map(|at| (1, at))));
+    let members = bulks.iter().flat_map(|bulk| bulk.order.members());
+    let members: Vec<_> = members.map(Transfer::bare).collect();
+    let frames = net.node(0).submit(&bulks.each_ref()).await.unwrap();
+    assert!(receipts(frames, &members).await.iter().all(|it| it.outcome == Outcome::Settled));
+
+    let resend = async |query: &str| {
+        let request =
+            net.http.post(net.url(0, paths::TRANSFERS) + query).header("content-type", BINARY);
+        let bytes =
+            request.body(encode(&bulks.to_vec())).send().await.unwrap().bytes().await.unwrap();
+        let mut reader = FrameReader::default();
+        reader.push(&bytes);
+        (std::iter::from_fn(|| reader.pop::<Progress>().unwrap()).collect::<Vec<_>>(), bytes.len())
+    };
+    let ((plain, plain_bytes), (shared, shared_bytes)) =
+        (resend("").await, resend("?shared_paths=true").await);
+    assert_eq!(plain, shared);
+    assert!(3 * shared_bytes < plain_bytes, "{shared_bytes} against {plain_bytes}");
+}
