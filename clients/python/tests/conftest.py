@@ -4,6 +4,13 @@ from keyturn import Wallet
 from local_network import LocalNetwork
 
 
+@pytest.fixture(autouse=True)
+def state_dir(tmp_path, monkeypatch):
+    """Where this test's clients keep their anchors."""
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    return tmp_path / "state/keyturn"
+
+
 @pytest.fixture(scope="module")
 def network(tmp_path_factory):
     network = LocalNetwork(tmp_path_factory.mktemp("network"))

@@ -14,7 +14,7 @@ BINARY = Path(os.environ.get("KEYTURN_BIN", REPOSITORY / "target/debug/keyturn")
 
 
 class LocalNetwork:
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, *options: str) -> None:
         self.directory = directory
         self.run(
             "localnet",
@@ -24,6 +24,7 @@ class LocalNetwork:
             "--block-ms=100",
             "--epoch-blocks=20",
             "--window-blocks=200",
+            *options,
         )
         self.genesis = Genesis.load(directory / "net/genesis.json")
         validators = json.loads((directory / "net/network.json").read_bytes())["validators"]
@@ -33,7 +34,11 @@ class LocalNetwork:
         done = subprocess.run(
             [BINARY, "--json", *map(str, arguments)],
             cwd=self.directory,
-            env={"KEYTURN_NETWORK": "net/network.json", **environment},
+            env={
+                "KEYTURN_NETWORK": "net/network.json",
+                "XDG_STATE_HOME": str(self.directory),
+                **environment,
+            },
             capture_output=True,
             text=True,
             check=False,
@@ -43,6 +48,13 @@ class LocalNetwork:
 
     def localnet(self, command: str, *arguments: object) -> None:
         self.run("localnet", command, "--dir=net", "--timeout=300", *arguments)
+
+    def raise_version(self, version: int) -> None:
+        homes = [f"--home=net/node{index}" for index in range(4)]
+        proposed = self.run("schedule", "propose", homes[0], "--protocol-version", version)
+        self.run("schedule", "approve", *homes[1:], "--proposal", proposed["proposal"])
+        for url in self.urls:
+            self.run("schedule", "wait", "--node", url, "--proposal", proposed["proposal"])
 
     def client(self, **options) -> Client:
         return Client(self.genesis, self.urls, **{"timeout_s": 300} | options)
@@ -63,6 +75,23 @@ class Meddler(httpx.HTTPTransport):
 
     def handle_request(self, request: httpx.Request) -> httpx.Response:
         response = super().handle_request(request)
-        if request.url.path == "/readyz":
+        if request.url.path == "/readyz" or "octet-stream" in request.headers["Accept"]:
             return response
         return httpx.Response(200, json=self.meddle(request, json.loads(response.read())))
+
+
+class Counter(httpx.HTTPTransport):
+    """Keeps the path and query of each request, and what was posted."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.asked, self.posted = [], []
+
+    def handle_request(self, request: httpx.Request) -> httpx.Response:
+        self.asked.append(request.url.raw_path.decode())
+        if request.method == "POST":
+            self.posted += json.loads(request.content)["transfers"]
+        return super().handle_request(request)
+
+    def count(self, text: str) -> int:
+        return sum(text in path for path in self.asked)

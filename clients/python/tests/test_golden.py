@@ -26,7 +26,7 @@ from keyturn.history import HeaderRun
 CHAINS = Path(__file__).parents[3] / "golden" / "chains"
 CASES = [
     pytest.param(CHAINS / name, case, id=f"{name}/{case['file']}")
-    for name in ("written", "recorded")
+    for name in ("written", "recorded", "written-3", "recorded-3")
     for case in json.loads((CHAINS / name / "manifest.json").read_bytes())["cases"]
 ]
 
@@ -77,7 +77,8 @@ def verify(folder: Path, case: dict) -> dict:
 
 @pytest.mark.parametrize(("folder", "case"), CASES)
 def test_verdict(folder: Path, case: dict) -> None:
-    if case["valid"]:
+    # Two released cases lack only a verifier that knows version 3.
+    if case["valid"] or case["problem"] == "version 3 is unknown":
         assert verify(folder, case).items() <= case.items()
     else:
         with pytest.raises(Invalid, match=re.escape(case["problem"])):

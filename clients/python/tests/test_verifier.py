@@ -63,6 +63,14 @@ def test_two_certified_histories_are_reported_and_then_neither_is_believed():
             verifier.verify(proof)
 
 
+def test_a_history_under_an_earlier_committees_keys_is_refused_and_stops_nothing():
+    verifier, true = Verifier(GENESIS), golden("receipt-hybrid")
+    verifier.verify(true)
+    with pytest.raises(Invalid):
+        verifier.verify(golden("forged-history-unanchored"))
+    assert verifier.verify(true) == true.subject
+
+
 def test_a_proof_that_fails_adds_no_committee():
     verifier, proof = Verifier(GENESIS), golden("receipt-lattice")
     with pytest.raises(Invalid):

@@ -26,7 +26,7 @@ class Recorder:
         done = subprocess.run(
             [self.binary, "--json", *command.split()],
             cwd=self.scratch,
-            env={"KEYTURN_NETWORK": "net/network.json"},
+            env={"KEYTURN_NETWORK": "net/network.json", "XDG_STATE_HOME": str(self.scratch)},
             stdout=subprocess.PIPE,
             check=True,
         )
@@ -41,18 +41,21 @@ class Recorder:
         self.folder.case(name, "proof", (self.scratch / name).read_bytes(), None, **given)
         return result
 
-    def record(self) -> None:
+    def start(self) -> None:
         self.run(
-            "localnet up --dir net --validators 3 --accounts 3 --epoch-blocks 20 --block-ms 300 --keep-certificates"
+            "localnet up --dir net --validators 3 --accounts 3 --epoch-blocks 20 --block-ms 300 --keep-certificates --protocol-version 1"
         )
         self.url = json.loads((self.scratch / "net/network.json").read_bytes())["validators"][0][
             "api"
         ]
         self.folder.case("genesis", "genesis", (self.scratch / "net/genesis.json").read_bytes())
+
+    def record(self) -> None:
+        self.start()
         paid: list[Any] = []
         for suite in ERAS:
             if suite == "ml-dsa-65+ml-dsa-87":
-                self.raise_version()
+                self.enact("--protocol-version 2")
             if paid:
                 self.run(f"localnet migrate --dir net --suite {suite}")
             name = f"receipt-{suite.replace('+', '-')}"
@@ -72,8 +75,8 @@ class Recorder:
         self.record_account("payer", paid[0]["sender"])
         self.record_account("rekeyed", rekeyed["sender"])
 
-    def raise_version(self) -> None:
-        proposal = self.run("schedule propose --home net/node0 --protocol-version 2")["proposal"]
+    def enact(self, change: str) -> None:
+        proposal = self.run(f"schedule propose --home net/node0 {change}")["proposal"]
         self.run(f"schedule approve --home net/node1 --home net/node2 --proposal {proposal}")
         self.run(f"schedule wait --node {self.url} --proposal {proposal}")
 
@@ -111,10 +114,10 @@ class Recorder:
         self.folder.case(name, "page", bytes.fromhex(page["page"]), None, **given)
 
 
-def main(binary: Path, directory: Path) -> None:
+def main(kind: type[Recorder], binary: Path, directory: Path) -> None:
     folder = Folder(directory)
     with TemporaryDirectory() as scratch:
-        recorder = Recorder(str(binary.resolve()), Path(scratch), folder)
+        recorder = kind(str(binary.resolve()), Path(scratch), folder)
         try:
             recorder.record()
         finally:
@@ -123,4 +126,4 @@ def main(binary: Path, directory: Path) -> None:
 
 
 if __name__ == "__main__":
-    main(Path(sys.argv[1]), Path(sys.argv[2]))
+    main(Recorder, Path(sys.argv[1]), Path(sys.argv[2]))

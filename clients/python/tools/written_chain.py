@@ -15,7 +15,7 @@ from keyturn.blocks import (
     Signature,
     VoteStatement,
 )
-from keyturn.committee import Committee, Member
+from keyturn.committee import Committee, Member, Terms
 from keyturn.encoding import encode
 from keyturn.genesis import Allocation, Founder, Genesis
 from keyturn.hashing import GrowingTree, Tree, digest
@@ -83,11 +83,15 @@ class Chain:
     def committee(self, height: int) -> Committee:
         return [c for c in self.committees if c.first_height <= height][-1]
 
-    def plan(self, first_height: int, suite: str, version: int = 1) -> None:
+    def plan(
+        self, first_height: int, suite: str, version: int = 1, terms: Terms | None = None
+    ) -> None:
         parsed, number = Suite.parse(suite), len(self.committees)
-        self.committees.append(Committee(number, first_height, version, parsed, members(parsed)))
+        self.committees.append(
+            Committee(number, first_height, version, parsed, members(parsed), terms=terms)
+        )
 
-    def add(self, contents: Contents | None = None, state: bytes = ZERO) -> Header:
+    def add(self, contents: Contents | bytes = ZERO, state: bytes = ZERO) -> Header:
         height = len(self.hashes)
         header = Header(
             height=height,
@@ -96,7 +100,7 @@ class Chain:
             time_ms=1000 + 500 * height,
             committee=self.committee(height).hash,
             next_committee=self.committee(height + 1).hash,
-            contents=contents.hash if contents else ZERO,
+            contents=contents.hash if isinstance(contents, Contents) else contents,
             state=state,
             earlier_epochs=root(self._epoch_roots(height // EPOCH)),
             earlier_blocks=root(self._epoch(height // EPOCH)),

@@ -5,6 +5,7 @@ from .blocks import Handover, Header
 from .client import Client, Payment
 from .encoding import decode, decode_frames, encode
 from .errors import Fork, Invalid, KeyFileError, KeyturnError, NodeError, Timeout
+from .following import Incoming
 from .genesis import Genesis
 from .history import HeaderRun, verify_history
 from .keys import Keys, Suite
@@ -14,13 +15,14 @@ from .references import make_reference
 from .schedule import Schedule
 from .sending import Conflict
 from .signer import Signer
-from .transfers import Open, Order, Outcome, Pay, Reason, Receipt, Rekey, Transfer
+from .transfers import Claim, Open, Order, Outcome, Pay, Reason, Receipt, Rekey, Transfer
 from .verifier import Verifier
 from .wallet import Wallet
 
 __all__ = [
     "Account",
     "Checkpoint",
+    "Claim",
     "Client",
     "Conflict",
     "Entry",
@@ -29,6 +31,7 @@ __all__ = [
     "Handover",
     "Header",
     "HeaderRun",
+    "Incoming",
     "Invalid",
     "KeyFileError",
     "Keys",

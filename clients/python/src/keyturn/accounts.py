@@ -14,6 +14,8 @@ from .keys import Keys
 from .references import Reference
 from .transfers import Outcome
 
+_SHORT_FORM = b"\xff"
+
 
 @dataclass(frozen=True)
 class Posting:
@@ -48,8 +50,10 @@ class AccountProof:
     def check(self, header: Header, account: bytes) -> None:
         require(self.posting.account == account, "the proof is of another account")
         require(self.state.root == header.state, "the state is not the header's")
-        item = encode(self.posting) + encode(self.keys)
-        self.state.accounts.check(item, self.position, self.path)
+        posting, accounts = encode(self.posting), self.state.accounts
+        short = posting + _SHORT_FORM + encode(self.keys.suite) + self.keys.fingerprint
+        if not accounts.holds(short, self.position, self.path):
+            accounts.check(posting + encode(self.keys), self.position, self.path)
 
 
 @dataclass(frozen=True)
@@ -103,6 +107,11 @@ class Statement:
     opening_balance: int
     closing_balance: int
     entries: tuple[Entry, ...]
+    opening_hash: bytes
+    closing_hash: bytes
+    """The account's `entries_hash` before and after them."""
+    time_ms: int | None = None
+    """That of the block at `through`. A client's statements have it."""
 
 
 @dataclass(frozen=True)
@@ -117,9 +126,11 @@ class StatementPage:
         self.anchor.check(self.header, account)
         posting, through = self.anchor.posting, min(last, self.header.height)
         require(first <= through, "the page ends before the range")
-        running = self.hash_before
+        running = opening_hash = closing_hash = self.hash_before
         for entry in self.entries:
             running = entry.hash_after(running)
+            opening_hash = running if entry.height < first else opening_hash
+            closing_hash = running if entry.height <= through else closing_hash
         require(running == posting.entries_hash, "the entries do not give the account's hash")
         starts_earlier = bool(self.entries) and self.entries[0].height < first
         require(starts_earlier or len(self.entries) == posting.entries, "the page starts too late")
@@ -129,6 +140,8 @@ class StatementPage:
             self._balance_before(first),
             self._balance_before(through + 1),
             tuple(entry for entry in self.entries if first <= entry.height <= through),
+            opening_hash,
+            closing_hash,
         )
 
     def _balance_before(self, height: int) -> int:

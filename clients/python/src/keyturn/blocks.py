@@ -1,10 +1,11 @@
 """Headers, and the things that show one to be committed."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from functools import cached_property
+from typing import Annotated
 
 from .committee import Committee
-from .encoding import U32, U64, Hash, encode
+from .encoding import U32, U64, Hash, Marked, encode
 from .errors import require
 from .hashing import Path, Tree, climb, digest, leaf
 
@@ -31,13 +32,15 @@ class Header:
 class Contents:
     clock_ms: U64
     batches: Hash
+    witnesses: Annotated[Tree | None, Marked(b"\xff" * 4)] = field(default=None, kw_only=True)
+    """From protocol version 3, the transfers' signatures stand apart."""
     controls: Tree
     transfers: Tree
     postings: Tree
 
     @property
     def hash(self) -> bytes:
-        return digest("contents", encode(self))
+        return digest("contents" if self.witnesses is None else "contents-3", encode(self))
 
     def check(self, header: Header) -> None:
         require(self.hash == header.contents, "the contents are not the header's")
@@ -90,6 +93,20 @@ class Handover:
     header: Header
     seal: Certificate
     committee: Committee
+
+
+@dataclass(frozen=True)
+class HandoverDiff:
+    header: Header
+    seal: Certificate
+    changed: Committee
+    removed: tuple[U32, ...]
+
+    def apply(self, old: Committee) -> Handover:
+        gone = {*self.removed, *(member.id for member in self.changed.members)}
+        members = [*self.changed.members, *(m for m in old.members if m.id not in gone)]
+        new = replace(self.changed, members=tuple(sorted(members, key=lambda member: member.id)))
+        return Handover(self.header, self.seal, new)
 
 
 @dataclass(frozen=True)

@@ -1,27 +1,33 @@
 """The client: pays once, fails over, and returns only what it has verified."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from datetime import date
+from pathlib import Path
 from typing import NamedTuple, Self
 from uuid import UUID
 
 import httpx
 
 from .accounts import Statement
+from .anchors import AnchorFile, default_directory
 from .blocks import Header
 from .encoding import U64, Hash, encode
 from .errors import require
+from .following import Incoming, follow
 from .genesis import Genesis
 from .keys import Keys
 from .nodes import Nodes
 from .paying import Intent, Payer
 from .proofs import Checkpoint
-from .prover import Prover
 from .queries import PAGE_ENTRIES, Queries
 from .reader import Account, Reader, VerifiedReceipt
 from .references import known_as, make_reference
 from .sending import Conflict, Result, Sending
 from .signer import Signer
-from .transfers import Action, Open, Pay, Rekey, Transfer
+from .statements import statement
+from .times import block_times
+from .transfers import Action, Bulk, Open, Pay, Rekey, Transfer
+from .trust import Trust
 from .verifier import Verifier
 from .wallet import Wallet
 
@@ -37,7 +43,10 @@ class Payment(NamedTuple):
 class Client:
     """Trusts the genesis and the checkpoint, and nothing that a node says. Threads may share one.
 
-    A call raises `Timeout` after `timeout_s`. A node has `patience_s` to answer before the next is
+    It keeps the newest committee that it has verified in `state_dir`, and starts there next time,
+    unless `remember` is false.
+
+    A call raises `Timeout` after `timeout_s` without progress. A node has `patience_s` to answer before the next is
     tried, by default two seconds and four block times, and more once all have failed.
     """
 
@@ -50,19 +59,38 @@ class Client:
         timeout_s: float = 120,
         patience_s: float | None = None,
         transport: httpx.BaseTransport | None = None,
+        state_dir: str | Path | None = None,
+        remember: bool = True,
     ) -> None:
         self.genesis = genesis
-        self.verifier = Verifier(genesis, checkpoint)
+        file = (
+            AnchorFile(Path(state_dir or default_directory()), genesis.hash) if remember else None
+        )
+        trust = Trust(genesis, checkpoint, file)
         # With a limit on connections, a node that holds its own open would block the others.
         limits = httpx.Limits(max_connections=None, max_keepalive_connections=20)
-        self._http = httpx.Client(transport=transport or httpx.HTTPTransport(limits=limits))
-        block_s = genesis.block_ms / 1000
-        failover = Nodes(nodes, self._http, patience_s or 2 + 4 * block_s, block_s)
-        self._queries = Queries(failover, Prover(self.verifier), timeout_s)
+        self._transport = transport or httpx.HTTPTransport(limits=limits)
+        http = httpx.Client(transport=self._transport)
+        failover = Nodes(nodes, http, patience_s, lambda: trust.block_s)
+        self._queries = Queries(failover, trust, timeout_s)
         self._payer = Payer(self._queries)
+        self._verifier = Verifier(genesis, checkpoint)
+
+    @property
+    def anchored(self) -> bool:
+        """Whether it has a checkpoint. A remembered committee is only as good as the first run."""
+        return self._verifier.anchored
+
+    @property
+    def verifier(self) -> Verifier:
+        """An offline verifier that holds every handover since genesis, which this may fetch."""
+        self._verifier.schedule = self._queries.whole_schedule()
+        return self._verifier
 
     def close(self) -> None:
-        self._http.close()
+        """Closes connections and files. A receipt's `proof` can still open one."""
+        self._transport.close()
+        self._payer.close()
 
     def __enter__(self) -> Self:
         return self
@@ -82,7 +110,7 @@ class Client:
     def account(self, account: bytes, *, stale: bool = False) -> Account:
         """The newest state that any node proves. `stale` also takes it from a halted node."""
         encode(account, Hash)
-        return self._queries.ask_newest(lambda reader: reader.account(account, stale))
+        return self._queries.account(account, stale=stale)
 
     def receipt(self, transfer_id: bytes) -> VerifiedReceipt:
         encode(transfer_id, Hash)
@@ -96,18 +124,33 @@ class Client:
     def statement(
         self,
         account: bytes,
-        first: int = 0,
-        last: int | None = None,
+        first: int | date = 0,
+        last: int | date | None = None,
         *,
         page_entries: int = PAGE_ENTRIES,
     ) -> Statement:
-        """Every entry at the heights `first` to `last`, by default the tip. Each page has the timeout."""
+        """Every entry from `first` through `last`, by default the tip. Each page has the timeout.
+
+        Each end is a height, a day in UTC, or a `datetime` with a time zone.
+        """
         encode(account, Hash)
-        end = self.account(account).height if last is None else last
-        require(0 <= first <= end, f"there are no heights from {first} to {end}")
-        pages = list(self._queries.pages(account, first, end, page_entries))
-        entries = tuple(entry for page in pages for entry in page.entries)
-        return Statement(first, end, pages[0].opening_balance, pages[-1].closing_balance, entries)
+        return statement(self._queries, account, first, last, page_entries)
+
+    def block_times(self, heights: Iterable[int]) -> dict[int, int]:
+        """The verified `time_ms` of each height, such as those of a statement's entries."""
+        heights = tuple(heights)
+        encode(heights, tuple[U64, ...])
+        return block_times(self._queries, heights)
+
+    def follow(
+        self, account: bytes, cursor: str | None = None, *, since: int = 0
+    ) -> Iterator[Incoming]:
+        """The payments to the account after `cursor`, or with none from the height `since`.
+
+        It waits for new ones, and ends only with an error.
+        """
+        encode(account, Hash), encode(since, U64)
+        return follow(self._queries, account, cursor, since)
 
     def pay(
         self, wallet: Wallet, receiver: bytes, amount: int, reference: Name, *, since: int = 0
@@ -146,9 +189,16 @@ class Client:
 
     def submit(self, transfer: Transfer) -> VerifiedReceipt:
         """Sends the same bytes to one node after another, until one proves their outcome."""
+        require(not isinstance(transfer.order.action, Bulk), "send a bulk with submit_bulk")
+        return _receipt(self.submit_bulk(transfer)[0])
+
+    def submit_bulk(self, transfer: Transfer) -> list[VerifiedReceipt | Conflict]:
+        """As `submit`, with a result for each of the order's members."""
+        references = [member.reference for member in transfer.order.members()]
+        require(len(set(references)) == len(references), "the bulk repeats a reference")
         sending = Sending(self._queries, [transfer])
         sending.run(self._queries.deadline())
-        return _receipt(sending.results[transfer.order.reference])
+        return [sending.results[reference] for reference in references]
 
     def _once(self, wallet: Wallet, action: Action, reference: Name, since: int) -> VerifiedReceipt:
         return _receipt(self._payer.pay(wallet, [Intent.of(action, reference)], since)[0])

@@ -1,15 +1,17 @@
 """The validators of a run of epochs."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
+from typing import Annotated
 
-from .encoding import U16, U32, U64, encode
+from .encoding import U16, U32, U64, Marked, encode
 from .errors import require
 from .hashing import digest
 from .keys import Keys, Suite, rises
 from .schemes import find_scheme
 
-KNOWN_VERSIONS = (1, 2)
+KNOWN_VERSIONS = (1, 2, 3)
+BLOCK_RANGES = {"block_ms": (20, 60_000), "max_block_bytes": (2**20, 2**26)}
 MAX_MEMBERS = 1024
 MAX_WEIGHT = 2**40
 
@@ -26,10 +28,23 @@ class Member:
     keys: Keys
 
 
+def check_ranges(holder: object, ranges: dict[str, tuple[int, int]]) -> None:
+    for name, (least, most) in ranges.items():
+        require(least <= getattr(holder, name) <= most, f"{name} is not from {least} to {most}")
+
+
+@dataclass(frozen=True)
+class Terms:
+    block_ms: U32
+    max_block_bytes: U32
+    late_keys_until: U64 | None
+
+
 @dataclass(frozen=True)
 class Committee:
     number: U32
     first_height: U64
+    terms: Annotated[Terms | None, Marked(bytes(2))] = field(default=None, kw_only=True)
     version: U16
     suite: Suite
     members: tuple[Member, ...]
@@ -48,6 +63,9 @@ class Committee:
 
     def check(self) -> None:
         require(self.version in KNOWN_VERSIONS, f"protocol version {self.version} is unknown")
+        if self.terms is not None:
+            require(self.version >= 3, "a committee has terms before protocol version 3")
+            check_ranges(self.terms, BLOCK_RANGES)
         for scheme in map(find_scheme, self.suite.schemes):
             usable = scheme.since_version <= self.version
             require(usable, f"{scheme.name} is not usable in protocol version {self.version}")

@@ -1,7 +1,7 @@
 """The canonical encoding (Borsh), derived from the type annotations of dataclasses.
 
 `tuple[T, ...]` is a list, `T | None` an option, and a union of dataclasses has its variants
-in the order written.
+in the order written. An option that is `Marked` takes no byte when it is absent.
 """
 
 from binascii import unhexlify
@@ -25,6 +25,13 @@ Hash = Annotated[bytes, 32]
 FORMAT_VERSION = 1
 
 
+@dataclass(frozen=True)
+class Marked:
+    """Annotates a field that a later version added. It is there if these bytes stand in its place."""
+
+    mark: bytes
+
+
 class _Reader:
     def __init__(self, data: bytes) -> None:
         self._data = data
@@ -35,6 +42,11 @@ class _Reader:
         start = len(self._data) - self.left
         self.left -= count
         return self._data[start : start + count]
+
+    def skip(self, mark: bytes) -> bool:
+        is_next = self._data.startswith(mark, len(self._data) - self.left)
+        self.left -= len(mark) if is_next else 0
+        return is_next
 
     def number(self, width: int) -> int:
         return int.from_bytes(self.take(width), "little")
@@ -81,6 +93,8 @@ def from_hex(text: object) -> bytes:
 @cache
 def _codec(kind: Any) -> _Codec:
     origin, arguments = get_origin(kind), get_args(kind)
+    if origin is Annotated and isinstance(arguments[1], Marked):
+        return _marked(arguments[1].mark, _codec(get_args(arguments[0])[0]))
     if origin is Annotated:
         return _number(arguments[1]) if arguments[0] is int else _array(arguments[1])
     if origin is tuple:
@@ -151,6 +165,13 @@ def _option(inner: _Codec) -> _Codec:
     )
 
 
+def _marked(mark: bytes, inner: _Codec) -> _Codec:
+    return _Codec(
+        lambda value: b"" if value is None else mark + inner.write(value),
+        lambda reader: inner.read(reader) if reader.skip(mark) else None,
+    )
+
+
 def _variants(kinds: tuple[type, ...]) -> _Codec:
     codecs = [_codec(kind) for kind in kinds]
     return _Codec(
@@ -168,5 +189,5 @@ def _record(kind: Any) -> _Codec:
     parts = {field.name: _codec(hints[field.name]) for field in fields(kind)}
     return _Codec(
         lambda value: b"".join(part.write(getattr(value, name)) for name, part in parts.items()),
-        lambda reader: kind(*[part.read(reader) for part in parts.values()]),
+        lambda reader: kind(**{name: part.read(reader) for name, part in parts.items()}),
     )

@@ -3,7 +3,8 @@
 import json
 import os
 import tempfile
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -52,6 +53,18 @@ def make_directory(directory: Path) -> None:
         make_directory(directory.parent)
         directory.mkdir(0o700, exist_ok=True)
         _sync_directory(directory.parent)
+
+
+@contextmanager
+def locked(file: Path) -> Iterator[None]:
+    """Holds an exclusive `flock` on the file, which is made if it is missing."""
+    if os.name != "posix":
+        raise OSError("this system has no flock")
+    import fcntl
+
+    with file.open("a") as opened:
+        fcntl.flock(opened, fcntl.LOCK_EX)
+        yield
 
 
 def _sync_directory(directory: Path) -> None:

@@ -6,7 +6,7 @@ from functools import cached_property
 from pathlib import Path
 from typing import Any, Self, TypeVar, get_type_hints
 
-from .committee import Committee, Member, is_name
+from .committee import BLOCK_RANGES, Committee, Member, Terms, check_ranges, is_name
 from .encoding import FORMAT_VERSION, U16, U32, U64, Hash, encode, from_hex
 from .errors import require
 from .files import read_json
@@ -87,20 +87,18 @@ class Genesis:
     @cached_property
     def committee(self) -> Committee:
         members = (Member(i, f.operator, f.weight, f.keys) for i, f in enumerate(self.validators))
-        return Committee(0, 0, self.version, self.suite, tuple(members))
+        terms = Terms(self.block_ms, self.max_block_bytes, None) if self.version >= 3 else None
+        return Committee(0, 0, self.version, self.suite, tuple(members), terms=terms)
 
     def _check(self) -> None:
         encode(self)  # Refuses a field of the wrong type or range.
         require(is_name(self.name), "the network has a bad name")
-        for field, least, most in (
-            ("epoch_blocks", 10, 100_000),
-            ("window_blocks", 10, 100_000),
-            ("block_ms", 20, 60_000),
-            ("max_block_bytes", 2**20, 2**26),
-        ):
-            require(least <= getattr(self, field) <= most, f"{field} is not from {least} to {most}")
+        lengths = dict.fromkeys(("epoch_blocks", "window_blocks"), (10, 100_000))
+        check_ranges(self, lengths | BLOCK_RANGES)
         self.committee.check()
         require(len(self.committee.keyed) == len(self.validators), "a founder lacks a key")
         network = digest("name", encode(self.name))
         for founder in self.validators:
+            is_sound = self.version < 3 or all(key.is_sound() for key in founder.keys.keys)
+            require(is_sound, "anyone can sign for a founder's key")
             founder.keys.check(founder.proof, network, "founder", founder.terms())

@@ -73,6 +73,8 @@ class Tree:
     size: U32
     root: Hash
 
+    def holds(self, encoded: bytes, position: int, path: Path) -> bool:
+        return climb(leaf(encoded), position, self.size, path) == self.root
+
     def check(self, encoded: bytes, position: int, path: Path) -> None:
-        reached = climb(leaf(encoded), position, self.size, path)
-        require(reached == self.root, "the path does not lead to the root")
+        require(self.holds(encoded, position, path), "the path does not lead to the root")

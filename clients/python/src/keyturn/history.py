@@ -51,21 +51,22 @@ def verify_history(
         parent = genesis.hash if head is None else head.hash
         follows = (run.parent, run.earlier_epochs) == (parent, epochs.root())
         require(follows, f"epoch {epoch} does not follow from those before it")
-        head, epoch_root = _rebuild(schedule, run)
+        committee = schedule.committee(max(epoch * genesis.epoch_blocks, 1))
+        headers = rebuild(run, committee.hash, genesis.epoch_blocks)
+        head, before = headers[-1], [genesis.hash] if epoch == 0 else []
         schedule.check_commit(head, run.certificate)
-        epochs.append(epoch_root)
+        epochs.append(GrowingTree([*before, *(header.hash for header in headers)]).root())
     if head is None:
         raise Invalid("the history is empty")
     return head
 
 
-def _rebuild(schedule: Schedule, run: HeaderRun) -> tuple[Header, bytes]:
-    """The run's last header, and the root of its epoch's block hashes so far."""
-    epoch_blocks = schedule.genesis.epoch_blocks
+def rebuild(run: HeaderRun, committee: bytes, epoch_blocks: int) -> list[Header]:
+    """The run's headers in full, given the hash of their committee."""
     first = max(run.epoch * epoch_blocks, 1)
     last = first + len(run.headers) - 1
     require(first <= last < (run.epoch + 1) * epoch_blocks, "a run is empty or passes its epoch")
-    committee, parent = schedule.committee(first).hash, run.parent
+    headers, parent = [], run.parent
     blocks = GrowingTree([parent] if run.epoch == 0 else [])
     for height, stored in enumerate(run.headers, first):
         header = Header(
@@ -82,4 +83,5 @@ def _rebuild(schedule: Schedule, run: HeaderRun) -> tuple[Header, bytes]:
         )
         parent = header.hash
         blocks.append(parent)
-    return header, blocks.root()
+        headers.append(header)
+    return headers

@@ -87,6 +87,10 @@ class Keys:
         return Suite(self.schemes)
 
     @property
+    def fingerprint(self) -> bytes:
+        return digest("keys", encode(self))
+
+    @property
     def account_id(self) -> bytes:
         """The id of the account that is opened with these keys."""
         return digest("account", encode(self))

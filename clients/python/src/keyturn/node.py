@@ -7,6 +7,7 @@ from typing import Any, Self, TypeVar
 
 import httpx
 
+from .deadline import Deadline
 from .encoding import decode, from_hex
 from .errors import Invalid, NodeError, require
 
@@ -14,6 +15,8 @@ T = TypeVar("T")
 
 # Sixteen handovers of the largest committee, in hex.
 MAX_ANSWER_BYTES = 512 << 20
+# A node that is sending gets a second more for each of these, so that a slow link can finish.
+SLOWEST_BYTES_PER_S = 256 << 10
 LAG_PAUSES_S = (0.05, 0.2, 0)
 
 # A proxy's own refusals, which come with a page and no JSON. Any other page may be gone soon.
@@ -34,6 +37,18 @@ def encoded_field(answer: object, name: str, kind: type[T]) -> T:
 def refusal(answer: object) -> NodeError:
     error = field(answer, "error", dict)
     return NodeError(field(error, "code", str)[:40], field(error, "message", str)[:400])
+
+
+def _json(status: int, data: bytearray) -> dict[str, Any]:
+    try:
+        answer = json.loads(data)
+    except (ValueError, RecursionError):
+        answer = None
+    if not isinstance(answer, dict):
+        phrase = httpx.codes.get_reason_phrase(status)
+        code = _PROXY_CODES.get(status, "unreachable")
+        raise NodeError(code, f"status {status} {phrase} with no JSON object, as from a proxy")
+    return answer
 
 
 @dataclass(frozen=True)
@@ -59,13 +74,16 @@ class Address:
         return cls(bare, httpx.BasicAuth(url.username, url.password) if url.userinfo else None)
 
 
-@dataclass
+@dataclass(frozen=True)
 class Node:
     """One attempt's access to one node. Nothing that it returns is verified."""
 
     http: httpx.Client
     address: Address
-    deadline: float
+    patience: Deadline
+    """For this attempt."""
+    deadline: Deadline
+    """For the whole call."""
 
     def get(self, path: str) -> dict[str, Any]:
         answer = self.request("GET", path)
@@ -87,24 +105,28 @@ class Node:
             time.sleep(pause_s)
         raise NodeError("catching_up", f"the node does not have {path} yet")
 
+    def get_bytes(self, path: str) -> bytes:
+        status, data = self._exchange("GET", path, None, "application/octet-stream")
+        if status != httpx.codes.OK:
+            raise refusal(_json(status, data))
+        return bytes(data)
+
+    def note_progress(self) -> None:
+        """Called when something new has been verified."""
+        self.deadline.restart()
+        self.patience.restart()
+
     def is_ready(self) -> bool:
         """Whether the node says that it sees commits."""
         return self._exchange("GET", "/readyz", None)[0] == httpx.codes.OK
 
     def request(self, method: str, path: str, body: object = None) -> dict[str, Any]:
         """The JSON answer, whatever its status."""
-        status, data = self._exchange(method, path, body)
-        try:
-            answer = json.loads(data)
-        except (ValueError, RecursionError):
-            answer = None
-        if not isinstance(answer, dict):
-            phrase = httpx.codes.get_reason_phrase(status)
-            code = _PROXY_CODES.get(status, "unreachable")
-            raise NodeError(code, f"status {status} {phrase} with no JSON object, as from a proxy")
-        return answer
+        return _json(*self._exchange(method, path, body))
 
-    def _exchange(self, method: str, path: str, body: object) -> tuple[int, bytearray]:
+    def _exchange(
+        self, method: str, path: str, body: object, accept: str = "*/*"
+    ) -> tuple[int, bytearray]:
         data = bytearray()
         try:
             with self.http.stream(
@@ -113,20 +135,23 @@ class Node:
                 json=body,
                 auth=self.address.auth,
                 # A compressed answer could grow past the limit within one chunk.
-                headers={"Accept-Encoding": "identity"},
+                headers={"Accept-Encoding": "identity", "Accept": accept},
                 timeout=self.seconds_left(),
             ) as response:
                 require("Content-Encoding" not in response.headers, "the answer is compressed")
                 for chunk in response.iter_bytes():
                     data += chunk
                     require(len(data) <= MAX_ANSWER_BYTES, "the answer is too long")
+                    # Half of the call's time is kept for other nodes.
+                    if self.deadline.left() - self.patience.left() > self.deadline.seconds / 2:
+                        self.patience.extend(len(chunk) / SLOWEST_BYTES_PER_S)
                     self.seconds_left()
         except httpx.HTTPError as error:
             raise NodeError("unreachable", repr(error)) from error
         return response.status_code, data
 
     def seconds_left(self) -> float:
-        left = self.deadline - time.monotonic()
+        left = min(self.patience.left(), self.deadline.left())
         if left <= 0:
             raise NodeError("timeout", "the node is too slow")
         return left

@@ -10,6 +10,7 @@ from typing import Any, Generic, TypeVar
 
 import httpx
 
+from .deadline import Deadline
 from .errors import Invalid, NodeError, Timeout, require
 from .node import Address, Node, field
 
@@ -33,6 +34,8 @@ _LASTING_CODES = frozenset(
         "conflict",
         "pruned",
         "refused",
+        "frozen",
+        "not_granted",
         "too_large",
         "unauthorized",
         "wrong_network",
@@ -63,9 +66,10 @@ class _Attempt(Generic[T]):
         except Exception as error:  # noqa: BLE001 (the caller raises it)
             self._answer.set_exception(error)
 
-    def result(self, leave_at: float = float("inf")) -> T:
+    def result(self, sooner: Deadline | None = None) -> T:
+        limits = (self._node.patience, self._node.deadline, sooner)
         while not self._answer.done():
-            left = min(leave_at, self._node.deadline) - time.monotonic()
+            left = min(limit.left() for limit in limits if limit)
             if left <= 0:
                 self._abandoned.add(self._answer)
                 self._answer.add_done_callback(self._abandoned.discard)
@@ -78,7 +82,11 @@ class Nodes:
     """Threads may share one."""
 
     def __init__(
-        self, urls: Sequence[str], http: httpx.Client, patience_s: float, block_s: float
+        self,
+        urls: Sequence[str],
+        http: httpx.Client,
+        patience_s: float | None,
+        block_s: Callable[[], float],
     ) -> None:
         require(bool(urls) and not isinstance(urls, str), "give a list of at least one node's URL")
         # One node that is named twice must not outvote another.
@@ -87,10 +95,14 @@ class Nodes:
         self._silent: set[int] = set()
         self._first = 0
         self._http = http
-        self._patience_s, self._block_s = patience_s, block_s
+        self._given_patience_s, self._block_s = patience_s, block_s
+
+    @property
+    def _patience_s(self) -> float:
+        return self._given_patience_s or 2 + 4 * self._block_s()
 
     def ask(
-        self, question: Callable[[Node], T], deadline: float, give_up_on: Collection[str] = ()
+        self, question: Callable[[Node], T], deadline: Deadline, give_up_on: Collection[str] = ()
     ) -> T:
         """Asks one node after another, from the last that answered well, until `question` returns.
 
@@ -103,7 +115,7 @@ class Nodes:
         while True:
             first, count, round_began = self._first, len(self._addresses), time.monotonic()
             for index in ((first + step) % count for step in range(count)):
-                if time.monotonic() >= deadline:
+                if deadline.left() <= 0:
                     causes = (f"; {self._addresses[i].url}: {e}" for i, e in failures.items())
                     raise Timeout("no node gave a good answer in time" + "".join(causes))
                 try:
@@ -119,14 +131,14 @@ class Nodes:
             if refused is not None:
                 if round_began >= refusal_stands_at:
                     raise refused
-                refusal_stands_at = min(refusal_stands_at, time.monotonic() + self._block_s)
-            time.sleep(max(0, min(pause_s, deadline - time.monotonic())))
+                refusal_stands_at = min(refusal_stands_at, time.monotonic() + self._block_s())
+            deadline.sleep(pause_s)
             for failure in failures.values():
                 if failure.code in give_up_on:
                     raise failure
             patience_s, pause_s = patience_s * 1.5, min(pause_s * 2, MAX_RETRY_PAUSE_S)
 
-    def ask_newest(self, question: Callable[[int, Node], T], deadline: float) -> T:
+    def ask_newest(self, question: Callable[[int, Node], T], deadline: Deadline) -> T:
         """Asks the nodes that claim the highest block first.
 
         `question` takes the height that the node has claimed, and must refuse an older answer.
@@ -134,8 +146,8 @@ class Nodes:
         claims = self._poll_heights(deadline) if len(self._addresses) > 1 else {}
         for index in sorted(claims, key=lambda i: (-claims[i], i != self._first)):
             # A balancer may pass the question to a node that is a little behind the claim.
-            for pause_s in (0, self._block_s / 4, self._block_s):
-                time.sleep(max(0, min(pause_s, deadline - time.monotonic())))
+            for pause_s in (0, self._block_s() / 4, self._block_s()):
+                deadline.sleep(pause_s)
                 try:
                     asked = partial(question, claims[index])
                     answer = self._start(index, asked, deadline, self._patience_s).result()
@@ -147,15 +159,15 @@ class Nodes:
                     return answer
         return self.ask(partial(question, 0), deadline)
 
-    def _poll_heights(self, deadline: float) -> dict[int, int]:
+    def _poll_heights(self, deadline: Deadline) -> dict[int, int]:
         """Each node's own word on its height, from all at once."""
 
         def height(node: Node) -> int:
             return field(node.get("/v1/status"), "height", int)
 
-        brief = time.monotonic() + self._patience_s * SILENT_NODE_PATIENCE
+        brief = Deadline(self._patience_s * SILENT_NODE_PATIENCE)
         # The rest of the call needs time too.
-        patience_s = min(self._patience_s, (deadline - time.monotonic()) / 2)
+        patience_s = min(self._patience_s, deadline.left() / 2)
         attempts = [
             self._start(index, height, deadline, patience_s)
             for index in range(len(self._addresses))
@@ -163,7 +175,7 @@ class Nodes:
         claims = {}
         for index, attempt in enumerate(attempts):
             try:
-                claims[index] = attempt.result(brief if index in self._silent else deadline)
+                claims[index] = attempt.result(brief if index in self._silent else None)
                 self._silent.discard(index)
             except NodeError as error:
                 if error.code in ("timeout", "unreachable"):
@@ -171,10 +183,9 @@ class Nodes:
         return claims
 
     def _start(
-        self, index: int, question: Callable[[Node], T], deadline: float, patience_s: float
+        self, index: int, question: Callable[[Node], T], deadline: Deadline, patience_s: float
     ) -> _Attempt[T]:
-        ends = min(deadline, time.monotonic() + patience_s)
-        node = Node(self._http, self._addresses[index], ends)
+        node = Node(self._http, self._addresses[index], Deadline(patience_s), deadline)
         return _Attempt(node, question, self._abandoned[index])
 
     def _refusal(self, failures: list[NodeError]) -> NodeError | None:

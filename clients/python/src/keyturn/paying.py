@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Self
 from uuid import UUID
 
@@ -12,7 +13,7 @@ from .queries import Queries
 from .reader import Account, VerifiedReceipt
 from .references import known_as
 from .sending import Conflict, Result, Sending
-from .transfers import Action, Order
+from .transfers import MAX_BULK_PAYMENTS, Action, Order, Pay
 from .used import UsedReferences
 from .wallet import Wallet
 
@@ -20,8 +21,9 @@ from .wallet import Wallet
 GROUP_PAYMENTS = 4096
 PARALLEL_LOOK_UPS = 8
 
-# After these the payment is signed anew, since the height that it was signed at was too old.
-_OUTDATED = ("expired", "pruned")
+# After these the payment is signed anew, since the height that it was signed at was too old, or its
+# bulk held a payment that has had an outcome.
+_OUTDATED = ("expired", "pruned", "stale")
 
 
 @dataclass(frozen=True)
@@ -45,8 +47,12 @@ class Payer:
 
     def __init__(self, queries: Queries) -> None:
         self._queries = queries
-        self._genesis = queries.prover.verifier.genesis
-        self._used: dict[bytes, UsedReferences] = {}
+        self._genesis = queries.trust.genesis
+        self._used: dict[tuple[bytes, Path | None], UsedReferences] = {}
+
+    def close(self) -> None:
+        for used in self._used.values():
+            used.close()
 
     def pay(self, wallet: Wallet, intents: Sequence[Intent], since: int) -> list[Result]:
         # A bad argument fails here, before anything is paid, and not as some node's fault.
@@ -64,63 +70,69 @@ class Payer:
     def look_up(
         self, sender: bytes, references: Sequence[bytes], since: int
     ) -> list[VerifiedReceipt]:
-        account = self._queries.ask_newest(lambda reader: reader.account(sender))
-        return self._receipts(self._read_statement(account, since).transfers(references))
+        (ids,) = self._transfers(self._queries.account(sender), None, since, [references])
+        return self._receipts(ids)
 
     def _pay_group(self, wallet: Wallet, intents: Sequence[Intent], since: int) -> list[Result]:
-        results: dict[bytes, Result] = {}
-        deadline = self._queries.deadline()
         # An old height is safe to sign at, so the first try does not wait to hear from all nodes.
-        account = self._queries.ask(lambda reader: reader.account(wallet.account), deadline)
+        account = self._queries.ask(lambda reader: reader.account(wallet.account))
         if since > account.height + 1 or not wallet.holds(account.keys):
-            account = self._newest(wallet, deadline)
-        used = self._read_statement(account, since)
+            account = self._queries.account(wallet.account)
+        results = self._earlier(wallet, account, since, intents)
         deadline = self._queries.deadline()
-        while True:
-            unpaid = [intent for intent in intents if intent.references[0] not in results]
-            results |= self._earlier(used, unpaid)
-            # An attempt that commits above this height holds its reference past this expiry.
+        while unpaid := [intent for intent in intents if intent.references[0] not in results]:
+            # None of these has had an outcome up to the account's height. So an attempt that
+            # commits holds its reference past this expiry, whether alone or in a bulk.
             last_valid = account.height + self._genesis.window_blocks
-            orders = [
-                i.order(account.id, last_valid) for i in unpaid if i.references[0] not in results
-            ]
-            if not orders:
-                return [results[intent.references[0]] for intent in intents]
+            orders = self._in_bulks([intent.order(account.id, last_valid) for intent in unpaid])
             signer = wallet.signer(account.keys)
             sending = Sending(self._queries, [o.sign(signer, self._genesis.hash) for o in orders])
             try:
                 sending.run(deadline, _OUTDATED)
             except NodeError as error:
-                signed_with, account = account.keys, self._newest(wallet, deadline)
-                if error.code not in _OUTDATED and account.keys == signed_with:
+                account = self._queries.account(wallet.account, deadline)
+                if error.code not in _OUTDATED and account.keys == signer.keys:
                     raise
-                used.cover(since, account)
+                results |= self._earlier(wallet, account, since, unpaid)
             results |= sending.results
+        return [results[intent.references[0]] for intent in intents]
 
-    def _newest(self, wallet: Wallet, deadline: float) -> Account:
-        return self._queries.ask_newest(lambda reader: reader.account(wallet.account), deadline)
+    def _in_bulks(self, orders: list[Order]) -> list[Order]:
+        has_bulks = self._queries.trust.committee.version >= 3
+        if not has_bulks or len(orders) == 1 or not all(isinstance(o.action, Pay) for o in orders):
+            return orders
+        starts = range(0, len(orders), MAX_BULK_PAYMENTS)
+        return [Order.bulk(orders[at : at + MAX_BULK_PAYMENTS]) for at in starts]
 
-    def _read_statement(self, account: Account, since: int) -> UsedReferences:
+    def _earlier(
+        self, wallet: Wallet, account: Account, since: int, intents: Sequence[Intent]
+    ) -> dict[bytes, Result]:
+        """The results of those whose reference has had an outcome."""
+        found = self._transfers(account, wallet.directory, since, [i.references for i in intents])
+        receipts = iter(self._receipts([transfer for ids in found for transfer in ids]))
+        results: dict[bytes, Result] = {}
+        for intent, ids in zip(intents, found, strict=True):
+            if outcomes := [next(receipts) for _ in ids]:
+                same = [r for r in outcomes if r.order.has_action(intent.action)]
+                # If one attempt was rejected and another settled, the money has moved.
+                best = max(same, key=lambda receipt: receipt.settled, default=None)
+                results[intent.references[0]] = best or Conflict(outcomes[0])
+        return results
+
+    def _transfers(
+        self, account: Account, cache: Path | None, since: int, names: Sequence[Sequence[bytes]]
+    ) -> list[list[bytes]]:
+        """For each list of references, the ids of the transfers that had any, oldest first."""
         require(
             since <= account.height + 1,
             f"since={since} is not a height that the chain has reached: it is at {account.height}",
         )
-        used = self._used.setdefault(account.id, UsedReferences(self._queries))
-        used.cover(since, account)
-        return used
-
-    def _earlier(self, used: UsedReferences, intents: Sequence[Intent]) -> dict[bytes, Result]:
-        """The results of those whose reference has had an outcome."""
-        found = [(intent, ids) for intent in intents if (ids := used.transfers(intent.references))]
-        receipts = iter(self._receipts([transfer for _, ids in found for transfer in ids]))
-        results: dict[bytes, Result] = {}
-        for intent, ids in found:
-            outcomes = [next(receipts) for _ in ids]
-            same = [r for r in outcomes if r.order.has_action(intent.action)]
-            # If one attempt was rejected and another settled, the money has moved.
-            best = max(same, key=lambda receipt: receipt.settled, default=None)
-            results[intent.references[0]] = best or Conflict(outcomes[0])
-        return results
+        used = self._used.setdefault((account.id, cache), UsedReferences(self._queries, cache))
+        found = used.find(account, since, {reference for name in names for reference in name})
+        uses = (
+            sorted(use for reference in name for use in found.get(reference, ())) for name in names
+        )
+        return [[transfer for _, transfer in each] for each in uses]
 
     def _receipts(self, ids: Sequence[bytes]) -> list[VerifiedReceipt]:
         def fetch(transfer: bytes) -> VerifiedReceipt:

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from typing import Self
 
 from .blocks import Ancestry, Certificate, Handover, Header
-from .encoding import FORMAT_VERSION, U16, Hash, decode, encode
+from .encoding import FORMAT_VERSION, U16, U64, Hash, decode, encode
 from .errors import require
 from .transfers import Receipt
 
@@ -17,8 +17,8 @@ _VERSION = encode(FORMAT_VERSION, U16)
 class Checkpoint:
     """A block that is trusted from outside the chain."""
 
-    height: int
-    hash: bytes
+    height: U64
+    hash: Hash
 
     @classmethod
     def parse(cls, text: str) -> Self:

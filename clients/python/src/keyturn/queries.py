@@ -1,49 +1,65 @@
 """Verified reads from whichever node can answer them."""
 
-import time
 from collections.abc import Callable, Collection, Iterator
-from dataclasses import dataclass
 from typing import TypeVar
 
 from .accounts import Statement
+from .blocks import Evidence
+from .deadline import Deadline
+from .node import Node
 from .nodes import Nodes
-from .prover import Prover
-from .reader import Reader
+from .proof_writer import ProofWriter
+from .proofs import ProofFile
+from .reader import Account, Reader
+from .schedule import Schedule
+from .transfers import Receipt
+from .trust import Trust
 
 T = TypeVar("T")
 
 PAGE_ENTRIES = 1000
 
 
-@dataclass(frozen=True)
 class Queries:
-    nodes: Nodes
-    prover: Prover
-    timeout_s: float
+    def __init__(self, nodes: Nodes, trust: Trust, timeout_s: float) -> None:
+        self.nodes, self.trust, self._timeout_s = nodes, trust, timeout_s
+        self._writer = ProofWriter(trust)
 
-    def deadline(self) -> float:
-        return time.monotonic() + self.timeout_s
+    def deadline(self) -> Deadline:
+        return Deadline(self._timeout_s)
 
     def ask(
         self,
         question: Callable[[Reader], T],
-        deadline: float | None = None,
+        deadline: Deadline | None = None,
         give_up_on: Collection[str] = (),
     ) -> T:
         floor = self._floor()
         return self.nodes.ask(
-            lambda node: question(Reader(self.prover, node, floor)),
+            lambda node: question(self._reader(node, floor)),
             deadline or self.deadline(),
             give_up_on,
         )
 
-    def ask_newest(self, question: Callable[[Reader], T], deadline: float | None = None) -> T:
+    def ask_newest(self, question: Callable[[Reader], T], deadline: Deadline | None = None) -> T:
         """For a question about the present, to which a node that is cut off has an old answer."""
         floor = self._floor()
         return self.nodes.ask_newest(
-            lambda claim, node: question(Reader(self.prover, node, max(floor, claim))),
+            lambda claim, node: question(self._reader(node, max(floor, claim))),
             deadline or self.deadline(),
         )
+
+    def account(
+        self, account: bytes, deadline: Deadline | None = None, stale: bool = False
+    ) -> Account:
+        return self.ask_newest(lambda reader: reader.account(account, stale), deadline)
+
+    def whole_schedule(self) -> Schedule:
+        """Every handover from genesis up to the newest that has been verified."""
+        anchor = self.trust.anchor
+        if anchor is None:
+            return Schedule(self.trust.genesis)
+        return self.ask(lambda r: self._writer.from_genesis(r.node, anchor.header, is_next=True))
 
     def pages(
         self, account: bytes, first: int, last: int, limit: int = PAGE_ENTRIES
@@ -60,5 +76,10 @@ class Queries:
 
     def _floor(self) -> int:
         """A caller must see its own payments, whichever node answers."""
-        verifier = self.prover.verifier
-        return max(1, verifier.height, verifier.checkpoint.height if verifier.checkpoint else 0)
+        return max(1, self.trust.height)
+
+    def _reader(self, node: Node, floor: int) -> Reader:
+        return Reader(self.trust, self._write_proof, node, floor)
+
+    def _write_proof(self, receipt: Receipt, evidence: Evidence | None) -> ProofFile:
+        return self.ask(lambda reader: self._writer.write(reader.node, receipt, evidence))

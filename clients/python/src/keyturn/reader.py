@@ -1,16 +1,19 @@
 """Reads from one node, and verifies what it says."""
 
 import time
-from dataclasses import dataclass, replace
+from collections.abc import Callable
+from dataclasses import dataclass
+from dataclasses import field as attribute
+from functools import cached_property, partial
 
 from .accounts import AccountProof, Statement, StatementPage
-from .blocks import Header
+from .blocks import Evidence, Header
 from .errors import NodeError, require
 from .keys import Keys
 from .node import Node, encoded_field, field
 from .proofs import ProofFile
-from .prover import Prover
 from .transfers import Order, Reason, Receipt
+from .trust import Trust
 
 # The longer of these is when a node, too, stops calling itself ready.
 STALE_S, STALE_BLOCKS = 5, 10
@@ -26,6 +29,7 @@ class Account:
     entries: int
     height: int
     time_ms: int
+    entries_hash: bytes
 
 
 @dataclass(frozen=True)
@@ -37,12 +41,18 @@ class VerifiedReceipt:
     reason: Reason | None
     height: int
     time_ms: int
-    proof: ProofFile
+    _write_proof: Callable[[], ProofFile] = attribute(repr=False, compare=False)
+
+    @cached_property
+    def proof(self) -> ProofFile:
+        """Its first use may fetch the handovers that the file needs and the client did not."""
+        return self._write_proof()
 
 
 @dataclass(frozen=True)
 class Reader:
-    prover: Prover
+    trust: Trust
+    write_proof: Callable[[Receipt, Evidence | None], ProofFile]
     node: Node
     floor: int
     """The lowest height that may pass as the present."""
@@ -56,7 +66,8 @@ class Reader:
         get = self.node.get_committed if known or height <= self.floor else self.node.get
         header = encoded_field(get(f"/v1/blocks/{height}"), "header", Header)
         require(header.height == height, "the header is of another height")
-        return self.prover.prove(self.node, header).header
+        self.trust.prove(self.node, header)
+        return header
 
     def account(self, account: bytes, stale: bool = False) -> Account:
         try:
@@ -69,11 +80,18 @@ class Reader:
         self._check_recent(proof.state.height)
         header = encoded_field(answer, "header", Header)
         proof.check(header, account)
-        self.prover.prove(self.node, header)
+        self.trust.prove(self.node, header)
         if not stale:
             self._check_current(header)
-        balance, entries = proof.posting.balance, proof.posting.entries
-        return Account(account, balance, proof.keys, entries, header.height, header.time_ms)
+        return Account(
+            id=account,
+            balance=proof.posting.balance,
+            keys=proof.keys,
+            entries=proof.posting.entries,
+            height=header.height,
+            time_ms=header.time_ms,
+            entries_hash=proof.posting.entries_hash,
+        )
 
     def statement_page(self, account: bytes, first: int, last: int, limit: int) -> Statement:
         query = f"from={first}&to={last}&limit={limit}&"
@@ -81,7 +99,7 @@ class Reader:
         answer = self._get_state(f"/v1/accounts/{account.hex()}/statement?{query}", stale=True)
         page = encoded_field(answer, "page", StatementPage)
         statement = page.check(account, first, last)
-        self.prover.prove(self.node, page.header)
+        self.trust.prove(self.node, page.header)
         return statement
 
     def receipt(self, transfer_id: bytes) -> VerifiedReceipt:
@@ -99,7 +117,7 @@ class Reader:
             reason=outcome.reason,
             height=header.height,
             time_ms=header.time_ms,
-            proof=replace(self.prover.prove(self.node, header), subject=receipt),
+            _write_proof=partial(self.write_proof, receipt, self.trust.prove(self.node, header)),
         )
 
     def _get_state(self, path: str, stale: bool) -> object:
@@ -113,16 +131,16 @@ class Reader:
 
     def _check_recent(self, height: int) -> None:
         if height < self.floor:
-            raise NodeError("catching_up", f"the node is only at height {height}")
+            raise NodeError("catching_up", f"the node is only at height {height}{self.trust.hint}")
 
     def _check_current(self, header: Header) -> None:
         """An old block is the present only if our clock is wrong, so the node has to confirm it."""
         age_s = time.time() - header.time_ms / 1000
-        is_old = age_s > max(STALE_S, STALE_BLOCKS * self.prover.verifier.genesis.block_ms / 1000)
+        is_old = age_s > max(STALE_S, STALE_BLOCKS * self.trust.block_s)
         if is_old and not self.node.is_ready():
             raise NodeError("stalled", f"its newest block, {header.height}, is {age_s:.0f} s old")
 
     def _check_network(self) -> None:
         network = field(self.node.get("/v1/status"), "network", str)
-        if network != self.prover.verifier.genesis.hash.hex():
+        if network != self.trust.genesis.hash.hex():
             raise NodeError("wrong_network", "the node has another genesis")

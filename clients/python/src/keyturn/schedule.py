@@ -18,6 +18,8 @@ class Schedule:
 
     genesis: Genesis
     handovers: tuple[Handover, ...] = ()
+    first: Committee | None = None
+    """A trusted committee to start at, in place of that of genesis."""
 
     @property
     def newest(self) -> Committee:
@@ -25,12 +27,13 @@ class Schedule:
 
     def committee(self, height: int) -> Committee:
         """The one committee, and so the one suite, that can certify `height`."""
+        require(height >= self._numbered(0).first_height, "the height is before the schedule")
         number = bisect_right(self.handovers, height, key=lambda h: h.committee.first_height)
         return self._numbered(number)
 
     def eras(self) -> list[tuple[int, Suite]]:
         """Each suite with its first height."""
-        eras = [(0, self.genesis.suite)]
+        eras = [(self._numbered(0).first_height, self._numbered(0).suite)]
         for handover in self.handovers:
             if handover.committee.suite != eras[-1][1]:
                 eras.append((handover.committee.first_height, handover.committee.suite))
@@ -45,6 +48,10 @@ class Schedule:
         require(new.first_height == header.height + 1, "the committee has the wrong first height")
         require(new.number == old.number + 1, "the committee has the wrong number")
         require(new.version >= old.version, "the protocol version falls")
+        has_terms = new.terms is not None
+        require(
+            has_terms == (old.version >= 3), "terms must start after the activation of version 3"
+        )
         self.check_commit(header, handover.seal)
         new.check()
         require(new.suite.strength >= old.suite.strength, "the suite's strength falls")
@@ -99,5 +106,7 @@ class Schedule:
     def _ends_epoch(self, height: int) -> bool:
         return (height + 1) % self.genesis.epoch_blocks == 0
 
-    def _numbered(self, number: int) -> Committee:
-        return self.handovers[number - 1].committee if number else self.genesis.committee
+    def _numbered(self, place: int) -> Committee:
+        return (
+            self.handovers[place - 1].committee if place else self.first or self.genesis.committee
+        )

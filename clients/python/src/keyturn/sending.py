@@ -4,15 +4,16 @@ from collections.abc import Collection, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
+from .deadline import Deadline
 from .encoding import encode
 from .errors import KeyturnError, NodeError, require
 from .node import field, refusal
 from .queries import Queries
 from .reader import Reader, VerifiedReceipt
 from .signer import check_can_receive
-from .transfers import Order, Pay, Transfer
+from .transfers import Claim, Open, Order, Rekey, Transfer
 
-MAX_REQUEST_TRANSFERS = 1024
+MAX_REQUEST_PAYMENTS = 1024
 # nginx refuses a body of more than 1 MiB unless it is told otherwise.
 MAX_REQUEST_BYTES = 1_000_000
 PARALLEL_REQUESTS = 8
@@ -27,7 +28,8 @@ class Conflict(KeyturnError):
 
 
 Result = VerifiedReceipt | Conflict
-_Request = list[tuple[Order, str]]
+_Request = list[tuple[list[Order], str]]
+"""Each transfer's members, and its encoding."""
 
 
 class Sending:
@@ -35,14 +37,14 @@ class Sending:
 
     def __init__(self, queries: Queries, transfers: Sequence[Transfer]) -> None:
         for transfer in transfers:
-            if not isinstance(transfer.order.action, Pay):
+            if isinstance(transfer.order.action, Open | Rekey | Claim):
                 check_can_receive(transfer.order.action.keys)
         self._queries = queries
         self._requests = list(_requests(transfers))
         self.results: dict[bytes, Result] = {}
         """By reference. After an error it holds those that were proved before it."""
 
-    def run(self, deadline: float, give_up_on: Collection[str] = ()) -> None:
+    def run(self, deadline: Deadline, give_up_on: Collection[str] = ()) -> None:
         def send(request: _Request) -> None:
             self._queries.ask(partial(self._send, request), deadline, give_up_on)
 
@@ -53,7 +55,12 @@ class Sending:
             list(pool.map(send, self._requests))
 
     def _send(self, request: _Request, reader: Reader) -> None:
-        unanswered = [item for item in request if item[0].reference not in self.results]
+        unanswered = [
+            (members, encoded)
+            for members, encoded in request
+            if any(member.reference not in self.results for member in members)
+        ]
+        orders = [member for members, _ in unanswered for member in members]
         if not unanswered:
             return
         body = {"transfers": [encoded for _, encoded in unanswered]}
@@ -61,9 +68,9 @@ class Sending:
         if "error" in answer:
             raise refusal(answer)
         results = field(answer, "results", list)
-        require(len(results) == len(unanswered), "the answer has another number of results")
+        require(len(results) == len(orders), "the answer has another number of results")
         refusals = []
-        for (order, _), result in zip(unanswered, results, strict=True):
+        for order, result in zip(orders, results, strict=True):
             require(isinstance(result, dict), "a result is not an object")
             if "error" in result and result.get("first") is None:
                 refusals.append(refusal(result))
@@ -74,7 +81,8 @@ class Sending:
             except NodeError as error:
                 if error.code != "conflict":
                     raise
-                refusals.append(error)
+                # Signing again cures some refusals, but not this one.
+                refusals.insert(0, error)
         if refusals:
             raise refusals[0]
 
@@ -84,7 +92,7 @@ class Sending:
         require(is_rival, "the receipt is of another transfer")
         if other.has_action(order.action):
             return receipt
-        window = self._queries.prover.verifier.genesis.window_blocks
+        window = self._queries.trust.genesis.window_blocks
         if 0 <= order.last_valid - receipt.height <= window:
             return Conflict(receipt)
         # That payment holds the reference for only some of the heights at which ours is valid.
@@ -93,13 +101,15 @@ class Sending:
 
 def _requests(transfers: Sequence[Transfer]) -> Iterator[_Request]:
     request: _Request = []
-    size = 0
+    size = count = 0
     for transfer in transfers:
-        encoded = encode(transfer).hex()
-        is_full = len(request) == MAX_REQUEST_TRANSFERS or size + len(encoded) > MAX_REQUEST_BYTES
+        members, encoded = transfer.order.members(), encode(transfer).hex()
+        is_full = (
+            count + len(members) > MAX_REQUEST_PAYMENTS or size + len(encoded) > MAX_REQUEST_BYTES
+        )
         if request and is_full:
             yield request
-            request, size = [], 0
-        request.append((transfer.order, encoded))
-        size += len(encoded)
+            request, size, count = [], 0, 0
+        request.append((members, encoded))
+        size, count = size + len(encoded), count + len(members)
     yield request

@@ -1,11 +1,13 @@
 """Orders, signed transfers and their receipts."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from enum import IntEnum
 from typing import Self
 
 from .blocks import Contents, Header
 from .encoding import U32, U64, Hash, encode
+from .errors import Invalid, require
 from .hashing import Path, digest
 from .keys import Keys
 from .references import Reference
@@ -35,7 +37,35 @@ class Rekey:
         return cls(signer.keys, signer.sign(network, "rekey", signed))
 
 
-Action = Pay | Open | Rekey
+@dataclass(frozen=True)
+class BulkPayment:
+    """The specification's `Payment`."""
+
+    reference: Reference
+    receiver: Hash
+    amount: U64
+
+
+@dataclass(frozen=True)
+class Bulk:
+    """Many payments under one signature, from protocol version 3. Make one with `Order.bulk`."""
+
+    receiver: Hash
+    amount: U64
+    rest: tuple[BulkPayment, ...]
+
+
+@dataclass(frozen=True)
+class Claim:
+    """Gives a frozen account the keys that a proposal has granted it. Those keys sign it."""
+
+    keys: Keys
+    position: U32
+    path: Path
+
+
+Action = Pay | Open | Rekey | Bulk | Claim
+MAX_BULK_PAYMENTS = 256
 
 
 @dataclass(frozen=True)
@@ -44,6 +74,31 @@ class Order:
     reference: Reference
     last_valid: U64
     action: Action
+
+    @classmethod
+    def bulk(cls, payments: Sequence["Order"]) -> Self:
+        """One order for all of these `Pay` orders, which share a sender and a last valid height."""
+        require(1 <= len(payments) <= MAX_BULK_PAYMENTS, "a bulk holds 1 to 256 payments")
+        sender, last_valid, items = payments[0].sender, payments[0].last_valid, []
+        for order in payments:
+            is_alike = (order.sender, order.last_valid) == (sender, last_valid)
+            if not (is_alike and isinstance(order.action, Pay)):
+                raise Invalid("a bulk holds payments of one sender and one last valid height")
+            items.append(BulkPayment(order.reference, order.action.receiver, order.action.amount))
+        first, *rest = items
+        return cls(
+            sender, first.reference, last_valid, Bulk(first.receiver, first.amount, tuple(rest))
+        )
+
+    def members(self) -> list["Order"]:
+        """The orders that get an outcome: a bulk's payments, or else this one."""
+        if not isinstance(self.action, Bulk):
+            return [self]
+        first = BulkPayment(self.reference, self.action.receiver, self.action.amount)
+        return [
+            Order(self.sender, item.reference, self.last_valid, Pay(item.receiver, item.amount))
+            for item in (first, *self.action.rest)
+        ]
 
     @property
     def id(self) -> bytes:
@@ -78,6 +133,10 @@ class Reason(IntEnum):
     ACCOUNT_EXISTS = 3
     BAD_KEYS = 4
     BAD_PROOF = 5
+    WEAKER_KEYS = 6
+    NOT_AN_OPENER = 7
+    CLASSICAL_CLOSED = 8
+    TOO_MANY_ACCOUNTS = 9
 
 
 @dataclass(frozen=True)

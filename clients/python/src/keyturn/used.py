@@ -1,44 +1,114 @@
-"""The references that a sender has used, read from its statement once and then kept up to date."""
+"""The references that a sender has used: read from its statement once, and then kept up to date.
 
-from collections import defaultdict
-from collections.abc import Iterable
+It is only a cache. Before each use it is tied to a verified account by the hash of its entries, so
+one that is missing, damaged, restored or of another history makes a payment slower, never doubled.
+"""
+
+import sqlite3
+from collections.abc import Collection
+from contextlib import suppress
+from dataclasses import replace
+from pathlib import Path
 from threading import Lock
 
 from .accounts import Role
+from .errors import Invalid, NodeError, require
 from .queries import Queries
 from .reader import Account
+from .sent_store import Coverage, SentStore
+
+FILE_NAME = "sent.sqlite"
+# A later `since` keeps what was read before it, if no more entries than this lie between.
+BRIDGED_ENTRIES = 10_000
+
+Found = dict[bytes, set[tuple[int, bytes]]]
 
 
 class UsedReferences:
     """Threads may share one."""
 
-    def __init__(self, queries: Queries) -> None:
+    def __init__(self, queries: Queries, wallet_directory: Path | None) -> None:
         self._queries = queries
-        self._transfers: dict[bytes, dict[bytes, int]] = defaultdict(dict)
-        """By reference, the height of each transfer that had it."""
-        self._first, self._through = 0, -1
-        self._entries: int | None = None
-        """How many entries the account had at `_through`, if that is known."""
+        self._file = wallet_directory / FILE_NAME if wallet_directory else None
+        self._store: SentStore | None = None
+        self._tied: Coverage | None = None
+        """The newest that this process has tied to the chain."""
         self._lock = Lock()
 
-    def cover(self, since: int, account: Account) -> None:
-        """Reads what it lacks of the heights from `since` to the account's."""
+    def find(self, account: Account, since: int, references: Collection[bytes]) -> Found:
+        """By reference, the height and id of its transfers, at least from `since` to the account's."""
         with self._lock:
-            if not self._first <= since <= self._through + 1:
-                self._first, self._through, self._entries = since, since - 1, None
-            if account.height <= self._through:
-                return
-            if account.entries != self._entries:
-                self._entries = None
-                for page in self._queries.pages(account.id, self._through + 1, account.height):
-                    for entry in page.entries:
-                        if entry.role is not Role.RECEIVER:
-                            self._transfers[entry.reference][entry.transfer] = entry.height
-                    self._through = page.through
-            self._through, self._entries = account.height, account.entries
+            for next_file in (self._file, None):
+                try:
+                    return self._find(account, since, references)
+                except (Invalid, sqlite3.Error):
+                    self._discard()
+                    self._file = next_file
+            return self._find(account, since, references)
 
-    def transfers(self, references: Iterable[bytes]) -> list[bytes]:
-        """The ids of the transfers that had any of these, oldest first."""
+    def close(self) -> None:
         with self._lock:
-            found = [item for r in references for item in self._transfers.get(r, {}).items()]
-        return [transfer for transfer, _ in sorted(found, key=lambda item: item[1])]
+            self._close()
+
+    def _find(self, account: Account, since: int, references: Collection[bytes]) -> Found:
+        store = self._store = self._store or SentStore(self._file)
+        network, may_bridge = self._queries.trust.genesis.hash, True
+        while True:
+            held = store.coverage()
+            if held is None or not _serves(held, network, account, since, may_bridge):
+                store.start(Coverage(network, account.id, since, since, None, 0))
+            elif held == self._tied and held.end > account.height:
+                if (found := store.find(held, references)) is not None:
+                    return found
+            elif held.entries_hash == account.entries_hash or held.first > account.height:
+                self._tie(store, held, account)
+            elif held.end > account.height:
+                # Another process has read further, unless no node has a newer block.
+                older, account = account, self._queries.account(account.id)
+                is_explained = account.height > older.height and account.entries > older.entries
+                require(is_explained, "the cache is of another history")
+            else:
+                try:
+                    self._read_page(store, held, account)
+                except NodeError as error:
+                    if error.code != "pruned" or held.end >= since:
+                        raise
+                    may_bridge = False
+
+    def _read_page(self, store: SentStore, held: Coverage, account: Account) -> None:
+        page = next(self._queries.pages(account.id, held.end, account.height))
+        require(held.entries_hash in (None, page.opening_hash), "the cache is of another history")
+        entries = held.least_entries + len(page.entries)
+        new = replace(
+            held, end=page.through + 1, entries_hash=page.closing_hash, least_entries=entries
+        )
+        store.extend(
+            held, new, (entry for entry in page.entries if entry.role is not Role.RECEIVER)
+        )
+        self._tied = new
+
+    def _tie(self, store: SentStore, held: Coverage, account: Account) -> None:
+        """Moves the end to the account's height, over heights at which it has no entry."""
+        end, entries_hash = account.height + 1, account.entries_hash
+        self._tied = replace(
+            held, end=end, entries_hash=entries_hash, least_entries=account.entries
+        )
+        store.extend(held, self._tied, [])
+
+    def _discard(self) -> None:
+        self._close()
+        if self._file is not None:
+            with suppress(OSError):
+                self._file.unlink()
+
+    def _close(self) -> None:
+        if self._store is not None:
+            self._store.close()
+        self._store = self._tied = None
+
+
+def _serves(held: Coverage, network: bytes, account: Account, since: int, may_bridge: bool) -> bool:
+    if (held.network, held.account) != (network, account.id) or since < held.first:
+        return False
+    is_near = account.entries - held.least_entries <= BRIDGED_ENTRIES
+    return since <= held.end or (may_bridge and is_near)

@@ -1,17 +1,15 @@
 """Decides, with no network, whether a header is committed."""
 
-from collections import OrderedDict
 from functools import reduce
 from threading import Lock
 
 from .blocks import Evidence, Handover, Header
-from .errors import Fork, Invalid, require
+from .errors import Invalid, require
 from .genesis import Genesis
 from .proofs import ByCertificate, ByCheckpoint, Checkpoint, ProofFile
 from .schedule import Schedule
+from .seen import SeenBlocks
 from .transfers import Receipt
-
-MAX_REMEMBERED_HEIGHTS = 100_000
 
 
 class Verifier:
@@ -25,11 +23,14 @@ class Verifier:
         self.checkpoint = checkpoint
         self.checkpoint_header: Header | None = None
         self.schedule = Schedule(genesis)
-        self.height = 0
-        """The highest that it has verified."""
-        self._hashes: OrderedDict[int, bytes] = OrderedDict()
-        self._fork: str | None = None
+        self._seen = SeenBlocks(checkpoint)
+        self._newest_number = 0
         self._lock = Lock()
+
+    @property
+    def height(self) -> int:
+        """The highest that it knows to be committed."""
+        return self._seen.height
 
     @property
     def anchored(self) -> bool:
@@ -45,16 +46,12 @@ class Verifier:
         if isinstance(proof.subject, Receipt):
             proof.subject.check()
         with self._lock:
-            self.check_no_fork()
+            self._seen.check_no_fork()
             if isinstance(proof.support, ByCheckpoint):
                 self._verify_by_checkpoint(proof.header, proof.support)
             else:
                 self._verify_by_certificate(proof, proof.support)
         return proof.subject
-
-    def check_no_fork(self) -> None:
-        if self._fork is not None:
-            raise Fork(self._fork)
 
     def _verify_by_checkpoint(self, header: Header, support: ByCheckpoint) -> None:
         if self.checkpoint is None:
@@ -63,7 +60,7 @@ class Verifier:
         require(self.checkpoint.is_of(end), "the proof does not end at the checkpoint")
         if support.path is not None:
             support.path.check(header, self.genesis.epoch_blocks)
-        self._remember([header, end])
+        self._seen.add([header, end])
         self.checkpoint_header = end
 
     def _verify_by_certificate(self, proof: ProofFile, support: ByCertificate) -> None:
@@ -81,7 +78,10 @@ class Verifier:
         schedule.check_evidence(Evidence(proof.header, support.via, support.certificate))
 
         certified = [support.via.descendant] if support.via else []
-        self._remember([proof.header, *certified, *(handover.header for handover in later)])
+        headers = [proof.header, *certified, *(handover.header for handover in later)]
+        number = schedule.committee(proof.header.height).number
+        self._seen.add(headers, by_old_keys=number < self._newest_number)
+        self._newest_number = max(self._newest_number, schedule.newest.number)
         if not is_short:
             self.schedule = schedule
         if self.checkpoint is not None:
@@ -95,21 +95,8 @@ class Verifier:
             for place, handover in enumerate(handovers):
                 if handover.committee.hash == anchor.next_committee:
                     handover.committee.check()
-                    return Schedule(self.genesis, (handover,)), handovers[place + 1 :]
+                    return Schedule(self.genesis, first=handover.committee), handovers[place + 1 :]
         raise Invalid("a short proof needs a checkpoint that names one of its committees")
-
-    def _remember(self, headers: list[Header]) -> None:
-        hashes = {self.checkpoint.height: self.checkpoint.hash} if self.checkpoint else {}
-        for header in headers:
-            for height, block in ((header.height - 1, header.parent), (header.height, header.hash)):
-                held = hashes.setdefault(height, self._hashes.get(height, block))
-                if held != block:
-                    self._fork = f"height {height} has the blocks {held.hex()} and {block.hex()}"
-                    raise Fork(self._fork)
-        self._hashes.update(hashes)
-        while len(self._hashes) > MAX_REMEMBERED_HEIGHTS:
-            self._hashes.popitem(last=False)
-        self.height = max(self.height, *(header.height for header in headers))
 
 
 def _check_descent(

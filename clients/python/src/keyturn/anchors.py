@@ -1,0 +1,95 @@
+"""The newest committee that a client has verified, kept in a file between runs."""
+
+import os
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from .blocks import Header
+from .committee import Committee
+from .encoding import FORMAT_VERSION, U16, U64, Hash, decode, encode
+from .errors import Fork, Invalid, require
+from .files import locked, make_directory, write_file
+from .hashing import digest
+from .keys import Suite
+from .proofs import Checkpoint
+
+_START = b"KTANCHOR" + encode(FORMAT_VERSION, U16)
+
+
+@dataclass(frozen=True)
+class Era:
+    from_height: U64
+    suite: Suite
+
+
+@dataclass(frozen=True)
+class TrustAnchor:
+    network: Hash
+    header: Header
+    """It names `committee` as the next. It and all earlier blocks are proved by hash paths."""
+    committee: Committee
+    eras: tuple[Era, ...]
+    checkpoint: Checkpoint | None
+    """The one from whose committee this was seen to descend."""
+
+
+def default_directory() -> Path:
+    # The XDG specification has a relative path ignored.
+    base = Path(os.environ.get("XDG_STATE_HOME", ""))
+    return (base if base.is_absolute() else Path("~/.local/state").expanduser()) / "keyturn"
+
+
+class AnchorFile:
+    """Shared with the command line. Its methods raise `OSError` if it cannot be reached."""
+
+    def __init__(self, directory: Path, network: bytes) -> None:
+        self.path = directory / f"{network.hex()}.anchor"
+        self._network = network
+
+    @property
+    def remedy(self) -> str:
+        return f"if the network was reset, or a first contact was false, delete {self.path}"
+
+    def read(self) -> TrustAnchor | None:
+        try:
+            data = self.path.read_bytes()
+        except FileNotFoundError:
+            return None
+        try:
+            require(data.startswith(_START), f"it is not an anchor of format {FORMAT_VERSION}")
+            encoded, checksum = data[len(_START) : -32], data[-32:]
+            require(digest("anchor", encoded) == checksum, "it is damaged")
+            anchor = decode(TrustAnchor, encoded)
+            require(anchor.network == self._network, "it is of another network")
+        except Invalid as error:
+            remedy = "restore it, or delete it and give a recent checkpoint"
+            raise Invalid(f"cannot use {self.path}: {error}; {remedy}") from None
+        return anchor
+
+    def advance(self, new: TrustAnchor, descends_from: Callable[[TrustAnchor], bool]) -> None:
+        """Stores `new` unless the file is further on. Raises `Fork` if the two conflict."""
+        make_directory(self.path.parent)
+        with locked(self.path.with_suffix(".lock")):
+            old = self.read()
+            if old is None or self._replaces(new, old, descends_from):
+                encoded = encode(new)
+                write_file(self.path, _START + encoded + digest("anchor", encoded))
+
+    def conflict(self, old: TrustAnchor) -> Fork:
+        number = old.committee.number
+        return Fork(f"the chain does not hold the remembered committee {number}; {self.remedy}")
+
+    def _replaces(
+        self, new: TrustAnchor, old: TrustAnchor, descends_from: Callable[[TrustAnchor], bool]
+    ) -> bool:
+        if old.committee.number > new.committee.number:
+            return False
+        if old.committee.number < new.committee.number:
+            if not descends_from(old):
+                raise self.conflict(old)
+            return True
+        if old.committee != new.committee:
+            raise self.conflict(old)
+        has_new_checkpoint = new.checkpoint not in (None, old.checkpoint)
+        return (new.header.height, has_new_checkpoint) > (old.header.height, False)

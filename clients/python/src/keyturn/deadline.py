@@ -1,0 +1,21 @@
+"""A time limit on lack of progress."""
+
+import time
+
+
+class Deadline:
+    def __init__(self, seconds: float) -> None:
+        self.seconds = seconds
+        self._ends = time.monotonic() + seconds
+
+    def left(self) -> float:
+        return self._ends - time.monotonic()
+
+    def restart(self) -> None:
+        self._ends = max(self._ends, time.monotonic() + self.seconds)
+
+    def extend(self, seconds: float) -> None:
+        self._ends += seconds
+
+    def sleep(self, seconds: float) -> None:
+        time.sleep(max(0, min(seconds, self.left())))

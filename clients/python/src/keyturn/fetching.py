@@ -1,0 +1,106 @@
+"""Fetches the parts of proofs from one node. What is returned has been checked as each says."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from .blocks import Ancestry, Evidence, Handover, HandoverDiff, Header
+from .committee import Committee
+from .encoding import U32, decode
+from .errors import NodeError, require
+from .node import Node, encoded_field
+from .proofs import Checkpoint
+
+
+@dataclass(frozen=True)
+class _Diffs:
+    newest: U32
+    diffs: tuple[HandoverDiff, ...]
+
+
+@dataclass(frozen=True)
+class _Handovers:
+    newest: U32
+    handovers: tuple[Handover, ...]
+
+
+def unverified_header(node: Node, height: int) -> Header:
+    header = encoded_field(node.get_committed(f"/v1/blocks/{height}"), "header", Header)
+    require(header.height == height, "the header is of another height")
+    return header
+
+
+def unverified_evidence(node: Node, header: Header) -> Evidence:
+    answer = node.get_committed(f"/v1/blocks/{header.height}/evidence")
+    given = encoded_field(answer, "evidence", Evidence)
+    return Evidence(header, given.via, given.certificate)
+
+
+def unverified_handovers(node: Node, after: Committee) -> Iterator[Handover]:
+    """The next few, and at least one. A node of version 0.1 has no route for differences."""
+    try:
+        diffs = decode(_Diffs, node.get_bytes(f"/v1/handovers/diffs?after={after.number}")).diffs
+    except NodeError as error:
+        if error.code != "not_found":
+            raise
+        yield from whole_handovers(node, after.number)
+        return
+    _require_some(len(diffs))
+    for diff in diffs:
+        handover = diff.apply(after)
+        after = handover.committee
+        yield handover
+
+
+def whole_handovers(node: Node, after: int) -> tuple[Handover, ...]:
+    """As `unverified_handovers`, for a caller that lacks the committee numbered `after`."""
+    handovers = decode(_Handovers, node.get_bytes(f"/v1/handovers?after={after}")).handovers
+    _require_some(len(handovers))
+    return handovers
+
+
+def checkpoint_header(node: Node, checkpoint: Checkpoint) -> Header:
+    header = unverified_header(node, checkpoint.height)
+    require(checkpoint.is_of(header), "the node has another block at the checkpoint's height")
+    return header
+
+
+def next_committee(node: Node, header: Header) -> Committee:
+    """The valid committee that a trusted header names as the next."""
+    try:
+        answer = node.get(f"/v1/blocks/{header.height}/next-committee")
+        committee = encoded_field(answer, "committee", Committee)
+    except NodeError as error:
+        if error.code != "not_found":
+            raise
+        committee = _search_committee(node, header)
+    require(committee.hash == header.next_committee, "the committee is not the checkpoint's")
+    require(committee.first_height <= header.height + 1, "the committee starts too late")
+    committee.check()
+    return committee
+
+
+def ancestor(node: Node, height: int, of: Header, epoch_blocks: int) -> tuple[Header, Ancestry]:
+    """The header at `height`, and the hash path that leads from it to the trusted one."""
+    answer = node.get_committed(f"/v1/blocks/{height}/ancestry?to={of.height}")
+    header = encoded_field(answer, "header", Header)
+    ancestry = encoded_field(answer, "ancestry", Ancestry)
+    require(header.height == height, "the header is of another height")
+    require(ancestry.descendant == of, f"the node has another block at height {of.height}")
+    ancestry.check(header, epoch_blocks)
+    return header, ancestry
+
+
+def _search_committee(node: Node, header: Header) -> Committee:
+    """For a node of version 0.1, which cannot name a header's committee."""
+    committee = whole_handovers(node, 0)[0].committee
+    while committee.hash != header.next_committee:
+        require(committee.first_height <= header.height, "no committee is the checkpoint's")
+        page = [handover.committee for handover in whole_handovers(node, committee.number)]
+        require(page[-1].number > committee.number, "the handovers are not in order")
+        committee = next((c for c in page if c.hash == header.next_committee), page[-1])
+    return committee
+
+
+def _require_some(count: int) -> None:
+    if count == 0:
+        raise NodeError("catching_up", "no handover leads to the header's committee")

@@ -1,0 +1,146 @@
+"""Where the references that a sender has used are kept: an SQLite file that checks itself.
+
+A lost reference would be paid again, and SQLite does not notice damage. So the references are
+spread over buckets, and one checksummed row holds each bucket's hash beside the range covered.
+"""
+
+import sqlite3
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from hashlib import sha256
+from pathlib import Path
+from struct import Struct
+
+from .accounts import Entry
+from .encoding import U64, Hash, decode, encode
+from .errors import require
+
+# With ten million references, a look-up reads about 140 KB.
+BUCKETS = 4096
+_SUM_BYTES = 16
+_RECORD = Struct("16s32sQ")
+_BUSY_S = 10
+
+
+@dataclass(frozen=True)
+class Coverage:
+    """The store has every reference that the account used at the heights from `first` to before `end`."""
+
+    network: Hash
+    account: Hash
+    first: U64
+    end: U64
+    entries_hash: Hash | None
+    """The account's before `end`. It is unknown while nothing has been read."""
+    least_entries: U64
+
+
+@dataclass(frozen=True)
+class _Summary:
+    coverage: Coverage
+    sums: bytes
+
+
+class SentStore:
+    """Its methods raise `Invalid` or `sqlite3.Error` if it is damaged. Processes may share a file."""
+
+    def __init__(self, file: Path | None) -> None:
+        self._db = sqlite3.connect(
+            file or ":memory:", _BUSY_S, isolation_level=None, check_same_thread=False
+        )
+        # A write that a crash tears is noticed like any other damage.
+        self._db.execute("PRAGMA synchronous = OFF")
+        self._db.execute("CREATE TABLE IF NOT EXISTS part (id INTEGER PRIMARY KEY, data BLOB)")
+
+    def close(self) -> None:
+        self._db.close()
+
+    def coverage(self) -> Coverage | None:
+        summary = self._summary()
+        return summary.coverage if summary else None
+
+    def start(self, coverage: Coverage) -> None:
+        """Forgets everything."""
+        with self._transaction("IMMEDIATE"):
+            self._db.execute("DELETE FROM part")
+            self._put_summary(_Summary(coverage, _sum(b"") * BUCKETS))
+
+    def extend(self, old: Coverage, new: Coverage, sent: Iterable[Entry]) -> None:
+        """Does nothing if another process has changed the store since it covered `old`."""
+        added: dict[int, bytearray] = defaultdict(bytearray)
+        for entry in sent:
+            added[_bucket(entry.reference)] += _RECORD.pack(
+                entry.reference, entry.transfer, entry.height
+            )
+        with self._transaction("IMMEDIATE"):
+            summary = self._summary()
+            if summary is not None and summary.coverage == old:
+                sums = bytearray(summary.sums)
+                for bucket, records in added.items():
+                    data = self._records(summary, bucket) + records
+                    self._put(bucket, data)
+                    sums[_place(bucket)] = _sum(data)
+                self._put_summary(_Summary(new, bytes(sums)))
+
+    def find(
+        self, coverage: Coverage, references: Iterable[bytes]
+    ) -> dict[bytes, set[tuple[int, bytes]]] | None:
+        """The height and id of each transfer with one of these. None if the coverage has changed."""
+        wanted: dict[int, list[bytes]] = defaultdict(list)
+        for reference in references:
+            wanted[_bucket(reference)].append(reference)
+        found = defaultdict(set)
+        with self._transaction("DEFERRED"):
+            summary = self._summary()
+            if summary is None or summary.coverage != coverage:
+                return None
+            for bucket, candidates in wanted.items():
+                records = self._records(summary, bucket)
+                if present := {reference for reference in candidates if reference in records}:
+                    for reference, transfer, height in _RECORD.iter_unpack(records):
+                        if reference in present:
+                            found[reference].add((height, transfer))
+        return found
+
+    def _summary(self) -> _Summary | None:
+        data = self._get(BUCKETS)
+        if not data:
+            return None
+        require(_sum(data[_SUM_BYTES:]) == data[:_SUM_BYTES], "the summary is damaged")
+        return decode(_Summary, data[_SUM_BYTES:])
+
+    def _put_summary(self, summary: _Summary) -> None:
+        encoded = encode(summary)
+        self._put(BUCKETS, _sum(encoded) + encoded)
+
+    def _records(self, summary: _Summary, bucket: int) -> bytes:
+        data = self._get(bucket)
+        require(_sum(data) == summary.sums[_place(bucket)], "a bucket is damaged")
+        return data
+
+    def _get(self, part: int) -> bytes:
+        row = self._db.execute("SELECT data FROM part WHERE id = ?", (part,)).fetchone()
+        return row[0] if row and isinstance(row[0], bytes) else b""
+
+    def _put(self, part: int, data: bytes) -> None:
+        self._db.execute("REPLACE INTO part VALUES (?, ?)", (part, data))
+
+    @contextmanager
+    def _transaction(self, kind: str) -> Iterator[None]:
+        self._db.execute(f"BEGIN {kind}")
+        with self._db:
+            yield
+
+
+def _bucket(reference: bytes) -> int:
+    return int.from_bytes(sha256(reference).digest()[:4]) % BUCKETS
+
+
+def _place(bucket: int) -> slice:
+    return slice(bucket * _SUM_BYTES, (bucket + 1) * _SUM_BYTES)
+
+
+def _sum(data: bytes) -> bytes:
+    return sha256(data).digest()[:_SUM_BYTES]

@@ -1,0 +1,95 @@
+"""The client across the activation of protocol version 3 on a real network."""
+
+from concurrent.futures import ThreadPoolExecutor
+from itertools import count
+
+import pytest
+
+from keyturn import Conflict, Order, Pay, Payment, Reason, Signer, Transfer, decode, make_reference
+from keyturn.anchors import AnchorFile
+from local_network import Counter, LocalNetwork, Meddler
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory):
+    """It activates version 3 while one wallet pays."""
+    network = LocalNetwork(tmp_path_factory.mktemp("network"), "--protocol-version=2")
+    try:
+        network.localnet("up")
+        bank = network.fund(network.directory / "early", "lattice")
+        with network.client(remember=False) as client, ThreadPoolExecutor(1) as pool:
+            activation, receipts, payments = None, [], []
+            for number in count():
+                is_last = activation is not None and activation.done()
+                # Each round repeats all earlier payments.
+                payments += [Payment(bank.account, 1, f"PAY-{number}-{n}") for n in range(3)]
+                receipts.append(client.pay_many(bank, payments[-30:]))
+                activation = activation or pool.submit(network.raise_version, 3)
+                if is_last:
+                    break
+            activation.result()
+        network.crossing = bank, payments, receipts
+        yield network
+    finally:
+        network.localnet("down")
+
+
+def test_no_payment_is_lost_or_doubled_across_the_activation(network, client, tmp_path):
+    bank, payments, receipts = network.crossing
+    sent = [entry.reference for entry in client.statement(bank.account).entries if entry.change < 0]
+    assert sorted(sent) == sorted(make_reference(payment.reference) for payment in payments)
+    for receipt, is_bare in ((receipts[0][0], False), (receipts[-1][-1], True)):
+        assert (receipt.proof.subject.transfer.signatures == b"") == is_bare
+        (tmp_path / "receipt").write_bytes(receipt.proof.to_bytes())
+        assert network.run("receipt", "verify", tmp_path / "receipt")["outcome"] == "settled"
+
+
+def test_many_payments_go_in_bulks_unasked(network, shop, tmp_path):
+    bank = network.fund(tmp_path / "bank", "lattice")
+    payments = [Payment(shop, 1, f"PAY-{number}") for number in range(599)]
+    with network.client(transport=(counter := Counter())) as client:
+        *settled, rejected = client.pay_many(bank, [*payments, Payment(bytes(32), 1, "NOBODY")])
+        assert client.account(bank.account).balance == 401
+    assert all(receipt.settled for receipt in settled)
+    assert rejected.reason is Reason.UNKNOWN_RECEIVER
+    bulks = [decode(Transfer, bytes.fromhex(encoded)).order for encoded in set(counter.posted)]
+    assert sorted(len(bulk.members()) for bulk in bulks) == [88, 256, 256]
+
+
+def test_a_payment_made_meanwhile_is_dropped_from_its_bulk_alone(network, client, bank, shop):
+    def race(request, answer):
+        """Another machine pays just after this one has read the statement."""
+        if "/statement" in request.url.path and not raced:
+            raced.extend([client.pay(bank, shop, 1, "SAME"), client.pay(bank, shop, 9, "RIVAL")])
+        return answer
+
+    raced = []
+    with network.client(transport=Meddler(race), patience_s=300) as slow:
+        payments = [Payment(shop, 1, name) for name in ("SAME", "RIVAL", "NEW")]
+        same, rival, new = slow.pay_many(type(bank)(bank.signer(bank.keys)), payments)
+    assert isinstance(rival, Conflict)
+    assert (same.order, rival.first.order, new.settled) == (raced[0].order, raced[1].order, True)
+    assert client.account(bank.account).balance == 989
+
+
+def test_a_bulk_signed_apart_can_be_sent_again(client, bank, shop):
+    account = client.account(bank.account)
+    orders = [
+        Order(bank.account, bytes([n]) * 16, account.height + 200, Pay(shop, n)) for n in (1, 2)
+    ]
+    bulk = Order.bulk(orders).sign(bank.signer(account.keys), client.genesis.hash)
+    for _ in range(2):
+        assert [receipt.order for receipt in client.submit_bulk(bulk)] == orders
+
+
+def test_a_rekey_cannot_weaken_an_account(client, bank):
+    assert client.rekey(bank, Signer.generate("lattice"), "KEYS-1").settled
+    assert client.rekey(bank, Signer.generate("classical"), "KEYS-2").reason is Reason.WEAKER_KEYS
+
+
+def test_the_command_line_and_python_share_an_anchor(network, client, shop, state_dir):
+    client.tip()
+    ours = AnchorFile(state_dir, network.genesis.hash).read()
+    network.run("account", "show", shop.hex(), XDG_STATE_HOME=str(state_dir.parent))
+    network.run("account", "show", shop.hex())
+    assert AnchorFile(network.directory / "keyturn", network.genesis.hash).read() == ours
