@@ -76,24 +76,21 @@ impl SigningRecord {
         Self::create(data, &Recovered::default()).map(drop)
     }
 
-    /// Opens the record. One that is missing or damaged is written anew, with what could be saved
-    /// and the mark of a lost record.
+    /// Opens the record. One that is missing or damaged gets the mark of a lost record, and keeps
+    /// what could be saved.
     pub fn open(data: &Path) -> io::Result<(Self, Recovered)> {
         let path = Self::path(data);
         let bytes = durable::if_present(fs_err::read(&path))?.unwrap_or_default();
         let framing = Preamble::parse(&path, KIND, &bytes)?.map(|preamble| preamble.framing());
         let scan = framing.map(|framing| Scan::of(framing, &bytes)).unwrap_or_default();
-        let Scan { held, mut recovered, whole } = scan;
-        let (Some(framing), Some(last), true) = (framing, held.back(), whole) else {
+        let Scan { mut recovered, whole } = scan;
+        if !whole {
             tracing::warn!(path = %path.display(), "the signing record is missing or damaged");
             recovered.lost = true;
-            return Ok((Self::create(data, &recovered)?, recovered));
-        };
-        let file = OpenOptions::new().write(true).open(&path)?;
-        // A killed process may have written a frame that it never synced.
-        file.sync_data()?;
-        let (next_number, lost) = (last.number + 1, recovered.lost);
-        Ok((Self { held, next_number, lost, ..Self::empty(file, framing) }, recovered))
+        }
+        // The last frame may be only in the kernel's cache, and after a failed sync Linux no longer
+        // means to write it. Writing it again in place could tear one that is durable already.
+        Ok((Self::create(data, &recovered)?, recovered))
     }
 
     fn empty(file: File, framing: Framing) -> Self {
@@ -111,7 +108,9 @@ impl SigningRecord {
         let mut record = Self::empty(File::create(&draft)?, preamble.framing());
         record.file.write_all_at(&preamble.to_bytes(), 0)?;
         record.lost = contents.lost;
-        record.append_and_sync(&contents.records)?;
+        // A frame a height, so that each can go as early as it would have.
+        let heights = contents.records.chunk_by(|a, b| a.height() == b.height());
+        heights.chain([&[][..]]).try_for_each(|records| record.append_and_sync(records))?;
         durable::publish(&draft, &path)?;
         record.file = OpenOptions::new().write(true).open(&path)?;
         Ok(record)
@@ -169,7 +168,6 @@ impl Log for SigningRecord {
 /// What a file's bytes hold.
 #[derive(Default)]
 struct Scan {
-    held: VecDeque<Held>,
     recovered: Recovered,
     /// Whether nothing is missing but, at most, the last write.
     whole: bool,
@@ -183,24 +181,19 @@ impl Scan {
             let Some(head) = framing.head(&bytes[start..]) else { continue };
             highest_begun = head.key.max(highest_begun);
             if let Some((_, payload)) = framing.split(&bytes[start..]) {
-                frames.insert(head.key, (start as u64, head.frame_bytes(), payload));
+                frames.insert(head.key, payload);
             }
         }
         let decode = |payload| borsh::from_slice::<Entry<Vec<Record>>>(payload).ok();
-        let Some((&last, &(_, _, payload))) = frames.last_key_value() else {
+        let Some((&last, &payload)) = frames.last_key_value() else {
             return Self::default();
         };
         let Some(Entry { oldest_needed, lost, .. }) = decode(payload) else {
             return Self::default();
         };
-        let (mut held, mut records) = (VecDeque::new(), Vec::new());
-        for (&number, &(start, bytes, payload)) in frames.range(oldest_needed..) {
-            if let Some(entry) = decode(payload) {
-                held.push_back(Held::new(number, start, bytes, &entry.records));
-                records.extend(entry.records);
-            }
-        }
-        let whole = oldest_needed + held.len() as u64 == last + 1 && highest_begun <= last + 1;
-        Self { held, recovered: Recovered { records, lost }, whole }
+        let entries = frames.range(oldest_needed..).filter_map(|(_, payload)| decode(payload));
+        let writes: Vec<_> = entries.map(|entry| entry.records).collect();
+        let whole = oldest_needed + writes.len() as u64 == last + 1 && highest_begun <= last + 1;
+        Self { recovered: Recovered { records: writes.concat(), lost }, whole }
     }
 }

@@ -44,7 +44,8 @@ fn a_missing_record_stays_lost_across_restarts_until_it_is_cleared() {
     let (mut record, recovered) = SigningRecord::open(data.path()).unwrap();
     assert!(recovered.lost);
     record.append_and_sync(&[vote(1, 64)]).unwrap();
-    assert!(reopen(data.path()).lost);
+    let (mut record, recovered) = SigningRecord::open(data.path()).unwrap();
+    assert!(recovered.lost);
     record.set_lost(false).unwrap();
     assert_eq!(reopen(data.path()), Recovered { records: vec![vote(1, 64)], lost: false });
 }
@@ -125,4 +126,18 @@ fn recycling_keeps_every_needed_record_and_the_file_small() {
         }
     }
     assert!(bytes(&data).len() < 300_000);
+}
+
+#[test]
+fn what_a_start_recovers_does_not_rest_on_the_writes_of_the_last_process() {
+    let (data, mut record) = fresh();
+    record.append_and_sync(&[vote(1, 64)]).unwrap();
+    let earlier =
+        fs::OpenOptions::new().write(true).open(SigningRecord::path(data.path())).unwrap();
+    let recovered = reopen(data.path());
+
+    // As if the pages that it read had never reached the disk, though a second sync succeeded.
+    earlier.set_len(0).unwrap();
+    assert_eq!(recovered, Recovered { records: vec![vote(1, 64)], lost: false });
+    assert_eq!(reopen(data.path()), recovered);
 }
