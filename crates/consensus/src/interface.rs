@@ -41,6 +41,7 @@ pub enum Input {
     /// A round's leader has made this proposal.
     Proposed(Proposal),
     /// The block is valid, and it and its batches will be on disk before any later vote leaves.
+    /// The core acts on this and on `GiveUp` at once or not at all, so they may be repeated.
     Valid(Hash),
     /// Sign this proposal. [`Core::may_propose`](crate::Core::may_propose) must allow it.
     Propose(Proposal),

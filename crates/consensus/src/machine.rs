@@ -42,7 +42,7 @@ impl Core {
     /// If the height falls, or if a proposal is asked for that rule 1 forbids.
     pub fn step(&mut self, input: Input) -> Vec<Action> {
         let mut actions = Vec::new();
-        let mut proposal = None;
+        let mut wanted = Vec::new();
         match (input, &mut self.open) {
             (Input::Open(height, schedule), open) => {
                 assert!(open.as_ref().is_none_or(|open| open.height < height), "the chain grows");
@@ -62,10 +62,10 @@ impl Core {
                 open.on_certificate(held, true, &mut actions);
             }
             (Input::Proposed(proposal), Some(open)) => open.on_proposal(proposal),
-            (Input::Valid(block), Some(open)) => open.on_valid(block),
-            (Input::GiveUp, Some(open)) => open.give_up(),
-            (Input::Propose(wanted), Some(open)) => {
-                proposal = Some(open.propose(wanted).expect("rule 1: a proposal is justified"));
+            (Input::Valid(block), Some(open)) => wanted = open.prepares(block, &self.own),
+            (Input::GiveUp, Some(open)) => wanted = open.skips(),
+            (Input::Propose(proposal), Some(open)) => {
+                wanted.push(open.propose(proposal).expect("rule 1: a proposal is justified"));
                 assert!(self.may_propose(), "rule 1: a voter signs one proposal a round");
             }
             (Input::Answer(answer), Some(open)) => {
@@ -80,21 +80,22 @@ impl Core {
         if let Some(open) = &self.open {
             self.recovery.conclude(open, &mut self.own, &mut actions);
         }
-        while self.is_voting()
+        if self.is_voting()
             && let Some(open) = &mut self.open
         {
             open.take_part(&self.own, &mut actions);
-            let Some(statement) = proposal.take().or_else(|| open.next_vote(&self.own)) else {
-                break;
-            };
-            self.sign(statement, &mut actions);
+            for statement in open.commits().into_iter().chain(wanted) {
+                // Rules 2 to 4: one prepare a round, and only the first of commit and skip.
+                if self.own.allows(&statement) && self.keys.is_ok() {
+                    self.sign(statement, &mut actions);
+                }
+            }
         }
         actions
     }
 
     /// The only place where a vote or a proposal is signed.
     fn sign(&mut self, statement: Statement, actions: &mut Vec<Action>) {
-        assert!(self.own.allows(&statement), "a validator never equivocates");
         let seat = self.seat().expect("a voter is a member");
         match self.signer.vote(seat, statement) {
             Ok(vote) => self.own.cast(vote, actions),

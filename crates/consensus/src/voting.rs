@@ -3,7 +3,7 @@
 //! No honest validator signs both commit and skip in a round. So a commit certificate rules out a
 //! skip certificate of its round, and every later justified proposal carries the same block.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use keyturn_chain::{Ballot, Committee, Height, Round, Schedule, Statement};
@@ -21,11 +21,8 @@ pub struct OpenHeight {
     certificates: Certificates,
     /// Certificates that a vote may rest on, and that are not in the record yet.
     unstored: Vec<Certified>,
-    /// The first proposal of each round that is not over.
+    /// The first proposal of each round that is not over, until it has been answered.
     proposals: BTreeMap<Round, Proposal>,
-    valid: BTreeSet<Hash>,
-    /// The last round on which this node has given up.
-    given_up: Option<Round>,
 }
 
 impl OpenHeight {
@@ -37,8 +34,6 @@ impl OpenHeight {
             certificates: Certificates::default(),
             unstored: Vec::new(),
             proposals: BTreeMap::new(),
-            valid: BTreeSet::new(),
-            given_up: None,
         }
     }
 
@@ -66,14 +61,6 @@ impl OpenHeight {
         }
     }
 
-    pub fn on_valid(&mut self, block: Hash) {
-        self.valid.insert(block);
-    }
-
-    pub fn give_up(&mut self) {
-        self.given_up = Some(self.round);
-    }
-
     /// Rule 5: its round never falls.
     fn enter(&mut self, round: Round, prepared: bool, actions: &mut Vec<Action>) {
         if round > self.round {
@@ -99,39 +86,28 @@ impl OpenHeight {
             .then(|| self.statement(round, Ballot::Propose { block, prepared }))
     }
 
-    /// The next vote that the rules call for, beside those in `own`.
-    pub fn next_vote(&self, own: &OwnVotes) -> Option<Statement> {
-        // Commits go out even once the height is decided here, since peers may need every vote.
-        let is_undecided = self.certificates.committed().is_none();
-        let others = self.prepares_again(own).chain(self.prepare()).chain(self.skips());
-        let mut votes = self.commits().chain(others.filter(|_| is_undecided));
-        votes.find(|statement| own.allows(statement))
+    /// Rule 2: prepare the current round's proposal, if it is justified and of this `valid` block.
+    /// Rule 7: also prepare that block again for each of the [`Self::uncertified_commits`] on it.
+    pub fn prepares(&mut self, valid: Hash, own: &OwnVotes) -> Vec<Statement> {
+        let is_fit = |it: &Proposal| it.block == valid && self.certificates.justify(*it);
+        let now = self.proposals.get(&self.round).is_some_and(is_fit).then_some(self.round);
+        self.proposals.retain(|round, _| Some(*round) != now);
+        let again = self.uncertified_commits(own).filter(|(_, block)| *block == valid);
+        let rounds = again.map(|(round, _)| round).chain(now);
+        rounds.map(|round| self.statement(round, Ballot::Prepare(valid))).collect()
     }
 
-    /// Rule 2: prepare the current round's proposal, if it is justified and its block is valid.
-    fn prepare(&self) -> Option<Statement> {
-        let proposal = *self.proposals.get(&self.round)?;
-        (self.certificates.justify(proposal) && self.valid.contains(&proposal.block))
-            .then(|| self.statement(proposal.round, Ballot::Prepare(proposal.block)))
-    }
-
-    /// Rule 3: commit in each round that has a prepare certificate, unless it skipped that round.
-    fn commits(&self) -> impl Iterator<Item = Statement> {
+    /// Rule 3: commit in each round that has a prepare certificate. That holds even once the height
+    /// is decided here, since peers may need every vote.
+    pub fn commits(&self) -> Vec<Statement> {
         let prepared = self.certificates.prepared();
-        prepared.map(|(round, block)| self.statement(round, Ballot::Commit(block)))
+        prepared.map(|(round, block)| self.statement(round, Ballot::Commit(block))).collect()
     }
 
-    /// Rule 4: skip every round up to the one given up, but for those in which it sent commit. An
-    /// earlier round that is left with no certificate would bar every later proposal.
-    fn skips(&self) -> impl Iterator<Item = Statement> {
-        let rounds = self.given_up.into_iter().flat_map(|last| 0..=last.0);
-        rounds.map(|round| self.statement(Round(round), Ballot::Skip))
-    }
-
-    /// Rule 7: prepare each block of [`Self::uncertified_commits`] again, once it is valid.
-    fn prepares_again(&self, own: &OwnVotes) -> impl Iterator<Item = Statement> {
-        let valid = self.uncertified_commits(own).filter(|(_, block)| self.valid.contains(block));
-        valid.map(|(round, block)| self.statement(round, Ballot::Prepare(block)))
+    /// Rule 4: skip every round so far. An earlier one that is left with no certificate would bar
+    /// every later proposal.
+    pub fn skips(&self) -> Vec<Statement> {
+        (0..=self.round.0).map(|round| self.statement(Round(round), Ballot::Skip)).collect()
     }
 
     /// The commit votes of a lost record whose prepare certificate this node no longer has. It cannot

@@ -3,6 +3,7 @@
 pub mod bench;
 pub mod faults;
 pub mod history;
+pub mod model;
 mod probe;
 pub mod sim;
 
@@ -18,6 +19,8 @@ pub enum Command {
     Sim(sim::Args),
     /// Predicts waits, CPU and traffic, on simulated machines with one core, a link and a disk.
     Predict(sim::timed::Args),
+    /// Explores every state of the consensus core in a small network, for forks and dead ends.
+    Model(model::Args),
     /// Runs real processes under load and faults, and checks every promise against the record.
     Faults(faults::Args),
     /// Measures the product on this machine.
@@ -33,6 +36,7 @@ impl Command {
             Self::History(args) => args.run(),
             Self::Sim(args) => args.run(),
             Self::Predict(args) => args.run(),
+            Self::Model(args) => args.run(),
             Self::Faults(args) => args.run(),
             Self::Bench(command) => command.run(),
         }

@@ -1,0 +1,224 @@
+//! The states of the whole network, and the steps between them.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
+
+use hashbrown::HashMap;
+use keyturn_chain::{Ballot, Height, Round, Statement};
+use keyturn_crypto::Hash;
+
+use super::node::{Event, Node, RecordFate, Verdict};
+use super::scenario::{Faults, Scenario};
+use super::statements::{Id, MAX_HEIGHT, Statements, block};
+use super::world::{LIAR, Reply, Shown, World};
+
+/// The number of each honest validator's local state. No message is in it: the network may bring
+/// anything that was ever signed, at any time or never.
+pub type State = [u32; 3];
+
+/// A state and its rotations behave alike, so the least stands for all.
+pub fn canonical([a, b, c]: State) -> State {
+    [a, b, c].min([b, c, a]).min([c, a, b])
+}
+
+/// The statements that have a certificate, given what each honest validator has signed.
+pub fn certifiable([a, b, c]: [Statements; 3], with_fourth: bool) -> Statements {
+    if with_fourth { (a & b) | (a & c) | (b & c) } else { a & b & c }
+}
+
+pub fn check_agreement(certificates: Statements, height: Height) -> Verdict {
+    let mut commits = certificates.at(height).filter(|id| id.is_commit());
+    let Some(first) = commits.next() else { return Ok(()) };
+    let other = commits.find(|it| it.statement().ballot != first.statement().ballot);
+    other.map_or(Ok(()), |other| Err(format!("a fork: {first:?} and {other:?} have certificates")))
+}
+
+/// A local state, with what is often asked of it.
+pub struct Local {
+    pub node: Node,
+    pub height: Height,
+    pub round: Round,
+    pub is_voting: bool,
+    /// What its core answers to an inquiry.
+    reply: Reply,
+}
+
+/// Every local state so far. A core runs each of its steps once, however many networks take it.
+pub struct Network {
+    pub scenario: Scenario,
+    /// Certificates that exist whatever has been signed. On a moving chain only heights matter, so
+    /// each height's first round is taken as prepared, which gives the adversary more than it has.
+    pub granted: Statements,
+    world: World,
+    locals: Vec<Local>,
+    /// By a hash of all their fields, so that a new field of the core cannot be overlooked.
+    numbers: HashMap<Hash, u32>,
+    /// The first outcome is the usual one, and the rest follow torn writes.
+    outcomes: HashMap<(u32, Event), Rc<[u32]>>,
+}
+
+impl Network {
+    pub fn new(scenario: Scenario) -> Self {
+        let (numbers, outcomes) = Default::default();
+        let prepared = |height| Statement {
+            height: Height(height),
+            round: Round(0),
+            ballot: Ballot::Prepare(block(0)),
+        };
+        let heights = (1..=MAX_HEIGHT.0).filter(|_| scenario.faults == Faults::LiarAndLostDisks);
+        let granted = heights.map(prepared).filter_map(Id::of).collect();
+        Self {
+            scenario,
+            granted,
+            world: World::on_this_thread(),
+            locals: Vec::new(),
+            numbers,
+            outcomes,
+        }
+    }
+
+    pub fn first_state(&mut self) -> Verdict<State> {
+        Ok([self.number(Node::new(&self.world)?); 3])
+    }
+
+    pub fn locals(&self, state: State) -> [&Local; 3] {
+        state.map(|number| self.local(number))
+    }
+
+    pub fn local(&self, number: u32) -> &Local {
+        &self.locals[number as usize]
+    }
+
+    pub fn local_states(&self) -> usize {
+        self.locals.len()
+    }
+
+    fn number(&mut self, node: Node) -> u32 {
+        *self.numbers.entry(Hash::raw(format!("{node:?}").as_bytes())).or_insert_with(|| {
+            let core = &node.core;
+            let report = core.answer(core.inquiry(), Vec::new()).expect("it has its key").report;
+            let (height, voting, record_lost) =
+                (report.open_height, report.voting, report.record_lost);
+            let reply = Reply { from: 0, height, voting, record_lost, shown: Shown::Nothing };
+            let (height, round, is_voting) = (core.height(), core.round(), core.is_voting());
+            self.locals.push(Local { node, height, round, is_voting, reply });
+            self.locals.len() as u32 - 1
+        })
+    }
+
+    /// The local states that `event` may take the one numbered `from` to.
+    pub fn outcomes(&mut self, from: u32, event: Event) -> Verdict<Rc<[u32]>> {
+        if let Some(known) = self.outcomes.get(&(from, event)) {
+            return Ok(known.clone());
+        }
+        let (node, world) = (&self.locals[from as usize].node, &self.world);
+        let tears =
+            self.scenario.faults == Faults::LiarAndCrashes && node.core.height() == Height(1);
+        let run = || -> Verdict<Vec<Node>> {
+            let next = node.after(event, world)?;
+            // A proposal that gets no vote now is left for later, when it may get one.
+            if matches!(event, Event::Proposal { .. } | Event::Valid(_))
+                && next.sent == node.sent
+                && next.disk.votes == node.disk.votes
+            {
+                return Ok(vec![node.clone()]);
+            }
+            let torn = if tears { node.after_torn_writes(event, world)? } else { Vec::new() };
+            Ok([next].into_iter().chain(torn).collect())
+        };
+        let nodes = catch_unwind(AssertUnwindSafe(run)).map_err(|_| "its core panics")??;
+        let numbers: Rc<[u32]> = nodes.into_iter().map(|node| self.number(node)).collect();
+        self.outcomes.insert((from, event), numbers.clone());
+        Ok(numbers)
+    }
+
+    /// What the `distance`th validator after `asker` would answer now.
+    pub fn reply(&self, state: State, asker: usize, distance: u8) -> Reply {
+        let peer = self.locals(state)[(asker + usize::from(distance)) % state.len()];
+        Reply { from: distance, ..peer.reply }
+    }
+
+    fn certificates(&self, state: State) -> Statements {
+        certifiable(self.locals(state).map(|it| it.node.sent), self.scenario.has_liar())
+            | self.granted
+    }
+
+    pub fn check_agreement(&self, state: State) -> Verdict {
+        let certificates = self.certificates(state);
+        (1..=self.scenario.heights).try_for_each(|at| check_agreement(certificates, Height(at)))
+    }
+
+    pub fn lost_disks(&self, state: State) -> u8 {
+        self.locals(state).iter().map(|it| it.node.lost_disks).sum()
+    }
+
+    /// All that can happen to the validator at `place`.
+    pub fn events(&self, state: State, place: usize, events: &mut Vec<Event>) {
+        self.voting_events(state[place], self.certificates(state), events);
+        let locals = self.locals(state);
+        if self.lost_disks(state) < self.scenario.lost_disks {
+            use RecordFate::{Kept, Missing, RolledBack};
+            let fates = |at| [Kept, Missing, RolledBack].map(|it| Event::LoseDisk(Height(at), it));
+            match self.scenario.is_plain() {
+                true => events.push(Event::LoseDisk(Height(1), Missing)),
+                false => events.extend((1..=locals[place].height.0).flat_map(fates)),
+            }
+        }
+        if locals[place].node.lost_disks > 0 {
+            self.recovery_events(state, place, events);
+        }
+    }
+
+    /// What can happen to a validator whose disk is whole, if these `certificates` exist.
+    pub fn voting_events(&self, number: u32, certificates: Statements, events: &mut Vec<Event>) {
+        let Scenario { faults, heights, rounds, blocks, .. } = self.scenario;
+        let Local { node, height, round, is_voting, .. } = self.local(number);
+        let only_commits = faults == Faults::LiarAndLostDisks;
+        for id in certificates.at(*height) {
+            if id.is_commit() {
+                events.extend((height.0 < heights).then_some(Event::Commit));
+            } else if !node.held.at(*height).any(|held| held.is_like(id))
+                && (*is_voting || !only_commits)
+            {
+                events.push(Event::Certificate(id));
+            }
+        }
+        if *is_voting && round.0 < rounds && !only_commits {
+            let earlier = (0..round.0).map(|it| Some(Round(it))).chain([None]);
+            let proposals =
+                |prepared| (0..blocks).map(move |block| Event::Proposal { block, prepared });
+            events.extend(earlier.flat_map(proposals).chain([Event::GiveUp]));
+        }
+        events.extend((faults == Faults::LiarAndCrashes).then_some(Event::Reboot));
+    }
+
+    fn recovery_events(&self, state: State, place: usize, events: &mut Vec<Event>) {
+        let Local { node, height, .. } = self.locals(state)[place];
+        let honest = [1, 2].map(|distance| self.reply(state, place, distance));
+        let honest = honest.into_iter().filter(|reply| reply.height <= *height);
+        let showing = |reply, shown| Event::Answer(Reply { shown, ..reply });
+        if self.scenario.has_liar() {
+            events.extend(honest.map(Event::Answer));
+            for height in [Height(1), *height] {
+                let lie = Reply {
+                    from: LIAR,
+                    height,
+                    voting: true,
+                    record_lost: false,
+                    shown: Shown::Nothing,
+                };
+                let shown = [Shown::Nothing, Shown::All, Shown::SignedAnew, Shown::FarOff];
+                let kinds = if self.scenario.is_plain() { 1 } else { shown.len() };
+                events.extend(shown[..kinds].iter().map(|shown| showing(lie, *shown)));
+            }
+        } else {
+            events.push(Event::Stall);
+            events.extend((0..self.scenario.blocks).map(Event::Valid));
+            for reply in honest {
+                let each = node.sent.since(reply.height.back(1)).iter().map(Shown::One);
+                events
+                    .extend(each.chain([Shown::Nothing, Shown::All]).map(|it| showing(reply, it)));
+            }
+        }
+    }
+}

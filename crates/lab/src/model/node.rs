@@ -1,0 +1,235 @@
+//! One honest validator: its core, its disk, and the checks on all that it signs.
+
+use keyturn_chain::{Ballot, Height, Round, Statement};
+use keyturn_consensus::{Action, Core, Input, Proposal, Standing};
+
+use super::statements::{Id, Statements, block};
+use super::world::{LIAR, Reply, Shown, World};
+
+pub type Verdict<T = ()> = Result<T, String>;
+
+/// What can happen to one validator.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Event {
+    Certificate(Id),
+    /// A proposal for its current round, of a block that proves valid.
+    Proposal {
+        block: u8,
+        prepared: Option<Round>,
+    },
+    Valid(u8),
+    GiveUp,
+    /// It gets the open height's committed block.
+    Commit,
+    Stall,
+    Answer(Reply),
+    /// It crashes, starts again, and resumes in a stall.
+    Reboot,
+    /// It starts again with the chain below this height, and with this record.
+    LoseDisk(Height, RecordFate),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum RecordFate {
+    Kept,
+    Missing,
+    /// It is as old as the chain, and looks intact.
+    RolledBack,
+}
+
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Disk {
+    pub votes: Statements,
+    pub certificates: Statements,
+    pub lost: bool,
+}
+
+#[derive(Debug, Clone)]
+pub struct Node {
+    pub core: Core,
+    pub disk: Disk,
+    /// The certificates of the open height that this process holds.
+    pub held: Statements,
+    /// All that any process of this validator has signed.
+    pub sent: Statements,
+    /// The highest height at which it signed something that its disk has since lost.
+    pub forgotten: Height,
+    pub lost_disks: u8,
+    /// Whether this process has been told of a stall.
+    pub has_stalled: bool,
+}
+
+/// The model's own reading of the rule, apart from the product's.
+fn contradicts(a: Statement, b: Statement) -> bool {
+    let is_prepare = |it: Statement| matches!(it.ballot, Ballot::Prepare(_));
+    a.round == b.round && a.ballot != b.ballot && is_prepare(a) == is_prepare(b)
+}
+
+impl Node {
+    /// A validator that has just begun to vote at height 1.
+    pub fn new(world: &World) -> Verdict<Self> {
+        let none = Statements::default();
+        let mut node = Self {
+            core: Core::new(world.start(none, false)),
+            disk: Disk::default(),
+            held: none,
+            sent: none,
+            forgotten: Height::GENESIS,
+            lost_disks: 0,
+            has_stalled: false,
+        };
+        node.reboot(Height(1), world)?;
+        Ok(node)
+    }
+
+    pub fn after(&self, event: Event, world: &World) -> Verdict<Self> {
+        let (mut next, open) = (self.clone(), self.core.height());
+        match event {
+            Event::Reboot => next.reboot(open, world)?,
+            Event::LoseDisk(open, fate) => next.lose_disk(open, fate, world)?,
+            _ => {
+                next.has_stalled |= event == Event::Stall;
+                match event {
+                    Event::Certificate(id) => next.held.insert(id),
+                    Event::Commit => next.held = Statements::default(),
+                    _ => {}
+                }
+                self.inputs(event, world).into_iter().try_for_each(|input| next.step(input))?;
+                match event {
+                    Event::Commit => next.restore_certificates(world)?,
+                    Event::GiveUp => next.check_no_round_is_left_open()?,
+                    _ => {}
+                }
+            }
+        }
+        Ok(next)
+    }
+
+    /// What becomes of it if it crashes with only the first few writes of `event` on disk.
+    pub fn after_torn_writes(&self, event: Event, world: &World) -> Verdict<Vec<Self>> {
+        let mut core = self.core.clone();
+        let mut actions: Vec<_> =
+            self.inputs(event, world).into_iter().flat_map(|input| core.step(input)).collect();
+        actions.retain(|action| matches!(action, Action::Cast(_) | Action::Store(_)));
+        let torn = |count: usize| {
+            let mut next = self.clone();
+            actions[..count].iter().try_for_each(|action| next.obey(action))?;
+            next.reboot(self.core.height(), world).map(|()| next)
+        };
+        (1..actions.len()).map(torn).collect()
+    }
+
+    fn inputs(&self, event: Event, world: &World) -> Vec<Input> {
+        match event {
+            Event::Certificate(id) => vec![Input::Certificate(world.certificate(id))],
+            Event::Proposal { block: number, prepared } => {
+                let proposal =
+                    Proposal { round: self.core.round(), block: block(number), prepared };
+                vec![Input::Proposed(proposal), Input::Valid(proposal.block)]
+            }
+            Event::Valid(number) => vec![Input::Valid(block(number))],
+            Event::GiveUp => vec![Input::GiveUp],
+            Event::Commit => vec![Input::Open(self.core.height().next(), world.schedule.clone())],
+            Event::Stall => vec![Input::Stalled],
+            Event::Answer(reply) => {
+                vec![Input::Answer(world.answer(self.core.inquiry(), reply, self.sent))]
+            }
+            Event::Reboot | Event::LoseDisk(..) => Vec::new(),
+        }
+    }
+
+    fn start(&mut self, open: Height, world: &World) -> Verdict {
+        self.core = Core::new(world.start(self.disk.votes, self.disk.lost));
+        (self.held, self.has_stalled) = (Statements::default(), false);
+        self.step(Input::Open(open, world.schedule.clone()))?;
+        self.restore_certificates(world)
+    }
+
+    fn restore_certificates(&mut self, world: &World) -> Verdict {
+        self.disk.certificates.at(self.core.height()).try_for_each(|id| {
+            self.held.insert(id);
+            self.step(Input::StoredCertificate(world.certificate(id)))
+        })
+    }
+
+    /// An intact record holds all that peers could show, so it does not matter which of them answer.
+    fn reboot(&mut self, height: Height, world: &World) -> Verdict {
+        self.start(height, world)?;
+        self.step(Input::Stalled)?;
+        [1, LIAR].into_iter().try_for_each(|from| {
+            let reply =
+                Reply { from, height, voting: false, record_lost: false, shown: Shown::Nothing };
+            self.step(Input::Answer(world.answer(self.core.inquiry(), reply, self.sent)))
+        })
+    }
+
+    fn lose_disk(&mut self, open: Height, fate: RecordFate, world: &World) -> Verdict {
+        let before = self.disk.votes;
+        self.disk = match fate {
+            RecordFate::Kept => self.disk,
+            RecordFate::Missing => Disk { lost: true, ..Disk::default() },
+            RecordFate::RolledBack => {
+                let votes = self.sent.since(open.back(2)) - self.sent.since(open);
+                Disk { votes, ..Disk::default() }
+            }
+        };
+        let forgotten = (before - self.disk.votes).iter().last().map(|id| id.statement().height);
+        self.forgotten = self.forgotten.max(forgotten.unwrap_or_default());
+        self.lost_disks += 1;
+        self.start(open, world)
+    }
+
+    fn step(&mut self, input: Input) -> Verdict {
+        self.core.step(input).iter().try_for_each(|action| self.obey(action))?;
+        if self.core.standing() == Standing::Twin {
+            return Err("it stops for a twin that it lacks".into());
+        }
+        if self.core.is_record_lost() != self.disk.lost {
+            return Err("its disk does not say whether its record is lost".into());
+        }
+        Ok(())
+    }
+
+    fn obey(&mut self, action: &Action) -> Verdict {
+        let id = |statement| Id::of(statement).ok_or(format!("it records {statement:?}"));
+        match action {
+            Action::Cast(vote) => self.cast(id(vote.statement)?)?,
+            Action::Adopt(vote) => self.disk.votes.insert(id(vote.statement)?),
+            Action::Store(held) => self.disk.certificates.insert(id(held.statement)?),
+            Action::MarkLost(lost) => self.disk.lost = *lost,
+            Action::DiscardBelow(height) => {
+                self.disk.votes = self.disk.votes.since(*height);
+                self.disk.certificates = self.disk.certificates.since(*height);
+            }
+            Action::Enter { .. } => {}
+        }
+        Ok(())
+    }
+
+    /// Rule 4. A round that it leaves open is a dead end only once the last holder of its certificate
+    /// is gone too, which takes more validators than the model has.
+    fn check_no_round_is_left_open(&self) -> Verdict {
+        let own = || self.disk.votes.at(self.core.height()).map(Id::statement);
+        let ends = |it: Statement| !matches!(it.ballot, Ballot::Prepare(_));
+        let is_open = |round: &u32| !own().any(|it| it.round.0 == *round && ends(it));
+        let left = (0..=self.core.round().0).find(is_open);
+        left.map_or(Ok(()), |round| Err(format!("it neither commits nor skips round {round}")))
+    }
+
+    fn cast(&mut self, id: Id) -> Verdict {
+        let statement = id.statement();
+        let has_forgotten = statement.height <= self.forgotten;
+        if has_forgotten && !self.has_stalled {
+            return Err(format!("it signs {id:?} with no stall, and has forgotten votes there"));
+        }
+        let known = if has_forgotten { self.disk.votes } else { self.sent };
+        if let Some(old) =
+            known.at(statement.height).find(|it| contradicts(it.statement(), statement))
+        {
+            return Err(format!("it signs {id:?} after {old:?}"));
+        }
+        self.sent.insert(id);
+        self.disk.votes.insert(id);
+        Ok(())
+    }
+}
