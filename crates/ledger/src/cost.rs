@@ -30,7 +30,7 @@ pub fn of_transfer(transfer: &Transfer) -> Duration {
 }
 
 /// To find that its signatures are not its sender's.
-pub(crate) fn of_forgery(transfer: &Transfer) -> Duration {
+pub fn of_forgery(transfer: &Transfer) -> Duration {
     of_transfer(transfer) + LONE_CHECK
 }
 

@@ -68,6 +68,12 @@ pub enum Consensus {
         voting: bool,
     },
     Draft(Draft),
+    /// The receiver's votes keep reaching the sender late.
+    Complaint,
+    /// The sender asks to be passed over as a leader for some blocks, from this height on.
+    Limping {
+        from: Height,
+    },
 }
 
 /// The batches that a leader has begun to build a block from, so that its peers can execute them
@@ -133,7 +139,7 @@ impl Cargo {
 impl Message {
     /// Release 0.1 closes a link on a message that it does not know, so its links go without those.
     pub fn is_understood_by_release_1(&self) -> bool {
-        true
+        !matches!(self, Self::Consensus(Consensus::Complaint | Consensus::Limping { .. }))
     }
 
     /// Whether it is large and can wait, so that a link lets votes overtake it.

@@ -148,7 +148,7 @@ fn what_was_spread_to_a_lane_that_falls_silent_is_in_the_next_block() {
 }
 
 #[test]
-fn only_after_a_large_block_does_a_transfer_travel_during_the_votes_on_the_next() {
+fn only_after_a_dear_block_does_a_transfer_travel_before_the_cut() {
     for (payments, is_early) in [(40, false), (600, true)] {
         let setup = Setup { outliers: false, ..Setup::new(4) };
         let mut network = Simulation::with(Seed(5), setup);
@@ -156,17 +156,14 @@ fn only_after_a_large_block_does_a_transfer_travel_during_the_votes_on_the_next(
         network.wait_until_voting(0..4);
         let block: Vec<_> = (0..payments).map(|turn| network.pay_at(turn % 4)).collect();
         network.wait_for(|network| network.outcome_of(block[0]).is_some());
-        let (open, sent) = (network.height().next(), tap(&mut network));
-        let is_proposal =
-            |sent: &Message| matches!(sent, Message::Consensus(Consensus::Proposal(_)));
-        network.wait_for(|_| sent.borrow().iter().any(is_proposal));
-        sent.borrow_mut().clear();
-        let payment = network.pay_at((network.leader(Round(0)) + 1) % 4);
+        let (last, sent) = (network.height(), tap(&mut network));
+        let payment = network.pay_at(0);
 
-        network.run_until(open + 1);
-        assert_eq!(network.outcome_of(payment).map(|(height, _)| height), Some(open + 1));
+        network.run_until(last + 1);
+        assert_eq!(network.outcome_of(payment).map(|(height, _)| height), Some(last + 1));
+        // A batch carries the height of its lane's last cut.
         let first = sent.borrow().iter().find_map(loaded_batch_height);
-        assert_eq!(first, Some(if is_early { open } else { open + 1 }));
+        assert_eq!(first, Some(if is_early { last } else { last + 1 }));
     }
 }
 

@@ -16,8 +16,6 @@ const SLICE: Duration = Duration::from_millis(2);
 /// forwards then is dropped. An honest node forwards only what it has checked itself.
 const PEER_WASTE: Duration = Duration::from_millis(10);
 
-const FORGERY: Duration = Duration::from_micros(50);
-
 pub(super) struct Forwarded {
     max_block_bytes: u32,
     bytes: usize,
@@ -100,7 +98,7 @@ fn check(state: &State, slice: Bundle, fit: &mut Bundle) -> Duration {
     for (transfer, answer) in slice.transfers.into_iter().zip(answers) {
         match answer {
             Admissibility::Fit => fit.transfers.push(transfer),
-            Admissibility::Refused(Refusal::Signature(_)) => waste += FORGERY,
+            Admissibility::Refused(Refusal::Signature(_)) => waste += cost::of_forgery(&transfer),
             _ => {}
         }
     }

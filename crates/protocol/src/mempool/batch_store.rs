@@ -7,14 +7,15 @@ use keyturn_chain::{Committee, Height, ValidatorId};
 use keyturn_crypto::Hash;
 use keyturn_ledger::Batch;
 
-use super::Limits;
-use super::suspects::Suspects;
+use super::{Limits, Load};
 use crate::{BatchRef, Block};
 
 /// A batch that no block has named this many heights after its own is dropped.
 const BATCH_LIFE: u64 = 2;
-/// A lane sends at most three batches a height, and a peer may be a little ahead.
-const MAX_WAITING: usize = 8;
+/// A lane sends at most six batches a height, and a peer may be a height ahead.
+const MAX_WAITING: usize = 16;
+/// Release 0.1 holds no more of one lane, so a lane never has more outstanding.
+const MAX_OUTSTANDING: usize = 8;
 /// A lane that sent this many transfers for one block will almost surely send some for the next.
 const BUSY_TRANSFERS: usize = 5;
 
@@ -30,7 +31,6 @@ struct Lane {
     /// The height of its latest batch, and the last height at which it was busy.
     sent_at: Height,
     busy_at: Option<Height>,
-    last_bytes: usize,
 }
 
 #[derive(Debug, Default)]
@@ -47,9 +47,8 @@ pub struct BatchStore {
     by_short: HashMap<u64, Arc<Batch>>,
     /// What peers say that they hold.
     holders: BTreeMap<ValidatorId, BTreeSet<u64>>,
-    pub suspects: Suspects,
-    /// The bytes of the last committed block's batches.
-    pub last_block_bytes: usize,
+    /// The batches of the last committed block.
+    pub last_block: Load,
 }
 
 impl BatchStore {
@@ -76,13 +75,12 @@ impl BatchStore {
         }
         let lane = self.lanes.entry(batch.lane()).or_default();
         lane.sent_at = batch.height();
-        lane.last_bytes = batch.bytes() as usize;
         if batch.transfers.len() >= BUSY_TRANSFERS && batch.height() >= self.open {
             lane.busy_at = Some(batch.height());
         }
         let stored: usize = lane.waiting.iter().map(|held| held.bytes() as usize).sum();
         if lane.waiting.len() >= MAX_WAITING
-            || lane.last_bytes > limits.batch()
+            || batch.bytes() as usize > limits.batch()
             || stored > 2 * limits.batch()
             || batch.height() > self.open + BATCH_LIFE
         {
@@ -119,9 +117,13 @@ impl BatchStore {
         self.open = open;
         self.named.clear();
         self.holders.clear();
-        self.suspects.advance(open);
         let done: BTreeSet<_> =
             committed.iter().flat_map(|block| &block.batches).map(|named| named.hash).collect();
+        if let Some(block) = committed {
+            let held = block.batches.iter().filter_map(|named| self.get(&named.hash));
+            let bytes = block.batches.iter().map(|named| named.bytes as usize).sum();
+            self.last_block = Load { bytes, cost: held.map(|batch| batch.cost()).sum() };
+        }
         // Peers that are a little behind may still pull these, and a late copy must not wait anew.
         for hash in &done {
             self.held.entry(*hash).and_modify(|(_, until)| *until = open.max(*until));
@@ -133,13 +135,27 @@ impl BatchStore {
         for lane in self.lanes.values_mut() {
             lane.waiting.retain(|batch| batch.height() >= oldest && !done.contains(&batch.hash()));
         }
-        if let Some(block) = committed {
-            self.last_block_bytes = block.batches.iter().map(|named| named.bytes as usize).sum();
-        }
     }
 
     pub fn waiting(&self) -> impl Iterator<Item = &Arc<Batch>> {
         self.lanes.values().flat_map(|lane| &lane.waiting)
+    }
+
+    pub fn waiting_in(&self, lane: ValidatorId) -> &[Arc<Batch>] {
+        self.lanes.get(&lane).map_or(&[], |lane| &lane.waiting)
+    }
+
+    /// Whether peers would still take a flush from this node's `lane`. An earlier one leaves room
+    /// for the cut, and the cut for its control messages.
+    pub fn has_room(&self, lane: ValidatorId, is_cut: bool, limits: Limits) -> bool {
+        let waiting = self.waiting_in(lane);
+        let bytes: usize = waiting.iter().map(|batch| batch.bytes() as usize).sum();
+        waiting.len() + if is_cut { 2 } else { 3 } <= MAX_OUTSTANDING && bytes <= 2 * limits.batch()
+    }
+
+    /// Whether a leader may be leaving a batch out until it hears who holds it.
+    pub fn needs_word(&self, is_distrusted: impl Fn(ValidatorId) -> bool) -> bool {
+        self.waiting().any(|batch| batch.height().next() < self.open || is_distrusted(batch.lane()))
     }
 
     pub fn get_short(&self, short: u64) -> Option<&Arc<Batch>> {
@@ -150,8 +166,7 @@ impl BatchStore {
     pub fn awaited(&self) -> impl Iterator<Item = ValidatorId> {
         let late =
             |lane: &Lane| lane.busy_at == Some(self.open.back(1)) && lane.sent_at < self.open;
-        let lanes = self.lanes.iter().filter(move |(_, lane)| late(lane)).map(|(id, _)| *id);
-        lanes.filter(|id| !self.suspects.contains(*id))
+        self.lanes.iter().filter(move |(_, lane)| late(lane)).map(|(id, _)| *id)
     }
 
     /// The lanes that have sent a batch for this block.
@@ -159,23 +174,23 @@ impl BatchStore {
         self.lanes.iter().filter(|(_, lane)| lane.sent_at >= self.open).map(|(id, _)| *id)
     }
 
-    /// The size of the lane's batch for the last block or this one.
-    pub fn recent_bytes(&self, lane: ValidatorId) -> usize {
-        let recent = self.lanes.get(&lane).filter(|lane| lane.sent_at.next() >= self.open);
-        recent.map_or(0, |lane| lane.last_bytes)
-    }
-
     pub fn note_holder(&mut self, holder: ValidatorId, batches: Vec<u64>) {
         self.holders.insert(holder, batches.into_iter().take(2 * Limits::BATCHES).collect());
     }
 
-    /// Whether more than half of the weight holds `batch`. For a lane that is not suspect, those that
+    /// Whether more than half of the weight holds `batch`. Unless its lane `is_distrusted`, those that
     /// have said what they hold stand for all, since a round can start before the rest have. The
     /// honest part of a quorum then suffices, whatever liars say or leave unsaid.
-    fn is_widely_held(&self, batch: &Batch, me: ValidatorId, committee: &Committee) -> bool {
+    fn is_widely_held(
+        &self,
+        batch: &Batch,
+        is_distrusted: bool,
+        me: ValidatorId,
+        committee: &Committee,
+    ) -> bool {
         let holders = self.holders.iter().filter(|(_, held)| held.contains(&short(batch.hash())));
         let weight = committee.weight_of(holders.map(|(id, _)| *id).chain([me]));
-        let among = if self.suspects.contains(batch.lane()) {
+        let among = if is_distrusted {
             committee.total_weight()
         } else {
             committee.weight_of(self.holders.keys().copied().chain([me]))
@@ -183,19 +198,23 @@ impl BatchStore {
         2 * weight.0 > among.0
     }
 
-    /// The batches for a new block. Every lane gets its oldest in before any gets a second. A suspect
-    /// lane's batches, or with `careful` all batches, must be known to be widely held.
+    /// The batches for a new block. Every lane gets its oldest in before any gets a second. Those of
+    /// a distrusted lane, or with `careful` all batches, must be known to be widely held.
     pub fn choose(
         &self,
         me: ValidatorId,
         committee: &Committee,
         limits: Limits,
         careful: bool,
+        is_distrusted: impl Fn(ValidatorId) -> bool,
     ) -> Vec<Arc<Batch>> {
         let mut candidates = Vec::new();
         for (id, lane) in &self.lanes {
-            let trusted = !careful && !self.suspects.contains(*id);
-            let sure = |batch: &&Arc<Batch>| trusted || self.is_widely_held(batch, me, committee);
+            let is_distrusted = is_distrusted(*id);
+            let sure = |batch: &&Arc<Batch>| {
+                !(careful || is_distrusted)
+                    || self.is_widely_held(batch, is_distrusted, me, committee)
+            };
             candidates.extend(lane.waiting.iter().filter(sure).enumerate());
         }
         // Starting after the leader's own lane, a full block leaves out different lanes each time.

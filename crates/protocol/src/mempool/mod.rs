@@ -2,18 +2,23 @@
 
 pub mod admission;
 mod batch_store;
+mod carriers;
 mod drafts;
+mod loans;
 mod own_lane;
+mod plan;
 mod pre_verifying;
 mod queue;
-mod suspects;
 
 use keyturn_chain::control::Control;
 use keyturn_chain::{Committee, Transfer};
 
 pub use batch_store::{BatchStore, short};
+pub use carriers::{Carriers, Helpers};
 pub use drafts::Drafts;
-pub use own_lane::{Occasion, OwnLane};
+pub use loans::Loans;
+pub use own_lane::OwnLane;
+pub use plan::{Flush, LEAST_CARRIERS, Load, plan};
 pub use pre_verifying::PreVerifying;
 
 /// The size limits of one height, all derived from genesis and the committee.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use keyturn_ledger::Batch;
 
+use super::BatchStore;
 use crate::Task;
 use crate::replica::effects::Effects;
 
@@ -19,6 +20,13 @@ pub struct PreVerifying {
 }
 
 impl PreVerifying {
+    /// Forgets the batches that no longer wait for a block.
+    pub fn advance(&mut self, store: &BatchStore) {
+        self.batches
+            .retain(|batch| store.waiting_in(batch.lane()).iter().any(|it| Arc::ptr_eq(it, batch)));
+        self.cost = self.batches.iter().map(|batch| batch.cost()).sum();
+    }
+
     pub fn add(&mut self, batch: Arc<Batch>, fx: &mut Effects) {
         self.cost += batch.cost();
         self.batches.push(batch);

@@ -25,6 +25,10 @@ impl<T: BorshSerialize> Queue<T> {
         self.bytes
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
+        self.items.iter()
+    }
+
     /// Adds items until it holds `cap` bytes. Whoever waits for the rest offers them again.
     pub fn extend(&mut self, items: impl IntoIterator<Item = T>, cap: usize) {
         for item in items {

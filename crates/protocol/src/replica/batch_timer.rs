@@ -1,117 +1,187 @@
-//! When, within a height, this node's lane spreads its excess and sends its batch.
+//! Follows the [plan](crate::mempool::plan): lends this node's transfers to carriers before each
+//! flush, and sends its batch at it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyturn_chain::{Ballot, ValidatorId};
+use keyturn_chain::{Height, Transfer, ValidatorId};
 use keyturn_ledger::{Batch, Bundle};
 
 use super::Context;
+use super::effects::to;
 use super::rounds::Rounds;
-use super::tuning::{BATCH_MARGIN, NEAR_LANE};
-use crate::mempool::Occasion;
+use super::tuning::{BATCH_MARGIN, LEND_MARGIN, LOAN_PATIENCE};
+use crate::mempool::{Carriers, Flush, Helpers, Limits, Load, Loans, plan};
 use crate::{Consensus, To};
 
-/// How long before the due time a lane sends its batch, so that it gets to the leader just in time.
+/// How long before the due time a lane cuts, so that its batch gets to the leader just in time.
 pub fn lead(one_way: Duration, block: Duration) -> Duration {
     (one_way + BATCH_MARGIN).min(block / 2)
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum BatchTimer {
-    SpreadFar,
-    SpreadNear,
-    Cut,
-    /// What a peer forwarded just too late for the batch still gets one of its own, unless an
-    /// early batch follows.
-    Straggler,
-    /// After a large block, what has come in since goes out while the votes travel, so that peers
-    /// verify it in that idle time and not before the next proposal. So it does if a pull holds this
-    /// node up while the others move on, since it may then be too late for the next cut.
-    Early,
-    Done,
+#[derive(Debug)]
+pub struct BatchTimer {
+    plan: Vec<Flush>,
+    helpers: Helpers,
+    pub loans: Loans,
+    /// The height of the last cut. The flushes after it are for the next block, and carry this
+    /// height, so that a leader can tell a lane's last batch from its earlier ones.
+    cut: Height,
+    /// How long before the next cut the last flush was, if there has been one.
+    flushed: Option<Duration>,
+    /// Once it has lent for the next flush: whether this lane carries in it.
+    is_carrier: Option<bool>,
+    /// For a node with no lane: whose turn it is to get a portion.
+    turn: usize,
 }
 
 impl BatchTimer {
+    pub fn new(block: Duration, limits: Limits) -> Self {
+        Self {
+            plan: plan(Load::default(), 1, block, limits),
+            helpers: Helpers::default(),
+            loans: Loans::default(),
+            cut: Height::GENESIS,
+            flushed: None,
+            is_carrier: None,
+            turn: 0,
+        }
+    }
+
+    /// Plans for the height `open`, whose predecessor `took` this long.
+    pub fn advance(&mut self, open: Height, took: Duration, cx: &mut Context) {
+        let (block, lanes) = (cx.pacemaker.block, cx.peers.validators().count() + 1);
+        self.plan =
+            plan(cx.batch_store.last_block.per_block_time(took, block), lanes, block, cx.limits);
+        self.helpers = Helpers::among(cx.health.helpers(&cx.peers), cx.peers.one_way());
+        self.cut = self.cut.max(open.back(1));
+        self.loans.advance(open);
+        let lost =
+            self.loans.take_unanswered(cx.fx.now.saturating_sub(LOAN_PATIENCE), open.back(1));
+        self.take_back(lost, cx);
+    }
+
+    /// Takes what has had no outcome for some blocks, and remembers who lost it.
+    pub fn offer_again(&mut self, bundle: Bundle, cx: &mut Context) {
+        self.loans
+            .defaulters(&bundle.transfers)
+            .into_iter()
+            .for_each(|id| cx.health.on_lost_loan(id));
+        cx.own_lane.offer_again(bundle, self.plan[0], cx.limits);
+    }
+
+    fn take_back(&self, transfers: Vec<Transfer>, cx: &mut Context) {
+        cx.own_lane.offer_again(
+            Bundle { controls: Vec::new(), transfers },
+            self.plan[0],
+            cx.limits,
+        );
+    }
+
+    /// After the cut the flushes go on for one block time, so that a node which is held up at this
+    /// height, or a height that drags on, leaves no pile for the next.
     pub fn act(&mut self, lane: ValidatorId, rounds: &Rounds, cx: &mut Context) {
-        let cut_at = cx.pacemaker.due.saturating_sub(cx.lead);
-        for (stage, reach, next) in [
-            (Self::SpreadFar, cx.lead.saturating_sub(BATCH_MARGIN) + NEAR_LANE, Self::SpreadNear),
-            (Self::SpreadNear, NEAR_LANE, Self::Cut),
-        ] {
-            if *self == stage && cx.fx.reached(cut_at.saturating_sub(reach + BATCH_MARGIN)) {
-                // After a late block, there is no time to reach the far lanes.
-                let left = cut_at.saturating_sub(cx.fx.now + BATCH_MARGIN / 2).max(NEAR_LANE);
-                spread(Occasion::InTime(reach.min(left)), cx);
-                *self = next;
+        loop {
+            let (open, due) = (rounds.vote_set.height, cx.pacemaker.due);
+            let is_ahead = self.cut >= open;
+            let cut_at = (due + cx.pacemaker.block * is_ahead.into()).saturating_sub(cx.lead);
+            let Some(index) = self.next_flush(is_ahead) else { return };
+            let (flush, target) = (self.plan[index], self.cut.next());
+            let at = cut_at.saturating_sub(flush.before_cut);
+            if self.is_carrier.is_none() {
+                if !cx.fx.reached(at.saturating_sub(self.helpers.way + LEND_MARGIN)) {
+                    return;
+                }
+                let (is_limping, place) =
+                    (cx.health.has_no_lane(lane), self.plan.len() - 1 - index);
+                let carriers = self.helpers.carriers(lane, is_limping, flush.pool, (target, place));
+                self.lend(flush, carriers, target, cx);
             }
-        }
-        // With little idle time between blocks, transfers move on as they come in.
-        if cx.follows_large_block() || cx.is_pressed() {
-            let open = rounds.vote_set.height;
-            if matches!(self, Self::SpreadFar | Self::SpreadNear) {
-                let left = cut_at.saturating_sub(cx.fx.now + 2 * BATCH_MARGIN).max(NEAR_LANE);
-                spread(Occasion::Ahead(left, open), cx);
-            } else if cx.fx.now >= cx.pacemaker.due {
-                spread(Occasion::Ahead(Duration::MAX, open.next()), cx);
+            if !cx.fx.reached(at) {
+                return;
             }
-        }
-        if *self == Self::Cut && cx.fx.reached(cut_at) {
-            // A leader names a suspect lane's batch only once enough nodes say that they hold it.
-            if cx.batch_store.waiting().any(|batch| batch.height() < rounds.vote_set.height) {
-                rounds.tell_holding(rounds.round, cx);
+            self.flushed = Some(flush.before_cut);
+            let is_cut = flush.before_cut.is_zero() && !is_ahead;
+            if is_cut {
+                self.prepare_cut(rounds, cx);
             }
-            spread(Occasion::Overflow, cx);
-            send_batch(lane, rounds, cx);
-            *self = if cx.follows_large_block() { Self::Early } else { Self::Straggler };
-        }
-        if *self == Self::Straggler && cx.own_lane.has_staying() {
-            if cx.fx.now < cx.pacemaker.due {
-                send_batch(lane, rounds, cx);
-            }
-            *self = Self::Early;
+            self.send_batches(lane, flush, is_cut, rounds, cx);
         }
     }
 
-    /// Call it once this node has voted, so that an early batch shares its prepare vote's packets.
-    pub fn follow_votes(&mut self, lane: ValidatorId, rounds: &Rounds, cx: &mut Context) {
-        let is_prepare = |ballot: Ballot| matches!(ballot, Ballot::Prepare(_));
-        let is_idle = cx.follows_large_block() && cx.core.has_signed(is_prepare);
-        let is_held_up = cx.own_lane.has_transfers() && rounds.is_held_up();
-        if matches!(self, Self::Straggler | Self::Early) && (is_idle || is_held_up) {
-            let bundle = cx.own_lane.cut_early();
-            if bundle != Bundle::default() {
-                let (to, batch) = seal(lane, bundle, rounds, cx);
-                cx.fx.send_after_sync(to, batch);
-            }
-            *self = Self::Done;
+    /// The plan may have changed since the last flush. The open height's cut is never left out.
+    fn next_flush(&self, is_ahead: bool) -> Option<usize> {
+        let is_later =
+            |flush: &Flush| self.flushed.is_none_or(|last| 4 * flush.before_cut < 3 * last);
+        self.plan.iter().position(is_later).or((!is_ahead).then_some(self.plan.len() - 1))
+    }
+
+    fn lend(&mut self, flush: Flush, mut carriers: Carriers, due: Height, cx: &mut Context) {
+        carriers.others.retain(|id| cx.peers.validator(*id).is_some_and(|link| link.voting));
+        carriers.includes_me |= carriers.others.is_empty();
+        for (helper, transfers) in cx.own_lane.lend(flush, &carriers) {
+            self.loans.add(helper, cx.fx.now, due, transfers.clone());
+            cx.fx.send(to(helper), Consensus::Forward(Bundle { controls: Vec::new(), transfers }));
+        }
+        self.is_carrier = Some(carriers.includes_me);
+    }
+
+    fn prepare_cut(&mut self, rounds: &Rounds, cx: &mut Context) {
+        (self.cut, self.flushed) = (rounds.vote_set.height, None);
+        // A leader names a distrusted lane's batch only once enough nodes say that they hold it.
+        if cx.batch_store.needs_word(|lane| cx.health.is_distrusted(lane)) {
+            rounds.tell_holding(rounds.round, cx);
+        }
+        let lent_by = cx.fx.now.saturating_sub(2 * self.helpers.way + LOAN_PATIENCE);
+        let lost = self.loans.take_unanswered(lent_by, self.cut);
+        self.take_back(lost, cx);
+    }
+
+    fn send_batches(
+        &mut self,
+        lane: ValidatorId,
+        flush: Flush,
+        is_cut: bool,
+        rounds: &Rounds,
+        cx: &mut Context,
+    ) {
+        let is_carrier = self.is_carrier.take().expect("a lane lends before it flushes");
+        if !cx.batch_store.has_room(lane, is_cut, cx.limits) {
+            return;
+        }
+        let transfers = cx.own_lane.take_transfers(flush.most_bytes, is_carrier);
+        // The leader waits for a lane that was busy, so that one sends even an empty batch.
+        if !transfers.is_empty() || (is_cut && cx.batch_store.awaited().any(|it| it == lane)) {
+            self.send(lane, Bundle { controls: Vec::new(), transfers }, rounds, cx);
+        }
+        // They go apart, since a leader may leave out a batch of them for its cost.
+        let controls = if is_cut { cx.own_lane.take_controls() } else { Vec::new() };
+        if !controls.is_empty() {
+            self.send(lane, Bundle { controls, transfers: Vec::new() }, rounds, cx);
         }
     }
-}
 
-fn spread(
-    occasion: Occasion,
-    Context { own_lane, batch_store, peers, limits, fx, .. }: &mut Context,
-) {
-    own_lane.spread(occasion, batch_store, peers, *limits, fx);
-}
-
-fn send_batch(lane: ValidatorId, rounds: &Rounds, cx: &mut Context) {
-    let bundle = cx.own_lane.cut(cx.limits);
-    // The leader waits for a lane that was busy, so that one sends even an empty batch.
-    if bundle != Bundle::default() || cx.batch_store.awaited().any(|awaited| awaited == lane) {
-        let (to, batch) = seal(lane, bundle, rounds, cx);
-        cx.fx.send(to, batch);
+    fn send(&self, lane: ValidatorId, bundle: Bundle, rounds: &Rounds, cx: &mut Context) {
+        let batch = Arc::new(Batch::new(lane, self.cut, bundle));
+        cx.batch_store.push(&batch, cx.limits);
+        cx.pre_verifying.add(batch.clone(), &mut cx.fx);
+        // Everyone gets it. If only the leader did, all would pull from it and it would time out.
+        let everyone = To::Validators { first: Some(rounds.leader(rounds.round)) };
+        cx.fx.send(everyone, Consensus::Batch(batch));
     }
-}
 
-/// Makes `bundle` this lane's next batch, and says to whom that goes.
-fn seal(lane: ValidatorId, bundle: Bundle, rounds: &Rounds, cx: &mut Context) -> (To, Consensus) {
-    let batch = Arc::new(Batch::new(lane, rounds.vote_set.height, bundle));
-    tracing::trace!(height = batch.height().0, bytes = batch.bytes(), "sent a batch");
-    cx.batch_store.push(&batch, cx.limits);
-    cx.pre_verifying.add(batch.clone(), &mut cx.fx);
-    // Everyone gets it. If only the leader did, all would pull from it and it would time out.
-    let everyone = To::Validators { first: Some(rounds.leader(rounds.round)) };
-    (everyone, Consensus::Batch(batch))
+    /// For a node with no lane: passes everything on at once, to the validators in turn.
+    pub fn hand_over(&mut self, open: Height, cx: &mut Context) {
+        if cx.own_lane.is_empty() {
+            return;
+        }
+        let lanes: Vec<_> = cx.peers.live(open).map(|(id, _)| id).collect();
+        for _ in 0..lanes.len() {
+            if !cx.own_lane.is_empty() {
+                self.turn += 1;
+                let bundle = cx.own_lane.hand_over(cx.limits);
+                cx.fx.send(to(lanes[self.turn % lanes.len()]), Consensus::Forward(bundle));
+            }
+        }
+    }
 }

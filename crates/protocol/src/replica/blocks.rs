@@ -111,10 +111,6 @@ impl Blocks {
         self.known.get(hash).is_some_and(|progress| progress.block.is_none())
     }
 
-    pub fn is_pulling(&self, hash: &Hash) -> bool {
-        !self.committing && self.known.get(hash).is_some_and(|progress| !progress.asked.is_empty())
-    }
-
     pub fn is_gathered(&self, hash: &Hash) -> bool {
         self.known.get(hash).is_some_and(|progress| progress.executing)
     }
@@ -282,7 +278,7 @@ impl Blocks {
 
 impl Progress {
     /// Whom to pull from. Every holder is asked once before any is asked again, and last those that
-    /// are suspect or whose own batch is `missing`. Nodes start at different holders, so that they do
+    /// are unsound or whose own batch is `missing`. Nodes start at different holders, so that they do
     /// not all fall on the leader. Each attempt jumps far, since neighbours tend to have one operator
     /// and to die together.
     fn next_source(
@@ -297,8 +293,7 @@ impl Progress {
         }
         holders.retain(|holder| !self.asked.contains(holder));
         let lanes: BTreeSet<_> = missing.iter().map(|named| named.lane).collect();
-        let is_likely =
-            |id: &ValidatorId| !lanes.contains(id) && !cx.batch_store.suspects.contains(*id);
+        let is_likely = |id: &ValidatorId| !lanes.contains(id) && cx.health.is_sound(*id);
         if holders.iter().any(is_likely) {
             holders.retain(is_likely);
         }

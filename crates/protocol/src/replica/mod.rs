@@ -9,11 +9,12 @@ mod blocks;
 mod check;
 mod early;
 pub(crate) mod effects;
+mod health;
 mod inquiries;
 mod interface;
 mod opening;
 mod pacemaker;
-pub(crate) mod peers;
+mod peers;
 mod receive;
 mod repair;
 mod rounds;
@@ -36,6 +37,7 @@ use self::attendance::RollCall;
 use self::batch_timer::BatchTimer;
 use self::early::Early;
 use self::effects::{EVERYONE, Effects};
+use self::health::Health;
 use self::inquiries::Inquiries;
 use self::pacemaker::Pacemaker;
 use self::peers::Peers;
@@ -53,6 +55,7 @@ struct Context {
     core: Core,
     pacemaker: Pacemaker,
     peers: Peers,
+    health: Health,
     batch_store: BatchStore,
     drafts: Drafts,
     own_lane: OwnLane,
@@ -69,12 +72,7 @@ impl Context {
     }
 
     fn follows_large_block(&self) -> bool {
-        self.batch_store.last_block_bytes >= self.limits.block / LARGE_BLOCK_PART
-    }
-
-    /// Whether the last block left little idle time before this one.
-    fn is_pressed(&self) -> bool {
-        self.peers.opened + self.pacemaker.block / 2 > self.pacemaker.due
+        self.batch_store.last_block.bytes >= self.limits.block / LARGE_BLOCK_PART
     }
 }
 
@@ -115,13 +113,15 @@ impl Replica {
             core: Core::new(Start { validator: me, signer, nonce, signed, record_lost }),
             pacemaker: Pacemaker::new(block),
             peers: Peers::default(),
+            health: Health::default(),
             batch_store: BatchStore::default(),
             drafts: Drafts::default(),
-            own_lane: OwnLane::new(me),
+            own_lane: OwnLane::default(),
             pre_verifying: PreVerifying::default(),
             limits: Limits::new(genesis.max_block_bytes, &genesis.committee()),
             lead: Duration::ZERO,
         };
+        let batch_timer = BatchTimer::new(block, cx.limits);
         Self {
             cx,
             first_settings: genesis.first_block_settings(),
@@ -129,7 +129,7 @@ impl Replica {
             rounds: None,
             previous: None,
             repair: Repair::default(),
-            batch_timer: BatchTimer::Done,
+            batch_timer,
             early: Early::default(),
             roll_call: RollCall::default(),
             recorded,
@@ -149,7 +149,10 @@ impl Replica {
             }
             Input::Checked(checked) => self.on_checked(checked),
             Input::Done(done) => self.on_done(done),
-            Input::Offer { bundle, again } => self.cx.own_lane.offer(bundle, again, self.cx.limits),
+            Input::Offer { bundle, again: false } => self.cx.own_lane.offer(bundle, self.cx.limits),
+            Input::Offer { bundle, again: true } => {
+                self.batch_timer.offer_again(bundle, &mut self.cx)
+            }
             Input::Keys(keyring) => self.step(CoreInput::Keys(Arc::new(keyring))),
             Input::Resume => self.step(CoreInput::Resume),
             Input::Goodbye => self.step(CoreInput::Stop),
@@ -264,10 +267,10 @@ impl Replica {
         let lane = cx.lane();
         match lane {
             Some(lane) => self.batch_timer.act(lane, rounds, cx),
-            None => cx.own_lane.hand_over(&cx.peers, cx.limits, &mut cx.fx),
+            None => self.batch_timer.hand_over(open, cx),
         }
         rounds.act(cx);
-        lane.into_iter().for_each(|lane| self.batch_timer.follow_votes(lane, rounds, cx));
+        cx.health.act(&cx.peers, lane.is_some(), &mut cx.fx);
         if !rounds.blocks.is_committing() {
             let takes_part = lane.is_some() && has_caught_up;
             let patience = if takes_part { cx.pacemaker.commit_wait() } else { Duration::ZERO };
@@ -315,6 +318,7 @@ impl Replica {
         }
         self.announce(To::One(peer));
         let Peer::Validator(id) = peer else { return };
+        self.cx.health.forget_pace(id);
         if !self.cx.core.is_settled() {
             self.inquiries.ask(id, &mut self.cx);
         }

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use keyturn_consensus::Input as CoreInput;
 
 use super::Replica;
-use super::batch_timer::{self, BatchTimer};
+use super::batch_timer;
 use super::check::Unchecked;
 use super::repair::Repair;
 use super::rounds::Rounds;
 use super::tuning::REMIND_BLOCKS;
-use crate::mempool::{Limits, PreVerifying};
+use crate::mempool::Limits;
 use crate::{Peer, Record, Tip, To};
 
 impl Replica {
@@ -25,8 +25,8 @@ impl Replica {
         let closed = self.rounds.take().filter(|_| blocks == 1);
         let committed = closed.as_ref().and_then(|closed| closed.blocks.get(&tip.hash));
         cx.batch_store.advance(open, committed.map(Arc::as_ref));
-        cx.peers.opened = cx.fx.now;
-        cx.pre_verifying = PreVerifying::default();
+        let took = cx.fx.now - std::mem::replace(&mut cx.peers.opened, cx.fx.now);
+        cx.pre_verifying.advance(&cx.batch_store);
         if open.0 % REMIND_BLOCKS < blocks {
             cx.peers.remind_executor(open, &mut cx.fx);
         }
@@ -34,14 +34,16 @@ impl Replica {
         let settings = committee.block_settings(self.first_settings);
         cx.limits = Limits::new(settings.max_block_bytes, committee);
         cx.pacemaker.block = settings.block_time();
-        cx.own_lane.advance(open, &cx.batch_store, &cx.peers, cx.limits);
+        cx.own_lane.advance();
+        cx.health.advance(open, committee);
         cx.lead = batch_timer::lead(cx.peers.one_way(), cx.pacemaker.block);
         cx.pacemaker.advance(cx.fx.now, open, blocks, cx.lead);
+        self.batch_timer.advance(open, took, cx);
         let opened = CoreInput::Open(open, tip.schedule.clone());
         self.rounds.insert(Rounds::new(tip, cx)).step(opened, cx);
         self.previous = closed;
         self.roll_call.outdate();
-        (self.repair, self.batch_timer) = (Repair::default(), BatchTimer::SpreadFar);
+        self.repair = Repair::default();
         self.restore_record();
         for (vote, proposed) in self.early.take(open) {
             self.consider(vote, proposed);

@@ -69,6 +69,13 @@ impl Peers {
         })
     }
 
+    /// The validators that voted a moment ago, with their round trips.
+    pub fn live(&self, open: Height) -> impl Iterator<Item = (ValidatorId, Duration)> {
+        let live =
+            self.validators().filter(move |(_, link)| link.voting && link.heard.next() >= open);
+        live.map(|(id, link)| (id, link.round_trip))
+    }
+
     /// The validators that claim to have committed `height`.
     pub fn claiming(&self, height: Height) -> impl Iterator<Item = ValidatorId> {
         let any = (self.highest_claim >= height).then(|| self.validators()).into_iter().flatten();

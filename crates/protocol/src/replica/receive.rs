@@ -66,6 +66,17 @@ impl Replica {
                 let due = self.cx.peers.time_there(from, draft.late_us, now);
                 self.cx.drafts.note(id, draft, due, open);
             }
+            (Consensus::Complaint, Some(rounds)) => {
+                if let Some(me) = self.cx.lane() {
+                    self.cx.health.on_complaint(
+                        id,
+                        me,
+                        &rounds.vote_set.committee,
+                        &mut self.cx.fx,
+                    );
+                }
+            }
+            (Consensus::Limping { from }, _) => self.cx.health.on_limping(id, from),
             (Consensus::Answer(answer), _) => self.receive_answer(id, answer),
             (Consensus::Holding { height, batches }, _) if height == open => {
                 self.cx.batch_store.note_holder(id, batches);
@@ -111,6 +122,9 @@ impl Replica {
         }
         self.cx.peers.saw_vote(from, vote.statement.height, self.cx.fx.now);
         self.roll_call.saw_vote(id, vote.statement.height);
+        if matches!(vote.statement.ballot, Ballot::Prepare(_) | Ballot::Commit(_)) {
+            self.cx.health.saw_vote(id, vote.statement.height);
+        }
         self.consider(vote, proposed);
     }
 
@@ -142,6 +156,10 @@ impl Replica {
     fn receive_batch(&mut self, from: ValidatorId, batch: Arc<Batch>) {
         let (cx, Some(rounds)) = (&mut self.cx, &self.rounds) else { return };
         let lane = batch.lane();
+        // A block that names it is invalid, since a build that knows only this version cannot read it.
+        if !batch.is_usable_in(rounds.vote_set.committee.version) {
+            return;
+        }
         let is_pushed = from == lane && rounds.vote_set.committee.member(lane).is_some();
         if !(if is_pushed {
             cx.batch_store.push(&batch, cx.limits)
@@ -150,9 +168,12 @@ impl Replica {
         }) {
             return;
         }
+        if is_pushed {
+            self.batch_timer.loans.saw_batch(lane);
+        }
         let steady = cx.peers.validator(lane).is_some_and(|l| l.since + STEADY_LINK < cx.fx.now);
         if !is_pushed && steady && rounds.blocks.blames(lane, &rounds.vote_set) {
-            cx.batch_store.suspects.strike(lane, rounds.vote_set.height);
+            cx.health.on_pulled(lane);
         }
         cx.pre_verifying.add(batch, &mut cx.fx);
     }

@@ -112,7 +112,7 @@ impl Repair {
             let askers = committee.weight_of(served.iter().copied());
             if !askers.is_under_a_third_of(committee.total_weight()) && Some(batch.lane()) != cx.me
             {
-                cx.batch_store.suspects.convict(batch.lane(), rounds.vote_set.height);
+                cx.health.on_withheld(batch.lane());
             }
             cx.fx.send(to(asker), Consensus::Batch(batch));
         }

@@ -47,8 +47,7 @@ pub const REMIND_BLOCKS: u64 = 16;
 pub const FAR_BEHIND_BLOCKS: u64 = 4;
 /// A node that was behind at one height trails until it has opened this many more.
 pub const TRAILING_BLOCKS: u64 = 2;
-/// A block is large from this part of the limit on. By default that is about 6,000 transfers, for
-/// which an early batch saves more time than its messages take.
+/// A block is large from this part of the limit on. By default that is about 6,000 transfers.
 pub const LARGE_BLOCK_PART: usize = 32;
 
 // Pace and timeouts
@@ -136,10 +135,29 @@ pub const PULL_RETRY: Duration = ms(100);
 
 // Sending batches
 
-/// How long before it is needed a message should arrive. It covers the nodes' differing due times.
+/// How long before it is needed a batch should arrive. It covers the nodes' differing due times.
 pub const BATCH_MARGIN: Duration = ms(20);
-/// Lanes this close can still take a share of what came in just before the cut.
-pub const NEAR_LANE: Duration = ms(5);
+/// The same for transfers that go to a carrier, which also verifies them.
+pub const LEND_MARGIN: Duration = ms(15);
+/// A carrier that has sent no batch this long after a loan has probably died.
+pub const LOAN_PATIENCE: Duration = ms(55);
+
+// Health
+
+/// A vote is late this long after the quorum's, at the least. Healthy votes trail it by up to 20 ms.
+pub fn lateness(block: Duration, to_prepared: Duration) -> Duration {
+    ms(25).max(block / 20).max(to_prepared / 4)
+}
+/// A validator is slow if it was late at this many of the last so many heights.
+pub const LATE_OF_LAST: (u32, u32) = (3, 4);
+/// A complaint, and a declaration of limping, lapse after this long unless they are renewed.
+pub const COMPLAINT_BLOCKS: u64 = 16;
+/// A declaration takes effect this far ahead, so that everyone has it by then.
+pub const LIMPING_NOTICE_BLOCKS: u64 = 2;
+/// Two pulls within this many blocks make a lane distrusted for as many more.
+pub const WITHHOLDING_BLOCKS: u64 = 32;
+/// A carrier that drops what it is lent delays each lender once in this many blocks.
+pub const DEFAULT_BLOCKS: u64 = 256;
 
 // Peers
 

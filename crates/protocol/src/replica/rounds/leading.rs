@@ -32,11 +32,19 @@ impl Rounds {
         if let Some((earlier, block)) = again {
             self.sign_proposal(block, Some(earlier), cx);
         } else if held.skips_between(None, round) {
-            let awaits = cx.batch_store.awaited().any(|lane| cx.peers.validator(lane).is_some());
+            let awaits = cx
+                .batch_store
+                .awaited()
+                .any(|lane| cx.peers.validator(lane).is_some() && cx.health.is_sound(lane));
             if !awaits || cx.fx.reached(cx.pacemaker.due + LANE_PATIENCE) {
                 let careful = round > Round(0) && self.entered > cx.pacemaker.due + AFTER_TIMEOUT;
-                let candidates =
-                    cx.batch_store.choose(leader, &self.vote_set.committee, cx.limits, careful);
+                let candidates = cx.batch_store.choose(
+                    leader,
+                    &self.vote_set.committee,
+                    cx.limits,
+                    careful,
+                    |lane| cx.health.is_distrusted(lane),
+                );
                 self.building = Some(round);
                 cx.fx.task(Task::Build { height, round, candidates });
             }

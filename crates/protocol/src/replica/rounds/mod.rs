@@ -16,7 +16,7 @@ use super::Context;
 use super::blocks::Blocks;
 use super::check::Proposed;
 use super::vote_batcher::VoteBatcher;
-use crate::replica::tuning::ROUNDS_AHEAD;
+use crate::replica::tuning::{ROUNDS_AHEAD, lateness};
 use crate::{Consensus, Event, Record, Tip};
 
 #[derive(Debug, Clone, Copy)]
@@ -152,6 +152,10 @@ impl Rounds {
             }
             _ => {}
         }
+        if matches!(ballot, Ballot::Prepare(_)) && !is_stored {
+            let slack = lateness(cx.pacemaker.block, cx.pacemaker.to_prepared.typical());
+            cx.health.saw_quorum(height, cx.fx.now + slack);
+        }
         self.vote_set.certificates.keep(held.clone());
         let input = if is_stored { CoreInput::StoredCertificate } else { CoreInput::Certificate };
         self.step(input(held), cx);
@@ -193,12 +197,6 @@ impl Rounds {
     pub fn leader_ahead(&self) -> Option<ValidatorId> {
         let (&round, offered) = self.proposals.range(self.round..).next_back()?;
         (!self.vote_set.certificates.justify(offered.proposal)).then(|| self.leader(round))
-    }
-
-    /// Whether the height is decided, and this node is still pulling a part of the block.
-    pub fn is_held_up(&self) -> bool {
-        let decided = self.vote_set.certificates.committed();
-        decided.is_some_and(|(block, _)| self.blocks.is_pulling(&block))
     }
 
     /// Does all that the height allows now. A node that does not vote only follows.

@@ -10,7 +10,7 @@ use super::{Outlook, Rounds};
 use crate::mempool::short;
 use crate::replica::Context;
 use crate::replica::effects::to;
-use crate::replica::tuning::SILENCE;
+use crate::replica::tuning::{LANE_PATIENCE, SILENCE};
 use crate::{Consensus, Event};
 
 impl Rounds {
@@ -42,11 +42,14 @@ impl Rounds {
 
     fn is_hopeless(&self, outlook: Outlook, cx: &mut Context) -> bool {
         let leader = self.leader(self.round);
-        if outlook != Outlook::NoProposal || Some(leader) == cx.me {
+        if outlook != Outlook::NoProposal {
             return outlook == Outlook::Refused;
         }
         if self.expects_commit && !cx.fx.reached(self.starts) {
             return false;
+        }
+        if cx.health.is_limping(leader) || Some(leader) == cx.me {
+            return cx.health.is_limping(leader);
         }
         let Some(link) = cx.peers.validator(leader).filter(|link| link.voting) else {
             return true;
@@ -59,17 +62,19 @@ impl Rounds {
             || (self.round == Round(0) && self.fell_with_many(leader, cx))
     }
 
-    /// Whether the leader's lane is one of many that have just fallen silent, while others have not.
-    /// One late batch alone is more likely a hiccup, and a skip that only some send costs a round.
+    /// Whether the leader's draft is overdue just as many lanes have fallen silent, while others have
+    /// not. A late draft alone is more likely a hiccup, and a skip that only some send costs a round.
     fn fell_with_many(&self, leader: ValidatorId, cx: &mut Context) -> bool {
-        let committee = &self.vote_set.committee;
-        cx.fx.reached(self.starts + cx.lead + SILENCE)
-            && cx.batch_store.awaited().any(|lane| lane == leader)
-            && cx.drafts.due(leader, (self.vote_set.height, self.round)).is_none()
-            && cx.batch_store.awaited().count() > (committee.members.len() / 10).max(1)
-            && !committee
-                .weight_of(cx.batch_store.heard())
-                .is_under_a_third_of(committee.total_weight())
+        if !cx.fx.reached(self.starts + LANE_PATIENCE + cx.lead + SILENCE) {
+            return false;
+        }
+        let (silent, heard) = (
+            cx.batch_store.awaited().filter(|lane| cx.health.is_sound(*lane)).count(),
+            cx.batch_store.heard().count(),
+        );
+        cx.drafts.due(leader, (self.vote_set.height, self.round)).is_none()
+            && silent > ((silent + heard) / 10).max(1)
+            && 2 * heard >= silent
     }
 
     fn skip(&mut self, timed_out: bool, cx: &mut Context) {
