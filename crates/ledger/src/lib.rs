@@ -10,6 +10,7 @@ mod batch;
 mod block;
 mod clock;
 pub mod cost;
+mod entries;
 mod execute;
 mod gate;
 mod governance;

@@ -26,14 +26,6 @@ pub fn even_chunks(items: usize, longest: usize) -> usize {
         .max(ITEMS_A_JOB)
 }
 
-/// The length that cuts `items` into one chunk a core, or into fewer if they are few.
-pub fn share(items: usize) -> usize {
-    if items <= ITEMS_A_JOB {
-        return items;
-    }
-    items.div_ceil(rayon::current_num_threads()).max(ITEMS_A_JOB)
-}
-
 /// Maps `items` in chunks of `chunk_len`, and joins the results in order.
 ///
 /// One chunk stays on the calling thread and never starts the pool.

@@ -1,20 +1,22 @@
 //! The rules that give a block's transfers their outcomes.
 
-use std::cmp::Reverse;
-
 use hashbrown::{HashMap, HashSet};
 use keyturn_chain::{
     AccountId, Action, Amount, Entry, Height, Order, Outcome, Reason, Role, TransferId,
 };
-use keyturn_crypto::{Hash, Keys};
+use keyturn_crypto::Keys;
 
+use crate::State;
 use crate::accounts::{AccountKeys, Accounts, Record};
+use crate::entries::Entries;
 use crate::references::Held;
 use crate::rules::Rules;
-use crate::{State, parallel};
 
 /// How many transfers' accounts are fetched from memory together. They must then stay in the cache.
 const LOOK_AHEAD: usize = 128;
+/// So many that bulks of 16 have enough senders to hash side by side, and so few that their entries
+/// stay in the cache.
+const HASHED_AT_A_TIME: usize = 8 * LOOK_AHEAD;
 
 /// A member of a transfer that its sender authorized, inside its window and with a reference that
 /// no earlier block holds.
@@ -52,8 +54,7 @@ pub struct Settlement<'a> {
     /// One for each transfer that was not dropped.
     pub used: Vec<Held>,
     seen: HashSet<Held>,
-    /// Each with its account's slot. They are hashed at the end, when accounts can go side by side.
-    entries: Vec<(usize, Entry)>,
+    entries: Entries,
 }
 
 impl<'a> Settlement<'a> {
@@ -69,7 +70,7 @@ impl<'a> Settlement<'a> {
             claimed: HashSet::new(),
             used: Vec::with_capacity(transfers),
             seen: HashSet::with_capacity(transfers),
-            entries: Vec::with_capacity(2 * transfers),
+            entries: Entries::default(),
         }
     }
 
@@ -94,38 +95,12 @@ impl<'a> Settlement<'a> {
                 group.iter().map(|member| self.settle(member.as_ref()?, receivers.next()?)),
             );
             group.clear();
+            if outcomes.len().is_multiple_of(HASHED_AT_A_TIME) {
+                self.entries.hash_into(&mut self.touched);
+            }
         }
-        self.hash_entries();
+        self.entries.hash_into(&mut self.touched);
         outcomes
-    }
-
-    fn hash_entries(&mut self) {
-        // The busy accounts have the first slots, and reversing the bits deals them out to all jobs.
-        let place = |(at, (slot, _)): (u32, &(usize, _))| ((*slot as u32).reverse_bits(), at);
-        let mut places: Vec<_> = (0..).zip(&self.entries).map(place).collect();
-        places.sort_unstable();
-        let accounts: Vec<_> = places.chunk_by(|a, b| a.0 == b.0).collect();
-        let job_len = parallel::share(accounts.len());
-        let hashes = parallel::flat_map(&accounts, job_len, |some| self.hash_side_by_side(some));
-        hashes
-            .into_iter()
-            .for_each(|(slot, hash)| self.touched[slot].1.posting.entries_hash = hash);
-    }
-
-    /// Hashes the first entry of every account, then every second one, and so on.
-    fn hash_side_by_side(&self, accounts: &[&[(u32, u32)]]) -> Vec<(usize, Hash)> {
-        let mut accounts = accounts.to_vec();
-        accounts.sort_by_key(|places| Reverse(places.len()));
-        let slots = accounts.iter().map(|places| places[0].0.reverse_bits() as usize);
-        let before = |slot: usize| self.touched[slot].1.posting.entries_hash;
-        let mut hashes: Vec<_> = slots.clone().map(before).collect();
-        for nth in 0..accounts.first().map_or(0, |busiest| busiest.len()) {
-            let places = accounts.iter().map_while(|places| places.get(nth));
-            let entries = places.map(|(_, at)| &self.entries[*at as usize].1);
-            let next = Entry::hashes_after(hashes.iter().zip(entries));
-            hashes[..next.len()].copy_from_slice(&next);
-        }
-        slots.zip(hashes).collect()
     }
 
     /// `receiver` is the number that a payment's receiver had before the block.
@@ -241,6 +216,6 @@ impl<'a> Settlement<'a> {
         posting.balance =
             Amount(balance.expect("funds were checked, and the supply fits an amount"));
         posting.entries += 1;
-        self.entries.push((slot, Entry { balance: posting.balance, ..entry }));
+        self.entries.push(slot, Entry { balance: posting.balance, ..entry });
     }
 }
