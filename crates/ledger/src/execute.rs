@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use keyturn_chain::control::{Control, Ruling};
-use keyturn_chain::merkle::Levels;
+use keyturn_chain::merkle::{self, Levels};
 use keyturn_chain::{
     AccountId, Body, Committee, Contents, EpochCursor, Header, Outcome, Posting, Round,
-    StateSummary, StoredHeader, Transfer,
+    StateSummary, StoredHeader, Transfer, Tree,
 };
 use keyturn_crypto::Hash;
 
@@ -179,12 +179,13 @@ impl State {
                 .collect(),
             transfers: offered().map(|(sent, seen)| (sent, Authority::PreVerified(seen))).collect(),
         });
-        let version = self.committee().version;
-        let Listing { transfers, witnesses } =
-            Listing::new(version, offered().map(|(sent, _)| sent), &outcomes);
+        let listing = Listing::new(self.committee().version, offered(), &outcomes);
+        let witness_tree = listing.witness_tree();
+        let Listing { transfers, witnesses, .. } = listing;
+        let paths = Levels::new(merkle::leaves(&transfers));
         let body =
             Body { clock_ms, batches: batches_hash, witnesses, controls, transfers, postings };
-        let (contents, paths) = body.contents_and_paths();
+        let contents = body.contents_with(Tree::over(&paths), witness_tree);
         Execution { body: Arc::new(body), contents, paths: Arc::new(paths), transition }
     }
 

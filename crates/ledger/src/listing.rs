@@ -1,40 +1,55 @@
 //! How a body records the transfers that got outcomes.
 
-use keyturn_chain::{Order, Outcome, Transfer, Witness, Witnesses};
-use keyturn_crypto::ProtocolVersion;
+use keyturn_chain::merkle::{self, Levels};
+use keyturn_chain::{Outcome, Transfer, Tree, Witness, Witnesses};
+use keyturn_crypto::{Hash, ProtocolVersion};
+
+use crate::verify::Verdict;
 
 pub(crate) struct Listing {
     pub transfers: Vec<(Transfer, Outcome)>,
     pub witnesses: Witnesses,
+    /// The leaf of each witness, where a verdict had it.
+    known_leaves: Vec<Option<Hash>>,
 }
 
 impl Listing {
     /// `outcomes` has one for each member of each of `offered`, or `None` if it was dropped.
     pub fn new<'a>(
         version: ProtocolVersion,
-        offered: impl Iterator<Item = &'a Transfer>,
+        offered: impl Iterator<Item = (&'a Transfer, Option<&'a Verdict>)>,
         mut outcomes: &[Option<Outcome>],
     ) -> Self {
         let mut transfers = Vec::with_capacity(outcomes.iter().flatten().count());
-        let kept = offered.filter_map(|transfer| {
+        let (mut witnesses, mut known_leaves) = (Vec::new(), Vec::new());
+        let is_apart = version >= ProtocolVersion::V3;
+        for (transfer, verdict) in offered {
             let own = outcomes.split_off(..transfer.order.member_count()).expect("each has one");
-            own.iter().any(Option::is_some).then_some((transfer, own))
-        });
-        if version < ProtocolVersion::V3 {
-            transfers.extend(kept.filter_map(|(transfer, own)| Some((transfer.clone(), own[0]?))));
-            return Self { transfers, witnesses: Witnesses::Inline };
-        }
-        let witness = |(transfer, own): (&Transfer, &[_])| {
+            let Some(&first) = own.iter().flatten().next() else { continue };
+            if !is_apart {
+                transfers.push((transfer.clone(), first));
+                continue;
+            }
             let mut dropped = Vec::new();
-            for ((place, member), outcome) in (0..).zip(Order::members(&transfer.order)).zip(own) {
+            for ((place, member), outcome) in (0..).zip(transfer.order.members()).zip(own) {
                 match *outcome {
                     Some(outcome) => transfers.push((Transfer::bare(member), outcome)),
                     None => dropped.extend(member.payment().map(|payment| (place, payment))),
                 }
             }
-            Witness::of(transfer, dropped)
-        };
-        let witnesses = Witnesses::Kept(kept.map(witness).collect());
-        Self { transfers, witnesses }
+            known_leaves.push(verdict.and_then(|it| it.witness).filter(|_| dropped.is_empty()));
+            witnesses.push(Witness::of(transfer, dropped));
+        }
+        let witnesses = if is_apart { Witnesses::Kept(witnesses) } else { Witnesses::Inline };
+        Self { transfers, witnesses, known_leaves }
+    }
+
+    /// As [`Witnesses::tree`], but it hashes no witness a second time.
+    pub fn witness_tree(&self) -> Option<Tree> {
+        let Witnesses::Kept(witnesses) = &self.witnesses else { return None };
+        let unknown = witnesses.iter().zip(&self.known_leaves).filter(|(_, leaf)| leaf.is_none());
+        let mut fresh = merkle::leaves(unknown.map(|(witness, _)| witness)).into_iter();
+        let leaves = self.known_leaves.iter().filter_map(|leaf| leaf.or_else(|| fresh.next()));
+        Some(Tree::over(&Levels::new(leaves.collect())))
     }
 }

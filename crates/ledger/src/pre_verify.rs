@@ -4,9 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyturn_chain::Transfer;
+use keyturn_chain::{Transfer, Witness, merkle};
 
 use crate::gate::Sender;
+use crate::rules::Rules;
 use crate::verify::Verdict;
 use crate::{Batch, State, cost};
 
@@ -131,8 +132,18 @@ impl State {
         let unknown = places()
             .zip(senders.clone())
             .map(|((batch, at), sender)| sender.filter(|sender| !batch.knows(at, sender)));
-        let verdicts = self.verifier.verify(transfers.into_iter().zip(unknown));
+        let mut verdicts = self.verifier.verify(transfers.iter().copied().zip(unknown));
+        if Rules::of(&self.governance).has_version_3() {
+            hash_witnesses(&transfers, &mut verdicts);
+        }
         let mut found = senders.map(|sender| sender.is_some()).zip(verdicts);
         parts.into_iter().for_each(|(positions, batch)| batch.note(positions, &mut found));
     }
+}
+
+/// A lattice signature takes as long to hash as half of its transfer's execution.
+fn hash_witnesses(transfers: &[&Transfer], verdicts: &mut [Option<Verdict>]) {
+    let judged = transfers.iter().zip(&*verdicts).filter(|(_, verdict)| verdict.is_some());
+    let leaves = merkle::leaves(judged.map(|(transfer, _)| Witness::of(transfer, Vec::new())));
+    verdicts.iter_mut().flatten().zip(leaves).for_each(|(it, leaf)| it.witness = Some(leaf));
 }

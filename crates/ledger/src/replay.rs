@@ -119,7 +119,8 @@ impl State {
         })?;
         let authorities = verdicts.iter().map(|verdict| Authority::PreVerified(verdict.as_ref()));
         let results = self.rerun(&verifier, header, body, signed.iter().zip(authorities).collect());
-        let listing = Listing::new(self.committee().version, signed.iter(), &results.outcomes);
+        let offered = signed.iter().map(|transfer| (transfer, None));
+        let listing = Listing::new(self.committee().version, offered, &results.outcomes);
         for (position, (transfer, recorded)) in body.transfers.iter().enumerate() {
             let found = listing.transfers.get(position).filter(|(found, _)| found == transfer);
             if found.ok_or(Mismatch::Dropped(position))?.1 != *recorded {

@@ -27,6 +27,9 @@ pub(crate) struct Verdict {
     pub proved: bool,
     /// Hashed here, where the time is not on a block's critical path.
     pub ids: Ids,
+    /// So is the leaf of its witness, for the usual case that no member is dropped. Only
+    /// [pre-verifying](crate::State::pre_verify) sets it.
+    pub witness: Option<Hash>,
 }
 
 /// The id of each member of a transfer.
@@ -167,7 +170,7 @@ impl Verifier {
                 let has_proof = matches!(sent.order.action, Action::Rekey { .. });
                 let signed = if is_known { Ok(()) } else { next() };
                 let proved = is_known || !has_proof || next().is_ok();
-                Verdict { keys: sender.keys.clone(), signed, proved, ids }
+                Verdict { keys: sender.keys.clone(), signed, proved, ids, witness: None }
             });
         jobs.iter().map(|(_, sender)| sender.and_then(|_| verdicts.next())).collect()
     }
