@@ -32,6 +32,15 @@ fn spread(fingerprint: u32) -> u64 {
     u64::from(fingerprint) << 32 | u64::from(fingerprint)
 }
 
+/// Shards of one size would all grow in the same block. So the last gets twice the keys of the first:
+/// with `bits` as a fraction `u`, the slope of `u(4 - u) / 3` falls by half from 0 to 1.
+#[inline]
+fn shard(bits: u16) -> usize {
+    const ONE: u64 = 1 << 16;
+    let u = u64::from(bits);
+    (SHARDS as u64 * u * (4 * ONE - u) / (3 * ONE * ONE)) as usize
+}
+
 impl Index {
     /// Indexes about `count` keys with their numbers, or gives the number of one that is `same` as an
     /// earlier one.
@@ -42,7 +51,7 @@ impl Index {
     ) -> Result<Self, u32> {
         let mut index = Self { hasher: DefaultHashBuilder::default(), shards: Vec::new() };
         // Filled one at a time, a shard stays in the cache.
-        let room = count as usize / SHARDS * 9 / 8;
+        let room = count as usize / SHARDS * 3 / 2;
         let mut sorted: Vec<_> = (0..SHARDS).map(|_| Vec::with_capacity(room)).collect();
         for (key, number) in entries {
             let (shard, fingerprint) = index.locate(&key);
@@ -127,6 +136,24 @@ impl Index {
     #[inline]
     fn locate(&self, key: &impl Hash) -> (usize, u32) {
         let hash = self.hasher.hash_one(key);
-        ((hash >> 32) as usize % SHARDS, hash as u32)
+        (shard((hash >> 48) as u16), hash as u32)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_batch_of_new_keys_makes_many_shards_grow() {
+        let mut index = Index::new(std::iter::empty::<(u32, u32)>(), 0, |_, _| false).unwrap();
+        let sizes = |index: &Index| Vec::from_iter(index.shards.iter().map(HashTable::num_buckets));
+        index.insert_all((0..400_000).map(|key| (key, key)));
+        for first in (400_000..1_000_000).step_by(20_000) {
+            let before = sizes(&index);
+            index.insert_all((first..first + 20_000).map(|key| (key, key)));
+            let grown = before.iter().zip(sizes(&index)).filter(|(old, new)| *old != new).count();
+            assert!(grown <= SHARDS / 4, "{grown} shards grew after {first} keys");
+        }
     }
 }
