@@ -66,7 +66,9 @@ impl Node {
 
     /// Returns once the node has taken the transfers. Their results follow in the stream.
     pub async fn submit(&self, transfers: &[&Transfer]) -> Result<Frames<Progress>> {
-        self.post_for_frames(paths::TRANSFERS, encode(transfers)).await
+        // A node of an earlier release ignores the query.
+        self.post_for_frames(&format!("{}?shared_paths=true", paths::TRANSFERS), encode(transfers))
+            .await
     }
 
     pub async fn transfer(&self, id: TransferId) -> Result<TransferRecord> {

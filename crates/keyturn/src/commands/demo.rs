@@ -12,7 +12,7 @@ use serde::Serialize;
 
 use super::{block_on, interruptible};
 use crate::failure::Result;
-use crate::load::{Load, Plan, Progress, Row, Summary, nearest_rank};
+use crate::load::{Load, Monitor, Plan, Row, Summary, nearest_rank};
 use crate::localnet::{Init, Localnet, Owned};
 use crate::operator::Terms;
 use crate::output::{Report, progress};
@@ -86,7 +86,7 @@ async fn tell(localnet: &Localnet) -> Result<Story> {
 
     let seconds = localnet.timeout.as_secs_f64();
     let plan = Plan::Rate { rate: TRANSFERS_A_SECOND, seconds, seed: rand::random() };
-    let (load, watched) = (Load::new(&localnet.network_file(), plan)?, Progress::default());
+    let (load, watched) = (Load::new(&localnet.network_file(), plan)?, Monitor::default());
     let (outcome, ()) = tokio::try_join!(load.run(&watched), async {
         show_era(localnet, &watched, Suite::CLASSICAL, Height::GENESIS).await?;
         for suite in [Suite::HYBRID, Suite::LATTICE] {
@@ -117,7 +117,7 @@ async fn tell(localnet: &Localnet) -> Result<Story> {
     Ok(Story { eras, acknowledged: acknowledged.len(), lost, load: outcome.summary, audit })
 }
 
-async fn show_era(localnet: &Localnet, load: &Progress, suite: Suite, from: Height) -> Result<()> {
+async fn show_era(localnet: &Localnet, load: &Monitor, suite: Suite, from: Height) -> Result<()> {
     load.take_waits();
     let mut waits = Vec::new();
     while waits.is_empty() || load.height() < from + SAMPLE_BLOCKS {
@@ -135,7 +135,7 @@ async fn show_era(localnet: &Localnet, load: &Progress, suite: Suite, from: Heig
     Ok(())
 }
 
-async fn show_counts(load: &Progress) -> std::convert::Infallible {
+async fn show_counts(load: &Monitor) -> std::convert::Infallible {
     loop {
         tokio::time::sleep(Duration::from_secs(2)).await;
         progress(format_args!("  height {}: {} settled", load.height(), load.counts().settled));

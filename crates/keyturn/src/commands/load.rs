@@ -6,11 +6,12 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
+use keyturn_chain::Order;
 use keyturn_crypto::Suite;
 
 use super::block_on;
 use crate::failure::{BAD_INPUT, Result, USAGE, failure};
-use crate::load::{Load, Plan, Progress, Resends, Row, Step, nearest_rank};
+use crate::load::{Load, Monitor, Plan, Resends, Row, Step, nearest_rank};
 use crate::output::{Report, progress};
 use crate::timeout::seconds;
 
@@ -51,6 +52,10 @@ pub struct Args {
     /// The accounts' suite. Accounts of any but the classical one are opened first
     #[arg(long, default_value = "classical")]
     suite: Suite,
+    /// Let each signature cover this many payments of one sender. It needs protocol version 3
+    #[arg(long, value_name = "N", default_value = "1", conflicts_with_all = ["trace", "storm"])]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=Order::MAX_MEMBERS as i64))]
+    bulk: u16,
     /// Use only the first N test accounts [default: all, or 10,000 of another suite]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     accounts: Option<u64>,
@@ -80,7 +85,7 @@ impl Args {
         });
         let history = history.transpose()?;
         let outcome = block_on(async {
-            let live = Progress::default();
+            let live = Monitor::default();
             tokio::spawn(show_progress(live.clone()));
             load.run(&live).await
         })?;
@@ -130,6 +135,7 @@ impl Args {
             entries: self.entries.clone(),
             busy_patience: self.give_up,
             suite: self.suite,
+            bulk: self.bulk.into(),
             keep_rows: self.history.is_some(),
             patience: self.timeout,
             ..load
@@ -137,7 +143,7 @@ impl Args {
     }
 }
 
-async fn show_progress(live: Progress) {
+async fn show_progress(live: Monitor) {
     loop {
         tokio::time::sleep(PROGRESS_PERIOD).await;
         let Some(start) = live.start() else {

@@ -1,8 +1,8 @@
 //! Open-loop load: each transfer is sent when it is due, and each receipt is verified.
 
+mod monitor;
 mod opening;
 mod plan;
-mod progress;
 mod record;
 mod run;
 mod signing;
@@ -12,13 +12,13 @@ use std::time::Duration;
 
 use keyturn_chain::{Genesis, Height};
 use keyturn_client::{Client, Light, Options};
-use keyturn_crypto::Suite;
+use keyturn_crypto::{ProtocolVersion, Suite};
 
+pub use self::monitor::Monitor;
 pub use self::plan::{Plan, Step};
-pub use self::progress::Progress;
 pub use self::record::{Fate, Resends, Row, Summary, nearest_rank};
 use self::signing::Signing;
-use crate::failure::Result;
+use crate::failure::{BAD_INPUT, Result, failure};
 use crate::files;
 use crate::network::Network;
 use crate::test_accounts::TestAccounts;
@@ -38,6 +38,9 @@ pub struct Load {
     pub accounts: TestAccounts,
     /// The accounts' suite. Accounts of any but the classical one are opened first.
     pub suite: Suite,
+    /// How many payments one signature covers. Those share a sender, an entry node and a due time.
+    /// More than one needs protocol version 3, and a plan of rates.
+    pub bulk: usize,
     /// Whether [`Outcome::rows`] is filled, at about 160 bytes a row.
     pub keep_rows: bool,
     /// How long after the last due time a receipt may still come.
@@ -74,15 +77,17 @@ impl Load {
             entries: None,
             accounts: TestAccounts::read(files::directory_of(network_file))?,
             suite: Suite::CLASSICAL,
+            bulk: 1,
             keep_rows: true,
             patience: Duration::from_secs(30),
             busy_patience: None,
         })
     }
 
-    /// Runs to the end of the plan, or until `progress` is stopped.
-    pub async fn run(self, progress: &Progress) -> Result<Outcome> {
-        let rows = self.plan.rows(self.accounts.count, self.nodes.len(), self.entries)?;
+    /// Runs to the end of the plan, or until `monitor` is stopped.
+    pub async fn run(self, monitor: &Monitor) -> Result<Outcome> {
+        let rows =
+            self.plan.rows(self.accounts.count, self.nodes.len(), self.entries, self.bulk)?;
         // A test network is not worth remembering.
         let options = Options { anchors: None, ..Options::default() };
         let client = Client::start(Light::with_options(self.genesis, None, &self.nodes, options)?);
@@ -91,12 +96,17 @@ impl Load {
             _ = tokio::time::timeout(self.patience.min(FIRST_BLOCK), client.height()) => {}
             Ok(_) = client.light().tip() => {}
         }
+        let (light, is_reached) = (client.light(), client.light().height() > Height::GENESIS);
+        if self.bulk > 1 && is_reached && light.version() < ProtocolVersion::V3 {
+            let cause = format!("bulks need protocol version 3, and this is {}", light.version());
+            return Err(failure(BAD_INPUT, cause));
+        }
         if self.suite != Suite::CLASSICAL {
             opening::open(&client, &self.accounts, self.suite, self.patience).await?;
         }
-        let signing = Signing::new(self.accounts, self.suite, client.light().clone());
+        let signing = Signing::new(self.accounts, self.suite, self.bulk, client.light().clone());
         let run =
-            run::Run::new(progress.clone(), self.keep_rows, self.busy_patience, signing.lead());
+            run::Run::new(monitor.clone(), self.keep_rows, self.busy_patience, signing.lead());
         Ok(run.offer(&client, signing, rows, self.patience).await)
     }
 }

@@ -93,8 +93,12 @@ impl Plan {
         accounts: u64,
         nodes: usize,
         entries: Option<Vec<usize>>,
+        bulk: usize,
     ) -> Result<Rows> {
-        let mut rows = self.listed(accounts, nodes)?;
+        if bulk > 1 && matches!(self, Self::Storm { .. } | Self::Trace(_)) {
+            return Err(failure(BAD_INPUT, "a storm or a trace has no bulks"));
+        }
+        let mut rows = self.listed(accounts, nodes, bulk)?;
         if let Some(entries) = entries {
             rows =
                 Box::new(rows.filter(move |row| row.entry.is_some_and(|n| entries.contains(&n))));
@@ -107,20 +111,20 @@ impl Plan {
         })
     }
 
-    fn listed(&self, accounts: u64, nodes: usize) -> Result<Rows> {
+    fn listed(&self, accounts: u64, nodes: usize, bulk: usize) -> Result<Rows> {
         match *self {
             Self::Rate { rate, seconds, seed } => {
-                drawn(vec![Step { rate, seconds }], seed, accounts, nodes)
+                drawn(vec![Step { rate, seconds }], seed, accounts, nodes, bulk)
             }
             Self::Steps { ref steps, seed } | Self::Storm { ref steps, seed } => {
-                drawn(steps.clone(), seed, accounts, nodes)
+                drawn(steps.clone(), seed, accounts, nodes, bulk)
             }
             Self::Trace(ref path) => Ok(Box::new(traced(path, accounts, nodes)?.into_iter())),
         }
     }
 }
 
-fn drawn(steps: Vec<Step>, seed: u64, accounts: u64, nodes: usize) -> Result<Rows> {
+fn drawn(steps: Vec<Step>, seed: u64, accounts: u64, nodes: usize, bulk: usize) -> Result<Rows> {
     if !steps.iter().all(|step| step.rate > 0.0 && (1.0..=MAX_ROWS).contains(&step.rows())) {
         let message = "the rate times the seconds must be from 1 to 1,000,000,000 transfers";
         return Err(failure(BAD_INPUT, message));
@@ -139,12 +143,17 @@ fn drawn(steps: Vec<Step>, seed: u64, accounts: u64, nodes: usize) -> Result<Row
         elapsed += step.seconds;
         (0..step.rows() as u64).map(move |row| start + row as f64 / step.rate)
     });
+    let mut previous: Option<Planned> = None;
     Ok(Box::new(dues.map(Duration::from_secs_f64).zip(0..).map(move |(due, row)| {
         let mut draws = std::iter::repeat_with(|| account(random.sample(ranks)));
-        let from = draws.next().expect("the draws never end");
+        let same_bulk = previous.filter(|_| row % bulk as u64 != 0);
+        let from = same_bulk.map(|it| it.payment.from).or_else(|| draws.next());
+        let from = from.expect("the draws never end");
         let to = draws.find(|&to| to != from).expect("the draws never end");
         let payment = Payment { from, to, amount: Amount(random.random_range(1..=10)) };
-        Planned { row, due, entry: Some(random.sample(&entries)), payment, original: None }
+        let (due, entry) =
+            same_bulk.map_or_else(|| (due, Some(random.sample(&entries))), |it| (it.due, it.entry));
+        *previous.insert(Planned { row, due, entry, payment, original: None })
     })))
 }
 
@@ -229,7 +238,7 @@ mod tests {
     #[test]
     fn drawn_rows_are_skewed_as_documented() {
         let plan = Plan::Rate { rate: 1000.0, seconds: 100.0, seed: 7 };
-        let rows: Vec<_> = plan.rows(1_000_000, 150, None).unwrap().collect();
+        let rows: Vec<_> = plan.rows(1_000_000, 150, None, 1).unwrap().collect();
         let share = |count: usize| count as f64 / rows.len() as f64;
         let through = |node| rows.iter().filter(|row| row.entry == Some(node)).count();
         let busiest_entry = share(through(Plan::busiest_entries(7, 150)[0]));
@@ -244,7 +253,7 @@ mod tests {
     #[test]
     fn each_step_begins_where_the_last_one_ended() {
         let steps = vec![Step { rate: 4.0, seconds: 1.0 }, Step { rate: 1.0, seconds: 2.0 }];
-        let rows = Plan::Steps { steps, seed: 7 }.rows(10, 4, None).unwrap();
+        let rows = Plan::Steps { steps, seed: 7 }.rows(10, 4, None, 1).unwrap();
         let dues: Vec<_> = rows.map(|row| row.due.as_millis()).collect();
         assert_eq!(dues, [0, 250, 500, 750, 1000, 2000]);
     }
@@ -252,7 +261,7 @@ mod tests {
     #[test]
     fn a_storm_resends_each_payment_four_times_and_stays_in_order() {
         let plan = Plan::Storm { steps: vec![Step { rate: 10.0, seconds: 5.0 }], seed: 7 };
-        let rows: Vec<_> = plan.rows(10, 4, None).unwrap().collect();
+        let rows: Vec<_> = plan.rows(10, 4, None, 1).unwrap().collect();
         assert!(rows.is_sorted_by_key(|row| row.due));
         assert_eq!(rows.iter().filter(|row| row.is_original()).count(), 50);
         for first in rows.iter().filter(|row| row.is_original()) {

@@ -5,20 +5,20 @@ use std::time::{Duration, Instant, SystemTime};
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use keyturn_chain::{Height, Order, Outcome as Verdict, Transfer};
+use keyturn_chain::{Height, Order, Outcome as Verdict};
 use keyturn_client::{Answer, Client, Pending};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, sleep_until, timeout_at};
 
 use super::plan::{Planned, Rows};
-use super::signing::{Chunk, Signing};
-use super::{Fate, Outcome, Progress, Row, Summary};
+use super::signing::{Chunk, Signed, Signing};
+use super::{Fate, Monitor, Outcome, Row, Summary};
 
 /// Signed chunks that may wait for their time. The lead holds fewer.
 const MAX_CHUNKS: usize = 64;
 
 pub(super) struct Run {
-    progress: Progress,
+    monitor: Monitor,
     keep_rows: bool,
     busy_patience: Option<Duration>,
     start: Instant,
@@ -33,16 +33,16 @@ struct Sent {
 impl Run {
     /// A run whose first row is due after `lead`.
     pub fn new(
-        progress: Progress,
+        monitor: Monitor,
         keep_rows: bool,
         busy_patience: Option<Duration>,
         lead: Duration,
     ) -> Arc<Self> {
-        let start = *progress.0.start.get_or_init(|| Instant::now() + lead);
+        let start = *monitor.0.start.get_or_init(|| Instant::now() + lead);
         let since_1970 = (SystemTime::now() + lead).duration_since(SystemTime::UNIX_EPOCH);
-        progress.0.log.lock().tally.summary.started_ms =
+        monitor.0.log.lock().tally.summary.started_ms =
             since_1970.unwrap_or_default().as_millis() as u64;
-        Arc::new(Self { progress, keep_rows, busy_patience, start })
+        Arc::new(Self { monitor, keep_rows, busy_patience, start })
     }
 
     pub async fn offer(
@@ -61,7 +61,7 @@ impl Run {
             let mut last_due = Duration::ZERO;
             tokio::select! {
                 () = self.send_on_time(client, chunks, &give_up, &mut last_due) => {}
-                () = self.progress.stopped() => {}
+                () = self.monitor.stopped() => {}
             }
             if timeout_at((start + last_due + patience).into(), give_up.closed()).await.is_err() {
                 give_up.send_replace(());
@@ -84,19 +84,26 @@ impl Run {
     ) {
         while let Some(chunk) = chunks.recv().await {
             let mut chunk = chunk.into_iter().peekable();
-            while let Some(first_due) = chunk.peek().map(|(planned, _)| self.start + planned.due) {
+            while let Some(first_due) = chunk.peek().map(|next| self.start + next.rows[0].due) {
                 if Instant::now() < first_due {
                     sleep_until(first_due.into()).await;
                 }
                 let now = self.start.elapsed();
-                let due = std::iter::from_fn(|| chunk.next_if(|(planned, _)| planned.due <= now));
-                let send = |(planned, transfer): (Planned, Transfer)| {
-                    *last_due = planned.due;
+                let due = std::iter::from_fn(|| chunk.next_if(|next| next.rows[0].due <= now));
+                let send = |Signed { rows, transfer }| {
+                    *last_due = rows[0].due;
                     let order = transfer.order.clone();
-                    Sent { planned, order, pending: client.submit(transfer, planned.entry) }
+                    let pending = client.submit_bulk(transfer, rows[0].entry);
+                    rows.into_iter().zip(pending).enumerate().map(
+                        move |(member, (planned, pending))| Sent {
+                            planned,
+                            order: order.member(member),
+                            pending,
+                        },
+                    )
                 };
-                let sent: Vec<_> = due.map(send).collect();
-                let summary = &mut self.progress.0.log.lock().tally.summary;
+                let sent: Vec<_> = due.flat_map(send).collect();
+                let summary = &mut self.monitor.0.log.lock().tally.summary;
                 summary.offered +=
                     sent.iter().filter(|row| row.planned.is_original()).count() as u64;
                 summary.max_send_lag_ms = summary.max_send_lag_ms.max(millis(first_due.elapsed()));
@@ -136,7 +143,7 @@ impl Run {
     fn record(&self, Sent { planned, order, .. }: &Sent, answer: Result<Answer, Fate>) {
         let (done_ms, id, (_, to, amount)) =
             (millis(self.start.elapsed()), order.id(), order.effect());
-        let mut log = self.progress.0.log.lock();
+        let mut log = self.monitor.0.log.lock();
         let (outcome, height) = match answer {
             Ok(Answer::Committed(receipt)) => {
                 let settled = receipt.outcome == Verdict::Settled;
@@ -173,12 +180,12 @@ impl Run {
         let mut known = Height::GENESIS;
         while let Ok(height) = heights.wait_for(|&height| height > known).await.map(|h| *h) {
             known = height;
-            self.progress.0.log.lock().commits.push((height, millis(self.start.elapsed())));
+            self.monitor.0.log.lock().commits.push((height, millis(self.start.elapsed())));
         }
     }
 
     fn outcome(&self, client: &Client) -> Outcome {
-        let (statistics, mut log) = (client.statistics(), self.progress.0.log.lock());
+        let (statistics, mut log) = (client.statistics(), self.monitor.0.log.lock());
         // The time since the last commit counts too, or a halt at the end would not show.
         let times = log.commits.iter().map(|&(_, at)| at).chain([millis(self.start.elapsed())]);
         let times: Vec<_> = times.collect();

@@ -1,29 +1,36 @@
 //! Signs a run's transfers shortly before they are due, off the path that is timed.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use keyturn_chain::{AccountId, Action, Height, Order, Reference, Transfer};
+use keyturn_chain::{AccountId, Height, Order, Payment, Reference, Transfer};
 use keyturn_client::Light;
 use keyturn_crypto::{Hash, Signer, Suite};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use tokio::sync::mpsc;
 
-use super::plan::{Payment, Planned, Rows};
+use super::plan::{Planned, Rows};
 use crate::test_accounts::TestAccounts;
 
 /// Under a Zipf law, this many cached accounts cover most draws from ten million.
 const CACHED_ACCOUNTS: u64 = 1 << 17;
+const CACHED_IDS: u64 = 1 << 22;
 /// Rows that are due within this time of each other are signed together.
 const CHUNK_TIME: Duration = Duration::from_millis(50);
 const CHUNK_ROWS: usize = 8192;
 /// A smaller share of a chunk is not worth waking a thread for.
-const ROWS_PER_THREAD: usize = 16;
+const SIGNATURES_PER_THREAD: usize = 16;
 const MAX_LEAD: Duration = Duration::from_secs(1);
 
-pub(super) type Chunk = Vec<(Planned, Transfer)>;
+pub(super) type Chunk = Vec<Signed>;
+
+/// A transfer, and the row of each of its payments.
+pub(super) struct Signed {
+    pub rows: Vec<Planned>,
+    pub transfer: Transfer,
+}
 
 struct Holder {
     index: u64,
@@ -34,21 +41,24 @@ struct Holder {
 pub(super) struct Signing {
     accounts: TestAccounts,
     suite: Suite,
+    bulk: u64,
     light: Light,
     cache: Vec<Mutex<Option<Arc<Holder>>>>,
+    /// An id takes as long to derive as a signature, and far less room than keys.
+    ids: Vec<OnceLock<AccountId>>,
 }
 
 impl Signing {
-    pub fn new(accounts: TestAccounts, suite: Suite, light: Light) -> Self {
+    pub fn new(accounts: TestAccounts, suite: Suite, bulk: usize, light: Light) -> Self {
         let cache = (0..accounts.count.min(CACHED_ACCOUNTS)).map(|_| Mutex::default()).collect();
-        Self { accounts, suite, light, cache }
+        let ids = (0..accounts.count.min(CACHED_IDS)).map(|_| OnceLock::new()).collect();
+        Self { accounts, suite, bulk: bulk as u64, light, cache, ids }
     }
 
     /// How long before its due time a transfer is signed: a small part of its life.
     pub fn lead(&self) -> Duration {
-        let genesis = self.light.genesis();
         MAX_LEAD
-            .min(Duration::from_millis(genesis.window_blocks * u64::from(genesis.block_ms) / 10))
+            .min(self.light.block_time().mul_f64(self.light.genesis().window_blocks as f64 / 10.0))
     }
 
     /// Signs `rows` for a run that begins at `start`, until they end or nobody takes them.
@@ -60,16 +70,19 @@ impl Signing {
             let horizon =
                 (Instant::now() + self.lead()).saturating_duration_since(start).max(first);
             let is_near = |row: &Planned| row.due < horizon + CHUNK_TIME;
-            let planned: Vec<_> =
-                std::iter::from_fn(|| rows.next_if(is_near)).take(CHUNK_ROWS).collect();
+            let planned: Vec<_> = std::iter::from_fn(|| rows.next_if(is_near))
+                .take(CHUNK_ROWS.next_multiple_of(self.bulk as usize))
+                .collect();
             let wait = (start + first).saturating_duration_since(Instant::now() + self.lead());
             std::thread::sleep(wait);
             let last_valid = self.light.last_valid(self.light.height());
-            let sign = |row: Planned| (row, self.sign(&network, row.payment, last_valid));
+            let bulks: Vec<_> =
+                planned.chunk_by(|a, b| a.row / self.bulk == b.row / self.bulk).collect();
+            let sign = |rows| self.sign(&network, rows, last_valid);
             let mut chunk: Chunk =
-                planned.into_par_iter().with_min_len(ROWS_PER_THREAD).map(sign).collect();
-            for (row, transfer) in &mut chunk {
-                if let Some(original) = row.original {
+                bulks.into_par_iter().with_min_len(SIGNATURES_PER_THREAD).map(sign).collect();
+            for Signed { rows, transfer } in &mut chunk {
+                if let Some(original) = rows[0].original {
                     *transfer = shared.entry(original).or_insert_with(|| transfer.clone()).clone();
                 }
             }
@@ -79,18 +92,22 @@ impl Signing {
         }
     }
 
-    fn sign(
-        &self,
-        network: &Hash,
-        Payment { from, to, amount }: Payment,
-        last_valid: Height,
-    ) -> Transfer {
-        let (sender, action) =
-            (self.holder(from), Action::Pay { receiver: self.holder(to).id, amount });
-        // The reference never comes from the seed, so that runs with one seed do not collide.
-        let order =
-            Order { sender: sender.id, reference: Reference(rand::random()), last_valid, action };
-        order.sign(network, &sender.signer)
+    fn sign(&self, network: &Hash, rows: &[Planned], last_valid: Height) -> Signed {
+        // A reference never comes from the seed, so that runs with one seed do not collide.
+        let payment = |Planned { payment, .. }: &Planned| Payment {
+            reference: Reference(rand::random()),
+            receiver: self.id(payment.to),
+            amount: payment.amount,
+        };
+        let (sender, payments) = (self.holder(rows[0].payment.from), rows.iter().map(payment));
+        let order = Order::bulk(sender.id, last_valid, &payments.collect::<Vec<_>>());
+        let transfer = order.expect("there is a row").sign(network, &sender.signer);
+        Signed { rows: rows.to_vec(), transfer }
+    }
+
+    fn id(&self, index: u64) -> AccountId {
+        let derive = || self.holder(index).id;
+        self.ids.get(index as usize).map_or_else(derive, |id| *id.get_or_init(derive))
     }
 
     fn holder(&self, index: u64) -> Arc<Holder> {

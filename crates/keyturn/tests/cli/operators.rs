@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::thread::{self, JoinHandle};
 
 use keyturn::commands::block_on;
-use keyturn::load::{Load, Plan, Progress, Summary};
+use keyturn::load::{Load, Monitor, Plan, Summary};
 use keyturn::localnet::Localnet;
 use serde_json::Value;
 
@@ -52,7 +52,7 @@ pub fn postponed(sandbox: &Sandbox, net: &Localnet, ready: u64) -> Value {
 
 /// Load that runs until it is finished or dropped.
 pub struct Traffic {
-    progress: Progress,
+    progress: Monitor,
     thread: Option<JoinHandle<Summary>>,
 }
 
@@ -60,7 +60,7 @@ impl Traffic {
     pub fn start(net: &Localnet) -> Self {
         let plan = Plan::Rate { rate: 20.0, seconds: 3600.0, seed: 1 };
         let load = Load { patience: DEADLINE, ..Load::new(&net.network_file(), plan).unwrap() };
-        let progress = Progress::default();
+        let progress = Monitor::default();
         let shared = progress.clone();
         let thread = thread::spawn(move || block_on(load.run(&shared)).unwrap().summary);
         Self { progress, thread: Some(thread) }

@@ -154,3 +154,42 @@ fn a_wrong_command_line_is_answered_in_json_too() {
     assert!(sandbox.fails("usage", accented).contains("only ASCII"));
     assert!(sandbox.fails("bad_input", "account show test:0").contains("net/test-accounts.json"));
 }
+
+#[cfg(feature = "protocol-2")]
+pub fn version_3(validators: usize) -> Init {
+    Init { protocol_version: Some(keyturn_crypto::ProtocolVersion::V3), ..short_window(validators) }
+}
+
+#[test]
+#[cfg(feature = "protocol-2")]
+fn a_file_in_bulks_is_safe_to_kill_and_to_reorder() {
+    const ROWS: usize = 40_000;
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&version_3(2));
+    write_payments(&sandbox, ROWS);
+    let entries = || sandbox.ok("account show test:0")["entries"].as_u64().unwrap();
+    // Each run groups the rows differently, while bulks of the one before may still be on their way.
+    for step in [7, 11, 13] {
+        let (before, mut run) = (entries(), sandbox.keyturn("pay day.csv --from test:0"));
+        let mut run = run.stdout(Stdio::null()).spawn().unwrap();
+        until("more are paid", || entries() > before || before == ROWS as u64);
+        run.kill().and_then(|()| run.wait()).unwrap();
+        let text = fs::read_to_string(sandbox.path("day.csv")).unwrap();
+        let lines: Vec<_> = text.lines().collect();
+        let rows: Vec<_> = (0..ROWS).map(|row| lines[1 + row * step % ROWS]).collect();
+        fs::write(sandbox.path("day.csv"), format!("{}\n{}\n", lines[0], rows.join("\n"))).unwrap();
+    }
+    assert_eq!(sandbox.ok("pay day.csv --from test:0")["settled"], ROWS);
+    wait_blocks(&net, 0, 45);
+    assert_paid_once(&sandbox, ROWS);
+
+    let height = sandbox.ok("receipt get --from test:0 --reference invoice-1")["height"].as_u64();
+    let query = keyturn_api::CommitQuery {
+        from: height.map(keyturn_chain::Height),
+        certificates: None,
+        transfers: Some(true),
+    };
+    let read = async { Ok(net.node(0)?.commits(&query).await?.next().await?) };
+    let body = keyturn::commands::block_on(read).unwrap().unwrap().body.unwrap();
+    assert!(body.signature_bytes() < 8 * body.transfers.len());
+}

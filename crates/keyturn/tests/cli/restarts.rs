@@ -6,7 +6,7 @@ use std::path::Path;
 use std::thread;
 
 use keyturn::commands::block_on;
-use keyturn::load::{Load, Plan, Progress};
+use keyturn::load::{Load, Monitor, Plan};
 use keyturn::localnet::Localnet;
 use keyturn::operator::Terms;
 use keyturn_crypto::Suite;
@@ -19,7 +19,7 @@ fn survives(faults: impl FnOnce(&Sandbox, &Localnet)) {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(4));
     let plan = Plan::Rate { rate: 50.0, seconds: 900.0, seed: 1 };
-    let (load, progress) = (Load::new(&net.network_file(), plan).unwrap(), Progress::default());
+    let (load, progress) = (Load::new(&net.network_file(), plan).unwrap(), Monitor::default());
     let watched = progress.clone();
     let running = thread::spawn(move || block_on(load.run(&watched)).unwrap());
     until("a transfer settles", || progress.counts().settled > 0);

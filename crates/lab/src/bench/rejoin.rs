@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::try_join_all;
 use keyturn::commands::block_on;
 use keyturn::failure::Result;
-use keyturn::load::{Load, Plan, Progress, Summary};
+use keyturn::load::{Load, Monitor, Plan, Summary};
 use keyturn::localnet::{Init, Localnet, Owned};
 use keyturn::operator::Terms;
 use keyturn::output::{Report, progress};
@@ -100,7 +100,7 @@ impl Args {
             let plan =
                 Plan::Rate { rate: self.rate.into(), seconds: LOAD_SECONDS, seed: self.seed };
             let load = Load { keep_rows: false, ..Load::new(&localnet.network_file(), plan)? };
-            let running = Progress::default();
+            let running = Monitor::default();
             let watched = running.clone();
             // Signalling and starting processes blocks, which the load must not feel.
             let load = std::thread::spawn(move || block_on(load.run(&watched)));

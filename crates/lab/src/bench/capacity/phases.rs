@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use keyturn::failure::Result;
-use keyturn::load::{Load, Outcome, Plan, Progress, Resends, Step, Summary};
+use keyturn::load::{Load, Monitor, Outcome, Plan, Resends, Step, Summary};
 use keyturn::localnet::Localnet;
 use keyturn::output::progress;
 use serde::Serialize;
@@ -133,7 +133,7 @@ impl<'a> Phases<'a> {
 
     async fn offer(&self, plan: Plan) -> Result<Outcome> {
         let load = self.traffic.load(self.localnet, plan)?;
-        Load { busy_patience: Some(BUSY_PATIENCE), ..load }.run(&Progress::default()).await
+        Load { busy_patience: Some(BUSY_PATIENCE), ..load }.run(&Monitor::default()).await
     }
 
     fn keep(&mut self, outcome: Outcome) -> Summary {

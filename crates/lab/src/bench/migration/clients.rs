@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use keyturn::failure::Result;
-use keyturn::load::{Load, Outcome, Plan, Progress, Row, Summary};
+use keyturn::load::{Load, Monitor, Outcome, Plan, Row, Summary};
 use keyturn::localnet::Localnet;
 use keyturn_crypto::Suite;
 use tokio::runtime::Runtime;
@@ -67,7 +67,7 @@ impl Clients {
         let (mut outcomes, mut watched) = (Vec::new(), Vec::new());
         for (region, entries) in entries.into_iter().enumerate() {
             let load = Load { entries, ..traffic.load(localnet, plan.clone())? };
-            let ((sender, outcome), progress) = (oneshot::channel(), Progress::default());
+            let ((sender, outcome), progress) = (oneshot::channel(), Monitor::default());
             watched.push(progress.clone());
             outcomes.push(outcome);
             // A thread inherits its machine, so the load's own are started from one that is there.
@@ -80,7 +80,7 @@ impl Clients {
             thread::scope(|scope| scope.spawn(launch).join()).expect("a launch does not panic")?;
         }
         let start = loop {
-            match watched.iter().filter_map(Progress::start).min() {
+            match watched.iter().filter_map(Monitor::start).min() {
                 Some(start) => break start.into(),
                 None if outcomes.iter().any(|outcome| !outcome.is_empty()) => break Instant::now(),
                 None => sleep(Duration::from_millis(10)).await,

@@ -12,7 +12,7 @@ use super::record::{Resends, Row, Summary, Tally};
 
 /// Shared between a run and whoever watches it. Each run takes a new one.
 #[derive(Debug, Clone, Default)]
-pub struct Progress(pub(super) Arc<Shared>);
+pub struct Monitor(pub(super) Arc<Shared>);
 
 #[derive(Debug, Default)]
 pub(super) struct Shared {
@@ -34,7 +34,7 @@ pub(super) struct Log {
     pub first_refusal: Option<String>,
 }
 
-impl Progress {
+impl Monitor {
     /// When the first row was due, or is. The times of rows and commits count from it.
     pub fn start(&self) -> Option<Instant> {
         self.0.start.get().copied()
