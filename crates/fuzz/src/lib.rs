@@ -1,0 +1,31 @@
+//! What each fuzz target asserts of any input, and the inputs that it starts from.
+//!
+//! `scripts/fuzz` runs them under libFuzzer. The tests here run only their seeds.
+
+pub mod messages;
+pub mod proof_files;
+pub mod signing_record;
+pub mod tables;
+
+pub struct Target {
+    pub name: &'static str,
+    pub check: fn(&[u8]),
+    pub seeds: fn() -> Vec<Vec<u8>>,
+}
+
+pub const TARGETS: [Target; 4] = [
+    Target { name: "messages", check: messages::check, seeds: messages::seeds },
+    Target { name: "proof_files", check: proof_files::check, seeds: proof_files::seeds },
+    Target { name: "signing_record", check: signing_record::check, seeds: signing_record::seeds },
+    Target { name: "tables", check: tables::check, seeds: tables::seeds },
+];
+
+#[test]
+fn every_target_holds_on_its_seeds_and_on_their_halves() {
+    for target in TARGETS {
+        for seed in (target.seeds)() {
+            (target.check)(&seed);
+            (target.check)(&seed[..seed.len() / 2]);
+        }
+    }
+}

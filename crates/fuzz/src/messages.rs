@@ -1,0 +1,64 @@
+//! A peer's message has one spelling, and nothing in a batch can stop execution.
+
+use std::sync::{Arc, LazyLock};
+
+use keyturn_chain::control::{Author, Change, Parameter, Proposal, Request};
+use keyturn_chain::{
+    AccountId, Action, Amount, Ballot, Founder, Genesis, Height, Order, Reference, Round,
+    Statement, ValidatorId, Vote, Weight, decode, encode,
+};
+use keyturn_crypto::{Hash, ProtocolVersion, Scheme, SecretKey, Signer};
+use keyturn_ledger::{Batch, Bundle, State};
+use keyturn_protocol::{Consensus, Message};
+
+fn keys() -> Signer {
+    SecretKey::from_seed(Scheme::ED25519, &[1; 32]).into()
+}
+
+/// A network with one validator and one account.
+static NETWORK: LazyLock<(Genesis, State)> = LazyLock::new(|| {
+    let accounts = [(keys().keys(), Amount(100))];
+    let founder = Founder::sign("fuzz", "one".to_owned(), Weight(1), &keys());
+    let allocation = keyturn_ledger::allocation(accounts.clone()).unwrap();
+    let genesis = Genesis::new("fuzz".to_owned(), 0, vec![founder], allocation);
+    let genesis = Genesis { version: ProtocolVersion::newest(), ..genesis };
+    let state = State::genesis(&genesis, accounts).unwrap();
+    (genesis, state)
+});
+
+pub fn check(input: &[u8]) {
+    let Ok(message) = decode::<Message>(input) else { return };
+    assert_eq!(encode(&message), input, "a second spelling");
+    if let Message::Consensus(Consensus::Batch(batch)) = message {
+        let mut state = NETWORK.1.clone();
+        let batches = state.pre_verify(&[batch]);
+        // Applying asserts that the supply has not changed.
+        state.apply(state.execute(Round(0), 0, Hash::default(), &batches));
+    }
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    let (genesis, validator) = (&NETWORK.0, ValidatorId(0));
+    let (network, sender) = (genesis.hash(), AccountId::of(&keys().keys()));
+    let action = Action::Pay { receiver: sender, amount: Amount(5) };
+    let order = Order { sender, reference: Reference([2; 16]), last_valid: Height(9), action };
+    let change = Change::Parameters(vec![Parameter::BlockMs(250)]);
+    let proposal = Proposal::new(change, genesis.epochs().start(1), genesis.epochs());
+    let author = Author { network, validator, sequence: 0, suite: genesis.suite, signer: keys() };
+    let (controls, transfers) =
+        (vec![author.sign(Request::Propose(proposal))], vec![order.sign(&network, &keys())]);
+    let bundle = Bundle { controls, transfers };
+    let statement = Statement { height: Height(1), round: Round(0), ballot: Ballot::Skip };
+    let messages = [
+        Consensus::Vote(Vote::sign(
+            &network,
+            genesis.committee().hash(),
+            statement,
+            validator,
+            &keys(),
+        )),
+        Consensus::Batch(Arc::new(Batch::new(validator, Height(1), bundle.clone()))),
+        Consensus::Forward(bundle),
+    ];
+    messages.map(|message| encode(&Message::Consensus(message))).into()
+}

@@ -1,0 +1,36 @@
+//! A table gives a clear error, or rows that stand on their own lines whatever those end with.
+
+use std::fs;
+
+use keyturn::failure::{BAD_INPUT, code_of};
+use keyturn::table::{self, Columns};
+
+/// Each row's line and amount.
+fn read(bytes: &[u8]) -> Option<Vec<(u64, u64)>> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, bytes).unwrap();
+    let columns = Columns { required: &["to", "amount"], quantity: Some("amount") };
+    let rows = table::read(file.path(), columns, |row| Ok((row.line, row.get("amount")?)));
+    rows.inspect_err(|error| assert_eq!(code_of(error), BAD_INPUT, "{error:#}")).ok()
+}
+
+pub fn check(input: &[u8]) {
+    let rows = read(input);
+    let Some(text) = str::from_utf8(input).ok().filter(|text| !text.contains('\r')) else { return };
+    assert_eq!(read(text.replace('\n', "\r\n").as_bytes()), rows, "line ends matter");
+    let (rows, lines) = (rows.unwrap_or_default(), Vec::from_iter(text.lines()));
+    assert!(rows.is_sorted_by(|a, b| a.0 < b.0), "two rows share a line");
+    for (line, amount) in rows {
+        let from_there = lines[line as usize - 1..].concat().replace('"', "");
+        assert!(from_there.contains(&amount.to_string()), "{amount} is not on line {line}");
+    }
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    let tables = [
+        "to,amount,reference\ntest:1,10,a\ntest:2,200,\"b, \"\"c\"\"\"\n",
+        "\u{feff}Payroll\n\nTo;Amount\ntest:1;10\n;\ntest:2; 7 \n",
+        "amount\tto\r\n5\ttest:1\r\n",
+    ];
+    tables.map(Vec::from).into()
+}
