@@ -1,14 +1,17 @@
 //! A simulated machine, and the node process that it runs.
 
+use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
-use keyturn_chain::{Committee, Height, ValidatorId};
+use keyturn_chain::{Committee, Height, Transfer, ValidatorId};
 use keyturn_crypto::{Keyring, ProtocolVersion, Signer};
-use keyturn_protocol::executor::{self, Executor, Job};
+use keyturn_protocol::executor::{self, Committed, Executor, Job};
 use keyturn_protocol::{Check, Gated, Input, Peer, Replica, Status, sync};
 use keyturn_storage::ChainReader;
 
 use super::Group;
+use super::admission::AdmissionShell;
 use super::disk::Disk;
 use super::liar::Liar;
 use super::operators::Operator;
@@ -48,6 +51,7 @@ pub enum Thread {
     Executor,
     Serve,
     Background,
+    Api,
 }
 
 /// One life of a node.
@@ -58,7 +62,11 @@ pub struct Process {
     pub paused: bool,
     pub replica: Replica,
     pub executor: Executor,
+    /// A request is named by its one transfer.
+    pub admission: AdmissionShell<Rc<Transfer>>,
     pub queues: Queues,
+    /// When each thread has done the signature checks that it has been charged for.
+    pub busy_until: [Duration; Thread::ALL.len()],
     /// When each thread next runs.
     pub due: [Option<Duration>; Thread::ALL.len()],
     pub status: Status,
@@ -83,6 +91,8 @@ pub struct Queues {
     pub executor: Vec<executor::Input>,
     pub serve: Vec<(Peer, sync::Request)>,
     pub background: Vec<Job>,
+    pub submitted: Vec<Transfer>,
+    pub commits: Vec<Arc<Committed>>,
 }
 
 impl Machine {
@@ -128,13 +138,20 @@ impl Clock {
 }
 
 impl Thread {
-    pub const ALL: [Self; 6] =
-        [Self::Net, Self::Checks, Self::Log, Self::Executor, Self::Serve, Self::Background];
+    pub const ALL: [Self; 7] = [
+        Self::Net,
+        Self::Checks,
+        Self::Log,
+        Self::Executor,
+        Self::Serve,
+        Self::Background,
+        Self::Api,
+    ];
 
     pub fn usual_delay(self) -> Duration {
         Duration::from_micros(match self {
             Self::Net => 500,
-            Self::Checks => 3_000,
+            Self::Checks | Self::Api => 3_000,
             Self::Log | Self::Executor | Self::Serve => 8_000,
             Self::Background => 400_000,
         })

@@ -3,6 +3,7 @@
 //! A [`Simulation`] is the shell around real replicas, executors and ledgers: it stands in for their
 //! threads, disks, clocks and links. A seed draws a whole [`Run`] from it, or a test scripts one.
 
+mod admission;
 mod calm;
 mod clients;
 mod command;
@@ -33,3 +34,7 @@ pub use rng::Seed;
 pub use schemes::Schemes;
 pub use setup::{Setup, Trace};
 pub use world::Simulation;
+
+fn wire_length(value: &impl borsh::BorshSerialize) -> usize {
+    borsh::object_length(value).expect("measuring writes nothing")
+}

@@ -3,8 +3,9 @@
 
 use std::time::Duration;
 
-use keyturn_chain::Height;
+use keyturn_chain::control::ClassicalAccounts::{Closed, Frozen, Open};
 use keyturn_chain::control::Share;
+use keyturn_chain::{Committee, Height};
 use keyturn_crypto::{ProtocolVersion, Scheme, Suite};
 use keyturn_protocol::Standing;
 use keyturn_storage::ChainReader;
@@ -33,6 +34,7 @@ impl Simulation {
             operators: rng.one_of([validators, validators, validators.div_ceil(2)]),
             epoch_blocks: rng.one_of([10, 10, 10, 11, 14]),
             window_blocks: rng.one_of([20, 40]),
+            version: rng.one_of([ProtocolVersion::FIRST, ProtocolVersion::newest()]),
             schemes: if seed.0 % REAL_SCHEMES_EVERY == REAL_SCHEMES_EVERY - 1 {
                 Schemes::Real
             } else {
@@ -90,16 +92,44 @@ impl Simulation {
         }
     }
 
+    /// Only stand-ins can be broken.
+    fn draw_forger(&mut self) -> Option<Scheme> {
+        if self.setup.schemes == Schemes::Real || self.rng.percent(50) {
+            return None;
+        }
+        let scheme = self.rng.one_of([Scheme::ED25519, Scheme::ED25519, Scheme::ML_DSA_65]);
+        self.break_scheme(scheme, None);
+        Some(scheme)
+    }
+
+    /// Both migrations, and in most runs version 3 with some of what it allows.
     fn draw_goals(&mut self) {
-        let mut goals = vec![Goal::Suite(Suite::HYBRID), Goal::Suite(Suite::LATTICE)];
-        if ProtocolVersion::newest() > ProtocolVersion::FIRST && self.rng.percent(20) {
-            goals.insert(self.rng.index(3), Goal::Version(ProtocolVersion::newest()));
-            if self.rng.percent(40) {
+        let broken = self.draw_forger();
+        let window = self.rng.one_of([0, 1, 2, Committee::LATE_KEY_EPOCHS]);
+        let mut goals = vec![Goal::SuiteWithWindow(Suite::HYBRID, window)];
+        // A break of ML-DSA alone is survived only in the hybrid era.
+        goals.extend((broken != Some(Scheme::ML_DSA_65)).then_some(Goal::Suite(Suite::LATTICE)));
+        let (newest, mut from) = (ProtocolVersion::newest(), 0);
+        if self.genesis.version < newest && self.rng.percent(60) {
+            from = self.rng.index(goals.len() + 1) + 1;
+            goals.insert(from - 1, Goal::Version(newest));
+            for machine in self.rng.some_of(self.everyone(), 15) {
+                self.machines[machine].binary = ProtocolVersion::FIRST;
+            }
+        }
+        if self.genesis.version == newest || from > 0 {
+            if broken != Some(Scheme::ML_DSA_65) && self.rng.percent(10) {
                 let both = Suite::new([Scheme::ML_DSA_65, ML_DSA_87]).expect("they are in order");
                 goals.extend([Goal::Suite(both), Goal::Suite(Suite::single(ML_DSA_87))]);
             }
-            for machine in self.rng.some_of(self.everyone(), 30) {
-                self.machines[machine].binary = ProtocolVersion::FIRST;
+            let [closed, frozen, open] = [Closed, Frozen, Open].map(Goal::ClassicalAccounts);
+            // To unfreeze accounts gives up P6 for their money.
+            let last = if broken.is_some() { Goal::Parameters } else { open };
+            for goal in [closed, Goal::Parameters, frozen, Goal::Grants, last] {
+                if self.rng.percent(25) {
+                    from += self.rng.index(goals.len() + 1 - from) + 1;
+                    goals.insert(from - 1, goal);
+                }
             }
         }
         if self.rng.percent(30) {
@@ -116,6 +146,8 @@ impl Simulation {
     /// Runs the seed's whole story, and holds it against every promise.
     pub(super) fn play(&mut self) -> Verdict {
         self.clients.percent = self.rng.one_of([5, 20, 40]);
+        self.clients.key_percent = self.rng.one_of([0, 2, 10]);
+        self.clients.bulk_percent = self.rng.one_of([0, 20, 60]);
         self.start(self.everyone());
         match self.storm().and_then(|()| self.calm()) {
             Ok(()) => self.verify(Group::ALL),

@@ -1,7 +1,9 @@
 //! The signature schemes of a simulated run.
 
+use std::cell::Cell;
+
 use keyturn_crypto::registry::{self, Algorithm, Claim, Sign};
-use keyturn_crypto::{Hash, Scheme, Seed};
+use keyturn_crypto::{Hash, PublicKey, Scheme, SecretKey, Seed};
 use ml_dsa::{ExpandedSigningKey, MlDsa65, MlDsa87, MlDsaParams};
 
 use super::costs;
@@ -10,7 +12,7 @@ pub const ML_DSA_87: Scheme = Scheme(3);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Schemes {
-    /// A hash of the public key and the message. Anyone could forge it, and no simulated liar does.
+    /// A hash of the public key and the message. Only the forger uses that anyone can make it.
     StandIn,
     /// The same, with keys and signatures as long as the real ones.
     FullSize,
@@ -41,7 +43,7 @@ impl Schemes {
 
 /// Their signatures differ in length, as the real ones do.
 static STAND_INS: [StandIn; 3] = [
-    StandIn { scheme: Scheme::ED25519, key_len: 32, signature_len: 8 },
+    StandIn { scheme: Scheme::ED25519, key_len: 32, signature_len: 9 },
     StandIn { scheme: Scheme::ML_DSA_65, key_len: 32, signature_len: 13 },
     StandIn { scheme: ML_DSA_87, key_len: 32, signature_len: 19 },
 ];
@@ -52,8 +54,27 @@ static FULL_SIZE: [StandIn; 3] = [
     StandIn { scheme: ML_DSA_87, key_len: 2592, signature_len: 4627 },
 ];
 
-/// The bytes of a stand-in's signature that depend on the key and the message.
+/// A stand-in's signature is a digest of this length, its nonce, and zeros.
 const DIGEST_LEN: usize = 7;
+/// Of the zeros, only this many are checked, and the last.
+const CHECKED_ZEROS: usize = 16;
+
+thread_local! {
+    static NONCE: Cell<u8> = const { Cell::new(0) };
+}
+
+/// Has the stand-ins make other valid signatures than they do for their keys' holders.
+pub fn with_nonce<T>(nonce: u8, sign: impl FnOnce() -> T) -> T {
+    NONCE.set(nonce);
+    let signed = sign();
+    NONCE.set(0);
+    signed
+}
+
+/// The secret behind a stand-in's public key, which is only its seed.
+pub fn break_key(key: &PublicKey) -> SecretKey {
+    SecretKey::from_seed(key.scheme, key.bytes.first_chunk().expect("it starts with its seed"))
+}
 
 /// It charges the meter what the real scheme would cost.
 #[derive(Clone, Copy)]
@@ -63,17 +84,18 @@ struct StandIn {
     signature_len: usize,
 }
 
-struct StandInKey(StandIn, Hash);
+struct StandInKey(StandIn, Seed);
 
-fn digest(key: &[u8], message: &[u8]) -> Hash {
-    Hash::prefixed(0xff, &(&key[..size_of::<Hash>()], message))
+fn digest(key: &[u8], nonce: u8, message: &[u8]) -> Hash {
+    Hash::prefixed(0xff, &(&key[..size_of::<Seed>()], nonce, message))
 }
 
 impl StandIn {
     fn is_valid(&self, Claim { key, message, signature }: Claim<'_>) -> bool {
+        let (nonce, zeros) = (signature[DIGEST_LEN], &signature[DIGEST_LEN + 1..]);
         self.accepts_key(key)
-            && signature[..DIGEST_LEN] == digest(key, message).0[..DIGEST_LEN]
-            && signature[DIGEST_LEN..].ends_with(&[0])
+            && signature[..DIGEST_LEN] == digest(key, nonce, message).0[..DIGEST_LEN]
+            && zeros.iter().take(CHECKED_ZEROS).chain(zeros.last()).all(|&byte| byte == 0)
     }
 }
 
@@ -87,9 +109,8 @@ impl Algorithm for StandIn {
     }
 
     fn expand(&self, seed: &Seed) -> (Vec<u8>, Box<dyn Sign>) {
-        let public = Hash::raw(seed);
-        let key = public.0.into_iter().cycle().take(self.key_len).collect();
-        (key, Box::new(StandInKey(*self, public)))
+        let key = seed.iter().copied().cycle().take(self.key_len).collect();
+        (key, Box::new(StandInKey(*self, *seed)))
     }
 
     fn verify(&self, claim: Claim<'_>) -> bool {
@@ -105,10 +126,12 @@ impl Algorithm for StandIn {
 
 impl Sign for StandInKey {
     fn sign(&self, message: &[u8]) -> Vec<u8> {
-        let Self(StandIn { scheme, signature_len, .. }, public) = self;
+        let Self(StandIn { scheme, signature_len, .. }, seed) = self;
         costs::charge(costs::signing(*scheme));
         let mut signature = vec![0; *signature_len];
-        signature[..DIGEST_LEN].copy_from_slice(&digest(&public.0, message).0[..DIGEST_LEN]);
+        signature[..DIGEST_LEN]
+            .copy_from_slice(&digest(seed, NONCE.get(), message).0[..DIGEST_LEN]);
+        signature[DIGEST_LEN] = NONCE.get();
         signature
     }
 }

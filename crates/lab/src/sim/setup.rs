@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keyturn_chain::{Amount, Founder, Genesis, Weight};
-use keyturn_crypto::{Keys, Scheme, SecretKey, Signer};
+use keyturn_crypto::{Keys, ProtocolVersion, Scheme, SecretKey, Signer};
 use keyturn_ledger::{State, allocation};
 
 use super::Schemes;
@@ -22,6 +22,7 @@ pub struct Setup {
     pub operators: usize,
     pub epoch_blocks: u64,
     pub window_blocks: u64,
+    pub version: ProtocolVersion,
     pub schemes: Schemes,
     /// The longest that a message takes over a sound link, but for outliers.
     pub latency: Duration,
@@ -64,6 +65,7 @@ impl Setup {
             operators: validators,
             epoch_blocks: 10,
             window_blocks: 30,
+            version: ProtocolVersion::FIRST,
             schemes: Schemes::StandIn,
             latency: Duration::from_millis(40),
             outliers: true,
@@ -86,6 +88,7 @@ impl Setup {
             epoch_blocks: self.epoch_blocks,
             window_blocks: self.window_blocks,
             max_block_bytes: 1 << 20,
+            version: self.version,
             ..Genesis::new(NAME.to_owned(), GENESIS_TIME_MS, founders, allocation)
         };
         let state = State::genesis(&genesis, funds).expect("these are the genesis accounts");

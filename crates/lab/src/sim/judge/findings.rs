@@ -28,6 +28,8 @@ pub enum Promise {
     Activation,
     #[error("P5")]
     Progress,
+    #[error("P6")]
+    Migration,
     #[error("exactly once")]
     ExactlyOnce,
     #[error("money")]

@@ -3,8 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use keyturn_chain::control::view::Stage;
-use keyturn_chain::control::{Change, Proposal, ProposalId, Readiness, Request, Ruling};
-use keyturn_chain::{Body, Committee, Header, Height, Member, ValidatorId};
+use keyturn_chain::control::{
+    AccountRules, BlockSettings, Change, Proposal, ProposalId, Readiness, Request, Ruling,
+};
+use keyturn_chain::{Body, Committee, Genesis, Header, Height, Member, ValidatorId};
 use keyturn_crypto::{ProtocolVersion, Scheme, Suite};
 use keyturn_ledger::Governance;
 
@@ -19,12 +21,18 @@ pub struct Mandates {
     reports: Vec<(Height, ValidatorId, Readiness)>,
     /// The rules that the chain has announced as locked in, and their first height.
     locked: Option<(Height, ProtocolVersion, Suite)>,
+    /// What only an activated list of parameters may change.
+    parameters: (AccountRules, BlockSettings),
+    /// From this height on, a member that is not keyed has no keys at all.
+    window_ends: Option<Height>,
 }
 
 impl Mandates {
-    pub fn new(epoch_blocks: u64) -> Self {
+    pub fn new(genesis: &Genesis) -> Self {
         Self {
-            epoch_blocks,
+            epoch_blocks: genesis.epoch_blocks,
+            parameters: (AccountRules::FIRST, genesis.first_block_settings()),
+            window_ends: None,
             proposals: BTreeMap::new(),
             cancellations: BTreeSet::new(),
             reports: Vec::new(),
@@ -59,7 +67,51 @@ impl Mandates {
             new.version,
             new.suite
         )?;
+        self.check_parameters(next, old, new, governance)?;
+        self.check_window(next, old, new)?;
         if old == new { Ok(()) } else { self.check_change(next, old, new) }
+    }
+
+    fn check_parameters(
+        &mut self,
+        first: Height,
+        old: &Committee,
+        new: &Committee,
+        governance: &Governance,
+    ) -> Verdict {
+        let now = (governance.account_rules().clone(), governance.block_settings());
+        let (mut accounts, before) = std::mem::replace(&mut self.parameters, now.clone());
+        let mut blocks = before;
+        if (&accounts, blocks) == (&now.0, now.1) {
+            return Ok(());
+        }
+        if let Some(Change::Parameters(parameters)) = self.mandate(first, old, new) {
+            parameters.iter().for_each(|parameter| parameter.apply(&mut accounts, &mut blocks));
+        }
+        require!((accounts, blocks) == now, Activation, "height {first} has other parameters")?;
+        let is_step = |a: u32, b: u32| a.max(b) <= 2 * a.min(b);
+        let is_gradual = is_step(before.block_ms, blocks.block_ms)
+            && is_step(before.max_block_bytes, blocks.max_block_bytes);
+        self.proposals.clear();
+        require!(is_gradual, Activation, "height {first} steps from {before:?} to {blocks:?}")
+    }
+
+    /// From version 3, keys of an earlier suite leave the committee when their window ends.
+    fn check_window(&mut self, first: Height, old: &Committee, new: &Committee) -> Verdict {
+        let default = u64::from(Committee::LATE_KEY_EPOCHS);
+        let epochs = match self.mandate(first, old, new) {
+            _ if new.version < ProtocolVersion::V3 => None,
+            _ if old.version < ProtocolVersion::V3 => Some(default),
+            _ if old.suite == new.suite => None,
+            Some(Change::SuiteWithWindow(_, epochs)) => Some(u64::from(*epochs)),
+            _ if old.suite.schemes().len() < new.suite.schemes().len() => Some(default),
+            _ => Some(0),
+        };
+        self.window_ends = epochs.map(|it| first + it * self.epoch_blocks).or(self.window_ends);
+        let is_stale = |it: &&Member| it.keys.suite().is_some_and(|suite| suite != new.suite);
+        let stale = new.members.iter().find(is_stale).map(|member| member.id);
+        let is_late = stale.is_some() && self.window_ends.is_some_and(|end| first >= end);
+        require!(!is_late, Migration, "{stale:?} keeps old keys at {first}, after the window")
     }
 
     fn note_controls(&mut self, height: Height, body: &Body, committee: &Committee) -> Verdict {
@@ -138,7 +190,7 @@ impl Mandates {
 
     /// The reports for `activation` in the epoch's worth of blocks that end at its cut-off.
     fn reports_for(&self, activation: Height) -> impl Iterator<Item = (ValidatorId, &Readiness)> {
-        let cut_off = activation.0 + self.epoch_blocks / 2 - self.epoch_blocks;
+        let cut_off = (activation.0 + self.epoch_blocks / 2).saturating_sub(self.epoch_blocks);
         self.reports.iter().filter_map(move |(height, validator, report)| {
             let is_timely = height.0 <= cut_off && cut_off < height.0 + self.epoch_blocks;
             (is_timely && report.activation == activation).then_some((*validator, report))

@@ -10,10 +10,12 @@ mod handover;
 mod money;
 mod weights;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use keyturn_chain::control::Control;
 use keyturn_chain::{Amount, Body, Certificate, Committee, Genesis, Header, Height, Schedule};
-use keyturn_crypto::{Hash, Keys};
+use keyturn_crypto::{Hash, Keys, ProtocolVersion};
 use keyturn_ledger::State;
 use keyturn_protocol::{Event, Tip};
 use keyturn_storage::{ChainReader, MemoryChain, Proofs};
@@ -22,7 +24,7 @@ use self::conduct::Conduct;
 pub(crate) use self::findings::require;
 pub use self::findings::{Finding, Promise, Verdict};
 use self::handover::Mandates;
-pub use self::money::Books;
+pub use self::money::{Books, is_classical};
 pub use self::weights::{is_quorum, is_under_a_third, weight_where};
 
 /// What replicas have reported, summed over all of them.
@@ -48,6 +50,7 @@ pub struct Judge {
     pub checks: usize,
     mandates: Mandates,
     conduct: Conduct,
+    forged_controls: BTreeSet<Hash>,
 }
 
 impl Counts {
@@ -77,9 +80,14 @@ impl Judge {
             books: Books::new(funds),
             counts: Counts::default(),
             checks: 0,
-            mandates: Mandates::new(genesis.epoch_blocks),
+            mandates: Mandates::new(genesis),
             conduct: Conduct::default(),
+            forged_controls: BTreeSet::new(),
         }
+    }
+
+    pub fn note_forged_control(&mut self, control: &Control) {
+        self.forged_controls.insert(control.id());
     }
 
     /// The highest height that any node has committed.
@@ -145,7 +153,11 @@ impl Judge {
         require!(follows, Agreement, "block {height} does not follow the committed chain")?;
         self.blocks.push((header.clone(), body.clone()));
         self.hashes.push(hash);
-        self.books.enter(height, body)?;
+        let forged = body.controls.iter().find(|(it, _)| self.forged_controls.contains(&it.id()));
+        require!(forged.is_none(), Migration, "block {height} holds the forged {forged:?}")?;
+        let has_rules = self.committee_at(height).version >= ProtocolVersion::V3;
+        let rules = has_rules.then(|| self.state.governance().account_rules());
+        self.books.enter(height, body, rules)?;
         self.replay(header, body)
     }
 

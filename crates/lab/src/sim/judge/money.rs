@@ -1,33 +1,48 @@
-//! A second set of books, for the checks of exactly-once and of the money supply.
+//! A second set of books, for the checks of exactly-once, of the account rules and of the supply.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use keyturn_chain::control::{AccountRules, ClassicalAccounts};
 use keyturn_chain::{
     AccountId, Action, Amount, Body, Height, Order, Outcome, Reference, TransferId,
 };
-use keyturn_crypto::Keys;
+use keyturn_crypto::{Keys, Scheme};
 use keyturn_ledger::State;
 
 use super::{Verdict, require};
 
 pub struct Books {
-    balances: BTreeMap<AccountId, u64>,
+    accounts: BTreeMap<AccountId, Account>,
     supply: u64,
     /// What the accounts' owners have really signed.
     authorized: BTreeSet<TransferId>,
     outcomes: BTreeMap<Reference, (Height, Outcome)>,
 }
 
+struct Account {
+    balance: u64,
+    keys: Keys,
+}
+
+/// Schemes were given their ids in order of strength.
+fn strongest(keys: &Keys) -> Option<Scheme> {
+    keys.iter().map(|key| key.scheme).max()
+}
+
+pub fn is_classical(keys: &Keys) -> bool {
+    strongest(keys) == Some(Scheme::ED25519)
+}
+
 impl Books {
     pub fn new(funds: impl Iterator<Item = (Keys, Amount)>) -> Self {
-        let balances: BTreeMap<_, _> =
-            funds.map(|(keys, sum)| (AccountId::of(&keys), sum.0)).collect();
-        let supply = balances.values().sum();
-        Self { balances, supply, authorized: BTreeSet::new(), outcomes: BTreeMap::new() }
+        let account = |(keys, Amount(balance))| (AccountId::of(&keys), Account { balance, keys });
+        let accounts: BTreeMap<_, _> = funds.map(account).collect();
+        let supply = accounts.values().map(|account| account.balance).sum();
+        Self { accounts, supply, authorized: BTreeSet::new(), outcomes: BTreeMap::new() }
     }
 
     pub fn authorize(&mut self, order: &Order) {
-        self.authorized.insert(order.id());
+        self.authorized.extend(order.members().map(|member| member.id()));
     }
 
     /// Clients never use a reference for two payments.
@@ -35,7 +50,19 @@ impl Books {
         self.outcomes.get(reference).copied()
     }
 
-    pub fn enter(&mut self, height: Height, body: &Body) -> Verdict {
+    pub fn keys_of(&self, account: &AccountId) -> Option<&Keys> {
+        self.accounts.get(account).map(|account| &account.keys)
+    }
+
+    /// `rules` are those from before the block, if it is of version 3 or later.
+    pub fn enter(&mut self, height: Height, body: &Body, rules: Option<&AccountRules>) -> Verdict {
+        let freezes = rules.is_some_and(|rules| rules.classical == ClassicalAccounts::Frozen);
+        for (transfer, _) in &body.transfers {
+            let Order { sender, reference, action, .. } = &transfer.order;
+            let is_frozen = freezes && self.keys_of(sender).is_some_and(is_classical);
+            let is_allowed = is_frozen == matches!(action, Action::Claim { .. });
+            require!(is_allowed, Money, "block {height} holds {reference}, against the freeze")?;
+        }
         for (transfer, outcome) in &body.transfers {
             let order @ Order { reference, .. } = &transfer.order;
             let is_signed = self.authorized.contains(&order.id());
@@ -51,32 +78,63 @@ impl Books {
                 ExactlyOnce,
                 "{reference} has {first:?}, and again at {height}"
             )?;
-            let is_right = self.pay(order) == (*outcome == Outcome::Settled);
+            let is_right = self.settle(order, rules) == (*outcome == Outcome::Settled);
             require!(is_right, Money, "{reference} is {outcome:?} at {height}")?;
         }
         body.postings.iter().try_for_each(|posting| {
-            let is_right = self.balances.get(&posting.account) == Some(&posting.balance.0);
+            let balance = self.accounts.get(&posting.account).map(|account| account.balance);
+            let is_right = balance == Some(posting.balance.0);
             require!(is_right, Money, "block {height} posts a wrong balance")
         })
     }
 
-    /// Whether the payment goes through.
-    fn pay(&mut self, order: &Order) -> bool {
-        let Action::Pay { receiver, amount } = order.action else { return false };
-        let is_covered = (1..=self.balances[&order.sender]).contains(&amount.0);
-        let settles = is_covered && self.balances.contains_key(&receiver);
-        if settles {
-            self.balances.entry(order.sender).and_modify(|balance| *balance -= amount.0);
-            self.balances.entry(receiver).and_modify(|balance| *balance += amount.0);
+    /// Whether the order goes through. Owners make only well-formed keys and true proofs.
+    fn settle(&mut self, order: &Order, rules: Option<&AccountRules>) -> bool {
+        let sender = &self.accounts[&order.sender];
+        match &order.action {
+            &Action::Pay { receiver, amount } => {
+                let settles = (1..=sender.balance).contains(&amount.0)
+                    && self.accounts.contains_key(&receiver);
+                settles && self.pay(order.sender, receiver, amount)
+            }
+            Action::Open { keys, amount } => {
+                let id = AccountId::of(keys);
+                let is_allowed = rules.is_none_or(|rules| {
+                    rules.openers.as_ref().is_none_or(|openers| openers.contains(&order.sender))
+                        && (rules.classical == ClassicalAccounts::Open || !is_classical(keys))
+                        && self.accounts.len() < rules.max_accounts as usize
+                });
+                if !is_allowed || self.accounts.contains_key(&id) || amount.0 > sender.balance {
+                    return false;
+                }
+                self.accounts.insert(id, Account { balance: 0, keys: keys.clone() });
+                self.pay(order.sender, id, *amount)
+            }
+            Action::Rekey { keys, .. } | Action::Claim { keys, .. } => {
+                let settles = rules.is_none() || strongest(keys) >= strongest(&sender.keys);
+                if settles {
+                    self.accounts.entry(order.sender).and_modify(|it| it.keys = keys.clone());
+                }
+                settles
+            }
+            Action::Bulk { .. } => false,
         }
-        settles
+    }
+
+    fn pay(&mut self, from: AccountId, to: AccountId, Amount(amount): Amount) -> bool {
+        self.accounts.entry(from).and_modify(|account| account.balance -= amount);
+        self.accounts.entry(to).and_modify(|account| account.balance += amount);
+        true
     }
 
     /// `state` must be at the height of the last block entered.
     pub fn agree_with(&self, state: &State) -> Verdict {
-        for (id, &balance) in &self.balances {
-            let held = state.account(id).map(|account| account.posting.balance.0);
-            require!(held == Some(balance), Money, "{id} holds {held:?}, and is owed {balance}")?;
+        for (id, Account { balance, keys }) in &self.accounts {
+            let account = state.account(id);
+            let held = account.as_ref().map(|account| account.posting.balance.0);
+            require!(held == Some(*balance), Money, "{id} holds {held:?}, and is owed {balance}")?;
+            let has_keys = account.is_some_and(|account| account.keys == *keys);
+            require!(has_keys, Money, "{id} has other keys than its owner gave it")?;
         }
         // The ledger's own total also covers any account that these books do not know.
         let supply: u64 = state.holdings().values().map(|holding| holding.money.0).sum();

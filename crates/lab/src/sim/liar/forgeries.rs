@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use keyturn_chain::control::Author;
 use keyturn_chain::{
     Action, Amount, Header, Height, Order, Reference, Round, Transfer, Vote, decode, encode,
 };
@@ -10,7 +11,9 @@ use keyturn_ledger::{Batch, Bundle};
 use keyturn_protocol::{Answer, BatchRef, Block, Consensus, Message};
 
 use super::Tactic;
+use super::garbage::{Garbage, Spammer, draft_of};
 use crate::sim::Simulation;
+use crate::sim::setup::ACCOUNTS;
 
 impl Simulation {
     /// An empty block in place of `block`, and now and then an invalid one.
@@ -95,14 +98,41 @@ impl Simulation {
         Some(report.sign(self.judge.network(), &self.machines[machine].signer_in(committee)?))
     }
 
+    /// Sends a batch of garbage with a draft that names it many times, or forwards the garbage.
+    pub(super) fn spam(&mut self, machine: usize) -> Option<()> {
+        let (state, validator) = (&self.judge.state, self.machines[machine].validator);
+        let (network, committee) = (*self.judge.network(), self.judge.committee());
+        let (sequence, suite) = (state.governance().sequence(validator), committee.suite);
+        let signer = self.machines[machine].signer_in(committee)?;
+        let author = Author { network, validator, sequence, suite, signer };
+        let accounts: Vec<_> = self.clients.accounts().take(ACCOUNTS).collect();
+        let spammer = Spammer { network, state, author, accounts: &accounts };
+        // Its own true messages would keep its operator's from ever having the right number.
+        let garbage = self.rng.one_of([Garbage::ForgedTransfers, Garbage::ForgedControls]);
+        let bytes = self.rng.one_of([1_000, 10_000, 10_000, 100_000]);
+        let (bundle, height) =
+            (spammer.bundle(garbage, bytes, &mut self.rng), state.height().next());
+        let lies = if self.rng.percent(30) {
+            vec![Consensus::Forward(bundle)]
+        } else {
+            let batch = Arc::new(Batch::new(validator, height, bundle));
+            let round = Round(self.rng.index(2) as u32);
+            let draft = draft_of(&batch, round, self.rng.one_of([1, 10]));
+            vec![Consensus::Batch(batch), draft]
+        };
+        lies.into_iter()
+            .for_each(|lie| self.transmit(machine, self.everyone(), &Message::Consensus(lie)));
+        Some(())
+    }
+
     fn forged_batch(&mut self, batch: &Batch) -> Batch {
         let mut bundle = Bundle::clone(batch);
         let earlier = Height(self.rng.number(0..=self.judge.height().0));
         if let Some((_, body)) = self.judge.block(earlier) {
-            bundle.transfers.extend(body.transfers.iter().map(|(transfer, _)| transfer.clone()));
+            bundle.transfers.extend(body.signed_transfers().into_iter().flatten());
             bundle.controls.extend(body.controls.iter().map(|(control, _)| control.clone()));
         }
-        let account = self.clients.any_account();
+        let account = self.clients.accounts().next().expect("genesis has accounts");
         let order = Order {
             sender: account,
             reference: Reference(self.rng.bytes()),

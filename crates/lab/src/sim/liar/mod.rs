@@ -1,7 +1,10 @@
 //! Byzantine validators. Each runs a real node, and an adversary that sees every vote edits what
 //! that node sends.
 
+mod forger;
 mod forgeries;
+mod fork;
+pub(super) mod garbage;
 
 use std::sync::Arc;
 
@@ -9,6 +12,7 @@ use keyturn_chain::{Ballot, Certificate, Round, Statement, Vote};
 use keyturn_crypto::{Hash, Signer};
 use keyturn_protocol::{Consensus, Message, Proposal};
 
+pub use self::forger::Forger;
 use super::world::trace;
 use super::{Group, Simulation};
 
@@ -40,6 +44,8 @@ pub enum Tactic {
     LieInSync,
     /// Fills its batches with forged and repeated transfers.
     ForgeTransfers,
+    /// Sends batches, forwards and drafts that are as dear to check as can be.
+    Spam,
 }
 
 #[derive(Default)]
@@ -50,7 +56,7 @@ pub struct Liar {
 
 impl Tactic {
     /// Those that any liar may draw.
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::Silence,
         Self::WithholdVotes,
         Self::WithholdBatches,
@@ -62,6 +68,7 @@ impl Tactic {
         Self::LieInRecovery,
         Self::LieInSync,
         Self::ForgeTransfers,
+        Self::Spam,
     ];
 }
 
@@ -144,14 +151,21 @@ impl Simulation {
                 self.transmit(from, to, &old);
             }
         }
+        if matches!(message, Message::Consensus(Consensus::Vote(_)))
+            && self.tries(from, Tactic::Spam, 5)
+        {
+            self.spam(from);
+        }
         let message = self.falsify(from, &message).unwrap_or(message);
         self.remember(from, &message);
         self.transmit(from, to, &message);
     }
 
-    pub(super) fn hear_as_liar(&mut self, machine: usize, message: &Message) {
-        let Message::Consensus(consensus) = message else { return };
+    /// Returns whether the message is kept from the node.
+    pub(super) fn hear_as_liar(&mut self, from: usize, machine: usize, message: &Message) -> bool {
+        let Message::Consensus(consensus) = message else { return false };
         match consensus {
+            Consensus::Inquiry(inquiry) if self.intercept(from, machine, *inquiry) => return true,
             Consensus::Proposal(Proposal { vote, block, .. })
                 if self.tries(machine, Tactic::DoubleVote, 70) =>
             {
@@ -165,6 +179,7 @@ impl Simulation {
             _ => {}
         }
         self.remember(machine, message);
+        false
     }
 
     fn remember(&mut self, machine: usize, message: &Message) {

@@ -1,13 +1,14 @@
 //! The changes that operators agree on, and pursue one at a time.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
-use keyturn_chain::control::view::{Ending, GovernanceView, KeyView};
+use keyturn_chain::control::view::{Ending, GovernanceView, KeyView, ParametersView};
 use keyturn_chain::control::{
-    Applicant, Change, Membership, Proposal, Replacement, Request, Share,
+    Applicant, Author, Change, ClassicalAccounts, Control, Grant, Grants, Holder, Membership,
+    Parameter, Proposal, Replacement, Request, Ruling, Share,
 };
 use keyturn_chain::{Committee, Epochs, Height, Member, Roster, ValidatorId, Weight};
-use keyturn_crypto::{Keyring, ProtocolVersion, SecretKey, Signer, Suite};
+use keyturn_crypto::{Hash, Keyring, Keys, ProtocolVersion, SecretKey, Signer, Suite};
 
 use crate::sim::Simulation;
 use crate::sim::judge::is_under_a_third;
@@ -17,6 +18,13 @@ use crate::sim::world::trace;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Goal {
     Suite(Suite),
+    /// Adds a scheme with a late-key window of so many epochs, or before version 3 with none.
+    SuiteWithWindow(Suite, u16),
+    /// Some change of the block settings or of who may open accounts.
+    Parameters,
+    ClassicalAccounts(ClassicalAccounts),
+    /// New keys for every validator that has none, and for every classical account.
+    Grants,
     Version(ProtocolVersion),
     /// Some change of members or weights that keeps the liars under a third.
     Members,
@@ -38,6 +46,9 @@ pub struct Agenda {
     pub resumes: bool,
     /// Whether they try to cancel the next approved change of suite. They then propose it anew.
     pub regrets: bool,
+    /// The last list of grants that they proposed, and the keys that any list has named.
+    pub grants: Option<Grants>,
+    pub granted_keys: BTreeMap<Hash, Keys>,
     pub(super) view: Option<GovernanceView>,
 }
 
@@ -107,13 +118,18 @@ impl Simulation {
         }
         // A validator with no key of the suite comes first, since other changes may need it ready.
         let is_usable = |key: &KeyView| view.suite.schemes().contains(&key.scheme);
-        let stranded = view.validators.iter().find(|it| !it.keys.iter().any(is_usable));
+        let may_claim = |id| self.claim_of(id, view).is_some();
+        let stranded = (view.validators.iter())
+            .find(|it| !it.keys.iter().any(is_usable) && !may_claim(it.validator));
         let stranded = stranded.and_then(|stranded| self.machine_of(stranded.validator));
         if self.agenda.motion.is_none()
             && self.agenda.tends_keys
             && let Some(machine) = stranded
         {
-            self.agenda.goals.push_front(Goal::Keys(machine));
+            let own = view.validator(self.machines[machine].validator);
+            let is_keyless = own.is_some_and(|own| own.keys.is_empty());
+            let by_grant = is_keyless && view.parameters.is_some() && self.rng.percent(60);
+            self.agenda.goals.push_front(if by_grant { Goal::Grants } else { Goal::Keys(machine) });
         }
         if self.agenda.motion.is_none()
             && let Some(&goal) = self.agenda.goals.front()
@@ -126,7 +142,28 @@ impl Simulation {
         let key = |&scheme| SecretKey::from_seed(scheme, &self.rng.bytes());
         let keys: Vec<_> = view.suite.schemes().iter().map(key).collect();
         let signer = Signer::new(keys.clone()).expect("they are one for each scheme");
+        let parameters = view.parameters.as_ref();
         match goal {
+            Goal::SuiteWithWindow(suite, epochs) if parameters.is_some() => {
+                self.propose(Change::SuiteWithWindow(suite, epochs), None);
+            }
+            Goal::SuiteWithWindow(suite, _) => self.propose(Change::Suite(suite), None),
+            Goal::Parameters if let Some(now) = parameters => {
+                let changes = self.draw_parameters(now);
+                self.propose(Change::Parameters(changes), None);
+            }
+            Goal::ClassicalAccounts(rule)
+                if parameters.is_some_and(|it| it.accounts.classical != rule) =>
+            {
+                self.propose(Change::Parameters(vec![Parameter::ClassicalAccounts(rule)]), None);
+            }
+            Goal::Grants
+                if parameters.is_some()
+                    && let Some(grants) = self.draw_grants(view) =>
+            {
+                self.propose(Change::Grants(grants.tree()), None);
+                self.agenda.grants = Some(grants);
+            }
             Goal::Suite(suite) => self.propose(Change::Suite(suite), None),
             Goal::Version(version) => self.propose(Change::Version(version), None),
             Goal::Keys(machine) if view.validator(self.machines[machine].validator).is_some() => {
@@ -140,8 +177,52 @@ impl Simulation {
                 self.agenda.motion.as_mut().expect("it was proposed").applicant =
                     Some(Keyring(keys));
             }
-            Goal::Keys(_) | Goal::Members => drop(self.agenda.goals.pop_front()),
+            _ => drop(self.agenda.goals.pop_front()),
         }
+    }
+
+    fn draw_parameters(&mut self, now: &ParametersView) -> Vec<Parameter> {
+        let block_ms = if now.blocks.block_ms == 500 { self.rng.one_of([250, 1000]) } else { 500 };
+        let bytes = if now.blocks.max_block_bytes == 1 << 20 { 2 << 20 } else { 1 << 20 };
+        let openers = self.clients.accounts().filter(|_| self.rng.percent(50)).collect();
+        let most = self.clients.accounts().count() as u32 + self.rng.index(3) as u32;
+        let mut more = vec![
+            Parameter::MaxBlockBytes(bytes),
+            Parameter::Openers(Some(openers)),
+            Parameter::MaxAccounts(most),
+        ];
+        more.retain(|_| self.rng.percent(50));
+        [vec![Parameter::BlockMs(block_ms)], more].concat()
+    }
+
+    fn draw_grants(&mut self, view: &GovernanceView) -> Option<Grants> {
+        let mut grants = self.ask_for_grants();
+        for keyless in view.validators.iter().filter(|it| it.keys.is_empty()) {
+            let (machine, signer) =
+                (self.machine_of(keyless.validator)?, self.new_signer(view.suite));
+            self.edit_keys(machine, |operator| {
+                operator.vault.0.extend_from_slice(signer.secrets())
+            });
+            self.agenda.granted_keys.insert(signer.keys().fingerprint(), signer.keys());
+            grants.push(Grant::of_seat(keyless.validator, signer.keys().fingerprint()));
+        }
+        (!grants.is_empty()).then(|| Grants::new(grants))
+    }
+
+    /// The claim by which `validator` can take up keys that are granted to it.
+    pub(super) fn claim_of(
+        &self,
+        validator: ValidatorId,
+        view: &GovernanceView,
+    ) -> Option<Control> {
+        let grants = self.agenda.grants.as_ref()?;
+        let grant = grants.iter().find(|grant| grant.holder == Holder::Validator(validator))?;
+        let (keys, own) = (&self.agenda.granted_keys[&grant.new], view.validator(validator)?);
+        let signer = self.machines[self.machine_of(validator)?].operator.vault.signer(keys).ok()?;
+        let (network, sequence, suite) = (view.network, own.sequence, view.suite);
+        let claim = Request::Claim(keys.clone(), grants.path_of(grant)?);
+        let claim = Author { network, validator, sequence, suite, signer }.sign(claim);
+        (self.judge.state.governance().dry_run(&claim) == Ok(Ruling::Applied)).then_some(claim)
     }
 
     /// A change that moves under a third of the weight, and leaves the liars under a third.

@@ -91,7 +91,7 @@ impl Simulation {
     pub(super) fn tend_keys(&mut self, machine: usize, own: &ValidatorView, view: &GovernanceView) {
         let operator = &self.machines[machine].operator;
         let coming = match self.agenda.goals.front() {
-            Some(Goal::Suite(suite)) if !operator.lags => *suite,
+            Some(Goal::Suite(suite) | Goal::SuiteWithWindow(suite, _)) if !operator.lags => *suite,
             _ => view.suite,
         };
         let has = |scheme| {

@@ -44,6 +44,11 @@ impl Simulation {
 
     /// Signs and sends the operator's next control message, if it has one.
     fn act_for(&mut self, machine: usize, own: &ValidatorView, view: &GovernanceView) {
+        if own.keys.is_empty()
+            && let Some(claim) = self.claim_of(own.validator, view)
+        {
+            return self.send_control(machine, claim);
+        }
         let operator = &mut self.machines[machine].operator;
         operator.to_register.retain(|key| !lists(own, key.public()));
         if operator.to_register.is_empty() && self.agenda.motion.is_none() {
@@ -63,8 +68,11 @@ impl Simulation {
             let is_mine = !matches!(request, Request::Propose(_)) || self.rng.percent(15);
             is_mine.then(|| author.sign(request)).filter(applies)
         });
-        let Some(control) = control else { return };
-        self.machines[machine].operator.sent = Some((own.sequence, self.now));
+        control.into_iter().for_each(|control| self.send_control(machine, control));
+    }
+
+    fn send_control(&mut self, machine: usize, control: Control) {
+        self.machines[machine].operator.sent = Some((control.sequence, self.now));
         let elsewhere = self.rng.choose(self.machines_that(|machine| machine.running().is_some()));
         let node = elsewhere.filter(|_| self.rng.percent(30)).unwrap_or(machine);
         let bundle = Bundle { controls: vec![control], transfers: Vec::new() };

@@ -18,6 +18,7 @@ use super::client::{Call, Reply};
 use super::conductor::Cue;
 use super::stage::{FAR, Stage};
 use crate::sim::rng::SimRng;
+pub(super) use crate::sim::wire_length as length;
 
 /// The measured machines had packets of about this size. Bulk messages leave in pieces of it.
 const PACKET_BYTES: usize = 32 << 10;
@@ -30,10 +31,6 @@ pub const HEADER_BYTES: usize = 90;
 const LEAST_TIMEOUT: Duration = Duration::from_millis(200);
 /// A link whose queue is this long drops what comes next.
 const QUEUE: Duration = Duration::from_millis(250);
-
-pub fn length(value: &impl borsh::BorshSerialize) -> usize {
-    borsh::object_length(value).expect("measuring writes nothing")
-}
 
 #[derive(Debug)]
 pub enum Payload {

@@ -8,6 +8,7 @@ use keyturn_protocol::executor::{self, Executor};
 use keyturn_protocol::{Input, Replica, Settings};
 
 use super::{Simulation, trace};
+use crate::sim::admission::AdmissionShell;
 use crate::sim::disk::{Disk, MemoryLog};
 use crate::sim::machine::{Process, Queues, Thread};
 use crate::sim::{Group, Rule, RuleId};
@@ -15,7 +16,7 @@ use crate::sim::{Group, Rule, RuleId};
 /// How long a clean stop waits for its goodbye to leave.
 const GOODBYE: Duration = Duration::from_millis(50);
 /// A snapshot about every six blocks, so that short runs use them.
-const SNAPSHOT_WORK: u64 = 300;
+pub const SNAPSHOT_WORK: u64 = 300;
 
 impl Simulation {
     /// Starts a process on each of these machines that has none.
@@ -33,9 +34,9 @@ impl Simulation {
             validator,
             keyring: keyring.clone(),
             newest_version: host.binary,
-            archive: false,
             snapshot_work: SNAPSHOT_WORK,
             body_blocks: host.body_blocks,
+            ..executor::Settings::default()
         };
         let executor = match Executor::new(&self.genesis, settings, host.disk.chain.clone()) {
             Ok(executor) => executor,
@@ -48,6 +49,12 @@ impl Simulation {
             started: self.now,
             paused: false,
             status: replica.status(),
+            admission: AdmissionShell::new(
+                &self.genesis,
+                executor.ledger(),
+                host.disk.chain.clone(),
+            ),
+            busy_until: Default::default(),
             replica,
             executor,
             queues: Queues::default(),

@@ -201,7 +201,9 @@ impl Simulation {
         let end = self.mesh.ends.get(&(to, from)).filter(|end| end.link == link);
         let Some(&End { peer, .. }) = end else { return };
         trace!(self, Messages, "m{from} -> m{to}: {}", describe(&message));
-        self.hear_as_liar(to, &message);
+        if self.hear_as_liar(from, to, &message) {
+            return;
+        }
         self.note_answer(from, to, &message);
         match message {
             Message::Consensus(message) => self.tell_replica(to, Input::Message(peer, message)),

@@ -14,11 +14,13 @@ use keyturn_chain::{Committee, Genesis, Height, ValidatorId};
 use keyturn_crypto::{Keyring, ProtocolVersion};
 use keyturn_protocol::{Message, Standing};
 
+pub(super) use self::controls::SNAPSHOT_WORK;
 use self::links::Mesh;
 use self::progress::Watch;
 use super::clients::Clients;
 use super::disk::{Disk, MemoryLog};
 use super::judge::{Finding, Judge, weight_where};
+use super::liar::Forger;
 use super::machine::{Clock, Machine, Process, Thread};
 use super::network::Rules;
 use super::operators::{Agenda, Operator};
@@ -51,6 +53,7 @@ pub struct Simulation {
     pub(super) judge: Judge,
     pub(super) clients: Clients,
     pub(super) agenda: Agenda,
+    pub(super) forger: Option<Forger>,
     /// The first finding ends the run.
     pub(super) finding: Option<Finding>,
     /// The actions that wait for their time.
@@ -104,6 +107,7 @@ impl Simulation {
             machines: Vec::new(),
             rules: Rules::default(),
             agenda: Agenda::default(),
+            forger: None,
             finding: None,
             pending_calls: 0,
             mesh: Mesh::default(),
@@ -180,6 +184,7 @@ impl Simulation {
                 self.tend_links();
                 self.tend_clients();
                 self.tend_operators();
+                self.tend_forger();
                 self.watch_progress();
                 self.timeline.plan(self.now + TICK, Event::Tick);
             }

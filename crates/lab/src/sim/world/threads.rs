@@ -8,6 +8,8 @@ use keyturn_protocol::{Check, Done, Gated, Input, Message, Outgoing, Ready, Rele
 use keyturn_storage::ChainReader;
 
 use super::{Event, Simulation, trace};
+use crate::sim::admission::Outcome;
+use crate::sim::costs;
 use crate::sim::describe::describe_statement;
 use crate::sim::judge::{Finding, Promise, require};
 use crate::sim::machine::{Process, Queues, Thread};
@@ -23,7 +25,12 @@ impl Simulation {
         self.queue(machine, Thread::Executor, |queues| queues.executor.push(input));
     }
 
-    pub(super) fn queue(&mut self, machine: usize, thread: Thread, add: impl FnOnce(&mut Queues)) {
+    pub(in crate::sim) fn queue(
+        &mut self,
+        machine: usize,
+        thread: Thread,
+        add: impl FnOnce(&mut Queues),
+    ) {
         let Some(process) = &mut self.machines[machine].process else { return };
         add(&mut process.queues);
         self.wake(machine, thread, self.now);
@@ -34,6 +41,7 @@ impl Simulation {
         let slow = self.machines[machine].slow.filter(|(slow, _)| *slow == thread);
         let Some(process) = &mut self.machines[machine].process else { return };
         let most = slow.map_or(thread.usual_delay(), |(_, delay)| delay);
+        let time = time.max(process.busy_until[thread as usize]);
         let due = &mut process.due[thread as usize];
         if due.is_none_or(|due| due > time + most) {
             let delay = if slow.is_some() {
@@ -71,6 +79,7 @@ impl Simulation {
             return;
         }
         self.live(machine).due[thread as usize] = None;
+        costs::take_charges();
         match thread {
             Thread::Net => self.run_replica(machine),
             Thread::Checks => {
@@ -84,6 +93,36 @@ impl Simulation {
             Thread::Executor => self.run_executor(machine),
             Thread::Serve => self.run_server(machine),
             Thread::Background => self.run_jobs(machine),
+            Thread::Api => self.run_admission(machine),
+        }
+        self.charge(machine, thread);
+    }
+
+    /// Keeps an honest node's thread busy for as long as its signatures would have taken.
+    fn charge(&mut self, machine: usize, thread: Thread) {
+        let (busy_until, host) = (self.now + costs::take_charges(), &mut self.machines[machine]);
+        let Some(process) = host.process.as_mut().filter(|_| host.liar.is_none()) else { return };
+        process.busy_until[thread as usize] = busy_until;
+        if process.due[thread as usize].take_if(|due| *due < busy_until).is_some() {
+            self.wake(machine, thread, busy_until);
+        }
+    }
+
+    pub(in crate::sim) fn run_admission(&mut self, machine: usize) {
+        let now = self.monotonic(machine);
+        let Process { admission: shell, queues, .. } = self.live(machine);
+        queues.commits.drain(..).for_each(|block| shell.commit(now, block, None));
+        for transfer in queues.submitted.drain(..) {
+            shell.submit(now, transfer.clone().into(), vec![transfer]);
+        }
+        shell.admission.tick(now);
+        while shell.check_some(now) {}
+        for outcome in shell.take_outcomes() {
+            match outcome {
+                Outcome::Reply(transfer, progress) => self.hear_reply(machine, transfer, progress),
+                Outcome::Offer(input) => self.tell_replica(machine, input),
+                Outcome::Finished(_) => {}
+            }
         }
     }
 
@@ -189,7 +228,9 @@ impl Simulation {
 
     fn run_server(&mut self, machine: usize) {
         for (peer, request) in take(&mut self.live(machine).queues.serve) {
-            match sync::serve(&self.machines[machine].disk.chain, request) {
+            let forged = self.forged_chain(machine, self.receivers(machine, To::One(peer)));
+            let chain = forged.as_ref().unwrap_or(&self.machines[machine].disk.chain);
+            match sync::serve(chain, request) {
                 Ok(response) => {
                     self.send(
                         machine,

@@ -1,0 +1,261 @@
+//! Clients that pay and retry through the nodes' real admission.
+//!
+//! They keep the one rule that protects a payer, on the last valid height, and are otherwise as
+//! awkward as can be: they put one payment in many bulks, also after it has its outcome.
+
+mod owners;
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use keyturn_api::{ErrorCode, Progress, Receipts};
+use keyturn_chain::{AccountId, Action, Height, Order, Outcome, Reference, Transfer};
+use keyturn_crypto::{Keys, ProtocolVersion};
+use keyturn_ledger::Bundle;
+use keyturn_protocol::Input;
+use keyturn_storage::{ChainReader, Extent, Proofs};
+
+use self::owners::Owner;
+use super::judge::{Verdict, require};
+use super::machine::Thread;
+use super::setup::Founding;
+use super::{Group, Simulation};
+
+/// How long a client waits at one node before it tries another.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// The answered payments that may still turn up in a bulk.
+const REMEMBERED: usize = 16;
+
+pub struct Clients {
+    owners: Vec<Owner>,
+    /// The chance of a new payment at each tick.
+    pub percent: u64,
+    /// The chance that it is a change of keys or a new account.
+    pub key_percent: u64,
+    /// The chance that an attempt is a bulk, from version 3. A tenth as many come before that.
+    pub bulk_percent: u64,
+    waiting: Vec<Payment>,
+    answered: Vec<Payment>,
+    /// What clients were told.
+    pub acknowledged: Vec<(Reference, Height, Outcome)>,
+    /// The payments whose last attempt expired with no outcome, by the height of their first.
+    pub expired: Vec<Height>,
+}
+
+#[derive(Clone)]
+struct Payment {
+    owner: usize,
+    first_signed: Height,
+    order: Order,
+    attempts: u32,
+    retry_at: Duration,
+    has_tried_honest_node: bool,
+    /// Whether the rules may drop it, so that nothing is promised for it.
+    is_doomed: bool,
+}
+
+impl Clients {
+    pub fn new(founding: &Founding) -> Self {
+        Self {
+            owners: founding.accounts.iter().map(Owner::of).collect(),
+            percent: 0,
+            key_percent: 0,
+            bulk_percent: 0,
+            waiting: Vec::new(),
+            answered: Vec::new(),
+            acknowledged: Vec::new(),
+            expired: Vec::new(),
+        }
+    }
+
+    pub fn are_done(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    pub fn first_keys(&self, account: &AccountId) -> Option<Keys> {
+        self.owners.iter().find(|it| it.account == *account).map(|it| it.first_keys.clone())
+    }
+
+    pub fn accounts(&self) -> impl Iterator<Item = AccountId> {
+        self.owners.iter().map(|owner| owner.account)
+    }
+}
+
+impl Simulation {
+    /// Starts a payment at `machine`. Its client retries elsewhere until it has an outcome.
+    pub fn pay_at(&mut self, machine: usize) -> Reference {
+        let (owner, reference) = (self.draw_owner(), Reference(self.rng.bytes()));
+        let action = self.draw_action(owner, reference);
+        let mut payment = self.begin_payment(owner, reference, action);
+        self.submit(&mut payment, machine);
+        self.clients.waiting.push(payment);
+        // A story that pays means this very moment.
+        if self.machines[machine].running().is_some() {
+            self.run_admission(machine);
+        }
+        reference
+    }
+
+    fn begin_payment(&mut self, owner: usize, reference: Reference, action: Action) -> Payment {
+        let (sender, first_signed) = (self.clients.owners[owner].account, self.judge.height());
+        let last_valid = first_signed + self.rng.number(1..=self.genesis.window_blocks);
+        Payment {
+            owner,
+            first_signed,
+            is_doomed: matches!(action, Action::Claim { .. }),
+            order: Order { sender, reference, last_valid, action },
+            retry_at: self.now + PATIENCE,
+            attempts: 0,
+            has_tried_honest_node: false,
+        }
+    }
+
+    fn serving(&self) -> Group {
+        self.machines_that(|it| it.running().is_some_and(|process| process.status.caught_up))
+    }
+
+    pub(super) fn tend_clients(&mut self) {
+        if self.rng.percent(self.clients.percent)
+            && let Some(machine) = self.rng.choose(self.serving())
+        {
+            self.pay_at(machine);
+        }
+        while let Some(due) = self.clients.waiting.iter().position(|it| self.now >= it.retry_at) {
+            let mut payment = self.clients.waiting.remove(due);
+            if self.retry(&mut payment) {
+                self.clients.waiting.push(payment);
+            }
+        }
+    }
+
+    /// Returns whether the payment still waits.
+    fn retry(&mut self, payment: &mut Payment) -> bool {
+        let last_chance = payment.first_signed + self.genesis.window_blocks;
+        let outcome = self.judge.books.outcome_of(&payment.order.reference);
+        payment.is_doomed |= self.is_frozen(&payment.order.sender);
+        if self.judge.height() >= last_chance {
+            let is_lost = outcome.is_none() && !payment.is_doomed;
+            self.clients.expired.extend(is_lost.then_some(payment.first_signed));
+            return false;
+        }
+        // Nothing is promised to a client that only ever tries liars.
+        let nodes =
+            self.serving() & if payment.has_tried_honest_node { Group::ALL } else { self.honest() };
+        payment.retry_at = self.now + PATIENCE / 30;
+        let Some(machine) = self.rng.choose(nodes) else { return true };
+        payment.order.last_valid = last_chance;
+        self.submit(payment, machine);
+        let known = self.process(machine).map(|process| process.height);
+        outcome.is_none_or(|(height, _)| Some(height) > known)
+    }
+
+    fn submit(&mut self, payment: &mut Payment, machine: usize) {
+        payment.retry_at = self.now + PATIENCE;
+        payment.attempts += 1;
+        let order = self.draw_bulk(payment).unwrap_or_else(|| payment.order.clone());
+        let (is_single, is_honest) = (order == payment.order, self.machines[machine].is_honest());
+        payment.has_tried_honest_node |= is_honest && is_single;
+        let transfer = self.sign_order(payment.owner, order);
+        // A node that has the outcome would not offer a repeat, but a stale or lying one does.
+        let is_old_kind = transfer.order.action.is_usable_in(ProtocolVersion::FIRST);
+        if !is_honest || (is_old_kind && self.rng.percent(10)) {
+            let bundle = Bundle { controls: Vec::new(), transfers: vec![transfer.clone()] };
+            self.tell_replica(machine, Input::Offer { bundle, again: false });
+        }
+        self.queue(machine, Thread::Api, |queues| queues.submitted.push(transfer));
+    }
+
+    /// A bulk of `payment` and others of its sender: new, waiting and answered ones, some twice.
+    fn draw_bulk(&mut self, payment: &Payment) -> Option<Order> {
+        let has_bulks = self.judge.committee().version >= ProtocolVersion::V3;
+        let chance = self.clients.bulk_percent / if has_bulks { 1 } else { 10 };
+        // Most retries are single, so that each payment is sure of an attempt that can succeed.
+        let is_first = payment.attempts == 1;
+        if payment.order.payment().is_none()
+            || !self.rng.percent(if is_first { chance } else { chance / 3 })
+        {
+            return None;
+        }
+        for _ in 0..self.rng.index(3) * usize::from(is_first) {
+            let (reference, action) = (Reference(self.rng.bytes()), self.draw_pay());
+            let fresh =
+                Payment { attempts: 1, ..self.begin_payment(payment.owner, reference, action) };
+            self.clients.waiting.push(fresh);
+        }
+        let (window, open) = (self.genesis.window_blocks, self.judge.height().next());
+        let known = self.clients.waiting.iter().chain(&self.clients.answered).chain([payment]);
+        let others =
+            known.filter(|it| it.owner == payment.owner && it.first_signed + window >= open);
+        let mut members: Vec<_> =
+            others.filter(|_| self.rng.percent(50)).take(REMEMBERED).collect();
+        members.push(payment);
+        let last_valid = members.iter().map(|it| it.first_signed + window).min()?;
+        let payments = self.rng.shuffled(members.iter().filter_map(|it| it.order.payment()));
+        Order::bulk(payment.order.sender, last_valid, &payments)
+    }
+
+    /// The client hears from `machine` what has become of the payments of `transfer`.
+    pub(super) fn hear_reply(
+        &mut self,
+        machine: usize,
+        transfer: Rc<Transfer>,
+        progress: Progress,
+    ) {
+        if !self.machines[machine].is_honest() {
+            return;
+        }
+        let verdict = match progress {
+            Progress::Committed(receipts) => self.take_receipts(&transfer, *receipts),
+            Progress::Failed(errors) => errors.into_iter().try_for_each(|(member, error)| {
+                let order = transfer.order.member(member as usize);
+                let block = self.judge.books.outcome_of(&order.reference);
+                let block = block.and_then(|(height, _)| self.judge.block(height));
+                let holds = |(it, _): &(Transfer, _)| it.order.id() == order.id();
+                let is_false = error.code == ErrorCode::Expired
+                    && block.is_some_and(|(_, body)| body.transfers.iter().any(holds));
+                require!(!is_false, ExactlyOnce, "m{machine} calls {} expired", order.reference)
+            }),
+        };
+        self.check(verdict);
+    }
+
+    fn take_receipts(&mut self, transfer: &Transfer, receipts: Receipts) -> Verdict {
+        let Receipts { header, contents, inclusions } = receipts;
+        self.judge.agrees(header.height, header.hash())?;
+        for (member, inclusion) in inclusions {
+            let order = transfer.order.member(member as usize);
+            let own =
+                if order == transfer.order { transfer.clone() } else { Transfer::bare(order) };
+            let receipt = inclusion.receipt(&own, &header, &contents);
+            let reference = own.order.reference;
+            let is_valid = receipt.check_inclusion().is_ok()
+                && receipt.transfer.order.is_same_payment(&own.order);
+            require!(is_valid, Durability, "the receipt of {reference} does not prove it")?;
+            self.clients.acknowledged.push((reference, header.height, receipt.outcome));
+            // The answer is sometimes lost on its way, and then the client pays again.
+            if self.rng.percent(85) {
+                let Clients { waiting, answered, .. } = &mut self.clients;
+                answered.extend(waiting.extract_if(.., |it| it.order.reference == reference));
+                answered.drain(..answered.len().saturating_sub(REMEMBERED));
+            }
+        }
+        Ok(())
+    }
+
+    /// The check of P2: where the disk of `machine` has bodies, it has what clients were told.
+    pub(super) fn check_acknowledgements(&self, machine: usize) -> Verdict {
+        let chain = &self.machines[machine].disk.chain;
+        let Extent { bodies_from, bodies_end, .. } = chain.extent();
+        let held = (bodies_from.0..bodies_end.0).map(Height).flat_map(|height| {
+            let transfers = chain.body(height).into_iter().flatten().flat_map(|it| it.transfers);
+            transfers.map(move |(it, outcome)| (it.order.reference, (height, outcome)))
+        });
+        let held: BTreeMap<_, _> = held.collect();
+        self.clients.acknowledged.iter().try_for_each(|&(reference, height, outcome)| {
+            let is_kept = !(bodies_from..bodies_end).contains(&height)
+                || held.get(&reference) == Some(&(height, outcome));
+            require!(is_kept, Durability, "m{machine} lacks {reference}, acknowledged at {height}")
+        })
+    }
+}
