@@ -36,6 +36,12 @@ pub enum Error {
          commits: the chain has halted, or the nodes are cut off from it"
     )]
     Stale { height: Height, age_s: u64 },
+    #[error(
+        "its signature is of no more use, and its last valid height is {last_valid}; sign it anew"
+    )]
+    Expired { last_valid: Height },
+    #[error("the cursor is of another network, account or history")]
+    OtherCursor,
     /// The remembered anchor is damaged. The message names its file.
     #[error("{0}")]
     BadAnchor(String),
@@ -103,6 +109,7 @@ impl Error {
             Self::Api { error, .. } if error.code == ErrorCode::NotFound => 3,
             Self::Api { .. } | Self::Reused { .. } | Self::Stale { .. } => 4,
             Self::SinceAboveTip { .. } | Self::File(_) | Self::MissingKey(_) => 4,
+            Self::Expired { .. } | Self::OtherCursor => 4,
             Self::BadAnswer { .. } | Self::Distrust(_) => 5,
             Self::Disagreement { .. } | Self::BadAnchor(_) | Self::AnchorConflict(_) => 6,
         }
@@ -112,9 +119,10 @@ impl Error {
     pub fn code(&self) -> String {
         match self {
             Self::BadUrl(_) | Self::NoNodes | Self::SinceAboveTip { .. } => "bad_input",
-            Self::BadAnchor(_) | Self::File(_) => "bad_input",
+            Self::BadAnchor(_) | Self::File(_) | Self::OtherCursor => "bad_input",
             Self::MissingKey(_) => "missing_key",
             Self::Stale { .. } => "stalled",
+            Self::Expired { .. } => "expired",
             Self::Unreachable { .. } => "unreachable",
             Self::BadAnswer { .. } => "bad_answer",
             Self::Disagreement { .. }

@@ -27,7 +27,7 @@ mod wallet;
 
 pub use error::{Error, Result};
 pub use http::{Frames, Node};
-pub use light::{Commits, Light, Lookup, Notice, Options, Statement, Survey};
+pub use light::{Commits, Cursor, Incoming, Light, Lookup, Notice, Options, Statement, Survey};
 pub use pay::{Paid, Payer, Payment, Payments};
 pub use reference::ReferenceText;
 pub use sent::{Record, Search};

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use keyturn_api::ErrorCode;
 use keyturn_chain::{AccountId, Action, Height, Order, Outcome, Receipt, Reference, Transfer};
 use keyturn_crypto::{ProtocolVersion, Signer};
@@ -77,24 +77,9 @@ impl Light {
         Ok((tally.results, proved))
     }
 
-    /// Groups `payments` into as few orders as the network's protocol version allows. Each must have
-    /// had no outcome up to the verified height `proved`.
-    pub fn orders<'a>(
-        &self,
-        sender: AccountId,
-        payments: impl IntoIterator<Item = &'a Payment>,
-        proved: Height,
-    ) -> Vec<Order> {
-        let last_valid = self.last_valid(proved);
-        let most = if self.version() >= ProtocolVersion::V3 { Order::MAX_MEMBERS } else { 1 };
-        let singles: Vec<_> = payments.into_iter().map(|it| it.order(sender, last_valid)).collect();
-        let alike =
-            singles.chunk_by(|one, next| one.payment().is_some() && next.payment().is_some());
-        let join = |orders: &[Order]| {
-            let members: Vec<_> = orders.iter().filter_map(Order::payment).collect();
-            Order::bulk(sender, last_valid, &members).unwrap_or_else(|| orders[0].clone())
-        };
-        alike.flat_map(|orders| orders.chunks(most)).map(join).collect()
+    /// The most payments that one signature can cover under the newest committee that it knows.
+    pub fn bulk_size(&self) -> usize {
+        if self.version() >= ProtocolVersion::V3 { Order::MAX_MEMBERS } else { 1 }
     }
 }
 
@@ -142,15 +127,11 @@ impl Client {
                 let open =
                     std::iter::from_fn(|| unsent.pop_front()).filter(|&at| tally.is_open(at));
                 let places: Vec<_> = open.take(Order::MAX_MEMBERS).collect();
-                let orders = light.orders(
-                    payer.account,
-                    places.iter().map(|&at| &payments.list[at]),
-                    proved,
-                );
+                let (open, last_valid) =
+                    (places.iter().map(|&at| &payments.list[at]), light.last_valid(proved));
+                let orders = Payment::orders(open, payer.account, last_valid, light.bulk_size());
                 let signed = orders.into_iter().map(|it| it.sign(&light.network(), &payer.signer));
-                let pending =
-                    signed.flat_map(|transfer: Transfer| self.submit_bulk(transfer, None));
-                let last_valid = light.last_valid(proved);
+                let pending = signed.flat_map(|transfer| self.submit_bulk(transfer, None));
                 for (place, pending) in places.into_iter().zip(pending) {
                     tally.was_sent[place] = true;
                     let valid = last_valid.back(window)..=last_valid;
@@ -163,7 +144,42 @@ impl Client {
                 None => break,
             }
         }
-        Ok(tally.results.into_iter().map(|paid| paid.expect("each has ended")).collect())
+        Ok(tally.finish())
+    }
+
+    /// As [`Self::pay_all`], for payments that were signed elsewhere: `transfers` has them as its
+    /// members, in order. One that expires is refused, since it cannot be signed again here.
+    pub async fn pay_signed(
+        &self,
+        transfers: Vec<Transfer>,
+        payments: Payments<'_>,
+        mut on_result: impl FnMut(usize, &Paid),
+    ) -> Result<Vec<Paid>> {
+        let Some(first) = transfers.first() else { return Ok(Vec::new()) };
+        let (light, window) = (self.light(), self.light().genesis().window_blocks);
+        let mut tally = Tally::new(first.order.sender, payments);
+        let proved = tally.search_to_tip(light, &mut on_result).await?;
+        let (mut attempts, mut places) = (FuturesUnordered::new(), 0..0);
+        for transfer in transfers {
+            places = places.end..places.end + transfer.order.member_count();
+            let last_valid = transfer.order.last_valid;
+            let expired = Paid::Refused(Error::Expired { last_valid });
+            if last_valid <= proved {
+                places.clone().for_each(|at| tally.note(at, expired.clone(), &mut on_result));
+            }
+            if places.clone().all(|place| !tally.is_open(place)) {
+                continue;
+            }
+            for (place, pending) in places.clone().zip(self.submit_bulk(transfer, None)) {
+                let (valid, expired) = (last_valid.back(window)..=last_valid, expired.clone());
+                let concluded = conclude(pending, valid).map(|paid| paid.unwrap_or(expired));
+                attempts.push(concluded.map(move |paid| (place, paid)));
+            }
+        }
+        while let Some((place, paid)) = attempts.next().await {
+            tally.note(place, paid, &mut on_result);
+        }
+        Ok(tally.finish())
     }
 }
 
@@ -182,6 +198,10 @@ impl<'a> Tally<'a> {
         let wanted = Wanted::new(own.chain(payments.former.iter().copied()));
         let count = payments.list.len();
         Self { sender, payments, wanted, results: vec![None; count], was_sent: vec![false; count] }
+    }
+
+    fn finish(self) -> Vec<Paid> {
+        self.results.into_iter().map(|paid| paid.expect("each has ended")).collect()
     }
 
     fn is_open(&self, place: usize) -> bool {
@@ -269,6 +289,24 @@ async fn conclude(mut pending: Pending, valid: RangeInclusive<Height>) -> Option
 }
 
 impl Payment {
+    /// Orders whose members are `payments`, in bulks of up to `bulk_size`. `last_valid` must come
+    /// from [`Light::last_valid`] of a height up to which none of them had an outcome.
+    pub fn orders<'a>(
+        payments: impl IntoIterator<Item = &'a Self>,
+        sender: AccountId,
+        last_valid: Height,
+        bulk_size: usize,
+    ) -> Vec<Order> {
+        let singles: Vec<_> = payments.into_iter().map(|it| it.order(sender, last_valid)).collect();
+        let alike =
+            singles.chunk_by(|one, next| one.payment().is_some() && next.payment().is_some());
+        let join = |orders: &[Order]| {
+            let members: Vec<_> = orders.iter().filter_map(Order::payment).collect();
+            Order::bulk(sender, last_valid, &members).unwrap_or_else(|| orders[0].clone())
+        };
+        alike.flat_map(|orders| orders.chunks(bulk_size)).map(join).collect()
+    }
+
     fn order(&self, sender: AccountId, last_valid: Height) -> Order {
         Order { sender, reference: self.reference, last_valid, action: self.action.clone() }
     }

@@ -3,6 +3,7 @@
 mod commits;
 mod committees;
 mod headers;
+mod incoming;
 mod newest;
 mod options;
 mod proofs;
@@ -24,6 +25,7 @@ use tokio::time::{Instant, sleep};
 
 pub use self::commits::Commits;
 use self::committees::Anchoring;
+pub use self::incoming::{Cursor, Incoming};
 pub use self::options::{Notice, Options};
 pub use self::receipts::Lookup;
 pub use self::statements::Statement;

@@ -14,6 +14,7 @@ mod load;
 mod localnet;
 mod node;
 mod pay;
+mod payment;
 mod receipt;
 mod schedule;
 mod status;
@@ -43,6 +44,9 @@ pub enum Command {
     Transfer(transfer::Args),
     /// Pay a CSV file of transfers. It is safe to run again
     Pay(pay::Args),
+    /// Pay in three steps, with the keys on a machine that has no network
+    #[command(subcommand)]
+    Payment(payment::Command),
     /// Make, open and rekey accounts, and prove balances and statements
     #[command(subcommand)]
     Account(account::Command),
@@ -89,6 +93,7 @@ impl Command {
             Self::Export(args) => args.run(),
             Self::Transfer(args) => args.run(),
             Self::Pay(args) => args.run(),
+            Self::Payment(command) => command.run(),
             Self::Account(command) => command.run(),
             Self::Receipt(command) => command.run(),
             Self::Light(args) => args.run(),

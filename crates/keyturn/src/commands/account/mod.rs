@@ -1,5 +1,6 @@
 //! `keyturn account`.
 
+mod follow;
 mod statement;
 
 use std::fmt::Write;
@@ -40,6 +41,8 @@ pub enum Command {
     Rekey(Rekey),
     /// List an account's entries in a range of heights or dates, proved complete
     Statement(statement::Args),
+    /// List the payments that an account receives, verified, as they commit
+    Follow(follow::Args),
     /// Report how much money rests on each suite of keys
     Supply(Source),
 }
@@ -88,6 +91,7 @@ impl Command {
             Self::Show { account, source } => show(&account, &source),
             Self::Rekey(rekey) => rekey.run(),
             Self::Statement(args) => args.run(),
+            Self::Follow(args) => args.run(),
             Self::Supply(source) => supply(&source),
         }
     }

@@ -168,7 +168,7 @@ pub(super) fn describe_entry(entry: &Entry, time: Value) -> Value {
     fields
 }
 
-pub(super) fn write_line(to: &mut dyn Write, entry: &Entry, time: u64) -> io::Result<()> {
+fn write_line(to: &mut dyn Write, entry: &Entry, time: u64) -> io::Result<()> {
     let Entry { height, reference, counterparty, balance, .. } = entry;
     let (change, time) = (entry.change(), format_time(time));
     write!(

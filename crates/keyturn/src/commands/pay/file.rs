@@ -1,7 +1,7 @@
 //! Reading a file of payments.
 
 use std::collections::HashMap;
-use std::path::PathBuf;
+use std::path::Path;
 
 use keyturn_chain::{AccountId, Action, Amount, Reference};
 use keyturn_client::{Payment, Payments, ReferenceText, Search};
@@ -16,10 +16,9 @@ const UUID_LENGTH: usize = 36;
 const MONTHS: &str =
     "january february march april may june july august september october november december";
 
+/// Figures from outside the file. Only these show that a file was cut off at the end of a line.
 #[derive(Debug, clap::Args)]
-pub struct File {
-    /// CSV with the columns to,amount,reference. Each reference names one payment for good
-    pub file: PathBuf,
+pub struct Expected {
     /// Refuse the file unless it has this many payments
     #[arg(long, value_name = "N")]
     expect_rows: Option<usize>,
@@ -58,14 +57,12 @@ impl Payroll {
         self.total += u128::from(row.amount.0);
         self.rows.push(row);
     }
-}
 
-impl File {
     /// Reads the whole file first, so that a bad row stops it before anything is paid.
-    pub fn read(&self) -> Result<Payroll> {
-        let (mut payroll, mut seen) = (Payroll::default(), HashMap::new());
+    pub fn read(path: &Path) -> Result<Self> {
+        let (mut payroll, mut seen) = (Self::default(), HashMap::new());
         let required = &["to", "amount", "reference"];
-        table::read(&self.file, table::Columns { required, quantity: Some("amount") }, |row| {
+        table::read(path, table::Columns { required, quantity: Some("amount") }, |row| {
             let (to, amount, reference): (_, Amount, ReferenceText) =
                 (row.get("to")?, row.get("amount")?, row.get("reference")?);
             let text = reference.as_str();
@@ -86,18 +83,33 @@ impl File {
             payroll.push(Row { line: row.line, reference, to, amount });
             Ok(())
         })?;
+        Ok(payroll)
+    }
+}
+
+impl Expected {
+    pub fn check(&self, payroll: &Payroll) -> Result<()> {
         let (rows, total) = (payroll.rows.len(), payroll.total);
         if self.expect_rows.is_some_and(|it| it != rows)
             || self.expect_total.is_some_and(|it| it != total)
         {
-            let (file, found) = (self.file.display(), format!("{rows} payments, {total} in all"));
+            let found = format!("{rows} payments, {total} in all");
             return Err(failure(
                 BAD_INPUT,
-                format!("{file} has {found}, which is not as expected"),
+                format!("the file has {found}, which is not as expected"),
             ));
         }
-        Ok(payroll)
+        Ok(())
     }
+}
+
+/// Checks that the path `output`, which `option` gave, is not the file of payments.
+pub fn require_other(file: &Path, option: &str, output: Option<&Path>) -> Result<()> {
+    let replaced = output.and_then(|path| path.canonicalize().ok());
+    if replaced.is_some() && replaced == file.canonicalize().ok() {
+        return Err(failure(BAD_INPUT, format!("{option} would replace the file of payments")));
+    }
+    Ok(())
 }
 
 /// Whether a spreadsheet saves this reference either unchanged, or in a form that fails this test.

@@ -9,18 +9,19 @@ use std::path::PathBuf;
 use keyturn_chain::Height;
 use keyturn_client::Client;
 
+use self::file::{Expected, Payroll};
 use self::results::Results;
 use super::interruptible;
 use super::transfer::explain_pruned;
-use crate::failure::{BAD_INPUT, Result, failure};
+use crate::failure::Result;
 use crate::output::Report;
 use crate::party::Party;
 use crate::source::Source;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    #[command(flatten)]
-    file: file::File,
+    /// CSV with the columns to,amount,reference. Each reference names one payment for good
+    file: PathBuf,
     /// The sender: a wallet, or test:N
     #[arg(long, value_name = "WALLET")]
     from: Party,
@@ -34,29 +35,26 @@ pub struct Args {
     #[arg(long, conflicts_with = "results")]
     dry_run: bool,
     #[command(flatten)]
+    expected: Expected,
+    #[command(flatten)]
     source: Source,
 }
 
 impl Args {
     pub fn run(self) -> Result<Report> {
-        let payroll = self.file.read()?;
+        let payroll = Payroll::read(&self.file)?;
+        self.expected.check(&payroll)?;
         if self.dry_run {
             return dry_run::run(payroll, &self.from, self.since, &self.source);
         }
-        let replaced = self.results.as_ref().and_then(|path| path.canonicalize().ok());
-        if replaced.is_some() && replaced == self.file.file.canonicalize().ok() {
-            return Err(failure(BAD_INPUT, "--results would replace the file of payments"));
-        }
+        file::require_other(&self.file, "--results", self.results.as_deref())?;
         let mut results = Results::new(&payroll, self.results.clone())?;
         let awaited = "the receipts; run the same command again to finish";
         let ended = self.source.run(awaited, async |light| {
             interruptible(async {
                 let payer = self.from.payer(&self.source.roots, &light).await?;
                 let (client, search) = (Client::start(light), self.from.search(self.since)?);
-                let note = |place, paid: &_| {
-                    results.note(place, paid);
-                    self.source.note_progress();
-                };
+                let note = results.recorder(&self.source);
                 let paid = client.pay_all(&payer, payroll.payments(&search), note).await;
                 Ok((paid.map_err(explain_pruned)?, client.light().checkpoint()))
             })

@@ -9,12 +9,12 @@ use serde_json::{Value, json};
 use super::file::Payroll;
 use crate::failure::Result;
 use crate::output::{List, Report, progress};
-use crate::source::verified_report;
+use crate::source::{Source, verified_report};
 use crate::table;
 
 const PROGRESS_ROWS: usize = 10_000;
 /// The most unpaid rows that the text lists. The JSON and `--results` have all.
-pub(super) const LISTED_ROWS: usize = 20;
+pub const LISTED_ROWS: usize = 20;
 const COLUMNS: &[&str] =
     &["line", "reference", "reference_hex", "to", "amount", "outcome", "reason", "height", "id"];
 
@@ -35,11 +35,15 @@ impl Results {
         Ok(Self { paid: vec![None; payroll.rows.len()], done: 0, path })
     }
 
-    pub fn note(&mut self, place: usize, paid: &Paid) {
-        self.paid[place] = Some(paid.clone());
-        self.done += 1;
-        if self.done.is_multiple_of(PROGRESS_ROWS) {
-            progress(format_args!("{} of {} done", self.done, self.paid.len()));
+    /// Takes each outcome as it comes, and counts it as progress.
+    pub fn recorder(&mut self, source: &Source) -> impl FnMut(usize, &Paid) {
+        |place, paid| {
+            self.paid[place] = Some(paid.clone());
+            self.done += 1;
+            source.note_progress();
+            if self.done.is_multiple_of(PROGRESS_ROWS) {
+                progress(format_args!("{} of {} done", self.done, self.paid.len()));
+            }
         }
     }
 
@@ -112,7 +116,7 @@ impl List for Outcomes {
 }
 
 /// A row's outcome in a word, and its reason unless it is settled.
-pub(super) fn judge(paid: &Paid) -> (&'static str, Option<String>) {
+pub fn judge(paid: &Paid) -> (&'static str, Option<String>) {
     match paid {
         Paid::Now(record) | Paid::Before(record) => match record.outcome {
             Outcome::Settled => ("settled", None),

@@ -1,0 +1,77 @@
+//! Following the payments that an account receives.
+
+use std::time::Duration;
+
+use keyturn_chain::{AccountId, Entry, Height, Role};
+use keyturn_crypto::Hash;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use super::Light;
+use crate::{Error, Result};
+
+/// How long one node's word that nothing is new is believed.
+const MAX_UNPROVED: Duration = Duration::from_secs(10);
+
+/// A place in an account's statement, between two blocks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    pub network: Hash,
+    pub account: AccountId,
+    /// The first height that has not been read.
+    pub next: Height,
+    /// The account's running hash before that, once a page has been read.
+    pub entries_hash: Option<Hash>,
+}
+
+/// What an account received in some blocks.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Incoming {
+    /// Each with its block's time, in milliseconds since 1970. There may be none.
+    pub payments: Vec<(Entry, u64)>,
+    /// Save this together with the payments, and go on from it: then none is missed or repeated.
+    pub cursor: Cursor,
+}
+
+impl Light {
+    /// The cursor before the block at `from`.
+    pub fn cursor(&self, account: AccountId, from: Height) -> Cursor {
+        Cursor { network: self.network(), account, next: from, entries_hash: None }
+    }
+
+    /// The next page of payments after `cursor`, or `None` if it is past the verified height `tip`.
+    pub async fn incoming(&self, cursor: Cursor, tip: Height) -> Result<Option<Incoming>> {
+        if cursor.network != self.network() {
+            return Err(Error::OtherCursor);
+        }
+        if cursor.next > tip {
+            return Ok(None);
+        }
+        let page = self.statement_page(cursor.account, cursor.next, tip).await?;
+        if cursor.entries_hash.is_some_and(|hash| hash != page.opening_hash) {
+            return Err(Error::OtherCursor);
+        }
+        let (next, entries_hash) = (page.through.next(), Some(page.closing_hash));
+        let mut entries = page.entries;
+        entries.retain(|entry| entry.role == Role::Receiver);
+        let times = self.times(&entries).await?;
+        let payments = entries.into_iter().zip(times).collect();
+        Ok(Some(Incoming { payments, cursor: Cursor { next, entries_hash, ..cursor } }))
+    }
+
+    /// Returns once there may be entries after `cursor`, and at the latest after some seconds. It
+    /// verifies nothing, so a quiet account costs no certificates.
+    pub async fn await_entries(&self, cursor: Cursor) {
+        let quiet = async {
+            loop {
+                sleep(self.block_time()).await;
+                let said = self.pool().ask(async |node| node.account(cursor.account).await).await;
+                let hash = said.ok().map(|record| record.proof.0.account.posting.entries_hash);
+                if hash != cursor.entries_hash {
+                    return;
+                }
+            }
+        };
+        let _ = tokio::time::timeout_at(Instant::now() + MAX_UNPROVED, quiet).await;
+    }
+}
