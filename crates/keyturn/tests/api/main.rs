@@ -1,6 +1,7 @@
 //! The HTTP API, on real processes. Every JSON answer is held against the node's own OpenAPI.
 
 mod abuse;
+mod browser;
 mod bulks;
 mod crowds;
 mod harness;

@@ -1,74 +1,169 @@
-//! The migration page, in a real browser.
+//! The page, in a real browser.
 
 use std::io::Write;
-use std::path::{Path, PathBuf};
 
 use keyturn::localnet::Init;
 use keyturn::operator::{OperatorClient, Terms};
 use keyturn_api::paths;
-use keyturn_chain::control::Change;
+use keyturn_chain::Height;
+use keyturn_chain::control::{Change, ProposalId};
 use keyturn_crypto::{Scheme, Suite};
-use tempfile::{NamedTempFile, TempDir};
-use tokio::process::Command;
+use serde_json::{Value, json};
+use tempfile::NamedTempFile;
 
-use crate::harness::{Net, PATIENCE, settings, until};
+use crate::browser::{part, render, stand_in};
+use crate::harness::{Net, settings, until};
 
 const MARKUP: &str = "<img src=x onerror=alert(1)> & Sons";
+const ESCAPED: &str = "&lt;img src=x onerror=alert(1)&gt; &amp; Sons";
 
-fn browser() -> Option<PathBuf> {
-    let folders: Vec<_> = std::env::split_paths(&std::env::var_os("PATH")?).collect();
-    let names = ["chromium", "chromium-browser", "google-chrome"];
-    let programs = names.iter().flat_map(|name| folders.iter().map(move |dir| dir.join(name)));
-    programs.into_iter().find(|program| program.is_file())
+/// North and South hold 40% each, and the third operator 20%.
+async fn three_operators(third: &str) -> Net {
+    let mut weights = NamedTempFile::new().unwrap();
+    write!(weights, "validator,operator,weight\n0,North,40\n1,South,40\n2,{third},20\n").unwrap();
+    Net::up(&Init { weights: Some(weights.path().into()), ..settings(3) }).await
 }
 
-/// The page's elements after its script has polled a few times.
-async fn render(browser: &Path, url: &str) -> String {
-    let profile = TempDir::new().unwrap();
-    let mut command = Command::new(browser);
-    command.args(["--headless", "--disable-gpu", "--disable-dev-shm-usage", "--no-first-run"]);
-    // It has no business anywhere but at the node.
-    command.args([
-        "--disable-background-networking",
-        "--disable-component-update",
-        "--disable-sync",
-    ]);
-    command.args(["--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"]);
-    command.args(rustix::process::geteuid().is_root().then_some("--no-sandbox"));
-    command.arg(format!("--user-data-dir={}", profile.path().display()));
-    command.args(["--virtual-time-budget=3500", "--dump-dom", url]).kill_on_drop(true);
-    let output = tokio::time::timeout(PATIENCE, command.output()).await.unwrap().unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    String::from_utf8(output.stdout).unwrap().split("<style>").next().unwrap().to_owned()
+fn operator(net: &Net, index: usize) -> OperatorClient {
+    OperatorClient::open(net.localnet.home(index).dir(), None).unwrap()
+}
+
+/// North and South register lattice keys, and North proposes the hybrid suite.
+async fn propose_hybrid(net: &Net, at: Option<Height>) -> ProposalId {
+    for index in [0, 1] {
+        operator(net, index).register(Scheme::ML_DSA_65).await.unwrap();
+    }
+    let terms = Terms { at, ..Terms::default() };
+    operator(net, 0).propose(Change::Suite(Suite::HYBRID), terms).await.unwrap().proposal
+}
+
+#[track_caller]
+fn assert_has(markup: &str, expected: &[&str]) {
+    expected.iter().for_each(|it| assert!(markup.contains(it), "{it:?} is not in {markup}"));
 }
 
 #[tokio::test]
+#[ignore = "needs Chromium"]
 async fn the_page_names_whom_to_chase_and_keeps_names_as_text() {
-    let Some(browser) = browser() else { return eprintln!("skipped: no Chromium on PATH") };
-    let mut weights = NamedTempFile::new().unwrap();
-    write!(weights, "validator,operator,weight\n0,North,40\n1,South,40\n2,{MARKUP},20\n").unwrap();
-    let net = Net::up(&Init { weights: Some(weights.path().into()), ..settings(3) }).await;
-    let operator_client =
-        |index| OperatorClient::open(net.localnet.home(index).dir(), None).unwrap();
-    for index in [0, 1] {
-        operator_client(index).register(Scheme::ML_DSA_65).await.unwrap();
-    }
-    let proposed =
-        operator_client(0).propose(Change::Suite(Suite::HYBRID), Terms::default()).await.unwrap();
-    operator_client(1).approve(proposed.proposal).await.unwrap();
+    let net = three_operators(MARKUP).await;
+    let proposal = propose_hybrid(&net, None).await;
+    operator(&net, 1).approve(proposal).await.unwrap();
     until("a postponement", async || {
         (net.get(0, paths::SCHEDULE).await.ok()["pending"]["state"] == "postponed").then_some(())
     })
     .await;
 
-    let page = render(&browser, &net.url(0, paths::PAGE)).await;
-    let (_, chase) = page.split_once("Whom to chase").unwrap_or_else(|| panic!("{page}"));
-    let (chase, voters) = chase.split_once("Who is voting").unwrap();
-    assert!(chase.contains("&lt;img src=x onerror=alert(1)&gt; &amp; Sons"), "{chase}");
+    let page = render(&net.url(0, paths::PAGE)).await;
+    assert_has(
+        part(&page, "pending"),
+        &["Whom to chase", ESCAPED, ">postponed<", &proposal.to_string()],
+    );
     assert!(!page.contains("<img"));
-    assert!(voters.contains("North") && voters.contains("Validator 0, weight 40"), "{voters}");
-    for expected in ["Height 0 to now", "Hybrid coming", ">postponed<", "blocks/s", ">Live<"] {
-        assert!(page.contains(expected), "the page lacks {expected:?}: {page}");
-    }
-    assert!(page.contains(&proposed.proposal.to_string()));
+    assert_has(part(&page, "voters"), &["North", "Validator 0, weight 40"]);
+    assert_has(&page, &["Height 0 to now", "Hybrid coming", "blocks/s", ">Live<"]);
+
+    // South was ready, and then died.
+    let south = json!([{"validator": 1, "operator": "South", "weight": 40, "reason": "no_link"}]);
+    let url = stand_in(&net, move |_, answers| {
+        answers[paths::NETWORK]["missing"] = south.clone();
+        answers[paths::SCHEDULE]["validators"][1]["ready"] = json!(true);
+        answers[paths::SCHEDULE]["pending"]["spare_weight"] = json!(13);
+    });
+    assert_has(part(&render(&url.await).await, "pending"), &["ready and voting is 27% short"]);
+}
+
+#[tokio::test]
+#[ignore = "needs Chromium"]
+async fn the_page_shows_who_has_yet_to_approve_who_would_cancel_and_only_real_laggards() {
+    let net = three_operators("West").await;
+    let proposal = propose_hybrid(&net, Some(Height(100_000))).await;
+    operator(&net, 2).cancel(proposal).await.unwrap();
+    net.reach(0, net.height(2).await).await;
+    let page = render(&net.url(0, paths::PAGE)).await;
+    let open = part(&page, "open");
+    assert_has(
+        open,
+        &["South", "has not approved", "height 100,000, in about 3 h", "asks to cancel it: West"],
+    );
+    assert!(!open.contains("North"), "{open}");
+
+    operator(&net, 1).approve(proposal).await.unwrap();
+    net.reach(0, net.height(1).await).await;
+    let page = render(&net.url(0, paths::PAGE)).await;
+    let (terms, chase) = part(&page, "pending").split_once("Whom to chase").unwrap();
+    assert_has(terms, &["asks to cancel it: West"]);
+    assert!(
+        chase.contains("West") && !chase.contains("North") && !chase.contains("South"),
+        "{chase}"
+    );
+}
+
+#[tokio::test]
+#[ignore = "needs Chromium"]
+async fn the_page_warns_of_no_margin_and_says_at_once_that_the_chain_has_halted() {
+    let net = Net::up(&settings(4)).await;
+    let await_metric = async |name, value| {
+        until(name, async || (net.metric(0, name).await == value).then_some(())).await;
+    };
+    net.localnet.kill(&[3]).unwrap();
+    await_metric("keyturn_voting_weight", 3.0).await;
+    let page = render(&stand_in(&net, |_, _| {}).await).await;
+    assert_has(part(&page, "health"), &["pill warn", "At risk"]);
+    assert_has(part(&page, "voting"), &["class=\"warn\"", "No weight to spare"]);
+
+    net.localnet.kill(&[2]).unwrap();
+    await_metric("keyturn_halted", 1.0).await;
+    let page = render(&net.url(0, paths::PAGE)).await;
+    assert_has(part(&page, "health"), &["pill bad", "Halted"]);
+    assert_has(
+        part(&page, "alarm"),
+        &["Halted for ", "Validator 2: no link", "Validator 3: no link"],
+    );
+}
+
+#[tokio::test]
+#[ignore = "needs Chromium"]
+async fn the_page_says_how_old_it_is_when_its_node_dies_and_starts_afresh_on_a_new_genesis() {
+    let net = Net::up(&settings(1)).await;
+    let dying = stand_in(&net, |poll, answers| {
+        if poll >= 2 {
+            *answers = json!({});
+        }
+    });
+    let page = render(&dying.await).await;
+    assert_has(part(&page, "alarm"), &["does not answer", " s old."]);
+    assert!(!part(&page, "node").contains("voting"), "{page}");
+
+    let replaced = stand_in(&net, |poll, answers| {
+        answers[paths::STATUS]["height"] = json!(if poll < 2 { 900 } else { 3 });
+        if poll >= 2 {
+            answers[paths::STATUS]["network"] = json!("00".repeat(32));
+            answers[paths::GENESIS]["name"] = json!("the second network");
+        }
+    });
+    let page = render(&replaced.await).await;
+    assert_has(&page, &["the second network", ">0.0 blocks/s<"]);
+}
+
+#[tokio::test]
+#[ignore = "needs Chromium"]
+async fn on_a_phone_the_page_fits_and_can_be_read() {
+    let net = three_operators(&"W".repeat(64)).await;
+    let proposal = propose_hybrid(&net, Some(Height(100_000))).await;
+    operator(&net, 1).approve(proposal).await.unwrap();
+    operator(&net, 1)
+        .propose(
+            Change::Suite(Suite::HYBRID),
+            Terms { at: Some(Height(200_000)), ..Terms::default() },
+        )
+        .await
+        .unwrap();
+    net.localnet.kill(&[2]).unwrap();
+    net.reach(0, net.height(1).await + 10).await;
+    let page = render(&(stand_in(&net, |_, _| {}).await + "phone")).await;
+    let (_, measured) = page.split_once("<pre id=\"measured\">").unwrap();
+    let measured: Value = serde_json::from_str(measured.split('<').next().unwrap()).unwrap();
+    assert_eq!(measured["overflow"], 0);
+    assert!((1..=3).contains(&measured["hash_lines"].as_u64().unwrap()), "{measured}");
+    assert!(measured["contrast"].as_f64().unwrap() >= 4.5, "{measured}");
 }

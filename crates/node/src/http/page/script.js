@@ -8,6 +8,24 @@ const RATES_SHOWN = 60;
 const samples = [];
 const rates = [];
 let genesis;
+let blockMs;
+let answeredAt;
+
+const REASONS = {
+  no_link: "no link",
+  no_key: "lacks a key",
+  old_build: "runs an old build",
+  behind: "is catching up",
+  slow_disk: "has a slow disk",
+  restarting: "is restarting",
+  held_back: "is held back",
+  twin: "has a twin",
+  stopping: "is stopping",
+  cut_off: "is cut off",
+  silent: "sends no votes",
+};
+// With less of the weight than this to spare, the loss of one operator is likely to halt the chain.
+const THIN_MARGIN = 1 / 12;
 
 // Operators choose their own names, so strings only ever become text nodes.
 function element(tag, className, ...children) {
@@ -41,16 +59,37 @@ function eraName(suite) {
   return suite.includes("+") ? "Hybrid" : "Classical";
 }
 
-function timeOf(blocks) {
-  const seconds = (blocks * genesis.block_ms) / 1000;
+function span(ms) {
+  const seconds = ms / 1000;
   const units = [[86400, "days"], [3600, "h"], [60, "min"]];
   const [size, unit] = units.find(([size]) => seconds >= 2 * size) ?? [1, "s"];
   return `${Math.round(seconds / size)} ${unit}`;
 }
 
+const when = (target, height) =>
+  `height ${number(target)}, in about ${span(Math.max(target - height, 0) * blockMs)}`;
+const marginClass = (spare, total) => (spare < 0 ? "bad" : spare <= THIN_MARGIN * total ? "warn" : "good");
+
 function byOperator(validators) {
   const groups = [...Map.groupBy(validators, (one) => one.operator)];
   return groups.sort(([, a], [, b]) => weightOf(b) - weightOf(a));
+}
+
+// One row for each operator, with the cause that `reasonOf` gives for each of its validators.
+function blameTable(validators, total, reasonOf) {
+  const line = ([operator, own]) => {
+    const reasons = [...Map.groupBy(own, reasonOf)].map(([reason, ones]) => {
+      const ids = ones.map((one) => one.validator).join(", ");
+      return element("div", "", `Validator${ones.length > 1 ? "s" : ""} ${ids}: ${reason}`);
+    });
+    return row(operator, percent(weightOf(own), total), reasons);
+  };
+  return element("table", "", ...byOperator(validators).map(line));
+}
+
+function showAlarm(className, title, ...details) {
+  Object.assign(document.getElementById("alarm"), { hidden: !title, className });
+  show("alarm", element("strong", className, title), ...details);
 }
 
 function showHealth(className, text, isStale) {
@@ -71,16 +110,17 @@ function showStatus(status) {
   show("suite", status.suite);
 }
 
-// Returns whether the chain has stood still for the whole span of the samples.
 function showRate(height) {
   const now = performance.now();
-  const span = Math.max(RATE_OVER_MS, 4 * genesis.block_ms);
+  const over = Math.max(RATE_OVER_MS, 4 * blockMs);
+  // A node that was wiped or restored starts lower.
+  if (height < samples.at(-1)?.height) samples.length = 0;
   samples.push({ now, height });
-  while (samples.length > 2 && now - samples[1].now >= span) samples.shift();
+  while (samples.length > 2 && now - samples[1].now >= over) samples.shift();
   const [first] = samples;
-  const due = 1000 / genesis.block_ms;
-  show("pace", `A block is due every ${number(genesis.block_ms)} ms`);
-  if (samples.length < 2) return false;
+  const due = 1000 / blockMs;
+  show("pace", `A block is due every ${number(blockMs)} ms`);
+  if (samples.length < 2) return show("rate", "–");
   const rate = (1000 * (height - first.height)) / (now - first.now);
   rates.push(rate);
   if (rates.length > RATES_SHOWN) rates.shift();
@@ -88,21 +128,40 @@ function showRate(height) {
   const point = (one, index) => `${(100 * index) / Math.max(rates.length - 1, 1)},${30 - (30 * one) / top}`;
   document.getElementById("rates").setAttribute("points", rates.map(point).join(" "));
   show("rate", `${rate.toFixed(1)} blocks/s`);
-  return rate === 0 && now - first.now >= span;
 }
 
-function showVoters({ validators, voting_weight: voting, total_weight: total }) {
-  const spare = voting - (Math.floor((2 * total) / 3) + 1);
-  const count = `${validators.filter((one) => one.voting).length} of ${validators.length} validators`;
-  show("voting", element("span", spare < 0 ? "bad" : "", percent(voting, total)));
-  show("margin", `${count}; ${spare < 0 ? "no quorum" : `${percent(spare, total)} to spare`}`);
+function showNetwork(network, status) {
+  const { missing, voting_weight: voting, total_weight: total } = network;
+  const spare = voting - network.needed_weight;
+  const margin = marginClass(spare, total);
+  const left = spare < 0 ? "No quorum" : spare === 0 ? "No weight to spare" : `${percent(spare, total)} to spare`;
+  show("voting", element("span", margin, percent(voting, total)));
+  show("margin", network.follower ? `${left}, among those that this follower links to` : left);
+  const who = blameTable(missing, total, (one) => REASONS[one.reason] ?? one.reason);
+  if (network.halted) {
+    const doubt = "This node hears so few that the others may be committing without it.";
+    const title = `Halted for ${span(network.quiet_ms)} at height ${number(network.height)}`;
+    showAlarm("bad", title, element("p", "", network.cut_off ? doubt : ""), who);
+    return showHealth("bad", "Halted", !status.caught_up);
+  }
+  if (!status.caught_up) {
+    showAlarm("", "");
+    return showHealth("warn", "Catching up", true);
+  }
+  const isAtRisk = margin !== "good" && missing.length > 0;
+  showAlarm(isAtRisk ? margin : "", missing.length > 0 ? `Missing votes. ${left}` : "", who);
+  showHealth(isAtRisk ? margin : "good", isAtRisk ? "At risk" : "Live", false);
+}
+
+function showVoters({ validators, total_weight: total }, missing) {
   const chip = (one) => {
-    const state = one.voting ? "voting" : one.keyed ? "silent" : "keyless";
-    const title = `Validator ${one.validator}, weight ${one.weight}: ${state}`;
+    const reason = missing.get(one.validator);
+    const state = !reason ? "voting" : reason === "no_key" ? "keyless" : "silent";
+    const title = `Validator ${one.validator}, weight ${one.weight}: ${REASONS[reason] ?? state}`;
     return Object.assign(element("span", `chip ${state}`, one.validator), { title });
   };
   const line = ([operator, own]) => row(operator, percent(weightOf(own), total), own.map(chip));
-  show("voters", ...byOperator(validators).map(line));
+  show("voters", ...byOperator(validators.filter((one) => one.weight > 0)).map(line));
 }
 
 function showTimeline({ eras, pending, height, suite, epoch_blocks: epochBlocks }) {
@@ -133,28 +192,46 @@ function bar(label, weight, needed, total) {
   return [element("span", "", label), track, element("span", "", percent(weight, total))];
 }
 
-function chaseList({ not_ready: late, total_weight: total }) {
-  if (late.length === 0) return [element("h3", "good", "Everyone is ready")];
-  const line = ([operator, own]) => {
-    const reasons = [...Map.groupBy(own, (one) => one.reason)].map(([reason, ones]) => {
-      const ids = ones.map((one) => one.validator).join(", ");
-      return element("div", "", `Validator${ones.length > 1 ? "s" : ""} ${ids}: ${reason}`);
-    });
-    return row(operator, percent(weightOf(own), total), reasons);
-  };
-  return [element("h3", "", "Whom to chase"), element("table", "", ...byOperator(late).map(line))];
+// Those who must register come first. Before reports are due, a running node has nothing to do.
+function chaseList({ pending, validators, height, epoch_blocks: epochBlocks }, missing) {
+  const registered = new Set(validators.filter((one) => one.registered).map((one) => one.validator));
+  const areReportsDue = pending.state === "locked" || height > pending.cut_off - epochBlocks;
+  const keyless = pending.not_ready.filter((one) => !registered.has(one.validator));
+  const unready = pending.not_ready.filter(
+    (one) => registered.has(one.validator) && (areReportsDue || missing.has(one.validator)),
+  );
+  if (keyless.length + unready.length === 0) {
+    const isEarly = pending.not_ready.length > 0;
+    return [element("h3", "good", isEarly ? "Nobody has anything to do yet" : "Everyone is ready")];
+  }
+  const whyUnready = (one) => REASONS[missing.get(one.validator)] ?? one.reason;
+  return [
+    element("h3", "", "Whom to chase"),
+    blameTable(keyless, pending.total_weight, (one) => one.reason),
+    blameTable(unready, pending.total_weight, whyUnready),
+  ];
 }
 
-function showPending({ pending, height, total_weight: present }) {
+function cancelRequests({ cancellations, cancelled_weight: weight }, { validators, total_weight: total }) {
+  if (cancellations.length === 0) return "";
+  const asking = validators.filter((one) => cancellations.includes(one.validator));
+  const names = byOperator(asking).map(([operator]) => operator).join(", ");
+  return element("p", "warn", `${percent(weight, total)} of the weight asks to cancel it: ${names}.`);
+}
+
+function showPending(schedule, missing) {
+  const { pending, height, validators, total_weight: present } = schedule;
   if (!pending) return show("pending", element("p", "faint", "No proposal is approved and waiting."));
-  const { state, total_weight: total, needed_weight: needed, spare_weight: spare } = pending;
-  const at = (target) => `height ${number(target)}, in about ${timeOf(Math.max(target - height, 0))}`;
+  const { state, total_weight: total, needed_weight: needed } = pending;
+  // A validator that reported ready and then stopped voting is no margin.
+  const spare = pending.spare_weight - weightOf(validators.filter((one) => one.ready && missing.has(one.validator)));
+  const at = (target) => when(target, height);
   const plan = state === "locked"
     ? `It activates at ${at(pending.activation_height)}.`
     : `If ${percent(needed, total)} of the weight is ready at ${at(pending.cut_off)}, ` +
       `it activates at height ${number(pending.activation_height)}.`;
   const margin = spare < 0
-    ? `The ready weight is ${percent(-spare, total)} short of a quorum.`
+    ? `The weight that is ready and voting is ${percent(-spare, total)} short of a quorum.`
     : `After the switch, ${percent(spare, total)} of the weight could fail with no halt.`;
   const times = pending.postponements === 1 ? "once" : `${number(pending.postponements)} times`;
   const delay = `Postponed ${times}: ${pending.postponed_because}.`;
@@ -171,20 +248,37 @@ function showPending({ pending, height, total_weight: present }) {
       ...bar("Registered", pending.registered_weight, needed, total),
       ...bar("Ready", pending.ready_weight, needed, total),
     ),
-    element("p", "faint", `${margin} The deadline is height ${number(pending.deadline)}.`),
+    element("p", marginClass(spare, total), margin),
+    cancelRequests(pending, schedule),
+    element("p", "faint", `The deadline is ${at(pending.deadline)}.`),
     element("p", "faint", "Proposal ", element("code", "", pending.proposal)),
-    ...chaseList(pending),
+    ...chaseList(schedule, missing),
   );
 }
 
-function showProposals({ open, past, total_weight: total }) {
-  const line = (one, state) => row(state, one.action, element("code", "faint", one.proposal));
-  document.getElementById("history").hidden = open.length + past.length === 0;
-  show(
-    "proposals",
-    ...open.map((one) => line(one, `open, ${percent(one.approved_weight, total)} approve`)),
-    ...past.toReversed().map((one) => line(one, `${one.ending} at ${number(one.height)}`)),
-  );
+function showProposals(schedule) {
+  const { open, past, height, validators, total_weight: total } = schedule;
+  const entry = (one, state, ...details) =>
+    element(
+      "article",
+      "",
+      element("div", "title", element("strong", "", one.action), element("span", "faint", state)),
+      ...details,
+      element("p", "faint", "Proposal ", element("code", "", one.proposal)),
+    );
+  const collecting = (one) => {
+    const awaited = validators.filter((it) => it.weight > 0 && !one.approvals.includes(it.validator));
+    const next = one.has_quorum
+      ? element("p", "", "It is approved, and waits for the pending proposal to end.")
+      : blameTable(awaited, total, () => "has not approved");
+    const times = `It is meant for ${when(one.activation_height, height)}, and lapses at ${when(one.deadline, height)}.`;
+    const state = `${percent(one.approved_weight, total)} approve`;
+    return entry(one, state, element("p", "", times), cancelRequests(one, schedule), next);
+  };
+  document.getElementById("collecting").hidden = open.length === 0;
+  document.getElementById("history").hidden = past.length === 0;
+  show("open", ...open.map(collecting));
+  show("proposals", ...past.toReversed().map((one) => entry(one, `${one.ending} at ${number(one.height)}`)));
 }
 
 async function get(path) {
@@ -195,21 +289,37 @@ async function get(path) {
 }
 
 async function refresh() {
-  genesis ??= await get("v1/genesis");
-  const status = await get("v1/status");
+  const [status, network] = await Promise.all([get("v1/status"), get("v1/network")]);
+  // Another network may have taken the port, and then nothing that is shown holds.
+  if (genesis?.hash !== status.network) {
+    genesis = { ...(await get("v1/genesis")), hash: status.network };
+    blockMs = genesis.block_ms;
+    samples.length = rates.length = 0;
+    for (const id of ["timeline", "pending", "voters", "open", "proposals"]) show(id);
+  }
+  answeredAt = performance.now();
+  const schedule = status.caught_up ? await get("v1/schedule") : null;
+  blockMs = schedule?.parameters?.blocks.block_ms ?? blockMs;
   showStatus(status);
-  const isStalled = showRate(status.height);
-  if (!status.caught_up) return showHealth("warn", "Catching up", true);
-  const [schedule, validators] = await Promise.all([get("v1/schedule"), get("v1/validators")]);
+  showRate(status.height);
+  showNetwork(network, status);
+  if (!schedule) return;
+  const missing = new Map(network.missing.map((one) => [one.validator, one.reason]));
   showTimeline(schedule);
-  showPending(schedule);
+  showPending(schedule, missing);
   showProposals(schedule);
-  showVoters(validators);
-  showHealth(isStalled ? "bad" : "good", isStalled ? "No commits" : "Live", false);
+  showVoters(schedule, missing);
+}
+
+function showSilence(error) {
+  const age = answeredAt === undefined ? "" : ` What is shown is ${span(performance.now() - answeredAt)} old.`;
+  show("node");
+  showAlarm("bad", "The node does not answer", element("p", "", `${error.message}.${age}`));
+  showHealth("bad", "No answer", true);
 }
 
 async function poll() {
-  await refresh().catch((error) => showHealth("bad", `No answer: ${error.message}`, true));
+  await refresh().catch(showSilence);
   setTimeout(poll, POLL_MS);
 }
 
