@@ -11,11 +11,18 @@ groups:
           summary: "{{ $labels.instance }} does not answer"
           description: Read the end of its log. A failed write or an unknown protocol version stops a node.
       - alert: KeyturnNoCommits
-        expr: keyturn_last_commit_age_seconds > 15 and keyturn_caught_up == 1
+        expr: keyturn_last_commit_age_seconds > 15 and keyturn_caught_up == 1 and keyturn_halted == 0
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} has seen no commit for {{ $value | humanizeDuration }}"
-          description: If other nodes commit, check this one's links. If none does, the quorum is lost.
+          description: It sees no halt either. /v1/status gives the reason.
+      - alert: KeyturnCutOff
+        expr: keyturn_cut_off == 1 and keyturn_follower == 0
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} sees no commits, and hears too few of its peers"
+          description: Check its network. `keyturn status` on another node shows whether the chain goes on.
       - alert: KeyturnNotCaughtUp
         expr: keyturn_caught_up == 0
         for: 5m
@@ -36,6 +43,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} casts no votes: {{ $labels.standing }}"
           description: /v1/status gives the reason, and names any missing key.
+      - alert: KeyturnDiskHoldsNodeUp
+        expr: keyturn_disk_slow == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} hangs, or is too slow for it to keep up"
+          description: /v1/status says how long a write takes.
       - alert: KeyturnSlowDisk
         expr: rate(keyturn_log_sync_seconds_total[5m]) / rate(keyturn_log_syncs_total[5m]) > 0.05
         for: 10m
@@ -59,13 +73,28 @@ groups:
 
   - name: keyturn-network
     rules:
+      - alert: KeyturnHalted
+        expr: keyturn_halted == 1
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "No block commits, as {{ $labels.instance }} sees it"
+          description: "`keyturn status` says who is missing and why. docs/operating.md has the runbook."
       - alert: KeyturnQuorumAtRisk
-        expr: keyturn_voting_weight / keyturn_total_weight < 0.75 and keyturn_caught_up == 1
-        for: 2m
+        # A follower links to only a few validators, so it cannot tell.
+        expr: keyturn_voting_weight / keyturn_total_weight <= 0.75 unless keyturn_follower == 1
+        for: 1m
         labels: {severity: page}
         annotations:
           summary: "Only {{ $value | humanizePercentage }} of the weight is voting"
           description: The chain halts at two thirds. Put off restarts; the page at / shows who is silent.
+      - alert: KeyturnLinkMissing
+        expr: keyturn_validator_missing{reason="no_link"} == 1 unless ignoring(validator, operator, reason) keyturn_follower == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has no link to validator {{ $labels.validator }} of {{ $labels.operator }}"
+          description: If other nodes have one, look for a firewall or a wrong address. If none has, it is down.
       - alert: KeyturnEquivocation
         expr: increase(keyturn_equivocations_total[1h]) > 0
         labels: {severity: page}
@@ -96,6 +125,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks a key for the approved proposal"
           description: Run `keyturn key register`, or it stops voting at the activation.
+      - alert: KeyturnComingKeyUnusable
+        expr: keyturn_coming_key_unusable == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot sign with a key that it has registered"
+          description: "`keyturn key list` names it. Put its file back or mend its passphrase, or the node stops voting at the activation."
       - alert: KeyturnUpgradeNeeded
         expr: keyturn_upgrade_needed == 1
         labels: {severity: page}

@@ -4,6 +4,7 @@ mod abuse;
 mod browser;
 mod bulks;
 mod crowds;
+mod deploy;
 mod harness;
 mod lagging;
 mod monitoring;

@@ -8,8 +8,10 @@ const RULES: &str = include_str!("../../../../deploy/alerts.yml");
 
 #[tokio::test]
 async fn every_metric_that_an_alert_names_is_served() {
-    let net = Net::up(&settings(1)).await;
-    let metrics = net.metrics(0).await;
+    let net = Net::up(&settings(4)).await;
+    net.localnet.kill(&[3]).unwrap();
+    let with_one_missing = async || Some(net.metrics(0).await).filter(|it| it.contains("no_link"));
+    let metrics = until("a validator to be missing", with_one_missing).await;
     let words = RULES.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
     let names: Vec<_> = words.filter(|word| word.starts_with("keyturn_")).collect();
     assert!(names.len() > 10);

@@ -17,7 +17,9 @@ pub fn run_page(page: &str) -> (Sandbox, String) {
     // Files, not pipes: a node that the script starts would hold a pipe open.
     let [out, log] = ["script.out", "script.log"].map(|name| sandbox.path(name));
     let [stdout, stderr] = [&out, &log].map(|path| std::fs::File::create(path).unwrap());
-    let mut bash = sandbox.command("bash");
+    // A page may poll for something, which must not go on for ever if it never comes.
+    let mut bash = sandbox.command("timeout");
+    bash.args(["600", "bash"]);
     let status =
         bash.args(["-euxo", "pipefail", "-c", &script]).stdout(stdout).stderr(stderr).status();
     let [out, log] = [out, log].map(|path| std::fs::read_to_string(path).unwrap());

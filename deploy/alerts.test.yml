@@ -1,0 +1,190 @@
+# Run with `promtool test rules alerts.test.yml`. Each story lists every alert that then fires.
+rule_files: [alerts.yml]
+evaluation_interval: 5s
+tests:
+  - name: a healthy node
+    interval: 5s
+    input_series:
+      - {series: 'up{job="keyturn"}', values: 1+0x240}
+      - {series: 'keyturn_caught_up{job="keyturn"}', values: 1+0x240}
+      - {series: 'keyturn_halted{job="keyturn"}', values: 0+0x240}
+      - {series: 'keyturn_cut_off{job="keyturn"}', values: 0+0x240}
+      - {series: 'keyturn_follower{job="keyturn"}', values: 0+0x240}
+      - {series: 'keyturn_total_weight{job="keyturn"}', values: 4+0x240}
+      - {series: 'keyturn_voting_weight{job="keyturn"}', values: 4+0x240}
+      - {series: 'keyturn_last_commit_age_seconds{job="keyturn"}', values: 0+0x240}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples: []
+  - name: three of four vote
+    interval: 5s
+    input_series:
+      - {series: 'keyturn_voting_weight{job="keyturn"}', values: 3+0x240}
+      - {series: 'keyturn_total_weight{job="keyturn"}', values: 4+0x240}
+      - {series: 'keyturn_follower{job="keyturn"}', values: 0+0x240}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 65s
+        exp_samples:
+          - {labels: '{alertname="KeyturnQuorumAtRisk"}', value: 1}
+  - name: a restart of forty seconds
+    interval: 5s
+    input_series:
+      - {series: 'keyturn_voting_weight{job="keyturn"}', values: 3+0x8 4+0x20}
+      - {series: 'keyturn_total_weight{job="keyturn"}', values: 4+0x240}
+      - {series: 'keyturn_follower{job="keyturn"}', values: 0+0x240}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 65s
+        exp_samples: []
+  - name: a follower with few links
+    interval: 5s
+    input_series:
+      - {series: 'keyturn_voting_weight{job="keyturn"}', values: 1+0x240}
+      - {series: 'keyturn_total_weight{job="keyturn"}', values: 4+0x240}
+      - {series: 'keyturn_follower{job="keyturn"}', values: 1+0x240}
+      - {series: 'keyturn_validator_missing{job="keyturn", validator="3", operator="dune", reason="no_link"}', values: 1+0x240}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples: []
+  - name: a halt pages within seconds
+    interval: 5s
+    input_series:
+      - {series: 'keyturn_voting_weight{job="keyturn"}', values: 2+0x240}
+      - {series: 'keyturn_total_weight{job="keyturn"}', values: 4+0x240}
+      - {series: 'keyturn_follower{job="keyturn"}', values: 0+0x240}
+      - {series: 'keyturn_halted{job="keyturn"}', values: 1+0x240}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15s
+        exp_samples:
+          - {labels: '{alertname="KeyturnHalted"}', value: 1}
+  - name: a node that started during a halt
+    interval: 5s
+    input_series:
+      - {series: 'keyturn_voting_weight{job="keyturn"}', values: 2+0x240}
+      - {series: 'keyturn_total_weight{job="keyturn"}', values: 4+0x240}
+      - {series: 'keyturn_follower{job="keyturn"}', values: 0+0x240}
+      - {series: 'keyturn_halted{job="keyturn"}', values: 1+0x240}
+      - {series: 'keyturn_caught_up{job="keyturn"}', values: 0+0x240}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="KeyturnHalted"}', value: 1}
+          - {labels: '{alertname="KeyturnQuorumAtRisk"}', value: 1}
+  - name: a node that is cut off
+    interval: 5s
+    input_series:
+      - {series: 'keyturn_cut_off{job="keyturn"}', values: 1+0x240}
+      - {series: 'keyturn_follower{job="keyturn"}', values: 0+0x240}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15s
+        exp_samples:
+          - {labels: '{alertname="KeyturnCutOff"}', value: 1}
+  - name: one link stays missing
+    interval: 5s
+    input_series:
+      - {series: 'keyturn_validator_missing{job="keyturn", validator="3", operator="dune", reason="no_link"}', values: 1+0x240}
+      - {series: 'keyturn_follower{job="keyturn"}', values: 0+0x240}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="KeyturnLinkMissing"}', value: 1}
+  - name: a hung disk
+    interval: 5s
+    input_series:
+      - {series: 'keyturn_disk_slow{job="keyturn"}', values: 1+0x240}
+      - {series: 'keyturn_caught_up{job="keyturn"}', values: 0+0x240}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="KeyturnDiskHoldsNodeUp"}', value: 1}
+          - {labels: '{alertname="KeyturnNotCaughtUp"}', value: 1}
+  - name: no commits and no halt
+    interval: 5s
+    input_series:
+      - {series: 'keyturn_last_commit_age_seconds{job="keyturn"}', values: 20+0x240}
+      - {series: 'keyturn_caught_up{job="keyturn"}', values: 1+0x240}
+      - {series: 'keyturn_halted{job="keyturn"}', values: 0+0x240}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5s
+        exp_samples:
+          - {labels: '{alertname="KeyturnNoCommits"}', value: 1}
+  - name: a node that is down
+    interval: 5s
+    input_series:
+      - {series: 'up{job="keyturn"}', values: 0+0x240}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="KeyturnNodeDown"}', value: 1}
+  - name: a twin
+    interval: 5s
+    input_series:
+      - {series: 'keyturn_standing{job="keyturn", standing="twin"}', values: 1+0x240}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5s
+        exp_samples:
+          - {labels: '{alertname="KeyturnNeedsOperator"}', value: 1}
+  - name: a missing key
+    interval: 5s
+    input_series:
+      - {series: 'keyturn_standing{job="keyturn", standing="missing_key"}', values: 1+0x240}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="KeyturnNotVoting"}', value: 1}
+  - name: a migration in trouble
+    interval: 5s
+    input_series:
+      - {series: 'keyturn_coming_key_unusable{job="keyturn"}', values: 1+0x240}
+      - {series: 'keyturn_pending_unregistered{job="keyturn"}', values: 1+0x240}
+      - {series: 'keyturn_pending_postponed{job="keyturn"}', values: 1+0x240}
+      - {series: 'keyturn_upgrade_needed{job="keyturn"}', values: 1+0x240}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="KeyturnComingKeyUnusable"}', value: 1}
+          - {labels: '{alertname="KeyturnKeyNotRegistered"}', value: 1}
+          - {labels: '{alertname="KeyturnActivationPostponed"}', value: 1}
+          - {labels: '{alertname="KeyturnUpgradeNeeded"}', value: 1}
+  - name: an overloaded node
+    interval: 5s
+    input_series:
+      - {series: 'keyturn_log_sync_seconds_total{job="keyturn"}', values: 0+3x240}
+      - {series: 'keyturn_log_syncs_total{job="keyturn"}', values: 0+30x240}
+      - {series: 'keyturn_http_responses_total{job="keyturn", status="429"}', values: 0+9x240}
+      - {series: 'keyturn_rounds_skipped_total{job="keyturn", cause="timeout"}', values: 0+1x240}
+      - {series: 'keyturn_commit_delay_seconds_bucket{job="keyturn", le="0.5"}', values: 0+5x240}
+      - {series: 'keyturn_commit_delay_seconds_bucket{job="keyturn", le="1.0"}', values: 0+10x240}
+      - {series: 'keyturn_commit_delay_seconds_bucket{job="keyturn", le="+Inf"}', values: 0+10x240}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="KeyturnSlowDisk"}', value: 1}
+          - {labels: '{alertname="KeyturnBusy"}', value: 1}
+          - {labels: '{alertname="KeyturnRoundsTimeOut"}', value: 1}
+          - {labels: '{alertname="KeyturnSlowCommits"}', value: 1}
+  - name: one failed read and one equivocation
+    interval: 5s
+    input_series:
+      - {series: 'keyturn_http_responses_total{job="keyturn", status="500"}', values: 0 0 1+0x20}
+      - {series: 'keyturn_equivocations_total{job="keyturn"}', values: 0 0 1+0x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="KeyturnReadErrors"}', value: 1}
+          - {labels: '{alertname="KeyturnEquivocation"}', value: 1}
