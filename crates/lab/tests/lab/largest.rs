@@ -77,7 +77,8 @@ async fn a_full_block_with_150_signers_of_the_widest_suite_is_stored_synced_and_
     let (founders, accounts) =
         (signers.iter().map(founder).collect(), allocation(funds.clone()).unwrap());
     let genesis = Genesis {
-        version: ProtocolVersion::newest(),
+        // Its bodies are the largest, since version 3 limits a block's outcomes.
+        version: ProtocolVersion(2),
         suite: signers[0].suite(),
         ..Genesis::new("largest".to_owned(), 0, founders, accounts)
     };
