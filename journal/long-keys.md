@@ -1,0 +1,27 @@
+# A million lattice accounts
+
+**Problem.** An account's leaf held its keys, so a node kept 2 KB in memory for each lattice account, and hashed them whenever that
+account or its neighbour was paid. A million took 2 GB.
+
+## The leaf
+
+From version 3 a leaf holds the suite and a fingerprint. It is 119 bytes for one scheme, which is just two blocks of SHA-256.
+
+- **A lone Ed25519 key keeps its old leaf.** The key is as short as its fingerprint. Converting it would mean storing both, or hashing
+  the key at each use, and an activation with ten million classical accounts would rehash the whole tree for nothing.
+- **The state of the conversion is one bit for each stretch of 8,192 accounts**, in the list of key widths that the state root already
+  covered. A flag in each record would have changed the form of snapshots, and a cursor would have needed a new field in every
+  account proof. With the bit, neither changes: a verifier tries both forms of leaf, and each binds the same posting and keys.
+
+## The disk
+
+| Option | For | Against |
+|---|---|---|
+| A durable store of keys by fingerprint | A start need not read the keys. Snapshots could shrink | A second source of truth to keep in step with snapshots through crashes, a second thing to sync from peers, and garbage to collect after rekeys |
+| **A nameless scratch file, filled again at each start** | Nothing to recover. A place is freed when its last owner drops it, be that a state, an execution or a snapshot | A start writes what it does not keep in memory, and snapshots stay at 2 KB an account |
+
+Only the second was built. The first 256 MB of keys stay in memory, so a network of up to 130,000 lattice accounts never writes the
+file. A key that is read back is checked against its fingerprint, since a damaged one would make this node alone drop valid transfers.
+
+Where keys are kept turned out to be independent of the leaf's form. The plan was to move a key to disk when its leaf is converted,
+which would have left a new network at 2 GB for its first minute. But an old leaf can be hashed from the disk too, only more slowly.
