@@ -32,6 +32,16 @@ fn impostor(keys: &Keys) -> Option<Signer> {
     Signer::new(keys.iter().map(|key| SecretKey::from_seed(key.scheme, &[0xba; 32]))).ok()
 }
 
+impl Garbage {
+    /// About as much as a leader still takes into its block.
+    pub fn sneaking_bytes(self) -> usize {
+        match self {
+            Self::ForgedTransfers => 80_000,
+            Self::ForgedControls | Self::IdleControls => 400_000,
+        }
+    }
+}
+
 /// A draft that names `batch` this many times.
 pub fn draft_of(batch: &Batch, round: Round, times: usize) -> Consensus {
     let short = u64::from_le_bytes(*batch.hash().0.first_chunk().expect("a hash has 32 bytes"));

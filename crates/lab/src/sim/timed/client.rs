@@ -1,48 +1,47 @@
-//! The clients' machine in a timed run: an open-loop load with failover, in the first region.
+//! The clients' machine in a timed run. It lies in the first region, and runs the real failover.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
-use keyturn_chain::{AccountId, Action, Amount, Height, Order, Reference, Transfer};
-use keyturn_crypto::Hash;
-use rand::distr::weighted::WeightedIndex;
-use rand_distr::Zipf;
+use keyturn_api::ErrorCode;
+use keyturn_chain::{Height, Transfer};
+use keyturn_client::failover::{Failover, Failure, Output, Reach, RequestId, Size, TicketId};
 
 use super::conductor::{Conductor, Cue, Wave};
-use super::stage::{NEAR, Stage, WARM_UP};
+use super::load::{Load, Row};
+use super::stage::{Stage, WARM_UP};
 use super::wire::{Packet, Payload, Wire, length};
 use crate::sim::rng::SimRng;
 
 const TICK: Duration = Duration::from_millis(20);
 /// These are as in the Rust client.
-const SLACK: Duration = Duration::from_millis(130);
-const PAUSE_PER_OPEN_REQUEST: Duration = Duration::from_micros(200);
-const PROBE_PAUSE: Duration = Duration::from_millis(250);
-const PROBATION_PROBES: u32 = 16;
 const CERTIFICATE_GRACE: Duration = Duration::from_millis(100);
-const USUAL_BLOCKS: u64 = 2;
-const MAX_BLOCKS: u64 = 6;
 const STREAMS: usize = 2;
-const RESTING_BUDGET: f64 = 1000.0;
 /// The check of one signer of a certificate, on a machine with several cores.
 const SIGNER_CHECK: Duration = Duration::from_micros(40);
+const CALL_BYTES: usize = 100;
 
 #[derive(Debug)]
 pub enum Call {
-    Submit(u64, Vec<Transfer>),
+    Submit(RequestId, Vec<Transfer>),
     Probe,
     /// Opens or closes the stream of commits.
     Follow(bool),
 }
 
+/// A payment is named by its place in its request.
 #[derive(Debug)]
 pub enum Reply {
-    Taken(u64),
-    /// By row.
-    Receipts(Height, Vec<(usize, Option<Passage>)>),
+    Taken(RequestId),
+    Refused(RequestId, ErrorCode),
+    Receipts(RequestId, Height, Vec<u32>, Option<Passage>),
+    Returned(RequestId, Vec<(u32, ErrorCode)>),
+    Finished(RequestId),
+    Probed(Result<(), ErrorCode>),
     /// With the number of the certificate's signers.
     Commit(Height, usize),
-    Ready,
+    /// The connection is closed or refused.
     Gone,
 }
 
@@ -55,42 +54,25 @@ pub struct Passage {
     pub durable: Duration,
 }
 
-#[derive(Debug, Clone, Copy)]
-pub struct Row {
-    pub due: Duration,
-    /// When its sender held a verified receipt, and that receipt's height.
-    pub done: Option<(Duration, Height)>,
-    pub passage: Option<Passage>,
-}
-
 /// What the clients went through.
-#[derive(Default)]
 pub struct Experience {
     pub rows: Vec<Row>,
-    pub resent: usize,
+    pub resent: u64,
     pub waves: Vec<Wave>,
     pub ended: Duration,
 }
 
-#[derive(Default)]
-struct Member {
-    /// The probes that it must still pass to count as up.
-    probation: u32,
-    probe_at: Duration,
-    /// How often it has missed a deadline since its last receipt.
-    strikes: u32,
-    heard_at: Duration,
-    delivered: Height,
-    queue: Vec<usize>,
-    sends_at: Duration,
-    open_requests: u32,
-}
+/// A transfer, with the row of its first payment.
+type Cargo = Rc<(usize, Transfer)>;
 
-struct Request {
-    node: usize,
-    rows: Vec<usize>,
-    sent_at: Duration,
-    taken_at: Option<Height>,
+/// The connection to one node.
+#[derive(Default)]
+struct Connection {
+    requests: BTreeMap<RequestId, Vec<(TicketId, Cargo)>>,
+    /// When the probe that is under way times out.
+    probe_ends: Option<Duration>,
+    /// If it streams commits: when the stream counts as silent.
+    stream_ends: Option<Duration>,
 }
 
 pub struct Client<'a> {
@@ -99,257 +81,214 @@ pub struct Client<'a> {
     rng: SimRng,
     now: Duration,
     next_tick: Duration,
-    network: Hash,
-    accounts: Vec<AccountId>,
-    ranks: Zipf<f64>,
-    entries: WeightedIndex<f64>,
-    members: Vec<Member>,
-    followed: BTreeSet<usize>,
-    /// The transfers that have no receipt yet, by row.
-    open: BTreeMap<usize, Transfer>,
-    requests: BTreeMap<u64, Request>,
-    last_request: u64,
-    budget: f64,
-    /// When each height's certificate was verified.
+    load: Load<'a>,
+    failover: Failover<Cargo>,
+    connections: Vec<Connection>,
+    /// The payments that have no last word yet.
+    open: usize,
+    /// When each height's certificate is verified.
     verified: BTreeMap<Height, Duration>,
-    /// Rows that have a receipt and wait for its certificate, with the time of asking for it.
-    unverified: BTreeMap<Height, (Duration, Vec<usize>)>,
+    height: Height,
+    /// The replies that wait behind a receipt whose certificate is not verified yet.
+    held: BTreeMap<(usize, RequestId), Vec<Reply>>,
     conductor: Conductor,
-    experience: Experience,
-}
-
-pub fn row_of(transfer: &Transfer) -> usize {
-    u128::from_le_bytes(transfer.order.reference.0) as usize
 }
 
 impl<'a> Client<'a> {
-    pub fn new(stage: &'a Stage, (wire, rng): (Wire<'a>, SimRng)) -> Self {
+    pub fn new(stage: &'a Stage, (wire, mut rng): (Wire<'a>, SimRng)) -> Self {
         Self {
             stage,
             wire,
-            rng,
             now: Duration::ZERO,
-            next_tick: WARM_UP - Duration::from_secs(1),
-            network: stage.genesis.hash(),
-            accounts: stage.accounts.iter().map(|owner| AccountId::of(&owner.keys())).collect(),
-            ranks: Zipf::new(stage.accounts.len() as f64, 1.0).expect("there are accounts"),
-            entries: WeightedIndex::new(&stage.scenario.entry_weights).expect("they are positive"),
-            members: (0..stage.client()).map(|_| Member::default()).collect(),
-            followed: BTreeSet::new(),
-            open: BTreeMap::new(),
-            requests: BTreeMap::new(),
-            last_request: 0,
-            budget: RESTING_BUDGET,
+            next_tick: Duration::ZERO,
+            load: Load::new(stage, rng.fork()),
+            rng,
+            failover: Failover::new(stage.client(), stage.block_time(), stage.scenario.seed),
+            connections: (0..stage.client()).map(|_| Connection::default()).collect(),
+            open: 0,
             verified: BTreeMap::new(),
-            unverified: BTreeMap::new(),
+            height: Height::GENESIS,
+            held: BTreeMap::new(),
             conductor: Conductor::default(),
-            experience: Experience::default(),
         }
     }
 
     pub fn is_done(&self) -> bool {
-        self.now > WARM_UP + self.stage.scenario.length
-            && self.open.is_empty()
-            && self.unverified.is_empty()
+        self.now > WARM_UP + self.stage.scenario.length && self.open == 0
     }
 
     pub fn into_experience(self) -> Experience {
-        Experience { waves: self.conductor.waves, ended: self.now, ..self.experience }
+        let (rows, resent) = (self.load.rows, self.failover.resent());
+        Experience { rows, resent, waves: self.conductor.waves, ended: self.now }
     }
 
-    fn height(&self) -> Height {
-        self.verified.last_key_value().map_or(Height::GENESIS, |(height, _)| *height)
-    }
-
-    /// The client acts once a window, at its end.
+    /// The client acts once a window, at its end. It starts two seconds before it sends.
     pub fn run_until(&mut self, end: Duration) {
         self.wire.collect();
         self.now = end - Duration::from_nanos(1);
         while let Some(packet) = self.wire.receive(self.now) {
             self.receive(packet);
         }
-        self.sign_due_rows();
-        if self.now >= self.next_tick {
-            self.next_tick += TICK;
-            self.tick();
-        }
-        (0..self.members.len()).for_each(|node| self.send_queued(node));
-    }
-
-    fn sign_due_rows(&mut self) {
-        let scenario = self.stage.scenario;
-        loop {
-            let row = self.experience.rows.len();
-            let offset = Duration::from_secs(row as u64) / scenario.rate;
-            if WARM_UP + offset > self.now || offset >= scenario.length {
-                return;
-            }
-            let [from, to] = [(); 2].map(|()| self.rng.sample(self.ranks) as usize - 1);
-            let order = Order {
-                sender: self.accounts[from],
-                reference: Reference((row as u128).to_le_bytes()),
-                last_valid: self.height() + (self.stage.genesis.window_blocks - 10),
-                action: Action::Pay { receiver: self.accounts[to], amount: Amount(1) },
-            };
-            self.open.insert(row, order.sign(&self.network, &self.stage.accounts[from]));
-            self.experience.rows.push(Row { due: WARM_UP + offset, done: None, passage: None });
-            self.budget += 0.1;
-            let entry = self.rng.sample(&self.entries);
-            self.members[entry].queue.push(row);
-        }
-    }
-
-    /// The better of two nodes that are up, by distance and silence.
-    fn choose(&mut self, avoid: usize) -> Option<usize> {
-        let draws = [(); 16].map(|()| self.rng.index(self.members.len()));
-        let usable = draws.into_iter().filter(|&it| it != avoid && self.members[it].probation == 0);
-        usable.take(2).min_by_key(|&node| {
-            let silence = (self.now - self.members[node].heard_at).min(Duration::from_millis(300));
-            self.round_trip(node) + silence
-        })
-    }
-
-    fn round_trip(&self, node: usize) -> Duration {
-        self.stage.round_trip(self.stage.client(), node, self.now)
-    }
-
-    fn send_queued(&mut self, node: usize) {
-        let member = &mut self.members[node];
-        if member.queue.is_empty() || self.now < member.sends_at {
+        if self.now + Duration::from_secs(2) < WARM_UP {
             return;
         }
-        let mut rows = std::mem::take(&mut member.queue);
-        rows.retain(|row| self.open.contains_key(row));
-        if member.probation > 0 {
-            return self.reroute(node, rows);
+        let newer = self.verified.range(self.height.next()..);
+        if let Some((&height, _)) = newer.rev().find(|(_, at)| **at <= self.now) {
+            self.height = height;
+            self.failover.committed(self.now, height);
         }
-        member.open_requests += 1;
-        member.sends_at = self.now + PAUSE_PER_OPEN_REQUEST * member.open_requests;
-        let transfers: Vec<_> = rows.iter().map(|row| self.open[row].clone()).collect();
-        self.last_request += 1;
-        let (number, bytes) = (self.last_request, length(&transfers));
-        self.wire.send(self.now, node, Payload::Call(Call::Submit(number, transfers)), bytes);
-        self.requests.insert(number, Request { node, rows, sent_at: self.now, taken_at: None });
+        for ((node, _), replies) in std::mem::take(&mut self.held) {
+            replies.into_iter().for_each(|reply| self.hear(node, reply));
+        }
+        while let Some((row, transfer, entry)) = self.load.next(self.now, self.height) {
+            let size = Size { bytes: length(&transfer), payments: transfer.order.member_count() };
+            self.open += size.payments;
+            self.failover.submit(self.now, Rc::new((row, transfer)), size, Some(entry));
+        }
+        if self.now >= self.next_tick {
+            self.next_tick = self.now + TICK;
+            self.tick();
+        }
+        self.failover.poll(self.now).into_iter().for_each(|output| self.obey(output));
     }
 
-    fn reroute(&mut self, from: usize, rows: Vec<usize>) {
-        for row in rows {
-            let node = self.choose(from).unwrap_or(from);
-            self.members[node].queue.push(row);
+    fn call(&mut self, node: usize, call: Call, bytes: usize) {
+        self.wire.send(self.now, node, Payload::Call(call), CALL_BYTES + bytes);
+    }
+
+    fn obey(&mut self, output: Output<Cargo>) {
+        match output {
+            Output::Send { request, node, tickets } => {
+                let transfers: Vec<_> = tickets.iter().map(|(_, cargo)| cargo.1.clone()).collect();
+                let bytes = length(&transfers);
+                self.call(node, Call::Submit(request, transfers), bytes);
+                self.connections[node].requests.insert(request, tickets);
+            }
+            Output::Abandon(request) => {
+                self.connections.iter_mut().any(|it| it.requests.remove(&request).is_some());
+            }
+            Output::Probe { node, patience } => {
+                self.connections[node].probe_ends = Some(self.now + patience);
+                self.call(node, Call::Probe, 0);
+            }
+            Output::Reconnect(node) => self.wire.close(node),
+            Output::Refused(cargo) => {
+                let rows = &self.load.rows[cargo.0..][..self.stage.scenario.bulk];
+                self.open =
+                    self.open.saturating_sub(rows.iter().filter(|it| it.done.is_none()).count());
+            }
         }
-        self.members[from].sends_at = self.now + NEAR;
     }
 
     fn receive(&mut self, Packet { from, payload, .. }: Packet) {
-        let reply = match payload {
-            Payload::Reply(reply) => reply,
-            Payload::Cue(Cue::Voting) => return self.conductor.note_voting(from, self.now),
-            _ => return,
+        match payload {
+            Payload::Replies(replies) => replies.into_iter().for_each(|it| self.hear(from, it)),
+            Payload::Cue(Cue::Voting) => self.conductor.note_voting(from, self.now),
+            _ => {}
+        }
+    }
+
+    /// Whether `reply` must wait for a certificate, from a stream or else asked of `node`.
+    fn must_wait(&mut self, node: usize, reply: &Reply) -> Option<RequestId> {
+        let (request, is_unverified) = match *reply {
+            Reply::Receipts(request, height, ..) => {
+                let round_trip = self.stage.round_trip(self.stage.client(), node, self.now);
+                let fetched_at = self.now + CERTIFICATE_GRACE + 2 * round_trip;
+                (request, *self.verified.entry(height).or_insert(fetched_at) > self.now)
+            }
+            Reply::Returned(request, _) | Reply::Finished(request) => (request, false),
+            _ => return None,
         };
-        let member = &mut self.members[from];
-        member.heard_at = self.now;
+        (is_unverified || self.held.contains_key(&(node, request))).then_some(request)
+    }
+
+    fn hear(&mut self, node: usize, reply: Reply) {
+        if let Some(request) = self.must_wait(node, &reply) {
+            return self.held.entry((node, request)).or_default().push(reply);
+        }
+        let (now, bulk) = (self.now, self.stage.scenario.bulk);
+        let connection = &mut self.connections[node];
         match reply {
-            Reply::Ready => member.probation = member.probation.saturating_sub(1),
-            Reply::Gone => {
-                member.probation = PROBATION_PROBES;
-                self.resend(|_, request| request.node == from);
-            }
-            Reply::Taken(number) => {
-                let height = self.height();
-                self.requests.entry(number).and_modify(|request| request.taken_at = Some(height));
-            }
-            Reply::Commit(height, signers) => {
-                member.delivered = member.delivered.max(height);
-                self.verify(height, self.now + SIGNER_CHECK * signers as u32);
-            }
-            Reply::Receipts(height, receipts) => {
-                member.strikes = 0;
-                member.delivered = member.delivered.max(height);
-                let fetched_at = self.now + CERTIFICATE_GRACE + 2 * self.round_trip(from);
-                let waiting = self.unverified.entry(height).or_insert((fetched_at, Vec::new()));
-                for (row, passage) in receipts {
-                    if self.open.remove(&row).is_some() {
-                        self.experience.rows[row].passage = passage;
-                        waiting.1.push(row);
+            Reply::Taken(request) => self.failover.admitted(now, request),
+            Reply::Refused(request, code) => self.end(node, request, Some(Failure::Code(code))),
+            Reply::Finished(request) => self.end(node, request, None),
+            Reply::Receipts(request, height, places, passage) => {
+                let Some(tickets) = connection.requests.get(&request) else { return };
+                let mut answered = Vec::new();
+                for place in places.into_iter().map(|place| place as usize) {
+                    let (ticket, cargo) = &tickets[place / bulk];
+                    let rows = &mut self.load.rows[cargo.0..][..bulk];
+                    let row = &mut rows[place % bulk];
+                    if row.done.is_none() {
+                        (row.done, row.passage) = (Some((now, height)), passage);
+                        self.open = self.open.saturating_sub(1);
+                        answered.extend(rows.iter().all(|it| it.done.is_some()).then_some(*ticket));
                     }
                 }
-                if let Some(&time) = self.verified.get(&height) {
-                    self.verify(height, time);
+                self.failover.receipts(now, request, height, &answered);
+            }
+            Reply::Returned(request, errors) => {
+                let Some(tickets) = connection.requests.get(&request) else { return };
+                for alike in errors.chunk_by(|a, b| a.1 == b.1) {
+                    let ticket = |&(place, _): &(u32, _)| tickets[place as usize / bulk].0;
+                    let mut returned: Vec<_> = alike.iter().map(ticket).collect();
+                    returned.dedup();
+                    self.failover.returned(now, request, &returned, alike[0].1);
                 }
             }
-        }
-    }
-
-    fn verify(&mut self, height: Height, time: Duration) {
-        let done = self.now.max(*self.verified.entry(height).or_insert(time));
-        for row in self.unverified.remove(&height).into_iter().flat_map(|(_, rows)| rows) {
-            self.experience.rows[row].done = Some((done, height));
-        }
-    }
-
-    /// Ends the requests that are answered or `is_over`, and sends what is left of them elsewhere.
-    fn resend(&mut self, mut is_over: impl FnMut(&mut Self, &Request) -> bool) {
-        let mut requests = std::mem::take(&mut self.requests);
-        requests.retain(|_, request| {
-            request.rows.retain(|row| self.open.contains_key(row));
-            let stays = !request.rows.is_empty() && !is_over(self, request);
-            if !stays {
-                self.members[request.node].open_requests -= 1;
-                self.experience.resent += request.rows.len();
-                self.reroute(request.node, std::mem::take(&mut request.rows));
+            Reply::Probed(result) => self.end_probe(node, result.map_err(Failure::Code)),
+            Reply::Commit(height, signers) => {
+                let (checked_at, silence) =
+                    (now + SIGNER_CHECK * signers as u32, 3 * self.stage.block_time());
+                connection.stream_ends = connection.stream_ends.map(|_| now + silence);
+                let verified_at = self.verified.entry(height).or_insert(checked_at);
+                *verified_at = checked_at.min(*verified_at);
             }
-            stays
-        });
-        self.requests = requests;
-    }
-
-    fn is_overdue(&mut self, request: &Request) -> bool {
-        let (now, patience) = (self.now, self.round_trip(request.node) + SLACK);
-        let has_passed = |height| self.verified.range(height..).any(|(_, at)| now > *at + patience);
-        let member = &self.members[request.node];
-        let is_silent = now > member.heard_at + patience;
-        let is_failing = match request.taken_at {
-            None => is_silent && now > request.sent_at + patience,
-            Some(taken_at) => {
-                let excused = member.delivered + if is_silent { 1 } else { 2 };
-                has_passed(excused.max(taken_at + USUAL_BLOCKS))
+            Reply::Gone => {
+                if connection.stream_ends.take().is_some() {
+                    self.failover.stream_broke(now, node);
+                }
+                for request in std::mem::take(&mut connection.requests).into_keys() {
+                    self.failover.ended(now, request, Some(Failure::Broken));
+                }
+                self.end_probe(node, Err(Failure::Broken));
             }
-        };
-        let is_late = request.taken_at.is_some_and(|taken_at| has_passed(taken_at + MAX_BLOCKS));
-        let member = &mut self.members[request.node];
-        if is_failing && member.probation == 0 {
-            member.probe_at = now + PROBE_PAUSE * ((1 << member.strikes.min(6)) - 1);
-            (member.probation, member.strikes) = (1, member.strikes + 1);
         }
-        let resends = (is_failing || is_late || member.probation > 0) && self.budget > 0.0;
-        self.budget -= if resends { request.rows.len() as f64 } else { 0.0 };
-        resends
     }
 
+    fn end(&mut self, node: usize, request: RequestId, failure: Option<Failure>) {
+        if self.connections[node].requests.remove(&request).is_some() {
+            self.failover.ended(self.now, request, failure);
+        }
+    }
+
+    fn end_probe(&mut self, node: usize, result: Result<(), Failure>) {
+        if self.connections[node].probe_ends.take().is_some() {
+            self.failover.probed(self.now, node, result);
+        }
+    }
+
+    /// Ends silent probes and streams, and keeps streams open to near nodes.
     fn tick(&mut self) {
-        let (now, height) = (self.now, self.height());
-        self.conductor.tick(self.stage, &mut self.wire, now, height);
-        self.budget += (RESTING_BUDGET - self.budget) * TICK.as_secs_f64() / 10.0;
-        self.resend(Self::is_overdue);
-        let fetched = self.unverified.iter().filter(|(_, (at, _))| now >= *at);
-        let fetched: Vec<_> = fetched.map(|(height, _)| *height).collect();
-        fetched.into_iter().for_each(|height| self.verify(height, now));
-        for (node, member) in self.members.iter_mut().enumerate() {
-            if member.probation > 0 && now >= member.probe_at {
-                member.probe_at = now + PROBE_PAUSE;
-                self.wire.send(now, node, Payload::Call(Call::Probe), 100);
+        let now = self.now;
+        self.conductor.tick(self.stage, &mut self.wire, now, self.height);
+        for node in 0..self.connections.len() {
+            if self.connections[node].probe_ends.is_some_and(|ends| now > ends) {
+                self.end_probe(node, Err(Failure::Silent));
             }
-            if member.probation > 0 && self.followed.remove(&node) {
-                self.wire.send(now, node, Payload::Call(Call::Follow(false)), 100);
+            if self.connections[node].stream_ends.take_if(|ends| now > *ends).is_some() {
+                self.call(node, Call::Follow(false), 0);
             }
         }
-        if self.followed.len() < STREAMS {
-            let is_free =
-                |it: &usize| self.members[*it].probation == 0 && !self.followed.contains(it);
-            let free = self.rng.shuffled((0..self.members.len()).filter(is_free));
-            if let Some(node) = free.into_iter().min_by_key(|&node| self.round_trip(node)) {
-                self.followed.insert(node);
-                self.wire.send(now, node, Payload::Call(Call::Follow(true)), 100);
+        if self.connections.iter().filter(|it| it.stream_ends.is_some()).count() < STREAMS {
+            let nodes = self.failover.health().zip(&self.connections).enumerate();
+            let free = nodes
+                .filter(|(_, (it, link))| it.reach != Reach::Down && link.stream_ends.is_none());
+            let free = self.rng.shuffled(free.map(|(node, _)| node));
+            let distance = |&node: &usize| self.stage.round_trip(self.stage.client(), node, now);
+            if let Some(node) = free.into_iter().min_by_key(distance) {
+                self.connections[node].stream_ends = Some(now + 3 * self.stage.block_time());
+                self.call(node, Call::Follow(true), 0);
             }
         }
     }

@@ -4,9 +4,9 @@ use std::time::{Duration, Instant};
 
 use keyturn::failure::Result;
 use keyturn::output::Report;
-use keyturn_crypto::Suite;
+use keyturn_crypto::{ProtocolVersion, Suite};
 
-use super::{Name, Scenario};
+use super::{Garbage, Name, Scenario};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -21,6 +21,17 @@ pub struct Args {
     /// Transfers a second [default: the scenario's]
     #[arg(long, value_name = "R", value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
     rate: Option<u32>,
+    /// The payments that share one signature
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=256))]
+    bulk: u16,
+    /// What the faulty validator of `spam` sends
+    #[arg(long, value_enum, default_value = "forged-transfers")]
+    garbage: Garbage,
+    /// The protocol version of the genesis [default: the newest]
+    #[arg(long, value_name = "V")]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=i64::from(ProtocolVersion::newest().0)))]
+    protocol_version: Option<u16>,
     /// The validators' first suite [default: the scenario's]
     #[arg(long)]
     suite: Option<Suite>,
@@ -55,7 +66,9 @@ impl Args {
             account_suite: self.accounts.unwrap_or(usual.account_suite),
             mbit_s: self.mbit_s,
             traced: self.trace,
-            ..usual
+            bulk: self.bulk.into(),
+            version: self.protocol_version.map_or(usual.version, ProtocolVersion),
+            ..usual.spamming(self.garbage)
         };
         let started = Instant::now();
         let mut prediction = scenario.predict(self.threads_a_region.into());

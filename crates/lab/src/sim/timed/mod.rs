@@ -11,6 +11,7 @@ mod conductor;
 mod cpu;
 mod engine;
 mod host;
+mod load;
 mod node;
 mod operators;
 mod report;
@@ -19,6 +20,7 @@ mod sharing;
 mod stage;
 mod wire;
 
+pub use super::liar::garbage::Garbage;
 pub use command::Args;
 pub use report::Prediction;
 pub use scenario::{Fault, Name, Scenario, Trouble};

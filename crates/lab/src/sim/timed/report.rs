@@ -8,9 +8,10 @@ use keyturn_chain::Height;
 use keyturn_crypto::Suite;
 use serde::Serialize;
 
-use super::client::{Experience, Row};
+use super::client::Experience;
 use super::conductor::Cue;
 use super::cpu::Thread;
+use super::load::Row;
 use super::node::{Diary, Moment, Usage};
 use super::stage::{Stage, WARM_UP};
 
@@ -24,7 +25,7 @@ pub struct Prediction {
     pub transfers: usize,
     /// Those with no receipt when the run ended, which count as waiting until then.
     pub unanswered: usize,
-    pub resent: usize,
+    pub resent: u64,
     pub wait: Spread,
     /// The p99 of the transfers that were due in each ten seconds.
     pub windows: Vec<f64>,

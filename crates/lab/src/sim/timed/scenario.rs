@@ -4,8 +4,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use keyturn::failure::Result;
-use keyturn_crypto::Suite;
+use keyturn_crypto::{ProtocolVersion, Suite};
 
+use super::Garbage;
 use crate::bench::migration::topology::Topology;
 use crate::sim::Seed;
 use crate::sim::rng::SimRng;
@@ -32,6 +33,8 @@ pub enum Name {
     Halt,
     /// 40,000 transfers a second
     Capacity,
+    /// One validator sends the costliest batches, drafts and forwards that its peers take
+    Spam,
 }
 
 #[derive(Debug, Clone)]
@@ -43,6 +46,9 @@ pub struct Scenario {
     /// For how long clients send. All other times count from when they begin.
     pub length: Duration,
     pub rate: u32,
+    /// The payments that share one signature.
+    pub bulk: usize,
+    pub version: ProtocolVersion,
     pub suite: Suite,
     pub account_suite: Suite,
     /// When each later suite is to activate.
@@ -81,12 +87,14 @@ pub enum Trouble {
     Unheard,
     /// Nothing passes between these validators and the others.
     Split,
+    /// It has a link of 10 Gbit/s and no limit on its processor time.
+    Spam(Garbage),
 }
 
 impl Scenario {
     pub fn new(name: Name, validators: usize, length: Option<Duration>, seed: u64) -> Result<Self> {
         let length = length.unwrap_or(Duration::from_secs(match name {
-            Name::Calm | Name::LatticeAccounts | Name::Capacity => 20,
+            Name::Calm | Name::LatticeAccounts | Name::Capacity | Name::Spam => 20,
             Name::ThinLinks | Name::SlowDisks | Name::StarvedCores | Name::UnheardEntries => 40,
             Name::Waves | Name::Halt => 80,
             Name::Migration => 600,
@@ -113,6 +121,10 @@ impl Scenario {
             Name::Halt => {
                 fault(Trouble::Split, (0..validators / 2).collect(), length / 8..length * 5 / 8)
             }
+            Name::Spam => {
+                let spam = Trouble::Spam(Garbage::ForgedTransfers);
+                fault(spam, vec![topology.witness()], Duration::ZERO..length)
+            }
             _ => Vec::new(),
         };
         let migrations = match name {
@@ -125,6 +137,8 @@ impl Scenario {
             entry_weights,
             length,
             rate: if name == Name::Capacity { 40_000 } else { 3_000 },
+            bulk: 1,
+            version: ProtocolVersion::newest(),
             suite: if migrations.is_empty() { Suite::HYBRID } else { Suite::CLASSICAL },
             account_suite: match name {
                 Name::LatticeAccounts => Suite::LATTICE,
@@ -140,6 +154,13 @@ impl Scenario {
             mbit_s: 1000,
             traced: None,
         })
+    }
+
+    /// Has the faulty validator, if there is one, send this kind of garbage.
+    pub fn spamming(mut self, garbage: Garbage) -> Self {
+        let spam = self.faults.iter_mut().filter(|it| matches!(it.trouble, Trouble::Spam(_)));
+        spam.for_each(|fault| fault.trouble = Trouble::Spam(garbage));
+        self
     }
 
     pub fn validators(&self) -> usize {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyturn_chain::{Amount, Founder, Genesis, Height, Weight};
+use keyturn_chain::{AccountId, Amount, Founder, Genesis, Height, Weight};
 use keyturn_crypto::{Keyring, Scheme, SecretKey, Signer, Suite};
 use keyturn_ledger::{State, allocation};
 use keyturn_storage::{MemoryChain, Pool};
@@ -32,6 +32,7 @@ pub struct Stage<'a> {
     /// Each validator's key files, which hold the keys of every era from the start.
     pub keyrings: Vec<Keyring>,
     pub accounts: Vec<Signer>,
+    pub account_ids: Vec<AccountId>,
     pub executions: Arc<Executions>,
     /// What a snapshot would have beyond its real size, with all the accounts that are charged for.
     pub absent_snapshot_bytes: usize,
@@ -61,6 +62,7 @@ impl<'a> Stage<'a> {
             epoch_blocks: (scenario.length.as_secs() / 15).clamp(10, 40),
             window_blocks: 120,
             suite: scenario.suite,
+            version: scenario.version,
             ..Genesis::new(NAME.to_owned(), 1_800_000_000_000, founders.collect(), allocation)
         };
         let state = State::genesis(&genesis, funds).expect("these are the genesis accounts");
@@ -77,6 +79,7 @@ impl<'a> Stage<'a> {
             scenario,
             genesis,
             keyrings,
+            account_ids: accounts.iter().map(|owner| AccountId::of(&owner.keys())).collect(),
             accounts,
             executions,
             absent_snapshot_bytes,

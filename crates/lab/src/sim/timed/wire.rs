@@ -39,7 +39,7 @@ pub enum Payload {
     /// On the link with this number.
     Peer(u64, Frame),
     Call(Call),
-    Reply(Reply),
+    Replies(Vec<Reply>),
     Cue(Cue),
     Control(Box<Control>),
     /// The machine's own reminder that the connection to this one may send again.
@@ -147,6 +147,7 @@ impl<'a> Wire<'a> {
     fn link(&self, bytes: usize, now: Duration) -> (Duration, u64) {
         let thin = self.stage.troubles(self.me, now).find_map(|trouble| match trouble {
             Trouble::ThinLink { mbit_s, loss_percent, .. } => Some((mbit_s, loss_percent)),
+            Trouble::Spam(_) => Some((10_000, 0)),
             _ => None,
         });
         let usual =

@@ -1,20 +1,21 @@
 //! A validator's machine in a timed run.
 
-mod admission;
+mod api;
 mod diary;
 mod links;
+mod spam;
 mod threads;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_chain::{Committee, ValidatorId};
+use keyturn_client::failover::RequestId;
 use keyturn_ledger::Bundle;
 use keyturn_protocol::executor::{self, Committed, Executor, Job};
 use keyturn_protocol::{Check, Gated, Input, Outgoing, Peer, Replica, Settings, Status, sync};
 use keyturn_storage::MemoryChain;
 
-use self::admission::Admission;
 pub use self::diary::{Diary, Moment, Usage};
 use self::links::Link;
 use self::threads::Effect;
@@ -25,6 +26,7 @@ use super::cpu::{Core, Next, Thread};
 use super::host::{Host, about};
 use super::stage::Stage;
 use super::wire::{Frame, Packet, Payload, Wire};
+use crate::sim::admission::AdmissionShell;
 use crate::sim::costs;
 use crate::sim::disk::MemoryLog;
 use crate::sim::rng::SimRng;
@@ -57,7 +59,10 @@ struct Process {
     committees: Vec<Committee>,
     links: Vec<Link>,
     next_tick: Duration,
-    admission: Admission,
+    /// A request is named with the time at which it came.
+    admission: AdmissionShell<(RequestId, Duration)>,
+    /// Whether the client has a stream of its commits.
+    is_followed: bool,
     queues: Queues,
     /// When the rate at which it serves sync allows the next answer.
     serves_at: Duration,
@@ -148,7 +153,7 @@ impl<'a> Node<'a> {
                 self.core.wake(Thread::Api);
             }
             (Payload::Call(_), None) if self.has_power => {
-                self.wire.send(self.now, from, Payload::Reply(Reply::Gone), 0);
+                self.wire.send(self.now, from, Payload::Replies(vec![Reply::Gone]), 0);
             }
             _ => {}
         }
@@ -161,6 +166,7 @@ impl<'a> Node<'a> {
         let validator = Some(ValidatorId(self.me as u32));
         let settings = executor::Settings { validator, keyring: keyring.clone(), ..<_>::default() };
         let executor = Executor::new(genesis, settings, self.chain.clone());
+        let executor = executor.unwrap_or_else(|stop| panic!("m{} stops: {stop}", self.me));
         let settings = Settings { validator, keyring, nonce: self.rng.bytes() };
         let replica = Replica::new(genesis, settings, self.log.held.clone());
         self.has_power = true;
@@ -169,11 +175,12 @@ impl<'a> Node<'a> {
             exits_at: Duration::MAX,
             status: replica.status(),
             replica,
-            executor: executor.unwrap_or_else(|stop| panic!("m{} stops: {stop}", self.me)),
+            admission: AdmissionShell::new(genesis, executor.ledger(), self.chain.clone()),
+            executor,
             committees: vec![genesis.committee()],
             links: self.unlinked(),
             next_tick: self.now,
-            admission: Admission::default(),
+            is_followed: false,
             queues: Queues::default(),
             serves_at: self.now,
         }));
@@ -198,7 +205,7 @@ impl<'a> Node<'a> {
         }
         self.wire.close(client);
         if self.has_power {
-            self.wire.send(self.now, client, Payload::Reply(Reply::Gone), 0);
+            self.wire.send(self.now, client, Payload::Replies(vec![Reply::Gone]), 0);
         }
     }
 
@@ -223,6 +230,7 @@ impl<'a> Node<'a> {
     fn work_outside(&mut self, thread: Thread, cost: Duration, effect: Option<Effect>) {
         let slowdown = self.stage.troubles(self.me, self.now).find_map(|trouble| match trouble {
             Trouble::StarvedCore { slowdown } => Some(slowdown),
+            Trouble::Spam(_) => Some(0),
             _ => None,
         });
         let span = self.host.stretch(self.host.pace(cost), &mut self.rng);

@@ -67,7 +67,7 @@ impl Log for Counted<'_> {
 }
 
 impl Node<'_> {
-    fn monotonic(&mut self) -> Duration {
+    pub(super) fn monotonic(&mut self) -> Duration {
         self.now - self.live().started
     }
 
@@ -118,7 +118,7 @@ impl Node<'_> {
         }
     }
 
-    fn post(&mut self, outbox: Vec<Outgoing>, inputs: Vec<Input>) {
+    pub(super) fn post(&mut self, outbox: Vec<Outgoing>, inputs: Vec<Input>) {
         let queues = &mut self.live().queues;
         queues.outbox.extend(outbox);
         queues.inputs.extend(inputs);
@@ -157,6 +157,10 @@ impl Node<'_> {
         let wake_at = wake_at.min(process.next_tick).min(process.exits_at);
         let status = process.replica.status();
         let before = std::mem::replace(&mut process.status, status.clone());
+        if before != status {
+            process.admission.admission.set_status(&status);
+            self.core.wake(Thread::Api);
+        }
         if before.standing != status.standing {
             self.trace(format_args!("at height {}: {}", status.open_height, status.standing));
             if status.standing == Standing::Voting {
@@ -261,6 +265,7 @@ impl Node<'_> {
         let usage = take(&mut self.diary.usage);
         self.diary.blocks.insert(height, Block { hash, round, suite, transfers, usage });
         self.diary.note(height, Moment::Durable, self.now);
+        self.spam(&applied.state);
         let scenario = self.stage.scenario;
         if height.0 % operators::PAUSE_BLOCKS == 0
             && !scenario.migrations.is_empty()
