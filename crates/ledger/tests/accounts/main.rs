@@ -13,4 +13,5 @@ mod specification;
 mod statements;
 mod transfers;
 mod used_keys;
+mod verdicts;
 mod witnesses;
