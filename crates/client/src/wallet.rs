@@ -80,10 +80,15 @@ impl Wallet {
         Search { since, cache: Some(self.directory.join("sent")) }
     }
 
+    /// Makes new keys beside those that it has. They are on disk before it returns.
+    pub fn add_keys(&self, suite: Suite) -> Result<Signer> {
+        new_keys(&self.directory, suite)
+    }
+
     /// The action that gives the account new keys of `suite`, in an order with `reference`. The keys
     /// are on disk before it returns, since the account is lost if it settles and they are not.
     pub fn rekey(&self, network: &Hash, reference: Reference, suite: Suite) -> Result<Action> {
-        let signer = new_keys(&self.directory, suite)?;
+        let signer = self.add_keys(suite)?;
         let keys = signer.keys();
         let proof = signer.sign(network, &Rekeying { account: self.id, reference, keys: &keys });
         Ok(Action::Rekey { keys, proof })

@@ -2,10 +2,11 @@
 
 use std::collections::HashMap;
 use std::path::Path;
+use std::slice;
 
 use anyhow::Context;
-use keyturn_chain::control::{Author, Grant, Grants, Holder, ProposalId, Request};
-use keyturn_crypto::{Hash, Keyring, Signer, Suite};
+use keyturn_chain::control::{Author, Grant, GrantPath, Grants, Holder, ProposalId, Request};
+use keyturn_crypto::{Hash, Keyring, SecretKey, Signer};
 
 use super::{OperatorClient, Outcome, REFUSED};
 use crate::failure::{BAD_INPUT, Result, USAGE, WithCode, failure};
@@ -40,31 +41,37 @@ fn grant_of(row: &Row) -> Result<Grant> {
     }
 }
 
-/// The keys of `suite` in `keyring` whose fingerprint is `wanted`.
-fn signer_of(keyring: &Keyring, suite: Suite, wanted: Hash) -> Option<Signer> {
+/// The grant to `holder`, with its path.
+pub fn find(grants: &Grants, holder: Holder) -> Result<(Grant, GrantPath)> {
+    let own = grants.iter().find(|grant| grant.holder == holder);
+    let grant = own.with_context(|| format!("the list grants {holder} nothing")).code(BAD_INPUT)?;
+    Ok((*grant, grants.path_of(grant).expect("it is from this list")))
+}
+
+/// The keys in `keyring`, at most one of each scheme, whose fingerprint is `wanted`.
+pub fn signer_of(keyring: &Keyring, wanted: Hash) -> Result<Signer> {
     let mut choices = vec![Vec::new()];
-    for &scheme in suite.schemes() {
-        let of_scheme = || keyring.0.iter().filter(|secret| secret.public().scheme == scheme);
-        let extended = |chosen: &Vec<_>| {
-            Vec::from_iter(of_scheme().map(|next| [chosen, std::slice::from_ref(next)].concat()))
+    for secret in &keyring.0 {
+        let is_free = |chosen: &&Vec<SecretKey>| {
+            chosen.iter().all(|key| key.public().scheme != secret.public().scheme)
         };
-        choices = choices.iter().flat_map(extended).collect();
+        let with_it =
+            choices.iter().filter(is_free).map(|chosen| [chosen, slice::from_ref(secret)].concat());
+        choices.extend(Vec::from_iter(with_it));
     }
-    choices.into_iter().flat_map(Signer::new).find(|signer| signer.keys().fingerprint() == wanted)
+    let found =
+        choices.into_iter().flat_map(Signer::new).find(|it| it.keys().fingerprint() == wanted);
+    found.with_context(|| format!("the granted keys {wanted} are not here")).code("missing_key")
 }
 
 impl OperatorClient {
     /// Claims the keys that `grants`, the list in force, gives this validator.
     pub async fn claim(&self, grants: &Grants) -> Result<Outcome> {
-        let own = grants.iter().find(|grant| grant.holder == Holder::Validator(self.validator));
-        let grant = own.context("the list grants it nothing").code(BAD_INPUT)?;
-        let path = grants.path_of(grant).expect("it is from this list");
-        let keyring = self.keys.keyring().code(BAD_INPUT)?;
+        let (grant, path) = find(grants, Holder::Validator(self.validator))?;
+        let keys = signer_of(&self.keys.keyring().code(BAD_INPUT)?, grant.new)?;
         loop {
             let view = self.view().await?;
-            let lacking = || format!("the home lacks the {} keys {}", view.suite, grant.new);
-            let signer = signer_of(&keyring, view.suite, grant.new).with_context(lacking);
-            let (signer, standing) = (signer.code("missing_key")?, self.standing(&view)?);
+            let (signer, standing) = (keys.clone(), self.standing(&view)?);
             if signer.keys().iter().all(|key| standing.state_of(key).is_some()) {
                 return Ok(self.unchanged(&view));
             }

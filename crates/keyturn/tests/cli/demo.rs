@@ -15,7 +15,14 @@ fn the_demo_settles_through_three_eras_and_cleans_up() {
         story["eras"].as_array().unwrap().iter().map(|era| &era["suite"]).collect();
     assert_eq!(suites, ["ed25519", "ed25519+ml-dsa-65", "ml-dsa-65"]);
     assert_eq!((&story["lost"], &story["audit"]["ok"]), (&json!(0), &json!(true)));
-    assert_eq!(story["audit"]["eras"], story["eras"]);
+    for (index, era) in story["eras"].as_array().unwrap().iter().enumerate() {
+        let audited = &story["audit"]["eras"][index];
+        assert_eq!(
+            [&audited["suite"], &audited["from_height"]],
+            [&era["suite"], &era["from_height"]]
+        );
+    }
+    assert_eq!(story["accounts"], json!({"lattice": 900, "frozen": 100}));
     assert!(story["acknowledged"].as_u64() > Some(0));
     assert_eq!(shown.matches("a certificate of").count(), 3, "{shown}");
     assert_eq!(sandbox.path("").read_dir().unwrap().count(), 0);

@@ -1,6 +1,7 @@
 //! `keyturn account`.
 
 mod follow;
+mod recovery;
 mod statement;
 
 use std::fmt::Write;
@@ -39,6 +40,10 @@ pub enum Command {
     },
     /// Replace an account's keys with new ones of any suite. Its id stays
     Rekey(Rekey),
+    /// Make new keys for a frozen account, and the row that asks the operators to grant them
+    Replace(recovery::Replace),
+    /// Give a frozen account the keys that a proposal has granted it
+    Claim(recovery::Claim),
     /// List an account's entries in a range of heights or dates, proved complete
     Statement(statement::Args),
     /// List the payments that an account receives, verified, as they commit
@@ -90,6 +95,8 @@ impl Command {
             Self::Open(open) => open.run(),
             Self::Show { account, source } => show(&account, &source),
             Self::Rekey(rekey) => rekey.run(),
+            Self::Replace(args) => args.run(),
+            Self::Claim(args) => args.run(),
             Self::Statement(args) => args.run(),
             Self::Follow(args) => args.run(),
             Self::Supply(source) => supply(&source),

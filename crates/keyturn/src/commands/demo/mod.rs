@@ -1,4 +1,7 @@
-//! `keyturn demo`: a network settles transfers through both migrations, and is audited.
+//! `keyturn demo`: a network settles transfers through both migrations, freezes the accounts
+//! that keep classical keys, and is audited.
+
+mod accounts;
 
 use std::time::Duration;
 
@@ -7,7 +10,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use keyturn_audit::{NodeSource, Options};
 use keyturn_chain::{Era, Height, encode};
 use keyturn_client::Node;
-use keyturn_crypto::Suite;
+use keyturn_crypto::{ProtocolVersion, Suite};
 use serde::Serialize;
 
 use super::{block_on, interruptible};
@@ -44,6 +47,7 @@ struct Story {
     /// Acknowledged, but not on the chain.
     lost: usize,
     load: Summary,
+    accounts: accounts::Accounts,
     audit: keyturn_audit::Report,
 }
 
@@ -54,6 +58,7 @@ impl Args {
             validators: Some(self.validators),
             epoch_blocks: Some(EPOCH_BLOCKS),
             accounts: Some(1000),
+            protocol_version: Some(ProtocolVersion::newest()),
             ..Init::default()
         };
         let (binary, timeout) = (std::env::current_exe()?, self.timeout.timeout);
@@ -61,11 +66,12 @@ impl Args {
         let story =
             block_on(interruptible(self.timeout.wait_for("the demo to end", tell(&localnet))))?;
 
-        let Story { eras, acknowledged, lost, load, audit } = &story;
+        let Story { eras, acknowledged, lost, load, accounts, audit } = &story;
         let is_ok = audit.ok && *lost == 0 && *acknowledged > 0 && load.bad_receipts == 0;
-        let eras = eras.len();
-        let mut text =
-            format!("{acknowledged} transfers acknowledged in {eras} eras, {lost} lost\n{audit}");
+        let (eras, accounts::Accounts { lattice, frozen }) = (eras.len(), accounts);
+        let mut text = format!(
+            "{acknowledged} transfers acknowledged in {eras} eras, {lost} lost\n{lattice} accounts have lattice keys, and {frozen} are frozen\n{audit}"
+        );
         let mut fields = serde_json::to_value(&story)?;
         if self.keep {
             let (dir, page) = (dir.keep(), &localnet.network.validators[0].api);
@@ -101,6 +107,8 @@ async fn tell(localnet: &Localnet) -> Result<Story> {
         Ok(())
     })?;
 
+    let accounts = accounts::move_and_freeze(localnet).await?;
+
     let node = localnet.node(validators.len() - 1)?;
     let acknowledged: Vec<_> = outcome.rows.iter().filter(|row| row.height.is_some()).collect();
     progress(format_args!("Looking up all {} acknowledged transfers", acknowledged.len()));
@@ -114,7 +122,14 @@ async fn tell(localnet: &Localnet) -> Result<Story> {
         anyhow::Ok(keyturn_audit::audit(&genesis, &source, options, &|_| ()))
     });
     let (eras, audit) = (node.schedule().await?.eras, audit.await??);
-    Ok(Story { eras, acknowledged: acknowledged.len(), lost, load: outcome.summary, audit })
+    Ok(Story {
+        eras,
+        acknowledged: acknowledged.len(),
+        lost,
+        load: outcome.summary,
+        accounts,
+        audit,
+    })
 }
 
 async fn show_era(localnet: &Localnet, load: &Monitor, suite: Suite, from: Height) -> Result<()> {
