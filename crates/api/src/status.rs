@@ -37,9 +37,13 @@ pub struct Status {
     pub earliest: Earliest,
 }
 
-/// The height from which on a node holds all data of a kind. Headers and seals are never pruned.
+/// The height from which on a node holds all data of a kind.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Earliest {
+    /// Headers, seals and handovers. They are never pruned, so this is 1 once the node has checked
+    /// the whole past. Release 0.1, which always has, leaves it out.
+    #[serde(default)]
+    pub headers: Height,
     /// Each block's own certificate.
     pub certificates: Height,
     /// Bodies, with the index behind lookups of transfers and statements.

@@ -46,7 +46,10 @@ pub fn audit(
     let (Options { depth, checkpoint }, blocks) = (options, head.height);
     let has_each = depth.includes(Depth::Certificates) || blocks == Height::GENESIS;
     let is_left_out = |other: &Depth| !depth.includes(*other) && source.has_data_for(*other);
-    let dated = |era: Era| DatedEra { era, from_time: start_times[&era.from_height] };
+    let eras = schedule.map(|schedule| schedule.eras(blocks)).unwrap_or_default();
+    let start_time = |era: &Era| start_times[&era.from_height];
+    let ends = eras.iter().skip(1).map(start_time).chain([head.time]);
+    let dated = |(&era, to_time)| DatedEra { era, from_time: start_time(&era), to_time };
     Report {
         ok: failure.is_none(),
         depth,
@@ -64,7 +67,8 @@ pub fn audit(
             .into_iter()
             .filter(is_left_out)
             .collect(),
-        eras: schedule.iter().flat_map(|schedule| schedule.eras(blocks)).map(dated).collect(),
+        era_times: eras.iter().zip(ends).map(dated).collect(),
+        eras,
         changes: replay.map(|replay| replay.changes),
         seconds: start.elapsed().as_secs_f64(),
         failure,

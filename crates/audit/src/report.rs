@@ -66,6 +66,8 @@ pub struct DatedEra {
     pub era: Era,
     /// The time of its first block. Like every time here, it is in milliseconds since 1970.
     pub from_time: u64,
+    /// That of the next era's first block, or of the head.
+    pub to_time: u64,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize)]
@@ -88,18 +90,13 @@ pub struct Report {
     pub transfers_checked: u64,
     /// The depths that were left out, though the source holds data for them.
     pub unchecked: Vec<Depth>,
-    pub eras: Vec<DatedEra>,
+    pub eras: Vec<Era>,
+    pub era_times: Vec<DatedEra>,
     /// Approvals are in the bodies, so only a depth that executes them knows.
     pub changes: Option<Vec<ApprovedChange>>,
     pub seconds: f64,
     #[serde(flatten)]
     pub failure: Option<Failure>,
-}
-
-impl Report {
-    pub fn undated_eras(&self) -> Vec<Era> {
-        self.eras.iter().map(|dated| dated.era).collect()
-    }
 }
 
 impl fmt::Display for Report {
@@ -119,11 +116,8 @@ impl fmt::Display for Report {
             write!(f, " and {} transfers", self.transfers_checked)?;
         }
         writeln!(f, " in {seconds:.2} s. Head: {blocks}:{head_hash}")?;
-        let ends = self.eras.iter().skip(1).map(|next| next.from_time).chain([self.head_time]);
-        for (DatedEra { era: Era { from_height, suite }, from_time }, end) in
-            self.eras.iter().zip(ends)
-        {
-            let (from, to) = (date(*from_time), date(end));
+        for DatedEra { era: Era { from_height, suite }, from_time, to_time } in &self.era_times {
+            let (from, to) = (date(*from_time), date(*to_time));
             writeln!(f, "  from height {from_height}: {suite}, {from} to {to}")?;
         }
         self.changes.iter().flatten().try_for_each(|change| describe(f, change))?;

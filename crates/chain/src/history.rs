@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_crypto::Hash;
 
 use crate::merkle::{self, Frontier};
-use crate::{Epochs, Header, Height, Rejection, StoredHeader};
+use crate::{Ancestry, Epochs, Header, Height, Rejection, StoredHeader};
 
 /// A position inside one epoch: all that the next header takes from earlier ones.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -79,18 +79,38 @@ pub struct History {
 impl History {
     /// The position just after genesis.
     pub fn new(epochs: Epochs, genesis: Hash) -> Self {
-        Self::after_epochs(epochs, [], genesis)
+        Self::after_epochs(epochs, Frontier::default(), genesis)
     }
 
-    /// The position after the epochs with these `roots`, whose last block has the hash `parent`.
-    pub fn after_epochs(
-        epochs: Epochs,
-        roots: impl IntoIterator<Item = Hash>,
-        parent: Hash,
-    ) -> Self {
-        let sealed: Frontier = roots.into_iter().map(|root| merkle::leaf(&root)).collect();
+    /// The position after the epochs whose roots are the leaves of `sealed`, and whose last block
+    /// has the hash `parent`.
+    pub fn after_epochs(epochs: Epochs, sealed: Frontier, parent: Hash) -> Self {
         let cursor = EpochCursor::new(epochs, sealed.size(), parent, sealed.root());
         Self { epochs, sealed, cursor }
+    }
+
+    /// The position at the start of the epoch of `ancestry`'s descendant, given the `last` header
+    /// before it. The path of a tree's last leaf is all of its right edge.
+    pub fn at_epoch_of(
+        epochs: Epochs,
+        last: &Header,
+        ancestry: &Ancestry,
+    ) -> Result<Self, Rejection> {
+        let epoch = epochs.of(last.height);
+        if !epochs.is_last(last.height) || epochs.of(ancestry.descendant.height) != epoch + 1 {
+            return Err(Rejection::Path);
+        }
+        ancestry.check(epochs, last)?;
+        let (hash, peaks) = (last.hash(), ancestry.across_epochs.iter().rev().copied().collect());
+        let root = merkle::climb(merkle::leaf(&hash), epochs.0 - 1, epochs.0, &ancestry.in_epoch)?;
+        let mut sealed = Frontier::from_peaks(epoch, peaks).ok_or(Rejection::Path)?;
+        sealed.push(merkle::leaf(&root));
+        Ok(Self::after_epochs(epochs, sealed, hash))
+    }
+
+    /// The right edge of the tree over the epochs that have ended.
+    pub fn sealed(&self) -> &Frontier {
+        &self.sealed
     }
 
     pub fn cursor(&self) -> &EpochCursor {

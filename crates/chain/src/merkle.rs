@@ -79,6 +79,21 @@ pub struct Frontier {
 }
 
 impl Frontier {
+    /// The leaves under each peak of a tree of `size` leaves, from the left.
+    pub fn peak_ranges(size: u64) -> impl Iterator<Item = Range<u64>> {
+        let widths = (0..u64::BITS).rev().map(|bit| 1 << bit).filter(move |width| size & width > 0);
+        widths.scan(0, |start, width| Some(std::mem::replace(start, *start + width)..*start))
+    }
+
+    /// `None` unless there is one peak for each of [`Self::peak_ranges`].
+    pub fn from_peaks(size: u64, peaks: Vec<Hash>) -> Option<Self> {
+        (peaks.len() == size.count_ones() as usize).then_some(Self { size, peaks })
+    }
+
+    pub fn peaks(&self) -> &[Hash] {
+        &self.peaks
+    }
+
     pub fn size(&self) -> u64 {
         self.size
     }

@@ -95,9 +95,14 @@ impl Schedule {
         {
             return Err(Rejection::WrongCommittee(header.height));
         }
+        Ok(Self { naming_header: Some(header.clone()), ..self.starting_with(committee)? })
+    }
+
+    /// A schedule of the same network that starts with `committee`, for which the caller vouches.
+    pub fn starting_with(&self, committee: &Committee) -> Result<Self, Rejection> {
         committee.check()?;
         let (eras, committees) = (vec![Era::of(committee)], vec![Arc::new(committee.clone())]);
-        Ok(Self { committees, eras, naming_header: Some(header.clone()), ..*self })
+        Ok(Self { committees, eras, naming_header: None, ..*self })
     }
 
     /// A schedule of the same network that starts with the anchor's committee.
@@ -118,7 +123,7 @@ impl Schedule {
         self.eras.dedup_by_key(|era| era.suite);
     }
 
-    /// The anchor at the newest committee, unless that is genesis's. It names no checkpoint.
+    /// The anchor at the newest committee, if a header names that. It names no checkpoint.
     pub fn anchor(&self) -> Option<TrustAnchor> {
         Some(TrustAnchor {
             network: self.network,

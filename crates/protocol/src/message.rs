@@ -139,7 +139,10 @@ impl Cargo {
 impl Message {
     /// Release 0.1 closes a link on a message that it does not know, so its links go without those.
     pub fn is_understood_by_release_1(&self) -> bool {
-        !matches!(self, Self::Consensus(Consensus::Complaint | Consensus::Limping { .. }))
+        match self {
+            Self::Request(request) => request.ask.is_understood_by_release_1(),
+            _ => !matches!(self, Self::Consensus(Consensus::Complaint | Consensus::Limping { .. })),
+        }
     }
 
     /// Whether it is large and can wait, so that a link lets votes overtake it.

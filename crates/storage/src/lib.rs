@@ -1,8 +1,10 @@
 //! The stored chain, as the executor writes it and everyone else reads it.
 //!
-//! Only committed blocks are stored. Headers have no gap, and may be far ahead of the bodies and
-//! the state. Bodies may have gaps, since a node that takes a snapshot fetches older ones later.
+//! Only committed blocks are stored. Headers may be far ahead of the bodies and the state, and have
+//! at most one [`Gap`]. Bodies may have gaps, since a node that takes a snapshot fetches older ones later.
 
+mod epoch_tree;
+mod gap;
 mod memory;
 mod proofs;
 mod record;
@@ -11,7 +13,12 @@ use std::io;
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_chain::{Body, Certificate, Committee, Epochs, Handover, Header, Height, StoredHeader};
+pub use epoch_tree::EpochTree;
+pub use gap::{Gap, GapWriter, PastEpochs};
+use keyturn_chain::{
+    Body, Certificate, Committee, Epochs, Era, Handover, Header, HeaderRun, Height, StoredHeader,
+    TrustAnchor,
+};
 use keyturn_crypto::Hash;
 pub use memory::{MemoryChain, Pool, Traffic};
 pub use proofs::{Proofs, receipt_at};
@@ -20,7 +27,7 @@ pub use record::{Log, Record, Recovered};
 /// How much of the chain a store holds.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Extent {
-    /// The last header's height, or 0. Every header up to it is held, and its own certificate.
+    /// The last header's height, or 0. Every header up to it is held, but for a [`Gap`].
     pub headers: Height,
     /// The highest run of bodies with no gap: its first height, and the one after its last. With no
     /// bodies, both are 1.
@@ -60,6 +67,14 @@ pub struct Append<'a> {
     pub epoch_root: Option<Hash>,
 }
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Damage {
+    /// The handover to the committee with this number, first height and hash.
+    Handover { number: u32, first_height: Height, committee: Hash },
+    /// The headers or the seal of an epoch that has ended.
+    Epoch(u64),
+}
+
 /// Reads the chain, from any thread. `None` means "not held"; damage is an error.
 ///
 /// [`Proofs`] adds all that follows from these methods.
@@ -67,6 +82,14 @@ pub trait ChainReader {
     fn epochs(&self) -> Epochs;
 
     fn extent(&self) -> Extent;
+
+    fn gap(&self) -> Option<Gap>;
+
+    /// The number of the newest committee that is held.
+    fn newest_committee(&self) -> u32;
+
+    /// The eras of the committees that are held.
+    fn eras(&self) -> Vec<Era>;
 
     /// The handover to the committee with this number, from 1.
     fn handover(&self, number: u32) -> io::Result<Option<Handover>>;
@@ -77,11 +100,10 @@ pub trait ChainReader {
     /// The committee of `height`, by genesis and the handovers that are held.
     fn committee_at(&self, height: Height) -> io::Result<Option<Committee>>;
 
-    /// The hash of the committee of `height`, by genesis and the handovers that are held.
+    /// The hash of the committee of `height`, which is not in or below a gap.
     fn committee_hash(&self, height: Height) -> Hash;
 
-    /// The roots of all epochs that have ended.
-    fn epoch_roots(&self) -> io::Result<Vec<Hash>>;
+    fn epoch_tree(&self) -> EpochTree;
 
     /// For an epoch of which at least one header is held.
     fn epoch_start(&self, epoch: u64) -> io::Result<Option<EpochStart>>;
@@ -101,7 +123,11 @@ pub trait ChainReader {
     /// The highest block whose own certificate was missing when the store last looked.
     fn certificate_gap(&self) -> Option<Height>;
 
-    /// The canonical encoding of the block's body.
+    /// Something that a read found damaged, and that is always kept. Peers can supply it.
+    fn damage(&self) -> Option<Damage>;
+
+    /// The canonical encoding of the block's body. One that is damaged is an error once, and is
+    /// then no longer held.
     fn body_bytes(&self, height: Height) -> io::Result<Option<Vec<u8>>>;
 
     /// The heights of the finished snapshots, rising. Genesis accounts are the one at height 0.
@@ -125,6 +151,29 @@ pub trait ChainWriter: ChainReader {
 
     /// Adds the own certificate of a held header, in any order of heights. A repeat is harmless.
     fn put_certificate(&mut self, certificate: &Certificate) -> io::Result<()>;
+
+    /// Moves the tip to the end of `gap`, durably. All writes so far are synced.
+    fn skip(&mut self, gap: Gap) -> io::Result<()>;
+
+    fn gap_writer(&mut self) -> Box<dyn GapWriter>;
+
+    /// Replaces a [damaged](ChainReader::damage) epoch with a verified copy, whose root is `root`.
+    fn mend_epoch(&mut self, run: &HeaderRun, root: Hash) -> io::Result<()>;
+
+    /// Replaces a [damaged](ChainReader::damage) handover with a verified copy.
+    fn mend_handover(&mut self, handover: &Handover) -> io::Result<()>;
+
+    /// The node's anchor, which outlives the chain if that is wiped.
+    fn anchor(&self) -> io::Result<Option<TrustAnchor>>;
+
+    /// Where the anchor is, for messages to the operator.
+    fn anchor_name(&self) -> String;
+
+    /// Durably moves the anchor to a later one of the same history.
+    fn advance_anchor(&mut self, anchor: &TrustAnchor) -> io::Result<()>;
+
+    /// Durably keeps evidence under `name`, where a wipe does not reach, and says where that is.
+    fn keep_evidence(&mut self, name: &str, bytes: &[u8]) -> io::Result<String>;
 
     /// Makes all writes so far durable.
     fn sync(&mut self) -> io::Result<()>;

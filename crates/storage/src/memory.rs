@@ -6,13 +6,16 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use keyturn_chain::{
-    Body, Certificate, Committee, EpochCursor, Epochs, Genesis, Handover, Header, Height,
-    StoredHeader, encode,
+    Body, Certificate, Committee, EpochCursor, Epochs, Era, Genesis, Handover, Header, HeaderRun,
+    Height, StoredHeader, TrustAnchor, encode,
 };
 use keyturn_crypto::Hash;
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::{Append, ChainReader, ChainWriter, EpochStart, Extent, SnapshotDraft};
+use crate::{
+    Append, ChainReader, ChainWriter, Damage, EpochStart, EpochTree, Extent, Gap, GapWriter,
+    PastEpochs, SnapshotDraft,
+};
 
 /// A handle on one disk: clones share it, and [`Self::backup`] copies it.
 #[derive(Debug, Clone)]
@@ -22,12 +25,15 @@ pub struct MemoryChain(Arc<Mutex<Disk>>);
 struct Disk {
     epochs: Epochs,
     first_committee: Arc<Committee>,
-    handovers: Vec<Arc<Handover>>,
-    /// The header of height `h` is at `h - 1`.
-    headers: Vec<Header>,
-    /// The hash of height `h` is at `h`.
-    hashes: Vec<Hash>,
-    roots: Vec<Hash>,
+    network: Hash,
+    /// By the new committee's first height.
+    handovers: BTreeMap<Height, Arc<Handover>>,
+    /// Each with its hash.
+    headers: BTreeMap<Height, (Header, Hash)>,
+    roots: BTreeMap<u64, Hash>,
+    gap: Option<Gap>,
+    anchor: Option<Arc<TrustAnchor>>,
+    evidence: BTreeMap<String, Vec<u8>>,
     certificates: BTreeMap<Height, Arc<Certificate>>,
     certificates_from: Height,
     bodies: BTreeMap<Height, Arc<[u8]>>,
@@ -73,10 +79,13 @@ impl MemoryChain {
         Self(Arc::new(Mutex::new(Disk {
             epochs: genesis.epochs(),
             first_committee: Arc::new(genesis.committee()),
-            handovers: Vec::new(),
-            headers: Vec::new(),
-            hashes: vec![genesis.hash()],
-            roots: Vec::new(),
+            network: genesis.hash(),
+            handovers: BTreeMap::new(),
+            headers: BTreeMap::new(),
+            roots: BTreeMap::new(),
+            gap: None,
+            anchor: None,
+            evidence: BTreeMap::new(),
             certificates: BTreeMap::new(),
             certificates_from: Height(1),
             bodies: BTreeMap::new(),
@@ -103,6 +112,18 @@ impl MemoryChain {
         self.0.lock().snapshots.insert(height, parts.into_iter().collect());
     }
 
+    /// Takes the anchor of `other`, as a home does whose data alone is wiped or restored.
+    pub fn with_anchor_of(self, other: &Self) -> Self {
+        let anchor = other.0.lock().anchor.clone();
+        self.0.lock().anchor = anchor;
+        self
+    }
+
+    /// What [`ChainWriter::keep_evidence`] has kept, by name.
+    pub fn kept_evidence(&self) -> BTreeMap<String, Vec<u8>> {
+        self.0.lock().evidence.clone()
+    }
+
     /// A copy of all that is synced, on a disk of its own.
     pub fn backup(&self) -> Self {
         let copy = Self(Arc::new(Mutex::new(self.0.lock().clone())));
@@ -117,9 +138,8 @@ impl MemoryChain {
         for write in std::mem::take(&mut disk.unsynced).into_iter().skip(survivors) {
             match write {
                 Write::HeadersAfter(height) => {
-                    disk.headers.truncate(height.0 as usize);
-                    disk.hashes.truncate(height.0 as usize + 1);
-                    disk.roots.truncate(disk.epochs.of(height.next()) as usize);
+                    disk.headers.split_off(&height.next());
+                    disk.roots.split_off(&disk.epochs.of(height.next()));
                     disk.certificates.split_off(&height.next());
                 }
                 Write::Body(height) => drop(disk.bodies.remove(&height)),
@@ -201,25 +221,54 @@ impl Disk {
     }
 
     fn tip(&self) -> Height {
-        Height(self.headers.len() as u64)
+        let last = self.headers.keys().next_back().copied().unwrap_or_default();
+        last.max(self.headers_from().back(1))
+    }
+
+    fn first_epoch(&self) -> u64 {
+        self.gap.as_ref().map_or(0, |gap| gap.epochs.end)
+    }
+
+    fn headers_from(&self) -> Height {
+        self.epochs.first_header(self.first_epoch())
     }
 
     fn header(&self, height: Height) -> Option<&Header> {
-        self.headers.get(usize::try_from(height.0).ok()?.checked_sub(1)?)
+        Some(&self.headers.get(&height).filter(|_| height >= self.headers_from())?.0)
+    }
+
+    /// The committee after the gap, or genesis's.
+    fn lowest_committee(&self) -> &Committee {
+        self.gap.as_ref().map_or(&self.first_committee, |gap| &gap.committee)
+    }
+
+    fn held_handovers(&self) -> impl DoubleEndedIterator<Item = &Handover> {
+        let after = self.lowest_committee().first_height.next();
+        self.handovers.range(after..).map(|(_, handover)| &**handover)
+    }
+
+    fn committees(&self) -> impl DoubleEndedIterator<Item = &Committee> {
+        let later = self.held_handovers().map(|handover| &handover.committee);
+        [self.lowest_committee()].into_iter().chain(later)
+    }
+
+    fn insert_handover(&mut self, handover: &Handover) {
+        self.handovers.insert(handover.committee.first_height, Arc::new(handover.clone()));
     }
 
     fn committee_hash(&self, height: Height) -> Hash {
-        self.committee_at(height).hash()
+        self.committee_at(height).expect("the height is above the gap").hash()
     }
 
-    fn committee_at(&self, height: Height) -> &Committee {
-        let begun = self.handovers.iter().rfind(|next| next.committee.first_height <= height);
-        begun.map_or(&self.first_committee, |handover| &handover.committee)
+    fn committee_at(&self, height: Height) -> Option<&Committee> {
+        self.committees().rfind(|committee| committee.first_height <= height)
     }
 
     fn block_hashes(&self, epoch: u64) -> impl Iterator<Item = Hash> {
-        let first = self.epochs.start(epoch).0 as usize;
-        self.hashes.iter().skip(first).take(self.epochs.0 as usize).copied()
+        let headers = self.headers.range(self.epochs.start(epoch)..=self.epochs.last(epoch));
+        let genesis = (epoch == 0).then_some(self.network);
+        let is_held = epoch >= self.first_epoch();
+        genesis.into_iter().chain(headers.map(|(_, (_, hash))| *hash)).filter(move |_| is_held)
     }
 }
 
@@ -230,8 +279,10 @@ impl ChainReader for MemoryChain {
 
     fn extent(&self) -> Extent {
         let disk = self.0.lock();
-        let bodies_end = disk.bodies.keys().next_back().copied().unwrap_or_default().next();
-        let run = disk.bodies.keys().rev().zip(1..);
+        let from = disk.headers_from();
+        let heights = disk.bodies.range(from..).map(|(height, _)| height);
+        let bodies_end = heights.clone().next_back().map_or(from, |last| last.next());
+        let run = heights.rev().zip(1..);
         let held = run.take_while(|&(&height, back)| height == bodies_end.back(back)).count();
         Extent {
             headers: disk.tip(),
@@ -241,29 +292,41 @@ impl ChainReader for MemoryChain {
         }
     }
 
+    fn gap(&self) -> Option<Gap> {
+        self.0.lock().gap.clone()
+    }
+
+    fn newest_committee(&self) -> u32 {
+        self.0.lock().committees().next_back().expect("a committee is held").number
+    }
+
+    fn eras(&self) -> Vec<Era> {
+        let mut eras: Vec<_> = self.0.lock().committees().map(Era::of).collect();
+        eras.dedup_by_key(|era| era.suite);
+        eras
+    }
+
     fn handover(&self, number: u32) -> io::Result<Option<Handover>> {
-        let disk = self.0.lock();
-        let held = disk.handovers.iter().find(|handover| handover.committee.number == number);
-        Ok(held.map(|handover| Handover::clone(handover)))
+        Ok(self.0.lock().held_handovers().rfind(|next| next.committee.number == number).cloned())
     }
 
     fn committee(&self, number: u32) -> io::Result<Option<Committee>> {
-        if number == 0 {
-            return Ok(Some(Committee::clone(&self.0.lock().first_committee)));
-        }
-        Ok(self.handover(number)?.map(|handover| handover.committee))
+        Ok(self.0.lock().committees().rfind(|committee| committee.number == number).cloned())
     }
 
     fn committee_at(&self, height: Height) -> io::Result<Option<Committee>> {
-        Ok(Some(self.0.lock().committee_at(height).clone()))
+        Ok(self.0.lock().committee_at(height).cloned())
     }
 
     fn committee_hash(&self, height: Height) -> Hash {
         self.0.lock().committee_hash(height)
     }
 
-    fn epoch_roots(&self) -> io::Result<Vec<Hash>> {
-        Ok(self.0.lock().roots.clone())
+    fn epoch_tree(&self) -> EpochTree {
+        let disk = self.0.lock();
+        let (first, skipped_to) = (disk.first_epoch(), disk.gap.clone().and_then(|gap| gap.sealed));
+        let roots = disk.roots.range(first..).map(|(_, root)| *root).collect();
+        EpochTree { first, roots, skipped_to }
     }
 
     fn epoch_start(&self, epoch: u64) -> io::Result<Option<EpochStart>> {
@@ -274,9 +337,7 @@ impl ChainReader for MemoryChain {
     }
 
     fn stored_headers(&self, heights: RangeInclusive<Height>) -> io::Result<Vec<StoredHeader>> {
-        let disk = self.0.lock();
-        let held = &disk.headers[heights.start().0 as usize - 1..heights.end().0 as usize];
-        Ok(held.iter().map(Header::stored).collect())
+        Ok(self.0.lock().headers.range(heights).map(|(_, (header, _))| header.stored()).collect())
     }
 
     fn header(&self, height: Height) -> io::Result<Option<Header>> {
@@ -288,17 +349,23 @@ impl ChainReader for MemoryChain {
     }
 
     fn certificate(&self, height: Height) -> io::Result<Option<Certificate>> {
-        Ok(self.0.lock().certificates.get(&height).map(|held| Certificate::clone(held)))
+        let disk = self.0.lock();
+        Ok(disk.header(height).and(disk.certificates.get(&height)).map(|it| Certificate::clone(it)))
     }
 
     fn certificate_gap(&self) -> Option<Height> {
         let disk = self.0.lock();
-        (1..=disk.tip().0).rev().map(Height).find(|height| !disk.certificates.contains_key(height))
+        let heights = (disk.headers_from().0..=disk.tip().0).rev();
+        heights.map(Height).find(|height| !disk.certificates.contains_key(height))
+    }
+
+    fn damage(&self) -> Option<Damage> {
+        None
     }
 
     fn body_bytes(&self, height: Height) -> io::Result<Option<Vec<u8>>> {
         let mut disk = self.0.lock();
-        let bytes = disk.bodies.get(&height).map(|bytes| bytes.to_vec());
+        let bytes = disk.header(height).and(disk.bodies.get(&height)).map(|bytes| bytes.to_vec());
         disk.traffic.body_bytes_read += bytes.as_ref().map_or(0, Vec::len);
         Ok(bytes)
     }
@@ -317,9 +384,8 @@ impl ChainReader for MemoryChain {
 
 impl ChainWriter for MemoryChain {
     fn append_handover(&mut self, handover: &Handover) -> io::Result<()> {
-        let mut disk = self.writable()?;
-        assert_eq!(handover.committee.number as usize, disk.handovers.len() + 1);
-        disk.handovers.push(Arc::new(handover.clone()));
+        assert_eq!(handover.committee.number, self.newest_committee() + 1);
+        self.writable()?.insert_handover(handover);
         Ok(())
     }
 
@@ -334,11 +400,10 @@ impl ChainWriter for MemoryChain {
             let committees = [height, height.next()].map(|height| disk.committee_hash(height));
             let header = cursor.expand(stored, committees[0], committees[1]);
             cursor.push(header.hash());
-            disk.hashes.push(cursor.parent());
-            disk.headers.push(header);
+            disk.headers.insert(height, (header, cursor.parent()));
         }
-        assert_eq!(disk.headers.last(), Some(append.last), "headers continue the stored ones");
-        disk.roots.extend(append.epoch_root);
+        assert_eq!(disk.header(disk.tip()), Some(append.last), "headers continue the stored ones");
+        disk.roots.extend(append.epoch_root.map(|root| (epoch, root)));
         disk.write_certificate(append.certificate);
         Ok(())
     }
@@ -361,6 +426,46 @@ impl ChainWriter for MemoryChain {
         Ok(())
     }
 
+    fn skip(&mut self, gap: Gap) -> io::Result<()> {
+        let mut disk = self.writable()?;
+        assert!(disk.unsynced.is_empty(), "a skip comes after a sync");
+        disk.gap = Some(gap);
+        Ok(())
+    }
+
+    fn gap_writer(&mut self) -> Box<dyn GapWriter> {
+        Box::new(self.clone())
+    }
+
+    fn mend_epoch(&mut self, _: &HeaderRun, _: Hash) -> io::Result<()> {
+        unreachable!("memory takes no damage")
+    }
+
+    fn mend_handover(&mut self, _: &Handover) -> io::Result<()> {
+        unreachable!("memory takes no damage")
+    }
+
+    fn anchor(&self) -> io::Result<Option<TrustAnchor>> {
+        Ok(self.0.lock().anchor.as_deref().cloned())
+    }
+
+    fn anchor_name(&self) -> String {
+        "in memory".to_owned()
+    }
+
+    fn advance_anchor(&mut self, anchor: &TrustAnchor) -> io::Result<()> {
+        let mut disk = self.writable()?;
+        if disk.anchor.as_ref().is_none_or(|old| anchor.advances(old)) {
+            disk.anchor = Some(Arc::new(anchor.clone()));
+        }
+        Ok(())
+    }
+
+    fn keep_evidence(&mut self, name: &str, bytes: &[u8]) -> io::Result<String> {
+        self.writable()?.evidence.insert(name.to_owned(), bytes.to_vec());
+        Ok(name.to_owned())
+    }
+
     fn sync(&mut self) -> io::Result<()> {
         let mut disk = self.writable()?;
         disk.unsynced.clear();
@@ -374,6 +479,23 @@ impl ChainWriter for MemoryChain {
 
     fn remove_snapshot(&mut self, height: Height) -> io::Result<()> {
         self.0.lock().snapshots.remove(&height);
+        Ok(())
+    }
+}
+
+impl GapWriter for MemoryChain {
+    fn fill(&mut self, past: &PastEpochs) -> io::Result<()> {
+        let disk = &mut *self.writable()?;
+        let Some(gap) = disk.gap.take_if(|gap| gap.ends_with(past)) else { return Ok(()) };
+        past.handover.iter().for_each(|handover| disk.insert_handover(handover));
+        for (run, root) in &past.runs {
+            run.expand(disk.epochs, past.committee.hash(), |header, hash| {
+                disk.headers.insert(header.height, (header, hash));
+            });
+            disk.roots.insert(run.epoch, *root);
+            disk.write_certificate(&run.certificate);
+        }
+        disk.gap = gap.without(past);
         Ok(())
     }
 }

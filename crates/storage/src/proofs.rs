@@ -1,11 +1,12 @@
 //! All that follows from a [`ChainReader`], written once for every store.
 
 use std::io;
+use std::sync::Arc;
 
 use keyturn_chain::merkle::{self, Levels};
 use keyturn_chain::{
-    Ancestry, Body, Certificate, Committee, Contents, Evidence, Handover, Header, HeaderRun,
-    Height, History, Receipt, decode,
+    Ancestry, Body, Certificate, Committee, Contents, EpochCursor, Evidence, Handover, Header,
+    HeaderRun, Height, History, Receipt, decode,
 };
 use keyturn_crypto::Hash;
 
@@ -17,7 +18,12 @@ pub trait Proofs: ChainReader {
         self.body_bytes(height)?.map(|bytes| decode(&bytes).map_err(damaged)).transpose()
     }
 
-    /// Every handover from the one to committee `first` on.
+    /// The height from which on every header is held.
+    fn headers_from(&self) -> Height {
+        self.epochs().first_header(self.gap().map_or(0, |gap| gap.epochs.end))
+    }
+
+    /// Every handover from the one to committee `first` on, or none if that is not held.
     fn handovers(&self, first: u32) -> impl Iterator<Item = io::Result<Handover>> {
         (first.max(1)..=u32::MAX).map_while(|number| self.handover(number).transpose())
     }
@@ -34,8 +40,11 @@ pub trait Proofs: ChainReader {
                 header.height >= extent.headers.max(extent.bodies_end)
             })
         };
-        let passed = self.handovers(first).take_while(|handover| !is_ahead(handover));
-        passed.map(|handover| Ok(handover?.committee)).collect()
+        let lowest = self.gap().map(|gap| gap.committee).filter(|lowest| lowest.number >= first);
+        let later = self.handovers(lowest.as_ref().map_or(first, |lowest| lowest.number + 1));
+        let passed = later.take_while(|handover| !is_ahead(handover));
+        let lowest = lowest.filter(|lowest| lowest.number > 0).map(Arc::unwrap_or_clone);
+        lowest.map(Ok).into_iter().chain(passed.map(|handover| Ok(handover?.committee))).collect()
     }
 
     /// The certificate of the epoch's last held header: its seal, if the epoch has ended.
@@ -64,7 +73,7 @@ pub trait Proofs: ChainReader {
 
     /// The hash path from the block at `height` to the later one at `descendant`.
     fn ancestry(&self, height: Height, descendant: Height) -> io::Result<Option<Ancestry>> {
-        if height >= descendant {
+        if height >= descendant || height.max(Height(1)) < self.headers_from() {
             return Ok(None);
         }
         let Some(descendant) = self.header(descendant)? else { return Ok(None) };
@@ -74,7 +83,7 @@ pub trait Proofs: ChainReader {
         let (in_epoch, across_epochs) = if epoch == later_epoch {
             (path(&hashes, epochs.offset(descendant.height), epochs.offset(height))?, Vec::new())
         } else {
-            let across = path(&self.epoch_roots()?, later_epoch, epoch)?;
+            let Some(across) = self.epoch_tree().path(epoch, later_epoch) else { return Ok(None) };
             (path(&hashes, epochs.0, epochs.offset(height))?, across)
         };
         Ok(Some(Ancestry { descendant, in_epoch, across_epochs }))
@@ -101,21 +110,48 @@ pub trait Proofs: ChainReader {
         Ok(receipt_at(&header, &body, &contents, &levels, position))
     }
 
-    /// The position after the held header at `height`, or after the genesis whose hash is `network`.
-    fn history(&self, network: Hash, height: Height) -> io::Result<History> {
-        let epochs = self.epochs();
-        if height == Height::GENESIS {
-            return Ok(History::new(epochs, network));
-        }
-        let epoch = epochs.of(height);
-        let start = self.epoch_start(epoch)?.ok_or_else(|| damaged("an epoch is missing"))?;
-        let roots = self.epoch_roots()?.into_iter().take(epoch as usize);
-        let mut history = History::after_epochs(epochs, roots, start.parent);
-        let hashes = self.block_hashes(epoch)?.into_iter().take(epochs.offset(height) as usize + 1);
-        for hash in hashes.skip(usize::from(epoch == 0)) {
+    /// The position after the last header, of the network whose genesis hash is `network`. After
+    /// a skip, the tree of epochs may not be known yet.
+    fn history(&self, network: Hash) -> io::Result<Option<History>> {
+        let (epochs, tip) = (self.epochs(), self.extent().headers);
+        let Some(sealed) = self.epoch_tree().frontier() else { return Ok(None) };
+        let epoch = sealed.size();
+        let parent = match self.epoch_start(epoch)? {
+            Some(start) => start.parent,
+            None => self.tip_hash(network)?,
+        };
+        let mut history = History::after_epochs(epochs, sealed, parent);
+        for hash in self.block_hashes(epoch)?.into_iter().skip(usize::from(epoch == 0)) {
             history.push(hash);
         }
-        if history.height() == height { Ok(history) } else { Err(damaged("headers are missing")) }
+        if history.height() == tip {
+            Ok(Some(history))
+        } else {
+            Err(damaged("headers are missing"))
+        }
+    }
+
+    /// The hash of the last block, whose header is not held right after a skip.
+    fn tip_hash(&self, network: Hash) -> io::Result<Hash> {
+        let gap = self.gap();
+        let tip = self.header(self.extent().headers)?.map(|tip| tip.hash());
+        Ok(tip.or(gap.map(|gap| gap.last_hash)).unwrap_or(network))
+    }
+
+    /// The position before the held header at `height`.
+    fn cursor_before(&self, height: Height) -> io::Result<EpochCursor> {
+        let (epochs, epoch) = (self.epochs(), self.epochs().of(height));
+        let start = self.epoch_start(epoch)?.ok_or_else(|| damaged("an epoch is missing"))?;
+        let mut cursor = EpochCursor::new(epochs, epoch, start.parent, start.earlier_epochs);
+        if height > cursor.next_height() {
+            let hashes = self.block_hashes(epoch)?.into_iter().take(epochs.offset(height) as usize);
+            hashes.skip(usize::from(epoch == 0)).for_each(|hash| cursor.push(hash));
+        }
+        if cursor.next_height() == height {
+            Ok(cursor)
+        } else {
+            Err(damaged("headers are missing"))
+        }
     }
 }
 

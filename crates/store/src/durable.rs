@@ -69,6 +69,8 @@ pub(crate) fn discard(draft: &Path) {
 pub(crate) fn lock(dir: &Path) -> io::Result<std::fs::File> {
     create_dir(dir)?;
     let (file, _) = File::open(dir)?.into_parts();
+    // Whoever made it, or a folder in it, may not have synced the name.
+    sync_name(dir).and_then(|()| file.sync_all())?;
     match file.try_lock() {
         Ok(()) => Ok(file),
         Err(TryLockError::Error(error)) => Err(error),

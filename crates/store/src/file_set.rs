@@ -23,6 +23,26 @@ struct Slot {
     file: Mutex<Option<FrameFile>>,
 }
 
+impl Slot {
+    fn sync(&self) -> io::Result<()> {
+        let sync = self.file.lock().as_mut().map(FrameFile::start_sync);
+        sync.map_or(Ok(()), |sync| sync())
+    }
+}
+
+/// One file of a [`FileSet`], for [`FileSet::write_apart`].
+#[derive(Clone, Copy)]
+pub(crate) struct Appender<'a> {
+    files: &'a FileSet,
+    slot: &'a Slot,
+}
+
+impl Appender<'_> {
+    pub fn append(self, key: u64, value: &(impl BorshSerialize + ?Sized)) -> io::Result<()> {
+        self.files.append_to(self.slot, key, value)
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct FileSet {
     pub folder: Folder,
@@ -93,9 +113,30 @@ impl FileSet {
     ) -> io::Result<()> {
         let slot = self.slot(number);
         self.mark_unsynced(&slot)?;
+        self.append_to(&slot, key, value)
+    }
+
+    /// Runs `write` on one file, and syncs that file alone. This is for a second writer, whose
+    /// bytes a commit's sync should not have to wait for.
+    pub fn write_apart(
+        &self,
+        number: u64,
+        write: impl FnOnce(Appender<'_>) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let slot = self.slot(number);
+        write(Appender { files: self, slot: &slot })?;
+        slot.sync()
+    }
+
+    fn append_to(
+        &self,
+        slot: &Slot,
+        key: u64,
+        value: &(impl BorshSerialize + ?Sized),
+    ) -> io::Result<()> {
         match &mut *slot.file.lock() {
             Some(file) => file.append(key, value),
-            closed => closed.insert(self.open_file(number, true)?).append(key, value),
+            closed => closed.insert(self.open_file(slot.number, true)?).append(key, value),
         }
     }
 
@@ -112,11 +153,7 @@ impl FileSet {
 
     pub fn sync(&self) -> io::Result<()> {
         let unsynced = std::mem::take(&mut *self.unsynced.lock());
-        for slot in unsynced {
-            let sync = slot.file.lock().as_mut().map(FrameFile::start_sync);
-            sync.map_or(Ok(()), |sync| sync())?;
-        }
-        Ok(())
+        unsynced.iter().try_for_each(|slot| slot.sync())
     }
 
     /// Runs `change` on the file's name, and lets later reads open it afresh. Reads that have
@@ -126,6 +163,16 @@ impl FileSet {
         let mut file = slot.file.lock();
         *file = None;
         change()
+    }
+
+    /// Lets the next use find the file's end afresh, if damage has cut it short.
+    pub fn reopen_if_cut(&self, number: u64) -> io::Result<()> {
+        let slot = self.slot(number);
+        let mut file = slot.file.lock();
+        match file.as_mut() {
+            Some(open) if open.is_cut_short()? => open.sync().map(|()| *file = None),
+            _ => Ok(()),
+        }
     }
 
     pub fn remove(&self, number: u64) -> io::Result<()> {

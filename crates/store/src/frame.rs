@@ -14,6 +14,12 @@ pub(crate) fn damaged(path: &Path, cause: impl std::fmt::Display) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, format!("{}: {cause}", path.display()))
 }
 
+/// Whether a read of something that was written failed because it is no longer there.
+pub(crate) fn is_damage(error: &io::Error) -> bool {
+    use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+    matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)
+}
+
 fn with_checksum(mut bytes: Vec<u8>, seed: u32) -> Vec<u8> {
     bytes.extend(checksum(seed, &bytes).to_le_bytes());
     bytes
@@ -99,6 +105,11 @@ impl Head {
         Self::BYTES as u64 + u64::from(self.len)
     }
 
+    /// Tells the frame from others of its key.
+    pub fn stamp(&self) -> (u32, u32) {
+        (self.len, self.payload_checksum)
+    }
+
     pub fn matches(&self, payload: &[u8]) -> bool {
         payload.len() == self.len as usize && checksum(0, payload) == self.payload_checksum
     }
@@ -124,8 +135,12 @@ impl Framing {
         let len =
             payload.len().try_into().map_err(|_| io::Error::other("a frame is over 4 GiB"))?;
         let fields = Head { key, len, payload_checksum: checksum(0, payload) };
-        head.copy_from_slice(&with_checksum(encode(&fields), self.0));
+        head.copy_from_slice(&self.head_bytes(fields));
         Ok(fields)
+    }
+
+    pub fn head_bytes(self, head: Head) -> Vec<u8> {
+        with_checksum(encode(&head), self.0)
     }
 
     /// The head with which `bytes` start, if it is intact.

@@ -2,6 +2,9 @@
 //!
 //! An append first syncs the file if much is unsynced. So a crash can spoil only a short tail, and
 //! opening checks the payloads of that alone. The others are checked when they are read.
+//!
+//! That tail may also be in memory alone: after a failed sync, Linux keeps the pages and calls them
+//! clean. So the first sync of a file writes the tail again.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -14,7 +17,7 @@ use fs_err::{File, OpenOptions};
 
 use crate::cache;
 use crate::durable::{self, MAX_UNSYNCED_BYTES};
-use crate::frame::{Head, Preamble, damaged};
+use crate::frame::{Head, Preamble, damaged, is_damage};
 
 /// Where a frame is. Reading it takes no lock.
 #[derive(Debug, Clone)]
@@ -48,6 +51,10 @@ impl Place {
         cache::evict(&self.file, 0..self.end());
     }
 
+    pub fn stamp(&self) -> (u32, u32) {
+        self.head.stamp()
+    }
+
     pub fn payload_bytes(&self) -> u64 {
         self.head.len.into()
     }
@@ -68,6 +75,8 @@ pub(crate) struct FrameFile {
     /// `None` until the file is first synced: what it held when it was opened may be unsynced.
     unsynced: Option<u64>,
     has_torn_tail: bool,
+    /// The last frames that it was opened with, until the first sync has written them again.
+    doubtful: Vec<Place>,
 }
 
 impl FrameFile {
@@ -85,8 +94,9 @@ impl FrameFile {
         if end < len {
             tracing::warn!(path = %path.display(), bytes = len - end, "ignoring a torn tail");
         }
+        let doubtful = places[first_doubtful(&places)..].to_vec();
         let places = places.into_iter().map(|place| (place.head.key, place)).collect();
-        Ok(Self { file, preamble, places, end, unsynced: None, has_torn_tail: end < len })
+        Ok(Self { file, preamble, places, end, unsynced: None, has_torn_tail: end < len, doubtful })
     }
 
     fn intact_frames(file: &Arc<File>, preamble: Preamble, len: u64) -> io::Result<Vec<Place>> {
@@ -99,9 +109,12 @@ impl FrameFile {
             places.push(Place { file: Arc::clone(file), start, head });
             start += head.frame_bytes();
         }
-        let doubtful =
-            places.last().map_or(0, |last| last.start.saturating_sub(MAX_UNSYNCED_BYTES));
-        for index in places.partition_point(|place| place.start < doubtful)..places.len() {
+        for index in first_doubtful(&places)..places.len() {
+            // One that a later frame of its key has replaced was damaged, and not torn.
+            let key = places[index].head.key;
+            if places[index + 1..].iter().any(|later| later.head.key == key) {
+                continue;
+            }
             match places[index].bytes() {
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                     places.truncate(index);
@@ -117,6 +130,11 @@ impl FrameFile {
         self.places.get(&key).cloned()
     }
 
+    /// Whether the file has lost bytes since it was opened.
+    pub fn is_cut_short(&self) -> io::Result<bool> {
+        Ok(self.file.metadata()?.len() < self.end)
+    }
+
     /// In rising order.
     pub fn keys(&self) -> Vec<u64> {
         self.places.keys().copied().collect()
@@ -129,12 +147,25 @@ impl FrameFile {
 
     pub fn drop_torn_tail(&mut self) -> io::Result<()> {
         if std::mem::take(&mut self.has_torn_tail) {
+            self.keep_long_tail()?;
             self.file.set_len(self.end)?;
             self.sync()?;
         }
         Ok(())
     }
 
+    /// A crash tears little. Much more follows a damaged head, and may be the only copy.
+    fn keep_long_tail(&self) -> io::Result<()> {
+        if self.file.metadata()?.len() - self.end > 2 * MAX_UNSYNCED_BYTES {
+            let copy = self.file.path().with_added_extension("damaged");
+            tracing::warn!(copy = %copy.display(), "keeping a copy of a file with a damaged tail");
+            fs_err::copy(self.file.path(), &copy)?;
+            File::open(&copy)?.sync_data().and_then(|()| durable::sync_name(&copy))?;
+        }
+        Ok(())
+    }
+
+    /// Adds a frame, unless the file has just that one, intact.
     pub fn append(&mut self, key: u64, value: &(impl BorshSerialize + ?Sized)) -> io::Result<()> {
         self.drop_torn_tail()?;
         if self.unsynced.unwrap_or(self.end) >= MAX_UNSYNCED_BYTES {
@@ -143,6 +174,10 @@ impl FrameFile {
         let mut bytes = if self.end == 0 { self.preamble.to_bytes() } else { Vec::new() };
         let start = self.end + bytes.len() as u64;
         let head = self.preamble.framing().push(&mut bytes, key, value)?;
+        let same = self.places.get(&key).filter(|held| held.head == head);
+        if same.is_some_and(|held| held.bytes().is_ok_and(|held| held == bytes[Head::BYTES..])) {
+            return Ok(());
+        }
         self.file.write_all_at(&bytes, self.end)?;
         self.end += bytes.len() as u64;
         self.unsynced = self.unsynced.map(|unsynced| unsynced + bytes.len() as u64);
@@ -157,9 +192,32 @@ impl FrameFile {
     /// Gives the slow part of a sync, to run with no lock held and before the next append.
     pub fn start_sync(&mut self) -> impl FnOnce() -> io::Result<()> + use<> {
         let (file, is_first) = (Arc::clone(&self.file), self.unsynced.replace(0).is_none());
+        let (doubtful, preamble) = (std::mem::take(&mut self.doubtful), self.preamble);
         move || {
+            doubtful.iter().try_for_each(|place| write_again(place, preamble))?;
             file.sync_data()?;
             if is_first { durable::sync_name(file.path()) } else { Ok(()) }
         }
     }
+}
+
+/// The index of the first frame that an earlier process may have left unsynced.
+fn first_doubtful(places: &[Place]) -> usize {
+    let start = places.last().map_or(0, |last| last.start.saturating_sub(MAX_UNSYNCED_BYTES));
+    places.partition_point(|place| place.start < start)
+}
+
+fn write_again(place: &Place, preamble: Preamble) -> io::Result<()> {
+    let payload = match place.bytes() {
+        Ok(payload) => payload,
+        // It lies before a torn tail and was synced long ago. Whoever reads it finds the damage.
+        Err(error) if is_damage(&error) => return Ok(()),
+        Err(error) => return Err(error),
+    };
+    let is_first = place.start == Preamble::BYTES as u64;
+    let mut bytes = if is_first { preamble.to_bytes() } else { Vec::new() };
+    let start = place.start - bytes.len() as u64;
+    bytes.extend(preamble.framing().head_bytes(place.head));
+    bytes.extend(payload);
+    place.file.write_all_at(&bytes, start)
 }

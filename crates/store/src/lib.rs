@@ -14,6 +14,7 @@ mod index;
 mod layout;
 mod probe;
 mod record;
+mod small_files;
 mod snapshots;
 
 pub use archive::{Archive, ArchiveWriter, EpochWriter, Items};

@@ -3,10 +3,13 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
+use keyturn_api::{NextCommittee, paths};
 use keyturn_chain::control::Applicant;
 use keyturn_chain::control::view::GovernanceView;
-use keyturn_chain::{Genesis, ValidatorId, Weight};
+use keyturn_chain::{Checkpoint, Genesis, Trust, ValidatorId, Weight};
+use keyturn_client::Node;
 use keyturn_crypto::Keyring;
+use keyturn_files::AnchorFile;
 use keyturn_ledger::State;
 use keyturn_node::home::PeerAddress;
 use keyturn_node::{Config, Home};
@@ -15,11 +18,11 @@ use serde_json::json;
 
 use super::block_on;
 use crate::failure::{BAD_INPUT, Result, WithCode, failure};
-use crate::files;
 use crate::operator::ceremony::{self, Candidate};
 use crate::operator::{Descriptor, Link};
 use crate::output::Report;
 use crate::timeout::Timeout;
+use crate::{files, source};
 
 #[derive(Debug, clap::Args)]
 pub struct Init {
@@ -45,6 +48,8 @@ pub struct Init {
     #[arg(long, value_name = "URL")]
     node: Option<String>,
     #[command(flatten)]
+    trusted: Trusted,
+    #[command(flatten)]
     timeout: Timeout,
 }
 
@@ -59,7 +64,23 @@ pub struct Join {
     #[arg(long, value_name = "URL")]
     node: String,
     #[command(flatten)]
+    trusted: Trusted,
+    #[command(flatten)]
     timeout: Timeout,
+}
+
+#[derive(Debug, clap::Args)]
+struct Trusted {
+    /// Have the node believe only the history of this block: HEIGHT:HASH, or a file from
+    /// `checkpoint take`
+    #[arg(long, value_name = "CHECKPOINT", env = "KEYTURN_CHECKPOINT")]
+    checkpoint: Option<String>,
+}
+
+impl Trusted {
+    fn checkpoint(&self) -> Result<Option<Checkpoint>> {
+        self.checkpoint.as_deref().map(|text| Ok(source::read_checkpoint(text)?.0)).transpose()
+    }
 }
 
 pub fn founder_id(genesis: &Genesis, keyring: &Keyring) -> Option<ValidatorId> {
@@ -71,6 +92,7 @@ impl Init {
     pub fn run(self) -> Result<Report> {
         let (home, genesis) = (Home::new(&self.home), files::read_genesis(&self.genesis)?);
         ceremony::require_unused(&home)?;
+        let checkpoint = self.trusted.checkpoint()?;
         let keyring = home.keys().and_then(|keys| keys.keyring()).code(BAD_INPUT)?;
         let identity = (!keyring.0.is_empty()).then(|| self.identify(&genesis, &keyring));
         let (validator, is_new) = identity.transpose()?.unzip();
@@ -87,7 +109,7 @@ impl Init {
         home.write_genesis(&genesis)?;
         let Self { p2p, api, peers, .. } = self;
         // Last, so that an attempt that fails can be made again.
-        home.write_config(&Config { validator, p2p, api, peers, ..Config::default() })?;
+        home.write_config(&Config { validator, checkpoint, p2p, api, peers, ..Config::default() })?;
 
         let role = validator.map_or("a follower".to_owned(), |id| format!("validator {id}"));
         let text = format!("{} is the home of {role}", home.dir().display());
@@ -117,11 +139,30 @@ impl Init {
 
 impl Join {
     pub fn run(self) -> Result<Report> {
-        let (link, network) = (Link::new(&self.node)?, files::read_genesis(&self.genesis)?.hash());
+        let (link, genesis) = (Link::new(&self.node)?, files::read_genesis(&self.genesis)?);
+        let network = genesis.hash();
         let view = block_on(self.timeout.wait_for("the node", link.view()))?;
         link.require_network(&view, network)?;
+        if let Some(checkpoint) = self.trusted.checkpoint()? {
+            self.anchor_at(&genesis, checkpoint)?;
+        }
         let signer = self.candidate.signer(view.suite)?;
         let Candidate { operator, weight, out, .. } = self.candidate;
         Descriptor::Applicant(Applicant::sign(&network, operator, weight, &signer)).publish(&out)
+    }
+
+    /// Writes the home's anchor, since its `config.toml` comes only with `init`.
+    fn anchor_at(&self, genesis: &Genesis, checkpoint: Checkpoint) -> Result<()> {
+        let (node, path) =
+            (Node::new(&self.node)?, paths::fill(paths::NEXT_COMMITTEE, checkpoint.height));
+        let asked = async { Ok(node.get_binary(&path, &()).await?) };
+        let NextCommittee { header, committee } =
+            block_on(self.timeout.wait_for("the node", asked))?;
+        let mut trust = Trust::new(genesis, Some(checkpoint))?;
+        trust.start_at_checkpoint(header.0, &committee.0)?;
+        let file = AnchorFile::new(&self.candidate.home, genesis.hash());
+        let anchor = trust.anchor().expect("the checkpoint's header names a committee");
+        file.advance(&anchor, |old| trust.includes(old))?;
+        Ok(())
     }
 }

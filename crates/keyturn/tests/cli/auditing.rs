@@ -60,7 +60,8 @@ fn three_eras_pass_every_depth_from_the_node_and_from_an_export_made_in_parts() 
     let full = sandbox.ok(&format!("{AUDIT} --node {url} --depth all --checkpoint {checkpoint}"));
     let network = json!(keyturn::files::read_genesis(&net.network.genesis).unwrap().hash());
     assert_eq!((&full["network"], &full["checkpoint"]), (&network, &json!(checkpoint)));
-    let (changes, eras) = (full["changes"].as_array().unwrap(), full["eras"].as_array().unwrap());
+    let (changes, eras) =
+        (full["changes"].as_array().unwrap(), full["era_times"].as_array().unwrap());
     assert_eq!(changes.len(), 2);
     for (change, era) in changes.iter().zip(&eras[1..]) {
         assert_eq!((&change["height"], &change["time"]), (&era["from_height"], &era["from_time"]));

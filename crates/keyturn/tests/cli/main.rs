@@ -12,6 +12,7 @@ mod following;
 mod forgery;
 mod full_disk;
 mod golden;
+mod history;
 mod hostile;
 mod keys;
 mod load;

@@ -5,7 +5,7 @@ use std::num::{NonZeroU32, NonZeroUsize};
 use std::thread::available_parallelism;
 use std::{fmt, str::FromStr};
 
-use keyturn_chain::ValidatorId;
+use keyturn_chain::{Checkpoint, ValidatorId};
 use serde::{Deserialize, Serialize};
 
 /// The longest name that DNS allows.
@@ -18,6 +18,8 @@ const USUAL_WORKERS: NonZeroUsize = NonZeroUsize::new(4).unwrap();
 pub struct Config {
     /// The validator that this node runs. A node without one only follows and serves.
     pub validator: Option<ValidatorId>,
+    /// A block that its history must include. It trusts no committee from before that.
+    pub checkpoint: Option<Checkpoint>,
     /// Where it listens for other nodes.
     pub p2p: SocketAddr,
     /// Where it listens for HTTP.
@@ -54,6 +56,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             validator: None,
+            checkpoint: None,
             p2p: (Ipv4Addr::LOCALHOST, 7600).into(),
             api: (Ipv4Addr::LOCALHOST, 7601).into(),
             admin: None,

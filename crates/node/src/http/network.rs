@@ -7,7 +7,7 @@ use keyturn_api::{Absence, Missing, NetworkStatus};
 use keyturn_chain::{Committee, Member, Weight};
 use keyturn_crypto::ProtocolVersion;
 use keyturn_protocol::{Attendance, Standing};
-use keyturn_storage::Proofs;
+use keyturn_storage::{ChainReader, Proofs};
 
 use super::App;
 use crate::mesh::Contact;

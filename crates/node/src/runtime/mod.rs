@@ -18,7 +18,7 @@ pub(crate) use disk::{DiskTrouble, DiskWatch};
 pub(crate) use inbox::{Command, Inbox};
 use keyturn_protocol::executor::{self, Executor};
 use keyturn_protocol::{Replica, Settings};
-use keyturn_storage::Proofs;
+use keyturn_storage::{ChainReader, ChainWriter, Proofs};
 use keyturn_store::{ChainStore, DiskProbe, SigningRecord};
 use net::Net;
 use process::Priority;
@@ -47,7 +47,8 @@ pub fn run(home: &Home) -> Result<()> {
     let api = process::listen(config.api, "HTTP")?;
     let admin = config.admin.map(|address| process::listen(address, "operators")).transpose()?;
 
-    let store = ChainStore::open(&home.data_dir(), &genesis).context("cannot open the chain")?;
+    let store = ChainStore::open_in_home(home.dir(), &home.data_dir(), &genesis);
+    let store = store.context("cannot open the chain")?;
     let (record, recovered) =
         SigningRecord::open(&home.data_dir()).context("cannot open the signing record")?;
     let probe = DiskProbe::new(&home.data_dir()).context("cannot write to the disk")?;
@@ -58,6 +59,7 @@ pub fn run(home: &Home) -> Result<()> {
         keyring: keyring.clone(),
         archive: config.retention.keep_certificates,
         body_blocks: config.retention.body_blocks,
+        checkpoint: config.checkpoint,
         ..executor::Settings::default()
     };
     let executor = Executor::new(&genesis, settings, store.clone())?;
@@ -69,6 +71,12 @@ pub fn run(home: &Home) -> Result<()> {
     let first = store.newest_committee().saturating_sub(RECENT_COMMITTEES as u32);
     for committee in store.link_committees(first).context("cannot read the schedule")? {
         credentials.push(committee);
+    }
+    // A wiped node does not go back to knowing its peers by the keys of genesis.
+    if let Some(anchor) =
+        store.anchor()?.filter(|it| it.committee.number > store.newest_committee())
+    {
+        credentials.push(anchor.committee);
     }
     let (limit, needed) =
         (descriptors::limit(), descriptors::needed(credentials.newest().members.len()));

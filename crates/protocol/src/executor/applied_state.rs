@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use keyturn_chain::{Body, Certificate, EpochCursor, Genesis, Header, Height, History, Verified};
+use keyturn_chain::{Body, Certificate, EpochCursor, Genesis, Header, Height, Verified};
 use keyturn_ledger::{Execution, Mismatch, State};
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 
@@ -19,7 +19,7 @@ pub(crate) struct AppliedState {
     /// It rises before the state shows a block, so that no reader of the state is ahead of it.
     pub reached: Arc<RwLock<Reached>>,
     /// After the state's block. It trails the chain's while the node catches up.
-    position: Option<History>,
+    position: Option<EpochCursor>,
     loading: Option<Loading>,
     /// Blocks that are applied, and not yet known to be durable.
     unsettled: Vec<Arc<Committed>>,
@@ -50,12 +50,12 @@ impl AppliedState {
 
     /// The state's height, if there is a state.
     pub fn height(&self) -> Option<Height> {
-        self.position.as_ref().map(History::height)
+        self.position.as_ref().map(|cursor| cursor.next_height().back(1))
     }
 
     /// The state and the position after it, if `height` is the open one.
     pub fn open(&self, height: Height) -> Option<(MappedRwLockReadGuard<'_, State>, &EpochCursor)> {
-        let cursor = self.position.as_ref()?.cursor();
+        let cursor = self.position.as_ref()?;
         Some((self.state().filter(|_| cursor.next_height() == height)?, cursor))
     }
 
@@ -91,21 +91,22 @@ impl AppliedState {
 
     /// Frees the state, to make room for another. [`Self::load`] brings it back.
     pub fn unload(&mut self) {
-        self.position = None;
+        (self.position, self.loading) = (None, None);
         let _old = self.shared.write().take();
     }
 
     /// Takes a state that was checked against the chain, in place of any other.
-    pub fn install(&mut self, chain: &Chain, state: State) -> Result<(), Stop> {
+    pub fn install(&mut self, chain: &mut Chain, state: State) -> Result<(), Stop> {
         self.loading = None;
         self.snapshots.take(chain, &state);
         self.show(chain, state)
     }
 
-    fn show(&mut self, chain: &Chain, state: State) -> Result<(), Stop> {
-        let (height, schedule) = (state.height(), chain.schedule().clone());
-        let position = chain.storage.history(*schedule.network(), height)?;
-        let (hash, header) = (position.cursor().parent(), chain.header_of_state(height)?);
+    fn show(&mut self, chain: &mut Chain, state: State) -> Result<(), Stop> {
+        let height = state.height();
+        chain.cover(height)?;
+        let (position, schedule) = (chain.cursor_after(height)?, chain.schedule().clone());
+        let (hash, header) = (position.parent(), chain.header_of_state(height)?);
         self.position = Some(position);
         let applied = Applied { state, height, hash, header, schedule };
         self.reached.write().raise_to(&applied);
@@ -146,7 +147,10 @@ impl AppliedState {
             Err(error) => Err(damage_or_stop(error)),
         };
         let mut work = 0;
-        let applied = replayed.map(|(header, done)| work = self.apply(chain, header, done));
+        let applied = replayed.and_then(|(header, done)| {
+            work = self.apply(chain, header, done)?;
+            Ok(())
+        });
         if let Some(damage) = Failure::lie(applied)? {
             tracing::warn!(
                 height = height.0,
@@ -201,12 +205,17 @@ impl AppliedState {
             levels: execution.paths.clone(),
             certificate,
         }));
-        Ok(self.apply(chain, header, execution))
+        self.apply(chain, header, execution)
     }
 
-    fn apply(&mut self, chain: &Chain, header: Header, execution: Execution) -> u64 {
+    fn apply(&mut self, chain: &Chain, header: Header, execution: Execution) -> Result<u64, Stop> {
         let (hash, work) = (header.hash(), snapshots::work(&execution.body));
-        self.position.as_mut().expect("a block is applied to a state").push(hash);
+        let position = self.position.as_mut().expect("a block is applied to a state");
+        if chain.epochs().is_last(header.height) {
+            *position = chain.cursor_after(header.height)?;
+        } else {
+            position.push(hash);
+        }
         let mut shared = self.shared.write();
         let applied = shared.as_mut().expect("a block is applied to a state");
         applied.state.apply(execution);
@@ -216,7 +225,7 @@ impl AppliedState {
         if self.snapshots.count(work, applied.state.approximate_bytes()) {
             self.snapshots.take(chain, &applied.state);
         }
-        work
+        Ok(work)
     }
 
     /// Makes all blocks so far durable, and only then tells of them.

@@ -4,43 +4,201 @@ use std::io;
 use std::sync::Arc;
 
 use keyturn_chain::{
-    Body, Certificate, CheckedRun, Committee, Epochs, Genesis, Handover, Header, HeaderRun, Height,
-    History, Rejection, Schedule, StoredHeader, Verified,
+    Body, Certificate, CheckedRun, Checkpoint, Committee, EpochCursor, Epochs, Genesis, Handover,
+    Header, HeaderRun, Height, History, Rejection, Schedule, StoredHeader, TrustAnchor, Verified,
 };
-use keyturn_crypto::ProtocolVersion;
+use keyturn_crypto::{Hash, ProtocolVersion};
+use keyturn_storage::{Append, ChainWriter, EpochStart, Gap, Proofs, damaged};
 
-use super::{Failure, Stop};
+use super::trusted::{RequiredBlock, Trusted};
+use super::{Failure, Settings, Stop};
 use crate::sync::Stretch;
-use keyturn_storage::{Append, ChainWriter, EpochStart, Proofs, damaged};
 
 pub(crate) struct Chain {
     pub storage: Box<dyn ChainWriter + Send>,
+    pub trusted: Trusted,
+    /// It ends with the store's newest committee, and reaches back only as far as was needed.
     schedule: Arc<Schedule>,
-    /// After the last stored header.
-    history: History,
+    /// That of the last stored header, or of the block that the chain has just skipped to.
+    height: Height,
+    /// The position after that block. After a skip it may be unknown until the gap is closed.
+    history: Option<History>,
+    /// The checkpoint from whose committee the chain's newest is known to descend.
+    tied_to: Option<Checkpoint>,
+    /// The number of the newest committee that was offered to the anchor's file.
+    anchored: Option<u32>,
     newest_version: ProtocolVersion,
     /// The last one that sync verified, so that its block can be announced with it.
     certificate: Option<Arc<Verified<Certificate>>>,
     is_synced: bool,
 }
 
+/// Where a chain goes on after a skip: the start of an epoch.
+pub(crate) struct Landing {
+    /// The last block before it.
+    pub last: Checkpoint,
+    pub history: Option<History>,
+    pub committee: Committee,
+}
+
 impl Chain {
+    /// Takes the stored handovers as they are, since each was verified before it was stored. So a
+    /// start costs the same however many there are.
     pub fn open(
         genesis: &Genesis,
         storage: Box<dyn ChainWriter + Send>,
-        newest_version: ProtocolVersion,
+        settings: &Settings,
     ) -> Result<Self, Stop> {
-        let mut schedule = Schedule::new(genesis).map_err(Stop::Schedule)?;
-        require_known(schedule.newest(), newest_version)?;
-        for handover in storage.handovers(1) {
-            let handover = handover?;
-            require_known(&handover.committee, newest_version)?;
-            schedule.hand_over(&handover).map_err(Stop::Schedule)?;
+        let trusted = Trusted::new(settings.checkpoint, storage.anchor()?, &storage.anchor_name());
+        let mut chain = Self {
+            schedule: Arc::new(Schedule::new(genesis).map_err(Stop::Schedule)?),
+            height: storage.extent().headers,
+            history: storage.history(genesis.hash())?,
+            tied_to: None,
+            anchored: None,
+            newest_version: settings.newest_version,
+            certificate: None,
+            // An earlier life may have written what it never synced.
+            is_synced: false,
+            storage,
+            trusted,
+        };
+        chain.load_schedule()?;
+        chain.check_trusted_blocks()?;
+        // A checkpoint above the chain is met on the way, and one in a gap only afterwards.
+        let is_met = |block: &Checkpoint| block.height >= chain.storage.headers_from();
+        let by_anchor = chain.trusted.tied_anchor().and_then(|anchor| anchor.checkpoint);
+        chain.tied_to = chain.trusted.checkpoint.filter(is_met).or(by_anchor);
+        Ok(chain)
+    }
+
+    fn load_schedule(&mut self) -> Result<(), Stop> {
+        let number = self.storage.newest_committee();
+        let (header, newest) = match self.storage.handover(number)? {
+            Some(Handover { header, committee, .. }) => (Some(header), committee),
+            None => (None, self.committee(number)?),
+        };
+        require_known(&newest, self.newest_version)?;
+        let schedule = match header {
+            Some(header) => self.schedule.starting_at(&header, &newest),
+            None => self.schedule.starting_with(&newest),
+        };
+        self.schedule = Arc::new(schedule.map_err(Stop::Schedule)?);
+        self.learn_eras();
+        Ok(self.cover(self.height)?)
+    }
+
+    /// Below a gap, only the anchor knows the eras.
+    fn learn_eras(&mut self) {
+        let (stored, schedule) = (self.storage.eras(), Arc::make_mut(&mut self.schedule));
+        schedule.learn_earlier_eras(&stored);
+        let remembered = self.trusted.anchor.iter().flat_map(|anchor| &anchor.eras);
+        let earlier = remembered.filter(|era| era.from_height < stored[0].from_height);
+        schedule.learn_earlier_eras(&earlier.copied().collect::<Vec<_>>());
+    }
+
+    fn committee(&self, number: u32) -> io::Result<Committee> {
+        let committee = self.storage.committee(number)?;
+        committee.ok_or_else(|| damaged(format_args!("committee {number} is missing")))
+    }
+
+    /// Extends the schedule back to `height`, or as far toward it as the store reaches.
+    pub fn cover(&mut self, height: Height) -> io::Result<()> {
+        while !self.schedule.covers(height)
+            && let Some(handover) = self.storage.handover(self.schedule.first().number)?
+        {
+            let earlier = self.committee(handover.committee.number - 1)?;
+            Arc::make_mut(&mut self.schedule)
+                .prepend(&handover.header, &earlier)
+                .map_err(damaged)?;
         }
-        let history = storage.history(*schedule.network(), storage.extent().headers)?;
-        let schedule = Arc::new(schedule);
-        // An earlier life may have written what it never synced.
-        Ok(Self { storage, schedule, history, newest_version, certificate: None, is_synced: false })
+        Ok(())
+    }
+
+    fn check_trusted_blocks(&self) -> Result<(), Stop> {
+        for required in &self.trusted.blocks {
+            match self.storage.header(required.block.height) {
+                Ok(Some(header)) => required.check(Checkpoint::of(&header))?,
+                // Peers mend that epoch, and the next start checks it.
+                Err(_) if self.storage.damage().is_some() => {}
+                Ok(None) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes note that some of the gap has been filled.
+    pub fn on_past_checked(&mut self) -> Result<(), Stop> {
+        self.learn_eras();
+        if self.storage.gap().is_none() {
+            self.check_trusted_blocks()?;
+            if self.history.is_none() {
+                self.history = self.storage.history(*self.schedule.network())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A trusted block that the chain has yet to reach.
+    pub fn required(&self) -> Option<&RequiredBlock> {
+        self.trusted.ahead_of(self.height)
+    }
+
+    /// Whether it can take no header until it skips, or its gap closes.
+    pub fn is_cut_off(&self) -> bool {
+        let is_later = |it: &RequiredBlock| self.epochs().of(it.block.height) > self.open_epoch();
+        self.history.is_none() || self.required().is_some_and(is_later)
+    }
+
+    /// Whether the node may act on its chain: have a state, and vote.
+    pub fn is_usable(&self) -> bool {
+        self.history.is_some() && self.required().is_none()
+    }
+
+    /// Whether a state of `height` can be checked against the chain, and brought up to its tip.
+    pub fn can_hold_state(&self, height: Height) -> bool {
+        let is_held = self.storage.gap().is_none() || height >= self.storage.headers_from();
+        self.is_usable() && is_held && height <= self.height
+    }
+
+    /// Leaves a gap up to `landing`. `anchor` is of the schedule that has verified the way there.
+    pub fn skip(&mut self, landing: Landing, anchor: Option<TrustAnchor>) -> Result<(), Stop> {
+        let Landing { last, history, committee } = landing;
+        require_known(&committee, self.newest_version)?;
+        self.sync()?;
+        let (start, mut earlier_tips) = match self.storage.gap() {
+            Some(gap) => (gap.epochs.start, gap.earlier_tips),
+            None => (self.open_epoch(), Vec::new()),
+        };
+        let hash = self.storage.tip_hash(*self.schedule.network())?;
+        earlier_tips.push(Checkpoint { height: self.height, hash });
+        let anchor = anchor.filter(|anchor| anchor.committee == committee);
+        self.storage.skip(Gap {
+            epochs: start..self.epochs().of(last.height.next()),
+            last_hash: last.hash,
+            committee: Arc::new(committee),
+            sealed: history.as_ref().map(|history| history.sealed().clone()),
+            earlier_tips,
+        })?;
+        tracing::info!(
+            from = self.height.0,
+            to = last.height.0,
+            "skipping ahead; the past is checked later"
+        );
+        (self.height, self.history) = (last.height, history);
+        anchor.map_or(Ok(()), |anchor| self.remember(anchor))?;
+        self.load_schedule()
+    }
+
+    fn remember(&mut self, anchor: TrustAnchor) -> io::Result<()> {
+        let anchor = TrustAnchor { checkpoint: self.tied_to, ..anchor };
+        self.anchored = Some(anchor.committee.number);
+        if self.trusted.anchor.as_ref().is_none_or(|old| anchor.advances(old)) {
+            self.storage.advance_anchor(&anchor)?;
+            self.trusted.anchor = Some(Arc::new(anchor));
+        }
+        Ok(())
     }
 
     pub fn schedule(&self) -> &Arc<Schedule> {
@@ -51,9 +209,33 @@ impl Chain {
         self.schedule.epochs()
     }
 
-    /// The height of the last stored header.
     pub fn height(&self) -> Height {
-        self.history.height()
+        self.height
+    }
+
+    fn history(&self) -> &History {
+        self.history.as_ref().expect("a chain that is cut off takes no header and has no state")
+    }
+
+    /// The position after the block at `height`, whose header is held unless it is genesis.
+    pub fn cursor_after(&self, height: Height) -> io::Result<EpochCursor> {
+        if height == self.height {
+            return Ok(self.history().cursor().clone());
+        }
+        self.storage.cursor_before(height.next())
+    }
+
+    /// What the open epoch takes from the chain before it.
+    pub fn open_start(&self) -> io::Result<EpochStart> {
+        let cursor = self.history().cursor();
+        let fresh = EpochStart { parent: cursor.parent(), earlier_epochs: cursor.earlier_epochs() };
+        Ok(self.storage.epoch_start(self.open_epoch())?.unwrap_or(fresh))
+    }
+
+    /// Stops the node if the committee that the verified `header` names has a version that it does not know.
+    pub fn require_known(&self, header: &Header, next: &Committee) -> Result<(), Stop> {
+        let is_named = header.next_committee == next.hash();
+        if is_named { require_known(next, self.newest_version) } else { Ok(()) }
     }
 
     /// The epoch of the next header.
@@ -79,16 +261,13 @@ impl Chain {
     }
 
     /// Adds the committee that the committed `header` names for the next height.
-    pub fn hand_over(
+    fn hand_over(
         &mut self,
         header: &Verified<Header>,
         seal: &Certificate,
         committee: Arc<Committee>,
     ) -> Result<(), Failure> {
-        // Only a committee that the chain really names may stop the node.
-        if header.next_committee == committee.hash() {
-            require_known(&committee, self.newest_version)?;
-        }
+        self.require_known(header, &committee)?;
         Arc::make_mut(&mut self.schedule).append(header, &committee)?;
         let (header, committee) = (Header::clone(header), Committee::clone(&committee));
         Ok(self.storage.append_handover(&Handover { header, seal: seal.clone(), committee })?)
@@ -108,41 +287,65 @@ impl Chain {
             }
             return Ok(self.writer().put_certificate(certificate)?);
         }
-        self.history.check(&header)?;
+        self.history().check(&header)?;
         self.learn_successor(&header, certificate, Some(next_committee.clone()))?;
-        let mut history = self.history.clone();
+        let mut history = self.history().clone();
         let root = history.push(header.hash());
         Ok(self.append(history, root, &[header.stored()], &header, certificate)?)
     }
 
-    /// Verifies and stores headers that follow the stored ones.
-    pub fn append_stretch(&mut self, stretch: Stretch) -> Result<(), Failure> {
+    /// Verifies and stores headers that follow the stored ones, and says whether it could. Below a
+    /// required block no certificate is enough, so it takes only headers that reach that.
+    pub fn append_stretch(&mut self, stretch: Stretch) -> Result<bool, Failure> {
         let Stretch { headers, next_committee, committee, certificate } = stretch;
         let first = self.height().next();
         let (last, earlier) = headers.split_last().ok_or(Rejection::BrokenChain(first))?;
         if first + earlier.len() as u64 > self.epochs().last(self.open_epoch()) {
             return Err(Rejection::OtherEpoch.into());
         }
+        let end = first + headers.len() as u64;
+        if self.is_cut_off() || self.required().is_some_and(|it| it.block.height >= end) {
+            return Ok(false);
+        }
         let (mut history, current) =
-            (self.history.clone(), self.schedule.committee_at(first).hash());
+            (self.history().clone(), self.schedule.committee_at(first).hash());
         for stored in earlier {
-            history.push(history.cursor().expand(stored, current, current).hash());
+            let block = Checkpoint::of(&history.cursor().expand(stored, current, current));
+            self.refuse_if_excluded(block)?;
+            history.push(block.hash);
         }
         let last = history.cursor().expand(last, current, next_committee);
+        self.refuse_if_excluded(Checkpoint::of(&last))?;
         let certificate = self.schedule.verify(certificate)?;
         let last = self.schedule.committed(&last, &certificate)?;
         self.learn_successor(&last, &certificate, committee.map(Arc::new))?;
         let root = history.push(last.hash());
         self.append(history, root, &headers, &last, &certificate)?;
         self.certificate = Some(Arc::new(certificate));
-        Ok(())
+        Ok(true)
     }
 
-    /// Stores a whole epoch. The schedule must hold the committee that follows it.
-    pub fn append_run(&mut self, run: &HeaderRun, checked: &CheckedRun) -> Result<(), Failure> {
-        let mut history = self.history.clone();
+    /// Refuses a peer's block that stands where a trusted one does.
+    pub fn refuse_if_excluded(&self, offered: Checkpoint) -> Result<(), Failure> {
+        let is_rival =
+            |it: &&RequiredBlock| it.block.height == offered.height && it.block != offered;
+        let Some(RequiredBlock { block, source }) = self.trusted.blocks.iter().find(is_rival)
+        else {
+            return Ok(());
+        };
+        Err(Failure::Lie(format!("it has block {offered}, but {source} names {block}").into()))
+    }
+
+    /// Stores a whole epoch, and the committee that follows it if that is new.
+    pub fn append_run(
+        &mut self,
+        run: &HeaderRun,
+        checked: &CheckedRun,
+        successor: &Arc<Committee>,
+    ) -> Result<(), Failure> {
+        let mut history = self.history().clone();
         let root = history.extend(checked)?;
-        self.learn_successor(checked.last(), &run.certificate, None)?;
+        self.learn_successor(checked.last(), &run.certificate, Some(successor.clone()))?;
         Ok(self.append(history, root, &run.headers, checked.last(), &run.certificate)?)
     }
 
@@ -162,16 +365,14 @@ impl Chain {
     fn append(
         &mut self,
         history: History,
-        epoch_root: Option<keyturn_crypto::Hash>,
+        epoch_root: Option<Hash>,
         headers: &[StoredHeader],
         last: &Header,
         certificate: &Certificate,
     ) -> io::Result<()> {
-        let cursor = self.history.cursor();
-        let fresh = EpochStart { parent: cursor.parent(), earlier_epochs: cursor.earlier_epochs() };
-        let start = self.storage.epoch_start(self.open_epoch())?.unwrap_or(fresh);
+        let start = self.open_start()?;
         self.writer().append_headers(Append { start, headers, last, certificate, epoch_root })?;
-        self.history = history;
+        (self.height, self.history) = (last.height, Some(history));
         Ok(())
     }
 
@@ -189,17 +390,25 @@ impl Chain {
     ) -> Result<Option<Arc<Verified<Certificate>>>, Failure> {
         let at_hand = self.certificate.take_if(|held| held.statement.height == header.height);
         let Some(offered) = offered.filter(|_| at_hand.is_none()) else { return Ok(at_hand) };
+        self.cover(header.height)?;
         let certificate = self.schedule.verify(offered)?;
         self.schedule.committed(header, &certificate)?;
         self.writer().put_certificate(&certificate)?;
         Ok(Some(Arc::new(certificate)))
     }
 
+    /// Makes all writes durable, and then moves the anchor up to the newest handover among them.
     pub fn sync(&mut self) -> io::Result<()> {
-        if !std::mem::replace(&mut self.is_synced, true) {
-            self.storage.sync()?;
+        if std::mem::replace(&mut self.is_synced, true) {
+            return Ok(());
         }
-        Ok(())
+        self.storage.sync()?;
+        let is_new = self.anchored < Some(self.schedule.newest().number) && self.is_usable();
+        let is_stored = self.schedule.naming_header().is_some_and(|it| it.height <= self.height);
+        match (is_new && is_stored).then(|| self.schedule.anchor()).flatten() {
+            Some(anchor) => self.remember(anchor),
+            None => Ok(()),
+        }
     }
 
     fn writer(&mut self) -> &mut dyn ChainWriter {

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use keyturn_chain::merkle::Levels;
 use keyturn_chain::{
-    Body, Certificate, Contents, Genesis, Header, Height, Rejection, Schedule, ValidatorId,
-    Verified,
+    Body, Certificate, Checkpoint, Contents, Genesis, Header, Height, Rejection, Schedule,
+    ValidatorId, Verified,
 };
 use keyturn_crypto::{Hash, Keyring, ProtocolVersion, Suite};
 use keyturn_ledger::{Mismatch, State};
@@ -30,6 +30,11 @@ pub struct Settings {
     /// The least work between two snapshots, where a transfer is 1 and a block 50. Nodes can share
     /// a snapshot only if they agree on this, so only tests change it.
     pub snapshot_work: u64,
+    /// A block that the node's history must include.
+    pub checkpoint: Option<Checkpoint>,
+    /// A node that is this far behind skips to the tip, and checks the blocks before it afterwards.
+    /// The default is about what it checks in the time of the two round trips that a skip costs.
+    pub skip_blocks: u64,
 }
 
 impl Default for Settings {
@@ -41,6 +46,8 @@ impl Default for Settings {
             archive: false,
             body_blocks: None,
             snapshot_work: 200_000,
+            checkpoint: None,
+            skip_blocks: 200_000,
         }
     }
 }
@@ -142,6 +149,18 @@ pub enum Stop {
     Diverged(Height, Mismatch),
     #[error("the block that is committed at height {0} conflicts with this node's chain: {1}")]
     Conflict(Height, String),
+    #[error(
+        "two certified histories conflict: committee {committee} has certified block {offered}, \
+         which contradicts this node's chain. More than a third of the weight has signed both, or \
+         was restored from backups. Keep this node's data, which may be the only copy of the true \
+         history. The proofs are in {evidence}"
+    )]
+    Fork { committee: u32, offered: Checkpoint, evidence: String },
+    #[error(
+        "this node's verified history has block {found}, but {named_by} has {required}. Find out \
+         which is true, and keep a copy of both before you remove the other"
+    )]
+    OtherHistory { found: Checkpoint, required: Checkpoint, named_by: String },
 }
 
 /// Why evidence from a peer was not taken.

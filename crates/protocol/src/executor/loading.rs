@@ -36,9 +36,9 @@ pub(super) enum LoadStep {
 }
 
 impl Loading {
-    /// Starts on the newest snapshot, if there is one. No body from `end` on is stored.
+    /// Starts on the newest usable snapshot, if there is one. No body from `end` on is stored.
     pub fn start(chain: &Chain, end: Height) -> Option<Self> {
-        let from = chain.storage.snapshots().pop()?;
+        let from = chain.storage.snapshots().into_iter().rfind(|&at| chain.can_hold_state(at))?;
         Some(Self { from, end, stage: Stage::Manifest })
     }
 
@@ -73,7 +73,6 @@ impl Loading {
             Ok::<_, Failure>(part.ok_or(SnapshotError::Missing(index))?)
         };
         let stage = match stage {
-            Stage::Manifest if from > chain.height() => return Err(SnapshotError::Manifest.into()),
             Stage::Manifest => {
                 let header = chain.header_of_state(from)?;
                 Stage::Chunks(Restore::new(genesis, decode(&part(0)?)?, header.as_ref())?.into())

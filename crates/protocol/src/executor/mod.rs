@@ -8,25 +8,28 @@ mod chain;
 mod executions;
 mod forwarded;
 mod interface;
+mod job;
 mod loading;
 mod pre_verifier;
 mod snapshots;
+mod trusted;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use applied_state::AppliedState;
-pub(crate) use chain::Chain;
+pub(crate) use chain::{Chain, Landing};
 use executions::{Executions, Work};
 use forwarded::Forwarded;
 pub(crate) use interface::Failure;
 pub use interface::{Applied, Committed, Input, Now, Output, Reached, Settings, Shared, Stop};
+pub use job::Job;
 use keyturn_chain::{Certificate, Genesis, Height, Verified};
 use keyturn_crypto::ProtocolVersion;
 use keyturn_ledger::{Batch, Mismatch, Reporter};
 use parking_lot::RwLock;
 pub(crate) use snapshots::BLOCK_WORK;
-pub use snapshots::Job;
+pub(crate) use trusted::RequiredBlock;
 
 use crate::sync::Client;
 use crate::{Block, Done, Task, Tip};
@@ -53,14 +56,14 @@ impl Executor {
         settings: Settings,
         storage: impl ChainWriter + Send + 'static,
     ) -> Result<Self, Stop> {
-        let chain = Chain::open(genesis, Box::new(storage), settings.newest_version)?;
+        let chain = Chain::open(genesis, Box::new(storage), &settings)?;
         let mut applied_state = AppliedState::new(genesis, settings.snapshot_work);
         applied_state.load(&chain);
         Ok(Self {
             applied_state,
             executions: Executions::new(genesis),
             forwarded: Forwarded::new(genesis),
-            client: Client::new(genesis, &settings),
+            client: Client::new(genesis, &settings, &chain)?,
             reporter: Reporter::default(),
             announced: None,
             warned: None,
@@ -110,7 +113,7 @@ impl Executor {
             }
         }
         for (peer, response) in responses {
-            self.client.on_response(&mut self.chain, &self.applied_state, peer, response)?;
+            self.client.on_response(&mut self.chain, &mut self.applied_state, peer, response)?;
         }
         self.client.step(&mut self.chain, &mut self.applied_state, out)?;
         self.announce(&[], out)?;

@@ -3,12 +3,12 @@
 //! Their heights are a function of the chain, so every node can serve parts of the same one.
 
 use std::sync::Arc;
-use std::{fmt, io, iter};
+use std::{io, iter};
 
 use keyturn_chain::{Body, Height};
 use keyturn_ledger::{Frozen, State};
 
-use super::Chain;
+use super::{Chain, Job};
 use keyturn_storage::SnapshotDraft;
 
 /// The cost of replaying a block and a control message, where a transfer's is 1.
@@ -89,33 +89,17 @@ impl Snapshots {
     fn job(
         &self,
         height: Height,
-        draft: Box<dyn SnapshotDraft>,
-        parts: impl Iterator<Item = Vec<u8>> + Send + 'static,
+        mut draft: Box<dyn SnapshotDraft>,
+        mut parts: impl Iterator<Item = Vec<u8>> + Send + 'static,
     ) -> Job {
-        Job { height, draft, parts: Box::new(parts), _writing: self.writing.clone() }
-    }
-}
-
-/// Writes a snapshot, on any thread. One that is dropped costs only a longer replay.
-pub struct Job {
-    height: Height,
-    draft: Box<dyn SnapshotDraft>,
-    parts: Box<dyn Iterator<Item = Vec<u8>> + Send>,
-    _writing: Arc<()>,
-}
-
-impl Job {
-    pub fn run(mut self) -> io::Result<()> {
-        self.parts.try_for_each(|part| self.draft.append(&part))?;
-        self.draft.finish()?;
-        tracing::debug!(height = self.height.0, "wrote a snapshot");
-        Ok(())
-    }
-}
-
-impl fmt::Debug for Job {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("Job").field("height", &self.height).finish_non_exhaustive()
+        let writing = self.writing.clone();
+        Job::new("write a snapshot", move || {
+            let _writing = writing;
+            parts.try_for_each(|part| draft.append(&part))?;
+            draft.finish()?;
+            tracing::debug!(height = height.0, "wrote a snapshot");
+            Ok(())
+        })
     }
 }
 

@@ -29,7 +29,8 @@ pub(super) enum Valid {
     Vote(Verified<Vote>, Option<Proposed>),
     Certificate(Verified<Certificate>),
     Answer(VerifiedAnswer),
-    /// Another certificate on the same statement has just proved valid, so this one is not looked at.
+    /// It is not looked at: another certificate on the same statement has just proved valid, or it
+    /// is of a committee that has long ended.
     Superfluous,
 }
 
@@ -52,13 +53,18 @@ pub struct Checked {
 impl Check {
     /// Verifies all of `checks`, the votes among them together.
     pub fn run_all(checks: Vec<Self>) -> Vec<Input> {
-        let mut checked = Vec::with_capacity(checks.len());
+        let (mut checks, mut inputs) = (checks.into_iter().peekable(), Vec::new());
+        // Each goes by its own schedule, since a later one may start after its height.
+        while let Some(schedule) = checks.peek().map(|check| Arc::clone(&check.schedule)) {
+            let alike = || checks.next_if(|check| Arc::ptr_eq(&check.schedule, &schedule));
+            inputs.extend(Self::run_under(&schedule, std::iter::from_fn(alike)));
+        }
+        inputs
+    }
+
+    fn run_under(schedule: &Schedule, checks: impl Iterator<Item = Self>) -> Vec<Input> {
+        let mut checked = Vec::new();
         let (mut votes, mut senders, mut certified) = (Vec::new(), Vec::new(), Vec::new());
-        // A schedule only grows, so the longest gives each vote the verdict that its own would.
-        let schedules = checks.iter().map(|check| &check.schedule);
-        let Some(schedule) = schedules.max_by_key(|known| known.committees().len()).cloned() else {
-            return Vec::new();
-        };
         for Self { from, item, .. } in checks {
             let verdict = match item {
                 Unchecked::Vote(vote, proposed) => {
@@ -73,13 +79,19 @@ impl Check {
                     .verify(Arc::unwrap_or_clone(held))
                     .inspect(|valid| certified.push(valid.statement))
                     .map(Valid::Certificate),
-                Unchecked::Answer(answer) => answer.verify(&schedule).map(Valid::Answer),
+                Unchecked::Answer(answer) => answer.verify(schedule).map(Valid::Answer),
             };
             checked.push(Checked { from, verdict });
         }
         for (verdict, (from, proposed)) in schedule.verify_votes(votes).into_iter().zip(senders) {
             checked
                 .push(Checked { from, verdict: verdict.map(|vote| Valid::Vote(vote, proposed)) });
+        }
+        // A peer that lags signs under a committee that this node may no longer hold.
+        for Checked { verdict, .. } in &mut checked {
+            if matches!(verdict, Err(Rejection::BeforeSchedule(_))) {
+                *verdict = Ok(Valid::Superfluous);
+            }
         }
         checked.into_iter().map(Input::Checked).collect()
     }

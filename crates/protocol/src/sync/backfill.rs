@@ -11,7 +11,7 @@ use super::Ask;
 use super::bodies::{Bodies, Fetched};
 use super::peers::{Peers, Worth};
 use crate::executor::{AppliedState, Chain, Failure, Output, Stop};
-use keyturn_storage::SnapshotDraft;
+use keyturn_storage::{Proofs, SnapshotDraft};
 
 /// A slice ends after this many bytes or bodies, and the next waits for [`PAUSE`]. So a consensus
 /// task seldom finds the executor busy, and then not for long.
@@ -60,8 +60,8 @@ impl Backfill {
         bodies: &mut Bodies,
         out: &mut dyn FnMut(Output),
     ) -> Result<(), Stop> {
-        let is_done = self.has_accounts && self.missing.as_ref().is_some_and(Range::is_empty);
-        if is_done {
+        // A body that is found damaged is missing again, so this is never done for good.
+        if self.look_up(chain).is_empty() && self.has_accounts {
             return Ok(());
         }
         if peers.now() < self.next_slice_at {
@@ -82,6 +82,7 @@ impl Backfill {
     fn look_up(&mut self, chain: &Chain) -> Range<Height> {
         let (extent, end) = (chain.storage.extent(), chain.height().next());
         let first = self.body_blocks.map_or(Height(1), |kept| end.back(kept).max(Height(1)));
+        let first = first.max(chain.storage.headers_from());
         self.missing.insert(first..extent.earliest_body(chain.height())).clone()
     }
 

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keyturn_chain::{Certificate, Height};
+use keyturn_storage::Proofs;
 
 use super::Ask;
 use super::peers::{Peers, Worth};
@@ -62,7 +63,7 @@ impl Certificates {
             if peers.is_pending(&ask) {
                 continue;
             }
-            // It may have come with its header. One that is damaged cannot be replaced.
+            // It may have come with its header.
             let is_held =
                 asked.is_empty() && !matches!(chain.storage.certificate(height), Ok(None));
             let is_new = |peer| !asked.contains(&peer);
@@ -82,7 +83,7 @@ impl Certificates {
         height: Height,
         certificate: Certificate,
     ) -> Result<Worth, Failure> {
-        if !self.tries.contains_key(&height) {
+        if !self.tries.contains_key(&height) || height < chain.storage.headers_from() {
             return Ok(Worth::Stale);
         }
         chain.own_certificate(&chain.header(height)?, Some(certificate))?;

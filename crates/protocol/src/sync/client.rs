@@ -1,17 +1,23 @@
 //! Decides what to fetch next, and passes each answer to the part that asked.
 
+use std::io;
 use std::time::Duration;
 
 use keyturn_chain::{Genesis, Height, Rejection, decode};
+use keyturn_storage::Proofs;
 
 use super::backfill::Backfill;
 use super::bodies::Bodies;
 use super::headers::Headers;
+use super::past::Past;
 use super::peers::{Flight, Peers, Worth};
 use super::snapshot::Snapshot;
-use super::{Ask, Piece, Reply, Response};
+use super::trail::Trail;
+use super::{Ask, Piece, Reply, Response, fork, mend};
 use crate::Peer;
-use crate::executor::{AppliedState, BLOCK_WORK, Chain, Failure, Now, Output, Settings, Stop};
+use crate::executor::{
+    AppliedState, BLOCK_WORK, Chain, Failure, Now, Output, RequiredBlock, Settings, Stop,
+};
 
 /// The work that is replayed between two looks at the executor's inputs.
 const SLICE_WORK: u64 = 10_000;
@@ -32,19 +38,24 @@ pub(crate) struct Client {
     archive: bool,
     salt: u64,
     peers: Peers,
+    trail: Trail,
     headers: Headers,
+    past: Past,
     bodies: Bodies,
     snapshot: Snapshot,
     backfill: Backfill,
     /// The height whose body is needed next, and since when.
     waiting: Option<(Height, Duration)>,
-    has_unloaded: bool,
+    /// How far back the headers went when the disk last had no state to give.
+    load_tried_from: Option<Height>,
     logged_at: Duration,
 }
 
 impl Client {
-    pub fn new(genesis: &Genesis, settings: &Settings) -> Self {
-        Self {
+    pub fn new(genesis: &Genesis, settings: &Settings, chain: &Chain) -> Result<Self, Stop> {
+        Ok(Self {
+            trail: Trail::new(chain, settings.skip_blocks)?,
+            past: Past::new(genesis.committee()),
             archive: settings.archive,
             salt: settings.validator.map_or(0, |id| u64::from(id.0) << 20),
             peers: Peers::default(),
@@ -53,9 +64,9 @@ impl Client {
             snapshot: Snapshot::IDLE,
             backfill: Backfill::new(settings.body_blocks),
             waiting: None,
-            has_unloaded: false,
+            load_tried_from: None,
             logged_at: Duration::ZERO,
-        }
+        })
     }
 
     pub fn begin(&mut self, now: Now) {
@@ -77,17 +88,34 @@ impl Client {
     pub fn on_response(
         &mut self,
         chain: &mut Chain,
-        applied_state: &AppliedState,
+        applied_state: &mut AppliedState,
         peer: Peer,
         response: Response,
     ) -> Result<(), Stop> {
         let Response { id, holdings, reply } = response;
         let Some(flight) = self.peers.land(peer, id, holdings) else { return Ok(()) };
-        let worth = self.on_reply(chain, applied_state, &flight, reply);
-        if let Some(lie) = Failure::lie(worth.map(|worth| self.peers.judge(&flight, worth)))? {
-            self.bodies.disown(&mut self.peers, peer, lie);
+        if flight.is_probe {
+            return fork::on_probe(chain, reply);
         }
+        let worth = self.on_reply(chain, applied_state, &flight, reply);
+        let lie = Failure::lie(worth.map(|worth| self.peers.judge(&flight, worth)));
+        if let Some(lie) = unless_mendable(chain, lie)? {
+            self.bodies.disown(&mut self.peers, peer, lie);
+            if matches!(flight.ask, Ask::Next { .. }) {
+                fork::probe(chain, &mut self.peers, peer);
+            }
+        }
+        self.drop_skipped_state(chain, applied_state);
         Ok(())
+    }
+
+    /// A state from before a skip cannot be brought up to the tip.
+    fn drop_skipped_state(&mut self, chain: &Chain, applied_state: &mut AppliedState) {
+        if applied_state.base().is_some_and(|height| !chain.can_hold_state(height)) {
+            applied_state.unload();
+            self.backfill.reset();
+            self.load_tried_from = None;
+        }
     }
 
     fn on_reply(
@@ -98,6 +126,7 @@ impl Client {
         reply: Reply,
     ) -> Result<Worth, Failure> {
         let (peer, now) = (flight.peer, self.peers.now());
+        let is_mending = mend::request(chain) == Some(flight.ask);
         match (flight.ask, reply) {
             (Ask::Holdings, _) | (Ask::Certificate { .. }, Reply::Nothing) => Ok(Worth::Stale),
             (_, Reply::Nothing) => Ok(Worth::Empty),
@@ -106,14 +135,36 @@ impl Client {
                 self.on_pieces((chain, applied_state), peer, (after.next(), bodies, 0), pieces)?;
                 Ok(worth)
             }
-            (Ask::Handovers { .. }, Reply::Handovers { handovers, tip }) => {
-                self.headers.on_handovers(chain, &handovers, tip.as_deref())
+            (Ask::Handovers { .. }, Reply::Handovers { handovers, .. }) if is_mending => {
+                mend::on_handover(chain, handovers.into_iter().next())
+            }
+            (Ask::Handovers { first }, Reply::Handovers { handovers, tip }) => {
+                match chain.storage.gap().filter(|gap| first <= gap.committee.number) {
+                    Some(gap) => Ok(self.past.on_handovers(&gap, peer, first, handovers)),
+                    None => {
+                        let (parts, tip) = ((chain, &mut self.peers), tip.map(|tip| *tip));
+                        self.trail.on_handovers(parts, (peer, first), handovers, tip)
+                    }
+                }
+            }
+            (Ask::Runs { .. }, Reply::Runs(runs)) if is_mending => {
+                mend::on_run(chain, runs.first())
             }
             (Ask::Runs { first, count }, Reply::Runs(runs)) => {
-                self.headers.on_runs(chain, peer, first..first + u64::from(count), runs)
+                let asked = first..first + u64::from(count);
+                match chain.storage.gap().filter(|gap| first < gap.epochs.end) {
+                    Some(gap) => Ok(self.past.on_runs((chain, &gap), peer, asked, runs)?),
+                    None => self.headers.on_runs((chain, &self.trail), peer, asked, runs),
+                }
+            }
+            (Ask::NextCommittee { .. }, Reply::NextCommittee(named)) => {
+                self.trail.on_checkpoint(chain, *named)
+            }
+            (Ask::EpochStart { .. }, Reply::EpochStart(proof)) => {
+                self.trail.on_epoch_start(chain, *proof)
             }
             (Ask::Bodies { first, count, offset, .. }, Reply::Bodies(pieces)) => {
-                Ok(self.on_pieces((chain, applied_state), peer, (first, count, offset), pieces)?)
+                self.on_pieces((chain, applied_state), peer, (first, count, offset), pieces)
             }
             (Ask::Part { height: Height::GENESIS, index }, Reply::Part(part))
                 if applied_state.height().is_some() =>
@@ -132,21 +183,20 @@ impl Client {
 
     fn on_pieces(
         &mut self,
-        (chain, applied_state): (&Chain, &AppliedState),
+        (chain, applied_state): (&mut Chain, &AppliedState),
         peer: Peer,
         (first, count, offset): (Height, u8, u32),
         pieces: Vec<Piece>,
-    ) -> Result<Worth, Rejection> {
+    ) -> Result<Worth, Failure> {
+        if first < chain.storage.headers_from() {
+            return Ok(Worth::Stale);
+        }
+        // A body's longest length is its own committee's.
+        chain.cover(first)?;
         let is_wanted =
             |height| is_ahead(chain, applied_state, height) || self.backfill.wants(height);
-        self.bodies.on_pieces(
-            chain.schedule(),
-            peer,
-            first..first + count.into(),
-            offset as usize,
-            pieces,
-            is_wanted,
-        )
+        let (asked, offset) = (first..first + count.into(), offset as usize);
+        Ok(self.bodies.on_pieces(chain.schedule(), peer, asked, offset, pieces, is_wanted)?)
     }
 
     /// Does one slice of work, and asks for what is lacking.
@@ -157,10 +207,12 @@ impl Client {
         out: &mut dyn FnMut(Output),
     ) -> Result<(), Stop> {
         self.peers.expire();
+        self.past.collect(chain, &mut self.peers)?;
+        self.trail.skip_by_handover(chain)?;
         // Peers work on these while this thread does.
         self.plan(chain, applied_state, out);
         let before = (chain.height(), applied_state.height());
-        self.headers.work(chain, &mut self.peers)?;
+        self.headers.work(chain, &self.trail, &mut self.peers)?;
         self.exchange_state(chain, applied_state)?;
         let was_loading = applied_state.is_loading();
         applied_state.load_some(chain)?;
@@ -169,11 +221,18 @@ impl Client {
             self.peers.wake_by(Duration::ZERO);
         }
         if applied_state.height() == Some(chain.height()) {
-            self.backfill.step((chain, applied_state), &mut self.peers, &mut self.bodies, out)?;
+            let filled =
+                self.backfill.step((chain, applied_state), &mut self.peers, &mut self.bodies, out);
+            unless_mendable(chain, filled)?;
             if self.archive {
                 self.bodies.lacking.plan(chain, &mut self.peers);
             }
+            self.past.step(chain, &mut self.peers, Some(out))?;
+        } else if applied_state.base().is_none() && !self.snapshot.is_restoring() {
+            // No state can be had until the past reaches back to a snapshot's header.
+            self.past.step(chain, &mut self.peers, None)?;
         }
+        mend::plan(chain, &mut self.peers);
         if before != (chain.height(), applied_state.height()) {
             self.plan(chain, applied_state, out);
         }
@@ -188,7 +247,14 @@ impl Client {
             self.logged_at = now;
         } else if now >= self.logged_at + LOG_EVERY {
             self.logged_at = now;
-            tracing::info!(%headers, executed = executed.map(|height| height.0), "catching up");
+            match chain.required() {
+                Some(RequiredBlock { block, source }) => {
+                    tracing::warn!(%headers, "waiting for a peer that holds block {block}, which {source} names");
+                }
+                None => {
+                    tracing::info!(%headers, executed = executed.map(|height| height.0), "catching up")
+                }
+            }
         }
     }
 
@@ -199,18 +265,21 @@ impl Client {
         chain: &mut Chain,
         applied_state: &mut AppliedState,
     ) -> Result<(), Stop> {
-        if let Some(state) = self.snapshot.finish(self.peers.now()) {
+        let restored = self.snapshot.finish(self.peers.now());
+        if let Some(state) = restored.filter(|state| chain.can_hold_state(state.height())) {
             tracing::info!(height = state.height().0, "restored the state from a snapshot");
             applied_state.install(chain, state)?;
             self.backfill.reset();
-            self.has_unloaded = false;
         } else if self.snapshot.is_restoring() {
             if applied_state.height().is_some() && self.is_far(chain, applied_state) {
                 applied_state.unload();
-                self.has_unloaded = true;
+                self.load_tried_from = None;
             }
-        } else if std::mem::take(&mut self.has_unloaded) {
-            applied_state.load(chain);
+        } else if applied_state.base().is_none() && chain.is_usable() {
+            let headers_from = Some(chain.storage.headers_from());
+            if std::mem::replace(&mut self.load_tried_from, headers_from) != headers_from {
+                applied_state.load(chain);
+            }
         }
         Ok(())
     }
@@ -221,13 +290,14 @@ impl Client {
             true => BODIES_WITH_HEADERS,
             false => 0,
         };
-        self.headers.plan(chain, &mut self.peers, with_headers);
+        self.trail.plan(chain, &mut self.peers);
+        self.headers.plan(chain, &self.trail, &mut self.peers, with_headers);
         self.bodies
             .retain(|height| is_ahead(chain, applied_state, height) || self.backfill.wants(height));
         if !applied_state.is_reading_disk() {
             let is_wanted =
                 self.is_stuck(chain, applied_state) || self.is_far(chain, applied_state);
-            let is_wanted = is_wanted && !self.headers.are_far(chain);
+            let is_wanted = is_wanted && chain.is_usable() && !self.trail.is_far(chain);
             self.snapshot.plan(chain, applied_state, &mut self.peers, is_wanted);
         }
         if let Some(first) = applied_state.next_to_fetch() {
@@ -299,4 +369,16 @@ impl Client {
 /// Whether `height` has a stored header, and lies ahead of the state.
 fn is_ahead(chain: &Chain, applied_state: &AppliedState, height: Height) -> bool {
     applied_state.base().is_some_and(|state| state < height) && height <= chain.height()
+}
+
+/// Work on the past that meets damage is done again once peers have mended that.
+fn unless_mendable<T: Default>(chain: &Chain, result: Result<T, Stop>) -> Result<T, Stop> {
+    match result {
+        Err(Stop::Storage(error))
+            if error.kind() == io::ErrorKind::InvalidData && chain.storage.damage().is_some() =>
+        {
+            Ok(T::default())
+        }
+        result => result,
+    }
 }

@@ -7,12 +7,17 @@ mod backfill;
 mod bodies;
 mod certificates;
 mod client;
+mod fork;
 mod headers;
+mod mend;
+mod past;
 mod peers;
+mod queues;
 mod server;
 mod snapshot;
+mod trail;
 mod wire;
 
 pub(crate) use client::Client;
 pub use server::serve;
-pub use wire::{Ask, Holdings, Piece, Reply, Request, Response, Stretch};
+pub use wire::{Ask, EpochStartProof, Holdings, Piece, Reply, Request, Response, Stretch};

@@ -55,9 +55,11 @@ pub(super) struct Source {
 pub(super) struct Flight {
     pub peer: Peer,
     pub ask: Ask,
+    /// Whether it was asked of a banned peer, only to see if that holds proof of a fork.
+    pub is_probe: bool,
     claim: Height,
     sent_at: Duration,
-    /// `None` once it is overdue.
+    /// `None` once it is overdue, and for a probe, which nothing waits for.
     due_at: Option<Duration>,
 }
 
@@ -182,7 +184,7 @@ impl Peers {
         let ranked = candidates.filter_map(|(peer, source)| self.rank(peer, source, &ask, is_bulk));
         match ranked.min() {
             Some((free_at, .., peer)) if free_at <= self.now => {
-                self.send(peer, ask);
+                self.send(peer, ask, false);
                 return Some(peer);
             }
             Some((free_at, ..)) => self.wake_by(free_at),
@@ -199,7 +201,8 @@ impl Peers {
         if !self.is_trusted(peer) {
             // Each unanswered request spaces the next one further. Bulk ones are spaced apart from
             // the others, or they could take every turn from those for the tip.
-            let alike = flights.filter(|flight| flight.ask.is_bulk() == is_bulk);
+            let owed = flights.filter(|flight| flight.ask.is_understood_by_release_1());
+            let alike = owed.filter(|flight| flight.ask.is_bulk() == is_bulk);
             let last = alike.clone().map(|flight| flight.sent_at).max().unwrap_or_default();
             free_at = free_at.max(last + self.patience(ask) * alike.count() as u32);
         }
@@ -212,13 +215,20 @@ impl Peers {
         (pending < PEER_WINDOW || !is_bulk).then_some(rank)
     }
 
-    fn send(&mut self, peer: Peer, ask: Ask) {
-        let due_at = Some(self.now + self.patience(&ask));
+    /// Asks a peer that was just banned.
+    pub fn probe(&mut self, peer: Peer, ask: Ask) {
+        if self.sources.contains_key(&peer) {
+            self.send(peer, ask, true);
+        }
+    }
+
+    fn send(&mut self, peer: Peer, ask: Ask, is_probe: bool) {
+        let due_at = (!is_probe).then(|| self.now + self.patience(&ask));
         let source = self.sources.entry(peer).or_default();
         source.asked_at = Some(self.now);
         let id = (self.salt << 24).wrapping_add(self.sent);
         self.sent += 1;
-        let flight = Flight { peer, ask, claim: source.claim, sent_at: self.now, due_at };
+        let flight = Flight { peer, ask, is_probe, claim: source.claim, sent_at: self.now, due_at };
         self.flights.insert(id, flight);
         self.outbox.push((peer, Request { id, ask }));
     }
@@ -272,7 +282,9 @@ impl Peers {
         self.banned.retain(|_, until| *until > now);
         self.flights.retain(|_, flight| flight.sent_at + LIFETIME > now);
         for flight in self.flights.values_mut() {
-            if flight.due_at.take_if(|due_at| *due_at <= now).is_some() {
+            let is_overdue = flight.due_at.take_if(|due_at| *due_at <= now).is_some();
+            // Silence is no fault in a peer whose build may lack the request.
+            if is_overdue && flight.ask.is_understood_by_release_1() {
                 self.backoff = (self.backoff + 1).min(MAX_WINDOW - MIN_WINDOW);
                 self.sources.entry(flight.peer).or_default().doubted_until = now + DOUBT;
             }

@@ -6,7 +6,7 @@ use borsh::BorshSerialize;
 use keyturn_chain::{Committee, Height};
 
 use super::wire::{MAX_ITEMS, PIECE_BYTES, REPLY_BYTES};
-use super::{Ask, Holdings, Piece, Reply, Request, Response, Stretch};
+use super::{Ask, EpochStartProof, Holdings, Piece, Reply, Request, Response, Stretch};
 use keyturn_storage::{ChainReader, Proofs};
 
 /// Answers any request, however wild, with a bounded amount of reading.
@@ -27,6 +27,8 @@ pub fn serve<R: ChainReader + ?Sized>(chain: &R, request: Request) -> io::Result
         Ask::Certificate { height } => {
             chain.certificate(height)?.map_or(Reply::Nothing, Reply::Certificate)
         }
+        Ask::NextCommittee { height } => reading.next_committee(height)?.unwrap_or(Reply::Nothing),
+        Ask::EpochStart { height } => reading.epoch_start(height)?.unwrap_or(Reply::Nothing),
     };
     Ok(Response { id: request.id, holdings, reply })
 }
@@ -60,7 +62,8 @@ impl<R: ChainReader + ?Sized> Reading<'_, R> {
 
     fn next(&mut self, after: Height, committees: u32, bodies: u8) -> io::Result<Reply> {
         let (epochs, mut sent, mut stretches) = (self.chain.epochs(), after, Vec::new());
-        while sent < self.tip && self.has_room(&stretches) {
+        let is_held = after.next() >= self.chain.headers_from();
+        while is_held && sent < self.tip && self.has_room(&stretches) {
             let last = epochs.last(epochs.of(sent.next())).min(self.tip);
             let Some(certificate) = self.chain.certificate(last)? else { break };
             let next_committee = self.chain.committee_hash(last.next());
@@ -84,6 +87,10 @@ impl<R: ChainReader + ?Sized> Reading<'_, R> {
     }
 
     fn handovers(&mut self, first: u32) -> io::Result<Reply> {
+        // The asker could not verify a tip that came without the handovers before it.
+        if self.chain.gap().is_some_and(|gap| first.max(1) <= gap.committee.number) {
+            return Ok(Reply::Nothing);
+        }
         let mut handovers = Vec::new();
         for handover in self.chain.handovers(first) {
             self.add(&mut handovers, handover?)?;
@@ -93,6 +100,21 @@ impl<R: ChainReader + ?Sized> Reading<'_, R> {
         }
         let tip = self.chain.header(self.tip)?.zip(self.chain.certificate(self.tip)?);
         Ok(Reply::Handovers { handovers, tip: tip.map(Box::new) })
+    }
+
+    fn next_committee(&self, height: Height) -> io::Result<Option<Reply>> {
+        let Some(header) = self.chain.header(height)? else { return Ok(None) };
+        let committee = self.chain.committee_at(height.next())?;
+        Ok(committee.map(|committee| Reply::NextCommittee(Box::new((header, committee)))))
+    }
+
+    fn epoch_start(&self, height: Height) -> io::Result<Option<Reply>> {
+        let before = self.chain.epochs().start(self.chain.epochs().of(height)).back(1);
+        let Some(last) = self.chain.header(before)? else { return Ok(None) };
+        let parts = self.chain.ancestry(before, height)?.zip(self.chain.committee_at(height)?);
+        let proof =
+            parts.map(|(ancestry, committee)| EpochStartProof { last, ancestry, committee });
+        Ok(proof.map(|proof| Reply::EpochStart(Box::new(proof))))
     }
 
     fn runs(&mut self, first: u64, count: u8) -> io::Result<Reply> {

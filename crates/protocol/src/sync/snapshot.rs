@@ -75,6 +75,7 @@ impl Snapshot {
             }
             Self::Fetching(fetching) => {
                 // Until a manifest is in, later peers may show that the choice was a poor one.
+                fetching.restore.take_if(|_| !chain.can_hold_state(fetching.height));
                 if fetching.restore.is_none() {
                     fetching.height = choose(peers, lowest).unwrap_or(fetching.height);
                 }
@@ -96,7 +97,9 @@ impl Snapshot {
     ) -> Result<Worth, Failure> {
         let Self::Fetching(fetching) = self else { return Ok(Worth::Stale) };
         match (&mut fetching.restore, index.checked_sub(1)) {
-            _ if fetching.height != height => return Ok(Worth::Stale),
+            _ if fetching.height != height || !chain.can_hold_state(height) => {
+                return Ok(Worth::Stale);
+            }
             (None, None) => {
                 let header = chain.header_of_state(height)?;
                 let restore = Restore::new(&applied_state.genesis, decode(part)?, header.as_ref())?;
@@ -125,8 +128,13 @@ impl Snapshot {
 
 impl Fetching {
     /// Asks for the missing parts, and says whether there is still hope of them.
-    fn plan(&self, chain: &Chain, peers: &mut Peers) -> bool {
+    fn plan(&mut self, chain: &Chain, peers: &mut Peers) -> bool {
         let height = self.height;
+        if height <= chain.height() && !chain.can_hold_state(height) {
+            // The check of the past has yet to reach its header, which is no fault of its holders.
+            self.progress_at = peers.now();
+            return true;
+        }
         let deadline = self.progress_at + if height > chain.height() { UNPROVEN } else { STALL };
         if peers.now() >= deadline {
             peers.doubt(|source| source.snapshots().contains(&height));

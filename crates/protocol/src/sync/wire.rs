@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_chain::{Certificate, Committee, Handover, Header, HeaderRun, Height, StoredHeader};
+use keyturn_chain::{
+    Ancestry, Certificate, Committee, Handover, Header, HeaderRun, Height, StoredHeader,
+};
 use keyturn_crypto::Hash;
 
 use keyturn_storage::Extent;
@@ -38,6 +40,10 @@ pub enum Ask {
     Part { height: Height, index: u32 },
     /// One block's own certificate.
     Certificate { height: Height },
+    /// A header, and the committee that it names for the next height.
+    NextCommittee { height: Height },
+    /// All that it takes to go on from the start of this height's epoch.
+    EpochStart { height: Height },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -64,6 +70,18 @@ pub enum Reply {
     Bodies(Vec<Piece>),
     Part(Vec<u8>),
     Certificate(Certificate),
+    NextCommittee(Box<(Header, Committee)>),
+    EpochStart(Box<EpochStartProof>),
+}
+
+/// Proves where an epoch starts, to a node that trusts one of its headers.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EpochStartProof {
+    /// The last header before the epoch, and the path from it to the trusted one.
+    pub last: Header,
+    pub ancestry: Ancestry,
+    /// The epoch's own.
+    pub committee: Committee,
 }
 
 /// Headers up to the end of their epoch, or to the sender's last.
@@ -78,7 +96,7 @@ pub struct Stretch {
     pub certificate: Certificate,
 }
 
-/// A body's encoding, or [`PIECE_BYTES`] of it.
+/// A body's encoding, or `PIECE_BYTES` of it.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Piece {
     pub bytes: Vec<u8>,
@@ -88,6 +106,11 @@ pub struct Piece {
 }
 
 impl Ask {
+    /// A peer of release 0.1 never gets any other. So none is sent a reply that it does not know.
+    pub fn is_understood_by_release_1(&self) -> bool {
+        !matches!(self, Self::NextCommittee { .. } | Self::EpochStart { .. })
+    }
+
     pub(super) fn is_bulk(&self) -> bool {
         matches!(self, Self::Runs { .. } | Self::Bodies { .. } | Self::Part { .. })
     }

@@ -3,8 +3,10 @@
 mod bad_peers;
 mod catch_up;
 mod executor;
+mod forgers;
 mod network;
 mod node;
 mod restarts;
 mod serving;
+mod skipping;
 mod waste;

@@ -30,7 +30,7 @@ pub fn settings() -> Settings {
     Settings { snapshot_work: 1000, ..Settings::default() }
 }
 
-fn secret(scheme: Scheme, name: &str, number: u32) -> SecretKey {
+pub fn secret(scheme: Scheme, name: &str, number: u32) -> SecretKey {
     SecretKey::from_seed(scheme, &Hash::raw(format!("{name} {number}").as_bytes()).0)
 }
 
@@ -64,6 +64,14 @@ impl Network {
         let node = Node::start(&genesis, disk, settings());
         let reporters = vec![Reporter::default(); keyrings.len()];
         Self { genesis, node, keyrings, reporters, references: 0 }
+    }
+
+    /// Goes on from a copy of what `disk` holds. Lattice signatures differ each time that they are
+    /// made, so only this gives two networks a common past.
+    pub fn after(disk: &MemoryChain) -> Self {
+        let new = Self::new();
+        let node = Node::start(&new.genesis, disk.backup(), settings());
+        Self { node, references: 1 << 20, ..new }
     }
 
     pub fn height(&self) -> Height {

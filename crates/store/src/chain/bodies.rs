@@ -2,7 +2,7 @@
 
 use std::io;
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use keyturn_chain::{Body, Epochs, Height};
 use keyturn_crypto::Hash;
@@ -10,11 +10,11 @@ use parking_lot::{Mutex, RwLock};
 use rangemap::RangeSet;
 
 use super::cached::Cached;
-use crate::durable;
 use crate::file_set::FileSet;
-use crate::frame::Preamble;
+use crate::frame::{Preamble, is_damage};
 use crate::frame_file::Place;
 use crate::layout::{BODIES, Folder};
+use crate::small_files::ValueFile;
 
 #[derive(Debug)]
 pub(crate) struct Bodies {
@@ -64,11 +64,30 @@ impl Bodies {
         if !self.holds(height) {
             return Ok(None);
         }
-        match self.files.require(self.epochs.of(height), height.0) {
+        match self.files.require(self.epochs.of(height), height.0).and_then(|place| place.bytes()) {
             // It was pruned meanwhile.
             Err(_) if !self.holds(height) => Ok(None),
-            place => place?.bytes().map(Some),
+            Err(error) if is_damage(&error) => self.forget_damaged(height).and(Err(error)),
+            read => read.map(Some),
         }
+    }
+
+    /// Stops holding a damaged body, and any others that its file has lost, so that sync fetches
+    /// them again.
+    fn forget_damaged(&self, height: Height) -> io::Result<()> {
+        tracing::warn!(height = height.0, "a stored body is damaged, so peers are asked for it");
+        let epoch = self.epochs.of(height);
+        self.files.reopen_if_cut(epoch)?;
+        let mut synced = self.synced.lock();
+        for other in self.epochs.first_header(epoch).0..=self.epochs.last(epoch).0 {
+            // The lock keeps out a body that is added between the look and the removal.
+            let mut held = self.held.write();
+            if other == height.0 || self.files.place(epoch, other)?.is_none() {
+                held.remove(other..other + 1);
+                synced.remove(other..other + 1);
+            }
+        }
+        Ok(())
     }
 
     pub fn put(&self, height: Height, body: &Body) -> io::Result<()> {
@@ -129,26 +148,23 @@ impl Bodies {
 /// The epochs whose files durably hold every body, so that a start need not look into them.
 #[derive(Debug)]
 struct WholeEpochs {
-    path: PathBuf,
-    preamble: Preamble,
+    file: ValueFile<Vec<Range<u64>>>,
     epochs: RangeSet<u64>,
 }
 
 impl WholeEpochs {
     fn open(data: &Path, network: Hash) -> io::Result<Self> {
-        let (path, preamble) = (data.join("bodies.cache"), Preamble::new(*b"whol", network));
-        let bytes = durable::if_present(fs_err::read(&path))?.unwrap_or_default();
-        let frame = preamble.starts(&path, &bytes)?.then(|| &bytes[Preamble::BYTES..]);
-        let frame = frame.and_then(|frame| preamble.framing().split(frame));
-        let ranges = frame.and_then(|(_, payload)| borsh::from_slice::<Vec<_>>(payload).ok());
-        Ok(Self { path, preamble, epochs: ranges.into_iter().flatten().collect() })
+        let file = ValueFile::new(data.join("bodies.cache"), Preamble::new(*b"whol", network));
+        let ranges: Option<Vec<_>> = match file.read() {
+            Err(error) if is_damage(&error) => None,
+            read => read?,
+        };
+        Ok(Self { file, epochs: ranges.into_iter().flatten().collect() })
     }
 
     fn set(&mut self, epochs: RangeSet<u64>) -> io::Result<()> {
         if epochs != self.epochs {
-            let mut bytes = self.preamble.to_bytes();
-            self.preamble.framing().push(&mut bytes, 0, &epochs.iter().collect::<Vec<_>>())?;
-            durable::replace(&self.path, &bytes)?;
+            self.file.write(&epochs.iter().cloned().collect())?;
             self.epochs = epochs;
         }
         Ok(())

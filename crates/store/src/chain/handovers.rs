@@ -1,77 +1,184 @@
 //! The changes of committee, in one file.
 
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
-use keyturn_chain::{Committee, Genesis, Handover, Height};
+use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_chain::{Committee, Era, Genesis, Handover, Height};
 use keyturn_crypto::Hash;
-use parking_lot::RwLock;
+use keyturn_storage::Damage;
+use parking_lot::{Mutex, RwLock};
 
 use crate::file_set::FileSet;
+use crate::frame::{Preamble, is_damage};
 use crate::layout::{Folder, HANDOVERS};
+use crate::small_files::Cache;
 
 const ONLY_FILE: u64 = 0;
+/// Room for an [`Outline`] with the longest suite, and a frame's stamp.
+const CACHED_BYTES: usize = 64;
+
+/// What is kept in memory of each committee.
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Outline {
+    era: Era,
+    hash: Hash,
+}
+
+impl Outline {
+    fn of(committee: &Committee) -> Self {
+        Self { era: Era::of(committee), hash: committee.hash() }
+    }
+}
+
+#[derive(Debug)]
+struct Held {
+    /// The committee after the store's gap, or genesis's. Its own handover is not held.
+    lowest: Arc<Committee>,
+    /// From the lowest on.
+    outlines: VecDeque<Outline>,
+}
+
+impl Held {
+    fn place_at(&self, height: Height) -> Option<usize> {
+        self.outlines.partition_point(|outline| outline.era.from_height <= height).checked_sub(1)
+    }
+
+    fn outline(&self, number: u32) -> Option<Outline> {
+        self.outlines.get(number.checked_sub(self.lowest.number)? as usize).copied()
+    }
+}
 
 #[derive(Debug)]
 pub(super) struct Handovers {
     files: FileSet,
-    first: Committee,
-    /// Each committee's first height and hash, by number.
-    committees: RwLock<Vec<(Height, Hash)>>,
+    genesis: Arc<Committee>,
+    held: RwLock<Held>,
+    /// Each outline is stamped with its frame, which a later one can replace.
+    cache: Cache<(Outline, (u32, u32))>,
+    damaged: Mutex<BTreeSet<u32>>,
 }
 
 impl Handovers {
-    pub fn open(data: &Path, genesis: &Genesis) -> io::Result<Self> {
+    /// `lowest` is the committee after the store's gap, if it has one.
+    pub fn open(
+        data: &Path,
+        genesis: &Genesis,
+        lowest: Option<Arc<Committee>>,
+    ) -> io::Result<Self> {
         let files = FileSet::open(Folder::new(data, genesis.hash(), HANDOVERS))?;
-        let mut committees = vec![(Height::GENESIS, genesis.committee().hash())];
-        let numbers = files.recover(ONLY_FILE)?;
-        if numbers.is_empty() {
+        if files.recover(ONLY_FILE)?.is_empty() {
             // So a directory that holds no block yet still refuses another network's genesis.
             files.append(ONLY_FILE, 0, &())?;
         }
-        for number in numbers.into_iter().skip(1) {
-            let Handover { committee, .. } = files.require(ONLY_FILE, number)?.value()?;
-            committees.push((committee.first_height, committee.hash()));
-        }
         files.sync()?;
-        Ok(Self { files, first: genesis.committee(), committees: RwLock::new(committees) })
+        let preamble = Preamble::new(*b"outl", genesis.hash());
+        let cache = Cache::open(&data.join("committees.cache"), preamble, CACHED_BYTES)?;
+        let genesis = Arc::new(genesis.committee());
+        let held = RwLock::new(Held { lowest: Arc::clone(&genesis), outlines: VecDeque::new() });
+        let handovers = Self { files, genesis, held, cache, damaged: Mutex::default() };
+        handovers.hold_from(lowest)?;
+        Ok(handovers)
+    }
+
+    /// Holds `lowest`, or genesis's committee, and all that follow it in the file.
+    pub fn hold_from(&self, lowest: Option<Arc<Committee>>) -> io::Result<()> {
+        let (lowest, cached) = (lowest.unwrap_or(Arc::clone(&self.genesis)), self.cache.read()?);
+        let mut held = self.held.write();
+        let mut outlines = VecDeque::from([Outline::of(&lowest)]);
+        for number in u64::from(lowest.number) + 1.. {
+            let Some(place) = self.files.place(ONLY_FILE, number)? else { break };
+            outlines.push_back(match cached(number) {
+                Some((outline, stamp)) if stamp == place.stamp() => outline,
+                _ => self.outline(&place.value()?)?,
+            });
+        }
+        *held = Held { lowest, outlines };
+        Ok(())
+    }
+
+    /// The outline of a handover that is in the file, which this also caches.
+    fn outline(&self, Handover { committee, .. }: &Handover) -> io::Result<Outline> {
+        let (number, outline) = (committee.number.into(), Outline::of(committee));
+        let stamp = self.files.require(ONLY_FILE, number)?.stamp();
+        self.cache.write(number, &(outline, stamp)).map(|()| outline)
     }
 
     pub fn get(&self, number: u32) -> io::Result<Option<Handover>> {
-        let is_held = (1..self.committees.read().len()).contains(&(number as usize));
-        is_held.then(|| self.files.require(ONLY_FILE, number.into())?.value()).transpose()
+        if !(self.held.read().lowest.number + 1..=self.newest()).contains(&number) {
+            return Ok(None);
+        }
+        let read = self.files.require(ONLY_FILE, number.into()).and_then(|place| place.value());
+        if read.as_ref().is_err_and(is_damage) && self.damaged.lock().insert(number) {
+            tracing::warn!(number, "a stored handover is damaged, so peers are asked for it");
+        }
+        read.map(Some)
+    }
+
+    pub fn damage(&self) -> Option<Damage> {
+        let number = *self.damaged.lock().last()?;
+        let Outline { era, hash } = self.held.read().outline(number)?;
+        Some(Damage::Handover { number, first_height: era.from_height, committee: hash })
     }
 
     pub fn committee(&self, number: u32) -> io::Result<Option<Committee>> {
-        if number == 0 {
-            return Ok(Some(self.first.clone()));
+        let lowest = Arc::clone(&self.held.read().lowest);
+        if number == lowest.number {
+            return Ok(Some(Committee::clone(&lowest)));
         }
         Ok(self.get(number)?.map(|handover| handover.committee))
     }
 
-    pub fn number_at(&self, height: Height) -> u32 {
-        self.committees.read().partition_point(|&(first, _)| first <= height) as u32 - 1
+    pub fn number_at(&self, height: Height) -> Option<u32> {
+        let held = self.held.read();
+        Some(held.lowest.number + held.place_at(height)? as u32)
     }
 
     pub fn newest(&self) -> u32 {
-        self.committees.read().len() as u32 - 1
+        let held = self.held.read();
+        held.lowest.number + held.outlines.len() as u32 - 1
     }
 
+    pub fn eras(&self) -> Vec<Era> {
+        let mut eras: Vec<_> = self.held.read().outlines.iter().map(|it| it.era).collect();
+        eras.dedup_by_key(|era| era.suite);
+        eras
+    }
+
+    /// A reader that a skip has overtaken gets a wrong hash, which no epoch's root then matches.
     pub fn committee_hash(&self, height: Height) -> Hash {
-        let committees = self.committees.read();
-        committees[committees.partition_point(|&(first, _)| first <= height) - 1].1
+        let held = self.held.read();
+        held.outlines[held.place_at(height).unwrap_or(0)].hash
     }
 
     pub fn append(&self, handover: &Handover) -> io::Result<()> {
-        let committee = &handover.committee;
-        assert_eq!(
-            committee.number as usize,
-            self.committees.read().len(),
-            "handovers have no gap"
-        );
-        self.files.append(ONLY_FILE, committee.number.into(), handover)?;
-        self.files.sync()?;
-        self.committees.write().push((committee.first_height, committee.hash()));
+        assert_eq!(handover.committee.number, self.newest() + 1, "handovers have no gap");
+        self.write(handover)?;
+        let mut held = self.held.write();
+        // A gap that closed meanwhile has read it from the file.
+        if held.outline(handover.committee.number).is_none() {
+            held.outlines.push_back(Outline::of(&handover.committee));
+        }
         Ok(())
+    }
+
+    /// Adds the handover to the lowest committee, and the `earlier` one that it is from.
+    pub fn prepend(&self, handover: &Handover, earlier: &Arc<Committee>) -> io::Result<()> {
+        self.write(handover)?;
+        let mut held = self.held.write();
+        assert_eq!(*held.lowest, handover.committee, "handovers have no gap");
+        held.outlines.push_front(Outline::of(earlier));
+        held.lowest = Arc::clone(earlier);
+        Ok(())
+    }
+
+    /// Writes a handover durably, in place of any other of its number.
+    pub fn write(&self, handover: &Handover) -> io::Result<()> {
+        let number = handover.committee.number;
+        self.files.write_apart(ONLY_FILE, |file| file.append(number.into(), handover))?;
+        self.damaged.lock().remove(&number);
+        self.outline(handover).map(drop)
     }
 }

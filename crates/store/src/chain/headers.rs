@@ -3,7 +3,7 @@
 //! The open epoch's headers are kept beside their certificates, in the epoch's certificate file.
 //! When the epoch ends they move to [`Sealed`], and that file may be pruned.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::ops::RangeInclusive;
 use std::path::Path;
@@ -18,6 +18,7 @@ use parking_lot::{Mutex, RwLock};
 use super::handovers::Handovers;
 use super::sealed::Sealed;
 use crate::file_set::FileSet;
+use crate::frame::is_damage;
 use crate::layout::{CERTIFICATES, Folder};
 
 /// In a certificate file, a height is the key of its certificate, and with this bit the key of the
@@ -66,8 +67,10 @@ pub(super) struct Headers {
     network: Hash,
     epochs: Epochs,
     handovers: Arc<Handovers>,
-    sealed: Sealed,
+    pub sealed: Sealed,
     certificates: FileSet,
+    /// Heights whose own certificates were found damaged, and so count as missing.
+    damaged_certificates: Mutex<BTreeSet<Height>>,
     /// The oldest epoch that may have a certificate file.
     oldest_certified: AtomicU64,
     /// From this height on, no own certificate is missing unless it was pruned.
@@ -87,10 +90,11 @@ impl Headers {
         network: Hash,
         epochs: Epochs,
         handovers: Arc<Handovers>,
+        first_epoch: u64,
     ) -> io::Result<Self> {
-        let sealed = Sealed::open(data, network, epochs)?;
+        let sealed = Sealed::open(data, network, epochs, first_epoch)?;
         let certificates = FileSet::open(Folder::new(data, network, CERTIFICATES))?;
-        let (epoch, files) = (sealed.count(), certificates.folder.numbers()?);
+        let (epoch, files) = (sealed.end(), certificates.folder.numbers()?);
         // A crash may have kept these and lost the seal before them.
         for &later in files.iter().filter(|&&number| number > epoch) {
             certificates.remove(later)?;
@@ -101,6 +105,7 @@ impl Headers {
             handovers,
             sealed,
             certificates,
+            damaged_certificates: Mutex::default(),
             oldest_certified: files.first().map_or(epoch, |&first| first.min(epoch)).into(),
             gapless_from: 1.into(),
             gap: 0.into(),
@@ -177,18 +182,30 @@ impl Headers {
     }
 
     pub fn certificate_gap(&self) -> Option<Height> {
-        Some(Height(self.gap.load(Ordering::Relaxed))).filter(|&gap| gap > Height::GENESIS)
+        let surveyed = Height(self.gap.load(Ordering::Relaxed));
+        let gap = self.damaged_certificates.lock().last().copied().or(Some(surveyed));
+        gap.filter(|&gap| gap >= self.first())
     }
 
-    pub fn roots(&self) -> Vec<Hash> {
-        self.sealed.roots()
+    /// The height from which on every header is held.
+    pub fn first(&self) -> Height {
+        self.epochs.first_header(self.sealed.first())
     }
 
-    /// Looks at the open epoch, unless `epoch` is sealed. A later epoch is seen as empty.
+    /// Holds no header, and takes the first of `epoch` for the next.
+    pub fn skip_to(&self, epoch: u64) {
+        let mut open = self.open.write();
+        *open = Expanded::new(epoch);
+        self.sealed.skip_to(epoch);
+        self.gapless_from.fetch_max(self.epochs.start(epoch).0, Ordering::Relaxed);
+    }
+
+    /// Looks at the open epoch, unless `epoch` is sealed. One that is not held is seen as empty.
     fn unless_sealed<T>(&self, epoch: u64, look: impl FnOnce(&Expanded) -> T) -> Option<T> {
         let open = self.open.read();
-        let later = Expanded::new(epoch);
-        (epoch >= open.epoch).then(|| look(if epoch == open.epoch { &open } else { &later }))
+        let (empty, is_sealed) =
+            (Expanded::new(epoch), (self.sealed.first()..open.epoch).contains(&epoch));
+        (!is_sealed).then(|| look(if epoch == open.epoch { &open } else { &empty }))
     }
 
     fn with_expanded<T>(&self, epoch: u64, look: impl Fn(&Expanded) -> T) -> io::Result<T> {
@@ -255,12 +272,21 @@ impl Headers {
 
     pub fn certificate(&self, height: Height) -> io::Result<Option<Certificate>> {
         let epoch = self.epochs.of(height);
-        if height > self.tip() {
-            Ok(None)
-        } else if self.epochs.is_last(height) {
-            self.sealed.seal(epoch).map(Some)
-        } else {
-            self.certificates.get(epoch, height.0)
+        if !(self.first()..=self.tip()).contains(&height) {
+            return Ok(None);
+        }
+        if self.epochs.is_last(height) {
+            return self.sealed.seal(epoch).map(Some);
+        }
+        match self.certificates.get(epoch, height.0) {
+            // The epoch's seal still proves the block, and an archive fetches another copy.
+            Err(error) if is_damage(&error) => {
+                if self.damaged_certificates.lock().insert(height) {
+                    tracing::warn!(%error, "a block's own certificate is damaged");
+                }
+                Ok(None)
+            }
+            read => read,
         }
     }
 
@@ -268,7 +294,10 @@ impl Headers {
         let height = certificate.statement.height;
         assert!(height <= self.tip(), "a certificate comes after its header");
         let epoch = self.epochs.of(height);
-        if self.epochs.is_last(height) || self.certificates.place(epoch, height.0)?.is_some() {
+        if self.damaged_certificates.lock().remove(&height) {
+            self.certificates.reopen_if_cut(epoch)?;
+        } else if self.epochs.is_last(height) || self.certificates.place(epoch, height.0)?.is_some()
+        {
             return Ok(());
         }
         self.certificates.append(epoch, height.0, certificate)?;

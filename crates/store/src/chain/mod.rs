@@ -2,6 +2,7 @@
 
 mod bodies;
 mod cached;
+mod gap;
 mod handovers;
 mod headers;
 mod sealed;
@@ -9,14 +10,20 @@ mod upkeep;
 
 use std::io;
 use std::ops::RangeInclusive;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use self::gap::GapRecord;
 use keyturn_chain::{
-    Body, Certificate, Committee, Epochs, Genesis, Handover, Header, Height, StoredHeader,
+    Body, Certificate, Committee, Epochs, Era, Genesis, Handover, Header, HeaderRun, Height,
+    StoredHeader, TrustAnchor,
 };
 use keyturn_crypto::Hash;
-use keyturn_storage::{Append, ChainReader, ChainWriter, EpochStart, Extent, SnapshotDraft};
+use keyturn_files::AnchorFile;
+use keyturn_storage::{
+    Append, ChainReader, ChainWriter, Damage, EpochStart, EpochTree, Extent, Gap, GapWriter,
+    SnapshotDraft,
+};
 pub use upkeep::Retention;
 
 pub(crate) use self::bodies::Bodies;
@@ -34,6 +41,10 @@ pub struct ChainStore(pub(crate) Arc<Parts>);
 pub(crate) struct Parts {
     epochs: Epochs,
     pub window_blocks: u64,
+    /// Where the anchor and evidence of conflicts are.
+    home: PathBuf,
+    anchor: AnchorFile,
+    gap: GapRecord,
     handovers: Arc<Handovers>,
     headers: Headers,
     pub bodies: Bodies,
@@ -43,29 +54,36 @@ pub(crate) struct Parts {
 }
 
 impl ChainStore {
-    /// Locks the data directory, which may be empty or missing, and recovers from any crash.
+    /// A store that keeps even its anchor in `data`, as one does that no node runs on.
     pub fn open(data: &Path, genesis: &Genesis) -> io::Result<Self> {
+        Self::open_in_home(data, data, genesis)
+    }
+
+    /// Locks the data directory, which may be empty or missing, and recovers from any crash. What
+    /// must outlive that directory is kept in `home`.
+    pub fn open_in_home(home: &Path, data: &Path, genesis: &Genesis) -> io::Result<Self> {
         let (network, epochs) = (genesis.hash(), genesis.epochs());
         let _lock = durable::lock(data)?;
-        let handovers = Arc::new(Handovers::open(data, genesis)?);
-        let headers = Headers::open(data, network, epochs, Arc::clone(&handovers))?;
+        let gap = GapRecord::open(data, network)?;
+        let (first_epoch, lowest) = gap.get().map(|gap| (gap.epochs.end, gap.committee)).unzip();
+        let handovers = Arc::new(Handovers::open(data, genesis, lowest)?);
+        let headers =
+            Headers::open(data, network, epochs, Arc::clone(&handovers), first_epoch.unwrap_or(0))?;
         let mut store = Self(Arc::new(Parts {
             epochs,
             window_blocks: genesis.window_blocks,
             bodies: Bodies::open(data, network, epochs, headers.tip())?,
             snapshots: Arc::new(Snapshots::open(data, network, headers.tip())?),
             index: Index::open(data, network)?,
+            home: home.to_owned(),
+            anchor: AnchorFile::new(home, network),
+            gap,
             handovers,
             headers,
             _lock,
         }));
         store.sync()?;
         Ok(store)
-    }
-
-    /// The number of the newest committee whose handover is held.
-    pub fn newest_committee(&self) -> u32 {
-        self.0.handovers.newest()
     }
 
     /// A height from which on every block's own certificate is held. After a start, or when a gap
@@ -82,13 +100,25 @@ impl ChainReader for ChainStore {
 
     fn extent(&self) -> Extent {
         // Bodies first: the writer adds a header before its body.
-        let bodies = self.0.bodies.highest_run();
+        let (bodies, first) = (self.0.bodies.highest_run(), self.0.headers.first());
         Extent {
             headers: self.0.headers.tip(),
-            bodies_from: bodies.start,
-            bodies_end: bodies.end,
+            bodies_from: bodies.start.max(first),
+            bodies_end: bodies.end.max(first),
             certificates_from: self.0.headers.certificates_from(),
         }
+    }
+
+    fn gap(&self) -> Option<Gap> {
+        self.0.gap.get()
+    }
+
+    fn newest_committee(&self) -> u32 {
+        self.0.handovers.newest()
+    }
+
+    fn eras(&self) -> Vec<Era> {
+        self.0.handovers.eras()
     }
 
     fn handover(&self, number: u32) -> io::Result<Option<Handover>> {
@@ -100,15 +130,17 @@ impl ChainReader for ChainStore {
     }
 
     fn committee_at(&self, height: Height) -> io::Result<Option<Committee>> {
-        self.committee(self.0.handovers.number_at(height))
+        self.0.handovers.number_at(height).map_or(Ok(None), |number| self.committee(number))
     }
 
     fn committee_hash(&self, height: Height) -> Hash {
         self.0.handovers.committee_hash(height)
     }
 
-    fn epoch_roots(&self) -> io::Result<Vec<Hash>> {
-        Ok(self.0.headers.roots())
+    fn epoch_tree(&self) -> EpochTree {
+        let skipped_to = self.gap().and_then(|gap| gap.sealed);
+        let (first, roots) = self.0.headers.sealed.roots();
+        EpochTree { first, roots, skipped_to }
     }
 
     fn epoch_start(&self, epoch: u64) -> io::Result<Option<EpochStart>> {
@@ -135,8 +167,13 @@ impl ChainReader for ChainStore {
         self.0.headers.certificate_gap()
     }
 
+    fn damage(&self) -> Option<Damage> {
+        let epoch = || self.0.headers.sealed.damaged_epoch().map(Damage::Epoch);
+        self.0.handovers.damage().or_else(epoch)
+    }
+
     fn body_bytes(&self, height: Height) -> io::Result<Option<Vec<u8>>> {
-        self.0.bodies.bytes(height)
+        if height < self.0.headers.first() { Ok(None) } else { self.0.bodies.bytes(height) }
     }
 
     fn snapshots(&self) -> Vec<Height> {
@@ -164,6 +201,39 @@ impl ChainWriter for ChainStore {
 
     fn put_certificate(&mut self, certificate: &Certificate) -> io::Result<()> {
         self.0.headers.put_certificate(certificate)
+    }
+
+    fn skip(&mut self, gap: Gap) -> io::Result<()> {
+        self.0.skip(gap)
+    }
+
+    fn gap_writer(&mut self) -> Box<dyn GapWriter> {
+        Box::new(self.clone())
+    }
+
+    fn mend_epoch(&mut self, run: &HeaderRun, root: Hash) -> io::Result<()> {
+        self.0.headers.sealed.mend(run, root)
+    }
+
+    fn mend_handover(&mut self, handover: &Handover) -> io::Result<()> {
+        self.0.handovers.write(handover)
+    }
+
+    fn anchor(&self) -> io::Result<Option<TrustAnchor>> {
+        self.0.anchor.read().map_err(io::Error::other)
+    }
+
+    fn anchor_name(&self) -> String {
+        self.0.anchor.path().display().to_string()
+    }
+
+    fn advance_anchor(&mut self, anchor: &TrustAnchor) -> io::Result<()> {
+        self.0.anchor.advance(anchor, |_| true).map(drop).map_err(io::Error::other)
+    }
+
+    fn keep_evidence(&mut self, name: &str, bytes: &[u8]) -> io::Result<String> {
+        let path = self.0.home.join(name);
+        durable::replace(&path, bytes).map(|()| path.display().to_string())
     }
 
     /// Certificates and bodies are pruned apart, so a commit syncs two files.

@@ -1,19 +1,20 @@
 //! The headers, seals and roots of the epochs that have ended. They are never pruned.
 
-use std::io::{self, Read};
+use std::collections::{BTreeSet, VecDeque};
+use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
-use fs_err::os::unix::fs::FileExt;
-use fs_err::{File, OpenOptions};
-use keyturn_chain::{Certificate, Epochs, StoredHeader};
+use borsh::BorshDeserialize;
+use keyturn_chain::{Certificate, Epochs, HeaderRun, StoredHeader};
 use keyturn_crypto::Hash;
 use keyturn_storage::EpochStart;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use crate::file_set::FileSet;
-use crate::frame::{Head, Preamble};
-use crate::frame_file::Place;
+use crate::frame::{Preamble, is_damage};
 use crate::layout::{Folder, SEALED};
+use crate::small_files::Cache;
 
 /// A file holds whole epochs of about this many blocks in all, so that a node that syncs makes few
 /// files however short the epochs are.
@@ -29,57 +30,110 @@ enum Part {
 
 const PARTS: u64 = 3;
 
+fn key(epoch: u64, part: Part) -> u64 {
+    epoch * PARTS + part as u64
+}
+
+/// The roots of the epochs that are held.
+#[derive(Debug, Default)]
+struct Roots {
+    first: u64,
+    roots: VecDeque<Hash>,
+}
+
 #[derive(Debug)]
 pub(super) struct Sealed {
     files: FileSet,
     file_epochs: u64,
-    roots: RwLock<Vec<Hash>>,
-    root_cache: RootCache,
+    roots: RwLock<Roots>,
+    cache: Cache<Hash>,
+    damaged: Mutex<BTreeSet<u64>>,
 }
 
 impl Sealed {
-    pub fn open(data: &Path, network: Hash, epochs: Epochs) -> io::Result<Self> {
+    /// `first` is the epoch after the store's gap, or 0.
+    pub fn open(data: &Path, network: Hash, epochs: Epochs, first: u64) -> io::Result<Self> {
         let files = FileSet::open(Folder::new(data, network, SEALED))?;
-        let mut count = 0;
+        let mut end = first;
         for number in files.folder.numbers()?.into_iter().rev() {
             let keys = files.recover(number)?;
             if let Some(key) = keys.iter().rfind(|&key| key % PARTS == Part::StartAndRoot as u64) {
-                count = key / PARTS + 1;
+                end = end.max(key / PARTS + 1);
                 break;
             }
         }
-        let (root_cache, mut roots) = RootCache::open(data, network)?;
-        roots.truncate(count as usize);
-        let (cached, file_epochs) = (roots.len() as u64, FILE_BLOCKS.div_ceil(epochs.0));
-        let sealed = Self { files, file_epochs, roots: RwLock::new(roots), root_cache };
-        for epoch in cached..count {
-            sealed.push_root(epoch, sealed.start_and_root(epoch)?.1)?;
+        let preamble = Preamble::new(*b"root", network);
+        let sealed = Self {
+            files,
+            file_epochs: FILE_BLOCKS.div_ceil(epochs.0),
+            roots: RwLock::new(Roots { first: end, roots: VecDeque::new() }),
+            cache: Cache::open(&data.join("roots.cache"), preamble, size_of::<Hash>())?,
+            damaged: Mutex::default(),
+        };
+        sealed.hold_from(first).map(|()| sealed)
+    }
+
+    /// Also holds the epochs from `first` on that its files have below those held.
+    pub fn hold_from(&self, first: u64) -> io::Result<()> {
+        let cached = self.cache.read()?;
+        for epoch in (first..self.first()).rev() {
+            let root = match cached(epoch) {
+                Some(root) => root,
+                None => {
+                    let (_, root) = self.start_and_root(epoch)?;
+                    self.cache.write(epoch, &root).map(|()| root)?
+                }
+            };
+            self.prepend_root(root);
         }
-        Ok(sealed)
+        Ok(())
     }
 
-    pub fn count(&self) -> u64 {
-        self.roots.read().len() as u64
+    /// Holds no epoch, and takes `epoch` for the next.
+    pub fn skip_to(&self, epoch: u64) {
+        *self.roots.write() = Roots { first: epoch, roots: VecDeque::new() };
+        self.damaged.lock().clear();
     }
 
-    pub fn roots(&self) -> Vec<Hash> {
-        self.roots.read().clone()
+    pub fn first(&self) -> u64 {
+        self.roots.read().first
     }
 
-    fn place(&self, epoch: u64, part: Part) -> io::Result<Place> {
-        self.files.require(epoch / self.file_epochs, epoch * PARTS + part as u64)
+    /// The epoch after the last that has ended.
+    pub fn end(&self) -> u64 {
+        let held = self.roots.read();
+        held.first + held.roots.len() as u64
+    }
+
+    /// The first epoch that is held, and the roots from its own on.
+    pub fn roots(&self) -> (u64, Vec<Hash>) {
+        let held = self.roots.read();
+        (held.first, held.roots.iter().copied().collect())
+    }
+
+    fn read<T: BorshDeserialize>(&self, epoch: u64, part: Part) -> io::Result<T> {
+        let place = self.files.require(epoch / self.file_epochs, key(epoch, part));
+        let read = place.and_then(|place| place.value());
+        if read.as_ref().is_err_and(is_damage) && self.damaged.lock().insert(epoch) {
+            tracing::warn!(epoch, "a stored epoch is damaged, so peers are asked for it");
+        }
+        read
+    }
+
+    pub fn damaged_epoch(&self) -> Option<u64> {
+        self.damaged.lock().last().copied()
     }
 
     pub fn headers(&self, epoch: u64) -> io::Result<Vec<StoredHeader>> {
-        self.place(epoch, Part::Headers)?.value()
+        self.read(epoch, Part::Headers)
     }
 
     pub fn seal(&self, epoch: u64) -> io::Result<Certificate> {
-        self.place(epoch, Part::Seal)?.value()
+        self.read(epoch, Part::Seal)
     }
 
     pub fn start_and_root(&self, epoch: u64) -> io::Result<(EpochStart, Hash)> {
-        self.place(epoch, Part::StartAndRoot)?.value()
+        self.read(epoch, Part::StartAndRoot)
     }
 
     pub fn append(
@@ -89,60 +143,60 @@ impl Sealed {
         seal: &Certificate,
         root: Hash,
     ) -> io::Result<()> {
-        let epoch = self.count();
+        let epoch = self.end();
         if epoch.is_multiple_of(self.file_epochs) {
             // A start looks only at the newest file, so all before it must be durable.
             self.files.sync()?;
         }
-        let (file, key) = (epoch / self.file_epochs, |part| epoch * PARTS + part as u64);
-        self.files.append(file, key(Part::Headers), headers)?;
-        self.files.append(file, key(Part::Seal), seal)?;
-        self.files.append(file, key(Part::StartAndRoot), &(start, root))?;
-        self.push_root(epoch, root)
+        let file = epoch / self.file_epochs;
+        self.files.append(file, key(epoch, Part::Headers), headers)?;
+        self.files.append(file, key(epoch, Part::Seal), seal)?;
+        self.files.append(file, key(epoch, Part::StartAndRoot), &(start, root))?;
+        self.cache.write(epoch, &root)?;
+        self.roots.write().roots.push_back(root);
+        Ok(())
     }
 
-    fn push_root(&self, epoch: u64, root: Hash) -> io::Result<()> {
-        self.root_cache.write(epoch, root)?;
-        self.roots.write().push(root);
+    /// Adds the epochs below the first, which are given falling.
+    pub fn prepend(&self, runs: &[(Arc<HeaderRun>, Hash)]) -> io::Result<()> {
+        self.write(runs)?;
+        runs.iter().for_each(|&(_, root)| self.prepend_root(root));
+        Ok(())
+    }
+
+    fn prepend_root(&self, root: Hash) {
+        let mut held = self.roots.write();
+        held.first -= 1;
+        held.roots.push_front(root);
+    }
+
+    /// Replaces a damaged epoch.
+    pub fn mend(&self, run: &HeaderRun, root: Hash) -> io::Result<()> {
+        self.files.reopen_if_cut(run.epoch / self.file_epochs)?;
+        self.write(&[(Arc::new(run.clone()), root)])?;
+        self.damaged.lock().remove(&run.epoch);
+        Ok(())
+    }
+
+    /// Writes epochs that are not the newest, durably.
+    fn write(&self, runs: &[(Arc<HeaderRun>, Hash)]) -> io::Result<()> {
+        let file_of = |(run, _): &(Arc<HeaderRun>, Hash)| run.epoch / self.file_epochs;
+        for runs in runs.chunk_by(|one, next| file_of(one) == file_of(next)) {
+            self.files.write_apart(file_of(&runs[0]), |file| {
+                runs.iter().try_for_each(|(run, root)| {
+                    let HeaderRun { epoch, parent, earlier_epochs, .. } = **run;
+                    file.append(key(epoch, Part::Headers), &run.headers)?;
+                    file.append(key(epoch, Part::Seal), &run.certificate)?;
+                    let start = EpochStart { parent, earlier_epochs };
+                    file.append(key(epoch, Part::StartAndRoot), &(start, root))?;
+                    self.cache.write(epoch, root)
+                })
+            })?;
+        }
         Ok(())
     }
 
     pub fn sync(&self) -> io::Result<()> {
         self.files.sync()
-    }
-}
-
-/// A copy of the roots in one file, which spares a start from visiting every epoch. It is never
-/// synced: whatever it lacks is read from the epochs again.
-#[derive(Debug)]
-struct RootCache {
-    file: File,
-    preamble: Preamble,
-}
-
-impl RootCache {
-    const ENTRY_BYTES: usize = Head::BYTES + size_of::<Hash>();
-
-    fn open(data: &Path, network: Hash) -> io::Result<(Self, Vec<Hash>)> {
-        let (path, preamble) = (data.join("roots.cache"), Preamble::new(*b"root", network));
-        let mut file = OpenOptions::new().read(true).write(true).create(true).open(&path)?;
-        let mut bytes = Vec::new();
-        file.read_to_end(&mut bytes)?;
-        if !preamble.starts(&path, &bytes)? {
-            file.write_all_at(&preamble.to_bytes(), 0)?;
-        }
-        let framing = preamble.framing();
-        let entries = bytes.get(Preamble::BYTES..).unwrap_or_default().chunks(Self::ENTRY_BYTES);
-        let roots = entries.zip(0..).map_while(|(entry, epoch)| {
-            let (_, root) = framing.split(entry).filter(|(head, _)| head.key == epoch)?;
-            borsh::from_slice(root).ok()
-        });
-        Ok((Self { file, preamble }, roots.collect()))
-    }
-
-    fn write(&self, epoch: u64, root: Hash) -> io::Result<()> {
-        let mut entry = Vec::new();
-        self.preamble.framing().push(&mut entry, epoch, &root)?;
-        self.file.write_all_at(&entry, Preamble::BYTES as u64 + epoch * Self::ENTRY_BYTES as u64)
     }
 }

@@ -157,7 +157,7 @@ impl ChainStore {
             }
             Source::Pending(keys) => keys,
             Source::Unindexed => {
-                let (keys, bytes) = block_keys(&self.0.bodies, height)?;
+                let (keys, bytes) = block_keys(&self.0.bodies, height)?.unwrap_or_default();
                 budget.spend(bytes)?;
                 keys
             }

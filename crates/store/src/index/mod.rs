@@ -27,6 +27,7 @@ use self::merge::Merge;
 use self::run::Run;
 use crate::chain::Bodies;
 use crate::durable;
+use crate::frame::is_damage;
 use crate::layout::{Folder, INDEX};
 
 /// The keys in memory are written out when they reach either limit.
@@ -72,13 +73,13 @@ enum Source {
     Unindexed,
 }
 
-/// The sorted keys of a held body, and its size.
-fn block_keys(bodies: &Bodies, height: u64) -> io::Result<(Arc<[u64]>, usize)> {
-    let Some(bytes) = bodies.bytes(Height(height))? else { return Ok(Default::default()) };
+/// The sorted keys of a body and its size, if it is held.
+fn block_keys(bodies: &Bodies, height: u64) -> io::Result<Option<(Arc<[u64]>, usize)>> {
+    let Some(bytes) = bodies.bytes(Height(height))? else { return Ok(None) };
     let mut keys = lookups::keys(&decode(&bytes).map_err(damaged)?);
     keys.sort_unstable();
     keys.dedup();
-    Ok((keys.into(), bytes.len()))
+    Ok(Some((keys.into(), bytes.len())))
 }
 
 impl Index {
@@ -115,9 +116,8 @@ impl Index {
 
     /// Drops a run whose reading shows damage, so that it is built again.
     fn unless_damaged<T>(&self, first: u64, result: io::Result<T>) -> io::Result<Option<T>> {
-        use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
         match result {
-            Err(error) if matches!(error.kind(), InvalidData | NotFound | UnexpectedEof) => {
+            Err(error) if is_damage(&error) => {
                 tracing::warn!(%error, "dropping a file of the index");
                 self.forget_run(first).map(|()| None)
             }
@@ -168,13 +168,15 @@ impl Index {
                 return Ok(true);
             }
             let (keys, bytes) = match block_keys(bodies, height) {
-                // It stays unindexed, so a lookup that needs it fails, and the node votes on.
-                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                // It stays unindexed, so lookups read it once it is mended. The node votes on.
+                Err(error) if is_damage(&error) => {
                     tracing::error!(%error, height, "cannot index a body");
                     self.state.write().covered.insert(height..height + 1);
                     continue;
                 }
-                result => result?,
+                Ok(None) => continue,
+                Ok(Some(found)) => found,
+                Err(error) => return Err(error),
             };
             read_bytes += bytes;
             pending_keys += keys.len();

@@ -14,7 +14,7 @@ use crate::support::{Chain, EPOCH_BLOCKS, body, genesis, maintain};
 fn assert_same(files: &ChainStore, memory: &MemoryChain) {
     let tip = memory.extent().headers;
     assert_eq!(files.extent(), memory.extent());
-    assert_eq!(files.epoch_roots().unwrap(), memory.epoch_roots().unwrap());
+    assert_eq!(files.epoch_tree(), memory.epoch_tree());
     assert_eq!(files.handover(1).unwrap(), memory.handover(1).unwrap());
     for epoch in (0..tip.0 / EPOCH_BLOCKS + 3).chain([u64::MAX]) {
         assert_eq!(files.header_run(epoch).unwrap(), memory.header_run(epoch).unwrap());

@@ -2,6 +2,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use keyturn_chain::{Body, Height};
 use keyturn_storage::{ChainReader, ChainWriter, Proofs};
@@ -126,11 +127,68 @@ fn the_caches_may_be_damaged_or_missing() {
     let mut store = chain.open(data.path());
     chain.commit(&mut store, 45);
     maintain(&store, Retention::default());
-    let expected = (store.extent(), store.epoch_roots().unwrap());
+    let expected = (store.extent(), store.epoch_tree());
     drop(store);
-    for spoil in [|path: &Path| flip(path, 75), |path: &Path| fs::remove_file(path).unwrap()] {
-        ["roots.cache", "bodies.cache"].iter().for_each(|name| spoil(&data.path().join(name)));
+    for spoil in [
+        |path: &Path| flip(path, fs::read(path).unwrap().len() - 1),
+        |path: &Path| fs::remove_file(path).unwrap(),
+    ] {
+        ["roots.cache", "bodies.cache", "committees.cache"]
+            .iter()
+            .for_each(|name| spoil(&data.path().join(name)));
         let store = chain.open(data.path());
-        assert_eq!((store.extent(), store.epoch_roots().unwrap()), expected);
+        assert_eq!((store.extent(), store.epoch_tree()), expected);
     }
+}
+
+/// After a failed sync the pages stay in memory, marked as clean, so only a new write saves them.
+#[test]
+fn a_start_writes_again_what_an_earlier_process_may_have_failed_to_sync() {
+    let (data, chain) = (tempdir().unwrap(), Chain::new(35));
+    chain.commit(&mut chain.open(data.path()), 35);
+    let before = files(data.path());
+    for path in before.keys() {
+        fs::File::options().write(true).open(path).unwrap().set_modified(UNIX_EPOCH).unwrap();
+    }
+    drop(chain.open(data.path()));
+    assert_eq!(files(data.path()), before);
+    for (folder, number) in [("bodies", 3), ("certificates", 3), ("sealed", 0), ("handovers", 0)] {
+        let path = data.path().join(format!("{folder}/{number:012}.{folder}"));
+        assert!(fs::metadata(path).unwrap().modified().unwrap() > UNIX_EPOCH, "{folder}");
+    }
+}
+
+#[test]
+fn a_body_that_is_cut_from_a_finished_epoch_can_be_put_back() {
+    let (data, chain) = (tempdir().unwrap(), Chain::new(25));
+    let mut store = chain.open(data.path());
+    chain.commit(&mut store, 25);
+    maintain(&store, Retention::default());
+    drop(store);
+    let path = data.path().join("bodies/000000000001.bodies");
+    let file = fs::File::options().write(true).open(path).unwrap();
+    file.set_len(file.metadata().unwrap().len() - 1).unwrap();
+
+    let mut store = chain.open(data.path());
+    assert_eq!(store.body(Height(19)).unwrap_err().kind(), ErrorKind::InvalidData);
+    assert_eq!(store.extent().bodies_from, Height(20));
+    store.put_body(Height(19), &body(19)).unwrap();
+    store.sync().unwrap();
+    drop(store);
+    assert_eq!(chain.open(data.path()).body(Height(19)).unwrap(), Some(body(19)));
+}
+
+#[test]
+fn the_bodies_after_a_damaged_head_are_kept_in_a_copy() {
+    let (data, chain) = (tempdir().unwrap(), Chain::new(3));
+    let mut store = chain.open(data.path());
+    chain.append(&mut store, 3);
+    let large = Body { postings: vec![body(1).postings[0]; 40_000], ..body(1) };
+    (1..=3).for_each(|height| store.put_body(Height(height), &large).unwrap());
+    drop(store);
+    let path = data.path().join("bodies/000000000000.bodies");
+    flip(&path, 55);
+    let damaged = fs::read(&path).unwrap();
+    chain.open(data.path()).put_body(Height(1), &large).unwrap();
+    assert!(fs::read(path.with_added_extension("damaged")).unwrap() == damaged);
 }

@@ -2,7 +2,7 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 use keyturn_chain::{Body, Height, Posting, TransferId};
-use keyturn_storage::ChainWriter;
+use keyturn_storage::{ChainReader, ChainWriter, Proofs};
 use keyturn_store::{ChainStore, Retention};
 use tempfile::tempdir;
 
@@ -81,13 +81,17 @@ fn a_damaged_run_is_built_again() {
 }
 
 #[test]
-fn a_damaged_body_fails_the_lookups_that_need_it_and_not_the_upkeep() {
+fn a_damaged_body_counts_as_missing_and_is_found_again_once_it_is_put_back() {
     let (data, chain) = (tempdir().unwrap(), Chain::new(BLOCKS));
-    let store = crowded(&chain, data.path());
+    let mut store = crowded(&chain, data.path());
+    let first = store.body(Height(1)).unwrap().unwrap();
     flip(&data.path().join("bodies/000000000000.bodies"), 1000);
     maintain(&store, Retention::default());
-    assert_eq!(store.find_transfer(&id(1, 0)).unwrap_err().kind(), ErrorKind::InvalidData);
+    assert_eq!(store.extent().bodies_from, Height(2));
     assert_eq!(store.find_transfer(&id(30, 0)).unwrap(), Some((Height(30), 0)));
+    store.put_body(Height(1), &first).unwrap();
+    maintain(&store, Retention::default());
+    assert_eq!(store.find_transfer(&id(1, 0)).unwrap(), Some((Height(1), 0)));
 }
 
 #[test]

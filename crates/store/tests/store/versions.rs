@@ -49,6 +49,6 @@ fn any_file_of_an_unknown_version_is_refused_by_name_and_left_alone() {
         assert!(fs::read(&path).unwrap() == newer, "{} was changed", path.display());
         fs::write(&path, bytes).unwrap();
     }
-    let all = ["body", "cert", "hand", "indx", "root", "seal", "sign", "snap", "whol"];
+    let all = ["body", "cert", "hand", "indx", "outl", "root", "seal", "sign", "snap", "whol"];
     assert_eq!(Vec::from_iter(kinds), all);
 }

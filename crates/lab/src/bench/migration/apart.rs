@@ -128,7 +128,7 @@ impl Command {
                     plot::draw(
                         &path,
                         &rows,
-                        &verdict.audit.undated_eras(),
+                        &verdict.audit.eras,
                         &waves.transpose()?.unwrap_or_default(),
                     )?;
                 }

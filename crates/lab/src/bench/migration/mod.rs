@@ -263,7 +263,7 @@ impl Args {
         let judge = move || {
             let verdict = Verdict::reach(&genesis, &url, depth, &rows, summary)?;
             if let Some(path) = plot {
-                plot::draw(&path, &rows, &verdict.audit.undated_eras(), &waves)?;
+                plot::draw(&path, &rows, &verdict.audit.eras, &waves)?;
             }
             Ok(verdict)
         };

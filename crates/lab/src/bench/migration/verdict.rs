@@ -63,7 +63,7 @@ impl Verdict {
         let missing = books.unmatched.values().filter(|row| row.height.is_some()).count();
         Ok(Self {
             load,
-            p99_ms_by_suite: p99_by_suite(rows, &audit.undated_eras()),
+            p99_ms_by_suite: p99_by_suite(rows, &audit.eras),
             blocks_per_s: blocks_per_s(rows),
             lost: books.lost + missing,
             unexpected: books.unexpected,

@@ -16,7 +16,7 @@ use keyturn_store::ChainStore;
 
 use crate::http::App;
 use crate::http::extract::{Answer, Form, Path, Query, malformed, typed};
-use crate::reader::Reader;
+use crate::reader::{Reader, lacks};
 
 /// A committed block.
 #[utoipa::path(
@@ -39,7 +39,8 @@ pub async fn block(
 
 pub fn block_record(reader: &Reader, header: Header) -> Result<BlockRecord, ApiError> {
     let (height, hash, time) = (header.height, header.hash(), header.time_ms);
-    let suite = reader.ledger(|ledger| ledger.schedule.committee_at(height).suite)?;
+    let suite = reader.ledger(|ledger| ledger.schedule.suite_at(height))?;
+    let suite = suite.ok_or_else(|| lacks("committee", height))?;
     Ok(BlockRecord { height, hash, suite, time, header: Some(Encoded(header)) })
 }
 

@@ -12,7 +12,7 @@ use keyturn_chain::Genesis;
 use keyturn_protocol::Standing;
 use keyturn_protocol::admission::Admission;
 use keyturn_protocol::executor::Reached;
-use keyturn_storage::ChainReader;
+use keyturn_storage::{ChainReader, Proofs};
 use utoipa::openapi::OpenApi;
 
 use crate::http::App;
@@ -126,6 +126,7 @@ impl App {
             round: replica.round,
             record_lost: replica.record_lost,
             earliest: Earliest {
+                headers: store.headers_from(),
                 certificates: store.earliest_certificate(),
                 bodies: extent.earliest_body(height),
             },

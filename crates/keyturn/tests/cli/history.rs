@@ -1,0 +1,156 @@
+//! Real nodes that meet another history, or damage to their own.
+
+use std::fs;
+use std::path::Path;
+
+use keyturn::commands::block_on;
+use keyturn::localnet::{Init, Localnet, free_ports};
+use keyturn::operator::Terms;
+use keyturn_api::Status;
+use keyturn_chain::Height;
+use keyturn_client::Node;
+use keyturn_crypto::Suite;
+use keyturn_node::Home;
+
+use crate::support::{BINARY, Sandbox, height, quick, start_until_voting, until, wait_blocks};
+
+fn copy(sandbox: &Sandbox, from: &str, to: &str) {
+    assert!(sandbox.command("cp").args(["-a", from, to]).status().unwrap().success());
+}
+
+fn status(node: &Node) -> Option<Status> {
+    block_on(async { Ok(node.status().await?) }).ok()
+}
+
+fn log(net: &Localnet, index: usize) -> String {
+    fs::read_to_string(net.process(index).log).unwrap()
+}
+
+#[test]
+fn a_node_that_meets_a_longer_branch_of_its_committee_stops_and_keeps_the_proofs() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(4));
+    net.down().unwrap();
+    copy(&sandbox, "net", "backup");
+    start_until_voting(&net);
+    wait_blocks(&net, 3, 8);
+    net.down().unwrap();
+    for index in 0..3 {
+        fs::remove_dir_all(net.home(index).data_dir()).unwrap();
+        copy(&sandbox, &format!("backup/node{index}/data"), &format!("net/node{index}"));
+    }
+    net.start(&[0, 1, 2]).unwrap();
+    block_on(net.wait_until_voting(&[0, 1, 2])).unwrap();
+    wait_blocks(&net, 0, 60);
+
+    // It may stop before its start is even seen.
+    net.start(&[3]).ok();
+    until("it stops", || !net.process(3).is_running().unwrap());
+    assert!(log(&net, 3).contains("two certified histories conflict"), "{}", log(&net, 3));
+    let files = fs::read_dir(net.home(3).dir()).unwrap().map(|entry| entry.unwrap().path());
+    let proofs: Vec<_> = files.filter(|path| path.extension() == Some("proof".as_ref())).collect();
+    assert_eq!(proofs.len(), 2);
+    for proof in proofs {
+        sandbox.ok(&format!("receipt verify {}", proof.display()));
+    }
+}
+
+/// A follower in the home `name`, with the nodes of `net` for its peers.
+fn follower(sandbox: &Sandbox, net: &Localnet, name: &str, options: &str) -> (Home, Node) {
+    let port = free_ports(2).unwrap();
+    let peers: Vec<_> = net.network.validators.iter().map(|each| each.p2p.clone()).collect();
+    sandbox.ok(&format!(
+        "init --home {name} --genesis net/genesis.json --p2p 127.0.0.1:{port} --api 127.0.0.1:{} \
+         --peers {} {options}",
+        port + 1,
+        peers.join(",")
+    ));
+    let home = Home::new(sandbox.path(name));
+    let process = keyturn::localnet::Process { home: home.clone(), log: home.dir().join("log") };
+    let deadline = std::time::Instant::now() + net.timeout;
+    process.await_start(process.spawn(Path::new(BINARY)).unwrap(), deadline).unwrap();
+    let node = Node::new(&home.config().unwrap().api_url()).unwrap();
+    (home, node)
+}
+
+#[test]
+fn a_forger_with_every_classical_key_gains_nothing_from_a_wiped_or_a_new_node() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(4));
+    net.down().unwrap();
+    copy(&sandbox, "net", "stolen");
+    start_until_voting(&net);
+    let activation = block_on(net.migrate(Suite::HYBRID, Terms::default())).unwrap();
+    wait_blocks(&net, 3, 2);
+    let taken = status(&net.node(3).unwrap()).unwrap();
+    let checkpoint = format!("--checkpoint {}:{}", taken.height, taken.hash);
+    let url = net.node(0).unwrap().url().to_owned();
+    let join = format!("join --genesis net/genesis.json --node {url} --operator new --weight 1");
+    sandbox.ok(&format!("{join} --home joiner --out joiner.json {checkpoint}"));
+    assert!(sandbox.path(&format!("joiner/{}.anchor", taken.network)).exists());
+    net.down().unwrap();
+
+    // The forger runs a longer classical chain, at the very addresses of the true validators.
+    let forger = Localnet::open(&sandbox.path("stolen")).unwrap().with_binary(BINARY);
+    forger.start(&[0, 1, 2]).unwrap();
+    block_on(forger.wait_until_voting(&[0, 1, 2])).unwrap();
+    until("the forgery is longer", || height(&forger, 0) > taken.height.0 + 10);
+    fs::remove_dir_all(net.home(3).data_dir()).unwrap();
+    net.start(&[3]).unwrap();
+    let (_, anchored) = follower(&sandbox, &net, "anchored", &checkpoint);
+    let (_, trusting) = follower(&sandbox, &net, "trusting", "");
+    until("a node with neither is deceived", || {
+        status(&trusting).is_some_and(|status| status.height > activation)
+    });
+    wait_blocks(&forger, 0, 20);
+    for node in [&net.node(3).unwrap(), &anchored] {
+        assert_eq!(status(node).expect("it runs").headers, Height::GENESIS);
+    }
+
+    forger.down().unwrap();
+    start_until_voting(&net);
+    for node in [&net.node(3).unwrap(), &anchored] {
+        until("it has the true chain, and has checked all of it", || {
+            let status = status(node).expect("it runs");
+            status.suite == Suite::HYBRID && status.earliest.headers == Height(1)
+        });
+        sandbox.ok(&format!("audit --genesis net/genesis.json --node {} {checkpoint}", node.url()));
+    }
+}
+
+#[test]
+fn damage_to_any_old_data_is_mended_from_peers() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&Init { keep_certificates: true, ..quick(4) });
+    sandbox.ok("load --network net/network.json --rate 50 --seconds 1");
+    block_on(net.migrate(Suite::HYBRID, Terms::default())).unwrap();
+    wait_blocks(&net, 3, 25);
+    let audit = format!(
+        "audit --genesis net/genesis.json --depth all --node {}",
+        net.node(3).unwrap().url()
+    );
+    until("it has every certificate", || sandbox.run(&audit).0 == 0);
+
+    let data = net.home(3).data_dir();
+    let spoil = |name: &str, at: usize| {
+        let mut bytes = fs::read(data.join(name)).unwrap();
+        bytes[at] ^= 1;
+        fs::write(data.join(name), bytes).unwrap();
+    };
+    spoil("bodies/000000000000.bodies", 75);
+    spoil("certificates/000000000001.certificates", 100);
+    spoil("sealed/000000000000.sealed", 100);
+    spoil("handovers/000000000000.handovers", 200);
+    let cut =
+        fs::File::options().write(true).open(data.join("bodies/000000000001.bodies")).unwrap();
+    cut.set_len(cut.metadata().unwrap().len() - 1).unwrap();
+
+    until("all of it is mended", || sandbox.run(&format!("{audit} --timeout 2")).0 == 0);
+    for mended in ["body is damaged", "certificate is damaged", "damaged epoch", "damaged handover"]
+    {
+        assert!(log(&net, 3).contains(mended), "{mended}: {}", log(&net, 3));
+    }
+    net.stop(&[3]).unwrap();
+    start_until_voting(&net);
+    until("it holds after a restart", || sandbox.run(&audit).0 == 0);
+}

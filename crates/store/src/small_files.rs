@@ -1,0 +1,89 @@
+//! Files that hold one value, or one short value for each number.
+
+use std::io::{self, Read};
+use std::marker::PhantomData;
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use fs_err::os::unix::fs::FileExt;
+use fs_err::{File, OpenOptions};
+
+use crate::durable;
+use crate::frame::{Head, Preamble, damaged};
+
+/// One value, which is replaced whole.
+#[derive(Debug)]
+pub(crate) struct ValueFile<T> {
+    path: PathBuf,
+    preamble: Preamble,
+    value: PhantomData<fn(T) -> T>,
+}
+
+impl<T: BorshSerialize + BorshDeserialize> ValueFile<T> {
+    pub fn new(path: PathBuf, preamble: Preamble) -> Self {
+        Self { path, preamble, value: PhantomData }
+    }
+
+    pub fn read(&self) -> io::Result<Option<T>> {
+        let Some(bytes) = durable::if_present(fs_err::read(&self.path))? else { return Ok(None) };
+        let frame = self.preamble.starts(&self.path, &bytes)?.then(|| &bytes[Preamble::BYTES..]);
+        let frame = frame.and_then(|frame| self.preamble.framing().split(frame));
+        let value = frame.and_then(|(_, payload)| borsh::from_slice(payload).ok());
+        value.map(Some).ok_or_else(|| damaged(&self.path, "its checksum fails"))
+    }
+
+    pub fn write(&self, value: &T) -> io::Result<()> {
+        let mut bytes = self.preamble.to_bytes();
+        self.preamble.framing().push(&mut bytes, 0, value)?;
+        durable::replace(&self.path, &bytes)
+    }
+
+    pub fn remove(&self) -> io::Result<()> {
+        durable::if_present(fs_err::remove_file(&self.path))?;
+        durable::sync_name(&self.path)
+    }
+}
+
+/// A copy of one fact about each of many frames, which spares a start from visiting them all. It is
+/// never synced: whatever it lacks is read from the frames again.
+#[derive(Debug)]
+pub(crate) struct Cache<T> {
+    file: File,
+    preamble: Preamble,
+    entry_bytes: usize,
+    value: PhantomData<fn(T) -> T>,
+}
+
+impl<T: BorshSerialize + BorshDeserialize> Cache<T> {
+    /// No value's encoding is longer than `value_bytes`.
+    pub fn open(path: &Path, preamble: Preamble, value_bytes: usize) -> io::Result<Self> {
+        let file = OpenOptions::new().read(true).write(true).create(true).open(path)?;
+        let mut first = Vec::new();
+        (&file).take(Preamble::BYTES as u64).read_to_end(&mut first)?;
+        if !preamble.starts(path, &first)? {
+            file.write_all_at(&preamble.to_bytes(), 0)?;
+        }
+        Ok(Self { file, preamble, entry_bytes: Head::BYTES + value_bytes, value: PhantomData })
+    }
+
+    /// A function that gives the cached value of each number, as the file is now.
+    pub fn read(&self) -> io::Result<impl Fn(u64) -> Option<T>> {
+        let bytes = fs_err::read(self.file.path())?;
+        Ok(move |number| {
+            let entry = bytes.get(self.offset(number) as usize..)?;
+            let frame = self.preamble.framing().split(entry).filter(|(head, _)| head.key == number);
+            borsh::from_slice(frame?.1).ok()
+        })
+    }
+
+    pub fn write(&self, number: u64, value: &T) -> io::Result<()> {
+        let mut entry = Vec::new();
+        self.preamble.framing().push(&mut entry, number, value)?;
+        assert!(entry.len() <= self.entry_bytes, "a value fits its entry");
+        self.file.write_all_at(&entry, self.offset(number))
+    }
+
+    fn offset(&self, number: u64) -> u64 {
+        Preamble::BYTES as u64 + number * self.entry_bytes as u64
+    }
+}
