@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::time::Instant;
 
 use keyturn_chain::{Genesis, ValidatorId};
 use keyturn_crypto::Hash;
@@ -62,6 +63,10 @@ pub struct Handle {
     /// Likewise for blocks, once they are durable.
     pub commits: broadcast::Sender<Arc<Committed>>,
     pub(crate) inbox: Inbox,
+    /// The replica's times count from here.
+    pub(crate) origin: Instant,
+    /// When its lane next takes transfers, in microseconds.
+    pub(crate) collects_at: Arc<AtomicU64>,
 }
 
 impl Handle {

@@ -4,16 +4,17 @@ mod lookup;
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use keyturn_api::{ApiError, Progress};
+use keyturn_api::Progress;
 use keyturn_chain::Transfer;
 use keyturn_ledger::Bundle;
 pub use keyturn_protocol::admission::Client;
 use keyturn_protocol::admission::{Admission, Census, Output, RequestId};
 use keyturn_protocol::executor::Committed;
-use parking_lot::Mutex;
-use tokio::sync::Notify;
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use tokio::runtime;
 
 use self::lookup::Lookups;
 use crate::Handle;
@@ -27,21 +28,24 @@ type Reply = Box<dyn Fn(Progress) + Send>;
 pub struct AdmissionShell {
     handle: Handle,
     reader: Reader,
-    origin: Instant,
+    /// That of the API's thread, on which look-ups run.
+    runtime: runtime::Handle,
     inner: Mutex<Inner>,
-    has_unchecked: Notify,
+    has_work: Condvar,
 }
 
 struct Inner {
     admission: Admission,
     replies: HashMap<RequestId, Reply>,
+    /// When the checking thread looks next by itself.
+    wakes_at: Duration,
 }
 
 impl AdmissionShell {
-    pub fn new(handle: Handle, reader: Reader) -> Self {
-        let inner = Inner { admission: Admission::new(&handle.genesis), replies: HashMap::new() };
-        let (origin, has_unchecked) = (Instant::now(), Notify::new());
-        Self { handle, reader, origin, inner: Mutex::new(inner), has_unchecked }
+    pub fn new(handle: Handle, reader: Reader, runtime: runtime::Handle) -> Self {
+        let admission = Admission::new(&handle.genesis);
+        let inner = Inner { admission, replies: HashMap::new(), wakes_at: Duration::ZERO };
+        Self { handle, reader, runtime, inner: Mutex::new(inner), has_work: Condvar::new() }
     }
 
     pub fn look<T>(&self, look: impl FnOnce(&Admission) -> T) -> T {
@@ -51,7 +55,7 @@ impl AdmissionShell {
     /// Calls the machine with the time, and does what it then asks for.
     pub fn drive(self: &Arc<Self>, call: impl FnOnce(&mut Admission, Duration)) {
         let mut inner = self.inner.lock();
-        call(&mut inner.admission, self.origin.elapsed());
+        call(&mut inner.admission, self.handle.origin.elapsed());
         self.act(&mut inner);
     }
 
@@ -63,40 +67,47 @@ impl AdmissionShell {
         reply: impl Fn(Progress) + Send + 'static,
     ) {
         let mut inner = self.inner.lock();
-        let request = inner.admission.submit(self.origin.elapsed(), client, transfers);
+        let request = inner.admission.submit(self.handle.origin.elapsed(), client, transfers);
         inner.replies.insert(request, Box::new(reply));
         self.act(&mut inner);
-        self.has_unchecked.notify_one();
     }
 
     /// Takes in the next block, with the time from when it was due to its commit, if that is known.
     pub fn commit(self: &Arc<Self>, block: &Committed, delay: Option<Duration>) {
         let census = self.reader.ledger(|ledger| Census::of(&ledger.state)).ok();
         self.drive(|admission, now| admission.commit(now, block, delay, census));
-        self.has_unchecked.notify_one();
     }
 
-    /// Judges new transfers for ever. It uses one thread at most, and all that arrives during one
-    /// check shares the next, so checks get cheaper as the load grows.
-    pub async fn admit(self: Arc<Self>) {
+    /// Judges new transfers for ever, on the calling thread.
+    pub fn run_checks(self: &Arc<Self>) -> ! {
+        let mut inner = self.inner.lock();
         loop {
-            let Some(check) = self.inner.lock().admission.take_check(CHECKED_AT_ONCE) else {
-                self.has_unchecked.notified().await;
-                continue;
-            };
-            let reader = self.reader.clone();
-            let run = tokio::task::spawn_blocking(move || {
-                let admitting = reader.ledger(|ledger| ledger.state.admit_many(&check.transfers));
-                let verdicts: Result<_, ApiError> =
-                    admitting.map(|it| it.verify_members(&check.transfers));
-                (check, verdicts)
-            });
-            let (check, verdicts) = run.await.expect("checking a transfer does not panic");
-            self.drive(|admission, now| admission.checked(now, check, verdicts));
+            let (due, now) = (self.check_due(&inner.admission), self.handle.origin.elapsed());
+            if due > now {
+                inner.wakes_at = due;
+                self.has_work.wait_for(&mut inner, due - now);
+                inner.wakes_at = Duration::ZERO;
+            } else if let Some(check) = inner.admission.take_check(CHECKED_AT_ONCE) {
+                let verdicts = MutexGuard::unlocked(&mut inner, || {
+                    let admitting =
+                        self.reader.ledger(|it| it.state.admit_many(&check.transfers))?;
+                    Ok(admitting.verify_members(&check.transfers))
+                });
+                inner.admission.checked(self.handle.origin.elapsed(), check, verdicts);
+                self.act(&mut inner);
+            }
         }
     }
 
-    fn act(self: &Arc<Self>, Inner { admission, replies }: &mut Inner) {
+    fn check_due(&self, admission: &Admission) -> Duration {
+        let collects_at = Duration::from_micros(self.handle.collects_at.load(Relaxed));
+        admission.check_due(collects_at).unwrap_or(Duration::MAX)
+    }
+
+    fn act(self: &Arc<Self>, Inner { admission, replies, wakes_at }: &mut Inner) {
+        if self.check_due(admission) < *wakes_at {
+            self.has_work.notify_one();
+        }
         let mut lookups = Lookups::default();
         for output in admission.take_outputs() {
             match output {
@@ -112,7 +123,7 @@ impl AdmissionShell {
             }
         }
         if !lookups.is_empty() {
-            tokio::spawn(lookups.run(self.clone()));
+            self.runtime.spawn(lookups.run(self.clone()));
         }
     }
 }

@@ -50,13 +50,18 @@ struct App {
 
 /// Serves the API on this thread for as long as the node runs.
 pub fn serve(handle: Handle, api: TcpListener, admin: Option<TcpListener>) -> anyhow::Result<()> {
+    let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
     let threads = read_threads()?;
     let reader = Reader::new(handle.clone(), &threads);
     let descriptors = Descriptors::of_this_process();
     let app = Arc::new(App {
         started: Instant::now(),
         network: handle.genesis.hash(),
-        admission: Arc::new(AdmissionShell::new(handle.clone(), reader.clone())),
+        admission: Arc::new(AdmissionShell::new(
+            handle.clone(),
+            reader.clone(),
+            runtime.handle().clone(),
+        )),
         handle,
         reader,
         connections: Connections::new(descriptors.clients),
@@ -65,11 +70,8 @@ pub fn serve(handle: Handle, api: TcpListener, admin: Option<TcpListener>) -> an
         metrics: Metrics::default(),
         seen: Mutex::default(),
     });
-    let runtime = runtime::Builder::new_current_thread()
-        .enable_all()
-        .max_blocking_threads(1)
-        .thread_name("api-check")
-        .build()?;
+    let admission = app.admission.clone();
+    std::thread::Builder::new().name("api-check".into()).spawn(move || admission.run_checks())?;
     runtime.block_on(async {
         let everything = routes::router(app.clone());
         let public = if admin.is_some() {
@@ -86,7 +88,6 @@ pub fn serve(handle: Handle, api: TcpListener, admin: Option<TcpListener>) -> an
         tokio::select! {
             biased;
             () = feed::follow(&app) => Ok(()),
-            () = app.admission.clone().admit() => Ok(()),
             failed = server::run(api, public, app.connections.clone()) => Ok(failed?),
             failed = operators => Ok(failed?),
         }

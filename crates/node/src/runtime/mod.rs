@@ -95,6 +95,7 @@ pub fn run(home: &Home) -> Result<()> {
     let (events, commits) =
         (broadcast::Sender::new(FEED_EVENTS), broadcast::Sender::new(FEED_BLOCKS));
     let disk = DiskWatch::default();
+    let collects_at = Arc::default();
     let handle = Handle {
         genesis: genesis.clone(),
         config: config.clone(),
@@ -109,6 +110,8 @@ pub fn run(home: &Home) -> Result<()> {
         commits: commits.clone(),
         events: events.clone(),
         inbox: inbox.clone(),
+        origin,
+        collects_at: Arc::clone(&collects_at),
     };
     tracing::info!(
         validator = validator.map(|id| id.0),
@@ -143,6 +146,7 @@ pub fn run(home: &Home) -> Result<()> {
         events,
         counters,
         origin,
+        collects_at,
         timeline: Default::default(),
         stopping_since: None,
     }

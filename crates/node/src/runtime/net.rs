@@ -1,6 +1,7 @@
 //! The thread that owns the sockets, the timers and the replica.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
@@ -28,6 +29,8 @@ pub struct Net {
     pub events: broadcast::Sender<Event>,
     pub counters: Arc<Counters>,
     pub origin: Instant,
+    /// For admission: [`Replica::collects_at`], in microseconds.
+    pub collects_at: Arc<AtomicU64>,
     pub timeline: Timeline,
     pub stopping_since: Option<Instant>,
 }
@@ -116,6 +119,7 @@ impl Net {
     }
 
     fn publish(&mut self) {
+        self.collects_at.store(self.replica.collects_at().as_micros() as u64, Relaxed);
         let status = self.replica.status();
         if status.caught_up {
             self.workers.begin_upkeep();

@@ -33,6 +33,16 @@ pub struct BatchTimer {
     is_carrier: Option<bool>,
     /// For a node with no lane: whose turn it is to get a portion.
     turn: usize,
+    /// When it next takes transfers from this node's lane, as of the last time that it acted.
+    collects_at: Duration,
+}
+
+impl super::Replica {
+    /// A transfer that is offered by then gets into the same block as one that is offered now. It is
+    /// in the past if there is no such time.
+    pub fn collects_at(&self) -> Duration {
+        self.batch_timer.collects_at
+    }
 }
 
 impl BatchTimer {
@@ -45,6 +55,7 @@ impl BatchTimer {
             flushed: None,
             is_carrier: None,
             turn: 0,
+            collects_at: Duration::ZERO,
         }
     }
 
@@ -89,7 +100,8 @@ impl BatchTimer {
             let (flush, target) = (self.plan[index], self.cut.next());
             let at = cut_at.saturating_sub(flush.before_cut);
             if self.is_carrier.is_none() {
-                if !cx.fx.reached(at.saturating_sub(self.helpers.way + LEND_MARGIN)) {
+                self.collects_at = at.saturating_sub(self.helpers.way + LEND_MARGIN);
+                if !cx.fx.reached(self.collects_at) {
                     return;
                 }
                 let (is_limping, place) =
@@ -97,6 +109,7 @@ impl BatchTimer {
                 let carriers = self.helpers.carriers(lane, is_limping, flush.pool, (target, place));
                 self.lend(flush, carriers, target, cx);
             }
+            self.collects_at = at;
             if !cx.fx.reached(at) {
                 return;
             }

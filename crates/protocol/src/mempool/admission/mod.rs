@@ -5,6 +5,7 @@
 //! ledger, and acts on [`Admission::take_outputs`] after every call.
 
 mod delivery;
+mod gathering;
 mod openings;
 mod shares;
 #[cfg(test)]
@@ -18,9 +19,10 @@ use keyturn_api::limits::COMMIT_TIMEOUT;
 use keyturn_api::{ApiError, ErrorCode, Progress};
 use keyturn_chain::control::ClassicalAccounts;
 use keyturn_chain::{Action, Genesis, Transfer, TransferId};
-use keyturn_ledger::{Admissibility, Place, Refusal};
+use keyturn_ledger::{Admissibility, Place, Refusal, cost};
 
 use self::delivery::Delivery;
+use self::gathering::Gathering;
 pub use self::openings::{Census, OpeningRation};
 pub use self::shares::Client;
 use self::waiting::Waiting;
@@ -56,6 +58,7 @@ pub struct Check {
 pub struct Admission {
     waiting: Waiting,
     delivery: Delivery,
+    gathering: Gathering,
     openings: OpeningRation,
     classical: ClassicalAccounts,
     /// Why the replica is in no state to take transfers.
@@ -68,6 +71,7 @@ impl Admission {
         Self {
             waiting: Waiting::new(Window::new(block_time)),
             delivery: Delivery::default(),
+            gathering: Gathering::default(),
             openings: OpeningRation::new(genesis),
             classical: ClassicalAccounts::Open,
             unfit: Some(catching_up()),
@@ -103,12 +107,22 @@ impl Admission {
         transfers: Vec<(u32, Transfer)>,
     ) -> RequestId {
         let refusal = self.require_fit().err();
+        self.gathering.add(now, transfers.iter().map(|(_, it)| cost::of_transfer(it)).sum());
         self.waiting.register(client, now + COMMIT_TIMEOUT, transfers, refusal)
+    }
+
+    /// When to call [`Self::take_check`], if anything needs a verdict. Sooner is only dearer.
+    /// `collects_at` is the replica's.
+    pub fn check_due(&self, collects_at: Duration) -> Option<Duration> {
+        self.waiting.has_unchecked().then(|| self.gathering.due(collects_at))
     }
 
     /// The oldest transfers that need a verdict, if any do.
     pub fn take_check(&mut self, most: usize) -> Option<Check> {
         let (tickets, transfers) = self.waiting.take_unchecked(most);
+        if !self.waiting.has_unchecked() {
+            self.gathering = Gathering::default();
+        }
         (!tickets.is_empty()).then_some(Check { tickets, transfers })
     }
 

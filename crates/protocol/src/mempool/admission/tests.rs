@@ -395,3 +395,22 @@ fn a_member_that_was_paid_before_is_not_called_expired_with_its_bulk() {
     assert_eq!(entry.judge(check, vec![repeat, Admissibility::Refused(expired)]), 0);
     assert_eq!(entry.repeats.iter().map(|it| it.place).collect::<Vec<_>>(), [0, 0, 1]);
 }
+
+#[test]
+fn transfers_gather_for_a_check_until_the_lane_is_about_to_collect_or_there_are_many() {
+    let (mut entry, ms) = (Entry::new(), Duration::from_millis);
+    assert_eq!(entry.admission.check_due(ms(500)), None);
+    for (arrival, collects_at, due) in
+        [(100, 500, 150), (445, 500, 465), (490, 500, 490), (600, 0, 600)]
+    {
+        for (later, reference) in [(0, 1), (3, 2)] {
+            entry.now = ms(arrival + later);
+            entry.send(&[&pay(reference, arrival)]);
+        }
+        assert_eq!(entry.admission.check_due(ms(collects_at)), Some(ms(due)));
+        assert_eq!(entry.admit_all(), 2);
+    }
+    let many: Vec<_> = (0..300).map(|amount| pay(3, amount)).collect();
+    entry.send(&many.iter().collect::<Vec<_>>());
+    assert_eq!(entry.admission.check_due(ms(1000)), Some(entry.now));
+}

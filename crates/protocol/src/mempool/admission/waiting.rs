@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use keyturn_api::{ApiError, ErrorCode, Inclusion, Progress, Receipts};
 use keyturn_chain::{AccountId, Height, Outcome, Reference, Transfer};
+use smallvec::SmallVec;
 
 use super::delivery::Moment;
 use super::shares::{Client, Places};
@@ -60,23 +61,23 @@ struct Attempt {
     /// What each waiter holds of the window.
     places: Places,
     /// The reference of each payment that has had no result.
-    open: Vec<Option<Reference>>,
+    open: SmallVec<[Option<Reference>; 1]>,
     open_count: usize,
     check: u32,
     first_offer: Option<Moment>,
     /// The last committed height when it was last offered. `None` while it needs a verdict.
     offered_at: Option<Height>,
-    waiters: Vec<Waiter>,
+    waiters: SmallVec<[Waiter; 1]>,
 }
 
 pub struct Waiting {
     pub window: Window,
     pub outputs: Vec<Output>,
     requests: BTreeMap<RequestId, Request>,
-    attempts: BTreeMap<AttemptId, Attempt>,
+    attempts: BTreeMap<AttemptId, Box<Attempt>>,
     /// The open payments under each reference, as an attempt and a place in it. It is only looked
     /// into, so its order decides nothing.
-    holders: HashMap<Key, Vec<(AttemptId, u32)>>,
+    holders: HashMap<Key, SmallVec<[(AttemptId, u32); 1]>>,
     unchecked: VecDeque<Ticket>,
     /// The last block that was looked through.
     height: Height,
@@ -140,22 +141,37 @@ impl Waiting {
         let id = same.unwrap_or(self.last_number + 1);
         self.attempts.entry(id).or_insert_with(|| {
             self.last_number = id;
-            let open: Vec<_> = transfer.order.references().map(Some).collect();
+            let open: SmallVec<[_; 1]> = transfer.order.references().map(Some).collect();
             for (place, reference) in (0..).zip(open.iter().flatten()) {
                 let holders = self.holders.entry((sender, *reference));
-                holders.or_insert_with(|| Vec::with_capacity(1)).push((id, place));
+                holders.or_default().push((id, place));
             }
             self.unchecked.push_back(Ticket { attempt: id, check: 0 });
             let bytes = borsh::object_length(&transfer).expect("counting takes every write");
             let (places, open_count) = (Places { transfers: open.len(), bytes }, open.len());
-            let (check, first_offer, offered_at) = Default::default();
-            let waiters = Vec::with_capacity(1);
-            Attempt { transfer, places, open, open_count, check, first_offer, offered_at, waiters }
+            let (check, first_offer, offered_at, waiters) = Default::default();
+            Box::new(Attempt {
+                transfer,
+                places,
+                open,
+                open_count,
+                check,
+                first_offer,
+                offered_at,
+                waiters,
+            })
         })
     }
 
     fn current(&self, ticket: Ticket) -> Option<&Attempt> {
-        self.attempts.get(&ticket.attempt).filter(|attempt| attempt.check == ticket.check)
+        self.attempts
+            .get(&ticket.attempt)
+            .map(Box::as_ref)
+            .filter(|attempt| attempt.check == ticket.check)
+    }
+
+    pub fn has_unchecked(&self) -> bool {
+        !self.unchecked.is_empty()
     }
 
     /// The oldest attempts that need a verdict.
@@ -275,8 +291,10 @@ impl Waiting {
         let error = ErrorCode::Undecided.because(format!("{cause}; {advice}"));
         let (mut failures, mut unwanted) = (Results::new(), Vec::new());
         for (&id, attempt) in &mut self.attempts {
-            let over = attempt.waiters.extract_if(.., |it| is_over(&self.requests[&it.request]));
-            for Waiter { request, first_index } in over.collect::<Vec<_>>() {
+            let waiters = std::mem::take(&mut attempt.waiters).into_iter();
+            let over: SmallVec<[_; 1]>;
+            (over, attempt.waiters) = waiters.partition(|it| is_over(&self.requests[&it.request]));
+            for Waiter { request, first_index } in over {
                 self.window.release(self.requests[&request].client, attempt.places);
                 let failed =
                     attempt.open_places().map(|place| (first_index + place, error.clone()));
