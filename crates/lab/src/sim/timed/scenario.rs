@@ -100,7 +100,7 @@ impl Scenario {
             Name::Migration => 600,
         }));
         let topology = Topology::draw(validators, seed)?;
-        let (third, entry_weights) = (topology.wave(0), entry_weights(validators, seed));
+        let (third, mut entry_weights) = (topology.wave(0), entry_weights(validators, seed));
         let fault = |trouble, validators, span| vec![Fault { trouble, validators, span }];
         let limp = |trouble| fault(trouble, third.clone(), length / 8..length);
         let faults = match name {
@@ -122,6 +122,8 @@ impl Scenario {
                 fault(Trouble::Split, (0..validators / 2).collect(), length / 8..length * 5 / 8)
             }
             Name::Spam => {
+                // Nothing is promised to its own clients.
+                entry_weights[topology.witness()] = 0.0;
                 let spam = Trouble::Spam(Garbage::ForgedTransfers);
                 fault(spam, vec![topology.witness()], Duration::ZERO..length)
             }
