@@ -40,7 +40,7 @@ pub enum Name {
 #[derive(Debug, Clone)]
 pub struct Scenario {
     pub seed: u64,
-    pub(super) topology: Topology,
+    pub topology: Topology,
     /// Each validator's part of the clients' traffic.
     pub entry_weights: Vec<f64>,
     /// For how long clients send. All other times count from when they begin.

@@ -1,0 +1,46 @@
+//! Stories on machines that take time.
+
+use keyturn_crypto::Suite;
+use keyturn_lab::sim::timed::{Name, Prediction, Scenario};
+
+use crate::seconds;
+
+fn scenario(name: Name, validators: usize, length_s: u64) -> Scenario {
+    Scenario::new(name, validators, Some(seconds(length_s)), 1).unwrap()
+}
+
+fn light(name: Name, validators: usize, length_s: u64) -> Scenario {
+    Scenario { rate: 200, ..scenario(name, validators, length_s) }
+}
+
+#[test]
+fn a_prediction_is_the_same_on_any_number_of_threads() {
+    let scenario = light(Name::Waves, 12, 8);
+    let prediction = scenario.predict(1);
+    assert_eq!(prediction, scenario.predict(2));
+    assert_eq!((prediction.transfers, prediction.unanswered), (1600, 0));
+    assert!(prediction.waves[0].returns.max > 0.0);
+}
+
+#[test]
+fn a_prediction_charges_for_the_signatures_and_bytes_that_the_code_handles() {
+    let usual = scenario(Name::Calm, 7, 3);
+    let usage = |Prediction { eras, .. }| (eras[0].cpu, eras[0].sent_bytes);
+    let (cpu, bytes) = usage(Scenario { rate: 1000, ..usual.clone() }.predict(1));
+    let lattice = Scenario { rate: 1000, account_suite: Suite::LATTICE, ..usual };
+    let (single_cpu, single_bytes) = usage(lattice.predict(1));
+    let (bulk_cpu, bulk_bytes) = usage(Scenario { bulk: 16, ..lattice }.predict(1));
+    assert!(single_cpu > 2.0 * cpu && single_bytes > 10.0 * bytes, "{single_cpu} {single_bytes}");
+    assert!(
+        2.0 * bulk_cpu < single_cpu && 5.0 * bulk_bytes < single_bytes,
+        "{bulk_cpu} {bulk_bytes}"
+    );
+}
+
+#[test]
+fn a_predicted_migration_passes_through_all_three_eras() {
+    let prediction = light(Name::Migration, 7, 60).predict(1);
+    let suites: Vec<_> = prediction.eras.iter().map(|era| era.suite).collect();
+    assert_eq!(suites, [Suite::CLASSICAL, Suite::HYBRID, Suite::LATTICE]);
+    assert!(prediction.waves.len() >= 3 && prediction.unanswered == 0, "{prediction}");
+}
