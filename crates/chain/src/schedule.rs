@@ -179,7 +179,8 @@ impl Schedule {
         &self.committees[after.saturating_sub(1)]
     }
 
-    fn signers_at(&self, height: Height) -> Result<&Arc<Committee>, Rejection> {
+    /// The committee under which a signature for `height` is verified.
+    pub fn signers_at(&self, height: Height) -> Result<&Arc<Committee>, Rejection> {
         let committee = self.covers(height).then(|| self.committee_at(height));
         committee.ok_or(Rejection::BeforeSchedule(height))
     }

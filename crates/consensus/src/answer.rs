@@ -74,7 +74,7 @@ impl Report {
 impl Answer {
     pub fn verify(self, schedule: &Schedule) -> Result<VerifiedAnswer, Rejection> {
         let Self { mut report, signatures } = self;
-        let committee = schedule.committee_at(report.open_height);
+        let committee = schedule.signers_at(report.open_height)?;
         if committee.hash() != report.committee {
             return Err(Rejection::WrongCommittee(report.open_height));
         }
