@@ -79,7 +79,7 @@ impl<T: Clone> Failover<T> {
         }
         let halt = HALT.max(HALT_BLOCKS * self.block_time);
         if self.frontier.last_commit().is_some_and(|last| last + halt < now) {
-            self.resumed = Some(now);
+            (self.resumed, self.next_check) = (Some(now), now);
             for health in self.nodes.iter_mut().map(|entry| &mut entry.health) {
                 health.pardon();
                 if health.reach == Reach::Stalled {

@@ -16,7 +16,8 @@ mod tests;
 mod ticket;
 mod watching;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap};
 use std::time::Duration;
 
 use keyturn_api::ErrorCode;
@@ -83,14 +84,16 @@ pub struct Failover<T> {
     requests: BTreeMap<RequestId, Request>,
     /// Transfers that pause after a setback, by the pause's end, with the node to avoid.
     pausing: BTreeMap<(Duration, TicketId), Option<usize>>,
-    /// Transfers for which no node is up or has room.
-    parked: VecDeque<TicketId>,
+    /// Transfers for which no node is up or has room. The oldest go first.
+    parked: BinaryHeap<Reverse<TicketId>>,
     frontier: Frontier,
     budget: Budget,
     /// When the last halt ended.
     resumed: Option<Duration>,
     next_id: u64,
     next_check: Duration,
+    /// When a queue is next sent, or a pause ends.
+    next_send: Duration,
     resent: u64,
     outputs: Vec<Output<T>>,
 }
@@ -158,12 +161,13 @@ impl<T: Clone> Failover<T> {
             tickets: HashMap::new(),
             requests: BTreeMap::new(),
             pausing: BTreeMap::new(),
-            parked: VecDeque::new(),
+            parked: BinaryHeap::new(),
             frontier: Frontier::default(),
             budget: Budget::new(Duration::ZERO),
             resumed: None,
             next_id: 0,
             next_check: Duration::ZERO,
+            next_send: Duration::MAX,
             resent: 0,
             outputs: Vec::new(),
         }
@@ -201,14 +205,15 @@ impl<T: Clone> Failover<T> {
         }
         self.route_waiting(now);
         (0..self.nodes.len()).for_each(|node| self.send_queue(now, node));
+        let sends = self.nodes.iter().filter(|it| !it.queue.is_empty()).map(|it| it.next_send);
+        let pauses = self.pausing.first_key_value().map(|(&(ends, _), _)| ends);
+        self.next_send = sends.chain(pauses).min().unwrap_or(Duration::MAX);
         std::mem::take(&mut self.outputs)
     }
 
-    /// When to call [`Self::poll`] again if nothing happens before.
+    /// When to call [`Self::poll`] again. Any other call may make this earlier.
     pub fn next_wake(&self) -> Duration {
-        let sends = self.nodes.iter().filter(|it| !it.queue.is_empty()).map(|it| it.next_send);
-        let pauses = self.pausing.first_key_value().map(|(&(ends, _), _)| ends);
-        sends.chain(pauses).fold(self.next_check, Duration::min)
+        if self.outputs.is_empty() { self.next_check.min(self.next_send) } else { Duration::ZERO }
     }
 
     /// Each node's health, in order.

@@ -1,11 +1,13 @@
 //! Choosing a node for each transfer, and cutting each node's queue into requests.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use keyturn_api::limits::MAX_TRANSFERS;
 use rand::RngExt;
 
 use super::ticket::Setback;
+use super::watching::CHECK_PERIOD;
 use super::{Entry, Failover, Output, Request, RequestId, TicketId};
 
 /// How many usable nodes are drawn for one choice. More would crowd the nearest ones.
@@ -22,7 +24,6 @@ const MAX_REQUEST_BYTES: usize = 1 << 20;
 const PAUSE_PER_OPEN_REQUEST: Duration = Duration::from_micros(200);
 /// A receipt of one of this many last blocks shows that a node works.
 const RECENT_BLOCKS: u64 = 4;
-const MIN_BUSY_PAUSE: Duration = Duration::from_millis(10);
 
 impl Entry {
     /// Whether it may have another transfer now. On trial it holds one at a time.
@@ -42,6 +43,7 @@ impl Entry {
 
 impl<T: Clone> Failover<T> {
     pub(super) fn enqueue(&mut self, id: TicketId, node: usize) {
+        self.next_send = self.next_send.min(self.nodes[node].next_send);
         self.nodes[node].queue.push(id);
         self.nodes[node].untaken += self.tickets[&id].size.payments;
     }
@@ -53,10 +55,11 @@ impl<T: Clone> Failover<T> {
         if let Some(drawn) = self.choose(now, avoid) {
             let node = if was_unanswered { self.with_receipts(now, drawn, avoid) } else { drawn };
             self.enqueue(id, node);
-        } else if self.nodes.iter().any(|it| it.health.is_trusted() && it.busy_until > now) {
-            self.retry(now, id, avoid, Setback::Busy, MIN_BUSY_PAUSE);
         } else {
-            self.parked.push_back(id);
+            let is_busy = self.nodes.iter().any(|it| it.health.is_trusted() && it.busy_until > now);
+            self.tickets.get_mut(&id).expect("it was found above").heard_busy |= is_busy;
+            self.parked.push(Reverse(id));
+            self.next_check = self.next_check.min(now + CHECK_PERIOD);
         }
     }
 
@@ -73,21 +76,27 @@ impl<T: Clone> Failover<T> {
         let pause = ticket.note_setback(setback).mul_f64(self.random.random_range(0.5..1.0));
         match pause.max(least_pause) {
             Duration::ZERO => self.route(now, id, avoid),
-            pause => drop(self.pausing.insert((now + pause, id), avoid)),
+            pause => {
+                self.pausing.insert((now + pause, id), avoid);
+                self.next_send = self.next_send.min(now + pause);
+            }
         }
     }
 
     pub(super) fn route_waiting(&mut self, now: Duration) {
         while let Some(first) = self.pausing.first_entry().filter(|first| first.key().0 <= now) {
             let ((_, id), avoid) = first.remove_entry();
-            self.route(now, id, avoid);
+            match self.parked.is_empty() {
+                true => self.route(now, id, avoid),
+                false => self.parked.push(Reverse(id)),
+            }
         }
-        while let Some(&id) = self.parked.front() {
+        while let Some(&Reverse(id)) = self.parked.peek() {
             if self.tickets.contains_key(&id) {
                 let Some(node) = self.choose(now, None) else { return };
                 self.enqueue(id, node);
             }
-            self.parked.pop_front();
+            self.parked.pop();
         }
     }
 
@@ -169,6 +178,6 @@ impl<T: Clone> Failover<T> {
         entry.owning.insert(id);
         entry.unadmitted.insert(id);
         entry.untaken += payments;
-        self.next_check = self.next_check.min(now + super::watching::CHECK_PERIOD);
+        self.next_check = self.next_check.min(now + CHECK_PERIOD);
     }
 }

@@ -78,7 +78,8 @@ fn run(every_ms: u64, seconds: u64, backlog: u64, mode: impl Fn(usize, u64) -> M
         }
         let mut at = |time: u64, event| events.entry(time).or_default().push(event);
         let (arrival, answer) = (ms + ONE_WAY_MS, ms + 2 * ONE_WAY_MS);
-        for output in failover.poll(now) {
+        let outputs = if failover.next_wake() <= now { failover.poll(now) } else { Vec::new() };
+        for output in outputs {
             match output {
                 Output::Probe { node, patience } => match (mode(node, ms), patience.as_millis()) {
                     (Mode::Dark, wait) => {

@@ -36,7 +36,7 @@ pub(super) struct Ticket<T> {
     pub holders: u32,
     /// Whether its last try met silence.
     pub was_unanswered: bool,
-    heard_busy: bool,
+    pub heard_busy: bool,
     heard_other: bool,
 }
 

@@ -32,7 +32,7 @@ impl<T: Clone> Failover<T> {
                 // The first probe opens the connection, so only the second measures the distance.
                 entry.probe.passed += 1;
                 if entry.probe.passed == 1 {
-                    entry.probe.due = now;
+                    (entry.probe.due, self.next_check) = (now, now);
                 } else {
                     entry.health.delay.note(now - sent);
                     entry.probe.due = now + KEEP_WARM;

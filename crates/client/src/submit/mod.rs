@@ -52,7 +52,7 @@ struct Driver {
     light: Light,
     start: Instant,
     failover: Mutex<Failover<Arc<Submitted>>>,
-    /// Tells the main task that the failover has news.
+    /// Tells the main task that the failover must be polled sooner than planned.
     news: Notify,
     open_streams: AtomicUsize,
     last_errors: Mutex<Vec<Option<Error>>>,
@@ -146,9 +146,13 @@ impl Driver {
     /// Tells the failover something. The time is read under its lock, so it never runs backwards.
     fn report<R>(&self, event: impl FnOnce(&mut Failover<Arc<Submitted>>, Duration) -> R) -> R {
         let mut failover = self.failover.lock();
+        let planned = failover.next_wake();
         let result = event(&mut failover, self.start.elapsed());
+        let is_sooner = failover.next_wake() < planned;
         drop(failover);
-        self.news.notify_one();
+        if is_sooner {
+            self.news.notify_one();
+        }
         result
     }
 

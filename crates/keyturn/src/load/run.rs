@@ -68,10 +68,10 @@ impl Run {
                 give_up.closed().await;
             }
         };
-        tokio::select! {
-            () = work => {}
-            () = self.record_commits(client.light().heights()) => {}
-        }
+        // In a task of its own, or a run that is behind with sending would report a halt.
+        let recording = tokio::spawn(self.clone().record_commits(client.light().heights()));
+        work.await;
+        recording.abort();
         self.outcome(client)
     }
 
@@ -176,7 +176,7 @@ impl Run {
         }
     }
 
-    async fn record_commits(&self, mut heights: watch::Receiver<Height>) {
+    async fn record_commits(self: Arc<Self>, mut heights: watch::Receiver<Height>) {
         let mut known = Height::GENESIS;
         while let Ok(height) = heights.wait_for(|&height| height > known).await.map(|h| *h) {
             known = height;
