@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import os
 import signal
 import sys
 from contextlib import suppress
@@ -10,7 +11,7 @@ from random import Random
 
 from keyturn.errors import KeyturnError
 
-from .driver import loopback, machines, network, scenario
+from .driver import loopback, machines, network, scenario, storms
 from .driver.faults import Faults
 from .judge.verdicts import judge
 from .program import Stuck, attempt
@@ -23,6 +24,7 @@ BACKGROUND_RUN_S = 10
 
 async def _run(args: argparse.Namespace) -> list[Stuck]:
     async with network.running(args.out / "net", args.validators, args.machines, args.prune) as net:
+        await storms.false_start(net, Random(args.seed))
 
         async def inject(tap: Tap) -> None:
             over = asyncio.Event()
@@ -113,6 +115,8 @@ def main(argv: list[str] | None = None) -> int:
         if args.command == "run" and args.machines and not machines.is_enclosed():
             return machines.enclose(sys.argv[1:] if argv is None else argv)
         args.out.mkdir(parents=True)
+        # The clients' anchors of a test network do not belong in the user's home.
+        os.environ["XDG_STATE_HOME"] = str(args.out.resolve() / "state")
         failures = asyncio.run(_run(args) if args.command == "run" else _record(args))
         held = args.command == "record" or _judge(args.out, None, partial=False, timed=args.timed)
     except (Stuck, OSError, ValueError, KeyturnError) as error:

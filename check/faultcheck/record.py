@@ -21,6 +21,8 @@ FINISHED = "finished"
 # The docs bound neither time. These are far above what a busy machine needs.
 COMMIT_LIMIT_S = 30.0
 REJOIN_LIMIT_S = 60.0
+# A node is documented to notice within 2 s and two block times that it is cut off.
+NOTICE_S = 4.0
 
 # Only a timed run is held to these, since they need a release build and spare cores.
 RESUME_LIMIT_S = 10.0
@@ -29,11 +31,11 @@ STOP_LIMIT_S = 1.0
 # How long an outside tool may take to inject or undo a fault, unless its timeline says.
 DEFAULT_MARGIN_S = 2.0
 
-LOST_DISKS = frozenset({"old_disk", "empty_disk", "damaged_disk"})
+LOST_DISKS = frozenset({"old_disk", "empty_disk", "damaged_disk", "torn_disk"})
 FAILED_WRITES = frozenset({"full_disk", "failed_disk"})
 RESTARTS = LOST_DISKS | FAILED_WRITES | {"kill", "stop", "power_loss"}
 KEY_FAULTS = frozenset({"missing_key", "unkeyed", "unready", "rotation", "twin"})
-KINDS = RESTARTS | KEY_FAULTS | {"pause", "partition", "held_back"}
+KINDS = RESTARTS | KEY_FAULTS | {"pause", "partition", "muted", "held_back", "damaged_body"}
 
 _CLOCK_ORIGIN = time.time() - time.monotonic()
 

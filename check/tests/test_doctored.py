@@ -6,7 +6,7 @@ from typing import Any
 
 import pytest
 
-from faultcheck.judge import chain, disks, money, nodes, progress
+from faultcheck.judge import chain, disks, isolation, money, nodes, progress, version_3
 from faultcheck.judge.facts import Facts, parse
 from faultcheck.judge.verdicts import RULES, Rule, apply
 from faultcheck.record import COMMIT_LIMIT_S, RESUME_LIMIT_S, STOP_LIMIT_S, Exchange, Fault, Record
@@ -213,7 +213,8 @@ def locking(record: Record, old: Exchange, activation: int) -> Record:
     pending = {
         "state": "locked",
         "suite": "ml-dsa-65",
-        "version": 1,
+        "version": 3,
+        "action": "change the suite to ml-dsa-65",
         "activation_height": activation,
     }
     return answering(record, old, pending=pending)
@@ -350,6 +351,78 @@ def a_slow_return(r: Record) -> Record:
 def a_slow_stop(r: Record) -> Record:
     old = last(r, "exit")
     return changed(r, old, done=old.sent + STOP_LIMIT_S + 1)
+
+
+@breaks(money.true_refusals, "met only `busy`")
+def a_busy_node_takes_a_transfer(r: Record) -> Record:
+    busy = {"status": 429, "answer": {"error": {"code": "busy"}}}
+    return replace(
+        r, exchanges=[replace(e, **busy) if e.route == "submit" else e for e in r.exchanges]
+    )
+
+
+@breaks(money.never_lost, "'amount'")
+def an_answer_names_another_amount_than_its_receipt(r: Record) -> Record:
+    return answering(r, settled(r), amount="0")
+
+
+@breaks(nodes.stays_up, "no result")
+def a_member_of_a_bulk_gets_no_result(r: Record) -> Record:
+    old = last(r, "submit", lambda e: len(e.answer.get("results", ())) > 1)
+    return answering(r, old, results=old.answer["results"][:-1])
+
+
+def alone_for_good(r: Record) -> Record:
+    """Says that node 0 was cut off all along."""
+    start, end = Facts(r).timeline.whole
+    cut = Fault("partition", start, start, end, end, sides=[[0], [1, 2, 3]])
+    return replace(r, faults=[cut])
+
+
+@breaks(isolation.says_it_is_cut_off, "account")
+def a_cut_off_node_shows_a_balance(r: Record) -> Record:
+    return alone_for_good(r)
+
+
+@breaks(isolation.hands_back_in_time, "it kept the transfer")
+def a_cut_off_node_keeps_a_transfer(r: Record) -> Record:
+    old = last(r, "submit", lambda e: e.node == 0)
+    silent = changed(r, old, sent=old.done - 60, status=0, answer=None, failure="timeout")
+    return alone_for_good(silent)
+
+
+@breaks(isolation.clients_go_around, "it then showed")
+def the_client_shows_a_cut_off_nodes_balance(r: Record) -> Record:
+    return answering(r, last(r, "failover"), shown={"height": 1})
+
+
+@breaks(disks.mends_old_bodies, "the audit failed")
+def a_damaged_body_stays_damaged(r: Record) -> Record:
+    return answering(r, last(r, "mending"), ok=False)
+
+
+@breaks(version_3.bulks_start_with_it, "it refused a bulk")
+def a_node_refuses_bulks_in_version_3(r: Record) -> Record:
+    def is_bulk(e: Exchange) -> bool:
+        return len(e.args.get("transfers", ())) == 1
+
+    return failing(r, last(r, "submit", is_bulk), 400, "needs_version3")
+
+
+@breaks(version_3.freeze_holds, "it committed at height")
+def a_frozen_account_pays(r: Record) -> Record:
+    return answering(r, last(r, "classical", lambda e: e.args["rule"] == "frozen"), height=1)
+
+
+@breaks(version_3.freeze_holds, "it was called frozen")
+def an_account_stays_frozen(r: Record) -> Record:
+    return failing(r, settled(r), 400, "frozen")
+
+
+@breaks(version_3.window_closes, "it has keys")
+def a_laggard_keeps_its_old_keys(r: Record) -> Record:
+    old = last(r, "late_key")
+    return changed(r, old, args=old.args | {"closes": old.args["closes"] - 1})
 
 
 @pytest.mark.parametrize(("rule", "words", "doctor"), CASES, ids=[c[2].__name__ for c in CASES])

@@ -2,11 +2,11 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager
 
 from ..program import attempt, keyturn, until
-from ..record import COMMIT_LIMIT_S, REJOIN_LIMIT_S
-from ..recorder.closing import await_rejoin
+from ..record import COMMIT_LIMIT_S, GENESIS, NOTICE_S, REJOIN_LIMIT_S, now
+from ..recorder.closing import audit, await_backfill, await_rejoin
 from .faults import Faults
 from .network import EPOCH_BLOCKS
 from .payroll import payroll
@@ -128,6 +128,7 @@ def _disk_episode(name: str, kind: str) -> Episode:
 old_disks = _disk_episode("old_disks", "old_disk")
 replaced_machines = _disk_episode("replaced_machines", "empty_disk")
 damaged_disks = _disk_episode("damaged_disks", "damaged_disk")
+torn_disks = _disk_episode("torn_disks", "torn_disk")
 full_disks = _disk_episode("full_disks", "full_disk")
 failed_disks = _disk_episode("failed_disks", "failed_disk")
 
@@ -184,6 +185,58 @@ async def old_disks_behind_a_cut(f: Faults) -> None:
         await f.blocks(3 * BLOCKS)
 
 
+async def stale_peer_beside_a_wiped_node(f: Faults) -> None:
+    """The only peer that the wiped node meets is long out of date, and cannot know it.
+
+    The wiped node has changed a key meanwhile, so it is no voter in any committee that they know.
+    """
+    wiped, stale = f.random.sample(f.net.nodes, 2)
+    rest = f.others([wiped, stale])
+    async with AsyncExitStack() as absence:
+        await absence.enter_async_context(f.down("old_disk" if f.spare > 1 else "kill", [stale]))
+        key = (*f.net.home_options([wiped]), "--scheme", f.tap.suite.split("+")[0])
+        await keyturn("key", "rotate", *key, "--wait")
+        await keyturn("key", "retire", *key)
+        await f.blocks(3)
+        async with f.down("kill", rest):
+            async with f.down("empty_disk", [wiped]):
+                await absence.aclose()
+            await f.linger(3, 4)
+
+
+async def entry_nodes_lose_their_peers(f: Faults) -> None:
+    """Clients still reach them, for longer than a node takes to notice."""
+    few = f.pick(f.spare)
+    for fault in (f.split([few, f.others(few)]), f.muted(few)):
+        async with fault:
+            await asyncio.gather(
+                f.blocks(BLOCKS), _use_the_client(f, few), asyncio.sleep(2 * NOTICE_S)
+            )
+        await await_rejoin(f.tap)
+
+
+async def _use_the_client(f: Faults, sick: list[int]) -> None:
+    """The command line names the sick nodes first, and must still pay and see its payment."""
+    urls = ",".join(f.tap.urls[node] for node in [*sick, f.others(sick)[0]])
+    options = ("--network", f.net.directory / "network.json", "--node", urls)
+    began, payment = now(), ("--from", "test:997", "--to", "test:996", "--amount", 1)
+    paid = await attempt("transfer", *payment, *options)
+    shown = await attempt("account", "show", "test:996", *options)
+    f.tap.report(sick[0], "failover", {}, began, {"paid": paid, "shown": shown})
+
+
+async def damaged_old_body(f: Faults) -> None:
+    """An audit reads every body, so it passes only once the node has mended this one."""
+    node = f.random.choice([node for node in f.net.nodes if not f.net.prunes(node)])
+    await f.blocks(max(0, 2 * EPOCH_BLOCKS - f.tap.height))
+    await await_backfill(f.tap, {node: {}})
+    async with f.noted("damaged_body", [node]):
+        async with f.down("kill", [node]):
+            await f.net.damage_an_old_body(node, f.random)
+        await await_rejoin(f.tap)
+        await audit(f.tap, node, f.net.directory / GENESIS, "transfers", "mending")
+
+
 async def missing_key(f: Faults) -> None:
     [node] = f.pick(1)
     async with f.without_key(node):
@@ -233,12 +286,20 @@ FAULTS: list[Episode] = [
     old_disks,
     replaced_machines,
     damaged_disks,
+    torn_disks,
     old_disks_behind_a_cut,
+    stale_peer_beside_a_wiped_node,
     missing_key,
     twin,
 ]
 # Each has an operator or a client at work, and starts with every node voting.
-TASKS: list[Episode] = [held_back, rotation, payroll]
+TASKS: list[Episode] = [
+    held_back,
+    rotation,
+    payroll,
+    entry_nodes_lose_their_peers,
+    damaged_old_body,
+]
 # On hosts that share a disk, a power cut is only one more kill.
 NEED_DISKS: list[Episode] = [
     power_cut,

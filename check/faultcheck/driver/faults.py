@@ -4,6 +4,7 @@ import asyncio
 import signal
 from collections.abc import AsyncIterator
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, nullcontext
+from itertools import permutations
 from pathlib import Path
 from random import Random
 from typing import TextIO
@@ -12,6 +13,7 @@ from ..program import say, until
 from ..record import COMMIT_LIMIT_S, FAILED_WRITES, Fault, now, write_line
 from ..recorder.tap import Tap
 from .disk import fill
+from .hosts import Direction
 from .network import Network
 
 Held = AbstractAsyncContextManager[None]
@@ -29,10 +31,19 @@ class Faults:
         self.outage = "power_loss" if net.hosts.disks else "kill"
         """The nearest to a power loss that the hosts can have."""
         self._timeline = timeline
+        self._directions = set(permutations([*net.nodes, net.twin], 2))
+        self._blocks: list[set[Direction]] = []
+        self._deck: list[str] = []
         self._backups: dict[int, list[Path]] = {node: [] for node in net.nodes}
 
     def pick(self, count: int) -> list[int]:
         return sorted(self.random.sample(self.net.nodes, count))
+
+    def deal(self, kinds: list[str], count: int) -> list[str]:
+        """As from a deck of cards, so that no kind comes twice before all have come."""
+        while len(self._deck) < count:
+            self._deck += self.random.sample(kinds, len(kinds))
+        return [self._deck.pop(0) for _ in range(count)]
 
     def others(self, nodes: list[int]) -> list[int]:
         return [node for node in self.net.nodes if node not in nodes]
@@ -108,7 +119,9 @@ class Faults:
                 case "old_disk":
                     await self.net.install(node, self.net.home(node), self.backup(node, newest))
                 case "damaged_disk":
-                    await self.net.damage(node, Random(self.random.random()))
+                    await self.net.damage(node, self.random)
+                case "torn_disk":
+                    await self.net.tear(node, self.random)
                 case "full_disk":
                     (self.net.home(node) / BALLAST).unlink()
                 case "failed_disk":
@@ -126,24 +139,33 @@ class Faults:
         return self.noted("pause", nodes, held())
 
     def split(self, sides: list[list[int]], twin_of: int | None = None) -> Held:
-        @asynccontextmanager
-        async def held() -> AsyncIterator[None]:
-            await self.net.hosts.cut(sides, reset=self.random.random() < 0.5)
-            try:
-                yield
-            finally:
-                await self.net.hosts.heal()
-
+        cut = {pair for pair in self._directions if not any(set(pair) <= set(s) for s in sides)}
         ids = {self.net.twin: twin_of} if twin_of is not None else {}
         validators = [[ids.get(node, node) for node in side] for side in sides]
-        return self.noted("partition", [], held(), validators)
+        return self.noted("partition", [], self._blocked(cut), validators)
+
+    def muted(self, nodes: list[int]) -> Held:
+        """They hear their peers and their clients, and no peer hears them."""
+        outward = {pair for pair in self._directions if pair[0] in nodes}
+        return self.noted("muted", nodes, self._blocked(outward))
+
+    @asynccontextmanager
+    async def _blocked(self, directions: set[Direction]) -> AsyncIterator[None]:
+        self._blocks.append(directions)
+        await self.net.hosts.block(set().union(*self._blocks), reset=self.random.random() < 0.5)
+        try:
+            yield
+        finally:
+            self._blocks.pop()
+            await self.net.hosts.block(set().union(*self._blocks), reset=False)
 
     def without_key(self, node: int) -> Held:
-        """Hides the key of the newest scheme, which in the hybrid era is one of two."""
+        """Hides the newest key of one scheme of the suite."""
+        scheme = self.random.choice(self.tap.suite.split("+"))
 
         @asynccontextmanager
         async def held() -> AsyncIterator[None]:
-            key = max(self.net.home(node).glob("keys/*.key"))
+            key = max(self.net.home(node).glob(f"keys/{scheme}.*.key"))
             hidden = key.rename(self.net.home(node) / "hidden.key")
             try:
                 yield

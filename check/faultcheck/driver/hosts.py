@@ -4,6 +4,9 @@ from typing import Protocol
 
 from .disk import Disk
 
+Direction = tuple[int, int]
+"""A sender and a receiver."""
+
 
 class Hosts(Protocol):
     """One host for each validator, and a last one for a twin."""
@@ -21,10 +24,8 @@ class Hosts(Protocol):
     def launcher(self, node: int) -> list[str]:
         """What goes before a command to run it on that host."""
 
-    async def cut(self, sides: list[list[int]], reset: bool) -> None:
-        """Only nodes that share a side can talk. Links close at once if `reset` and possible."""
-
-    async def heal(self) -> None: ...
+    async def block(self, directions: set[Direction], reset: bool) -> None:
+        """From now on exactly these carry nothing. Links close at once if `reset` and possible."""
 
     async def power_off(self, nodes: list[int]) -> None:
         """Their processes are frozen, and are killed next."""

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from ..program import until
 from .disk import Disk
+from .hosts import Direction
 from .relays import HOST, Relays
 
 MAX_VALIDATORS = 12
@@ -35,11 +36,8 @@ class Loopback:
     def launcher(self, node: int) -> list[str]:
         return []
 
-    async def cut(self, sides: list[list[int]], reset: bool) -> None:
-        self.relays.cut(sides, reset)
-
-    async def heal(self) -> None:
-        self.relays.heal()
+    async def block(self, directions: set[Direction], reset: bool) -> None:
+        self.relays.block(directions, reset)
 
     async def power_off(self, nodes: list[int]) -> None:
         """Unsynced writes survive here, so the timeline calls this a kill."""

@@ -9,6 +9,7 @@ from typing import Self
 
 from ..program import Stuck, say
 from .disk import Disk, prove_power_loss
+from .hosts import Direction
 from .switch import Switch, address
 
 MAX_VALIDATORS = 64
@@ -62,11 +63,8 @@ class Machines:
     def launcher(self, node: int) -> list[str]:
         return self._switch.launcher(node)
 
-    async def cut(self, sides: list[list[int]], reset: bool) -> None:
-        await self._switch.cut(sides)
-
-    async def heal(self) -> None:
-        await self._switch.heal()
+    async def block(self, directions: set[Direction], reset: bool) -> None:
+        await self._switch.block(directions)
 
     async def power_off(self, nodes: list[int]) -> None:
         # A busy process takes a moment to freeze, in which it must not tell of its dead disk.

@@ -7,14 +7,14 @@ import shutil
 import signal
 import subprocess
 import tempfile
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
 from random import Random
 
 from ..program import Stuck, binary, keyturn, say, until
 from ..record import COMMIT_LIMIT_S
-from . import loopback
+from . import files, loopback
 from .hosts import Hosts
 from .machines import Machines
 
@@ -42,6 +42,7 @@ class Network:
     async def found(self) -> None:
         # The hosts' own addresses replace those that `init` writes.
         shape = ["--validators", len(self.nodes), "--accounts", 1000, "--base-port", 7600]
+        shape += ["--protocol-version", 1]
         pace = ["--block-ms", BLOCK_MS, "--epoch-blocks", EPOCH_BLOCKS]
         window = ["--window-blocks", PRUNING_WINDOW_BLOCKS] if self._prune else []
         await keyturn("localnet", "init", "--dir", self.directory, *shape, *pace, *window)
@@ -125,15 +126,21 @@ class Network:
         await self.hosts.flush(node)
 
     async def damage(self, node: int, random: Random) -> None:
-        """Changes a byte in each file that a node is documented to do without."""
-        data = self.home(node) / "data"
-        after_genesis = sorted(data.glob("snapshots/*"))[1:]
-        rebuilt = {*data.glob("index/*"), *data.rglob("*.cache")}
-        for path in [data / "signing.record", *after_genesis[-1:], *sorted(rebuilt)]:
-            if content := bytearray(path.read_bytes()):
-                content[random.randrange(len(content))] ^= 0xFF
-                path.write_bytes(content)
+        await self._harm(node, files.damage, random)
+
+    async def tear(self, node: int, random: Random) -> None:
+        await self._harm(node, files.tear, random)
+
+    async def damage_an_old_body(self, node: int, random: Random) -> None:
+        await self._harm(node, files.damage_an_old_body, random)
+
+    async def _harm(self, node: int, how: Callable[[Path, Random], None], random: Random) -> None:
+        # How much it draws depends on the files, which must not change later faults.
+        how(self.home(node) / "data", Random(random.random()))
         await self.hosts.flush(node)
+
+    def prunes(self, validator: int) -> bool:
+        return self._prune and validator % 4 == 3
 
     @asynccontextmanager
     async def running_twin(self, validator: int, disk: Path) -> AsyncIterator[None]:
@@ -151,11 +158,13 @@ class Network:
 
     def _configure(self, node: int, validator: int) -> None:
         peers = [self.hosts.peer(node, other) for other in self.nodes if other != validator]
-        prunes = self._prune and validator % 4 == 3
+        prunes = self.prunes(validator)
         retention = f"body_blocks = {EPOCH_BLOCKS}" if prunes else "keep_certificates = true"
         (self.home(node) / "config.toml").write_text(
             f'validator = {validator}\np2p = "{self.hosts.p2p(node)}"\n'
             f'api = "{self.hosts.api(node)}"\npeers = {json.dumps(peers)}\nworkers = 1\n'
+            # Announced addresses would lead around the relays.
+            f"discover = {json.dumps(self.hosts.peer(0, 1) == self.hosts.p2p(1))}\n"
             f"[retention]\n{retention}\n"
         )
 
@@ -174,5 +183,4 @@ async def running(
         net = Network(directory, homes, hosts, prune)
         stack.callback(net.close)
         await net.found()
-        net.start(net.nodes)
         yield net

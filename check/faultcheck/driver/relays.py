@@ -7,6 +7,7 @@ from functools import partial
 from itertools import permutations
 
 from ..program import until
+from .hosts import Direction
 
 HOST = "127.0.0.1"
 CLOSE_LIMIT_S = 30
@@ -21,7 +22,7 @@ class Relays:
         self._open = {pair: asyncio.Event() for pair in permutations(range(count), 2)}
         self._servers: list[asyncio.Server] = []
         self._links: dict[StreamWriter, tuple[int, int]] = {}
-        self.heal()
+        self.block(set(), reset=False)
 
     def port(self, dialer: int, target: int) -> int:
         return self._base_port + (2 + dialer) * self._count + target
@@ -36,21 +37,16 @@ class Relays:
             server.close()
         for link in self._links:
             link.transport.abort()
-        self.heal()
+        self.block(set(), reset=False)
         await until(lambda: not self._links, CLOSE_LIMIT_S, "the relays to close")
 
-    def cut(self, sides: list[list[int]], reset: bool) -> None:
-        """Holds bytes back until `heal`, as a dead route does. `reset` also closes the links."""
-        for pair, is_open in self._open.items():
-            if not any(set(pair) <= set(side) for side in sides):
-                is_open.clear()
+    def block(self, directions: set[Direction], reset: bool) -> None:
+        """Holds bytes back, as a dead route does. `reset` also closes the links."""
+        for direction, is_open in self._open.items():
+            (is_open.clear if direction in directions else is_open.set)()
         for link, pair in self._links.items():
-            if reset and not self._open[pair].is_set():
+            if reset and {pair, pair[::-1]} <= directions:
                 link.transport.abort()
-
-    def heal(self) -> None:
-        for is_open in self._open.values():
-            is_open.set()
 
     async def _relay(self, pair: tuple[int, int], reader: StreamReader, near: StreamWriter) -> None:
         self._links[near] = pair
@@ -58,7 +54,9 @@ class Relays:
             # Python 3.11 prints a traceback for each handler that an interrupt cancels.
             with suppress(OSError, asyncio.CancelledError):
                 answers, far = await asyncio.open_connection(HOST, self._base_port + 2 * pair[1])
-                await asyncio.gather(self._pump(pair, reader, far), self._pump(pair, answers, near))
+                await asyncio.gather(
+                    self._pump(pair, reader, far), self._pump(pair[::-1], answers, near)
+                )
         finally:
             del self._links[near]
             near.close()

@@ -4,6 +4,7 @@ import asyncio
 from itertools import count
 
 from ..program import tool
+from .hosts import Direction
 
 # No interface has this address, so a packet that is sent to it reaches nobody.
 NOWHERE = "02:00:00:00:ff:ff"
@@ -27,7 +28,7 @@ def _neighbour(host: int, device: str, reachable: bool = True) -> str:
 class Switch:
     def __init__(self, size: int) -> None:
         self._hosts = range(size)
-        self._sides = [list(self._hosts)]
+        self._blocked: set[Direction] = set()
         self._names: dict[int, str] = {}
         """The namespace and the bridge's port of each host that is plugged in."""
         self._serials = count()
@@ -66,12 +67,9 @@ class Switch:
             *(f"netns delete {name}" for name in names),
         )
 
-    async def cut(self, sides: list[list[int]]) -> None:
-        self._sides = sides
+    async def block(self, directions: set[Direction]) -> None:
+        self._blocked = directions
         await asyncio.gather(*(self._ip(host, *self._neighbours(host)) for host in self._names))
-
-    async def heal(self) -> None:
-        await self.cut([list(self._hosts)])
 
     async def _configure(self, host: int) -> None:
         await self._ip(
@@ -83,8 +81,8 @@ class Switch:
         )
 
     def _neighbours(self, host: int) -> list[str]:
-        near = {other for side in self._sides if host in side for other in side}
-        return [_neighbour(other, "eth0", other in near) for other in self._hosts if other != host]
+        others = (other for other in self._hosts if other != host)
+        return [_neighbour(other, "eth0", (host, other) not in self._blocked) for other in others]
 
     async def _ip(self, host: int | None, *commands: str) -> None:
         launcher = [] if host is None else self.launcher(host)

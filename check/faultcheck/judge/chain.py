@@ -46,7 +46,7 @@ def needs_quorum(facts: Facts, tally: Tally) -> None:
     """Nothing new commits without a quorum"""
     first_sent: dict[tuple[bytes, bytes], float] = {}
     for send in sorted(facts.sends, key=lambda send: send.exchange.sent):
-        order = send.transfer.order
+        order = send.order
         first_sent.setdefault((order.sender, order.reference), send.exchange.sent)
     for start, end in facts.timeline.without_quorum():
         for held, sent in first_sent.items():
@@ -87,7 +87,10 @@ def audits_agree(facts: Facts, tally: Tally) -> None:
                 require(report.get("ok") is True, f"the audit failed: {report}")
                 require(report["blocks"] >= last_payment, "it ends before the last payment")
                 facts.require_on_chain(report["blocks"], from_hex(report["head_hash"]))
-                require(report["eras"] == _eras(facts, report["blocks"]), "the eras differ")
+                eras = [
+                    {name: era[name] for name in ("from_height", "suite")} for era in report["eras"]
+                ]
+                require(eras == _eras(facts, report["blocks"]), "the eras differ")
 
 
 def _lacks_pruned_bodies(audit: Exchange) -> bool:
@@ -125,19 +128,25 @@ def activates_as_locked(facts: Facts, tally: Tally) -> None:
     """A suite or version starts at exactly the height that was locked in, with a ready quorum"""
     eras = [(height, str(suite)) for height, suite in facts.schedule.eras()]
     for exchange, pending in _pending(facts):
-        if pending["state"] == "locked" and pending["activation_height"] in facts.headers:
+        height = pending["activation_height"]
+        if pending["state"] == "locked" and height in facts.headers:
             with tally.case(exchange):
-                height = pending["activation_height"]
                 locked = (pending["suite"], pending["version"])
                 old, new = (facts.schedule.committee(h) for h in (height - 1, height))
                 was, became = ((str(each.suite), each.version) for each in (old, new))
-                require(was != locked == became, f"it locked {locked}, but {was} became {became}")
-                ready = 3 * pending["ready_weight"] > 2 * pending["total_weight"]
+                is_right = locked == became and (was != became or not _is_migration(pending))
+                require(is_right, f"it locked {locked}, but {was} became {became}")
+                keyed = sum(member.weight for member in new.keyed.values())
+                ready = new.is_quorum(pending["ready_weight"]) and pending["ready_weight"] <= keyed
                 require(ready, "it locked with no ready quorum")
     if tally.cases:
         with tally.case("the run"):
             require(len(eras) >= 3, f"it did not go through both migrations: {eras}")
     tally.note = "eras from " + ", ".join(str(height) for height, _ in eras)
+
+
+def _is_migration(pending: dict[str, Any]) -> bool:
+    return any(word in pending["action"] for word in ("suite", "version"))
 
 
 def waits_for_keys(facts: Facts, tally: Tally) -> None:

@@ -1,5 +1,6 @@
 """Rules about what a disk keeps, and what a node does when it does not."""
 
+from keyturn.encoding import from_hex
 from keyturn.errors import require
 
 from ..record import LOST_DISKS, Exchange
@@ -88,3 +89,11 @@ def prunes(facts: Facts, tally: Tally) -> None:
     gone = sum(e.status == 410 and e.node in pruners for e in facts.record.exchanges)
     tally.applies = bool(pruners)
     tally.note = f"{gone} answers of 410"
+
+
+def mends_old_bodies(facts: Facts, tally: Tally) -> None:
+    """A damaged body of a finished epoch is mended from peers"""
+    for audit in facts.asked("mending"):
+        with tally.case(audit):
+            require(audit.answer.get("ok") is True, f"the audit failed: {audit.answer}")
+            facts.require_on_chain(audit.answer["blocks"], from_hex(audit.answer["head_hash"]))

@@ -12,13 +12,18 @@ from keyturn.blocks import Evidence, Handover, Header
 from keyturn.encoding import decode, encode, from_hex
 from keyturn.errors import Invalid, require
 from keyturn.schedule import Schedule
-from keyturn.transfers import Transfer
+from keyturn.transfers import Order, Transfer
 
 from ..record import Exchange, Fault, Record
 from .tally import MISSHAPEN
 from .timeline import Highest, Timeline
 
 T = TypeVar("T")
+Life = tuple[int, int | None]
+"""A node, and how often it has restarted if that is certain."""
+
+# Stands in where an answer has too few results. No rule allows its code.
+NO_RESULT = {"error": {"code": "no result"}}
 
 
 def parse(kind: type[T], text: str) -> T:
@@ -32,10 +37,11 @@ def _parse(kind: Any, text: str) -> Any:
 
 @dataclass(frozen=True)
 class Send:
-    """One transfer of a request, and its own result. That is empty if none came."""
+    """One payment of a request, the signed transfer that it is a member of, and its own result. That is empty if none came."""
 
     exchange: Exchange
     transfer: Transfer
+    order: Order
     result: dict[str, Any]
 
     @property
@@ -48,7 +54,7 @@ class Send:
 
     def __str__(self) -> str:
         exchange = self.exchange
-        return f"{self.transfer.order.id.hex()} sent to node {exchange.node} at {exchange.sent:.3f}"
+        return f"{self.order.id.hex()} sent to node {exchange.node} at {exchange.sent:.3f}"
 
 
 class Facts:
@@ -145,13 +151,18 @@ class Facts:
 
     @cached_property
     def sends(self) -> list[Send]:
-        sends = []
+        sends: list[Send] = []
         for exchange in self.asked("submit"):
             texts = exchange.args.get("transfers") or [exchange.args["transfer"]]
             answer = exchange.answer if isinstance(exchange.answer, dict) else {}
-            results = answer.get("results", [answer] * len(texts))
-            for text, result in zip(texts, results, strict=False):
-                sends.append(Send(exchange, parse(Transfer, text), result))
+            transfers = (parse(Transfer, text) for text in texts)
+            members = [(t, order) for t in transfers for order in t.order.members()]
+            results = answer.get("results", [answer] * len(members))
+            padded = [*results, *[NO_RESULT] * len(members)]
+            sends += (
+                Send(exchange, *member, result)
+                for member, result in zip(members, padded, strict=False)
+            )
         return sends
 
     @cached_property
@@ -176,3 +187,18 @@ class Facts:
     @cached_property
     def known(self) -> Highest:
         return Highest((exchange.done, height) for exchange, height in self.reported)
+
+    def own_height(self, exchange: Exchange) -> int:
+        """The highest that the answering process had reported before it was asked."""
+        reported = self.reported_by_life.get(self.life(exchange))
+        return reported.at(exchange.sent) if reported else 0
+
+    def life(self, exchange: Exchange) -> Life:
+        return exchange.node, self.timeline.life(exchange)
+
+    @cached_property
+    def reported_by_life(self) -> dict[Life, Highest]:
+        seen = defaultdict(list)
+        for exchange, height in self.reported:
+            seen[self.life(exchange)].append((exchange.done, height))
+        return {life: Highest(heights) for life, heights in seen.items() if life[1] is not None}

@@ -25,7 +25,7 @@ def never_lost(facts: Facts, tally: Tally) -> None:
 
 def check_acknowledgement(facts: Facts, send: Send) -> None:
     proved = _proved_order(facts, send.result)
-    require(proved.is_same_payment(send.transfer.order), "it is of another payment")
+    require(proved.is_same_payment(send.order), "it is of another payment")
 
 
 def at_most_once(facts: Facts, tally: Tally) -> None:
@@ -38,7 +38,7 @@ def at_most_once(facts: Facts, tally: Tally) -> None:
 
 def only_genuine(facts: Facts, tally: Tally) -> None:
     """Only transfers that were sent, signed under the sender's whole suite and in time commit"""
-    orders = {transfer.order.id: transfer.order for transfer in facts.genuine}
+    orders = {order.id: order for transfer in facts.genuine for order in transfer.order.members()}
     for _, entry in facts.payments:
         with tally.case(entry.transfer.hex()):
             require(entry.transfer in orders, "it committed, but was never sent with a signature")
@@ -49,7 +49,7 @@ def only_genuine(facts: Facts, tally: Tally) -> None:
 def true_refusals(facts: Facts, tally: Tally) -> None:
     """A final refusal is true"""
     for send in facts.sends:
-        order = send.transfer.order
+        order = send.order
         if send.error == "conflict":
             with tally.case(send):
                 first = _proved_order(facts, send.result["first"])
@@ -62,11 +62,15 @@ def true_refusals(facts: Facts, tally: Tally) -> None:
         elif send.error in ("forged", "malformed", "unknown_sender"):
             with tally.case(send):
                 require(send.transfer not in facts.genuine, f"it was called {send.error}")
+    taken = {send.order.id for send in facts.sends if send.error != "busy"}
+    for transfer in {send.order.id for send in facts.sends} - taken:
+        with tally.case(transfer.hex()):
+            require(transfer not in facts.by_id, "it met only `busy`, but committed")
 
 
 def right_outcomes(facts: Facts, tally: Tally) -> None:
     """Outcomes and balances are those of a replay, and the supply is constant"""
-    orders = {send.transfer.order.id: send.transfer.order for send in facts.sends}
+    orders = {send.order.id: send.order for send in facts.sends}
     replayed = {account: entries[:1] for account, entries in facts.ledger.items()}
     for _, entry in facts.payments:
         with tally.case(entry.transfer.hex()):
@@ -179,4 +183,9 @@ def _proved_order(facts: Facts, result: dict[str, Any]) -> Order:
     reason = receipt.outcome.reason
     words = ("settled", None) if reason is None else ("rejected", reason.name.lower())
     require((result["outcome"], result.get("reason")) == words, f"its receipt says {words}")
+    if isinstance(order.action, Pay):
+        named = {"id": order.id, "sender": order.sender, "reference": order.reference}
+        fields = {name: value.hex() for name, value in named.items()}
+        fields |= {"receiver": order.action.receiver.hex(), "amount": str(order.action.amount)}
+        require(fields.items() <= result.items(), f"its receipt says {fields}")
     return order

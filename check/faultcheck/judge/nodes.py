@@ -8,15 +8,20 @@ from keyturn.encoding import from_hex
 from keyturn.errors import require
 
 from ..record import RESTARTS, Exchange, Fault
-from .facts import Facts
+from .facts import Facts, Life
 from .tally import Tally
-from .timeline import Highest
 
-Life = tuple[int, int | None]
-
-# `internal` is left out: only a node whose disk has failed may give it.
+# `internal` is left out: only a node whose disk has failed or is damaged may give it.
 ERRORS = {
-    400: {"malformed", "forged", "unknown_sender", "expired", "beyond_window"},
+    400: {
+        "malformed",
+        "forged",
+        "unknown_sender",
+        "expired",
+        "beyond_window",
+        "frozen",
+        "needs_version3",
+    },
     404: {"not_found"},
     408: {"timeout"},
     409: {"conflict"},
@@ -42,9 +47,9 @@ def catches_up_first(facts: Facts, tally: Tally) -> None:
 
 def never_goes_back(facts: Facts, tally: Tally) -> None:
     """A running node never denies what it has reported"""
-    reported = _reported_by_life(facts)
+    reported = facts.reported_by_life
     for exchange, tip in _tips(facts):
-        if earlier := reported.get(_life(facts, exchange)):
+        if earlier := reported.get(facts.life(exchange)):
             with tally.case(exchange):
                 floor = earlier.at(exchange.sent)
                 require(tip >= floor, f"it answers as of {tip}, but had reported {floor}")
@@ -77,12 +82,12 @@ def _check_keyless(facts: Facts, fault: Fault, node: int) -> None:
 def honest_readiness(facts: Facts, tally: Tally) -> None:
     """A node that sees no commits is not ready"""
     limit_s = max(5, 10 * facts.genesis.block_ms / 1000)
-    reported = _reported_by_life(facts)
+    reported = facts.reported_by_life
     statuses = defaultdict(list)
     for exchange in sorted(facts.answered("status"), key=lambda exchange: exchange.sent):
-        statuses[_life(facts, exchange)].append(exchange)
+        statuses[facts.life(exchange)].append(exchange)
     for exchange in facts.asked("ready"):
-        life = _life(facts, exchange)
+        life = facts.life(exchange)
         following = bisect_left(statuses[life], exchange.done, key=lambda status: status.sent)
         if exchange.status and life in reported and following < len(statuses[life]):
             height = statuses[life][following].answer["height"]
@@ -95,11 +100,11 @@ def stays_up(facts: Facts, tally: Tally) -> None:
     """A node runs until it is stopped, and gives only documented errors"""
     first_answer: dict[Life, float] = {}
     for exchange in facts.answered("status"):
-        first_answer.setdefault(_life(facts, exchange), exchange.done)
+        first_answer.setdefault(facts.life(exchange), exchange.done)
     for exchange in facts.record.exchanges:
         if exchange.failure == "refused":
             meant = facts.timeline.overlaps(exchange, RESTARTS)
-            was_up = first_answer.get(_life(facts, exchange), exchange.sent) < exchange.sent
+            was_up = first_answer.get(facts.life(exchange), exchange.sent) < exchange.sent
             with tally.case(exchange):
                 require(meant or not was_up, "it is down, and nobody stopped it")
         elif exchange.status and not exchange.ok:
@@ -118,18 +123,7 @@ def stays_up(facts: Facts, tally: Tally) -> None:
 
 
 def _cannot_read(facts: Facts, exchange: Exchange, code: str) -> bool:
-    return code == "internal" and facts.timeline.overlaps(exchange, ["failed_disk"])
-
-
-def _life(facts: Facts, exchange: Exchange) -> Life:
-    return exchange.node, facts.timeline.life(exchange)
-
-
-def _reported_by_life(facts: Facts) -> dict[Life, Highest]:
-    seen = defaultdict(list)
-    for exchange, height in facts.reported:
-        seen[_life(facts, exchange)].append((exchange.done, height))
-    return {life: Highest(heights) for life, heights in seen.items() if life[1] is not None}
+    return code == "internal" and facts.timeline.overlaps(exchange, ["failed_disk", "damaged_body"])
 
 
 def _tips(facts: Facts) -> Iterator[tuple[Exchange, int]]:

@@ -29,7 +29,7 @@ def payments_end(facts: Facts, tally: Tally) -> None:
     answered: dict[tuple[bytes, bytes], bool] = {}
     for send in facts.sends:
         if send.transfer in facts.genuine:
-            held = (send.transfer.order.sender, send.transfer.order.reference)
+            held = (send.order.sender, send.order.reference)
             answered[held] = answered.get(held, False) or send.acknowledged
     for (sender, reference), acknowledged in answered.items():
         with tally.case(f"reference {reference.hex()} of {sender.hex()}"):

@@ -64,12 +64,21 @@ class Timeline:
 
     def with_quorum(self) -> list[Span]:
         """When a quorum was surely up, connected, keyed and honest."""
-        unable = SILENT | {"missing_key", "unkeyed", "twin"}
+        unable = SILENT | {"missing_key", "unkeyed", "twin", "muted"}
         return self._spans(_outer, lambda active: self._has_quorum(active, unable))
 
     def without_quorum(self) -> list[Span]:
         """When surely none was up and connected."""
         return self._spans(_inner, lambda active: not self._has_quorum(active, SILENT))
+
+    def cut_off(self, fault: Fault) -> list[int]:
+        """The nodes on the sides of a partition that lack even a third of the weight."""
+        weights = {member.id: member.weight for member in self._committee.members}
+        beyond = (
+            (side, sum(weights[n] for other in fault.sides for n in set(other) - set(side)))
+            for side in fault.sides
+        )
+        return [node for side, rest in beyond if self._committee.is_quorum(rest) for node in side]
 
     def calm(self) -> list[Span]:
         return self._spans(_outer, lambda active: not active)

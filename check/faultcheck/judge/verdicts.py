@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from ..record import Record
-from . import chain, disks, money, nodes, progress
+from . import chain, disks, isolation, money, nodes, progress, version_3
 from .facts import Facts
 from .tally import Tally
 
@@ -44,8 +44,15 @@ RULES: list[Rule] = [
     disks.prunes,
     progress.resumes_in_time,
     progress.stops_in_time,
+    isolation.hands_back_in_time,
+    isolation.says_it_is_cut_off,
+    isolation.clients_go_around,
+    disks.mends_old_bodies,
+    version_3.bulks_start_with_it,
+    version_3.freeze_holds,
+    version_3.window_closes,
 ]
-TIMED: set[Rule] = {progress.resumes_in_time, progress.stops_in_time}
+TIMED: set[Rule] = {progress.resumes_in_time, progress.stops_in_time, isolation.hands_back_in_time}
 
 
 def apply(rule: Rule, facts: Facts) -> Tally:

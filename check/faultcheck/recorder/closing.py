@@ -30,9 +30,9 @@ async def read_ledger(tap: Tap, accounts: Iterable[bytes]) -> None:
         await asyncio.gather(*asks)
 
 
-async def await_backfill(tap: Tap, retention: list[dict[str, Any]]) -> None:
-    whole = [node for node in tap.nodes if "body_blocks" not in retention[node]]
-    keepers = [node for node in tap.nodes if retention[node].get("keep_certificates")]
+async def await_backfill(tap: Tap, retention: dict[int, dict[str, Any]]) -> None:
+    whole = [node for node in retention if "body_blocks" not in retention[node]]
+    keepers = [node for node in retention if retention[node].get("keep_certificates")]
     await until(
         lambda: all(_earliest(tap, node, "bodies") == 1 for node in whole),
         REJOIN_LIMIT_S,
@@ -45,13 +45,18 @@ async def await_backfill(tap: Tap, retention: list[dict[str, Any]]) -> None:
     )
 
 
-async def audit(tap: Tap, node: int, genesis: Path, retention: dict[str, Any]) -> None:
+async def audit_to_its_depth(tap: Tap, node: int, genesis: Path, retention: dict[str, Any]) -> None:
     keeps_all = retention.get("keep_certificates") or _earliest(tap, node, "certificates") == 1
     for depth in ("transfers", "certificates" if keeps_all else "seals"):
-        sent = now()
-        options = ("--genesis", genesis, "--node", tap.urls[node], "--depth", depth)
-        args = {"depth": depth, "prunes": "body_blocks" in retention}
-        tap.report(node, "audit", args, sent, await attempt("audit", *options))
+        await audit(tap, node, genesis, depth, "audit", prunes="body_blocks" in retention)
+
+
+async def audit(
+    tap: Tap, node: int, genesis: Path, depth: str, name: str, prunes: bool = False
+) -> None:
+    sent, options = now(), ("--genesis", genesis, "--node", tap.urls[node], "--depth", depth)
+    report = await attempt("audit", *options)
+    tap.report(node, name, {"depth": depth, "prunes": prunes}, sent, report)
 
 
 async def read_chain(tap: Tap) -> None:

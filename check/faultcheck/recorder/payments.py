@@ -14,6 +14,7 @@ from .tap import Tap
 
 FUNDS = 1_000_000
 GROUP_SIZE = 12
+BULK_SIZE = 8
 MAX_BACKOFF_S = 2.0
 FINAL_ERRORS = {"conflict", "expired", "forged", "malformed", "unknown_sender"}
 
@@ -39,6 +40,7 @@ class Payments:
             self._short_lived: 2,
             self._forge: 1,
             self._pay_a_group: 1,
+            self._overlapping_bulks: 2,
         }
         while True:
             await asyncio.sleep(self._random.expovariate(rate))
@@ -83,7 +85,30 @@ class Payments:
         good = self._sign(order).signatures
         spoiled = good[:-20] + bytes([good[-20] ^ 1]) + good[-19:]
         halves = [half for half in (good[:64], good[64:]) if half != good]
-        await self._insist(Transfer(order, self._random.choice([spoiled, *halves])))
+        stranger = self._random.choice([s for a, s in self.signers.items() if a != order.sender])
+        others = order.sign(stranger, self._tap.genesis.hash).signatures
+        await self._insist(Transfer(order, self._random.choice([spoiled, others, *halves])))
+
+    async def _overlapping_bulks(self, order: Order) -> None:
+        """Each payment races in two bulks, and one also alone and one against a rival.
+
+        Before version 3 a bulk is sent once, to be refused.
+        """
+        references = (self._random.randbytes(16) for _ in range(self._random.randint(2, BULK_SIZE)))
+        orders = [replace(order, reference=r, action=self._action()) for r in references]
+        if self._tap.version < 3:
+            body = {"transfers": [encode(self._sign(Order.bulk(orders))).hex()]}
+            await self._tap.ask(self._node(), "submit", body)
+            await self._pay_all(orders)
+            return
+        rival = replace(orders[0], action=self._action())
+        shuffled = self._random.sample([rival, *orders[1:]], len(orders))
+        bulks = [Order.bulk(orders), self._renewed(Order.bulk(shuffled))]
+        twice = Order.bulk([order, order])
+        await asyncio.gather(self._pay_all([*bulks, orders[-1], twice]), self._forge(bulks[0]))
+
+    async def _pay_all(self, orders: list[Order]) -> None:
+        await asyncio.gather(*map(self._pay, orders))
 
     async def _pay_a_group(self, order: Order) -> None:
         transfers = [self._sign(order), *(self._sign(self._order()) for _ in range(GROUP_SIZE))]
@@ -96,11 +121,12 @@ class Payments:
 
     async def _insist(self, transfer: Transfer) -> str:
         """Sends the same bytes to one node after another, until an answer is final."""
-        body, backoff_s = {"transfer": encode(transfer).hex()}, 0.1
+        encoded, members, backoff_s = encode(transfer).hex(), transfer.order.members(), 0.1
+        body = {"transfer": encoded} if len(members) == 1 else {"transfers": [encoded]}
         while not (ending := _ending((await self._tap.ask(self._node(), "submit", body)).answer)):
             await asyncio.sleep(backoff_s)
             backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
-        self.recent.append(transfer.order)
+        self.recent += members
         return ending
 
     def _order(self) -> Order:
@@ -116,8 +142,8 @@ class Payments:
         return replace(order, last_valid=order.last_valid + 1)
 
     def _sign(self, order: Order) -> Transfer:
-        self.orders.append(order)
-        self.recent.append(order)
+        self.orders += order.members()
+        self.recent += order.members()
         return order.sign(self.signers[order.sender], self._tap.genesis.hash)
 
     def _node(self) -> int:
@@ -126,6 +152,8 @@ class Payments:
 
 def _ending(result: Any) -> str | None:
     match result:
+        case {"results": [first, *rest]}:
+            return _ending(first) if all(map(_ending, rest)) else None
         case {"error": {"code": str(code)}}:
             return code if code in FINAL_ERRORS else None
         case {"outcome": str(outcome)}:

@@ -103,9 +103,12 @@ async def _record(
         for task in [*readers, *payments.open]:
             task.cancel()
         await step(closing.await_rejoin(tap))
-        await step(closing.await_backfill(tap, retention))
+        await step(closing.await_backfill(tap, dict(enumerate(retention))))
         await step(closing.read_ledger(tap, payments.signers))
-        audits = (closing.audit(tap, node, out / GENESIS, retention[node]) for node in tap.nodes)
+        audits = (
+            closing.audit_to_its_depth(tap, node, out / GENESIS, retention[node])
+            for node in tap.nodes
+        )
         await asyncio.gather(*audits)
         await step(audit_forgeries(tap, out / GENESIS))
         for task in watchers:

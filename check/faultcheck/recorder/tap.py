@@ -51,6 +51,9 @@ class Tap:
         """The highest that any node has reported."""
         self.statuses: list[dict[str, Any]] = [{} for _ in urls]
         """Each node's latest, or nothing if it gave no answer."""
+        self.suite = str(genesis.suite)
+        self.version = genesis.version
+        """The newest that any node has shown to be in force."""
         self._session = session
         self._file = file
 
@@ -74,6 +77,10 @@ class Tap:
         if route == "status":
             self.statuses[node] = exchange.answer if exchange.ok else {}
             self.height = max(self.height, self.statuses[node].get("height", 0))
+            if self.statuses[node].get("height") == self.height:
+                self.suite = self.statuses[node]["suite"]
+        elif route == "schedule" and exchange.ok:
+            self.version = max(self.version, exchange.answer["version"])
         return exchange
 
     def write(self, exchange: Exchange) -> None:
@@ -96,6 +103,9 @@ class Tap:
     def votes_above(self, node: int, height: int) -> bool:
         status = self.statuses[node]
         return bool(status.get("voting")) and status["height"] > height
+
+    def all_records_are_whole(self) -> bool:
+        return all(status and not status.get("record_lost") for status in self.statuses)
 
     async def _request(self, node: int, route: str, args: dict[str, Any]) -> tuple[int, Any]:
         url = self.urls[node] + PATHS[route].format(**args)

@@ -1,0 +1,94 @@
+"""The changes of a run: two migrations, protocol version 3, a freeze, and a late-key window."""
+
+import asyncio
+import json
+
+from keyturn.keys import Keys
+
+from ..program import attempt, keyturn, until
+from ..record import REJOIN_LIMIT_S, now
+from ..recorder.closing import await_rejoin
+from . import episodes
+from .faults import Faults
+from .governance import activate_under_faults, activation, await_pending, insist, propose, register
+from .network import EPOCH_BLOCKS
+from .storms import storm
+
+
+async def to_hybrid(f: Faults) -> None:
+    """First too few register. Then just enough do, and the rest only after the activation."""
+    last, *late = f.random.sample(f.net.nodes, f.spare + 1)
+    async with f.noted("unkeyed", late):
+        await register(f, f.others([last, *late]))
+        async with f.noted("unready", [last, *late]):
+            await propose(f, f.net.nodes, "--suite", "hybrid", "--min-ready", "0.67")
+            first = await await_pending(f, last, "postponed")
+            await await_pending(f, last, "postponed", after=first)
+        await register(f, [last])
+        await activate_under_faults(f, last, episodes.STALLS)
+        await until(lambda: all(f.tap.statuses[n].get("caught_up") for n in late), 60, "catch-up")
+        await register(f, late)
+        await await_rejoin(f.tap)
+
+
+async def to_lattice(f: Faults) -> None:
+    """A dead node postpones it, since nine tenths of the weight must be ready."""
+    dead = f.pick(f.spare)
+    alive = f.others(dead)
+    async with f.down("kill", dead):
+        await propose(f, alive, "--suite", "lattice")
+        await await_pending(f, alive[0], "postponed")
+    await activate_under_faults(f, alive[0], episodes.FAULTS)
+
+
+async def to_version_3(f: Faults) -> None:
+    """The operators approve it during a storm, and try again whatever fails."""
+    first, *rest = (f.net.home_options([node]) for node in f.net.nodes)
+    made = await keyturn("schedule", "propose", *first, "--protocol-version", 3)
+    approve = ("schedule", "approve", "--proposal", made["proposal"])
+    await asyncio.gather(storm(f), *(insist(*approve, *home) for home in rest))
+    await await_rejoin(f.tap)
+    await f.blocks(3)
+    await activate_under_faults(f, f.random.choice(f.net.nodes), episodes.STALLS)
+    await activation(f, 0, made["proposal"])
+
+
+async def freeze_and_thaw(f: Faults) -> None:
+    """The recorder holds the keys of the frozen accounts, as a forger would, and goes on paying."""
+    for rule in ("frozen", "open"):
+        began, proposal = now(), await propose(f, f.net.nodes, "--classical-accounts", rule)
+        if rule == "frozen":
+            await activate_under_faults(f, 0, episodes.STALLS)
+        height = await activation(f, 0, proposal)
+        f.tap.report(0, "classical", {"rule": rule}, began, {"height": height})
+        await await_rejoin(f.tap)
+
+
+async def miss_the_window(f: Faults) -> None:
+    """A laggard's old keys try to take its seat after the window. Then it returns by a grant."""
+    [laggard] = f.pick(1)
+    prompt, home = f.others([laggard]), f.net.home_options([laggard])
+    async with f.noted("unkeyed", [laggard]):
+        await register(f, prompt, "ml-dsa-87")
+        change = ("--suite", "ml-dsa-65+ml-dsa-87", "--late-key-epochs", 1, "--min-ready", "0.67")
+        closes = await activation(f, prompt[0], await propose(f, prompt, *change)) + EPOCH_BLOCKS
+        await until(
+            lambda: f.tap.statuses[laggard].get("height", 0) >= closes,
+            REJOIN_LIMIT_S,
+            "the window to close",
+        )
+        began, late = now(), ("key", "register", *home, "--scheme", "ml-dsa-87", "--timeout", 5)
+        answer = await attempt(*late)
+        await f.blocks(2 * EPOCH_BLOCKS)
+        args = {"closes": closes, "watched_until": f.tap.height}
+        f.tap.report(laggard, "late_key", args, began, answer)
+
+        new, grants = f.net.directory / "replacement.json", f.net.directory / "grants.csv"
+        await keyturn("key", "replace", *home, "--out", new)
+        fingerprint = Keys.from_json(json.loads(new.read_text())["keys"]).fingerprint
+        grants.write_text(f"holder,old_keys,new_keys\n{laggard},,{fingerprint.hex()}\n")
+        await activation(
+            f, laggard, await propose(f, prompt, "--grant-keys", grants, "--min-ready", "0.67")
+        )
+        await keyturn("key", "claim", *home, "--grant-keys", grants)
+        await await_rejoin(f.tap)
