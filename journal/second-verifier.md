@@ -30,5 +30,14 @@ three.
 - The specification said that a receipt of another payment with the same reference proves that one's own did not happen. That
   is final only if the other payment holds the reference for all the heights at which one's own is valid.
 
+**Version 3** was added from the specification alone too. Both verifiers gave the stated verdict on all of its written
+cases at the first run. Reading the rules as an attacker, before any code, found more than the cases did:
+
+- The rule against blank ML-DSA keys was part of a committee's validity. One validator could have registered such a key
+  under version 2, and so made the committee that activates version 3 invalid for every verifier: a halt for good.
+- A bulk's dropped members are published in its witness. A bulk that outlived a member's hold could then be replayed by
+  anyone who reads the chain, and the API page called that way of signing again safe.
+- The caps on a block's outcomes and openings went to whichever lanes came first.
+
 **Failover** is one node at a time, with a deadline for each. That keeps the client small and synchronous, and costs seconds
 for a silent node where the Rust client's hedging costs a block.

@@ -49,10 +49,11 @@ class LocalNetwork:
     def localnet(self, command: str, *arguments: object) -> None:
         self.run("localnet", command, "--dir=net", "--timeout=300", *arguments)
 
-    def raise_version(self, version: int) -> None:
+    def enact(self, *change: object) -> None:
         homes = [f"--home=net/node{index}" for index in range(4)]
-        proposed = self.run("schedule", "propose", homes[0], "--protocol-version", version)
-        self.run("schedule", "approve", *homes[1:], "--proposal", proposed["proposal"])
+        proposed = self.run("schedule", "propose", homes[0], *change)
+        checked = change if change[0] == "--grant-keys" else ()
+        self.run("schedule", "approve", *homes[1:], "--proposal", proposed["proposal"], *checked)
         for url in self.urls:
             self.run("schedule", "wait", "--node", url, "--proposal", proposed["proposal"])
 

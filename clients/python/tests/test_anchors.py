@@ -1,6 +1,7 @@
 """What a client remembers between runs, against nodes that serve written histories."""
 
 import re
+import threading
 from dataclasses import replace
 
 import httpx
@@ -130,6 +131,26 @@ def test_a_forger_neither_misleads_nor_stops_a_client_that_has_run(file, forger,
         connect(forger, at=at, timeout_s=1).header(8)
     assert not isinstance(error.value, Fork)
     assert file.read().committee == TRUE.committees[-1]
+
+
+def test_a_node_that_hangs_in_the_handovers_does_not_hold_up_the_next():
+    class Hanging(Nodes):
+        def handovers(self, chain, after, as_diffs, host):
+            if host == "hangs":
+                done.wait()
+            return super().handovers(chain, after, as_diffs, host)
+
+    done = threading.Event()
+    try:
+        assert connect("hangs", "a", nodes=Hanging(), patience_s=1).header(65) == TRUE.headers[65]
+    finally:
+        done.set()
+
+
+def test_a_later_checkpoint_replaces_an_anchor_that_it_descends_from(file):
+    connect("a").header(15)
+    connect("a", at=45).header(45)
+    assert (file.read().header.height, file.read().checkpoint.height) == (45, 45)
 
 
 def test_an_anchor_only_advances(file):

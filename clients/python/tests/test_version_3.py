@@ -5,7 +5,20 @@ from itertools import count
 
 import pytest
 
-from keyturn import Conflict, Order, Pay, Payment, Reason, Signer, Transfer, decode, make_reference
+from keyturn import (
+    Conflict,
+    Invalid,
+    NodeError,
+    Order,
+    Pay,
+    Payment,
+    Reason,
+    Signer,
+    Transfer,
+    Wallet,
+    decode,
+    make_reference,
+)
 from keyturn.anchors import AnchorFile
 from local_network import Counter, LocalNetwork, Meddler
 
@@ -24,7 +37,7 @@ def network(tmp_path_factory):
                 # Each round repeats all earlier payments.
                 payments += [Payment(bank.account, 1, f"PAY-{number}-{n}") for n in range(3)]
                 receipts.append(client.pay_many(bank, payments[-30:]))
-                activation = activation or pool.submit(network.raise_version, 3)
+                activation = activation or pool.submit(network.enact, "--protocol-version=3")
                 if is_last:
                     break
             activation.result()
@@ -66,7 +79,7 @@ def test_a_payment_made_meanwhile_is_dropped_from_its_bulk_alone(network, client
     raced = []
     with network.client(transport=Meddler(race), patience_s=300) as slow:
         payments = [Payment(shop, 1, name) for name in ("SAME", "RIVAL", "NEW")]
-        same, rival, new = slow.pay_many(type(bank)(bank.signer(bank.keys)), payments)
+        same, rival, new = slow.pay_many(Wallet(bank.signer(bank.keys)), payments)
     assert isinstance(rival, Conflict)
     assert (same.order, rival.first.order, new.settled) == (raced[0].order, raced[1].order, True)
     assert client.account(bank.account).balance == 989
@@ -93,3 +106,31 @@ def test_the_command_line_and_python_share_an_anchor(network, client, shop, stat
     network.run("account", "show", shop.hex(), XDG_STATE_HOME=str(state_dir.parent))
     network.run("account", "show", shop.hex())
     assert AnchorFile(network.directory / "keyturn", network.genesis.hash).read() == ours
+
+
+def test_a_frozen_account_pays_again_only_with_the_keys_that_were_granted(
+    network, client, bank, shop, tmp_path
+):
+    """It comes last, since it freezes the accounts that fund the others."""
+    new, file = Signer.generate("lattice"), tmp_path / "grants.csv"
+    old, granted = bank.keys.fingerprint.hex(), new.keys.fingerprint.hex()
+    rows = [
+        f"{shop.hex()},{old},{'1' * 64}",
+        f"{bank.account.hex()},{old},{granted}",
+        f"2,,{'2' * 64}",
+    ]
+    file.write_text("\n".join(["holder,old_keys,new_keys", *rows, ""]))
+    network.enact("--classical-accounts=frozen")
+    with pytest.raises(NodeError, match="frozen"):
+        client.pay(bank, shop, 1, "INV-1")
+    with pytest.raises(NodeError, match="not_granted"):
+        client.claim(bank, new, file, "CLAIM")
+    network.enact("--grant-keys", file)
+    with pytest.raises(Invalid, match="0 times"):
+        client.claim(bank, Signer.generate("lattice"), file, "CLAIM")
+    file.write_text(
+        file.read_text().upper().replace(",", ";") + ";;\n", "utf-8-sig", newline="\r\n"
+    )
+    assert client.claim(bank, new, file, "CLAIM") == client.claim(bank, new, file, "CLAIM")
+    assert client.pay(Wallet.load(bank.directory), shop, 1, "INV-1").settled
+    assert client.account(bank.account).balance == 999

@@ -15,10 +15,11 @@ from keyturn.accounts import (
 )
 from keyturn.blocks import Contents, Handover
 from keyturn.encoding import encode
+from keyturn.hashing import path_of
 from keyturn.keys import Suite
 from keyturn.proofs import ByCertificate, ByCheckpoint, Checkpoint, ProofFile
 from keyturn.transfers import Order, Outcome, Pay, Reason, Receipt
-from written_chain import ZERO, Chain, path, signer, tree
+from written_chain import ZERO, Chain, signer, tree
 
 PAYER, PAYEE = (signer(name, Suite.parse("classical")) for name in ("payer", "payee"))
 SENDER, RECEIVER = PAYER.keys.account_id, PAYEE.keys.account_id
@@ -65,9 +66,9 @@ class LedgerCases:
         contents = Contents(0, ZERO, tree([]), tree(items), tree(postings))
         state = StateSummary(height, tree(accounts), ZERO, ZERO, ZERO, ZERO)
         header = self.chain.add(contents, state.root)
-        self.receipts[height] = Receipt(*transfers[1], 1, path(items, 1), contents, header)
-        self.postings[height] = PostingProof(posting, 0, path(postings, 0), contents)
-        self.accounts[height] = AccountProof(posting, PAYER.keys, 0, path(accounts, 0), state)
+        self.receipts[height] = Receipt(*transfers[1], 1, path_of(items, 1), contents, header)
+        self.postings[height] = PostingProof(posting, 0, path_of(postings, 0), contents)
+        self.accounts[height] = AccountProof(posting, PAYER.keys, 0, path_of(accounts, 0), state)
 
     def hash_before(self, count: int) -> bytes:
         return reduce(lambda before, entry: entry.hash_after(before), self.entries[:count], ZERO)

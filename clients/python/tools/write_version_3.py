@@ -13,14 +13,14 @@ from keyturn.accounts import AccountProof, Posting, StateSummary
 from keyturn.blocks import Contents
 from keyturn.committee import Committee, Terms
 from keyturn.encoding import encode
-from keyturn.hashing import digest
+from keyturn.hashing import digest, path_of
 from keyturn.keys import Keys, PublicKey, Suite
 from keyturn.proofs import ByCertificate, ProofFile
 from keyturn.transfers import Claim, Open, Order, Outcome, Pay, Reason, Receipt, Rekey, Transfer
 from ledger_cases import RECEIVER, SENDER
 from seal_cases import SealCases
 from write_golden import genesis_json
-from written_chain import ZERO, Chain, found, path, signer, tree
+from written_chain import ZERO, Chain, found, signer, tree
 
 TERMS = Terms(500, 2**20, None)
 LATTICE = signer("payer", Suite.parse("lattice")).keys
@@ -114,7 +114,7 @@ class Cases:
         ) -> None:
             header = self.chain.headers[height]
             receipt = Receipt(
-                *self.listed[place], place, path(self.items, place), self.contents, header
+                *self.listed[place], place, path_of(self.items, place), self.contents, header
             )
             support = ByCertificate(None, self.chain.certify(header))
             handovers = tuple(self.seals.handovers[:2])
@@ -133,7 +133,7 @@ class Cases:
 
     def balances(self) -> None:
         def case(name: str, place: int, keys: Keys, problem: str | None, **proved: int) -> None:
-            proof = AccountProof(self.posting, keys, place, path(self.leaves, place), self.state)
+            proof = AccountProof(self.posting, keys, place, path_of(self.leaves, place), self.state)
             data = encode(self.chain.headers[20]) + encode(proof)
             self.folder.case(
                 f"balance-{name}", "account", data, problem, account=SENDER.hex(), **proved

@@ -18,7 +18,7 @@ from keyturn.blocks import (
 from keyturn.committee import Committee, Member, Terms
 from keyturn.encoding import encode
 from keyturn.genesis import Allocation, Founder, Genesis
-from keyturn.hashing import GrowingTree, Tree, digest
+from keyturn.hashing import GrowingTree, Tree, digest, path_of
 from keyturn.history import HeaderRun, StoredHeader
 from keyturn.keys import Suite
 from keyturn.schemes import find_scheme
@@ -37,15 +37,6 @@ def root(items: Sequence[bytes]) -> bytes:
 
 def tree(items: Sequence[bytes]) -> Tree:
     return Tree(len(items), root(items))
-
-
-def path(items: Sequence[bytes], index: int) -> tuple[bytes, ...]:
-    if len(items) == 1:
-        return ()
-    half = 1 << (len(items) - 1).bit_length() - 1
-    if index < half:
-        return (*path(items[:half], index), root(items[half:]))
-    return (*path(items[half:], index - half), root(items[:half]))
 
 
 def signer(owner: object, suite: Suite) -> Signer:
@@ -139,9 +130,11 @@ class Chain:
     def ancestry(self, height: int, later: int) -> Ancestry:
         (epoch, offset), (last_epoch, last_offset) = divmod(height, EPOCH), divmod(later, EPOCH)
         if epoch == last_epoch:
-            return Ancestry(self.headers[later], path(self._epoch(epoch)[:last_offset], offset), ())
-        across = path(self._epoch_roots(last_epoch), epoch)
-        return Ancestry(self.headers[later], path(self._epoch(epoch), offset), across)
+            return Ancestry(
+                self.headers[later], path_of(self._epoch(epoch)[:last_offset], offset), ()
+            )
+        across = path_of(self._epoch_roots(last_epoch), epoch)
+        return Ancestry(self.headers[later], path_of(self._epoch(epoch), offset), across)
 
     def handover(self, committee: Committee, height: int) -> Handover:
         """A really sealed handover to any committee at any height."""

@@ -15,6 +15,7 @@ from .encoding import U64, Hash, encode
 from .errors import require
 from .following import Incoming, follow
 from .genesis import Genesis
+from .grants import claim, read_grants
 from .keys import Keys
 from .nodes import Nodes
 from .paying import Intent, Payer
@@ -184,6 +185,14 @@ class Client:
     ) -> VerifiedReceipt:
         """Adds the keys of `signer` to the wallet, on disk too, and then gives them to the account."""
         action = Rekey.to(signer, self.genesis.hash, wallet.account, make_reference(reference))
+        wallet.add(signer)
+        return self._once(wallet, action, reference, since)
+
+    def claim(
+        self, wallet: Wallet, signer: Signer, grants: str | Path, reference: Name, *, since: int = 0
+    ) -> VerifiedReceipt:
+        """Gives a frozen account the keys of `signer`, which the proposal of the file `grants` names."""
+        action = claim(read_grants(grants), wallet.account, signer.keys)
         wallet.add(signer)
         return self._once(wallet, action, reference, since)
 

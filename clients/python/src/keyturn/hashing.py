@@ -52,6 +52,16 @@ class GrowingTree:
         return root
 
 
+def path_of(items: Sequence[bytes], index: int) -> Path:
+    """The siblings of the item at `index`, from the leaf upwards."""
+    if len(items) == 1:
+        return ()
+    half = 1 << (len(items) - 1).bit_length() - 1
+    if index < half:
+        return (*path_of(items[:half], index), GrowingTree(items[half:]).root())
+    return (*path_of(items[half:], index - half), GrowingTree(items[:half]).root())
+
+
 def climb(leaf_hash: bytes, index: int, size: int, path: Sequence[bytes]) -> bytes:
     """The root that `path` leads to from the leaf at `index` of `size`."""
     require(index < size, "the position is outside the tree")

@@ -150,6 +150,9 @@ class Node:
             raise NodeError("unreachable", repr(error)) from error
         return response.status_code, data
 
+    def is_overdue(self) -> bool:
+        return min(self.patience.left(), self.deadline.left()) <= 0
+
     def seconds_left(self) -> float:
         left = min(self.patience.left(), self.deadline.left())
         if left <= 0:

@@ -13,7 +13,7 @@ from .queries import Queries
 from .reader import Account, VerifiedReceipt
 from .references import known_as
 from .sending import Conflict, Result, Sending
-from .transfers import MAX_BULK_PAYMENTS, Action, Order, Pay
+from .transfers import MAX_BULK_PAYMENTS, Action, Claim, Order, Pay
 from .used import UsedReferences
 from .wallet import Wallet
 
@@ -85,13 +85,14 @@ class Payer:
             # commits holds its reference past this expiry, whether alone or in a bulk.
             last_valid = account.height + self._genesis.window_blocks
             orders = self._in_bulks([intent.order(account.id, last_valid) for intent in unpaid])
-            signer = wallet.signer(account.keys)
+            action, held = unpaid[0].action, account.keys
+            signer = wallet.signer(action.keys if isinstance(action, Claim) else held)
             sending = Sending(self._queries, [o.sign(signer, self._genesis.hash) for o in orders])
             try:
                 sending.run(deadline, _OUTDATED)
             except NodeError as error:
                 account = self._queries.account(wallet.account, deadline)
-                if error.code not in _OUTDATED and account.keys == signer.keys:
+                if error.code not in _OUTDATED and account.keys == held:
                     raise
                 results |= self._earlier(wallet, account, since, unpaid)
             results |= sending.results

@@ -20,9 +20,10 @@ def make_reference(name: str | bytes | UUID) -> bytes:
         return name.bytes
     if isinstance(name, bytes):
         return encode(name, Reference)
-    is_text = isinstance(name, str) and name.strip() != "" and name.isascii()
-    require(is_text, f"the reference {name!r} is not ASCII text")
-    text = name.strip()
+    text = name.strip() if isinstance(name, str) and name.isascii() else ""
+    require(
+        text != "" and text.isprintable(), f"the reference {name!r} is not printable ASCII text"
+    )
     return UUID(text.lower()).bytes if _BYTES_AS_TEXT.fullmatch(text.lower()) else _hashed(text)
 
 

@@ -5,9 +5,10 @@ ones. So no signature under older keys can mislead the client, or stop it.
 """
 
 import logging
+import time
 import warnings
 from collections import OrderedDict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import replace
 from threading import Lock
@@ -27,7 +28,7 @@ from .seen import SeenBlocks
 KEPT_PROOFS = 32
 # So that a receipt's file does not have to fetch again what was just verified.
 KEPT_HANDOVERS = 32
-_WAIT_S = 0.2
+_WAIT_S = 0.05
 
 _log = logging.getLogger("keyturn")
 
@@ -46,10 +47,12 @@ class Trust:
         tied = self._stored is not None and checkpoint in (None, self._stored.checkpoint)
         self.anchor = self._stored if tied else None
         """None at genesis, and with a new checkpoint until a node has shown its committee."""
-        self._line = {self.committee.number: self.committee.hash}
+        self._line: dict[int, bytes | None] = {self.committee.number: self.committee.hash}
+        """By number, the committees that it descends from. None where a stored one is not."""
         self._proofs: OrderedDict[bytes, Evidence | None] = OrderedDict()
         self._proving: dict[tuple[str, bytes], Lock] = {}
-        self._following = Lock()
+        self._follower: Node | None = None
+        self._lock = Lock()
 
     @property
     def committee(self) -> Committee:
@@ -74,14 +77,15 @@ class Trust:
         """Raises unless the header is committed. Returns its evidence, if that is what proved it."""
         self._seen.check_no_fork()
         key = (node.address.url, header.hash)
+        turn = self._proving.setdefault(key, Lock())
+        self._wait(node, lambda: turn.acquire(timeout=_WAIT_S))
         try:
-            with self._turn(node, self._proving.setdefault(key, Lock())):
-                try:
-                    return self._proofs[header.hash]
-                except KeyError:
-                    evidence = self._proofs[header.hash] = self._prove(node, header)
+            evidence = self._proofs.get(header.hash, False)
+            if isinstance(evidence, bool):
+                evidence = self._proofs[header.hash] = self._prove(node, header)
         finally:
             self._proving.pop(key, None)
+            turn.release()
         while len(self._proofs) > KEPT_PROOFS:
             self._proofs.popitem(last=False)
         return evidence
@@ -104,13 +108,14 @@ class Trust:
         """Adds handovers until the header is of the newest committee, or before it."""
         if self._is_started() and self._covers(anchor := self.anchor, header):
             return anchor
-        with self._turn(node, self._following):
+        with self._as_the_follower(node):
             if self.checkpoint is not None and not self._is_started():
                 self._adopt(node, self._start_at(node, self.checkpoint))
+                self._save(node)
             while not self._covers(self.anchor, header):
                 try:
                     for handover in fetching.unverified_handovers(node, self.committee):
-                        self._adopt(node, self._after(self.anchor, handover), save=False)
+                        self._adopt(node, self._after(self.anchor, handover))
                         self.recent_handovers[handover.committee.number] = handover
                         if len(self.recent_handovers) > KEPT_HANDOVERS:
                             self.recent_handovers.popitem(last=False)
@@ -157,13 +162,14 @@ class Trust:
         new_era = () if new.suite == old.suite else (Era(new.first_height, new.suite),)
         return replace(anchor, header=handover.header, committee=new, eras=anchor.eras + new_era)
 
-    def _adopt(self, node: Node, anchor: TrustAnchor, save: bool = True) -> None:
-        self._seen.add([anchor.header])
-        self._line[anchor.committee.number] = anchor.committee.hash
-        self.anchor = anchor
+    def _adopt(self, node: Node, anchor: TrustAnchor) -> None:
+        with self._lock:
+            if self._follower is not node:
+                raise NodeError("timeout", "another node has taken over")
+            self._seen.add([anchor.header])
+            self._line[anchor.committee.number] = anchor.committee.hash
+            self.anchor = anchor
         node.note_progress()
-        if save:
-            self._save(node)
 
     def _save(self, node: Node) -> None:
         file, anchor = self._file, self.anchor
@@ -171,18 +177,27 @@ class Trust:
             return
 
         def descends_from(old: TrustAnchor) -> bool:
-            if old.committee.number in self._line:
-                return self._line[old.committee.number] == old.committee.hash
-            height, epoch_blocks = old.header.height, self.genesis.epoch_blocks
-            if height >= anchor.header.height:
-                return False
-            return fetching.ancestor(node, height, anchor.header, epoch_blocks)[0] == old.header
+            require(old.committee.number in self._line, "another run has just changed it")
+            return self._line[old.committee.number] == old.committee.hash
 
         try:
+            # This comes first so that no node is waited for while the file is locked.
+            self._trace_back(node, anchor, file.read())
             with self._seen.stopping_at_a_fork():
                 file.advance(anchor, descends_from)
         except (OSError, Invalid, NodeError) as error:
             _warn(file, error)
+
+    def _trace_back(self, node: Node, anchor: TrustAnchor, old: TrustAnchor | None) -> None:
+        """Finds out whether `anchor` descends from a stored one that is before its start."""
+        is_earlier = old is not None and old.committee.number < anchor.committee.number
+        if old is not None and is_earlier and old.committee.number not in self._line:
+            true = anchor.header
+            if old.header.height < true.height:
+                true, _ = fetching.ancestor(
+                    node, old.header.height, true, self.genesis.epoch_blocks
+                )
+            self._line[old.committee.number] = old.committee.hash if true == old.header else None
 
     def _read_file(self) -> TrustAnchor | None:
         if self._file is None:
@@ -197,17 +212,32 @@ class Trust:
         return anchor.committee if anchor else self.genesis.committee
 
     @contextmanager
-    def _turn(self, node: Node, lock: Lock) -> Iterator[None]:
-        """Waits for as long as whoever holds the lock is getting through the handovers."""
-        seen = self.anchor
-        while not lock.acquire(timeout=min(_WAIT_S, node.seconds_left())):
-            if self.anchor is not seen:
-                seen = self.anchor
-                node.note_progress()
+    def _as_the_follower(self, node: Node) -> Iterator[None]:
+        """One attempt at a time fetches handovers, but one that is out of time can be replaced."""
+        self._wait(node, lambda: self._take_over(node))
         try:
             yield
         finally:
-            lock.release()
+            with self._lock:
+                if self._follower is node:
+                    self._follower = None
+
+    def _take_over(self, node: Node) -> bool:
+        with self._lock:
+            if self._follower is None or self._follower.is_overdue():
+                self._follower = node
+                return True
+        time.sleep(_WAIT_S)
+        return False
+
+    def _wait(self, node: Node, try_once: Callable[[], bool]) -> None:
+        """Waits for as long as another attempt is getting through the handovers."""
+        seen = self.anchor
+        while not try_once():
+            if self.anchor is not seen:
+                seen = self.anchor
+                node.note_progress()
+            node.seconds_left()
 
 
 def _warn(file: AnchorFile, error: Exception) -> None:
