@@ -6,6 +6,7 @@ use std::process::Command;
 use anyhow::{Context, ensure};
 use keyturn::failure::Result;
 use keyturn::localnet::{Init, Localnet};
+use keyturn_crypto::ProtocolVersion;
 
 #[derive(Debug, Clone, Default, clap::Args)]
 pub struct Builds {
@@ -24,9 +25,13 @@ impl Builds {
         self.keyturn.as_deref().filter(|_| !self.mixed || index.is_multiple_of(2))
     }
 
-    /// An older build may not read what this one writes, so it writes its own homes.
+    /// An older build may not read what this one writes, so it writes its own homes, at its own
+    /// default version.
     pub fn init(&self, dir: &Path, init: &Init) -> Result<Localnet> {
-        let Some(program) = &self.keyturn else { return Localnet::init(dir, init) };
+        let Some(program) = &self.keyturn else {
+            let protocol_version = init.protocol_version.or(Some(ProtocolVersion::newest()));
+            return Localnet::init(dir, &Init { protocol_version, ..init.clone() });
+        };
         let mut command = Command::new(program);
         command.args(["localnet", "init", "--dir"]).arg(dir);
         for (option, value) in [

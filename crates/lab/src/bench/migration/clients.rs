@@ -7,6 +7,7 @@ use futures_util::future::try_join_all;
 use keyturn::failure::Result;
 use keyturn::load::{Load, Monitor, Outcome, Plan, Row, Summary};
 use keyturn::localnet::Localnet;
+use keyturn_chain::Order;
 use keyturn_crypto::Suite;
 use tokio::runtime::Runtime;
 use tokio::sync::oneshot;
@@ -30,11 +31,19 @@ pub struct Traffic {
     /// The accounts' suite. Accounts of any but the classical one are opened first
     #[arg(long, default_value = "classical")]
     pub suite: Suite,
+    /// Each signature covers this many payments. Rates and waits are still of payments
+    #[arg(long, value_name = "N", default_value = "1")]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=Order::MAX_MEMBERS as i64))]
+    pub bulk: u16,
 }
 
 impl Traffic {
     pub fn load(self, localnet: &Localnet, plan: Plan) -> Result<Load> {
-        Ok(Load { suite: self.suite, ..Load::new(&localnet.network_file(), plan)? })
+        Ok(Load {
+            suite: self.suite,
+            bulk: self.bulk.into(),
+            ..Load::new(&localnet.network_file(), plan)?
+        })
     }
 }
 

@@ -44,8 +44,8 @@ impl Appetite {
         let snapshots = (self.transfers / TRANSFERS_A_SNAPSHOT).floor().min(KEPT_SNAPSHOTS + 1.0);
         let most = if self.is_pruned { KEPT_SNAPSHOTS * TRANSFERS_A_SNAPSHOT } else { f64::MAX };
         let lattice = f64::from(self.traffic.suite != Suite::CLASSICAL);
-        let bodies =
-            self.transfers.min(most) * (TRANSFER_BYTES + lattice * LATTICE_SIGNATURE_BYTES);
+        let bodies = self.transfers.min(most)
+            * (TRANSFER_BYTES + lattice * LATTICE_SIGNATURE_BYTES / f64::from(self.traffic.bulk));
         let account = snapshots * ACCOUNT_BYTES + (snapshots + 1.0) * lattice * LATTICE_KEY_BYTES;
         self.validators as f64 * (bodies + self.accounts as f64 * account) / 1e9
     }
@@ -58,7 +58,7 @@ mod tests {
     #[test]
     fn an_endless_run_fits_only_if_it_prunes() {
         let dir = std::env::temp_dir();
-        let traffic = Traffic { suite: Suite::CLASSICAL };
+        let traffic = Traffic { suite: Suite::CLASSICAL, bulk: 1 };
         let run = |is_pruned| Appetite {
             validators: 1,
             accounts: 2,

@@ -25,6 +25,7 @@ use keyturn::localnet::{Init, Localnet, Owned};
 use keyturn::output::{Report, progress};
 use keyturn::timeout::{Timeout, seconds};
 use keyturn_audit::Depth;
+use keyturn_crypto::ProtocolVersion;
 use keyturn_node::home::Retention;
 use serde::Serialize;
 use tokio::task::spawn_blocking;
@@ -175,6 +176,7 @@ impl Args {
             window_blocks: kept,
             body_blocks: kept,
             accounts: Some(self.accounts),
+            protocol_version: self.version_3_at.is_some().then_some(ProtocolVersion(1)),
             hosts: stage.hosts(scratch)?,
             ..Init::default()
         };
