@@ -47,3 +47,12 @@ across the activation. Three things did not look as safe as they had.
 
 Openings past a block's limit are dropped and not rejected. A rejection is final, and would burn a reference for no fault of the
 sender.
+
+## Dropping old signatures
+
+`retention.signature_blocks` writes an old epoch's bodies anew, with each block's witnesses replaced by their tree. A second set of
+files for the witnesses would have made that a deletion, but would cost every node a second write and sync for each block, for an
+option that is off by default.
+
+A pruned body fits its header, which nearly became a hole: a peer could have sent pruned bodies to a node that was filling in its
+history, and that node would have stored them and lost its signatures without a sign. So sync neither serves nor takes them.

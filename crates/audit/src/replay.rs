@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use keyturn_chain::control::view::Ending;
 use keyturn_chain::{Body, Epochs, Genesis, Header, Height, decode};
-use keyturn_ledger::{Audited, Restore, State, Unaudited};
+use keyturn_ledger::{Audited, Mismatch, Restore, State, Unaudited};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
@@ -82,8 +82,11 @@ impl Replay {
         group: Group<'_, Audited>,
     ) -> Result<(), Failure> {
         for (header, audited) in group {
-            let execution =
-                audited.and_then(|body| self.state.audit(header, body).map_err(Fault::bad));
+            let fault = |mismatch| match mismatch {
+                Mismatch::Pruned => Fault::missing(mismatch),
+                _ => Fault::bad(mismatch),
+            };
+            let execution = audited.and_then(|body| self.state.audit(header, body).map_err(fault));
             let execution = execution.map_err(|fault| {
                 fault.of(format_args!("the body of block {}", header.height)).at(header.height)
             })?;

@@ -139,6 +139,15 @@ enum Apart<List> {
     Pruned(Tree),
 }
 
+impl Body {
+    /// Whether the body whose encoding starts with `bytes` has [pruned](Witnesses::Pruned) witnesses.
+    pub fn is_pruned_encoding(mut bytes: &[u8]) -> bool {
+        const PRUNED: u8 = 1;
+        let start = <(u64, Hash, [u8; 4], u8)>::deserialize(&mut bytes);
+        matches!(start, Ok((_, _, WITNESS_MARK, PRUNED)))
+    }
+}
+
 impl BorshSerialize for Body {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         (self.clock_ms, self.batches).serialize(writer)?;

@@ -130,6 +130,11 @@ pub trait ChainReader {
     /// then no longer held.
     fn body_bytes(&self, height: Height) -> io::Result<Option<Vec<u8>>>;
 
+    /// The height from which on the store has not pruned the witnesses of its bodies.
+    fn signatures_from(&self) -> Height {
+        Height::GENESIS
+    }
+
     /// The heights of the finished snapshots, rising. Genesis accounts are the one at height 0.
     fn snapshots(&self) -> Vec<Height>;
 

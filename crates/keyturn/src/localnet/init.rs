@@ -69,6 +69,9 @@ pub struct Init {
     /// Keep only this many of the newest bodies [default: all]
     #[arg(long, value_name = "BLOCKS")]
     pub body_blocks: Option<u64>,
+    /// Keep the transfers' signatures of only this many of the newest bodies [default: all]
+    #[arg(long, value_name = "BLOCKS")]
+    pub signature_blocks: Option<u64>,
     /// Each node's threads for verifying and hashing transfers [default: 1]
     #[arg(long, value_name = "THREADS")]
     pub workers: Option<NonZeroUsize>,
@@ -168,14 +171,14 @@ fn draft_genesis(init: &Init, seats: &[Seat], secrets: &[SecretKey]) -> Result<G
 }
 
 fn config(init: &Init, index: usize, seat: &Seat) -> Config {
-    let Init { keep_certificates, body_blocks, .. } = *init;
+    let Init { keep_certificates, body_blocks, signature_blocks, .. } = *init;
     let usual = Config::default();
     Config {
         validator: Some(ValidatorId(index as u32)),
         p2p: seat.p2p,
         api: seat.api,
         workers: init.workers.unwrap_or(NonZeroUsize::MIN),
-        retention: Retention { keep_certificates, body_blocks },
+        retention: Retention { keep_certificates, body_blocks, signature_blocks },
         ..usual
     }
 }

@@ -11,5 +11,6 @@ mod monitoring;
 mod page;
 mod reading;
 mod sickness;
+mod signatures;
 mod statements;
 mod submitting;

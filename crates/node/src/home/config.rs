@@ -50,6 +50,10 @@ pub struct Retention {
     pub keep_certificates: bool,
     /// Keep only this many of the newest bodies. Without it, all are kept.
     pub body_blocks: Option<u64>,
+    /// Keep the transfers' signatures of only this many of the newest bodies. That saves 95% of the
+    /// disk where lattice accounts sign singly. It is off because an audit at depth `transfers` and
+    /// peers that fetch old bodies need them: set it where another node keeps them (journal/bulks.md).
+    pub signature_blocks: Option<u64>,
 }
 
 impl Default for Config {

@@ -60,6 +60,7 @@ impl Workers {
         let retention = Retention {
             keep_certificates: config.retention.keep_certificates,
             body_blocks: config.retention.body_blocks,
+            signature_blocks: config.retention.signature_blocks,
         };
         let (reader, tended, rate) = (store.clone(), store.clone(), config.sync_rate());
         let (head_start, ended) = mpsc::channel();

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use keyturn_chain::control::BlockSettings;
-use keyturn_chain::{Certificate, Genesis, Height, Rejection, Schedule};
+use keyturn_chain::{Body, Certificate, Genesis, Height, Rejection, Schedule};
 
 use super::certificates::Certificates;
 use super::peers::{Peers, Worth};
@@ -123,6 +123,10 @@ impl Bodies {
             let max_bytes = 3 * settings.max_block_bytes as usize;
             if (!piece.is_last && length != PIECE_BYTES) || offset + length > max_bytes {
                 return Err(malformed());
+            }
+            // It would fit its header, and leave this node without signatures that it is to keep.
+            if offset == 0 && Body::is_pruned_encoding(&piece.bytes) {
+                return Err(Rejection::Malformed("a body lacks its signatures".to_owned()));
             }
             let held = self.begun.get(&(height, peer)).map_or(0, Vec::len);
             if held == offset && is_wanted(height) && !self.whole.contains_key(&height) {

@@ -3,7 +3,7 @@
 use std::io;
 
 use borsh::BorshSerialize;
-use keyturn_chain::{Committee, Height};
+use keyturn_chain::{Body, Committee, Height};
 
 use super::wire::{MAX_ITEMS, PIECE_BYTES, REPLY_BYTES};
 use super::{Ask, EpochStartProof, Holdings, Piece, Reply, Request, Response, Stretch};
@@ -39,7 +39,9 @@ fn holdings<R: ChainReader + ?Sized>(chain: &R) -> Holdings {
         // The first is the genesis accounts, which are always worth naming.
         snapshots.drain(1..=snapshots.len() - MAX_ITEMS);
     }
-    Holdings { extent: chain.extent(), snapshots }
+    let mut extent = chain.extent();
+    extent.bodies_from = extent.bodies_from.max(chain.signatures_from().min(extent.bodies_end));
+    Holdings { extent, snapshots }
 }
 
 /// One reply in the making.
@@ -141,7 +143,9 @@ impl<R: ChainReader + ?Sized> Reading<'_, R> {
             if height > self.tip || !self.has_room(&pieces) {
                 break;
             }
-            let Some(mut bytes) = self.chain.body_bytes(height)? else { break };
+            // The asker may be one that keeps signatures, so it takes no body without them.
+            let whole = self.chain.body_bytes(height)?.filter(|it| !Body::is_pruned_encoding(it));
+            let Some(mut bytes) = whole else { break };
             bytes.drain(..std::mem::take(&mut offset).min(bytes.len()));
             let is_last = bytes.len() <= PIECE_BYTES;
             bytes.truncate(PIECE_BYTES);

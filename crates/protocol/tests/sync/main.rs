@@ -8,5 +8,6 @@ mod network;
 mod node;
 mod restarts;
 mod serving;
+mod signatures;
 mod skipping;
 mod waste;

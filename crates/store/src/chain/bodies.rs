@@ -2,7 +2,7 @@
 
 use std::io;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use keyturn_chain::{Body, Epochs, Height};
 use keyturn_crypto::Hash;
@@ -10,9 +10,10 @@ use parking_lot::{Mutex, RwLock};
 use rangemap::RangeSet;
 
 use super::cached::Cached;
+use crate::durable;
 use crate::file_set::FileSet;
 use crate::frame::{Preamble, is_damage};
-use crate::frame_file::Place;
+use crate::frame_file::{FrameFile, Place};
 use crate::layout::{BODIES, Folder};
 use crate::small_files::ValueFile;
 
@@ -119,6 +120,30 @@ impl Bodies {
         let mut synced = self.synced.lock();
         *synced = self.held();
         Ok(())
+    }
+
+    /// The epochs that had every body on disk at the last [`Self::tidy`].
+    pub fn whole_epochs(&self) -> RangeSet<u64> {
+        self.whole.lock().epochs.clone()
+    }
+
+    /// Starts a file that is to take the place of a whole epoch's.
+    pub fn draft(&self, epoch: u64) -> io::Result<FrameFile> {
+        FrameFile::open(&self.draft_path(epoch), self.files.folder.preamble, true)
+    }
+
+    /// The draft must be synced, and have every body of its epoch.
+    pub fn publish_draft(&self, epoch: u64) -> io::Result<()> {
+        let (draft, path) = (self.draft_path(epoch), self.files.folder.path(epoch));
+        self.files.replace(epoch, || durable::publish(&draft, &path))
+    }
+
+    pub fn discard_draft(&self, epoch: u64) {
+        durable::discard(&self.draft_path(epoch));
+    }
+
+    fn draft_path(&self, epoch: u64) -> PathBuf {
+        self.files.folder.path(epoch).with_extension(durable::DRAFT)
     }
 
     /// Removes the epochs below `keep_from`, and notes which of the others are whole.

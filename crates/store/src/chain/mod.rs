@@ -6,6 +6,7 @@ mod gap;
 mod handovers;
 mod headers;
 mod sealed;
+mod signatures;
 mod upkeep;
 
 use std::io;
@@ -29,6 +30,7 @@ pub use upkeep::Retention;
 pub(crate) use self::bodies::Bodies;
 use self::handovers::Handovers;
 use self::headers::Headers;
+use self::signatures::SignaturePruner;
 use crate::durable;
 use crate::index::Index;
 use crate::snapshots::Snapshots;
@@ -48,6 +50,7 @@ pub(crate) struct Parts {
     handovers: Arc<Handovers>,
     headers: Headers,
     pub bodies: Bodies,
+    signatures: SignaturePruner,
     snapshots: Arc<Snapshots>,
     pub index: Index,
     _lock: std::fs::File,
@@ -73,6 +76,7 @@ impl ChainStore {
             epochs,
             window_blocks: genesis.window_blocks,
             bodies: Bodies::open(data, network, epochs, headers.tip())?,
+            signatures: SignaturePruner::open(data, network, epochs)?,
             snapshots: Arc::new(Snapshots::open(data, network, headers.tip())?),
             index: Index::open(data, network)?,
             home: home.to_owned(),
@@ -170,6 +174,10 @@ impl ChainReader for ChainStore {
     fn damage(&self) -> Option<Damage> {
         let epoch = || self.0.headers.sealed.damaged_epoch().map(Damage::Epoch);
         self.0.handovers.damage().or_else(epoch)
+    }
+
+    fn signatures_from(&self) -> Height {
+        self.0.signatures.kept_from()
     }
 
     fn body_bytes(&self, height: Height) -> io::Result<Option<Vec<u8>>> {

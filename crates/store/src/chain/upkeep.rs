@@ -14,6 +14,8 @@ pub struct Retention {
     /// Keep the bodies and indexes of at least this many recent blocks, or with `None` of all.
     /// Those within the transfer window, or after a kept snapshot, stay in any case.
     pub body_blocks: Option<u64>,
+    /// The same for the signatures of their transfers, from protocol version 3 on.
+    pub signature_blocks: Option<u64>,
 }
 
 impl ChainStore {
@@ -26,13 +28,17 @@ impl ChainStore {
             headers.prune_certificates()?;
         }
         snapshots.prune()?;
-        let keep_from = retention.body_blocks.map_or(Height::GENESIS, |blocks| {
-            let recent = bodies.highest_run().end.back(blocks.max(*window_blocks) + 1);
-            recent.min(snapshots.oldest_kept())
-        });
-        let keep_from = epochs.of(keep_from);
+        let first_kept_epoch = |blocks: Option<u64>| {
+            epochs.of(blocks.map_or(Height::GENESIS, |blocks| {
+                let recent = bodies.highest_run().end.back(blocks.max(*window_blocks) + 1);
+                recent.min(snapshots.oldest_kept())
+            }))
+        };
+        let keep_from = first_kept_epoch(retention.body_blocks);
         bodies.tidy(keep_from)?;
         index.prune(epochs.start(keep_from))?;
-        Ok(headers.survey_certificates() | index.advance(bodies)?)
+        let signed_from = first_kept_epoch(retention.signature_blocks);
+        let is_pruning = self.0.signatures.advance(bodies, signed_from)?;
+        Ok(is_pruning | headers.survey_certificates() | index.advance(bodies)?)
     }
 }

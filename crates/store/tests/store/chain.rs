@@ -31,7 +31,7 @@ fn assert_same(files: &ChainStore, memory: &MemoryChain) {
 fn any_order_of_writes_and_restarts_reads_back_as_the_store_in_memory_does() {
     const BLOCKS: u64 = 140;
     let chain = Chain::new(BLOCKS + EPOCH_BLOCKS);
-    let keep_all = Retention { keep_certificates: true, body_blocks: None };
+    let keep_all = Retention { keep_certificates: true, ..Retention::default() };
     for seed in 0..4 {
         let (data, mut random) = (tempdir().unwrap(), StdRng::seed_from_u64(seed));
         let (mut files, mut memory) = (chain.open(data.path()), MemoryChain::new(&chain.genesis));

@@ -100,7 +100,7 @@ fn runs_are_pruned_with_their_bodies() {
     let mut store = crowded(&chain, data.path());
     maintain(&store, Retention::default());
     snapshot(&mut store, BLOCKS);
-    maintain(&store, Retention { keep_certificates: false, body_blocks: Some(0) });
+    maintain(&store, Retention { body_blocks: Some(0), ..Retention::default() });
     assert_eq!(files(&data.path().join("index")).len(), 1);
     let heights = store.account_heights(&account(0), Height(0)..=Height(BLOCKS), 1).unwrap();
     assert_eq!(heights, [Height(40)]);

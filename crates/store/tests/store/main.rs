@@ -7,5 +7,6 @@ mod gap;
 mod index;
 mod record;
 mod retention;
+mod signatures;
 mod support;
 mod versions;

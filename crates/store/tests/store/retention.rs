@@ -16,7 +16,7 @@ fn old_certificates_go_and_the_seal_proves_their_blocks() {
     let (data, chain) = (tempdir().unwrap(), Chain::new(55));
     let mut store = chain.open(data.path());
     chain.commit(&mut store, 55);
-    maintain(&store, Retention { keep_certificates: true, body_blocks: None });
+    maintain(&store, Retention { keep_certificates: true, ..Retention::default() });
     assert_eq!(store.evidence(Height(12)).unwrap().unwrap().certificate, chain.certificate(12));
     maintain(&store, Retention::default());
     assert_eq!(files(&data.path().join("certificates")).len(), 2);
@@ -38,7 +38,7 @@ fn bodies_go_only_below_the_window_and_every_kept_snapshot() {
     let mut store = chain.open(data.path());
     chain.commit(&mut store, 95);
     let bodies_from = |store: &ChainStore| {
-        maintain(store, Retention { keep_certificates: false, body_blocks: Some(0) });
+        maintain(store, Retention { body_blocks: Some(0), ..Retention::default() });
         store.extent().bodies_from.0
     };
     assert_eq!(bodies_from(&store), 1);
@@ -109,7 +109,7 @@ fn nodes_can_share_the_genesis_accounts() {
 fn the_earliest_certificate_lies_above_every_gap() {
     let (data, chain) = (tempdir().unwrap(), Chain::new(55));
     let earliest = |store: &ChainStore| {
-        maintain(store, Retention { keep_certificates: true, body_blocks: None });
+        maintain(store, Retention { keep_certificates: true, ..Retention::default() });
         store.earliest_certificate().0
     };
     let mut store = chain.open(data.path());

@@ -11,7 +11,8 @@ use crate::index::{BLOCKS, crowded};
 use crate::retention::snapshot;
 use crate::support::{Chain, files, maintain, raise_version};
 
-const KEEP_ALL: Retention = Retention { keep_certificates: true, body_blocks: None };
+const KEEP_ALL: Retention =
+    Retention { keep_certificates: true, body_blocks: None, signature_blocks: None };
 
 fn read_everything(chain: &Chain, data: &Path) -> io::Result<()> {
     SigningRecord::open(data)?;

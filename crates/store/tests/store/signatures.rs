@@ -1,0 +1,97 @@
+use std::fs;
+use std::path::Path;
+
+use keyturn_chain::{Body, Height, Witness, Witnesses};
+use keyturn_crypto::Signatures;
+use keyturn_storage::{ChainReader, ChainWriter, Proofs};
+use keyturn_store::{ChainStore, Retention};
+use tempfile::tempdir;
+
+use crate::retention::snapshot;
+use crate::support::{Chain, body, files, maintain};
+
+const PRUNING: Retention =
+    Retention { keep_certificates: false, body_blocks: None, signature_blocks: Some(0) };
+const TIP: u64 = 55;
+
+/// Protocol version 3 starts at height 10. Epoch 2 takes more than one step.
+fn signed(height: u64) -> Body {
+    let bytes = if (20..30).contains(&height) { 1 << 20 } else { 3309 };
+    let kept = Witnesses::Kept(vec![Witness::Single(Signatures(vec![7; bytes])); 2]);
+    Body { witnesses: if height < 10 { Witnesses::Inline } else { kept }, ..body(height) }
+}
+
+fn store(chain: &Chain, data: &Path) -> ChainStore {
+    let mut store = chain.open(data);
+    for height in 1..=TIP {
+        chain.append(&mut store, height);
+        store.put_body(Height(height), &signed(height)).unwrap();
+    }
+    store.sync().unwrap();
+    [54, 55].into_iter().for_each(|height| snapshot(&mut store, height));
+    store
+}
+
+/// The heights whose bodies are pruned. Every body still has its contents.
+fn pruned(store: &ChainStore) -> Vec<u64> {
+    let is_pruned = |height: &u64| {
+        let body = store.body(Height(*height)).unwrap().unwrap();
+        assert_eq!(body.contents(), signed(*height).contents());
+        matches!(body.witnesses, Witnesses::Pruned(_))
+    };
+    (1..=TIP).filter(is_pruned).collect()
+}
+
+#[test]
+fn signatures_go_only_on_request_and_only_from_old_epochs_of_version_3() {
+    let (data, chain) = (tempdir().unwrap(), Chain::new(TIP));
+    let store = store(&chain, data.path());
+    maintain(&store, Retention::default());
+    assert_eq!((pruned(&store), store.signatures_from()), (vec![], Height(0)));
+    maintain(&store, Retention { signature_blocks: Some(30), ..PRUNING });
+    assert_eq!(pruned(&store), Vec::from_iter(10..20));
+    maintain(&store, PRUNING);
+    drop(store);
+
+    let store = chain.open(data.path());
+    assert_eq!((pruned(&store), store.signatures_from()), (Vec::from_iter(10..40), Height(40)));
+    let id = body(25).transfers[1].0.order.id();
+    assert_eq!(store.find_transfer(&id).unwrap(), Some((Height(25), 1)));
+    let sizes = files(&data.path().join("bodies")).into_values().map(|bytes| bytes.len());
+    assert!(sizes.sum::<usize>() < 200_000);
+}
+
+#[test]
+fn a_stop_after_any_step_or_a_lost_note_loses_no_body() {
+    let (data, chain) = (tempdir().unwrap(), Chain::new(TIP));
+    drop(store(&chain, data.path()));
+    for steps in 1..=5 {
+        let store = chain.open(data.path());
+        for _ in 0..steps {
+            store.maintain(PRUNING).unwrap();
+        }
+        drop(store);
+        assert!(pruned(&chain.open(data.path())).len().is_multiple_of(10));
+        fs::remove_file(data.path().join("signatures.cache")).unwrap();
+    }
+    let store = chain.open(data.path());
+    maintain(&store, PRUNING);
+    assert_eq!((pruned(&store), store.signatures_from()), (Vec::from_iter(10..40), Height(40)));
+}
+
+#[test]
+fn an_epoch_with_a_damaged_body_is_pruned_once_it_is_mended() {
+    let (data, chain) = (tempdir().unwrap(), Chain::new(TIP));
+    let mut store = store(&chain, data.path());
+    maintain(&store, Retention::default());
+    let (path, mut bytes) = files(&data.path().join("bodies")).into_iter().nth(1).unwrap();
+    bytes[1000] ^= 1;
+    fs::write(path, bytes).unwrap();
+    (0..2).for_each(|_| maintain(&store, PRUNING));
+    assert_eq!(store.body(Height(11)).unwrap(), Some(signed(11)));
+
+    store.put_body(Height(10), &signed(10)).unwrap();
+    store.sync().unwrap();
+    maintain(&store, PRUNING);
+    assert_eq!(pruned(&store), Vec::from_iter(10..40));
+}
