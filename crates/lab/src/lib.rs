@@ -25,7 +25,7 @@ pub enum Command {
     Faults(faults::Args),
     /// Measures the product on this machine.
     #[command(subcommand)]
-    Bench(bench::Command),
+    Bench(Box<bench::Command>),
     /// Writes a long history in three eras, with real signatures on every seal.
     History(history::Args),
 }
