@@ -44,11 +44,19 @@ pub struct Wallet {
 impl Wallet {
     /// Makes a wallet with new keys.
     pub fn create(directory: &Path, suite: Suite) -> Result<Self> {
+        Self::create_with(directory, || Ok(new_keys(directory, suite)?.keys()))
+    }
+
+    /// Makes a wallet for the keys that `make` stores elsewhere, such as in a token.
+    pub fn create_with<E: From<FileError>>(
+        directory: &Path,
+        make: impl FnOnce() -> Result<Keys, E>,
+    ) -> Result<Self, E> {
         let path = directory.join(ACCOUNT_FILE);
         if path.exists() {
             return Err(FileError::at(directory)("it already holds a wallet").into());
         }
-        let keys = new_keys(directory, suite)?.keys();
+        let keys = make()?;
         let id = AccountId::of(&keys);
         let file = AccountFile { format: Format, id, keys };
         files::write_json(&path, &file).map_err(FileError::at(&path))?;

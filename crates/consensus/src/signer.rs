@@ -3,7 +3,7 @@
 use std::fmt::Debug;
 
 use keyturn_chain::{Member, Statement, Vote};
-use keyturn_crypto::{Hash, Keyring, Keys, MissingKey};
+use keyturn_crypto::{Hash, Keyring, Keys, MissingKey, try_signing};
 
 use crate::{Answer, Report};
 
@@ -33,10 +33,17 @@ impl Signer for Keyring {
 
     fn vote(&self, seat: Seat<'_>, statement: Statement) -> Result<Vote, MissingKey> {
         let keys = self.signer(&seat.member.keys)?;
-        Ok(Vote::sign(seat.network, seat.committee, statement, seat.member.id, &keys))
+        let sign = || Vote::sign(seat.network, seat.committee, statement, seat.member.id, &keys);
+        try_signing(sign).map_err(|_| missing(&keys))
     }
 
     fn answer(&self, seat: Seat<'_>, report: Report) -> Result<Answer, MissingKey> {
-        Ok(report.sign(seat.network, &self.signer(&seat.member.keys)?))
+        let keys = self.signer(&seat.member.keys)?;
+        try_signing(|| report.sign(seat.network, &keys)).map_err(|_| missing(&keys))
     }
+}
+
+/// A remote signer that is gone, or that refuses, is a missing key.
+fn missing(keys: &keyturn_crypto::Signer) -> MissingKey {
+    MissingKey::Private(keys.secrets()[0].public().clone())
 }

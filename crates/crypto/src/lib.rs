@@ -5,6 +5,7 @@
 
 mod accelerator;
 mod checks;
+mod custody;
 mod hash;
 mod keys;
 mod pem;
@@ -17,6 +18,7 @@ mod text;
 
 pub use accelerator::{Accelerator, BatchCheck};
 pub use checks::{Checks, SignatureError};
+pub use custody::{Custodian, Unsigned, try_signing};
 pub use hash::{Domain, Hash};
 pub use keys::{KeyError, Keys, PublicKey};
 pub use pem::PemError;

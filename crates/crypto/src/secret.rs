@@ -5,20 +5,23 @@ use std::sync::Arc;
 
 use zeroize::Zeroizing;
 
+use crate::custody::fail_attempt;
 use crate::registry::Sign;
-use crate::{Hash, Keys, PublicKey, Scheme, Signable, Signatures, Suite, SuiteError, signed_bytes};
+use crate::{
+    Custodian, Hash, Keys, PublicKey, Scheme, Signable, Signatures, Suite, SuiteError, Unsigned,
+    signed_bytes,
+};
 
 /// Every scheme derives its key pair from 32 bytes.
 pub type Seed = [u8; 32];
 
 /// A private key. Clones share one copy, and `Debug` shows only the public half.
 #[derive(Clone)]
-pub struct SecretKey(Arc<Expanded>);
+pub struct SecretKey(Arc<(PublicKey, Private)>);
 
-struct Expanded {
-    seed: Zeroizing<Seed>,
-    public: PublicKey,
-    private: Box<dyn Sign>,
+enum Private {
+    InMemory(Zeroizing<Seed>, Box<dyn Sign>),
+    InCustody(Arc<dyn Custodian>),
 }
 
 impl SecretKey {
@@ -27,7 +30,12 @@ impl SecretKey {
     pub fn from_seed(scheme: Scheme, seed: &Seed) -> Self {
         let (bytes, private) = scheme.algorithm().expect("a known scheme").expand(seed);
         let public = PublicKey { scheme, bytes };
-        Self(Arc::new(Expanded { seed: Zeroizing::new(*seed), public, private }))
+        Self(Arc::new((public, Private::InMemory(Zeroizing::new(*seed), private))))
+    }
+
+    /// A key that `custodian` keeps. Sign with it only through [`try_signing`](crate::try_signing).
+    pub fn in_custody(public: PublicKey, custodian: Arc<dyn Custodian>) -> Self {
+        Self(Arc::new((public, Private::InCustody(custodian))))
     }
 
     /// A new key from the system's random source. Panics as [`Self::from_seed`] does.
@@ -38,15 +46,18 @@ impl SecretKey {
     }
 
     pub fn public(&self) -> &PublicKey {
-        &self.0.public
+        &self.0.0
     }
 
+    /// # Panics
+    /// If a custodian keeps it.
     pub fn seed(&self) -> &Seed {
-        &self.0.seed
+        let Private::InMemory(seed, _) = &self.0.1 else { panic!("its custodian keeps the seed") };
+        seed
     }
 
     pub(crate) fn expands_to(&self, expanded: &[u8]) -> bool {
-        self.0.private.expands_to(expanded)
+        matches!(&self.0.1, Private::InMemory(_, private) if private.expands_to(expanded))
     }
 }
 
@@ -87,8 +98,28 @@ impl Signer {
 
     pub fn sign(&self, network: &Hash, statement: &impl Signable) -> Signatures {
         let message = signed_bytes(network, self.suite, statement);
-        let each: Vec<_> = self.secrets.iter().map(|key| key.0.private.sign(&message)).collect();
-        Signatures(each.concat())
+        self.sign_encoded(&message)
+            .inspect_err(|cause| fail_attempt(cause.clone()))
+            .unwrap_or_default()
+    }
+
+    /// Signs what [`signed_bytes`] gave in another process. The caller must have checked what it is.
+    pub fn sign_encoded(&self, message: &[u8]) -> Result<Signatures, Unsigned> {
+        // A custodian gets all its keys in one call, which is one round trip.
+        let are_together = |a: &SecretKey, b: &SecretKey| match (&a.0.1, &b.0.1) {
+            (Private::InCustody(a), Private::InCustody(b)) => Arc::ptr_eq(a, b),
+            _ => false,
+        };
+        let mut signatures = Vec::new();
+        for keys in self.secrets.chunk_by(are_together) {
+            signatures.extend(match &keys[0].0.1 {
+                Private::InMemory(_, private) => private.sign(message),
+                Private::InCustody(custodian) => {
+                    custodian.sign(&Vec::from_iter(keys.iter().map(SecretKey::public)), message)?
+                }
+            });
+        }
+        Ok(Signatures(signatures))
     }
 }
 

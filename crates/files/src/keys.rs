@@ -36,22 +36,8 @@ impl KeyDir {
     }
 
     pub fn from_environment(dir: PathBuf) -> Result<Self, FileError> {
-        // Taking an unusable passphrase for none would write new keys in the clear.
-        let passphrase = match env::var_os(PASSPHRASE_FILE_VARIABLE).map(PathBuf::from) {
-            Some(path) => {
-                let text = Zeroizing::new(read_text(&path)?);
-                let line = text.lines().next().filter(|line| !line.is_empty());
-                let empty = || FileError::at(&path)("its first line must hold the passphrase");
-                Some(line.ok_or_else(empty)?.to_owned())
-            }
-            None => {
-                let not_text =
-                    |_| FileError::at(&dir)(format!("{PASSPHRASE_VARIABLE} is not UTF-8"));
-                let text = env::var_os(PASSPHRASE_VARIABLE).filter(|text| !text.is_empty());
-                text.map(|text| text.into_string().map_err(not_text)).transpose()?
-            }
-        };
-        Ok(Self::new(dir, passphrase.map(Zeroizing::new)))
+        let passphrase = passphrase_from_environment(&dir)?;
+        Ok(Self::new(dir, passphrase))
     }
 
     /// Every file whose name ends in `.key`. A missing directory holds none.
@@ -73,14 +59,7 @@ impl KeyDir {
                 "a key file's name is SCHEME.N.key, with a scheme that this build knows",
             );
         };
-        let metadata = fs::metadata(path).map_err(FileError::at(path))?;
-        if !metadata.is_file() || metadata.len() > MAX_FILE_BYTES {
-            return refuse("a key file is a plain file of at most 64 KiB");
-        }
-        if !is_private(metadata.uid(), metadata.mode()) {
-            return refuse("other users have access to this key file: set its mode to 600");
-        }
-        let bytes = Zeroizing::new(read(path)?);
+        let bytes = read_private(path)?;
         let secret =
             SecretKey::from_pem(&*bytes, self.passphrase()).map_err(FileError::at(path))?;
         if secret.public().scheme != scheme {
@@ -115,6 +94,25 @@ impl KeyDir {
         Ok(KeyFile { path, number, secret })
     }
 
+    /// Puts `file` under the passphrase, and says whether it was not yet. A crash leaves the old
+    /// file or the new one.
+    pub fn encrypt(&self, file: &KeyFile) -> Result<bool, FileError> {
+        let (path, draft) = (&file.path, file.path.with_extension("draft"));
+        if SecretKey::from_pem(&*read_private(path)?, None).is_err() {
+            return Ok(false);
+        }
+        let none =
+            || FileError::at(path)(format!("give a passphrase in {PASSPHRASE_FILE_VARIABLE}"));
+        let text = file.secret.to_pem(Some(self.passphrase().ok_or_else(none)?));
+        let replace = || {
+            draft.exists().then(|| fs::remove_file(&draft)).transpose()?;
+            create_private(&draft, text.as_bytes())?;
+            fs::rename(&draft, path)?;
+            fs::File::open(&self.dir)?.sync_all()
+        };
+        replace().map(|()| true).map_err(FileError::at(path))
+    }
+
     /// Overwrites a key file and removes it. A file system may still hold old copies of its blocks.
     pub fn erase(&self, file: &KeyFile) -> Result<(), FileError> {
         let erase = || {
@@ -131,6 +129,38 @@ impl KeyDir {
     fn passphrase(&self) -> Option<&str> {
         self.passphrase.as_deref().map(String::as_str)
     }
+}
+
+/// The passphrase that the environment gives, if any. An error names `user`, which wanted it.
+pub fn passphrase_from_environment(user: &Path) -> Result<Option<Zeroizing<String>>, FileError> {
+    // Taking an unusable passphrase for none would write new keys in the clear.
+    let passphrase = match env::var_os(PASSPHRASE_FILE_VARIABLE).map(PathBuf::from) {
+        Some(path) => {
+            let text = Zeroizing::new(read_text(&path)?);
+            let line = text.lines().next().filter(|line| !line.is_empty());
+            let empty = || FileError::at(&path)("its first line must hold the passphrase");
+            Some(line.ok_or_else(empty)?.to_owned())
+        }
+        None => {
+            let not_text = |_| FileError::at(user)(format!("{PASSPHRASE_VARIABLE} is not UTF-8"));
+            let text = env::var_os(PASSPHRASE_VARIABLE).filter(|text| !text.is_empty());
+            text.map(|text| text.into_string().map_err(not_text)).transpose()?
+        }
+    };
+    Ok(passphrase.map(Zeroizing::new))
+}
+
+/// Reads a small file that holds a secret, and refuses one that other users can read.
+pub fn read_private(path: &Path) -> Result<Zeroizing<Vec<u8>>, FileError> {
+    let refuse = |cause: &str| Err(FileError::at(path)(cause));
+    let metadata = fs::metadata(path).map_err(FileError::at(path))?;
+    if !metadata.is_file() || metadata.len() > MAX_FILE_BYTES {
+        return refuse("a key file is a plain file of at most 64 KiB");
+    }
+    if !is_private(metadata.uid(), metadata.mode()) {
+        return refuse("other users have access to this key file: set its mode to 600");
+    }
+    read(path).map(Zeroizing::new)
 }
 
 /// Root may let a group read a key that it owns, which is how Kubernetes mounts a secret.

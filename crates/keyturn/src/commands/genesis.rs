@@ -7,14 +7,14 @@ use std::time::SystemTime;
 use anyhow::Context;
 use keyturn_chain::{Founder, Genesis, Weight};
 use keyturn_crypto::{Hash, ProtocolVersion, Suite};
-use keyturn_node::Home;
+use keyturn_signer::store_of_home;
 use serde_json::json;
 
 use super::init::founder_id;
 use crate::failure::{BAD_INPUT, Result, WithCode, failure};
 use crate::files;
-use crate::operator::Descriptor;
 use crate::operator::ceremony::{self, Candidate};
+use crate::operator::{Descriptor, signed};
 use crate::output::{Report, progress};
 
 #[derive(Debug, clap::Subcommand)]
@@ -86,7 +86,7 @@ impl Command {
             Self::Descriptor { name, candidate, suite } => {
                 let signer = candidate.signer(suite)?;
                 let Candidate { operator, weight, out, .. } = candidate;
-                let founder = Founder::sign(&name, operator, weight, &signer);
+                let founder = signed(|| Founder::sign(&name, operator, weight, &signer))?;
                 let time_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
                 Descriptor::Founder { time_ms, founder }.publish(&out)
             }
@@ -132,8 +132,7 @@ impl Verify {
         }
         self.accounts.map(|path| ceremony::read_accounts_of(&genesis, &path)).transpose()?;
         if let Some(home) = self.home {
-            let keyring =
-                Home::new(&home).keys().and_then(|keys| keys.keyring()).code(BAD_INPUT)?;
+            let keyring = store_of_home(&home).and_then(|keys| keys.keyring()).code(BAD_INPUT)?;
             let absent = || format!("{} holds no founder's keys", home.display());
             let id = founder_id(&genesis, &keyring).with_context(absent).code(BAD_INPUT)?;
             progress(format_args!("{} holds the keys of validator {id}", home.display()));

@@ -13,13 +13,14 @@ use keyturn_files::AnchorFile;
 use keyturn_ledger::State;
 use keyturn_node::home::PeerAddress;
 use keyturn_node::{Config, Home};
+use keyturn_signer::store_of_home;
 use keyturn_store::SigningRecord;
 use serde_json::json;
 
 use super::block_on;
 use crate::failure::{BAD_INPUT, Result, WithCode, failure};
 use crate::operator::ceremony::{self, Candidate};
-use crate::operator::{Descriptor, Link};
+use crate::operator::{Descriptor, Link, signed};
 use crate::output::Report;
 use crate::timeout::Timeout;
 use crate::{files, source};
@@ -93,7 +94,7 @@ impl Init {
         let (home, genesis) = (Home::new(&self.home), files::read_genesis(&self.genesis)?);
         ceremony::require_unused(&home)?;
         let checkpoint = self.trusted.checkpoint()?;
-        let keyring = home.keys().and_then(|keys| keys.keyring()).code(BAD_INPUT)?;
+        let keyring = store_of_home(home.dir()).and_then(|keys| keys.keyring()).code(BAD_INPUT)?;
         let identity = (!keyring.0.is_empty()).then(|| self.identify(&genesis, &keyring));
         let (validator, is_new) = identity.transpose()?.unzip();
 
@@ -148,7 +149,8 @@ impl Join {
         }
         let signer = self.candidate.signer(view.suite)?;
         let Candidate { operator, weight, out, .. } = self.candidate;
-        Descriptor::Applicant(Applicant::sign(&network, operator, weight, &signer)).publish(&out)
+        let applicant = signed(|| Applicant::sign(&network, operator, weight, &signer))?;
+        Descriptor::Applicant(applicant).publish(&out)
     }
 
     /// Writes the home's anchor, since its `config.toml` comes only with `init`.

@@ -1,11 +1,14 @@
 //! `keyturn key`: a validator's keys.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
+use anyhow::{Context, ensure};
 use keyturn_chain::control::view::KeyState;
-use keyturn_crypto::{Hash, Scheme};
+use keyturn_crypto::{Hash, Scheme, SecretKey};
+use keyturn_files::{KeyDir, passphrase_from_environment, read_private};
 use keyturn_node::Home;
 use keyturn_node::home::KeyFile;
+use keyturn_signer::store_of_home;
 use serde::Serialize;
 use serde_json::json;
 
@@ -47,6 +50,21 @@ pub enum Command {
         /// The list that the proposal was made from
         #[arg(long, value_name = "FILE")]
         grant_keys: PathBuf,
+    },
+    /// Copy existing key files into a home, or into its signer
+    Import {
+        /// The validator's home
+        #[arg(long, value_name = "DIR")]
+        home: PathBuf,
+        /// PKCS#8 files, which stay where they are
+        #[arg(required = true, value_name = "FILE")]
+        files: Vec<PathBuf>,
+    },
+    /// Put key files under the passphrase that the environment gives
+    Encrypt {
+        /// A home, a wallet or a signer's directory
+        #[arg(value_name = "DIR")]
+        dir: PathBuf,
     },
     /// Erase the keys of a scheme that the chain no longer needs
     Retire {
@@ -117,6 +135,8 @@ impl Command {
                 });
                 Ok(Report::new(&json!({"validators": outcomes}), lines.collect::<String>()))
             }
+            Self::Import { home, files } => import(&home, &files).code(BAD_INPUT),
+            Self::Encrypt { dir } => encrypt(&dir).code(BAD_INPUT),
             Self::Retire { homes, scheme, number } => {
                 let erased = homes.each("the node", async |s| s.retire(scheme, number).await)?;
                 let erased: Vec<_> = erased.iter().flatten().map(Listed::new).collect();
@@ -152,9 +172,39 @@ impl Enrol {
     }
 }
 
+fn import(home: &Path, paths: &[PathBuf]) -> Result<Report> {
+    let (store, passphrase) = (store_of_home(home)?, passphrase_from_environment(home)?);
+    let read = |path: &PathBuf| {
+        let secret =
+            SecretKey::from_pem(&*read_private(path)?, passphrase.as_deref().map(String::as_str));
+        secret.with_context(|| path.display().to_string())
+    };
+    let mut imported = Vec::new();
+    for secret in paths.iter().map(read).collect::<Result<Vec<_>>>()? {
+        let held = store.list()?.into_iter().find(|held| held.secret.public() == secret.public());
+        imported.push(Listed::new(&held.map_or_else(|| store.import(secret), Ok)?));
+    }
+    let lines = imported.iter().map(|key| format!("{:.16} is {}\n", key.fingerprint, key.file));
+    Ok(Report::new(&json!({"keys": imported}), lines.collect::<String>()))
+}
+
+fn encrypt(dir: &Path) -> Result<Report> {
+    let keys = KeyDir::from_environment(dir.join("keys"))?;
+    // All are read first, so that a wrong passphrase leaves no mix of two.
+    let files = keys.list()?;
+    ensure!(!files.is_empty(), "{} has no key files", dir.display());
+    let mut encrypted = Vec::new();
+    for file in &files {
+        encrypted.extend(keys.encrypt(file)?.then(|| Listed::new(file)));
+    }
+    let (now, all) = (encrypted.len(), files.len());
+    let text = format!("All {all} key files are under the passphrase; {now} were not before");
+    Ok(Report::new(&json!({"encrypted": encrypted}), text))
+}
+
 fn list(home: &Home, via: &Via) -> Result<Report> {
     let config = home.config().code(BAD_INPUT)?;
-    let files = home.keys().and_then(|keys| keys.list()).code(BAD_INPUT)?;
+    let files = store_of_home(home.dir()).and_then(|keys| keys.list()).code(BAD_INPUT)?;
     let link = Link::new(via.node.as_deref().unwrap_or(&config.api_url()))?;
     // The files are worth listing most of all when the node is down.
     let view = async { Ok(link.node().schedule().await?.governance) };

@@ -17,6 +17,7 @@ mod pay;
 mod payment;
 mod receipt;
 mod schedule;
+mod signer;
 mod status;
 mod transfer;
 
@@ -38,6 +39,8 @@ pub enum Command {
     Node(node::Run),
     /// Say whether the chain has halted, for how long, and whose votes are missing and why
     Status(status::Args),
+    /// Keep a validator's keys in a process of their own, in files or a PKCS#11 token
+    Signer(signer::Args),
     /// Let a node vote that is held back after a third of the weight lost its signing record
     Resume(node::Resume),
     /// Pay an account, and wait for the verified receipt
@@ -88,6 +91,7 @@ impl Command {
             Self::Localnet(command) => command.run(),
             Self::Node(args) => args.run(),
             Self::Status(args) => args.run(),
+            Self::Signer(args) => args.run(),
             Self::Resume(args) => args.run(),
             Self::Audit(args) => args.run(),
             Self::Export(args) => args.run(),

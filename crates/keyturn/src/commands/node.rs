@@ -19,6 +19,12 @@ pub struct Run {
     /// The directory with config.toml, genesis.json, keys/ and data/
     #[arg(long, value_name = "H")]
     home: PathBuf,
+    #[command(flatten)]
+    logs: Logs,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Logs {
     /// What to log: a level such as debug, or a list such as info,keyturn_node::mesh=debug
     #[arg(long, value_name = "FILTER", env = "KEYTURN_LOG", default_value = "info")]
     log: String,
@@ -33,8 +39,8 @@ enum LogFormat {
     Json,
 }
 
-impl Run {
-    pub fn run(self) -> Result<Report> {
+impl Logs {
+    pub fn start(&self) -> Result<()> {
         let logs = tracing_subscriber::fmt()
             .with_env_filter(EnvFilter::try_new(&self.log).code(USAGE)?)
             .with_writer(io::stderr)
@@ -44,6 +50,13 @@ impl Run {
             LogFormat::Text => logs.with_ansi(io::stderr().is_terminal()).with_target(false).init(),
             LogFormat::Json => logs.json().flatten_event(true).init(),
         }
+        Ok(())
+    }
+}
+
+impl Run {
+    pub fn run(self) -> Result<Report> {
+        self.logs.start()?;
         keep_freed_memory();
         match keyturn_node::run(&Home::new(self.home)) {
             Ok(()) => Ok(Report::new(&json!({"stopped": true}), "Stopped")),

@@ -5,8 +5,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use keyturn_chain::{Amount, Founder, Genesis, Member, Weight};
-use keyturn_crypto::{Keys, ProtocolVersion, SecretKey, Signer, Suite};
+use keyturn_crypto::{Keys, ProtocolVersion, Signer, Suite};
 use keyturn_node::Home;
+use keyturn_signer::store_of_home;
 
 use super::Descriptor;
 use crate::failure::{BAD_INPUT, Result, WithCode, failure};
@@ -35,11 +36,11 @@ impl Candidate {
     pub fn signer(&self, suite: Suite) -> Result<Signer> {
         let home = Home::new(&self.home);
         require_unused(&home)?;
-        let keys = home.keys().code(BAD_INPUT)?;
+        let keys = store_of_home(home.dir()).code(BAD_INPUT)?;
         let files = keys.list().code(BAD_INPUT)?;
         let secret = |&scheme| match files.iter().rfind(|f| f.secret.public().scheme == scheme) {
             Some(file) => Ok(file.secret.clone()),
-            None => Ok(keys.add(SecretKey::generate(scheme))?.secret),
+            None => Ok(keys.generate(scheme)?.secret),
         };
         Ok(Signer::new(suite.schemes().iter().map(secret).collect::<Result<Vec<_>>>()?)?)
     }

@@ -1,6 +1,7 @@
 //! Signing control messages with a home's keys.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::Context;
 use keyturn_chain::control::view::{Ending, GovernanceView, KeyState, ValidatorView};
@@ -10,10 +11,10 @@ use keyturn_chain::control::{
 use keyturn_chain::{Epochs, Height, ValidatorId};
 use keyturn_crypto::{Hash, Signer};
 use keyturn_node::Home;
-use keyturn_node::home::KeyDir;
+use keyturn_signer::{KeyStore, store_of_home};
 use serde::Serialize;
 
-use super::{Link, REFUSED};
+use super::{Link, REFUSED, signed};
 use crate::failure::{BAD_INPUT, Result, WithCode, failure};
 
 /// Acts for one validator.
@@ -21,7 +22,7 @@ use crate::failure::{BAD_INPUT, Result, WithCode, failure};
 pub struct OperatorClient {
     pub(super) validator: ValidatorId,
     pub(super) network: Hash,
-    pub(super) keys: KeyDir,
+    pub(super) keys: Arc<dyn KeyStore>,
     pub(super) link: Link,
 }
 
@@ -66,7 +67,7 @@ impl OperatorClient {
         Ok(Self {
             validator: config.validator.with_context(follower).code(BAD_INPUT)?,
             network: home.genesis().code(BAD_INPUT)?.hash(),
-            keys: home.keys().code(BAD_INPUT)?,
+            keys: store_of_home(home.dir()).code(BAD_INPUT)?,
             link: Link::new(url.unwrap_or(&config.api_url()))?,
         })
     }
@@ -105,7 +106,7 @@ impl OperatorClient {
                 min_ready: proposal.min_ready,
                 deadline: proposal.deadline,
             };
-            if self.send(&author.sign(Request::Propose(proposal))).await?.is_some() {
+            if self.send(&signed(|| author.sign(Request::Propose(proposal)))?).await?.is_some() {
                 return Ok(proposed);
             }
             sent.push(proposed);
@@ -142,7 +143,8 @@ impl OperatorClient {
         sign: impl Fn(&Author) -> Control,
     ) -> Result<Outcome> {
         loop {
-            if let Some(outcome) = self.send(&sign(&self.author(&view)?)).await? {
+            let author = self.author(&view)?;
+            if let Some(outcome) = self.send(&signed(|| sign(&author))?).await? {
                 return Ok(outcome);
             }
             view = self.view().await?;

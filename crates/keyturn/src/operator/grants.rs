@@ -8,7 +8,7 @@ use anyhow::Context;
 use keyturn_chain::control::{Author, Grant, GrantPath, Grants, Holder, ProposalId, Request};
 use keyturn_crypto::{Hash, Keyring, SecretKey, Signer};
 
-use super::{OperatorClient, Outcome, REFUSED};
+use super::{OperatorClient, Outcome, REFUSED, signed};
 use crate::failure::{BAD_INPUT, Result, USAGE, WithCode, failure};
 use crate::table::{self, Columns, Row};
 
@@ -87,7 +87,7 @@ impl OperatorClient {
                 suite: view.suite,
                 signer,
             };
-            if let Some(outcome) = self.send(&author.sign(request)).await? {
+            if let Some(outcome) = self.send(&signed(|| author.sign(request))?).await? {
                 return Ok(outcome);
             }
         }

@@ -2,11 +2,11 @@
 
 use keyturn_chain::control::view::{GovernanceView, KeyState};
 use keyturn_chain::control::{Refusal, Replacement};
-use keyturn_crypto::{Scheme, SecretKey, Signer};
+use keyturn_crypto::{Scheme, Signer};
 use keyturn_node::home::KeyFile;
 
 use super::link::PAUSE;
-use super::{OperatorClient, Outcome, REFUSED};
+use super::{OperatorClient, Outcome, REFUSED, signed};
 use crate::failure::{BAD_INPUT, Result, WithCode, code_of, failure};
 
 /// More than a node that has its keys takes to vote, even just after a restart.
@@ -36,7 +36,7 @@ impl OperatorClient {
         let view = self.view().await?;
         self.author(&view)?;
         // On disk first: the chain must never hold a key that a crash could have lost.
-        let file = self.keys.add(SecretKey::generate(scheme))?;
+        let file = self.keys.generate(scheme)?;
         let registered = self.submit(view, |author| author.register(&file.secret)).await;
         if registered.as_ref().is_err_and(|error| code_of(error) == REFUSED)
             && self.state(&self.view().await?, &file).is_none()
@@ -75,9 +75,10 @@ impl OperatorClient {
     pub async fn replacement(&self) -> Result<Replacement> {
         let view = self.view().await?;
         self.standing(&view)?;
-        let make = |&scheme| Ok(self.keys.add(SecretKey::generate(scheme))?.secret);
+        let make = |&scheme| Ok(self.keys.generate(scheme)?.secret);
         let secrets = view.suite.schemes().iter().map(make).collect::<Result<Vec<_>>>()?;
-        Ok(Replacement::sign(&self.network, self.validator, &Signer::new(secrets)?))
+        let signer = Signer::new(secrets)?;
+        signed(|| Replacement::sign(&self.network, self.validator, &signer))
     }
 
     /// Erases the key of `scheme` with this `number`, or else all that have had their day.

@@ -16,5 +16,12 @@ pub use descriptor::Descriptor;
 pub use link::Link;
 pub use migration::{enact, migrate};
 
+use crate::failure::{Result, WithCode};
+
 /// The error code of a step that the chain's rules refuse.
 pub const REFUSED: &str = "refused";
+
+/// Runs `work`, which signs with keys that may be in a signer or a token.
+pub fn signed<T>(work: impl FnOnce() -> T) -> Result<T> {
+    keyturn_crypto::try_signing(work).code("unsigned")
+}

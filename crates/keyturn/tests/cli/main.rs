@@ -27,6 +27,7 @@ mod proxied;
 mod relay;
 mod restarts;
 mod schedule;
+mod signer;
 mod support;
 #[cfg(feature = "protocol-2")]
 mod upgrade;

@@ -2,7 +2,7 @@
 
 use keyturn_chain::control::{Author, Control, ProposalId, Readiness, Refusal, Ruling};
 use keyturn_chain::{Height, ValidatorId};
-use keyturn_crypto::{Hash, Keyring, Keys, ProtocolVersion, PublicKey, Signer};
+use keyturn_crypto::{Hash, Keyring, Keys, ProtocolVersion, PublicKey, Signer, try_signing};
 
 use super::agenda::Slot;
 use super::{Governance, Judgement, require};
@@ -123,6 +123,6 @@ impl Reporter {
         self.last = Some((subject, *height));
         let author =
             Author { network: *network, validator, sequence, suite: committee.suite, signer };
-        Some(author.ready(proposal, activation, &coming))
+        try_signing(|| author.ready(proposal, activation, &coming)).ok()
     }
 }

@@ -110,7 +110,7 @@ impl Mesh {
         {
             let time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
             let (validator, address) = (prover.validator, address.to_string());
-            discovery.own = Some(prover.announce(Whereabouts { validator, time_ms, address }));
+            discovery.own = prover.announce(Whereabouts { validator, time_ms, address });
         }
     }
 

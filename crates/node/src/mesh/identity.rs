@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{Committee, Genesis, ValidatorId};
-use keyturn_crypto::{Domain, Hash, Keyring, Keys, Signable, Signatures, Signer};
+use keyturn_crypto::{Domain, Hash, Keyring, Keys, Signable, Signatures, Signer, try_signing};
 
 use super::directory::{Announcement, Whereabouts};
 use super::fault::Fault;
@@ -100,14 +100,19 @@ impl Credentials {
 }
 
 impl Prover {
-    pub fn prove(&self, end: End) -> Proof {
-        let signatures = self.signer.sign(&self.network, &Claim(end, self.validator));
-        Proof { validator: self.validator, keys: self.keys, signatures }
+    /// `None` if a remote signer did not sign, as for [`Self::announce`].
+    pub fn prove(&self, end: End) -> Option<Proof> {
+        let signatures = self.sign(&Claim(end, self.validator))?;
+        Some(Proof { validator: self.validator, keys: self.keys, signatures })
     }
 
-    pub fn announce(&self, whereabouts: Whereabouts) -> Announcement {
-        let signatures = self.signer.sign(&self.network, &whereabouts);
-        Announcement { whereabouts, keys: self.keys, signatures }
+    pub fn announce(&self, whereabouts: Whereabouts) -> Option<Announcement> {
+        let signatures = self.sign(&whereabouts)?;
+        Some(Announcement { whereabouts, keys: self.keys, signatures })
+    }
+
+    fn sign(&self, statement: &impl Signable) -> Option<Signatures> {
+        try_signing(|| self.signer.sign(&self.network, statement)).ok()
     }
 }
 

@@ -86,7 +86,7 @@ impl Link {
             Side::Acceptor
         };
         Ok(Self {
-            channel: Channel::new(socket, tls.begin(side)?)?,
+            channel: Channel::new(socket, super::tls::begin(tls, side)?)?,
             remote,
             side,
             dialed,
@@ -170,9 +170,8 @@ impl Link {
     ) -> Result<(), Fault> {
         let Some(session) = &mut self.session else { return Ok(()) };
         session.identity.try_proof(credentials, session.own_end.opposite())?;
-        if let Some(prover) = session.owed_proof(prover) {
-            session.own_keys = Some(prover.keys);
-            let proof = prover.prove(session.own_end);
+        if let Some(proof) = session.owed_proof(prover).and_then(|by| by.prove(session.own_end)) {
+            session.own_keys = Some(proof.keys);
             self.signal(&Signal::Proof(proof));
         }
         Ok(())

@@ -132,7 +132,7 @@ impl Mesh {
             poll,
             address,
             listener,
-            tls: Tls::new(Dialect::NEWEST).map_err(io::Error::other)?,
+            tls: Tls::new(tls::names(Dialect::NEWEST)).map_err(io::Error::other)?,
             process_key: ProcessKey::generate(),
             genesis,
             prover: credentials.prover(),

@@ -54,11 +54,12 @@ impl Mesh {
         let link = self.links.get_mut(&id).ok_or(Fault::Closed)?;
         let (own_end, dialect) =
             (End { exporter, side: link.side }, tls::dialect(&link.channel.tls));
+        let proof = self.prover.as_ref().and_then(|prover| prover.prove(own_end));
         link.session = Some(Session {
             instance: Instance { tls: key, lattice: None },
             dialect,
             own_end,
-            own_keys: self.prover.as_ref().map(|prover| prover.keys),
+            own_keys: proof.as_ref().map(|proof| proof.keys),
             pulse: Pulse::new(link.first_write.map(|at| at.elapsed()).unwrap_or_default()),
             identity: Identity::default(),
             greeting: None,
@@ -66,7 +67,6 @@ impl Mesh {
             done_received: false,
         });
         let network = self.credentials.network;
-        let proof = self.prover.as_ref().map(|prover| prover.prove(own_end));
         let hello = Hello { format: Format, network, port: self.address.port(), proof };
         link.signal(&match dialect {
             Dialect::First => Signal::Hello(hello),

@@ -5,6 +5,7 @@ mod inbox;
 mod net;
 mod process;
 mod reload;
+mod remote_keys;
 mod serve;
 mod timeline;
 mod watch;
@@ -40,7 +41,7 @@ const FEED_EVENTS: usize = 1024;
 pub fn run(home: &Home) -> Result<()> {
     let (config, genesis) = (Arc::new(home.config()?), Arc::new(home.genesis()?));
     process::prepare(config.workers.get())?;
-    let watch = Watch::new(home)?;
+    let mut watch = Watch::new(home)?;
     // Held until the process ends, since other threads keep its files and ports until then.
     std::mem::forget(home.lock()?);
     let p2p = process::listen(config.p2p, "peers")?;
@@ -49,10 +50,11 @@ pub fn run(home: &Home) -> Result<()> {
 
     let store = ChainStore::open_in_home(home.dir(), &home.data_dir(), &genesis);
     let store = store.context("cannot open the chain")?;
-    let (record, recovered) =
+    let (mut record, mut recovered) =
         SigningRecord::open(&home.data_dir()).context("cannot open the signing record")?;
     let probe = DiskProbe::new(&home.data_dir()).context("cannot write to the disk")?;
     crate::spill_keys_into(&home.data_dir()).context("cannot make a file for accounts' keys")?;
+    watch.connect_signer((genesis.hash(), config.validator), &mut record, &mut recovered)?;
     let (validator, keyring) = (config.validator, watch.keyring());
     let settings = executor::Settings {
         validator,

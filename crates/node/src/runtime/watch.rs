@@ -8,14 +8,18 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use keyturn_chain::ValidatorId;
 use keyturn_crypto::{Hash, Keyring, SecretKey};
 use keyturn_protocol::Input;
+use keyturn_signer::{Credential, Lease};
+use keyturn_storage::{Log, Recovered};
 use parking_lot::RwLock;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2};
 
 use super::inbox::{Command, Inbox};
 use super::reload::Reload;
+use super::remote_keys::RemoteKeys;
 use crate::home::KeyDir;
 use crate::{Home, HomeError};
 
@@ -28,6 +32,8 @@ pub struct Watch {
     signals: UnixStream,
     keys: KeyDir,
     files: BTreeMap<PathBuf, Seen>,
+    /// Takes the place of the files, if the home names a signer.
+    remote: Option<RemoteKeys>,
     usable: Arc<RwLock<Vec<Hash>>>,
 }
 
@@ -63,12 +69,47 @@ impl Watch {
             signals,
             keys: home.keys()?,
             files: [].into(),
+            remote: None,
             usable: Arc::default(),
         };
-        watch.scan().1.into_iter().next().map_or(Ok(watch), |error| Err(error.into()))
+        let (_, errors) = watch.scan();
+        watch.publish_usable();
+        errors.into_iter().next().map_or(Ok(watch), |error| Err(error.into()))
+    }
+
+    /// Turns to the home's signer, if it names one, and holds the signing record against its guard.
+    pub fn connect_signer(
+        &mut self,
+        (network, validator): (Hash, Option<ValidatorId>),
+        record: &mut impl Log,
+        recovered: &mut Recovered,
+    ) -> Result<()> {
+        let Some(credential) = Credential::of_home(self.home.dir())? else { return Ok(()) };
+        let refusal = |cause| HomeError::at(&Credential::file_in_home(self.home.dir()))(cause);
+        if !self.files.is_empty() {
+            return Err(
+                refusal("the home also has key files; import them, and erase them here").into()
+            );
+        }
+        let validator = validator.ok_or_else(|| refusal("config.toml names no validator"))?;
+        let lease = Lease::new(credential, network, validator);
+        self.remote = Some(
+            RemoteKeys::start(lease, record, recovered)
+                .context("cannot write the signing record")?,
+        );
+        self.publish_usable();
+        Ok(())
+    }
+
+    fn publish_usable(&self) {
+        *self.usable.write() =
+            self.keyring().0.iter().map(|it| it.public().fingerprint()).collect();
     }
 
     pub fn keyring(&self) -> Keyring {
+        if let Some(remote) = &self.remote {
+            return remote.keyring.clone();
+        }
         Keyring(self.files.values().filter_map(|seen| seen.secret.clone()).collect())
     }
 
@@ -91,7 +132,10 @@ impl Watch {
                 inbox.push(Command::Input(Input::Resume));
             }
             reload.look();
-            let (has_changed, errors) = self.scan();
+            let (has_changed, errors) = match &mut self.remote {
+                Some(remote) => (remote.look()?, Vec::new()),
+                None => self.scan(),
+            };
             for error in errors.iter().map(|error| Some(error.to_string())) {
                 if error != last_error {
                     tracing::warn!(error, "ignoring a key file");
@@ -100,7 +144,8 @@ impl Watch {
             }
             if has_changed {
                 let keyring = self.keyring();
-                tracing::info!(keys = keyring.0.len(), "the key files changed");
+                self.publish_usable();
+                tracing::info!(keys = keyring.0.len(), "the keys changed");
                 inbox.push(Command::Input(Input::Keys(keyring)));
             }
         }
@@ -125,10 +170,6 @@ impl Watch {
             let old = self.files.remove(&path).and_then(|seen| seen.secret);
             has_changed |= read.is_ok();
             self.files.insert(path, Seen { stamp, secret: read.ok().map(|it| it.secret).or(old) });
-        }
-        if has_changed {
-            *self.usable.write() =
-                self.keyring().0.iter().map(|it| it.public().fingerprint()).collect();
         }
         (has_changed, errors)
     }

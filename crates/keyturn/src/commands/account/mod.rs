@@ -12,8 +12,9 @@ use keyturn_client::{AccountFile, Wallet};
 use keyturn_crypto::Suite;
 use serde_json::json;
 
+use super::signer::Token;
 use super::transfer::Sending;
-use crate::failure::Result;
+use crate::failure::{BAD_INPUT, Result, WithCode};
 use crate::output::Report;
 use crate::party::Party;
 use crate::period::format_time;
@@ -28,6 +29,8 @@ pub enum Command {
         /// The suite of its keys: classical, hybrid, lattice, or schemes joined by +
         #[arg(long, default_value = "hybrid")]
         suite: Suite,
+        #[command(flatten)]
+        token: Token,
     },
     /// Open a new account on the chain, with a first payment from an existing one
     Open(Open),
@@ -82,8 +85,13 @@ pub struct Rekey {
 impl Command {
     pub fn run(self) -> Result<Report> {
         match self {
-            Self::New { wallet, suite } => {
-                let wallet = Wallet::create(&wallet, suite)?;
+            Self::New { wallet, suite, token } => {
+                let wallet = match token.settings()? {
+                    Some(token) => Wallet::create_with(&wallet, || {
+                        token.generate(&wallet, suite).code(BAD_INPUT)
+                    })?,
+                    None => Wallet::create(&wallet, suite)?,
+                };
                 let (id, file) = (wallet.id, wallet.account_file());
                 let file = file.to_string_lossy();
                 let next = format!(

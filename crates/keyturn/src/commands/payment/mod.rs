@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use keyturn_api::Encoded;
 use keyturn_chain::{Amount, Format, Height, Transfer};
 use keyturn_client::{Client, Light, Paid, ReferenceText, Search};
+use keyturn_signer::local_store;
 use rayon::prelude::*;
 use serde_json::json;
 
@@ -18,6 +19,7 @@ use super::pay::results::{LISTED_ROWS, Results, judge};
 use super::transfer::explain_pruned;
 use crate::failure::{BAD_INPUT, Result, WithCode, failure};
 use crate::files;
+use crate::operator::signed;
 use crate::output::Report;
 use crate::party::{Party, about_sender};
 use crate::source::{Roots, Source, verified_report};
@@ -176,9 +178,15 @@ impl Sign {
                 "they would be valid for longer than a reference is held, and could be paid twice";
             return Err(failure(BAD_INPUT, cause));
         }
-        let signer = self.from.keyring(&self.roots)?.signer(&document.keys).code("missing_key")?;
-        let sign = |order| Encoded(signer.sign(&document.network, order));
-        let signatures = document.orders(&payroll).par_iter().map(sign).collect();
+        let keyring = match &self.from {
+            Party::Path(wallet) => {
+                local_store(wallet).and_then(|keys| keys.keyring()).code(BAD_INPUT)?
+            }
+            other => other.keyring(&self.roots)?,
+        };
+        let signer = keyring.signer(&document.keys).code("missing_key")?;
+        let sign = |order| signed(|| Encoded(signer.sign(&document.network, order)));
+        let signatures = document.orders(&payroll).par_iter().map(sign).collect::<Result<_>>()?;
         document.signatures = signatures;
         files::write_json(&self.out, &document)?;
 

@@ -1,5 +1,7 @@
 //! What protocol version 3 lets operators do, on real processes.
 
+mod forger;
+
 use std::fs;
 use std::time::{Duration, Instant};
 

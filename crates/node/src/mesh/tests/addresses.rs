@@ -88,7 +88,7 @@ fn only_the_newest_announcement_by_a_members_current_keys_counts() {
     let (classical, hybrid) = (genesis.committee(), committee(1, Suite::HYBRID));
     let prover = credentials(&genesis, Some(1)).prover().unwrap();
     let at = |time_ms, address: &str| {
-        prover.announce(Whereabouts { validator: id, time_ms, address: address.into() })
+        prover.announce(Whereabouts { validator: id, time_ms, address: address.into() }).unwrap()
     };
     let mut directory = Directory::default();
     let mut take = |announcement, source, committee| {

@@ -1,0 +1,299 @@
+//! Validators whose keys are in `keyturn signer`.
+
+use std::fs::{self, File};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Instant;
+use std::{env, io, thread};
+
+use keyturn::commands::block_on;
+use keyturn::localnet::{Localnet, Process, free_ports};
+use keyturn_client::Node;
+use keyturn_node::{Config, Home};
+use rustix::process::Signal;
+
+use crate::docs::run_page;
+use crate::operators::{Traffic, api};
+use crate::support::{BINARY, DEADLINE, Sandbox, quick, reason, until, wait_blocks};
+
+/// A running `keyturn signer`, which is killed when this is dropped.
+struct Signer(Child);
+
+impl Signer {
+    fn start(sandbox: &Sandbox, mut command: Command, port: u16) -> Self {
+        let log = File::options().create(true).append(true).open(sandbox.path("signer.log"));
+        let signer = Self(command.stderr(log.unwrap()).spawn().unwrap());
+        until("the signer listens", || TcpStream::connect(("127.0.0.1", port)).is_ok());
+        signer
+    }
+}
+
+impl Drop for Signer {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).unwrap();
+    }
+}
+
+#[track_caller]
+fn succeed(mut command: Command) -> String {
+    let output = command.output().unwrap();
+    let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert!(output.status.success(), "{said}");
+    said
+}
+
+/// `keyturn` as the signer's operator runs it.
+fn operating(sandbox: &Sandbox, words: &str) -> Command {
+    let mut command = sandbox.keyturn(words);
+    command.env("KEYTURN_SIGNER_CREDENTIAL", "signer/operator.json");
+    command
+}
+
+/// Moves validator 0's key into the running signer.
+fn move_key(sandbox: &Sandbox) {
+    fs::rename(sandbox.path("net/node0/keys"), sandbox.path("old")).unwrap();
+    fs::copy(sandbox.path("signer/node.json"), sandbox.path("net/node0/signer.json")).unwrap();
+    let import = "key import --home net/node0 old/ed25519.0.key";
+    assert!(sandbox.fails("bad_input", import).contains("KEYTURN_SIGNER_CREDENTIAL"));
+    succeed(operating(sandbox, import));
+    fs::remove_dir_all(sandbox.path("old")).unwrap();
+}
+
+/// A way to a port that can be made to lose everything, with no connection closed.
+struct Cable(Arc<AtomicBool>);
+
+struct Lossy(TcpStream, Arc<AtomicBool>);
+
+impl io::Write for Lossy {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.1.load(SeqCst) { Ok(bytes.len()) } else { self.0.write(bytes) }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Cable {
+    /// Gives `home` the node's credential, with the signer's address replaced by this cable's.
+    fn lay(sandbox: &Sandbox, home: &Home, port: u16) -> Self {
+        let (listener, is_cut) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::default());
+        let (own, file) =
+            (listener.local_addr().unwrap().to_string(), home.dir().join("signer.json"));
+        fs::copy(sandbox.path("signer/node.json"), &file).unwrap();
+        let text = fs::read_to_string(&file).unwrap();
+        fs::write(file, text.replace(&format!("127.0.0.1:{port}"), &own)).unwrap();
+        let cable = Self(Arc::clone(&is_cut));
+        thread::spawn(move || {
+            for near in listener.incoming().flatten() {
+                let Ok(far) = TcpStream::connect(("127.0.0.1", port)) else { continue };
+                for (from, to) in [(&near, &far), (&far, &near)] {
+                    let mut from = from.try_clone().unwrap();
+                    let mut to = Lossy(to.try_clone().unwrap(), Arc::clone(&is_cut));
+                    thread::spawn(move || {
+                        let _ = io::copy(&mut from, &mut to);
+                        (!to.1.load(SeqCst)).then(|| to.0.shutdown(Shutdown::Both))
+                    });
+                }
+            }
+        });
+        cable
+    }
+}
+
+/// One of the two nodes of validator 0.
+struct Twin {
+    process: Process,
+    api: Node,
+    cable: Cable,
+}
+
+impl Twin {
+    fn start(&self) {
+        let child = self.process.spawn(BINARY.as_ref()).unwrap();
+        self.process.await_start(child, Instant::now() + DEADLINE).unwrap();
+    }
+
+    fn is(&self, voting: bool) -> bool {
+        let status = block_on(async { Ok(self.api.status().await?) });
+        status.is_ok_and(|status| status.voting == voting)
+    }
+}
+
+fn twins(sandbox: &Sandbox, net: &Localnet, signer_port: u16) -> [Twin; 2] {
+    let (standby, port) = (Home::new(sandbox.path("standby")), free_ports(2).unwrap());
+    let [p2p, http] = [port, port + 1].map(|port| ([127, 0, 0, 1], port).into());
+    standby.write_config(&Config { p2p, api: http, ..net.home(0).config().unwrap() }).unwrap();
+    standby.write_genesis(&net.genesis().unwrap()).unwrap();
+    let standby = Process { home: standby, log: sandbox.path("standby.log") };
+    [net.process(0), standby].map(|process| Twin {
+        api: Node::new(&process.home.config().unwrap().api_url()).unwrap(),
+        cable: Cable::lay(sandbox, &process.home, signer_port),
+        process,
+    })
+}
+
+#[test]
+fn a_standby_takes_over_from_a_node_that_is_killed_paused_or_cut_off() {
+    let (sandbox, port) = (Sandbox::new(), free_ports(1).unwrap());
+    let net = sandbox.stopped_network(&quick(4));
+    sandbox.ok(&format!("signer init --dir signer --address 127.0.0.1:{port}"));
+    let start_signer = || Signer::start(&sandbox, sandbox.keyturn("signer --dir signer"), port);
+    let signer = start_signer();
+    move_key(&sandbox);
+    let twins = twins(&sandbox, &net, port);
+    block_on(net.up()).unwrap();
+    twins[1].start();
+
+    let (mut active, mut standby) = (&twins[0], &twins[1]);
+    for (fault, is_needed) in [false, true]
+        .into_iter()
+        .flat_map(|is_needed| ["kill", "pause", "cut"].map(|fault| (fault, is_needed)))
+    {
+        // With another validator down, the chain stands until the standby's votes reach the rest.
+        is_needed.then(|| net.kill(&[3]).unwrap());
+        wait_blocks(&net, 1, 5);
+        until("one votes and one stands by", || active.is(true) && standby.is(false));
+        let struck = Instant::now();
+        match fault {
+            "kill" => assert!(active.process.signal(Signal::KILL).unwrap()),
+            "pause" => assert!(active.process.signal(Signal::STOP).unwrap()),
+            _ => active.cable.0.store(true, SeqCst),
+        }
+        until("the standby votes", || standby.is(true));
+        wait_blocks(&net, 1, 2);
+        println!("{fault}, needed {is_needed}: the standby voted after {:?}", struck.elapsed());
+        match fault {
+            "kill" => active.start(),
+            "pause" => assert!(active.process.signal(Signal::CONT).unwrap()),
+            _ => active.cable.0.store(false, SeqCst),
+        }
+        (active, standby) = (standby, active);
+    }
+
+    // A signer that is gone is a missing key, and one that is back needs no restart of the node.
+    until("one votes and one stands by", || active.is(true) && standby.is(false));
+    drop(signer);
+    until("it names the key", || reason(&net, 0).is_some_and(|why| why.contains("ed25519")));
+    let _signer = start_signer();
+    wait_blocks(&net, 1, 5);
+    for log in (1..3).map(|index| net.process(index).log).chain([sandbox.path("signer.log")]) {
+        let log = fs::read_to_string(log).unwrap();
+        assert!(!log.contains("equivocat") && !log.contains("conflicts"), "{log}");
+    }
+}
+
+pub const PIN: &str = "a pin for tests";
+
+/// Makes a token with the label `test`. Returns its library, and the environment that finds it.
+pub fn new_token(sandbox: &Sandbox) -> (String, [(&'static str, PathBuf); 2]) {
+    let module = env::var("KEYTURN_PKCS11_MODULE").expect("see scripts/build-token");
+    let (settings, database) = (sandbox.path("token.conf"), sandbox.path("token.sql"));
+    let text = format!("[[slots]]\nslot = 1\ndbtype = \"sqlite\"\ndbargs = {database:?}\n");
+    fs::write(&settings, text).unwrap();
+    fs::write(sandbox.path("pin"), PIN).unwrap();
+    for step in [["--init-token", "--label=test"], ["--init-pin", &format!("--pin={PIN}")]] {
+        let mut tool = Command::new("pkcs11-tool");
+        tool.args(["--module", &module, "--so-pin", "the officer's pin"]).args(step);
+        // The tool would load the system's OpenSSL, which is older than the token's.
+        tool.env("LD_LIBRARY_PATH", Path::new(&module).with_file_name("env/lib"));
+        tool.env("KRYOPTIC_CONF", &settings);
+        succeed(tool);
+    }
+    (module, [("KRYOPTIC_CONF", settings), ("KEYTURN_PASSPHRASE_FILE", sandbox.path("pin"))])
+}
+
+#[test]
+#[ignore = "needs the token that scripts/build-token makes, in KEYTURN_PKCS11_MODULE"]
+fn a_validator_whose_keys_are_only_in_a_token_goes_through_both_migrations() {
+    let (sandbox, port) = (Sandbox::new(), free_ports(1).unwrap());
+    let net = sandbox.stopped_network(&quick(4));
+    let (module, environment) = new_token(&sandbox);
+    let with_token = |words: &str| {
+        let mut command = sandbox.keyturn(words);
+        command.envs(environment.clone());
+        command
+    };
+    let init =
+        format!("signer init --dir signer --address 127.0.0.1:{port} --pkcs11 {module} --token");
+    assert!(!with_token(&format!("{init} other")).output().unwrap().status.success());
+    succeed(with_token(&format!("{init} test")));
+    let signer = Signer::start(&sandbox, with_token("signer --dir signer"), port);
+    move_key(&sandbox);
+    block_on(net.up()).unwrap();
+
+    // The default min_ready lets neither activate without this validator's readiness.
+    let traffic = Traffic::start(&net);
+    succeed(operating(&sandbox, "localnet migrate --dir net --suite hybrid"));
+    succeed(operating(&sandbox, "key rotate --home net/node0 --scheme ml-dsa-65 --wait"));
+    succeed(operating(&sandbox, "localnet migrate --dir net --suite lattice"));
+    for scheme in ["ed25519", "ml-dsa-65"] {
+        succeed(operating(&sandbox, &format!("key retire --home net/node0 --scheme {scheme}")));
+    }
+    traffic.finish();
+
+    drop(signer);
+    let _signer = Signer::start(&sandbox, with_token("signer --dir signer"), port);
+    let keys = sandbox.ok("key list --home net/node0")["keys"].take();
+    let [key] = &keys.as_array().unwrap()[..] else { panic!("{keys}") };
+    assert!(
+        key["state"] == "active" && key["file"].as_str().unwrap().ends_with("keyturn/ml-dsa-65.1")
+    );
+    assert!(!sandbox.path("signer/keys").exists() && !sandbox.path("net/node0/keys").exists());
+    net.kill(&[3]).unwrap();
+    wait_blocks(&net, 0, 5);
+    sandbox
+        .ok(&format!("audit --genesis net/genesis.json --node {} --depth transfers", api(&net, 1)));
+}
+
+#[test]
+#[ignore = "needs the token that scripts/build-token makes, in KEYTURN_PKCS11_MODULE"]
+fn a_bank_signs_payments_with_keys_that_are_only_in_a_token() {
+    let sandbox = Sandbox::new();
+    sandbox.network(&quick(1));
+    let (module, environment) = new_token(&sandbox);
+    let with_token = |words: &str| {
+        let mut command = sandbox.keyturn(words);
+        command.envs(environment.clone());
+        succeed(command)
+    };
+    with_token(&format!("account new bank --pkcs11 {module} --token test"));
+    sandbox.ok("account open bank --from test:0 --amount 100");
+    sandbox
+        .ok("payment draft --from bank --to test:1 --amount 60 --reference one --out draft.json");
+    let sign = "payment sign draft.json --from bank --out signed.json";
+    assert!(sandbox.fails("bad_input", sign).contains("PIN"));
+    with_token(sign);
+    sandbox.ok("payment submit signed.json");
+    assert_eq!(sandbox.ok("account show bank")["balance"], "40");
+    assert!(!sandbox.path("bank/keys").exists());
+}
+
+#[test]
+fn an_existing_key_file_is_put_under_a_passphrase() {
+    let sandbox = Sandbox::new();
+    sandbox.network(&quick(1));
+    sandbox.ok("account new bank");
+    sandbox.ok("account open bank --from test:0 --amount 100");
+    assert!(sandbox.fails("bad_input", "key encrypt bank").contains("give a passphrase"));
+    let with_passphrase = |words: &str| {
+        let mut command = sandbox.keyturn(words);
+        command.env("KEYTURN_PASSPHRASE", "sesame");
+        succeed(command)
+    };
+    assert_eq!(with_passphrase("key encrypt bank").matches("fingerprint").count(), 2);
+    assert_eq!(with_passphrase("key encrypt bank").matches("fingerprint").count(), 0);
+    let pay = "transfer --from bank --to test:1 --amount 1";
+    assert!(sandbox.fails("bad_input", pay).contains("under a passphrase"));
+    with_passphrase(pay);
+}
+
+#[test]
+fn the_guide_founds_a_network_and_migrates_it_through_a_signer() {
+    let (sandbox, output) = run_page("signer.md");
+    assert!(!sandbox.path("alder/keys").exists());
+    assert!(output.contains("active") && output.contains("ml-dsa-65.0.key"), "{output}");
+}

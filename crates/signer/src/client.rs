@@ -1,0 +1,129 @@
+//! Requests to a signer, and the keys that stand for those in it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use keyturn_crypto::{Custodian, PublicKey, Scheme, SecretKey, Unsigned};
+use keyturn_files::KeyFile;
+use parking_lot::Mutex;
+
+use crate::link::{Link, Listed, Reply, Request};
+use crate::{Credential, KeyStore};
+
+/// Clones share one connection.
+#[derive(Clone)]
+pub struct Client(Arc<Connection>);
+
+struct Connection {
+    credential: Credential,
+    timeout: Duration,
+    link: Mutex<Option<Link>>,
+    /// Whether a signature is worth a wait for a new connection. A node's thread cannot wait.
+    dials_to_sign: bool,
+    has_failed_to_sign: AtomicBool,
+}
+
+impl Client {
+    pub fn for_commands(credential: Credential) -> Self {
+        Self::new(credential, Duration::from_secs(30), true)
+    }
+
+    /// A signer that falls silent holds up the node's consensus once, for this timeout.
+    pub fn for_a_node(credential: Credential) -> Self {
+        Self::new(credential, Duration::from_secs(1), false)
+    }
+
+    fn new(credential: Credential, timeout: Duration, dials_to_sign: bool) -> Self {
+        let (link, has_failed_to_sign) = Default::default();
+        Self(Arc::new(Connection { credential, timeout, link, dials_to_sign, has_failed_to_sign }))
+    }
+
+    pub fn take_failure(&self) -> bool {
+        self.0.has_failed_to_sign.swap(false, Relaxed)
+    }
+
+    pub fn ask(&self, request: &Request) -> Result<Reply> {
+        self.0.dial().and_then(|()| self.0.exchange(request)).with_context(|| self.0.name())
+    }
+
+    fn key_of(&self, Listed { name, number, key }: Listed) -> KeyFile {
+        let path = format!("{}:{name}", self.0.credential.address).into();
+        KeyFile { path, number, secret: SecretKey::in_custody(key, self.0.clone()) }
+    }
+
+    fn add(&self, request: &Request) -> Result<KeyFile> {
+        let Reply::Added(key) = self.ask(request)? else { return Err(unexpected()) };
+        Ok(self.key_of(key))
+    }
+}
+
+impl Connection {
+    fn name(&self) -> String {
+        format!("the signer at {}", self.credential.address)
+    }
+
+    /// It holds no lock meanwhile, so that a request to sign fails at once.
+    fn dial(&self) -> Result<()> {
+        if self.link.lock().is_none() {
+            let link = Link::dial(&self.credential, self.timeout)?;
+            self.link.lock().get_or_insert(link);
+        }
+        Ok(())
+    }
+
+    fn exchange(&self, request: &Request) -> Result<Reply> {
+        let mut held = self.link.lock();
+        // After a failure the link is dropped, since its reply could still come.
+        let mut link = held.take().context("it is not connected")?;
+        let reply =
+            link.send(request).and_then(|()| link.receive()).context("it does not answer")?;
+        *held = Some(link);
+        match reply {
+            Reply::Refused(why) => bail!(why),
+            reply => Ok(reply),
+        }
+    }
+}
+
+impl Custodian for Connection {
+    fn sign(&self, keys: &[&PublicKey], message: &[u8]) -> Result<Vec<u8>, Unsigned> {
+        let keys = keys.iter().map(|key| key.fingerprint()).collect();
+        let sign = || {
+            self.dials_to_sign.then(|| self.dial()).transpose()?;
+            match self.exchange(&Request::Sign { keys, message: message.to_vec() })? {
+                Reply::Signed(signatures) => Ok(signatures),
+                _ => Err(unexpected()),
+            }
+        };
+        sign().map_err(|error| {
+            self.has_failed_to_sign.store(true, Relaxed);
+            Unsigned(format!("{}: {error:#}", self.name()))
+        })
+    }
+}
+
+impl KeyStore for Client {
+    fn list(&self) -> Result<Vec<KeyFile>> {
+        let Reply::Keys(keys) = self.ask(&Request::List)? else { return Err(unexpected()) };
+        let known = keys.into_iter().filter(|listed| listed.key.scheme.entry().is_some());
+        Ok(known.map(|key| self.key_of(key)).collect())
+    }
+
+    fn generate(&self, scheme: Scheme) -> Result<KeyFile> {
+        self.add(&Request::Generate(scheme))
+    }
+
+    fn import(&self, secret: SecretKey) -> Result<KeyFile> {
+        self.add(&Request::Import(secret.public().scheme, *secret.seed()))
+    }
+
+    fn erase(&self, key: &KeyFile) -> Result<()> {
+        self.ask(&Request::Erase(key.secret.public().fingerprint())).map(drop)
+    }
+}
+
+pub fn unexpected() -> anyhow::Error {
+    anyhow!("the signer gave the reply to another request")
+}

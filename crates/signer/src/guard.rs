@@ -1,0 +1,93 @@
+//! The signer's own record of its votes, by which it never equivocates, whatever a node asks.
+
+use std::io;
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use keyturn_chain::{Height, Statement, ValidatorId, Vote};
+use keyturn_crypto::registry::Claim;
+use keyturn_crypto::{Signatures, Signer};
+use keyturn_storage::{Log, Record};
+use keyturn_store::SigningRecord;
+
+/// The votes of the two newest heights, under any keys.
+pub struct Guard {
+    record: SigningRecord,
+    /// Their `signer` means nothing, since a signer is not told whose keys it holds.
+    votes: Vec<Vote>,
+    /// After a failed write, what the file holds is unknown.
+    is_broken: bool,
+}
+
+impl Guard {
+    pub fn init(dir: &Path) -> io::Result<()> {
+        SigningRecord::init(dir)
+    }
+
+    pub fn open(dir: &Path) -> Result<Self> {
+        let (record, recovered) = SigningRecord::open(dir)?;
+        ensure!(
+            !recovered.lost,
+            "the guard in {} was missing or damaged; see \"A lost guard\" in docs/signer.md",
+            dir.display()
+        );
+        let votes = recovered.records.into_iter().filter_map(|record| match record {
+            Record::Signed(vote) => Some(vote),
+            _ => None,
+        });
+        let mut guard = Self { record, votes: votes.collect(), is_broken: false };
+        guard.forget_old()?;
+        Ok(guard)
+    }
+
+    pub fn votes(&self) -> &[Vote] {
+        &self.votes
+    }
+
+    /// Signs `message`, which is the vote on `statement`, once that is on disk.
+    pub fn sign(
+        &mut self,
+        statement: Statement,
+        message: &[u8],
+        keys: &Signer,
+    ) -> Result<Signatures> {
+        ensure!(!self.is_broken, "the guard could not be written; restart the signer");
+        let (height, floor) = (statement.height, self.floor());
+        ensure!(height >= floor, "the guard has forgotten height {height}: it starts at {floor}");
+        let conflict = self.votes.iter().find(|held| held.statement.conflicts_with(&statement));
+        ensure!(conflict.is_none(), "it conflicts with {:?}", conflict.map(|held| held.statement));
+        let mut repeats = self.votes.iter().filter(|held| held.statement == statement);
+        if let Some(held) = repeats.find(|held| is_by(keys, message, &held.signatures)) {
+            return Ok(held.signatures.clone());
+        }
+        let signatures = keys.sign_encoded(message)?;
+        let vote = Vote { signer: ValidatorId(0), statement, signatures: signatures.clone() };
+        self.is_broken = true;
+        self.record.append_and_sync(&[Record::Signed(vote.clone())])?;
+        self.votes.push(vote);
+        self.forget_old()?;
+        self.is_broken = false;
+        Ok(signatures)
+    }
+
+    fn floor(&self) -> Height {
+        self.votes.iter().map(|vote| vote.statement.height).max().unwrap_or_default().back(1)
+    }
+
+    fn forget_old(&mut self) -> io::Result<()> {
+        let floor = self.floor();
+        self.votes.retain(|vote| vote.statement.height >= floor);
+        self.record.discard_below(floor)
+    }
+}
+
+/// Whether stored `signatures` answer this request, and not one for other keys or another committee.
+fn is_by(keys: &Signer, message: &[u8], signatures: &Signatures) -> bool {
+    let mut rest = signatures.0.as_slice();
+    let all_verify = keys.keys().parts().all(|(scheme, key)| {
+        let algorithm = scheme.algorithm().expect("the signer holds this key");
+        let signature = rest.split_off(..algorithm.signature_len());
+        signature.is_some_and(|signature| algorithm.verify(Claim { key, message, signature }))
+    });
+    all_verify && rest.is_empty()
+}

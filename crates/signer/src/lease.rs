@@ -1,0 +1,63 @@
+//! A node's side of being the one that a signer serves.
+
+use anyhow::Result;
+use keyturn_chain::{ValidatorId, Vote};
+use keyturn_crypto::{Hash, Keyring};
+
+use crate::client::{Client, unexpected};
+use crate::link::{ProcessId, Reply, Request};
+use crate::{Credential, KeyStore};
+
+pub struct Lease {
+    client: Client,
+    network: Hash,
+    validator: ValidatorId,
+    process: ProcessId,
+    /// The signer's keys when they were last listed, and the hash that it then gave for them.
+    keys: Option<(Hash, Keyring)>,
+}
+
+#[derive(Debug)]
+pub enum Renewal {
+    /// This process was also the last to be served.
+    Kept(Keyring),
+    /// Another may have signed since this one read its signing record. These are the guard's votes.
+    Taken(Keyring, Vec<Vote>),
+    /// Another node is served.
+    Busy,
+}
+
+impl Lease {
+    pub fn new(credential: Credential, network: Hash, validator: ValidatorId) -> Self {
+        Self {
+            client: Client::for_a_node(credential),
+            network,
+            validator,
+            process: rand::random(),
+            keys: None,
+        }
+    }
+
+    /// Whether a signature has failed since the last call.
+    pub fn take_failure(&self) -> bool {
+        self.client.take_failure()
+    }
+
+    /// Asks to be served. Call it several times a second, or a standby takes this node's place.
+    pub fn renew(&mut self) -> Result<Renewal> {
+        let Self { network, process, validator: signer, .. } = *self;
+        let (continues, guarded, hash) =
+            match self.client.ask(&Request::Acquire { network, process })? {
+                Reply::Acquired { continues, guarded, keys } => (continues, guarded, keys),
+                Reply::Busy => return Ok(Renewal::Busy),
+                _ => return Err(unexpected()),
+            };
+        let keyring = match self.keys.take().filter(|(known, _)| *known == hash) {
+            Some((_, keyring)) => keyring,
+            None => self.client.keyring()?,
+        };
+        self.keys = Some((hash, keyring.clone()));
+        let own = guarded.into_iter().map(|vote| Vote { signer, ..vote });
+        Ok(if continues { Renewal::Kept(keyring) } else { Renewal::Taken(keyring, own.collect()) })
+    }
+}

@@ -1,0 +1,23 @@
+//! Keeps a validator's keys outside its node, in files or in a PKCS#11 token.
+//!
+//! A [`Server`] holds the keys. It signs only the kinds of statement that a [`Credential`] allows,
+//! for one node at a time, and a durable guard keeps it from signing two votes that conflict. A node
+//! reaches it through a [`Lease`], and an operator's commands through [`store_of_home`].
+
+mod client;
+mod credential;
+mod guard;
+mod lease;
+mod link;
+mod policy;
+mod server;
+mod store;
+#[cfg(test)]
+mod tests;
+mod token;
+
+pub use credential::{Credential, OPERATOR_CREDENTIAL_VARIABLE, Role};
+pub use lease::{Lease, Renewal};
+pub use server::Server;
+pub use store::{KeyStore, local_store, store_of_home};
+pub use token::TokenSettings;

@@ -1,0 +1,157 @@
+//! The link to a signer: TLS with a post-quantum key exchange, on which each end proves a shared
+//! secret by a MAC of the session's exporter. Requests and replies then alternate.
+
+use std::io::{Read, Write};
+use std::net::{TcpStream, ToSocketAddrs};
+use std::ops::DerefMut;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use aws_lc_rs::constant_time::verify_slices_are_equal;
+use aws_lc_rs::hmac;
+use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_chain::{Vote, decode, encode};
+use keyturn_crypto::{Hash, PublicKey, Scheme, Seed};
+use keyturn_tls::Tls;
+use rustls::{ConnectionCommon, SideData, StreamOwned};
+use zeroize::Zeroizing;
+
+use crate::{Credential, Role};
+
+const PROTOCOL: &[u8] = b"keyturn-signer/1";
+/// The longest statement is an answer that shows a peer all its votes of a long stall.
+const MAX_FRAME_BYTES: usize = 32 << 20;
+
+/// Drawn by a node's process at its start.
+pub type ProcessId = [u8; 16];
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    /// Asks to be, or to stay, the one node that is served.
+    Acquire {
+        network: Hash,
+        process: ProcessId,
+    },
+    List,
+    /// `message` is a statement as it is signed. `keys` are fingerprints, in order of scheme.
+    Sign {
+        keys: Vec<Hash>,
+        message: Vec<u8>,
+    },
+    Generate(Scheme),
+    Import(Scheme, Seed),
+    Erase(Hash),
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum Reply {
+    /// `continues` unless another process has been served since this one last was, or it never was.
+    /// Only then does it give the guard's votes. `keys` changes with the list of keys.
+    Acquired {
+        continues: bool,
+        guarded: Vec<Vote>,
+        keys: Hash,
+    },
+    /// Another node is served.
+    Busy,
+    Keys(Vec<Listed>),
+    Signed(Vec<u8>),
+    Added(Listed),
+    Erased,
+    Refused(String),
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Listed {
+    /// Where the signer keeps it.
+    pub name: String,
+    pub number: u32,
+    pub key: PublicKey,
+}
+
+pub fn tls() -> Result<Tls> {
+    Ok(Tls::new(vec![PROTOCOL.to_vec()])?)
+}
+
+trait Stream: Read + Write + Send {}
+
+impl<T: Read + Write + Send> Stream for T {}
+
+/// An authenticated connection.
+pub struct Link(Box<dyn Stream>);
+
+impl Link {
+    /// Every later read and write also fails after `timeout`.
+    pub fn dial(credential: &Credential, timeout: Duration) -> Result<Self> {
+        let connect = |address| TcpStream::connect_timeout(&address, timeout);
+        let mut attempts = credential.address.to_socket_addrs()?.map(connect);
+        let first = attempts.next().context("its name has no address")?;
+        let socket = first.or_else(|error| attempts.find_map(Result::ok).ok_or(error))?;
+        socket.set_read_timeout(Some(timeout))?;
+        socket.set_write_timeout(Some(timeout))?;
+        let (mut link, exporter) = Self::handshake(tls()?.dial()?, socket)?;
+        link.0.write_all(proof(credential, "client", &exporter).as_ref())?;
+        link.0.flush()?;
+        let answer = link.read_proof().context("it does not accept this credential")?;
+        let is_genuine =
+            verify_slices_are_equal(&answer, proof(credential, "signer", &exporter).as_ref());
+        ensure!(is_genuine.is_ok(), "it is not the signer that made this credential");
+        Ok(link)
+    }
+
+    /// Gives the role of the one of `credentials` that the far end proves.
+    pub fn accept(
+        tls: &Tls,
+        socket: TcpStream,
+        credentials: &[Credential],
+    ) -> Result<(Self, Role)> {
+        let (mut link, exporter) = Self::handshake(tls.accept()?, socket)?;
+        let offered = link.read_proof()?;
+        let is_proved = |credential: &&Credential| {
+            verify_slices_are_equal(&offered, proof(credential, "client", &exporter).as_ref())
+                .is_ok()
+        };
+        let credential = credentials.iter().find(is_proved).context("it proved no credential")?;
+        link.0.write_all(proof(credential, "signer", &exporter).as_ref())?;
+        link.0.flush()?;
+        Ok((link, credential.role))
+    }
+
+    fn handshake<C, S>(mut connection: C, mut socket: TcpStream) -> Result<(Self, [u8; 32])>
+    where
+        C: DerefMut<Target = ConnectionCommon<S>> + Send + 'static,
+        S: SideData + 'static,
+    {
+        socket.set_nodelay(true)?;
+        while connection.is_handshaking() {
+            connection.complete_io(&mut socket)?;
+        }
+        let exporter =
+            connection.export_keying_material([0; 32], b"EXPORTER-keyturn-signer", None)?;
+        Ok((Self(Box::new(StreamOwned::new(connection, socket))), exporter))
+    }
+
+    fn read_proof(&mut self) -> Result<[u8; 32]> {
+        Ok(BorshDeserialize::deserialize_reader(&mut self.0)?)
+    }
+
+    pub fn send(&mut self, value: &impl BorshSerialize) -> Result<()> {
+        let bytes = Zeroizing::new(encode(value));
+        self.0.write_all(&Zeroizing::new(encode(&*bytes)))?;
+        Ok(self.0.flush()?)
+    }
+
+    pub fn receive<T: BorshDeserialize>(&mut self) -> Result<T> {
+        let length = u32::deserialize_reader(&mut self.0)? as usize;
+        ensure!(length <= MAX_FRAME_BYTES, "a message of {length} bytes is too long");
+        let mut bytes = Zeroizing::new(vec![0; length]);
+        self.0.read_exact(&mut bytes)?;
+        Ok(decode(&bytes)?)
+    }
+}
+
+/// It is worth nothing on another session, nor sent back.
+fn proof(credential: &Credential, side: &str, exporter: &[u8; 32]) -> hmac::Tag {
+    let key = hmac::Key::new(hmac::HMAC_SHA256, &credential.secret);
+    hmac::sign(&key, &encode(&(side, credential.role, exporter)))
+}

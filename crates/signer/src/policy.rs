@@ -1,0 +1,57 @@
+//! Which statements each credential obtains.
+
+use anyhow::{Context, Result, bail, ensure};
+use borsh::BorshDeserialize;
+use keyturn_chain::control::Request;
+use keyturn_chain::{Statement, ValidatorId, decode};
+use keyturn_crypto::{Hash, Suite};
+
+use crate::{OPERATOR_CREDENTIAL_VARIABLE, Role};
+
+/// A statement that may be signed.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Allowed {
+    pub network: Hash,
+    /// If it is a vote or a proposal, which the guard must see.
+    pub vote: Option<Statement>,
+}
+
+/// Decodes `message`, which keys of `suite` are to sign, and checks that `role` may ask for it.
+/// Every signed message starts with the name of its kind, so none passes for one of another.
+pub fn check(role: Role, suite: Suite, message: &[u8]) -> Result<Allowed> {
+    let named =
+        message.split_first().and_then(|(&length, rest)| rest.split_at_checked(length.into()));
+    let named = named.and_then(|(name, rest)| Some((name.strip_prefix(b"keyturn/1/")?, rest)));
+    let (kind, mut body) = named.context("it is not a statement of Keyturn")?;
+    let (network, signed_suite) = <(Hash, Suite)>::deserialize(&mut body)?;
+    ensure!(signed_suite == suite, "the statement names another suite than the keys'");
+    let mut vote = None;
+    let needed = match kind {
+        b"vote" => {
+            let (_committee, statement): (Hash, _) = decode(body)?;
+            vote = Some(statement);
+            Role::Node
+        }
+        b"answer" | b"link" | b"address" | b"ready" => Role::Node,
+        b"control" => match decode::<(ValidatorId, u64, Suite, Request)>(body)? {
+            (.., Request::Ready(_)) => Role::Node,
+            _ => Role::Operator,
+        },
+        b"possession" | b"founder" | b"applicant" | b"replacement" => Role::Operator,
+        _ => bail!("a validator signs no such statement"),
+    };
+    require(role, needed)?;
+    Ok(Allowed { network, vote })
+}
+
+pub fn require(role: Role, needed: Role) -> Result<()> {
+    match needed {
+        _ if role == needed => Ok(()),
+        Role::Node => bail!("that takes the node's credential"),
+        Role::Operator => {
+            bail!(
+                "that takes the operator's credential: name its file in {OPERATOR_CREDENTIAL_VARIABLE}"
+            )
+        }
+    }
+}

@@ -1,0 +1,262 @@
+//! The signer's process: a thread for each connection, around the keys, the guard and the lease.
+
+use std::collections::VecDeque;
+use std::fs::File;
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use keyturn_chain::encode;
+use keyturn_crypto::{Hash, SecretKey, Signer};
+use keyturn_files::{KeyFile, files};
+use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
+
+use crate::guard::Guard;
+use crate::link::{self, Link, Listed, ProcessId, Reply, Request};
+use crate::{Credential, KeyStore, Role, TokenSettings, local_store, policy};
+
+/// A node asks five times a second. One that is silent for this long gives way to a standby.
+const LEASE: Duration = Duration::from_secs(2);
+/// Frees the thread of a connection whose far end has vanished.
+const IDLE: Duration = Duration::from_secs(600);
+/// A further stranger takes the place of the oldest, so strangers cannot keep a node out.
+const MAX_STRANGERS: usize = 64;
+
+pub struct Server {
+    dir: PathBuf,
+    credentials: [Credential; 2],
+    /// Locked while its keys change.
+    store: Mutex<Arc<dyn KeyStore>>,
+    keys: RwLock<Vec<KeyFile>>,
+    /// Locked while anything is signed for a node, so that no two are ever served at once.
+    voting: Mutex<Voting>,
+    /// The connections that have proved nothing yet.
+    strangers: Mutex<VecDeque<(ConnectionId, TcpStream)>>,
+    _lock: File,
+}
+
+type ConnectionId = u64;
+
+struct Voting {
+    guard: Guard,
+    last_served: Option<Served>,
+    /// The connection of the node that is served now.
+    holder: Option<ConnectionId>,
+    /// Until when no other process may take its place.
+    reserved_until: Instant,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct Served {
+    network: Hash,
+    #[serde(with = "hex")]
+    process: ProcessId,
+}
+
+impl Server {
+    /// Makes a signer's directory, with a credential for each role that names `address`.
+    pub fn init(dir: &Path, address: &str, token: Option<&TokenSettings>) -> Result<()> {
+        ensure!(!Role::Operator.file_in(dir).exists(), "{} is a signer's already", dir.display());
+        // First, so that a wrong module, label or PIN leaves nothing behind.
+        token.map(TokenSettings::check).transpose()?;
+        files::create_directory(dir, 0o700)?;
+        token.map(|token| token.write(dir)).transpose()?;
+        Guard::init(dir)?;
+        Credential::create(dir, Role::Node, address)?;
+        Credential::create(dir, Role::Operator, address)
+    }
+
+    pub fn open(dir: &Path) -> Result<Self> {
+        let [node, operator] =
+            [Role::Node, Role::Operator].map(|role| Credential::read(&role.file_in(dir)));
+        let credentials = [node?, operator?];
+        let lock = File::open(dir)?;
+        lock.try_lock().with_context(|| format!("a signer already runs in {}", dir.display()))?;
+        let (store, served) = (local_store(dir)?, served_path(dir));
+        let last_served =
+            served.exists().then(|| files::read_json(&served, "a signer's note")).transpose()?;
+        // The node that was served before a restart gets the first chance.
+        let (guard, reserved_until) = (Guard::open(dir)?, Instant::now() + LEASE);
+        Ok(Self {
+            dir: dir.to_owned(),
+            credentials,
+            keys: store.list()?.into(),
+            store: store.into(),
+            voting: Voting { guard, last_served, holder: None, reserved_until }.into(),
+            strangers: Mutex::default(),
+            _lock: lock,
+        })
+    }
+
+    /// Empties the guard of a signer that is not running, and frees it for any network.
+    pub fn reset_guard(dir: &Path) -> Result<()> {
+        Credential::read(&Role::Operator.file_in(dir))?;
+        let lock = File::open(dir)?;
+        lock.try_lock().context("stop the signer first")?;
+        for path in [keyturn_store::SigningRecord::path(dir), served_path(dir)] {
+            path.exists().then(|| std::fs::remove_file(&path)).transpose()?;
+        }
+        Ok(Guard::init(dir)?)
+    }
+
+    /// The address that its credentials name.
+    pub fn address(&self) -> &str {
+        &self.credentials[0].address
+    }
+
+    /// Serves until the process ends.
+    pub fn serve(self, listener: &TcpListener) -> Result<std::convert::Infallible> {
+        let (server, tls) = (Arc::new(self), link::tls()?);
+        tracing::info!(address = %listener.local_addr()?, keys = server.keys.read().len(), "signing");
+        for id in 0.. {
+            let accepted = listener.accept().and_then(|(socket, from)| {
+                socket.set_read_timeout(Some(IDLE))?;
+                socket.set_write_timeout(Some(IDLE))?;
+                server.admit(id, socket.try_clone()?);
+                let (server, tls) = (server.clone(), tls.clone());
+                thread::Builder::new().spawn(move || {
+                    let greeted = Link::accept(&tls, socket, &server.credentials);
+                    server.strangers.lock().retain(|(stranger, _)| *stranger != id);
+                    match greeted {
+                        Ok((link, role)) => server.converse(id, link, role),
+                        Err(error) => tracing::debug!(%from, "refused a connection: {error:#}"),
+                    }
+                })
+            });
+            if let Err(error) = accepted {
+                tracing::warn!(%error, "cannot take a connection");
+                thread::sleep(LEASE / 20);
+            }
+        }
+        unreachable!("no signer takes 2^64 connections")
+    }
+
+    fn admit(&self, id: ConnectionId, socket: TcpStream) {
+        let mut strangers = self.strangers.lock();
+        strangers.push_back((id, socket));
+        if strangers.len() > MAX_STRANGERS
+            && let Some((_, oldest)) = strangers.pop_front()
+        {
+            // It may have closed already.
+            let _ = oldest.shutdown(Shutdown::Both);
+        }
+    }
+
+    fn converse(&self, id: ConnectionId, mut link: Link, role: Role) {
+        while let Ok(request) = link.receive() {
+            let reply = self.reply(id, role, request).unwrap_or_else(|error| {
+                tracing::warn!(?role, "refused a request: {error:#}");
+                Reply::Refused(format!("{error:#}"))
+            });
+            if link.send(&reply).is_err() {
+                break;
+            }
+        }
+        let mut voting = self.voting.lock();
+        if voting.holder.take_if(|holder| *holder == id).is_some() {
+            tracing::warn!("the node's connection has closed");
+            voting.reserved_until = Instant::now();
+        }
+    }
+
+    fn reply(&self, id: ConnectionId, role: Role, request: Request) -> Result<Reply> {
+        match request {
+            Request::Acquire { network, process } => {
+                policy::require(role, Role::Node)?;
+                self.acquire(id, Served { network, process })
+            }
+            Request::List => Ok(Reply::Keys(self.list())),
+            Request::Sign { keys, message } => self.sign(id, role, &keys, &message),
+            Request::Generate(scheme) => {
+                scheme.entry().context("this signer's build does not know the scheme")?;
+                self.change_keys(role, |store| Ok(Reply::Added(listed(&store.generate(scheme)?))))
+            }
+            Request::Import(scheme, seed) => {
+                scheme.entry().context("this signer's build does not know the scheme")?;
+                let secret = SecretKey::from_seed(scheme, &seed);
+                self.change_keys(role, |store| Ok(Reply::Added(listed(&store.import(secret)?))))
+            }
+            Request::Erase(key) => self
+                .change_keys(role, |store| store.erase(&self.find(key)?).map(|()| Reply::Erased)),
+        }
+    }
+
+    /// Gives or renews the lease.
+    fn acquire(&self, id: ConnectionId, asker: Served) -> Result<Reply> {
+        let mut voting = self.voting.lock();
+        let (last, now) = (voting.last_served, Instant::now());
+        let continues = last == Some(asker);
+        if last.is_some_and(|last| last.network != asker.network) {
+            bail!("this signer serves a validator of another network");
+        }
+        if !continues {
+            if last.is_some() && now < voting.reserved_until {
+                return Ok(Reply::Busy);
+            }
+            files::write_json(&served_path(&self.dir), &asker)?;
+            tracing::info!(process = hex::encode(asker.process), "serving another node");
+        }
+        (voting.last_served, voting.holder) = (Some(asker), Some(id));
+        voting.reserved_until = Instant::now() + LEASE;
+        let guarded = if continues { Vec::new() } else { voting.guard.votes().to_vec() };
+        Ok(Reply::Acquired { continues, guarded, keys: Hash::raw(&encode(&self.list())) })
+    }
+
+    fn sign(&self, id: ConnectionId, role: Role, keys: &[Hash], message: &[u8]) -> Result<Reply> {
+        let secrets = keys.iter().map(|&key| Ok(self.find(key)?.secret));
+        let keys = Signer::new(secrets.collect::<Result<Vec<_>>>()?)?;
+        let allowed = policy::check(role, keys.suite(), message)?;
+        if role == Role::Operator {
+            return Ok(Reply::Signed(keys.sign_encoded(message)?.0));
+        }
+        let mut voting = self.voting.lock();
+        ensure!(voting.holder == Some(id), "this is not the node that is served");
+        let is_own_network = voting.last_served.is_some_and(|last| last.network == allowed.network);
+        ensure!(is_own_network, "the statement is for another network");
+        let signatures = match allowed.vote {
+            Some(statement) => voting.guard.sign(statement, message, &keys)?,
+            None => keys.sign_encoded(message)?,
+        };
+        Ok(Reply::Signed(signatures.0))
+    }
+
+    fn list(&self) -> Vec<Listed> {
+        self.keys.read().iter().map(listed).collect()
+    }
+
+    fn find(&self, fingerprint: Hash) -> Result<KeyFile> {
+        let keys = self.keys.read();
+        let found = keys.iter().find(|key| key.secret.public().fingerprint() == fingerprint);
+        found.cloned().with_context(|| format!("the signer has no key {fingerprint:.16}"))
+    }
+
+    fn change_keys(
+        &self,
+        role: Role,
+        change: impl FnOnce(&dyn KeyStore) -> Result<Reply>,
+    ) -> Result<Reply> {
+        policy::require(role, Role::Operator)?;
+        let store = self.store.lock();
+        let reply = change(store.as_ref())?;
+        let keys = store.list()?;
+        tracing::info!(keys = keys.len(), "the keys have changed");
+        *self.keys.write() = keys;
+        Ok(reply)
+    }
+}
+
+fn served_path(dir: &Path) -> PathBuf {
+    dir.join("served.json")
+}
+
+fn listed(key: &KeyFile) -> Listed {
+    Listed {
+        name: key.path.display().to_string(),
+        number: key.number,
+        key: key.secret.public().clone(),
+    }
+}

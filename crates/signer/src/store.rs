@@ -1,0 +1,79 @@
+//! The places where keys are kept, behind one interface.
+
+use std::env;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::Result;
+use keyturn_crypto::{Keyring, Scheme, SecretKey};
+use keyturn_files::{KeyDir, KeyFile};
+
+use crate::client::Client;
+use crate::token::Token;
+use crate::{Credential, OPERATOR_CREDENTIAL_VARIABLE, TokenSettings};
+
+/// Key files, a token or a signer. Sign with its keys through
+/// [`try_signing`](keyturn_crypto::try_signing).
+pub trait KeyStore: Send + Sync {
+    /// Every key, by scheme and number.
+    fn list(&self) -> Result<Vec<KeyFile>>;
+
+    /// Makes a key, which is durable when this returns.
+    fn generate(&self, scheme: Scheme) -> Result<KeyFile>;
+
+    fn import(&self, secret: SecretKey) -> Result<KeyFile>;
+
+    fn erase(&self, key: &KeyFile) -> Result<()>;
+
+    fn keyring(&self) -> Result<Keyring> {
+        Ok(Keyring(self.list()?.into_iter().map(|key| key.secret).collect()))
+    }
+}
+
+impl KeyStore for KeyDir {
+    fn list(&self) -> Result<Vec<KeyFile>> {
+        Ok(Self::list(self)?)
+    }
+
+    fn generate(&self, scheme: Scheme) -> Result<KeyFile> {
+        self.import(SecretKey::generate(scheme))
+    }
+
+    fn import(&self, secret: SecretKey) -> Result<KeyFile> {
+        Ok(self.add(secret)?)
+    }
+
+    fn erase(&self, key: &KeyFile) -> Result<()> {
+        Ok(Self::erase(self, key)?)
+    }
+}
+
+/// The keys of a signer's directory or a wallet: in the token that it names, or else in its `keys/`.
+pub fn local_store(dir: &Path) -> Result<Arc<dyn KeyStore>> {
+    match TokenSettings::read(dir)? {
+        Some(settings) => Ok(Arc::new(Token::open(&settings)?)),
+        None => files_of(dir),
+    }
+}
+
+/// The keys of a validator's home: in the signer that it names, or else in its `keys/`.
+pub fn store_of_home(home: &Path) -> Result<Arc<dyn KeyStore>> {
+    let Some(own) = Credential::of_home(home)? else { return files_of(home) };
+    let named = env::var_os(OPERATOR_CREDENTIAL_VARIABLE).filter(|paths| !paths.is_empty());
+    let Some(paths) = named else { return Ok(Arc::new(Client::for_commands(own))) };
+    // An operator with several validators names several files, and each home takes its own signer's.
+    let named = env::split_paths(&paths).map(|path: PathBuf| Credential::read(&path));
+    let named = named.collect::<Result<Vec<_>, _>>()?;
+    let address = &own.address;
+    let credential = named.into_iter().find(|named| named.address == *address);
+    let other = || {
+        anyhow::anyhow!(
+            "{OPERATOR_CREDENTIAL_VARIABLE} names no credential for the signer at {address}"
+        )
+    };
+    Ok(Arc::new(Client::for_commands(credential.ok_or_else(other)?)))
+}
+
+fn files_of(dir: &Path) -> Result<Arc<dyn KeyStore>> {
+    Ok(Arc::new(KeyDir::from_environment(dir.join("keys"))?))
+}

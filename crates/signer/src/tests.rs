@@ -1,0 +1,189 @@
+//! A signer on a loopback port, and what it gives each kind of client.
+
+use std::io::Write;
+use std::net::{TcpListener, TcpStream};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use keyturn_chain::control::{Author, ProposalId, Request};
+use keyturn_chain::{Ballot, Height, Round, Statement, ValidatorId, Vote};
+use keyturn_crypto::{Hash, Keyring, Scheme, SecretKey, Signer, Suite, Unsigned, try_signing};
+use tempfile::TempDir;
+
+use crate::client::Client;
+use crate::guard::Guard;
+use crate::{Credential, KeyStore, Lease, Renewal, Role, Server};
+
+const NETWORK: Hash = Hash([1; 32]);
+const ME: ValidatorId = ValidatorId(7);
+const A: Hash = Hash([0xa; 32]);
+const B: Hash = Hash([0xb; 32]);
+
+/// A signer with a hybrid pair of keys, which runs until the tests end.
+struct Running(TempDir);
+
+impl Running {
+    fn new() -> Self {
+        let (dir, listener) = (TempDir::new().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        Server::init(dir.path(), &listener.local_addr().unwrap().to_string(), None).unwrap();
+        let server = Server::open(dir.path()).unwrap();
+        thread::spawn(move || server.serve(&listener));
+        let running = Self(dir);
+        for &scheme in Suite::HYBRID.schemes() {
+            running.client(Role::Operator).generate(scheme).unwrap();
+        }
+        running
+    }
+
+    fn credential(&self, role: Role) -> Credential {
+        Credential::read(&role.file_in(self.0.path())).unwrap()
+    }
+
+    fn client(&self, role: Role) -> Client {
+        Client::for_commands(self.credential(role))
+    }
+
+    fn lease(&self) -> Lease {
+        Lease::new(self.credential(Role::Node), NETWORK, ME)
+    }
+}
+
+/// Asks until `lease` is served, and gives the keys and the guard's votes.
+fn take(lease: &mut Lease) -> (Keyring, Vec<Vote>) {
+    let started = Instant::now();
+    loop {
+        if let Renewal::Taken(keyring, votes) = lease.renew().unwrap() {
+            return (keyring, votes);
+        }
+        assert!(started.elapsed() < Duration::from_secs(60));
+        thread::sleep(Duration::from_millis(20));
+    }
+}
+
+fn of_suite(keyring: &Keyring, suite: Suite) -> Signer {
+    Signer::new(keyring.0.iter().filter(|key| suite.contains(key.public().scheme)).cloned())
+        .unwrap()
+}
+
+fn at(height: u64, round: u32, ballot: Ballot) -> Statement {
+    Statement { height: Height(height), round: Round(round), ballot }
+}
+
+fn vote(keys: &Signer, statement: Statement) -> Result<Vote, Unsigned> {
+    try_signing(|| Vote::sign(&NETWORK, Hash::default(), statement, ME, keys))
+}
+
+fn refusal<T: std::fmt::Debug>(result: Result<T, Unsigned>) -> String {
+    result.unwrap_err().0
+}
+
+#[test]
+fn the_guard_refuses_only_equivocation_under_any_scheme() {
+    let signer = Running::new();
+    let (keyring, _) = take(&mut signer.lease());
+    let [hybrid, lattice] = [Suite::HYBRID, Suite::LATTICE].map(|suite| of_suite(&keyring, suite));
+    let first = vote(&hybrid, at(10, 2, Ballot::Prepare(A))).unwrap();
+    for allowed in
+        [at(10, 2, Ballot::Commit(A)), at(10, 1, Ballot::Skip), at(9, 0, Ballot::Prepare(B))]
+    {
+        vote(&hybrid, allowed).unwrap();
+    }
+    // ML-DSA is randomized, so only a stored signature is the same twice.
+    assert_eq!(vote(&hybrid, first.statement).unwrap(), first);
+    assert_eq!(vote(&lattice, first.statement).unwrap().signatures.0.len(), 3309);
+    for keys in [&hybrid, &lattice] {
+        for conflicting in
+            [at(10, 2, Ballot::Prepare(B)), at(10, 2, Ballot::Skip), at(9, 0, Ballot::Prepare(A))]
+        {
+            assert!(refusal(vote(keys, conflicting)).contains("conflicts"));
+        }
+    }
+    assert!(refusal(vote(&hybrid, at(8, 0, Ballot::Skip))).contains("forgotten height 8"));
+}
+
+#[test]
+fn the_guard_outlasts_its_process_and_is_missed_if_it_is_gone() {
+    let dir = TempDir::new().unwrap();
+    let keys = Signer::from(SecretKey::generate(Scheme::ML_DSA_65));
+    let sign = |statement, message: &[u8]| Guard::open(dir.path())?.sign(statement, message, &keys);
+    Guard::init(dir.path()).unwrap();
+    let first = sign(at(5, 0, Ballot::Commit(A)), b"commit").unwrap();
+    sign(at(6, 0, Ballot::Prepare(B)), b"next").unwrap();
+    assert_eq!(sign(at(5, 0, Ballot::Commit(A)), b"commit").unwrap(), first);
+    assert!(sign(at(5, 0, Ballot::Skip), b"skip").is_err());
+
+    std::fs::remove_file(keyturn_store::SigningRecord::path(dir.path())).unwrap();
+    for _ in 0..2 {
+        assert!(sign(at(5, 0, Ballot::Skip), b"skip").unwrap_err().to_string().contains("missing"));
+    }
+}
+
+#[test]
+fn each_credential_obtains_only_its_own_kinds_of_statement() {
+    let signer = Running::new();
+    let nodes = of_suite(&take(&mut signer.lease()).0, Suite::HYBRID);
+    let operators = of_suite(&signer.client(Role::Operator).keyring().unwrap(), Suite::HYBRID);
+    let author = |keys: &Signer| Author {
+        network: NETWORK,
+        validator: ME,
+        sequence: 0,
+        suite: Suite::HYBRID,
+        signer: keys.clone(),
+    };
+    let approve = |keys| try_signing(|| author(keys).sign(Request::Approve(ProposalId([0; 32]))));
+    let ready = |keys| try_signing(|| author(keys).ready(None, Height(10), keys));
+    let register = |keys| try_signing(|| author(keys).register(&keys.secrets()[1]));
+
+    for control in [ready(&nodes), approve(&operators), register(&operators)] {
+        control.unwrap().verify(&NETWORK, &nodes.keys()).unwrap();
+    }
+    for refused in [approve(&nodes), register(&nodes)] {
+        assert!(refusal(refused).contains("operator's credential"));
+    }
+    assert!(refusal(vote(&operators, at(1, 0, Ballot::Skip))).contains("node's credential"));
+    let elsewhere = || Vote::sign(&B, Hash::default(), at(1, 0, Ballot::Skip), ME, &nodes);
+    assert!(refusal(try_signing(elsewhere)).contains("another network"));
+    let transfer = [b"\x12keyturn/1/transfer", &NETWORK.0[..], &[2, 0, 0, 0, 1, 2]].concat();
+    for (keys, message) in [(&nodes, &b"raw bytes"[..]), (&operators, b""), (&operators, &transfer)]
+    {
+        assert!(refusal(keys.sign_encoded(message)).contains("statement"));
+    }
+    let node = signer.client(Role::Node);
+    assert!(
+        node.generate(Scheme::ED25519).is_err() && node.erase(&node.list().unwrap()[0]).is_err()
+    );
+}
+
+#[test]
+fn one_node_is_served_at_a_time_and_its_successor_is_given_the_guard() {
+    let signer = Running::new();
+    let (mut active, mut standby) = (signer.lease(), signer.lease());
+    let keys = of_suite(&take(&mut active).0, Suite::HYBRID);
+    let cast = vote(&keys, at(3, 0, Ballot::Prepare(A))).unwrap();
+    assert!(matches!(active.renew().unwrap(), Renewal::Kept(_)));
+    assert!(matches!(standby.renew().unwrap(), Renewal::Busy));
+    let unserved = of_suite(&signer.client(Role::Node).keyring().unwrap(), Suite::HYBRID);
+    assert!(
+        refusal(vote(&unserved, at(3, 1, Ballot::Skip))).contains("not the node that is served")
+    );
+
+    // The active one falls silent with its connection open, as when it is paused.
+    assert_eq!(take(&mut standby).1, [cast]);
+    assert!(refusal(vote(&keys, at(3, 1, Ballot::Skip))).contains("not the node that is served"));
+    assert!(!matches!(active.renew().unwrap(), Renewal::Kept(_)));
+}
+
+#[test]
+fn a_wrong_secret_or_role_gets_nothing_and_idle_strangers_keep_nobody_out() {
+    let signer = Running::new();
+    let genuine = signer.credential(Role::Node);
+    let promoted = Credential { role: Role::Operator, ..genuine.clone() };
+    for credential in [promoted, Credential { secret: [0; 32], ..genuine.clone() }] {
+        let error = Client::for_commands(credential).list().unwrap_err();
+        assert!(format!("{error:#}").contains("does not accept this credential"), "{error:#}");
+    }
+    let mut strangers =
+        Vec::from_iter((0..100).map(|_| TcpStream::connect(&genuine.address).unwrap()));
+    strangers[99].write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
+    assert_eq!(signer.client(Role::Node).list().unwrap().len(), 2);
+}

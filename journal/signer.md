@@ -1,0 +1,41 @@
+# Keys outside the node
+
+**Problem.** A bank will not keep a validator's keys in files on a machine that faces the network, and a standby with a copy of those
+files is a second validator that can equivocate.
+
+## What travels
+
+| Option | Outcome |
+|---|---|
+| A request type for each kind of statement | It repeats nine structures that live in four crates, and each must encode exactly as the original does |
+| **The bytes that are signed, which the signer decodes** | Chosen. They start with the name of their kind, so the signer has one table of kinds and roles, and decodes the two on which it decides: votes and control messages |
+
+A key in a signer or a token is a `SecretKey` like any other, so consensus, the mesh, readiness and the operators' commands have one path.
+The cost is that signing can now fail. Making every constructor of a signed value return an error would have touched several hundred
+calls, nearly all with keys in memory. `try_signing` wraps the dozen that can meet a remote key, and a failure outside it panics.
+
+## The guard and the standby
+
+The guard is the node's own signing record, opened by the signer: it already keeps two heights, survives torn writes and notices damage.
+
+A standby that is given the lease restarts by `exec`. Joining in place would have needed a second way into the rules for a returning
+validator, which are the hardest ones. The node that loses the lease restarts too, so that its links stop counting as the validator's.
+
+Four validators on one busy machine, a block every 100 ms, one run. The time runs from the fault until two more blocks have committed
+with the standby voting:
+
+| The active node is | The chain moves without it | The chain needs it |
+|---|---|---|
+| Killed | 0.7 s | 3.0 s |
+| Paused | 2.5 s | 5.5 s |
+| Cut off from the signer | 2.7 s | 5.4 s |
+
+A silent fault costs the lease of 2 s, and a stalled chain the 2.2 s that any restarted node waits before it trusts its record.
+
+**What went wrong.** A signature that failed left the core without keys until the next height, which in a stall never comes. The node now
+hands its keys in again after any failure. And a standby is not vouched for as caught up while the chain has no weight to spare, since
+its own validator's answer does not count for it. It still takes over.
+
+**A cost that remains.** The signer syncs a vote before the node does. A node that dies between the two finds a vote in the guard that its
+record lacks, and counts as having a lost record, though only for that height's certificates. If a third of the weight loses power in those
+milliseconds together, their operators must run `resume`.
