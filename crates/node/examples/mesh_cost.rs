@@ -1,14 +1,19 @@
-//! Measures what the mesh costs one node: `mesh_cost [PEERS] [MESSAGE_BYTES] [MESSAGES_A_FLUSH]`.
+//! Measures what the mesh costs one node: `mesh_cost [PEERS] [VOTE_BYTES]`.
 //!
-//! The node links to all its peers, which run on other threads and answer each broadcast with a
-//! message of the same size. On loopback a write also pays for the receiver's side of TCP.
+//! The node links to all its peers, which run on other threads and answer each of its votes with
+//! one of theirs. On loopback a write also pays for the receiver's side of TCP.
 
 use std::net::{Ipv4Addr, TcpListener};
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use keyturn_chain::{Founder, Genesis, Height, ValidatorId, Weight};
-use keyturn_crypto::{Keyring, Scheme, SecretKey, Signer};
+use keyturn_chain::{
+    AccountId, Action, Amount, Ballot, Founder, Genesis, Height, Order, Reference, Round,
+    Statement, Transfer, ValidatorId, Vote, Weight,
+};
+use keyturn_crypto::{Keyring, Scheme, SecretKey, Signatures, Signer};
+use keyturn_ledger::Bundle;
 use keyturn_node::home::PeerAddress;
 use keyturn_node::mesh::{Credentials, Encoded, Mesh, News};
 use keyturn_protocol::{Consensus, Message, To};
@@ -20,9 +25,8 @@ const EVERYONE: To = To::Validators { first: None };
 
 fn main() -> anyhow::Result<()> {
     let argument = |place, usual| std::env::args().nth(place).map_or(Ok(usual), |it| it.parse());
-    let (peers, bytes, burst) = (argument(1, 149)?, argument(2, 3400)?, argument(3, 1)?);
-    let message =
-        Message::Consensus(Consensus::Holding { height: Height(0), batches: vec![7; bytes / 8] });
+    let (peers, bytes) = (argument(1, 149)?, argument(2, 3400)?);
+    let (vote, batch) = (vote_of(bytes), Encoded::new(&batch_of(10 * bytes)));
     let keys = |_| Signer::new([Scheme::ED25519, Scheme::ML_DSA_65].map(SecretKey::generate));
     let signers = (0..=peers).map(keys).collect::<Result<Vec<_>, _>>()?;
     let founders =
@@ -44,7 +48,7 @@ fn main() -> anyhow::Result<()> {
     let (mut others, addresses): (Vec<_>, Vec<_>) = others.collect::<Result<_, _>>()?;
     while !others.is_empty() {
         let some = others.split_off(others.len().saturating_sub(peers.div_ceil(PEER_THREADS)));
-        let answer = Encoded::new(&message);
+        let answer = Encoded::new(&vote);
         std::thread::spawn(move || answer_for_ever(some, &answer));
     }
 
@@ -68,28 +72,57 @@ fn main() -> anyhow::Result<()> {
     }
     println!("idle: {:.2?} a second", lap(&mut cpu) / 2);
 
+    let await_answers = |mesh: &mut Mesh| {
+        let mut news = Vec::new();
+        while news.iter().filter(|it| is_vote(it)).count() < peers {
+            mesh.poll(Duration::MAX, &mut news)?;
+        }
+        std::io::Result::Ok(())
+    };
     let (mut sending, mut receiving) = (Duration::ZERO, Duration::ZERO);
     for _ in 0..ROUNDS {
-        (0..burst).for_each(|_| mesh.send(EVERYONE, &Encoded::new(&message)));
+        mesh.send(EVERYONE, &Encoded::new(&vote));
         mesh.flush();
         sending += lap(&mut cpu);
-        let mut answers = 0;
-        while answers < peers * burst {
-            answers += news.drain(..).filter(|it| matches!(it, News::Message(..))).count();
-            mesh.poll(
-                if answers < peers * burst { Duration::MAX } else { Duration::ZERO },
-                &mut news,
-            )?;
-        }
+        await_answers(&mut mesh)?;
         receiving += lap(&mut cpu);
     }
-    let messages = (ROUNDS * peers * burst) as u32;
-    println!(
-        "a message of {bytes} bytes: {:.1?} to send, {:.1?} to receive",
-        sending / messages,
-        receiving / messages
-    );
+    let [sending, receiving] = [sending, receiving].map(|it| it / (ROUNDS * peers) as u32);
+    println!("a vote of {bytes} bytes: {sending:.1?} to send, {receiving:.1?} to receive");
+
+    mesh.set_uplink(NonZeroU32::new(1000));
+    let mut quickest = Duration::MAX;
+    for _ in 0..ROUNDS {
+        mesh.send(EVERYONE, &batch);
+        mesh.flush();
+        let began = Instant::now();
+        mesh.send(EVERYONE, &Encoded::new(&vote));
+        await_answers(&mut mesh)?;
+        quickest = quickest.min(began.elapsed());
+        while !mesh.is_flushed() {
+            mesh.poll(Duration::from_millis(1), &mut news)?;
+        }
+    }
+    println!("just after a batch of ten times that, at 1 Gbit/s: all answer in {quickest:.0?}");
     Ok(())
+}
+
+fn vote_of(bytes: usize) -> Message {
+    let statement = Statement { height: Height(1), round: Round(0), ballot: Ballot::Skip };
+    let (signer, signatures) = (ValidatorId(0), Signatures(vec![7; bytes]));
+    Message::Consensus(Consensus::Vote(Vote { statement, signer, signatures }))
+}
+
+fn batch_of(bytes: usize) -> Message {
+    let (sender, reference) = (AccountId([1; 32]), Reference([2; 16]));
+    let action = Action::Pay { receiver: sender, amount: Amount(1) };
+    let order = Order { sender, reference, last_valid: Height(1), action };
+    let transfers = vec![Transfer { order, signatures: Signatures(vec![7; bytes]) }];
+    Message::Consensus(Consensus::Forward(Bundle { controls: Vec::new(), transfers }))
+}
+
+fn is_vote(news: &News) -> bool {
+    matches!(news, News::Message(_, Message::Consensus(Consensus::Vote(_)), _))
 }
 
 fn answer_for_ever(mut meshes: Vec<Mesh>, answer: &Encoded) -> std::io::Result<()> {
@@ -97,9 +130,7 @@ fn answer_for_ever(mut meshes: Vec<Mesh>, answer: &Encoded) -> std::io::Result<(
     loop {
         for mesh in &mut meshes {
             mesh.poll(Duration::ZERO, &mut news)?;
-            news.drain(..)
-                .filter(|it| matches!(it, News::Message(..)))
-                .for_each(|_| mesh.send(EVERYONE, answer));
+            news.drain(..).filter(is_vote).for_each(|_| mesh.send(EVERYONE, answer));
             mesh.flush();
         }
         std::thread::sleep(Duration::from_millis(2));

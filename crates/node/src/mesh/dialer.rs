@@ -31,6 +31,7 @@ pub enum Origin {
 }
 
 /// What the mesh is linked to now.
+#[derive(Default)]
 pub struct Linked {
     pub instances: HashSet<Instance>,
     pub validators: HashSet<ValidatorId>,

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use keyturn_chain::{Format, ValidatorId, decode};
 use keyturn_crypto::Hash;
-use keyturn_protocol::{Cargo, Message};
+use keyturn_protocol::{Cargo, Consensus, Message};
 
 use super::board::Condition;
 use super::directory::Announcement;
@@ -47,7 +47,7 @@ pub struct Hello {
 pub enum Kind {
     Signal,
     Message,
-    /// A part of a bulk message. Other frames may come between its parts.
+    /// A part of a long message. Other frames may come between its parts.
     Piece,
     LastPiece,
 }
@@ -61,20 +61,49 @@ impl Kind {
     }
 }
 
+/// A message's place among the others that wait for a link.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Precedence {
+    /// Keeps its order with all but bulk messages.
+    InTurn,
+    /// The same, in a frame of its own kind.
+    Signal,
+    /// Goes before transfers.
+    Vote,
+    /// A batch, or a bundle for one. A draft that names it must not come first.
+    Transfers,
+    /// Goes only while nothing else waits.
+    Bulk,
+}
+
+impl Precedence {
+    /// Whether a later vote waits for it.
+    pub fn is_fixed(self) -> bool {
+        matches!(self, Self::InTurn | Self::Signal | Self::Vote)
+    }
+}
+
 /// A message that is encoded once, for any number of links.
 #[derive(Debug, Clone)]
 pub struct Encoded {
-    /// A whole frame, or for a bulk message the bytes that its pieces will carry.
     pub(super) bytes: Bytes,
-    pub(super) bulk: bool,
+    pub(super) precedence: Precedence,
     /// A link of an earlier dialect goes without it.
     pub(super) dialect: Dialect,
 }
 
 impl Encoded {
     pub fn new(message: &Message) -> Self {
+        let precedence = match message {
+            _ if message.is_bulk() => Precedence::Bulk,
+            Message::Consensus(Consensus::Vote(_)) => Precedence::Vote,
+            Message::Consensus(Consensus::Batch(_) | Consensus::Forward(_)) => {
+                Precedence::Transfers
+            }
+            _ => Precedence::InTurn,
+        };
         let is_old = message.is_understood_by_release_1();
-        Self::of(message, message.is_bulk()).needing(if is_old {
+        Self::with(message, precedence).needing(if is_old {
             Dialect::First
         } else {
             Dialect::Second
@@ -83,12 +112,17 @@ impl Encoded {
 
     /// Sends `value` in a message's place, whether or not it is one.
     pub fn of(value: &impl BorshSerialize, bulk: bool) -> Self {
-        let bytes = frame(Kind::Message, value);
-        Self {
-            bytes: if bulk { bytes.slice(HEAD_BYTES..) } else { bytes },
-            bulk,
-            dialect: Dialect::First,
-        }
+        Self::with(value, if bulk { Precedence::Bulk } else { Precedence::InTurn })
+    }
+
+    pub(super) fn signal(signal: &Signal) -> Self {
+        Self::with(signal, Precedence::Signal)
+    }
+
+    pub(super) fn with(value: &impl BorshSerialize, precedence: Precedence) -> Self {
+        let mut bytes = Vec::with_capacity(borsh::object_length(value).expect("it has a length"));
+        value.serialize(&mut bytes).expect("a vector takes every write");
+        Self { bytes: bytes.into(), precedence, dialect: Dialect::First }
     }
 
     /// Keeps the message from links that do not understand `dialect`.
@@ -99,18 +133,6 @@ impl Encoded {
     pub fn bytes(&self) -> usize {
         self.bytes.len()
     }
-
-    pub(super) fn signal(signal: &Signal) -> Self {
-        Self { bytes: frame(Kind::Signal, signal), bulk: false, dialect: Dialect::First }
-    }
-}
-
-fn frame(kind: Kind, value: &impl BorshSerialize) -> Bytes {
-    let length = borsh::object_length(value).expect("a message has a length");
-    let mut bytes = Vec::with_capacity(HEAD_BYTES + length);
-    bytes.extend(kind.head(length));
-    value.serialize(&mut bytes).expect("a vector takes every write");
-    bytes.into()
 }
 
 #[derive(Debug)]
@@ -131,7 +153,7 @@ impl Incoming {
 pub struct Deframer {
     /// The start of a frame.
     partial: Vec<u8>,
-    /// The pieces so far of a bulk message.
+    /// The pieces so far of a long message.
     bulk: Vec<u8>,
 }
 
@@ -148,6 +170,10 @@ impl Deframer {
                 continue;
             }
             let length = parse_head(&self.partial)?.map_or(0, |(_, length)| length);
+            // A length is the peer's word, so it earns only so much room in advance.
+            self.partial.reserve_exact(
+                (HEAD_BYTES + length.min(PIECE_BYTES)).saturating_sub(self.partial.len()),
+            );
             let wanted = HEAD_BYTES + length - self.partial.len();
             let (taken, rest) = bytes.split_at(wanted.min(bytes.len()));
             self.partial.extend_from_slice(taken);

@@ -9,7 +9,6 @@ use keyturn_protocol::Peer;
 use rand::seq::IteratorRandom;
 
 use super::Mesh;
-use super::board::Condition;
 use super::dialer::{Linked, Origin};
 use super::directory::{Announcement, Directory, Source, Whereabouts};
 use super::fault::Fault;
@@ -23,7 +22,7 @@ use crate::home::PeerAddress;
 pub struct Discovery {
     /// The address to announce. Without one, it is this end's of the first link to a validator.
     own_address: Option<PeerAddress>,
-    own: Option<Announcement>,
+    pub own: Option<Announcement>,
     ticks_to_ask: u32,
 }
 
@@ -59,7 +58,7 @@ impl Mesh {
         self.discovery.is_some() && member.is_some()
     }
 
-    pub(super) fn linked(&self) -> Linked {
+    pub(super) fn survey(&self) -> Linked {
         let validators: HashSet<_> = self.linked_validators().collect();
         let lacks_a_validator = self.others().any(|id| !validators.contains(&id));
         Linked {
@@ -82,29 +81,35 @@ impl Mesh {
     }
 
     /// The work of one tick.
-    pub(super) fn gossip(&mut self, linked: &Linked) {
+    pub(super) fn gossip(&mut self) {
         let configured = self.board.configured.lock().take();
         if let Some(configured) = configured {
             self.configured = configured;
             self.retarget();
         }
-        let listeners: Vec<_> = (self.routes.range(..Peer::Guest(0)).flat_map(|(_, ids)| ids))
-            .filter(|id| self.links[id].dialect() >= Dialect::Second)
-            .copied()
-            .collect();
-        self.sign_address(&listeners);
-        self.tell(&listeners);
-        self.ask_for_addresses(&listeners, linked);
+        self.use_learned();
+        self.sign_address();
+        self.ask_for_addresses();
+    }
+
+    /// The links to validators that understand addresses.
+    fn listeners(&self) -> impl Iterator<Item = LinkId> {
+        let ids = self.routes.range(..Peer::Guest(0)).flat_map(|(_, ids)| ids).copied();
+        ids.filter(|id| self.links[id].dialect() >= Dialect::Second)
     }
 
     /// Signs this node's address, at the start and again under new keys.
-    fn sign_address(&mut self, listeners: &[LinkId]) {
+    fn sign_address(&mut self) {
+        let local = || {
+            let local = self.listeners().filter_map(|id| self.links[&id].channel.local_ip());
+            Some(
+                SocketAddr::new(local.min_by_key(|ip| ip.is_loopback())?, self.address.port())
+                    .into(),
+            )
+        };
+        let address = self.discovery.as_ref().and_then(|it| it.own_address.clone().or_else(local));
         let (Some(discovery), Some(prover)) = (&mut self.discovery, &self.prover) else { return };
-        if discovery.own_address.is_none() {
-            let local = listeners.iter().filter_map(|id| self.links[id].channel.local_ip());
-            let local = local.min_by_key(|ip| ip.is_loopback());
-            discovery.own_address = local.map(|ip| SocketAddr::new(ip, self.address.port()).into());
-        }
+        discovery.own_address = address;
         if let Some(address) = &discovery.own_address
             && discovery.own.as_ref().is_none_or(|own| own.keys != prover.keys)
         {
@@ -114,35 +119,15 @@ impl Mesh {
         }
     }
 
-    /// Sends each validator this node's condition and address, unless it has them.
-    fn tell(&mut self, listeners: &[LinkId]) {
-        let condition = Condition::of_this_build(*self.board.trouble.lock());
-        let own = self.discovery.as_ref().and_then(|discovery| discovery.own.clone());
-        for &id in listeners {
-            self.step(id, |mesh, id| {
-                let link = mesh.link(id)?;
-                if link.told_condition.replace(condition) != Some(condition) {
-                    link.signal(&Signal::Condition(condition));
-                }
-                if let Some(own) = &own
-                    && link.told_address.replace(own.keys) != Some(own.keys)
-                {
-                    link.signal(&Signal::Address(own.clone()));
-                }
-                Ok(())
-            });
-        }
-    }
-
-    fn ask_for_addresses(&mut self, listeners: &[LinkId], linked: &Linked) {
+    fn ask_for_addresses(&mut self) {
         let Some(discovery) = &mut self.discovery else { return };
         discovery.ticks_to_ask = discovery.ticks_to_ask.checked_sub(1).unwrap_or(ASK_TICKS);
-        if discovery.ticks_to_ask > 0 || !linked.lacks_a_validator {
+        if discovery.ticks_to_ask > 0 || !self.linked.lacks_a_validator {
             return;
         }
-        let missing = self.others().filter(|id| !linked.validators.contains(id));
+        let missing = self.others().filter(|id| !self.linked.validators.contains(id));
         let wanted = missing.map(|id| (id, self.directory.time_of(id))).collect();
-        if let Some(&id) = listeners.iter().choose(&mut rand::rng()) {
+        if let Some(id) = self.listeners().choose(&mut rand::rng()) {
             let ask = Signal::WantAddresses(wanted);
             self.step(id, |mesh, id| mesh.link(id).map(|link| link.signal(&ask)));
         }
@@ -165,7 +150,7 @@ impl Mesh {
     }
 
     /// Acts once a tick on all the addresses that came in during it.
-    pub(super) fn use_learned(&mut self) {
+    fn use_learned(&mut self) {
         if std::mem::take(&mut self.has_learned) {
             *self.board.learned.lock() = Some(self.directory.addresses().clone());
             self.retarget();

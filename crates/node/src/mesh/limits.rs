@@ -55,7 +55,9 @@ pub const DEAR_STEPS_A_TURN: usize = 4;
 pub const READ_BYTES: usize = 128 << 10;
 /// The most that one link writes before the others get a turn.
 pub const WRITE_BYTES: usize = 256 << 10;
-/// The most of a bulk message that a vote waits for, besides [`UNSENT_BYTES`] in the kernel.
+/// What may go along with a vote, and so delay it for the peers that follow.
+pub const WITH_A_VOTE_BYTES: usize = 8 << 10;
+/// The most of a long message that a vote waits for, besides [`UNSENT_BYTES`] in the kernel.
 pub const PIECE_BYTES: usize = 32 << 10;
 pub const UNSENT_BYTES: u32 = 64 << 10;
 pub const MAX_SIGNAL_BYTES: usize = 32 << 10;

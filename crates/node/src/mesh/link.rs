@@ -12,6 +12,7 @@ use mio::{Interest, Registry, Token};
 use super::board::Condition;
 use super::channel::Channel;
 use super::dialer::TargetId;
+use super::directory::Announcement;
 use super::fault::Fault;
 use super::frame::{Encoded, Signal};
 use super::identity::{Credentials, End, Identity, Prover, Side};
@@ -36,13 +37,15 @@ pub struct Link {
     /// The bytes that may be read before the next tick.
     pub credit: isize,
     pub age_ticks: u32,
+    /// Whether it carries what is sent to its peer.
+    pub is_routed: bool,
     /// When the first flight of the handshake left, which gives the first round trip.
     pub first_write: Option<Instant>,
     /// Set once the handshake is done.
     pub session: Option<Session>,
     /// What this node last said of itself, and the keys under which it last announced its address.
-    pub told_condition: Option<Condition>,
-    pub told_address: Option<Hash>,
+    told_condition: Option<Condition>,
+    told_address: Option<Hash>,
 }
 
 pub struct Session {
@@ -93,6 +96,7 @@ impl Link {
             allowance: Allowance::STRANGER,
             credit: Allowance::STRANGER.bytes_a_second as isize,
             age_ticks: 0,
+            is_routed: false,
             first_write: None,
             session: None,
             told_condition: None,
@@ -154,6 +158,22 @@ impl Link {
             self.signal(&Signal::Ping);
         }
         Ok(())
+    }
+
+    /// Tells a validator this node's condition and address, unless it has them.
+    pub fn tell(&mut self, condition: Condition, address: Option<&Announcement>) {
+        let is_validator = matches!(self.peer(), Some(Peer::Validator(_)));
+        if !(self.is_routed && is_validator && self.dialect() >= Dialect::Second) {
+            return;
+        }
+        if self.told_condition.replace(condition) != Some(condition) {
+            self.signal(&Signal::Condition(condition));
+        }
+        if let Some(address) = address
+            && self.told_address.replace(address.keys) != Some(address.keys)
+        {
+            self.signal(&Signal::Address(address.clone()));
+        }
     }
 
     pub fn has_proof_work(&self, credentials: &Credentials, prover: Option<&Prover>) -> bool {

@@ -18,6 +18,7 @@ mod process;
 mod pulse;
 mod resolver;
 mod routes;
+mod sending;
 mod session;
 #[cfg(test)]
 mod tests;
@@ -28,14 +29,13 @@ mod uplink;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
-use std::ops::RangeBounds;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
 pub use board::{Board, Condition, Contact};
-use dialer::{Dialer, FIRST_TARGET, TargetId};
+use dialer::{Dialer, FIRST_TARGET, Linked, TargetId};
 use directory::Directory;
 use fault::Fault;
 pub use frame::Encoded;
@@ -45,7 +45,7 @@ pub use identity::Credentials;
 use identity::Prover;
 use keyturn_chain::{Committee, Genesis};
 use keyturn_crypto::Keyring;
-use keyturn_protocol::{Message, Peer, To};
+use keyturn_protocol::{Message, Peer};
 pub use limits::{Allowance, RECENT_COMMITTEES};
 use limits::{DEAR_STEPS_A_TURN, READ_BYTES, WRITE_BYTES};
 use link::{Link, LinkId};
@@ -99,7 +99,11 @@ pub struct Mesh {
     hellos: u64,
     /// The links that carry what is sent to each peer: one for each of its processes.
     routes: BTreeMap<Peer, Vec<LinkId>>,
+    /// Follows from the routes.
+    linked: Linked,
     to_read: BTreeSet<LinkId>,
+    /// Links that a vote waits for, and then those that anything does.
+    to_vote: VecDeque<LinkId>,
     to_write: VecDeque<LinkId>,
     to_prove: Vec<LinkId>,
     descriptors: Descriptors,
@@ -149,7 +153,9 @@ impl Mesh {
             uplink: Uplink::new(None, Instant::now()),
             hellos: 0,
             routes: BTreeMap::new(),
+            linked: Linked::default(),
             to_read: BTreeSet::new(),
+            to_vote: VecDeque::new(),
             to_write: VecDeque::new(),
             to_prove: Vec::new(),
             descriptors: Descriptors::of_this_process(),
@@ -162,6 +168,7 @@ impl Mesh {
             news: Vec::new(),
         };
         mesh.retarget();
+        mesh.reroute();
         Ok(mesh)
     }
 
@@ -198,67 +205,6 @@ impl Mesh {
         self.prover = self.credentials.prover();
     }
 
-    /// Queues a message for the next flush. A link whose queue is full goes without it.
-    pub fn send(&mut self, to: To, message: &Encoded) {
-        let first_guest = Peer::Guest(0);
-        match to {
-            To::One(peer) => self.send_to(peer..=peer, None, message),
-            To::Guests => self.send_to(first_guest.., None, message),
-            To::Validators { first } => {
-                let first = first.map(Peer::Validator);
-                if let Some(first) = first {
-                    self.send_to(first..=first, None, message);
-                }
-                let queued = self.to_write.len();
-                self.send_to(..first_guest, first, message);
-                self.to_write.make_contiguous()[queued..]
-                    .sort_by_cached_key(|id| self.links[id].place_in_broadcast());
-            }
-        }
-    }
-
-    fn send_to(&mut self, peers: impl RangeBounds<Peer>, but: Option<Peer>, message: &Encoded) {
-        let (mut sent, mut dropped) = (0, 0);
-        let routes = self.routes.range(peers).filter(|(peer, _)| Some(**peer) != but);
-        for id in routes.flat_map(|(_, ids)| ids) {
-            let link = self.links.get_mut(id).expect("a route names a link");
-            if link.dialect() < message.dialect {
-                continue;
-            }
-            if !link.channel.can_write() {
-                self.to_write.push_back(*id);
-            }
-            let is_taken = link.channel.outbox.push(message, link.allowance.queue_bytes);
-            *if is_taken { &mut sent } else { &mut dropped } += 1;
-        }
-        self.counters.sent_messages.fetch_add(sent, Relaxed);
-        self.counters.dropped_messages.fetch_add(dropped, Relaxed);
-    }
-
-    /// Gives each link with something to send one turn at its socket, while the uplink has room.
-    pub fn flush(&mut self) {
-        let mut total = 0;
-        for _ in 0..self.to_write.len() {
-            let now = Instant::now();
-            let room = self.uplink.room(now);
-            let Some(id) = self.to_write.pop_front_if(|_| room > 0) else { break };
-            let Some(link) = self.links.get_mut(&id) else { continue };
-            match link.channel.write(room) {
-                Ok(0) => {}
-                Ok(bytes) => {
-                    total += bytes as u64;
-                    self.uplink.spend(bytes, now);
-                    link.first_write.get_or_insert(now);
-                    if link.channel.can_write() {
-                        self.to_write.push_back(id);
-                    }
-                }
-                Err(error) => self.close(id, error.into()),
-            }
-        }
-        self.counters.sent_bytes.fetch_add(total, Relaxed);
-    }
-
     /// Whether all that was sent is with the kernel.
     pub fn is_flushed(&self) -> bool {
         self.links.values().all(|link| link.channel.is_flushed())
@@ -277,7 +223,11 @@ impl Mesh {
         let is_idle = self.to_read.len() + self.to_prove.len() + self.news.len() == 0;
         let now = Instant::now();
         let to_tick = self.next_tick.saturating_duration_since(now);
-        let to_turn = if self.to_write.is_empty() { to_tick } else { self.uplink.pause(now) };
+        let to_turn = if self.to_vote.len() + self.to_write.len() == 0 {
+            to_tick
+        } else {
+            self.uplink.pause(now)
+        };
         let timeout = if is_idle { patience.min(to_tick).min(to_turn) } else { Duration::ZERO };
         match self.poll.poll(&mut self.events, Some(timeout)) {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),

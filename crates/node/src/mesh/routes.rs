@@ -56,7 +56,10 @@ impl Mesh {
         let validators = routes.range(..Peer::Guest(0)).count();
         self.counters.linked_validators.store(validators as u64, Relaxed);
         self.counters.linked_guests.store((routes.len() - validators) as u64, Relaxed);
+        let routed: HashSet<_> = routes.values().flatten().collect();
+        self.links.iter_mut().for_each(|(id, link)| link.is_routed = routed.contains(id));
         self.routes = routes;
+        self.linked = self.survey();
         let mut contacts = self.board.contacts.lock();
         contacts.values_mut().for_each(|contact| contact.is_linked = false);
         self.linked_validators().for_each(|id| contacts.entry(id).or_default().is_linked = true);

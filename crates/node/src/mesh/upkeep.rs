@@ -1,10 +1,10 @@
 //! The mesh's periodic work, and its door.
 
-use std::collections::HashSet;
 use std::io::ErrorKind;
 use std::time::Instant;
 
 use super::Mesh;
+use super::board::Condition;
 use super::fault::Fault;
 use super::frame::Signal;
 use super::identity::{Credentials, Prover};
@@ -32,22 +32,37 @@ impl Mesh {
     pub(super) fn tick(&mut self) {
         self.next_tick = Instant::now() + TICK;
         self.accepts_left = (self.accepts_left + ACCEPTS_A_TICK).min(ACCEPT_BURST);
-        let routed: HashSet<_> = self.routes.values().flatten().copied().collect();
-        for id in self.links.keys().copied().collect::<Vec<_>>() {
-            self.review(id, |link, credentials, _| link.tick(credentials));
-            if !routed.contains(&id) {
-                self.step(id, Self::retire);
-            }
+        self.gossip();
+        let condition = Condition::of_this_build(*self.board.trouble.lock());
+        let address = self.discovery.as_ref().and_then(|discovery| discovery.own.as_ref());
+        // With hundreds of links each visit misses the cache, so one visit does all that is usual.
+        let (mut failed, mut unrouted, mut has_changed, mut held_bytes) =
+            (vec![], vec![], false, 0);
+        self.to_prove.clear();
+        for (&id, link) in &mut self.links {
+            let (peer, could_write) = (link.peer(), link.channel.can_write());
+            failed.extend(link.tick(&self.credentials).err().map(|fault| (id, fault)));
+            link.tell(condition, address);
+            has_changed |= link.peer() != peer;
+            held_bytes += link.channel.held_bytes();
+            unrouted.extend((!link.is_routed).then_some(id));
+            self.to_read.extend(link.can_read().then_some(id));
+            self.to_write.extend((link.channel.can_write() && !could_write).then_some(id));
+            self.to_prove
+                .extend(link.has_proof_work(&self.credentials, self.prover.as_ref()).then_some(id));
         }
-        self.queue_proofs();
-        self.shed_memory();
-        let linked = self.linked();
-        self.use_learned();
-        self.gossip(&linked);
-        self.dialer.tick(self.poll.registry(), &linked);
+        for (id, fault) in failed {
+            has_changed |= self.remove(id, fault);
+        }
+        if has_changed {
+            self.reroute();
+        }
+        unrouted.into_iter().for_each(|id| self.step(id, Self::retire));
+        self.shed_memory(held_bytes);
+        self.dialer.tick(self.poll.registry(), &self.linked);
     }
 
-    /// A peer's new proof waits for this, so that it costs one verification a tick at most.
+    /// Otherwise a proof waits for the next tick, so that a peer's cost one verification a tick at most.
     pub(super) fn queue_proofs(&mut self) {
         let (credentials, prover) = (&self.credentials, self.prover.as_ref());
         let due = self.links.iter().filter(|(_, link)| link.has_proof_work(credentials, prover));
@@ -82,14 +97,13 @@ impl Mesh {
     /// The two ends may see two links come up in different orders, so the end with the lower
     /// TLS key chooses and the other follows. Each reads on until the other is done.
     fn retire(&mut self, id: LinkId) -> Result<(), Fault> {
-        let is_routed = self.routes.values().any(|ids| ids.contains(&id));
         let own = self.tls.key;
         let link = self.link(id)?;
         let is_drained = link.channel.is_flushed();
         let Some(session) = link.session.as_ref().filter(|it| it.greeting.is_some()) else {
             return Ok(());
         };
-        if is_routed || !is_drained {
+        if link.is_routed || !is_drained {
             return Ok(());
         }
         if session.done_sent {
@@ -110,17 +124,17 @@ impl Mesh {
         oldest.into_iter().for_each(|id| self.close(id, Fault::Full("handshake")));
     }
 
-    fn shed_memory(&mut self) {
-        let known = Allowance::known(&self.genesis, &self.credentials);
-        loop {
-            let held = self.links.iter();
-            let held = held.map(|(id, link)| (link.channel.held_bytes(), *id));
-            let total: usize = held.clone().map(|(bytes, _)| bytes).sum();
-            match held.max() {
-                Some((_, id)) if total > known.held_bytes() => {
-                    self.close(id, Fault::Full("large message"));
-                }
-                _ => return,
+    /// Closes the links that hold most, until all together hold no more than they may.
+    fn shed_memory(&mut self, mut held_bytes: usize) {
+        let most = Allowance::known(&self.genesis, &self.credentials).held_bytes();
+        while held_bytes > most
+            && let Some((bytes, id)) =
+                self.links.iter().map(|(id, it)| (it.channel.held_bytes(), *id)).max()
+        {
+            held_bytes = self.links.values().map(|link| link.channel.held_bytes()).sum();
+            if held_bytes > most {
+                self.close(id, Fault::Full("large message"));
+                held_bytes -= bytes;
             }
         }
     }

@@ -148,9 +148,13 @@ fn hello() -> Encoded {
 
 /// A hello, every sample message and one of several pieces, as a link writes them.
 fn stream() -> Vec<u8> {
-    let (mut outbox, mut stream) = (Outbox::default(), Vec::new());
     let messages = messages().into_iter().map(|message| Encoded::new(&message));
-    for frame in [hello(), Encoded::of(&large(70_000), true)].into_iter().chain(messages) {
+    written([hello(), Encoded::of(&large(70_000), true)].into_iter().chain(messages))
+}
+
+fn written(frames: impl IntoIterator<Item = Encoded>) -> Vec<u8> {
+    let (mut outbox, mut stream) = (Outbox::default(), Vec::new());
+    for frame in frames {
         assert!(outbox.push(&frame, usize::MAX));
     }
     while !outbox.is_empty() {
@@ -201,7 +205,7 @@ fn a_mangled_stream_gets_named_faults_and_no_panic() {
 
 #[test]
 fn another_format_is_refused_by_name() {
-    let mut bytes = hello().bytes.to_vec();
+    let mut bytes = written([hello()]);
     // The version follows the signal's tag.
     bytes[HEAD_BYTES + 1] = 2;
     let fault = Deframer::default().feed(&bytes, &mut Vec::new()).unwrap_err();
@@ -229,9 +233,12 @@ fn a_batch_above_its_lanes_limit_is_refused_at_its_first_bytes() {
     let genesis = genesis("test");
     let allowance = Allowance::known(&genesis, &credentials(&genesis, None));
     let start = |bytes| {
-        let frame = Encoded::new(&Message::Consensus(Consensus::Batch(batch(bytes).into())));
+        let frame = written([Encoded::of(
+            &Message::Consensus(Consensus::Batch(batch(bytes).into())),
+            false,
+        )]);
         let mut deframer = Deframer::default();
-        deframer.feed(&frame.bytes[..HEAD_BYTES + 2], &mut Vec::new()).unwrap();
+        deframer.feed(&frame[..HEAD_BYTES + 2], &mut Vec::new()).unwrap();
         deframer.check(&allowance)
     };
     let limit = largest_batch_bytes();

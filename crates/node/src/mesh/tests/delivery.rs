@@ -1,3 +1,4 @@
+use super::frame::Precedence;
 use super::*;
 
 #[test]
@@ -43,6 +44,44 @@ fn a_vote_overtakes_a_bulk_message_that_has_begun() {
     nodes[0].mesh.send(EVERYONE, &Encoded::new(&numbered(1)));
     run_until(&mut nodes, |nodes| nodes[1].heard.len() == 2);
     assert_eq!(nodes[1].heard, [Some(1), None]);
+}
+
+#[test]
+fn a_vote_overtakes_batches_and_nothing_else_does() {
+    let mut nodes = full_mesh(&[0, 1]);
+    run_until(&mut nodes, |nodes| nodes.iter().all(|node| node.mesh.links.len() == 1));
+    let batch = Message::Consensus(Consensus::Batch(decoding::batch(2 << 20).into()));
+    let vote = |number| Encoded::with(&numbered(number), Precedence::Vote);
+    nodes[0].mesh.send(EVERYONE, &Encoded::new(&batch));
+    nodes[0].mesh.flush();
+    for message in [vote(1), Encoded::new(&numbered(2)), vote(3), Encoded::new(&batch), vote(4)] {
+        nodes[0].mesh.send(EVERYONE, &message);
+    }
+    run_until(&mut nodes, |nodes| nodes[1].heard.len() == 6);
+    assert_eq!(nodes[1].heard, [Some(1), None, Some(2), Some(3), None, Some(4)]);
+    // A batch that comes while history is half sent leaves whole, and both arrive intact.
+    nodes[0].mesh.send(EVERYONE, &Encoded::of(&large(2 << 20), true));
+    nodes[0].mesh.flush();
+    for message in [Encoded::new(&batch), vote(5)] {
+        nodes[0].mesh.send(EVERYONE, &message);
+    }
+    run_until(&mut nodes, |nodes| nodes[1].heard.len() == 9);
+    assert_eq!((&nodes[1].heard[6..], nodes[1].refused()), (&[Some(5), None, None][..], 0));
+}
+
+#[test]
+fn on_a_thin_uplink_a_vote_reaches_every_peer_before_the_batches_that_wait() {
+    let mut nodes = full_mesh(&[0, 1, 2, 3]);
+    run_until(&mut nodes, |nodes| nodes.iter().all(|node| node.mesh.links.len() == 3));
+    nodes[0].mesh.set_uplink(NonZeroU32::new(2));
+    let batch = Message::Consensus(Consensus::Batch(decoding::batch(20_000).into()));
+    nodes[0].mesh.send(EVERYONE, &Encoded::new(&batch));
+    nodes[0].mesh.send(EVERYONE, &Encoded::with(&numbered(1), Precedence::Vote));
+    let heard =
+        |nodes: &[TestNode], what| nodes.iter().filter(|it| it.heard.contains(&what)).count();
+    run_until(&mut nodes, |nodes| heard(nodes, None) > 0);
+    assert_eq!(heard(&nodes, Some(1)), 3);
+    run_until(&mut nodes, |nodes| heard(nodes, None) == 3);
 }
 
 #[test]

@@ -11,7 +11,7 @@ use std::net::{Ipv4Addr, TcpListener};
 
 use keyturn_chain::{Founder, Height, Member, Roster, ValidatorId, Weight};
 use keyturn_crypto::{Scheme, SecretKey, Signer, Suite};
-use keyturn_protocol::Consensus;
+use keyturn_protocol::{Consensus, To};
 
 use super::*;
 

@@ -1,0 +1,119 @@
+//! From a message to the sockets: which links get it, and in what order they are written to.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::ops::RangeBounds;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use keyturn_protocol::{Peer, To};
+
+use super::Mesh;
+use super::channel::Channel;
+use super::frame::{Encoded, Precedence};
+use super::limits::WITH_A_VOTE_BYTES;
+use super::link::LinkId;
+
+impl Mesh {
+    /// Queues a message for the next flush. A link whose queue is full goes without it.
+    pub fn send(&mut self, to: To, message: &Encoded) {
+        let first_guest = Peer::Guest(0);
+        match to {
+            To::One(peer) => self.send_to(peer..=peer, None, message),
+            To::Guests => self.send_to(first_guest.., None, message),
+            To::Validators { first } => {
+                let first = first.map(Peer::Validator);
+                if let Some(first) = first {
+                    self.send_to(first..=first, None, message);
+                }
+                self.send_to(..first_guest, first, message);
+            }
+        }
+    }
+
+    fn send_to(&mut self, peers: impl RangeBounds<Peer>, but: Option<Peer>, message: &Encoded) {
+        let (mut sent, mut dropped, mut turns) = (0, 0, Vec::new());
+        let is_vote = message.precedence == Precedence::Vote;
+        let routes = self.routes.range(peers).filter(|(peer, _)| Some(**peer) != but);
+        for id in routes.flat_map(|(_, ids)| ids) {
+            let link = self.links.get_mut(id).expect("a route names a link");
+            if link.dialect() < message.dialect {
+                continue;
+            }
+            if is_vote || !link.channel.can_write() {
+                turns.push((link.place_in_broadcast(), *id));
+            }
+            let is_taken = link.channel.outbox.push(message, link.allowance.queue_bytes);
+            *if is_taken { &mut sent } else { &mut dropped } += 1;
+        }
+        turns.sort_unstable();
+        let turns = turns.into_iter().map(|(_, id)| id);
+        if is_vote {
+            self.to_vote.extend(turns);
+        } else {
+            self.to_write.extend(turns);
+        }
+        self.counters.sent_messages.fetch_add(sent, Relaxed);
+        self.counters.dropped_messages.fetch_add(dropped, Relaxed);
+    }
+
+    /// Gives each link with something to send one turn at its socket, while the uplink has room.
+    /// Votes go first, so that none waits for a batch on its way to other peers.
+    pub fn flush(&mut self) {
+        let (mut total, mut unfinished) = (0, Vec::new());
+        while !self.to_vote.is_empty()
+            && let Some(room) = self.room()
+            && let Some(id) = self.to_vote.pop_front()
+        {
+            total +=
+                self.take_turn(id, |channel| channel.write_one_group(room.min(WITH_A_VOTE_BYTES)));
+            unfinished.extend(self.has_more(id).then_some(id));
+        }
+        if !unfinished.is_empty() {
+            self.queue_once(unfinished);
+        }
+        for _ in 0..self.to_write.len() {
+            let Some(room) = self.room().filter(|_| self.to_vote.is_empty()) else { break };
+            let Some(id) = self.to_write.pop_front() else { break };
+            total += self.take_turn(id, |channel| channel.write(room));
+            self.to_write.extend(self.has_more(id).then_some(id));
+        }
+        self.counters.sent_bytes.fetch_add(total as u64, Relaxed);
+    }
+
+    /// Adds those of `ids` that do not wait for a turn already.
+    fn queue_once(&mut self, ids: Vec<LinkId>) {
+        let mut queued: BTreeSet<_> = self.to_write.iter().copied().collect();
+        self.to_write.extend(ids.into_iter().filter(|id| queued.insert(*id)));
+    }
+
+    fn room(&self) -> Option<usize> {
+        Some(self.uplink.room(Instant::now())).filter(|room| *room > 0)
+    }
+
+    fn has_more(&self, id: LinkId) -> bool {
+        self.links.get(&id).is_some_and(|link| link.channel.can_write())
+    }
+
+    /// Returns the number of bytes written.
+    fn take_turn(
+        &mut self,
+        id: LinkId,
+        write: impl FnOnce(&mut Channel) -> io::Result<usize>,
+    ) -> usize {
+        let Some(link) = self.links.get_mut(&id) else { return 0 };
+        let now = Instant::now();
+        match write(&mut link.channel) {
+            Ok(0) => 0,
+            Ok(bytes) => {
+                self.uplink.spend(bytes, now);
+                link.first_write.get_or_insert(now);
+                bytes
+            }
+            Err(error) => {
+                self.close(id, error.into());
+                0
+            }
+        }
+    }
+}
