@@ -1,6 +1,8 @@
 //! Benchmarks.
 
+mod aged;
 mod capacity;
+mod homes;
 mod ledger;
 pub(crate) mod migration;
 mod regions;
@@ -25,6 +27,8 @@ pub enum Command {
     Ledger(ledger::Args),
     /// Times a killed or wiped validator from its start to its first vote, under load.
     Rejoin(rejoin::Args),
+    /// Has real nodes continue an old chain under load, and times restarts and joins on it.
+    Aged(aged::Args),
     /// Times a fresh node that checks a long history's headers, which it fetches over sockets.
     Sync(sync::Args),
 }
@@ -37,6 +41,7 @@ impl Command {
             Self::Capacity(args) => args.run(),
             Self::Ledger(args) => args.run(),
             Self::Rejoin(args) => args.run(),
+            Self::Aged(args) => args.run(),
             Self::Sync(args) => args.run(),
         }
     }

@@ -1,24 +1,21 @@
 //! `bench sync`: how fast a fresh node checks a long history's headers, fetched from real peers.
 
-use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
-use std::{fs, io};
 
 use clap::Parser;
 use keyturn::commands::block_on;
 use keyturn::failure::Result;
 use keyturn::files;
-use keyturn::localnet::{Localnet, Owned, free_ports};
-use keyturn::network::{GENESIS_FILE, Network, Validator};
+use keyturn::localnet::{Localnet, Owned};
+use keyturn::network::GENESIS_FILE;
 use keyturn::output::{Report, progress};
 use keyturn_api::Status;
-use keyturn_chain::{Height, Weight};
-use keyturn_node::Config;
+use keyturn_chain::Height;
 use serde::Serialize;
 
-use super::{scratch, table};
+use super::{homes, scratch, table};
 use crate::probe::{await_status, peak_rss_mb};
 
 #[derive(Debug, clap::Args)]
@@ -45,7 +42,7 @@ pub struct Args {
 #[derive(Debug, Serialize)]
 struct Figures {
     blocks: u64,
-    /// From the start of the fresh node's process until it has stored the last header.
+    /// From the start of the fresh node's process until it has checked every header.
     seconds: f64,
     blocks_per_s: u64,
     peak_rss_mb: u64,
@@ -77,37 +74,19 @@ impl Args {
 
     /// Homes of nodes that only follow. All but the last hold the history.
     fn lay_out(&self, dir: &Path) -> Result<Localnet> {
-        let base_port = free_ports(2 * (self.peers + 1))?;
-        let address =
-            |port: usize| SocketAddr::from((Ipv4Addr::LOCALHOST, base_port + port as u16));
-        let node = |index| Validator {
-            index,
-            operator: "follower".to_owned(),
-            weight: Weight(1),
-            home: PathBuf::new(),
-            api: format!("http://{}", address(2 * index + 1)),
-            p2p: address(2 * index).to_string(),
-        };
         let (history, fresh) = (dir.join("history"), usize::from(self.peers));
         self.generate(&history)?;
-        fs::rename(history.join(GENESIS_FILE), dir.join(GENESIS_FILE))?;
-        let validators = (0..=fresh).map(node).collect();
-        Network { genesis: dir.join(GENESIS_FILE), validators }.write(dir)?;
-
-        let (nodes, genesis) =
-            (Localnet::open(dir)?, files::read_genesis(&dir.join(GENESIS_FILE))?);
-        for index in 0..=fresh {
-            let (home, p2p, api) = (nodes.home(index), address(2 * index), address(2 * index + 1));
-            let mut config = Config { p2p, api, ..Config::default() };
+        let genesis = files::read_genesis(&history.join(GENESIS_FILE))?;
+        let nodes = homes::lay_out(dir, &genesis, fresh + 1, |index, network, mut config| {
             if index == fresh {
                 config.workers = self.workers.unwrap_or(config.workers);
-                config.peers = (0..fresh).map(|server| address(2 * server).into()).collect();
-            } else {
-                link_tree(&history, &home.data_dir())?;
+                let servers = network.validators[..fresh].iter().map(|server| server.p2p.parse());
+                config.peers = servers.collect::<Result<_, _>>()?;
             }
-            home.write_config(&config)?;
-            home.write_genesis(&genesis)?;
-        }
+            Ok(config)
+        })?;
+        (0..fresh)
+            .try_for_each(|index| homes::share_data(&history, &nodes.home(index).data_dir()))?;
         // A run that is slower than a thousand blocks a second has failed.
         Ok(Localnet { timeout: nodes.timeout + Duration::from_millis(self.blocks), ..nodes })
     }
@@ -125,21 +104,9 @@ impl Args {
     }
 
     async fn await_headers(&self, nodes: &Localnet, index: usize) -> Result<()> {
-        let has_all = |status: &Status| status.headers == Height(self.blocks);
-        await_status(nodes, index, "got the last header", has_all).await.map(drop)
+        let has_all = |status: &Status| {
+            status.headers == Height(self.blocks) && status.earliest.headers <= Height(1)
+        };
+        await_status(nodes, index, "got every header", has_all).await.map(drop)
     }
-}
-
-/// Shares the files of a data directory. That is safe here, since the chain never grows.
-fn link_tree(from: &Path, to: &Path) -> io::Result<()> {
-    fs::create_dir_all(to)?;
-    for entry in fs::read_dir(from)? {
-        let entry = entry?;
-        if entry.file_type()?.is_dir() {
-            link_tree(&entry.path(), &to.join(entry.file_name()))?;
-        } else if entry.file_name() != "lock" {
-            fs::hard_link(entry.path(), to.join(entry.file_name()))?;
-        }
-    }
-    Ok(())
 }

@@ -1,11 +1,13 @@
 //! The headers of a generated history. Each needs the hash before it, so this part is serial.
 
+use std::sync::Arc;
+
 use keyturn::failure::Result;
 use keyturn_chain::{
     Amount, Ballot, Committee, Era, Genesis, Handover, Header, HeaderRun, Height, History, Roster,
-    Round, Statement, StoredHeader,
+    Round, Statement, StoredHeader, Weight,
 };
-use keyturn_crypto::{Hash, Suite};
+use keyturn_crypto::{Hash, Keys, ProtocolVersion, Suite};
 use keyturn_ledger::State;
 use keyturn_storage::EpochStart;
 use rand::rngs::SmallRng;
@@ -16,53 +18,77 @@ use super::signers::{Corruption, Signers};
 const NETWORK_NAME: &str = "generated history";
 /// The start of 2025.
 const GENESIS_TIME_MS: u64 = 1_735_689_600_000;
+const SUITES: [Suite; 3] = [Suite::CLASSICAL, Suite::HYBRID, Suite::LATTICE];
 
-/// The network, and its three committees.
+/// What a history is like. It has an epoch for each committee, and at least three.
+#[derive(Debug, Clone, Copy)]
+pub struct Shape {
+    pub head: Height,
+    pub validators: u32,
+    pub epoch_blocks: u64,
+    /// Two of them change the suite. Each other rotates one validator's keys.
+    pub committee_changes: u32,
+    pub seed: u64,
+}
+
+/// What real nodes need to continue a history.
+pub struct Continuation {
+    /// The first this many validators outweigh all others in the last committee.
+    pub running: usize,
+    pub accounts: Vec<(Keys, Amount)>,
+    /// The time of the last block.
+    pub head_time_ms: u64,
+}
+
+/// The network and its committees.
 pub struct Plan {
     pub genesis: Genesis,
+    pub signers: Signers,
+    /// The state of genesis, and with a [`Continuation`] that of the last block.
+    pub states: Vec<State>,
     network: Hash,
     head: Height,
-    committees: [Committee; 3],
-    signers: Signers,
+    committees: Vec<Arc<Committee>>,
 }
 
 impl Plan {
-    /// Also gives the parts of the snapshot of height 0. `head` is at least two epochs high.
-    pub fn new(
-        validators: u32,
-        epoch_blocks: u64,
-        head: Height,
-        seed: u64,
-    ) -> Result<(Self, Vec<Vec<u8>>)> {
-        let signers = Signers::new(validators, seed);
+    pub fn new(shape: Shape, continuation: Option<Continuation>) -> Result<Self> {
+        let Shape { head, validators, epoch_blocks, seed, .. } = shape;
+        let mut signers = Signers::new(validators, seed);
         let founders = signers.founders(NETWORK_NAME);
-        let accounts = [(founders[0].keys.clone(), Amount(1))];
-        let allocation = keyturn_ledger::allocation(accounts.clone())?;
-        let genesis = Genesis::new(NETWORK_NAME.to_owned(), GENESIS_TIME_MS, founders, allocation);
-        let genesis = Genesis { epoch_blocks, ..genesis };
-        let parts = State::genesis(&genesis, accounts)?.freeze().into_parts().collect();
-
-        let first = genesis.committee();
-        let committee = |number: u32, suite| {
-            let thirds = u64::from(number) * head.0;
-            let nearest_epoch = (2 * thirds + 3 * epoch_blocks) / (6 * epoch_blocks);
-            let first_height = genesis.epochs().start(nearest_epoch.max(number.into()));
-            let members = signers.rekey(&first.members, suite);
-            Committee::new(Roster { number, first_height, version: first.version, suite, members })
+        let (running, head_time_ms, accounts) = match continuation {
+            Some(Continuation { running, accounts, head_time_ms }) => {
+                (running, Some(head_time_ms), accounts)
+            }
+            None => (0, None, vec![(founders[0].keys.clone(), Amount(1))]),
         };
-        let committees = [first.clone(), committee(1, Suite::HYBRID), committee(2, Suite::LATTICE)];
-        Ok((Self { network: genesis.hash(), genesis, head, committees, signers }, parts))
+        let allocation = keyturn_ledger::allocation(accounts.iter().cloned())?;
+        let usual = Genesis::new(NETWORK_NAME.to_owned(), GENESIS_TIME_MS, founders, allocation);
+        let age_ms = head.0 * u64::from(usual.block_ms);
+        let time_ms = head_time_ms.map_or(usual.time_ms, |time_ms| time_ms.saturating_sub(age_ms));
+        let genesis = Genesis { epoch_blocks, time_ms, version: ProtocolVersion::FIRST, ..usual };
+
+        let committees = committees(&genesis, shape, &mut signers, running);
+        let mut states = vec![State::genesis(&genesis, accounts)?];
+        if running > 0 {
+            let last = committees.last().expect("genesis has a committee").clone();
+            states.push(states[0].clone().transplanted(&genesis, (head, time_ms + age_ms), last));
+        }
+        Ok(Self { network: genesis.hash(), genesis, signers, states, head, committees })
     }
 
-    pub fn eras(&self) -> [Era; 3] {
-        self.committees
-            .each_ref()
-            .map(|era| Era { from_height: era.first_height, suite: era.suite })
+    pub fn head(&self) -> Height {
+        self.head
+    }
+
+    pub fn eras(&self) -> Vec<Era> {
+        let mut eras: Vec<_> = self.committees.iter().map(|next| Era::of(next)).collect();
+        eras.dedup_by_key(|era| era.suite);
+        eras
     }
 
     fn committee_at(&self, height: Height) -> &Committee {
-        let begun = self.committees.iter().rfind(|committee| committee.first_height <= height);
-        begun.expect("genesis has a committee")
+        &self.committees[self.committees.partition_point(|next| next.first_height <= height) - 1]
     }
 
     pub fn seal(&self, epoch: Unsealed, corruption: Option<Corruption>) -> Sealed {
@@ -83,6 +109,41 @@ impl Plan {
         let run = HeaderRun { epoch, parent, earlier_epochs, headers, next_committee, certificate };
         Sealed { run, last, root, handover }
     }
+}
+
+/// Evenly spaced, in three equal eras.
+fn committees(
+    genesis: &Genesis,
+    shape: Shape,
+    signers: &mut Signers,
+    running: usize,
+) -> Vec<Arc<Committee>> {
+    let (count, mut all) =
+        (u64::from(shape.committee_changes) + 1, vec![Arc::new(genesis.committee())]);
+    for number in 1..count {
+        let mut roster = Roster::clone(&all[number as usize - 1]);
+        let suite = SUITES[(3 * number / count) as usize];
+        let rotating = (suite == roster.suite).then_some(number as usize % roster.members.len());
+        rotating.into_iter().for_each(|index| signers.rotate(index));
+        for (index, member) in roster.members.iter_mut().enumerate() {
+            if rotating.is_none_or(|rotating| rotating == index) {
+                member.keys = signers.newest(index, suite).keys();
+            }
+            if number + 1 == count && index < running {
+                member.weight = Weight(100 * u64::from(shape.validators));
+            }
+        }
+        let span = count * shape.epoch_blocks;
+        let nearest_epoch = (2 * number * shape.head.0 + span) / (2 * span);
+        let first_height = genesis.epochs().start(nearest_epoch.max(number));
+        all.push(Arc::new(Committee::new(Roster {
+            number: number as u32,
+            first_height,
+            suite,
+            ..roster
+        })));
+    }
+    all
 }
 
 /// An epoch's headers.
@@ -125,7 +186,7 @@ impl Iterator for Chain<'_> {
         let start = EpochStart { parent: cursor.parent(), earlier_epochs: cursor.earlier_epochs() };
         let first = cursor.next_height();
         let end = epochs.last(epochs.of(first)).min(plan.head);
-        let committee = plan.committee_at(first).hash();
+        let [committee, successor] = [first, end.next()].map(|at| plan.committee_at(at).hash());
         let mut headers = Vec::with_capacity(end.next().since(first) as usize);
         let mut random_hash = || {
             let mut hash = Hash::default();
@@ -133,10 +194,12 @@ impl Iterator for Chain<'_> {
             hash
         };
         for height in first.0..=end.0 {
-            let time_ms = GENESIS_TIME_MS + height * u64::from(plan.genesis.block_ms);
+            let time_ms = plan.genesis.time_ms + height * u64::from(plan.genesis.block_ms);
             let (contents, state) = (random_hash(), random_hash());
+            let real = plan.states.last().filter(|last| last.height().0 == height);
+            let state = real.map_or(state, State::root);
             let stored = StoredHeader { round: Round(0), time_ms, contents, state };
-            let next = plan.committee_at(Height(height + 1)).hash();
+            let next = if height == end.0 { successor } else { committee };
             let header = history.cursor().expand(&stored, committee, next);
             let root = history.push(header.hash());
             headers.push(stored);

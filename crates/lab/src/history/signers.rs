@@ -39,42 +39,55 @@ impl FromStr for Corruption {
     }
 }
 
-/// Each validator's keys of both schemes, by id. All weigh the same.
-pub struct Signers(Vec<Vec<SecretKey>>);
+/// Each validator's keys of both schemes, by id, from its first to its last rotation.
+pub struct Signers {
+    random: StdRng,
+    keys: Vec<Vec<Vec<SecretKey>>>,
+}
 
 impl Signers {
     pub fn new(validators: u32, seed: u64) -> Self {
-        let mut random = StdRng::seed_from_u64(seed);
-        let mut key = |&scheme| SecretKey::from_seed(scheme, &random.random());
-        Self(
-            (0..validators)
-                .map(|_| Suite::HYBRID.schemes().iter().map(&mut key).collect())
-                .collect(),
-        )
+        let keys = vec![Vec::new(); validators as usize];
+        let mut signers = Self { random: StdRng::seed_from_u64(seed), keys };
+        (0..validators as usize).for_each(|index| signers.rotate(index));
+        signers
     }
 
-    fn signer(&self, index: usize, suite: Suite) -> Signer {
-        let secrets = self.0[index].iter().filter(|secret| suite.contains(secret.public().scheme));
-        Signer::new(secrets.cloned()).expect("the suite is part of the hybrid one")
+    /// Gives a validator new keys.
+    pub fn rotate(&mut self, index: usize) {
+        let key = |&scheme| SecretKey::from_seed(scheme, &self.random.random());
+        let secrets = Suite::HYBRID.schemes().iter().map(key).collect();
+        self.keys[index].push(secrets);
+    }
+
+    /// A validator's newest keys of `suite`.
+    pub fn newest(&self, index: usize, suite: Suite) -> Signer {
+        of_suite(self.keys[index].last().expect("a validator has keys"), suite)
+    }
+
+    /// The keys of `suite` that go with those which `member` has in a committee.
+    fn signer(&self, member: &Member, suite: Suite) -> Signer {
+        let public = member.keys.iter().next().expect("every member is keyed");
+        let mut all = self.keys[member.id.0 as usize].iter();
+        let own = all.rfind(|secrets| secrets.iter().any(|secret| secret.public() == public));
+        of_suite(own.expect("its keys were made here"), suite)
+    }
+
+    /// A validator's newest keys, as its node needs them.
+    pub fn secrets(&self, index: usize) -> &[SecretKey] {
+        self.keys[index].last().expect("a validator has keys")
     }
 
     pub fn founders(&self, network_name: &str) -> Vec<Founder> {
         let founder = |index| {
-            let signer = self.signer(index, Suite::CLASSICAL);
+            let signer = self.newest(index, Suite::CLASSICAL);
             Founder::sign(network_name, format!("operator-{index}"), Weight(1), &signer)
         };
-        (0..self.0.len()).map(founder).collect()
+        (0..self.keys.len()).map(founder).collect()
     }
 
-    pub fn rekey(&self, members: &[Member], suite: Suite) -> Vec<Member> {
-        let rekey = |(index, member): (usize, &Member)| Member {
-            keys: self.signer(index, suite).keys(),
-            ..member.clone()
-        };
-        members.iter().enumerate().map(rekey).collect()
-    }
-
-    /// The certificate of the smallest quorum, which is another one for each height.
+    /// The certificate of two thirds of the validators and one more, who are others for each
+    /// height. Those that weigh more than the rest are always among them.
     pub fn certify(
         &self,
         network: &Hash,
@@ -88,11 +101,12 @@ impl Signers {
             Some(Kind::StrippedHalf) => Suite::HYBRID,
             Some(Kind::ShortQuorum) | None => committee.suite,
         };
-        let all = self.0.len();
+        let all = self.keys.len();
         let count = 2 * all / 3 + usize::from(corruption != Some(Kind::ShortQuorum));
         let first = StdRng::seed_from_u64(statement.height.0).random_range(0..all);
         let sign = |index: usize| {
-            let (id, signer) = (committee.members[index].id, self.signer(index, suite));
+            let (id, signer) =
+                (committee.members[index].id, self.signer(&committee.members[index], suite));
             let mut signatures =
                 Vote::sign(network, committee.hash(), statement, id, &signer).signatures;
             if corruption == Some(Kind::StrippedHalf) {
@@ -104,7 +118,15 @@ impl Signers {
             }
             (id, signatures)
         };
-        let signers = (0..all).filter(|index| (index + first) % all < count).map(sign).collect();
+        let signs = |&index: &usize| {
+            (index + first) % all < count || committee.members[index].weight > Weight(1)
+        };
+        let signers = (0..all).filter(signs).map(sign).collect();
         Certificate { statement, signers }
     }
+}
+
+fn of_suite(secrets: &[SecretKey], suite: Suite) -> Signer {
+    let secrets = secrets.iter().filter(|secret| suite.contains(secret.public().scheme));
+    Signer::new(secrets.cloned()).expect("the suite is part of the hybrid one")
 }

@@ -4,6 +4,7 @@ use std::path::Path;
 
 use keyturn::failure::{BAD_INPUT, Result, WithCode, failure};
 use keyturn_chain::{Genesis, Height};
+use keyturn_ledger::State;
 use keyturn_storage::{Append, ChainReader, ChainWriter, EpochStart};
 use keyturn_store::{ArchiveWriter, ChainStore};
 use rayon::iter::ParallelIterator;
@@ -20,16 +21,20 @@ impl Sink {
         Ok(Self::Archive(ArchiveWriter::open(dir, genesis).code(BAD_INPUT)?.into()))
     }
 
-    /// `accounts` are the parts of the snapshot of height 0.
-    pub fn store(dir: &Path, genesis: &Genesis, accounts: Vec<Vec<u8>>) -> Result<Self> {
-        let mut store = ChainStore::open(dir, genesis).code(BAD_INPUT)?;
+    pub fn store(dir: &Path, genesis: &Genesis) -> Result<Self> {
+        let store = ChainStore::open(dir, genesis).code(BAD_INPUT)?;
         if store.extent().headers > Height::GENESIS {
             return Err(failure(BAD_INPUT, format_args!("{} holds blocks already", dir.display())));
         }
-        let mut draft = store.draft_snapshot(Height::GENESIS)?;
-        accounts.iter().try_for_each(|part| draft.append(part))?;
-        draft.finish()?;
         Ok(Self::Store(store))
+    }
+
+    /// Stores a snapshot of `state`, whose header is written. An archive takes none.
+    pub fn write_state(&mut self, state: &State) -> std::io::Result<()> {
+        let Self::Store(store) = self else { return Ok(()) };
+        let mut draft = store.draft_snapshot(state.height())?;
+        state.freeze().into_parts().try_for_each(|part| draft.append(&part))?;
+        draft.finish()
     }
 
     pub fn write(&mut self, epochs: impl ParallelIterator<Item = Sealed>) -> std::io::Result<()> {

@@ -87,6 +87,11 @@ impl Governance {
         Self { first_settings: Some(genesis.first_block_settings()), ..self }
     }
 
+    /// As [`State::transplanted`](crate::State::transplanted).
+    pub(crate) fn transplanted(self, height: Height, committee: Arc<Committee>) -> Self {
+        Self { height, committee, ..self }
+    }
+
     fn has_version_3(&self) -> bool {
         self.committee.version >= ProtocolVersion::V3
     }

@@ -3,6 +3,7 @@
 mod freeze;
 mod manifest;
 mod restore;
+mod transplant;
 
 use borsh::BorshSerialize;
 pub use freeze::Frozen;

@@ -1,0 +1,218 @@
+//! `bench aged`: real nodes continue a generated chain under load, and restart and join on it.
+
+use std::fs;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, SystemTime};
+
+use keyturn::commands::block_on;
+use keyturn::failure::{Result, USAGE, failure};
+use keyturn::load::{self, Load, Monitor, Row, Summary, nearest_rank};
+use keyturn::localnet::{Localnet, Owned};
+use keyturn::network::Network;
+use keyturn::output::{Report, progress};
+use keyturn::test_accounts::TestAccounts;
+use keyturn_api::Status;
+use keyturn_chain::{Amount, Height, ValidatorId};
+use keyturn_node::Config;
+use keyturn_store::SigningRecord;
+use rayon::prelude::*;
+use serde::Serialize;
+use tokio::time::sleep;
+
+use super::{homes, scratch, table};
+use crate::history::{self, Continuation, Plan, Shape, Sink, Size};
+use crate::probe::{await_status, peak_rss_mb};
+
+/// The validators that run. The last is the one that restarts, and the follower comes after it.
+const RUNNING: usize = 5;
+const RETURNING: usize = RUNNING - 1;
+const FOLLOWER: usize = RUNNING;
+/// Longer than any run, which ends the load itself.
+const LOAD_SECONDS: f64 = 36_000.0;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    size: Size,
+    /// The number of funded accounts
+    #[arg(long, value_name = "A", default_value_t = 10_000)]
+    #[arg(value_parser = clap::value_parser!(u64).range(2..=100_000_000))]
+    accounts: u64,
+    /// Transfers a second
+    #[arg(long, value_name = "R", default_value_t = 3000)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=100_000))]
+    rate: u32,
+    /// The load before anything is restarted, which gives the usual wait
+    #[arg(long, value_name = "S", default_value_t = 10)]
+    warm_seconds: u64,
+    /// Each node's threads for checking epochs [default: a node's own default]
+    #[arg(long, value_name = "THREADS")]
+    workers: Option<NonZeroUsize>,
+    /// Where to make the temporary directory, which takes the history twice [default: the system's]
+    #[arg(long, value_name = "DIR")]
+    dir: Option<PathBuf>,
+}
+
+/// Seconds count from the start of a node's process.
+#[derive(Debug, Serialize)]
+struct Times {
+    /// A killed validator has its state back, and votes.
+    loaded_s: f64,
+    restart_s: f64,
+    /// A new node that knows only genesis has caught up.
+    follow_s: f64,
+    /// A wiped validator votes, and has checked every header.
+    vote_s: f64,
+    verified_s: f64,
+    peak_rss_mb: u64,
+}
+
+#[derive(Debug, Serialize)]
+struct Figures {
+    blocks: Height,
+    committee_changes: u32,
+    #[serde(flatten)]
+    times: Times,
+    /// Of the transfers that were due before the first restart, and while the past was checked.
+    usual_p99_ms: Option<f64>,
+    checking_p99_ms: Option<f64>,
+    #[serde(flatten)]
+    load: Summary,
+}
+
+/// When the usual load and the check of the past began and ended.
+type Spans = [[SystemTime; 2]; 2];
+
+impl Args {
+    pub fn run(self) -> Result<Report> {
+        let (dir, shape) = (scratch(self.dir.as_deref())?, self.size.shape()?);
+        if (shape.validators as usize) < RUNNING {
+            return Err(failure(USAGE, format_args!("--validators must be at least {RUNNING}")));
+        }
+        let nodes = Owned(self.lay_out(dir.path(), shape)?);
+        let validators = Vec::from_iter(0..RUNNING);
+        block_on(async {
+            nodes.start(&validators)?;
+            nodes.wait_until_voting(&validators).await?;
+            let plan = load::Plan::Rate {
+                rate: self.rate.into(),
+                seconds: LOAD_SECONDS,
+                seed: shape.seed,
+            };
+            let mut load = Load::new(&nodes.network_file(), plan)?;
+            load.nodes.truncate(RETURNING);
+            let monitor = Monitor::default();
+            let watched = monitor.clone();
+            // Signalling and starting processes blocks, which the load must not feel.
+            let running = std::thread::spawn(move || block_on(load.run(&watched)));
+            while monitor.counts().settled == 0 && !running.is_finished() {
+                sleep(Duration::from_millis(50)).await;
+            }
+            let measured = self.measure(&nodes).await;
+            monitor.stop();
+            let outcome = running.join().expect("the load does not panic")?;
+            let (times, spans) = measured?;
+            let [usual_p99_ms, checking_p99_ms] =
+                spans.map(|span| p99_within(&outcome.rows, outcome.summary.started_ms, span));
+            let Shape { head: blocks, committee_changes, .. } = shape;
+            table(&Figures {
+                blocks,
+                committee_changes,
+                times,
+                usual_p99_ms,
+                checking_p99_ms,
+                load: outcome.summary,
+            })
+        })
+    }
+
+    fn lay_out(&self, dir: &Path, shape: Shape) -> Result<Localnet> {
+        progress(format_args!("generating {} blocks", shape.head));
+        let funded = TestAccounts::generate(self.accounts);
+        let account = |index| (funded.signer(index).keys(), Amount(1_000_000_000));
+        let accounts = (0..self.accounts).into_par_iter().map(account).collect();
+        let head_time_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+        let plan =
+            Plan::new(shape, Some(Continuation { running: RUNNING, accounts, head_time_ms }))?;
+        let history = dir.join("history");
+        history::generate(&plan, Sink::store(&history, &plan.genesis)?, shape.seed, None)?;
+        funded.write(dir)?;
+
+        let configure = |index: usize, network: &Network, config: Config| {
+            let others = network.validators[..RUNNING].iter().filter(|other| other.index != index);
+            Ok(Config {
+                validator: (index < RUNNING).then_some(ValidatorId(index as u32)),
+                peers: others.map(|other| other.p2p.parse()).collect::<Result<_, _>>()?,
+                workers: self.workers.unwrap_or(config.workers),
+                ..config
+            })
+        };
+        let nodes = homes::lay_out(dir, &plan.genesis, RUNNING + 1, configure)?;
+        for (index, home) in (0..RUNNING).map(|index| (index, nodes.home(index))) {
+            homes::share_data(&history, &home.data_dir())?;
+            SigningRecord::init(&home.data_dir())?;
+            for secret in plan.signers.secrets(index) {
+                home.keys()?.add(secret.clone())?;
+            }
+        }
+        // A run that is slower than a thousand blocks a second has failed.
+        Ok(Localnet { timeout: nodes.timeout + Duration::from_millis(shape.head.0), ..nodes })
+    }
+
+    async fn measure(&self, nodes: &Localnet) -> Result<(Times, Spans)> {
+        let warm_from = SystemTime::now();
+        sleep(Duration::from_secs(self.warm_seconds)).await;
+        let usual = [warm_from, SystemTime::now()];
+
+        nodes.kill(&[RETURNING])?;
+        let restart = Started::now(nodes, RETURNING)?;
+        let loaded_s = restart.until("got a state", |now| now.height > Height::GENESIS).await?;
+        let restart_s = restart.until("voted", |now| now.voting).await?;
+
+        let follow_s =
+            Started::now(nodes, FOLLOWER)?.until("followed", |now| now.caught_up).await?;
+        nodes.kill(&[FOLLOWER, RETURNING])?;
+        for index in [FOLLOWER, RETURNING] {
+            fs::remove_dir_all(nodes.home(index).data_dir())?;
+        }
+        let wiped = Started::now(nodes, RETURNING)?;
+        let vote_s = wiped.until("voted", |now| now.voting).await?;
+        let checking_from = SystemTime::now();
+        let verified_s =
+            wiped.until("checked the past", |now| now.earliest.headers == Height(1)).await?;
+        let spans = [usual, [checking_from, SystemTime::now()]];
+        let peak_rss_mb = peak_rss_mb(nodes, RETURNING).await?;
+        Ok((Times { loaded_s, restart_s, follow_s, vote_s, verified_s, peak_rss_mb }, spans))
+    }
+}
+
+/// A node whose process has just been started.
+struct Started<'a> {
+    nodes: &'a Localnet,
+    index: usize,
+    at: Instant,
+}
+
+impl<'a> Started<'a> {
+    fn now(nodes: &'a Localnet, index: usize) -> Result<Self> {
+        let at = Instant::now();
+        nodes.start(&[index]).map(|_| Self { nodes, index, at })
+    }
+
+    /// The seconds from its start until its status `is_done`. `what` completes "it never ...".
+    async fn until(&self, what: &str, is_done: fn(&Status) -> bool) -> Result<f64> {
+        await_status(self.nodes, self.index, what, is_done).await?;
+        let seconds = self.at.elapsed().as_secs_f64();
+        progress(format_args!("node {} {what} after {seconds:.1} s", self.index));
+        Ok(seconds)
+    }
+}
+
+fn p99_within(rows: &[Row], started_ms: u64, span: [SystemTime; 2]) -> Option<f64> {
+    let since_1970 =
+        |time: SystemTime| time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    let [from, to] = span.map(|time| since_1970(time).as_millis() as f64 - started_ms as f64);
+    let due = rows.iter().filter(|row| (from..to).contains(&row.due_ms));
+    nearest_rank(&mut due.map(Row::wait_ms).collect::<Vec<_>>(), 99)
+}

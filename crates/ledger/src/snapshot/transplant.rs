@@ -1,0 +1,24 @@
+//! A state for the end of a generated history, whose blocks were never executed.
+
+use std::sync::Arc;
+
+use keyturn_chain::{Committee, Genesis, Height};
+
+use crate::State;
+use crate::clock::Clock;
+
+impl State {
+    /// The accounts of this state of genesis, as if `height` had been reached at `time_ms` under
+    /// `committee`. No chain of real blocks leads there, so only a generated header names its root.
+    pub fn transplanted(
+        self,
+        genesis: &Genesis,
+        (height, time_ms): (Height, u64),
+        committee: Arc<Committee>,
+    ) -> Self {
+        assert_eq!(self.height(), Height::GENESIS, "a later state holds references");
+        let (governance, clock) =
+            (self.governance.transplanted(height, committee), Clock::starting_at(time_ms));
+        Self::assemble(genesis, height, self.accounts, self.references, governance, clock)
+    }
+}
