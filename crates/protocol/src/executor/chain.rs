@@ -174,8 +174,10 @@ impl Chain {
         let hash = self.storage.tip_hash(*self.schedule.network())?;
         earlier_tips.push(Checkpoint { height: self.height, hash });
         let anchor = anchor.filter(|anchor| anchor.committee == committee);
+        let epochs = start..self.epochs().of(last.height.next());
+        assert!(!epochs.is_empty(), "an empty gap would never close");
         self.storage.skip(Gap {
-            epochs: start..self.epochs().of(last.height.next()),
+            epochs,
             last_hash: last.hash,
             committee: Arc::new(committee),
             sealed: history.as_ref().map(|history| history.sealed().clone()),

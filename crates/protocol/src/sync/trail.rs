@@ -123,7 +123,9 @@ impl Trail {
     /// The header to whose epoch the chain should skip, if it should.
     fn target(&self, chain: &Chain) -> Option<&Header> {
         let header = self.proven.as_ref().filter(|_| !self.has_more)?;
-        let is_ahead = chain.epochs().start(chain.epochs().of(header.height)) > chain.height();
+        // The start of the open epoch is worth having only for a chain that lacks its tree of epochs.
+        let lowest = chain.open_epoch() + u64::from(!chain.is_cut_off());
+        let is_ahead = chain.epochs().of(header.height) >= lowest;
         let is_due = chain.is_cut_off() || header.height.since(chain.height()) >= self.skip_blocks;
         let is_trusted = chain.required().is_none_or(|it| it.block.height <= header.height);
         (is_ahead && is_due && is_trusted).then_some(header)

@@ -185,3 +185,23 @@ fn a_flipped_bit_in_any_answer_to_a_node_that_skips_changes_nothing() {
         );
     }
 }
+
+#[test]
+fn a_node_never_skips_to_where_it_already_is() {
+    let mut network = Network::new();
+    network.grow_to(9);
+    let behind = network.node.disk.backup();
+    network.grow_to(15);
+    let checkpoint = Some(checkpoint(&network.node.disk, 12));
+    let mut node = Node::start(
+        &network.genesis,
+        behind,
+        Settings { checkpoint, skip_blocks: 1, ..settings() },
+    );
+    // Its headers come late, so that the proof of the epoch's start would come first.
+    let mut late = 0..3;
+    node.link_with(&network.node.disk, Height(15), move |sent| {
+        (!matches!(sent.reply, Reply::Next { .. }) || late.next().is_none()).then_some(sent)
+    });
+    assert_ends_like(&mut node, &network.node.disk);
+}
