@@ -15,7 +15,7 @@ mod task;
 pub use keyturn_ledger::{BatchRef, Block};
 pub use keyturn_storage::{Log, Record, Recovered};
 pub use mempool::admission;
-pub use message::{Cargo, Consensus, Draft, Message, Outgoing, Peer, Proposal, To, Want};
+pub use message::{Cargo, Consensus, Draft, Feed, Message, Outgoing, Peer, Proposal, To, Want};
 pub use ready::{Gated, Ready, Released};
 pub use replica::*;
 pub use task::{Done, Task, Tip, Verdict};

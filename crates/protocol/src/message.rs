@@ -74,6 +74,22 @@ pub enum Consensus {
     Limping {
         from: Height,
     },
+    Feed(Feed),
+    /// Prepare and commit votes of the sender's column, which it has not verified.
+    Relayed(Arc<Vec<Vote>>),
+}
+
+/// Which prepare and commit votes the sender wants from the receiver, from now on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Feed {
+    /// As `Own`, on a new link. It also says that the sender can relay.
+    Start,
+    /// The receiver's own, with those that it has already cast at its open height.
+    Own,
+    /// Those of the receiver's whole column, its own among them.
+    Column,
+    /// None, since a relay brings them.
+    Nothing,
 }
 
 /// The batches that a leader has begun to build a block from, so that its peers can execute them
@@ -116,7 +132,7 @@ pub enum Want {
 pub enum Cargo {
     /// A batch, or a bundle for one.
     Transfers,
-    /// A certificate or an answer.
+    /// A certificate, an answer, or relayed votes.
     Signatures,
     /// A response of sync.
     History,
@@ -129,7 +145,7 @@ impl Cargo {
     pub fn of(encoded: &[u8]) -> Self {
         match encoded {
             [0, 2 | 3, ..] => Self::Transfers,
-            [0, 6 | 9, ..] => Self::Signatures,
+            [0, 6 | 9 | 15, ..] => Self::Signatures,
             [2, ..] => Self::History,
             _ => Self::Other,
         }
@@ -141,7 +157,15 @@ impl Message {
     pub fn is_understood_by_release_1(&self) -> bool {
         match self {
             Self::Request(request) => request.ask.is_understood_by_release_1(),
-            _ => !matches!(self, Self::Consensus(Consensus::Complaint | Consensus::Limping { .. })),
+            _ => !matches!(
+                self,
+                Self::Consensus(
+                    Consensus::Complaint
+                        | Consensus::Limping { .. }
+                        | Consensus::Feed(_)
+                        | Consensus::Relayed(_)
+                )
+            ),
         }
     }
 

@@ -64,7 +64,7 @@ fn a_wiped_validator_beside_one_restored_peer_is_not_caught_up() {
     let mut network = running(5, 4);
     network.back_up(1);
     network.register_keys(0..4, Scheme::ML_DSA_65);
-    network.run_until(Height(30));
+    network.wait_for(|network| (2..4).all(|node| network.status(node).open_height > Height(30)));
     network.kill(0..4);
 
     // As after a rotation, it no longer holds its key of the heights that the backup has.

@@ -96,7 +96,7 @@ impl Encoded {
     pub fn new(message: &Message) -> Self {
         let precedence = match message {
             _ if message.is_bulk() => Precedence::Bulk,
-            Message::Consensus(Consensus::Vote(_)) => Precedence::Vote,
+            Message::Consensus(Consensus::Vote(_) | Consensus::Relayed(_)) => Precedence::Vote,
             Message::Consensus(Consensus::Batch(_) | Consensus::Forward(_)) => {
                 Precedence::Transfers
             }

@@ -30,7 +30,9 @@ pub enum Attendance {
 
 #[derive(Debug, Default, Clone, Copy)]
 struct LastSeen {
+    /// When a message last came over its own link, and when a vote did by any way.
     message: Duration,
+    voted_at: Duration,
     vote: Height,
 }
 
@@ -48,9 +50,9 @@ impl RollCall {
         self.seen.entry(from).or_default().message = now;
     }
 
-    pub fn saw_vote(&mut self, signer: ValidatorId, height: Height) {
+    pub fn saw_vote(&mut self, signer: ValidatorId, height: Height, now: Duration) {
         let seen = self.seen.entry(signer).or_default();
-        seen.vote = seen.vote.max(height);
+        (seen.vote, seen.voted_at) = (seen.vote.max(height), now);
     }
 
     /// Has the next [`Self::act`] work everything out anew.
@@ -83,7 +85,8 @@ impl RollCall {
         let seen = self.seen.get(&id).copied().unwrap_or_default();
         // Whoever votes at a height that has stalled has at least skipped its first round.
         let lately = if self.stalled { open } else { open.back(VOTED_LATELY_BLOCKS) };
-        let is_quiet = cx.fx.now >= seen.message.max(link.since) + stall_after(cx.pacemaker.block);
+        let is_quiet = cx.fx.now
+            >= seen.message.max(seen.voted_at).max(link.since) + stall_after(cx.pacemaker.block);
         // While the chain moves, a validator that does not vote has nothing to say.
         if is_quiet && (link.voting || self.stalled) {
             Attendance::Silent

@@ -47,10 +47,17 @@ impl Effects {
         self.gated().outbox.push(Outgoing { to, message: Message::Consensus(message) });
     }
 
-    /// Sends a recorded statement of `me` to everyone. This node too counts it only once it is on
-    /// disk, or it could leave inside a certificate before that.
-    pub fn publish(&mut self, me: ValidatorId, statement: Consensus) {
-        self.send_after_sync(EVERYONE, statement.clone());
+    /// Sends a recorded statement of `me` to everyone, or to `only` these. This node too counts it
+    /// only once it is on disk, or it could leave inside a certificate before that.
+    pub fn publish(
+        &mut self,
+        me: ValidatorId,
+        only: Option<Vec<ValidatorId>>,
+        statement: Consensus,
+    ) {
+        for to in only.map_or(vec![EVERYONE], |peers| peers.into_iter().map(to).collect()) {
+            self.send_after_sync(to, statement.clone());
+        }
         self.gated().own.push(Input::Message(Peer::Validator(me), statement));
     }
 

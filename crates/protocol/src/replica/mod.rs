@@ -16,6 +16,7 @@ mod opening;
 mod pacemaker;
 mod peers;
 mod receive;
+mod relay;
 mod repair;
 mod rounds;
 mod tuning;
@@ -41,12 +42,13 @@ use self::health::Health;
 use self::inquiries::Inquiries;
 use self::pacemaker::Pacemaker;
 use self::peers::Peers;
+use self::relay::{Sources, Subscribers};
 use self::repair::Repair;
 use self::rounds::Rounds;
 use self::tuning::{FAR_BEHIND_BLOCKS, LARGE_BLOCK_PART, TRAILING_BLOCKS, stall_after};
 pub use crate::mempool::Limits;
 use crate::mempool::{BatchStore, Drafts, OwnLane, PreVerifying};
-use crate::{Consensus, Done, Peer, Ready, Record, Recovered, Task, To};
+use crate::{Consensus, Done, Feed, Peer, Ready, Record, Recovered, Task, To};
 
 /// What outlasts a height and is shared by the replica's parts.
 struct Context {
@@ -55,6 +57,8 @@ struct Context {
     core: Core,
     pacemaker: Pacemaker,
     peers: Peers,
+    sources: Sources,
+    subscribers: Subscribers,
     health: Health,
     batch_store: BatchStore,
     drafts: Drafts,
@@ -113,6 +117,8 @@ impl Replica {
             core: Core::new(Start { validator: me, signer, nonce, signed, record_lost }),
             pacemaker: Pacemaker::new(block),
             peers: Peers::default(),
+            sources: Sources::default(),
+            subscribers: Subscribers::default(),
             health: Health::default(),
             batch_store: BatchStore::default(),
             drafts: Drafts::default(),
@@ -145,6 +151,10 @@ impl Replica {
             Input::Linked(peer, round_trip) => self.on_linked(peer, round_trip),
             Input::Unlinked(peer) => {
                 self.cx.peers.unlink(peer);
+                if let Peer::Validator(id) = peer {
+                    self.cx.subscribers.set(id, Feed::Own);
+                    self.cx.sources.on_unlinked(id, &mut self.cx.fx);
+                }
                 self.cx.fx.task(Task::PeerGone(peer));
             }
             Input::Checked(checked) => self.on_checked(checked),
@@ -276,6 +286,8 @@ impl Replica {
             let patience = if takes_part { cx.pacemaker.commit_wait() } else { Duration::ZERO };
             cx.peers.tell_executor(open, patience, &mut cx.fx);
         }
+        cx.subscribers.act(&mut cx.fx);
+        cx.sources.act(|vote| rounds.awaits_certificate(vote), &mut cx.fx);
         let batched = rounds.vote_batcher.take(&rounds.vote_set, &mut cx.fx);
         let repeats = self.repair.act(rounds, cx);
         batched.into_iter().for_each(|vote| self.check_vote(vote, None));
@@ -298,7 +310,7 @@ impl Replica {
         let Some(rounds) = self.rounds.as_ref().filter(|_| self.was_voting) else { return };
         for vote in self.cx.core.signed() {
             let (me, message) = (vote.signer, rounds.message(vote.clone(), &self.cx));
-            self.cx.fx.publish(me, message);
+            self.cx.fx.publish(me, None, message);
         }
     }
 
@@ -319,13 +331,18 @@ impl Replica {
         self.announce(To::One(peer));
         let Peer::Validator(id) = peer else { return };
         self.cx.health.forget_pace(id);
+        self.cx.fx.send(To::One(peer), Consensus::Feed(Feed::Start));
         if !self.cx.core.is_settled() {
             self.inquiries.ask(id, &mut self.cx);
         }
+        self.repeat_votes_to(id);
+    }
+
+    fn repeat_votes_to(&mut self, peer: ValidatorId) {
         let Some(rounds) = self.rounds.as_ref().filter(|_| self.was_voting) else { return };
         for vote in self.cx.core.signed() {
             let message = rounds.message(vote.clone(), &self.cx);
-            self.cx.fx.send_after_sync(To::One(peer), message);
+            self.cx.fx.send_after_sync(effects::to(peer), message);
         }
     }
 

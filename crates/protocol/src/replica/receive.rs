@@ -10,10 +10,11 @@ use super::Replica;
 use super::check::{Check, Checked, Proposed, Unchecked, Valid};
 use super::effects::to;
 use super::peers::Costly;
+use super::relay::is_relayed;
 use super::repair::send_certificates;
-use super::tuning::{MAX_SIGNATURE_BYTES, STEADY_LINK};
+use super::tuning::{MAX_SIGNATURE_BYTES, RELAYED_AHEAD_BLOCKS, STEADY_LINK};
 use crate::mempool::Limits;
-use crate::{Consensus, Event, Peer, Proposal, Task, To, Want};
+use crate::{Consensus, Event, Feed, Peer, Proposal, Task, To, Want};
 
 impl Replica {
     pub(super) fn receive(&mut self, from: Peer, message: Consensus) {
@@ -25,6 +26,9 @@ impl Replica {
             (_, Consensus::Presence { height, voting }) => {
                 self.cx.peers.forget_claim(from);
                 self.cx.peers.saw_presence(from, height, voting, now);
+                if let (Peer::Validator(id), false) = (from, voting) {
+                    self.cx.sources.drop_relay(id, &mut self.cx.fx);
+                }
                 // The executor also fetches old bodies, so it wants to know of peers that are not ahead.
                 if height <= self.open_height().back(1) {
                     self.cx.fx.task(Task::PeerAt(from, height));
@@ -61,6 +65,8 @@ impl Replica {
                 self.cx.pacemaker.glimpse(vote.statement.height, due);
                 self.receive_vote(id, vote, Some(Proposed { block, due, arrived: now }));
             }
+            (Consensus::Relayed(votes), _) => self.receive_relayed(id, Arc::unwrap_or_clone(votes)),
+            (Consensus::Feed(feed), _) => self.receive_feed(id, feed),
             (Consensus::Batch(batch), _) => self.receive_batch(id, batch),
             (Consensus::Draft(draft), _) => {
                 let due = self.cx.peers.time_there(from, draft.late_us, now);
@@ -118,14 +124,58 @@ impl Replica {
             || vote.signatures.0.len() > MAX_SIGNATURE_BYTES
             || proposed.as_ref().is_some_and(|with| with.block.batches.len() > Limits::BATCHES)
         {
-            return self.cx.fx.event(Event::Misbehaved(from, "an oversized or relayed vote"));
+            return self.cx.fx.event(Event::Misbehaved(from, "an oversized vote, or another's"));
         }
-        self.cx.peers.saw_vote(from, vote.statement.height, self.cx.fx.now);
-        self.roll_call.saw_vote(id, vote.statement.height);
-        if matches!(vote.statement.ballot, Ballot::Prepare(_) | Ballot::Commit(_)) {
-            self.cx.health.saw_vote(id, vote.statement.height);
+        if let Some(me) = self.cx.me {
+            self.cx.subscribers.offer(&vote, me, self.cx.fx.now);
         }
+        self.note_voter(&vote, None);
         self.consider(vote, proposed);
+    }
+
+    /// Takes an unverified vote as a sign of life.
+    fn note_voter(&mut self, Vote { signer, statement, .. }: &Vote, relay: Option<ValidatorId>) {
+        let cx = &mut self.cx;
+        if is_relayed(statement) {
+            cx.sources.saw_vote(*signer, statement, relay);
+        }
+        // A few lying relays could otherwise make it seem that the chain is far ahead.
+        if relay.is_none() || statement.height <= cx.core.height().next() {
+            cx.peers.saw_vote(Peer::Validator(*signer), statement.height, cx.fx.now);
+            self.roll_call.saw_vote(*signer, statement.height, cx.fx.now);
+            if is_relayed(statement) {
+                cx.health.saw_vote(*signer, statement.height);
+            }
+        }
+    }
+
+    fn receive_relayed(&mut self, relay: ValidatorId, votes: Vec<Vote>) {
+        let Some(committee) = self.rounds.as_ref().map(|it| it.vote_set.committee.clone()) else {
+            return;
+        };
+        let furthest = self.open_height() + RELAYED_AHEAD_BLOCKS;
+        for vote in votes {
+            if !is_relayed(&vote.statement) || vote.signatures.0.len() > MAX_SIGNATURE_BYTES {
+                let relay = Peer::Validator(relay);
+                return self.cx.fx.event(Event::Misbehaved(relay, "a vote that is never relayed"));
+            }
+            if self.cx.sources.accepts(relay, vote.signer)
+                && committee.member(vote.signer).is_some()
+                && vote.statement.height <= furthest
+            {
+                self.note_voter(&vote, Some(relay));
+                self.consider(vote, None);
+            }
+        }
+    }
+
+    fn receive_feed(&mut self, peer: ValidatorId, feed: Feed) {
+        let cx = &mut self.cx;
+        cx.subscribers.set(peer, feed);
+        cx.sources.on_feed(peer, feed, &mut cx.fx);
+        if feed == Feed::Own && cx.subscribers.may_repeat(peer, cx.core.signed().count()) {
+            self.repeat_votes_to(peer);
+        }
     }
 
     /// Has a vote verified if it is news for the open height, or holds it for a later one.
@@ -231,6 +281,11 @@ impl Replica {
             Err(rejection) => {
                 rounds.vote_batcher.distrust(cx.fx.now);
                 tracing::debug!(?from, %rejection, "refused a signed message");
+                if let Some(Peer::Validator(signer)) = from
+                    && cx.sources.on_forgery(signer, &mut cx.fx)
+                {
+                    return;
+                }
                 let blame = |peer| Event::Misbehaved(peer, "a signature that is not valid");
                 cx.fx.ready.events.extend(from.map(blame));
             }

@@ -108,6 +108,38 @@ pub const MAX_SPARE_A_SIGNER: usize = 8;
 /// Only a flood makes this many. Forgetting the counts then costs a few checks and no vote.
 pub const MAX_STATEMENTS: usize = 4096;
 
+// Relaying votes
+
+/// In a smaller committee a relay saves too few messages to pay for its wait.
+pub const LEAST_TO_RELAY: usize = 48;
+/// A node exchanges a message a vote with its own column, and about three with a relay of each
+/// other one. Their sum is least with this many columns. The number is odd, since ids are often dealt
+/// to two or four regions in turn.
+pub fn column_count(members: usize) -> u32 {
+    (members / 3).isqrt() as u32 | 1
+}
+/// How long a relay gathers votes for one message.
+pub const RELAY_WAIT: Duration = ms(8);
+/// The longest round trip to a relay. A far one would add a second long hop to each vote.
+pub fn near_relay(one_way: Duration) -> Duration {
+    (one_way / 2).max(ms(10))
+}
+/// A relay has as many subscribers as there are columns on average. Many more would make it late.
+pub fn max_subscribers(columns: u32) -> usize {
+    2 * columns as usize + 2
+}
+/// Two votes a round for a few rounds of three heights. It bounds what a liar can make a relay send.
+pub const MAX_RELAYED_A_SIGNER: usize = 16;
+/// A relayed vote for a height further ahead is dropped, so that a forged one is soon found out.
+pub const RELAYED_AHEAD_BLOCKS: u64 = 4;
+/// A relay that has held back a vote costs a wait each time that it is tried again.
+pub const SHUN_BLOCKS: u64 = 200;
+/// How long after its own vote a node waits for relays. Preparing takes two hops and this only one,
+/// so it is ample, and it grows with the load: asking for all votes directly would only add to that.
+pub fn relay_patience(to_prepared: Duration) -> Duration {
+    to_prepared + ms(20)
+}
+
 // Making up for lost messages
 
 /// A stalled node repeats its votes after this long for each of them. Each goes to every peer, so

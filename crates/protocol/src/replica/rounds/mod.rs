@@ -15,8 +15,9 @@ use keyturn_crypto::Hash;
 use super::Context;
 use super::blocks::Blocks;
 use super::check::Proposed;
+use super::relay::is_relayed;
 use super::vote_batcher::VoteBatcher;
-use crate::replica::tuning::{ROUNDS_AHEAD, lateness};
+use crate::replica::tuning::{ROUNDS_AHEAD, lateness, relay_patience};
 use crate::{Consensus, Event, Record, Tip};
 
 #[derive(Debug, Clone, Copy)]
@@ -199,6 +200,11 @@ impl Rounds {
         (!self.vote_set.certificates.justify(offered.proposal)).then(|| self.leader(round))
     }
 
+    pub fn awaits_certificate(&self, statement: &Statement) -> bool {
+        self.vote_set.certificates.committed().is_none()
+            && self.vote_set.lacks_certificate(statement)
+    }
+
     /// Does all that the height allows now. A node that does not vote only follows.
     pub fn act(&mut self, cx: &mut Context) {
         if let Some((block, certificate)) = self.vote_set.certificates.committed() {
@@ -252,13 +258,18 @@ impl Rounds {
     fn cast(&self, vote: Vote, cx: &mut Context) {
         cx.fx.record(Record::Signed(vote.clone()));
         let (me, ballot) = (vote.signer, vote.statement.ballot);
+        let direct = cx.subscribers.direct(&vote.statement, &cx.peers);
+        if is_relayed(&vote.statement) {
+            let patience = relay_patience(cx.pacemaker.to_prepared.typical());
+            cx.sources.await_certificate(vote.statement, cx.fx.now + patience);
+        }
         let mut message = self.message(vote, cx);
         if let (Consensus::Proposal(drafted), Ballot::Propose { prepared: None, .. }) =
             (&mut message, ballot)
         {
             drafted.block = Arc::new(drafted.block.with_batches(Vec::new()));
         }
-        cx.fx.publish(me, message);
+        cx.fx.publish(me, direct, message);
     }
 
     /// This node's own statement as a message. A proposal goes with its block, if that is at hand.

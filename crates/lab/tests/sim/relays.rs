@@ -1,0 +1,136 @@
+//! Committees that are large enough to relay their votes, with relays that die or lie.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyturn_chain::{Height, Round};
+use keyturn_lab::sim::{Group, Rule, Setup, Simulation};
+use keyturn_protocol::{Attendance, Consensus, Message};
+
+use crate::{ALL, running_with, tap, vote_in};
+
+const VALIDATORS: usize = 49;
+/// Just under a third, so that a quorum needs every other vote.
+const FAULTY: std::ops::Range<usize> = 0..16;
+
+/// All are near each other, and have had time to choose their relays.
+fn relaying(seed: u64) -> Simulation {
+    let latency = Duration::from_millis(4);
+    let mut network =
+        running_with(seed, Setup { latency, outliers: false, ..Setup::new(VALIDATORS) });
+    network.run_until(network.height() + 3);
+    network
+}
+
+fn is_bundle(message: &Message) -> bool {
+    matches!(message, Message::Consensus(Consensus::Relayed(_)))
+}
+
+fn is_request(message: &Message) -> bool {
+    matches!(message, Message::Consensus(Consensus::Feed(_)))
+}
+
+/// The copies that are sent over the next few blocks, of messages that are `counted`.
+fn count_a_block(network: &mut Simulation, counted: fn(&Message) -> bool) -> usize {
+    let sent = tap(network);
+    network.run_until(network.height() + 4);
+    sent.take().iter().filter(|message| counted(message)).count() / 4
+}
+
+/// The longest time between two of the next `blocks`.
+fn longest_gap(network: &mut Simulation, blocks: u64) -> Duration {
+    let gap = |_| {
+        let next = network.height().next();
+        network.wait_for(|network| network.height() >= next)
+    };
+    (0..blocks).map(gap).max().unwrap()
+}
+
+#[test]
+fn votes_take_half_the_messages_and_everyone_is_still_seen_to_vote() {
+    let mut network = relaying(1);
+    let messages = count_a_block(&mut network, |it| vote_in(it).is_some() || is_bundle(it));
+    assert!(messages < VALIDATORS * (VALIDATORS - 1), "{messages}");
+    assert_eq!(count_a_block(&mut network, is_request), 0);
+    assert!(network.status(0).attendance.values().all(|it| *it == Attendance::Voting));
+}
+
+#[test]
+fn relays_that_lose_power_cost_no_round() {
+    let mut network = relaying(2);
+    let leader = network.leader(Round(0));
+    let dead: Group = (1..=FAULTY.len()).map(|step| (leader + step) % VALIDATORS).collect();
+    network.cut_power(dead);
+    assert!(longest_gap(&mut network, 1) < Duration::from_millis(700));
+    assert_eq!(network.header_at(network.height()).round, Round(0));
+
+    network.run_until(network.height() + 3);
+    assert!(count_a_block(&mut network, is_bundle) > 0);
+    assert_eq!(count_a_block(&mut network, is_request), 0);
+}
+
+#[test]
+fn relays_that_hold_votes_back_are_replaced() {
+    let mut network = relaying(3);
+    let requests = Rc::new(RefCell::new(0));
+    network.impose(Rule::lose(FAULTY, ALL).only(is_bundle));
+    // They still look alive to their neighbours, but take no part in a quorum.
+    let counted = requests.clone();
+    network.impose(Rule::lose(ALL, ALL).only(move |message| {
+        *counted.borrow_mut() += usize::from(is_request(message));
+        false
+    }));
+    assert!(longest_gap(&mut network, 30) < Duration::from_millis(1200));
+    assert!(*requests.borrow() > 0);
+    assert!(longest_gap(&mut network, 10) < Duration::from_millis(560));
+}
+
+#[test]
+fn a_relay_that_forges_votes_gets_no_honest_signer_blamed() {
+    let mut network = relaying(4);
+    let sent = tap(&mut network);
+    FAULTY.for_each(|liar| network.corrupt(liar, []));
+    let end = network.height() + 10;
+    let mut forged = 0;
+    while network.height() < end {
+        // Its copies, a height early, are there before the true ones.
+        for message in sent.take().into_iter().step_by(50) {
+            let Message::Consensus(Consensus::Relayed(votes)) = message else { continue };
+            let mut votes = Arc::unwrap_or_clone(votes);
+            votes.retain(|vote| {
+                !FAULTY.contains(&(vote.signer.0 as usize)) && vote.signatures.0[0] != 0
+            });
+            if votes.is_empty() {
+                continue;
+            }
+            for vote in &mut votes {
+                (vote.statement.height, vote.signatures.0[0]) = (network.height() + 2, 0);
+            }
+            forged += votes.len();
+            let bundle = Message::Consensus(Consensus::Relayed(Arc::new(votes)));
+            FAULTY.for_each(|liar| network.transmit(liar, FAULTY.end..VALIDATORS, &bundle));
+        }
+        network.run_for(Duration::from_millis(250));
+    }
+    // The judge fails a run in which a node accuses an honest peer.
+    assert!(forged > 0 && network.height() > Height(15));
+    assert!(longest_gap(&mut network, 5) < Duration::from_millis(560));
+}
+
+#[test]
+fn a_peer_of_the_first_release_gets_and_sends_every_vote_directly() {
+    let mut network = relaying(5);
+    network.kill(FAULTY);
+    let old = FAULTY.end..FAULTY.end + 10;
+    network.kill(old.clone());
+    let is_new = |message: &Message| !message.is_understood_by_release_1();
+    network.impose(Rule::lose(old.clone(), ALL).both_ways().only(is_new));
+    network.start(old.clone());
+    network.wait_until_voting(old);
+    network.run_until(network.height() + 5);
+
+    assert!(count_a_block(&mut network, is_bundle) > 0);
+    assert_eq!(count_a_block(&mut network, is_request), 0);
+}
