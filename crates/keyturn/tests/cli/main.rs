@@ -1,6 +1,7 @@
 //! The `keyturn` binary as users run it, against real networks on this machine.
 
 mod addresses;
+mod anchors;
 mod auditing;
 mod ceremony;
 mod current_state;
