@@ -52,6 +52,11 @@ pub const ACCEPT_BURST: usize = 512;
 /// Handshakes and proofs are dear, so votes are handled between every few.
 pub const DEAR_STEPS_A_TURN: usize = 4;
 
+/// How fast, and for how long, a validator is read whose transfers have proved to be garbage. Its
+/// votes still fit.
+pub const THROTTLED_BYTES_A_SECOND: usize = 1 << 20;
+pub const THROTTLE_TICKS: u32 = 6000;
+
 pub const READ_BYTES: usize = 128 << 10;
 /// The most that one link writes before the others get a turn.
 pub const WRITE_BYTES: usize = 256 << 10;

@@ -127,7 +127,8 @@ impl Link {
     }
 
     pub fn allow(&mut self, allowance: Allowance) {
-        self.credit += allowance.bytes_a_second as isize - self.allowance.bytes_a_second as isize;
+        let [old, new] = [self.allowance, allowance].map(|it| it.bytes_a_second as isize);
+        self.credit = new.min(self.credit + (new - old).max(0));
         self.allowance = allowance;
     }
 

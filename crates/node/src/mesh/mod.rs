@@ -43,7 +43,7 @@ use frame::Incoming;
 use gossip::Discovery;
 pub use identity::Credentials;
 use identity::Prover;
-use keyturn_chain::{Committee, Genesis};
+use keyturn_chain::{Committee, Genesis, ValidatorId};
 use keyturn_crypto::Keyring;
 use keyturn_protocol::{Message, Peer};
 pub use limits::{Allowance, RECENT_COMMITTEES};
@@ -101,6 +101,8 @@ pub struct Mesh {
     routes: BTreeMap<Peer, Vec<LinkId>>,
     /// Follows from the routes.
     linked: Linked,
+    /// The validators that are read slowly, each with the ticks for which that lasts.
+    throttled: BTreeMap<ValidatorId, u32>,
     to_read: BTreeSet<LinkId>,
     /// Links that a vote waits for, and then those that anything does.
     to_vote: VecDeque<LinkId>,
@@ -154,6 +156,7 @@ impl Mesh {
             hellos: 0,
             routes: BTreeMap::new(),
             linked: Linked::default(),
+            throttled: BTreeMap::new(),
             to_read: BTreeSet::new(),
             to_vote: VecDeque::new(),
             to_write: VecDeque::new(),
@@ -214,6 +217,17 @@ impl Mesh {
     pub fn disconnect(&mut self, peer: Peer, cause: &'static str) {
         for id in self.routes.get(&peer).cloned().unwrap_or_default() {
             self.close(id, Fault::Misbehaved(cause));
+        }
+    }
+
+    /// Reads every link of a validator slowly for the next ten minutes, new links too.
+    pub fn throttle(&mut self, validator: ValidatorId) {
+        if self.throttled.insert(validator, limits::THROTTLE_TICKS).is_none() {
+            tracing::warn!(
+                validator = validator.0,
+                "a validator sends garbage, and is read slowly"
+            );
+            self.reroute();
         }
     }
 

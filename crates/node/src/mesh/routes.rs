@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use keyturn_protocol::Peer;
 
 use super::fault::Fault;
-use super::limits::{Allowance, MAX_GUESTS_A_HOST, MAX_INSTANCES};
+use super::limits::{Allowance, MAX_GUESTS_A_HOST, MAX_INSTANCES, THROTTLED_BYTES_A_SECOND};
 use super::link::{Link, LinkId, Session};
 use super::process::Instance;
 use super::{Mesh, News};
@@ -41,7 +41,15 @@ impl Mesh {
             let (Some(peer), Some(session)) = (link.peer(), &link.session) else { continue };
             let is_known =
                 matches!(peer, Peer::Validator(_)) || configured.contains(&session.instance);
-            link.allow(if is_known { known } else { Allowance::GUEST });
+            let mut allowance = if is_known { known } else { Allowance::GUEST };
+            if session
+                .identity
+                .recent_validator()
+                .is_some_and(|id| self.throttled.contains_key(&id))
+            {
+                allowance.bytes_a_second = THROTTLED_BYTES_A_SECOND;
+            }
+            link.allow(allowance);
         }
 
         let routes = self.choose_routes();

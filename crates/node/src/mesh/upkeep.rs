@@ -54,6 +54,11 @@ impl Mesh {
         for (id, fault) in failed {
             has_changed |= self.remove(id, fault);
         }
+        self.throttled.retain(|_, ticks_left| {
+            *ticks_left -= 1;
+            has_changed |= *ticks_left == 0;
+            *ticks_left > 0
+        });
         if has_changed {
             self.reroute();
         }

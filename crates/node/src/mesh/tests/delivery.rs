@@ -146,3 +146,20 @@ fn a_peer_is_dialled_by_name() {
     run_until(&mut nodes, |nodes| !nodes[1].peers.is_empty());
     assert_eq!(nodes[1].peers, [validator(0)].into());
 }
+
+#[test]
+fn a_throttled_validator_is_read_slowly_also_on_a_new_link_until_that_lapses() {
+    let mut nodes = full_mesh(&[0, 1]);
+    run_until(&mut nodes, |nodes| nodes.iter().all(|node| node.mesh.links.len() == 1));
+    nodes[0].mesh.throttle(ValidatorId(1));
+    nodes[0].mesh.disconnect(validator(1), "the test cuts the link");
+    run_until(&mut nodes, |nodes| nodes.iter().all(|it| it.unlinks > 0 && it.peers.len() == 1));
+    let started = Instant::now();
+    (0..5).for_each(|_| nodes[1].mesh.send(EVERYONE, &Encoded::new(&large(1 << 19))));
+    run_until(&mut nodes, |nodes| nodes[0].heard.len() == 5);
+    // A second's worth is the burst.
+    assert!(started.elapsed() > Duration::from_secs(1));
+    nodes[0].mesh.throttled.insert(ValidatorId(1), 1);
+    let is_quick = |link: &Link| link.allowance.bytes_a_second > Allowance::GUEST.bytes_a_second;
+    run_until(&mut nodes, |nodes| nodes[0].mesh.links.values().any(|link| is_quick(link)));
+}
