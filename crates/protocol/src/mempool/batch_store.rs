@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
+use std::time::Duration;
 
 use keyturn_chain::{Committee, Height, ValidatorId};
 use keyturn_crypto::Hash;
@@ -143,6 +144,17 @@ impl BatchStore {
 
     pub fn waiting_in(&self, lane: ValidatorId) -> &[Arc<Batch>] {
         self.lanes.get(&lane).map_or(&[], |lane| &lane.waiting)
+    }
+
+    /// About what the next block will cost, going by the median lane, which liars cannot inflate.
+    pub fn waiting_cost(&self) -> Duration {
+        let cost = |lane: &Lane| lane.waiting.iter().map(|batch| batch.cost()).sum();
+        let mut costs: Vec<Duration> = self.lanes.values().map(cost).collect();
+        let count = costs.len();
+        if count == 0 {
+            return Duration::ZERO;
+        }
+        *costs.select_nth_unstable((count - 1) / 2).1 * count as u32
     }
 
     /// Whether peers would still take a flush from this node's `lane`. An earlier one leaves room

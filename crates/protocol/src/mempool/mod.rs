@@ -14,7 +14,7 @@ use keyturn_chain::control::Control;
 use keyturn_chain::{Committee, Transfer};
 
 pub use batch_store::{BatchStore, short};
-pub use carriers::{Carriers, Helpers};
+pub use carriers::{Carriers, Helpers, Role};
 pub use drafts::Drafts;
 pub use loans::Loans;
 pub use own_lane::OwnLane;

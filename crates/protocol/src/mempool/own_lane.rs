@@ -4,7 +4,7 @@
 //! transfers are then offered again. So nothing may make a lane's batch much larger than the mean,
 //! and least of all a late block.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 
 use keyturn_chain::control::Control;
@@ -38,11 +38,17 @@ impl OwnLane {
         self.fresh.extend(bundle.transfers, limits.block / 4);
     }
 
-    /// Takes what was lost once. This lane carries it itself, as far as one batch can.
-    pub fn offer_again(&mut self, bundle: Bundle, flush: Flush, limits: Limits) {
+    /// Takes what was lost once, unless it still waits here. This lane carries up to `own_bytes` of
+    /// it itself.
+    pub fn offer_again(&mut self, bundle: Bundle, own_bytes: usize, limits: Limits) {
         self.controls.extend(bundle.controls, limits.block / 4);
-        for transfer in bundle.transfers {
-            let stays = self.staying.bytes() < flush.most_bytes / 2;
+        if bundle.transfers.is_empty() {
+            return;
+        }
+        let name = |it: &Transfer| (it.order.sender, it.order.reference, it.order.last_valid);
+        let queued: HashSet<_> = self.fresh.iter().chain(self.staying.iter()).map(name).collect();
+        for transfer in bundle.transfers.into_iter().filter(|it| !queued.contains(&name(it))) {
+            let stays = self.staying.bytes() < own_bytes;
             let queue = if stays { &mut self.staying } else { &mut self.fresh };
             queue.extend([transfer], limits.block / 4);
         }
@@ -77,6 +83,10 @@ impl OwnLane {
         self.forwarded.clear();
     }
 
+    pub fn has_fresh(&self) -> bool {
+        self.fresh.bytes() > 0
+    }
+
     pub fn is_empty(&self) -> bool {
         self.fresh.bytes() + self.staying.bytes() + self.controls.bytes() == 0
     }
@@ -93,20 +103,20 @@ impl OwnLane {
         taken
     }
 
-    /// The transfers of the next batch. A lane that `is_carrier` adds those of its own clients.
-    pub fn take_transfers(&mut self, most: usize, is_carrier: bool) -> Vec<Transfer> {
+    /// The transfers of the next batch, with up to `own_bytes` from this node's own clients.
+    pub fn take_transfers(&mut self, most: usize, own_bytes: usize) -> Vec<Transfer> {
         // Half of the room is kept for this node's own clients, whatever peers forward.
-        let kept = if is_carrier { self.fresh.bytes().min(most / 2) } else { 0 };
+        let kept = self.fresh.bytes().min(own_bytes).min(most / 2);
         let mut room = most - kept;
         let mut transfers = self.staying.take(&mut room);
-        let ran_over = transfers.iter().map(size).sum::<usize>() > most;
-        if is_carrier && !ran_over {
-            transfers.extend(self.fresh.take(&mut (room + kept)));
+        if transfers.iter().map(size).sum::<usize>() <= most {
+            transfers.extend(self.fresh.take(&mut own_bytes.min(room + kept)));
         }
         transfers
     }
 
-    /// Splits what this lane will not carry in `flush` among the carriers.
+    /// Splits what this lane will not carry in `flush` among the carriers, and if those have too
+    /// little room, among further lanes.
     pub fn lend(&mut self, flush: Flush, carriers: &Carriers) -> Vec<(ValidatorId, Vec<Transfer>)> {
         // A carrier passes on more than its excess, to leave room for what comes in meanwhile.
         let keeps = match carriers.includes_me {
@@ -115,7 +125,8 @@ impl OwnLane {
             false => 0,
         };
         let even = (self.fresh.bytes() - keeps).div_ceil(carriers.others.len().max(1));
-        let portion = even.max(MIN_PORTION_BYTES).min(flush.most_bytes / 2);
+        let least = if flush.pool > 1 { flush.fair_bytes / 3 } else { MIN_PORTION_BYTES };
+        let portion = even.max(least).min(flush.most_bytes / 4);
         let mut lend = |helper: &ValidatorId| {
             let mut room = portion.min(self.fresh.bytes().saturating_sub(keeps));
             Some((*helper, self.fresh.take(&mut room))).filter(|(_, lent)| !lent.is_empty())
@@ -127,7 +138,7 @@ impl OwnLane {
     pub fn hand_over(&mut self, limits: Limits) -> Bundle {
         Bundle {
             controls: self.take_controls(),
-            transfers: self.take_transfers(limits.share / 4, true),
+            transfers: self.take_transfers(limits.share / 4, usize::MAX),
         }
     }
 }
@@ -170,9 +181,9 @@ mod tests {
     #[test]
     fn however_much_is_offered_again_a_batch_stays_small_and_the_rest_is_lent() {
         let mut lane = OwnLane::default();
-        lane.offer_again(payments(1, 5000), FLUSH, LIMITS);
+        lane.offer_again(payments(1, 5000), FLUSH.most_bytes / 2, LIMITS);
         let lent: usize = lent(&mut lane, true).iter().sum();
-        let kept = lane.take_transfers(FLUSH.most_bytes, true);
+        let kept = lane.take_transfers(FLUSH.most_bytes, usize::MAX);
         assert!(size(&kept) <= FLUSH.most_bytes && !kept.is_empty());
         assert_eq!(lent + kept.len(), 5000);
     }
@@ -183,7 +194,7 @@ mod tests {
         lane.carry(payments(1, 5000), LIMITS);
         assert!(lent(&mut lane, false).is_empty());
         lane.offer(payments(2, 10), LIMITS);
-        let batch = lane.take_transfers(FLUSH.most_bytes, true);
+        let batch = lane.take_transfers(FLUSH.most_bytes, usize::MAX);
         assert_eq!(batch.iter().filter(|it| it.order.sender == AccountId([2; 32])).count(), 10);
     }
 }

@@ -23,11 +23,11 @@ pub const LEAST_CARRIERS: usize = 16;
 
 // What one batch costs its lane to send to all of its peers. A megabyte takes 8 ms at 1 Gbit/s.
 /// A lane never passes on less.
-const CHEAP_EGRESS_BYTES: usize = 200_000;
+const FAIR_EGRESS_BYTES: usize = 400_000;
 /// Lanes pool up to this.
-const POOLED_EGRESS_BYTES: usize = 3_000_000;
+const POOLED_EGRESS_BYTES: usize = 2_000_000;
 /// A lane sends up to this whatever the last block held.
-const BEARABLE_EGRESS_BYTES: usize = 5_000_000;
+const BEARABLE_EGRESS_BYTES: usize = 3_500_000;
 
 /// What the chain has lately carried in one block time.
 #[derive(Debug, Clone, Copy, Default)]
@@ -49,9 +49,9 @@ pub struct Flush {
     pub before_cut: Duration,
     /// One lane in this many carries the transfers of the others.
     pub pool: usize,
-    /// A carrier with more bytes than this from its own clients passes them on.
+    /// A carrier passes on what its own clients send beyond this.
     pub fair_bytes: usize,
-    /// The most in one batch. It lets the load double from block to block and no more, so a backlog
+    /// The most in all of a lane's batches for one block. It lets the load double from block to block and no more, so a backlog
     /// drains in blocks that arrive on time.
     pub most_bytes: usize,
 }
@@ -68,8 +68,8 @@ pub fn plan(load: Load, lanes: usize, block: Duration, limits: Limits) -> Vec<Fl
         Flush {
             before_cut,
             pool: pool.max(1),
-            fair_bytes: at_least(usual * 3 / 2, CHEAP_EGRESS_BYTES),
-            most_bytes: at_least(usual * 3, BEARABLE_EGRESS_BYTES),
+            fair_bytes: at_least(usual * 3 / 2, FAIR_EGRESS_BYTES),
+            most_bytes: (2 * load.bytes / (peers + 1)).max(BEARABLE_EGRESS_BYTES / peers),
         }
     };
     // Each flush leaves just the time that it needs before the cut.
@@ -107,7 +107,7 @@ mod tests {
     fn dearer_blocks_get_more_flushes_and_smaller_pools() {
         assert_eq!(of(0, 140, 7, 150), [(0, 9)]);
         assert_eq!(of(1500, 140, 7, 150), [(60, 9), (0, 9)]);
-        assert_eq!(of(1500, 3400, 72, 150), [(196, 1), (77, 2), (30, 6), (0, 9)]);
+        assert_eq!(of(1500, 3400, 72, 150), [(196, 1), (77, 1), (30, 4), (0, 6)]);
     }
 
     #[test]

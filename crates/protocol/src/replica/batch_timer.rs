@@ -11,7 +11,7 @@ use super::Context;
 use super::effects::to;
 use super::rounds::Rounds;
 use super::tuning::{BATCH_MARGIN, LEND_MARGIN, LOAN_PATIENCE};
-use crate::mempool::{Carriers, Flush, Helpers, Limits, Load, Loans, plan};
+use crate::mempool::{Flush, Helpers, Limits, Load, Loans, Role, plan};
 use crate::{Consensus, To};
 
 /// How long before the due time a lane cuts, so that its batch gets to the leader just in time.
@@ -29,10 +29,13 @@ pub struct BatchTimer {
     cut: Height,
     /// How long before the next cut the last flush was, if there has been one.
     flushed: Option<Duration>,
-    /// Once it has lent for the next flush: whether this lane carries in it.
-    is_carrier: Option<bool>,
+    /// Once it has lent for the next flush: how much of its clients' transfers it carries itself.
+    own_bytes: Option<usize>,
+    /// What this lane has sent since the last cut.
+    sent_bytes: usize,
     /// For a node with no lane: whose turn it is to get a portion.
     turn: usize,
+    next_loan: Duration,
     /// When it next takes transfers from this node's lane, as of the last time that it acted.
     collects_at: Duration,
 }
@@ -53,8 +56,10 @@ impl BatchTimer {
             loans: Loans::default(),
             cut: Height::GENESIS,
             flushed: None,
-            is_carrier: None,
+            own_bytes: None,
+            sent_bytes: 0,
             turn: 0,
+            next_loan: Duration::ZERO,
             collects_at: Duration::ZERO,
         }
     }
@@ -78,39 +83,46 @@ impl BatchTimer {
             .defaulters(&bundle.transfers)
             .into_iter()
             .for_each(|id| cx.health.on_lost_loan(id));
-        cx.own_lane.offer_again(bundle, self.plan[0], cx.limits);
+        self.keep_again(bundle, cx);
     }
 
     fn take_back(&self, transfers: Vec<Transfer>, cx: &mut Context) {
-        cx.own_lane.offer_again(
-            Bundle { controls: Vec::new(), transfers },
-            self.plan[0],
-            cx.limits,
-        );
+        self.keep_again(Bundle { controls: Vec::new(), transfers }, cx);
     }
 
-    /// After the cut the flushes go on for one block time, so that a node which is held up at this
-    /// height, or a height that drags on, leaves no pile for the next.
+    fn keep_again(&self, bundle: Bundle, cx: &mut Context) {
+        let has_lane = cx.me.is_some_and(|me| !cx.health.has_no_lane(me));
+        let own_bytes = if has_lane { self.plan[0].most_bytes / 2 } else { 0 };
+        cx.own_lane.offer_again(bundle, own_bytes, cx.limits);
+    }
+
+    /// The flushes for the next block begin once this one is decided, so they delay no vote, and a
+    /// node that is still pulling or storing it is not late with them.
     pub fn act(&mut self, lane: ValidatorId, rounds: &Rounds, cx: &mut Context) {
+        // Its sense of time is no better than its link, so it lends without waiting for a flush.
+        if cx.health.has_no_lane(lane)
+            && cx.own_lane.has_fresh()
+            && cx.fx.every(&mut self.next_loan, LEND_MARGIN)
+        {
+            self.lend(lane, self.plan.len() - 1, rounds, cx);
+        }
         loop {
             let (open, due) = (rounds.vote_set.height, cx.pacemaker.due);
             let is_ahead = self.cut >= open;
+            let must_wait = is_ahead && rounds.vote_set.certificates.committed().is_none();
             let cut_at = (due + cx.pacemaker.block * is_ahead.into()).saturating_sub(cx.lead);
             let Some(index) = self.next_flush(is_ahead) else { return };
-            let (flush, target) = (self.plan[index], self.cut.next());
+            let flush = self.plan[index];
             let at = cut_at.saturating_sub(flush.before_cut);
-            if self.is_carrier.is_none() {
-                self.collects_at = at.saturating_sub(self.helpers.way + LEND_MARGIN);
-                if !cx.fx.reached(self.collects_at) {
+            if self.own_bytes.is_none() {
+                self.collects_at = at.saturating_sub(self.helpers.way(flush) + LEND_MARGIN);
+                if must_wait || !cx.fx.reached(self.collects_at) {
                     return;
                 }
-                let (is_limping, place) =
-                    (cx.health.has_no_lane(lane), self.plan.len() - 1 - index);
-                let carriers = self.helpers.carriers(lane, is_limping, flush.pool, (target, place));
-                self.lend(flush, carriers, target, cx);
+                self.lend(lane, index, rounds, cx);
             }
             self.collects_at = at;
-            if !cx.fx.reached(at) {
+            if must_wait || !cx.fx.reached(at) {
                 return;
             }
             self.flushed = Some(flush.before_cut);
@@ -119,6 +131,9 @@ impl BatchTimer {
                 self.prepare_cut(rounds, cx);
             }
             self.send_batches(lane, flush, is_cut, rounds, cx);
+            if is_cut {
+                self.sent_bytes = 0;
+            }
         }
     }
 
@@ -129,14 +144,26 @@ impl BatchTimer {
         self.plan.iter().position(is_later).or((!is_ahead).then_some(self.plan.len() - 1))
     }
 
-    fn lend(&mut self, flush: Flush, mut carriers: Carriers, due: Height, cx: &mut Context) {
-        carriers.others.retain(|id| cx.peers.validator(*id).is_some_and(|link| link.voting));
-        carriers.includes_me |= carriers.others.is_empty();
+    fn lend(&mut self, lane: ValidatorId, index: usize, rounds: &Rounds, cx: &mut Context) {
+        let (flush, due) = (self.plan[index], self.cut.next());
+        // A leader's draft would wait behind its batch. In a small committee that is soon gone.
+        let leader = Some(rounds.leader(rounds.round))
+            .filter(|_| cx.health.is_large() && due == rounds.vote_set.height);
+        let is_lender = leader == Some(lane) || cx.health.has_no_lane(lane);
+        let role = if is_lender { Role::Lender } else { Role::Any };
+        let is_fit =
+            |id| Some(id) != leader && cx.peers.validator(id).is_some_and(|link| link.voting);
+        let turn = self.plan.len() - 1 - index;
+        let carriers = self.helpers.carriers((lane, role), flush, (due, turn), is_fit);
         for (helper, transfers) in cx.own_lane.lend(flush, &carriers) {
             self.loans.add(helper, cx.fx.now, due, transfers.clone());
             cx.fx.send(to(helper), Consensus::Forward(Bundle { controls: Vec::new(), transfers }));
         }
-        self.is_carrier = Some(carriers.includes_me);
+        self.own_bytes = Some(match (carriers.includes_me, carriers.others.is_empty()) {
+            (false, _) => 0,
+            (true, false) => flush.fair_bytes,
+            (true, true) => flush.most_bytes,
+        });
     }
 
     fn prepare_cut(&mut self, rounds: &Rounds, cx: &mut Context) {
@@ -145,7 +172,10 @@ impl BatchTimer {
         if cx.batch_store.needs_word(|lane| cx.health.is_distrusted(lane)) {
             rounds.tell_holding(rounds.round, cx);
         }
-        let lent_by = cx.fx.now.saturating_sub(2 * self.helpers.way + LOAN_PATIENCE);
+        if cx.me.is_some_and(|me| cx.health.has_no_lane(me)) {
+            return;
+        }
+        let lent_by = cx.fx.now.saturating_sub(2 * self.helpers.way(self.plan[0]) + LOAN_PATIENCE);
         let lost = self.loans.take_unanswered(lent_by, self.cut);
         self.take_back(lost, cx);
     }
@@ -158,11 +188,12 @@ impl BatchTimer {
         rounds: &Rounds,
         cx: &mut Context,
     ) {
-        let is_carrier = self.is_carrier.take().expect("a lane lends before it flushes");
+        let own_bytes = self.own_bytes.take().expect("a lane lends before it flushes");
+        let room = flush.most_bytes.saturating_sub(self.sent_bytes).min(cx.limits.share);
         if !cx.batch_store.has_room(lane, is_cut, cx.limits) {
             return;
         }
-        let transfers = cx.own_lane.take_transfers(flush.most_bytes, is_carrier);
+        let transfers = cx.own_lane.take_transfers(room, own_bytes);
         // The leader waits for a lane that was busy, so that one sends even an empty batch.
         if !transfers.is_empty() || (is_cut && cx.batch_store.awaited().any(|it| it == lane)) {
             self.send(lane, Bundle { controls: Vec::new(), transfers }, rounds, cx);
@@ -174,8 +205,9 @@ impl BatchTimer {
         }
     }
 
-    fn send(&self, lane: ValidatorId, bundle: Bundle, rounds: &Rounds, cx: &mut Context) {
+    fn send(&mut self, lane: ValidatorId, bundle: Bundle, rounds: &Rounds, cx: &mut Context) {
         let batch = Arc::new(Batch::new(lane, self.cut, bundle));
+        self.sent_bytes += batch.bytes() as usize;
         cx.batch_store.push(&batch, cx.limits);
         cx.pre_verifying.add(batch.clone(), &mut cx.fx);
         // Everyone gets it. If only the leader did, all would pull from it and it would time out.

@@ -24,6 +24,8 @@ struct Progress {
     /// When to pull next, once this node wants the block. `pulls` counts the attempts.
     pull_at: Option<Duration>,
     pulls: u32,
+    /// How many of its batches were missing at the last look.
+    lacking: usize,
     asked: BTreeSet<ValidatorId>,
     recorded: bool,
     executing: bool,
@@ -149,8 +151,16 @@ impl Blocks {
             progress.block.as_ref().map_or(Vec::new(), |it| cx.batch_store.await_missing(it));
         // A batch from a lane that is linked is probably on its way.
         let on_its_way = missing.iter().all(|named| cx.peers.validator(named.lane).is_some());
+        let lacking = progress.outline.as_ref().map_or(Vec::new(), |(block, leader)| {
+            cx.drafts.lacking(*leader, (vote_set.height, block.header.round), &cx.batch_store)
+        });
+        // While batches keep coming the links are only busy, and pulls would swamp the leader.
+        let count = missing.len() + lacking.len();
+        if count < std::mem::replace(&mut progress.lacking, count) && progress.pulls == 0 {
+            progress.pull_at = None;
+        }
         let grace = || match progress.outline {
-            Some(_) => OUTLINE_GRACE,
+            Some(_) => OUTLINE_GRACE.max(cx.batch_store.waiting_cost() / 2),
             None => PULL_GRACE.max(cx.pacemaker.to_proposal.typical()) * u32::from(on_its_way),
         };
         let pull_at = *progress.pull_at.get_or_insert_with(|| cx.fx.now + grace());
@@ -164,11 +174,8 @@ impl Blocks {
         progress.pulls += 1;
         let retry = round_trip.unwrap_or_default() + PULL_RETRY * (progress.pulls / 2).clamp(1, 10);
         cx.fx.reached(*progress.pull_at.insert(cx.fx.now + retry));
-        let lacking = |(block, leader): &(Arc<Block>, _)| {
-            cx.drafts.lacking(*leader, (vote_set.height, block.header.round), &cx.batch_store)
-        };
         let want = match progress.block {
-            None => Want::Block(hash, progress.outline.iter().flat_map(lacking).collect()),
+            None => Want::Block(hash, lacking),
             Some(_) => Want::Batches(missing.iter().map(|named| named.hash).collect()),
         };
         cx.fx.send(to(source?), Consensus::Want(want));

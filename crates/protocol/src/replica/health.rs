@@ -68,6 +68,10 @@ impl Health {
         self.holds(id, |record| record.limping.contains(&self.open))
     }
 
+    pub fn is_large(&self) -> bool {
+        self.is_large
+    }
+
     /// Whether it leaves its transfers to other lanes. In a small committee a batch costs it little
     /// more than a loan, which takes a hop longer.
     pub fn has_no_lane(&self, id: ValidatorId) -> bool {

@@ -34,7 +34,7 @@ impl Rounds {
         // With a third gone to skip, no commit certificate can form in this round. In a later round
         // an honest node among them has waited its full time, so nobody waits for the most patient.
         let is_lost = !skips.is_under_a_third_of(self.vote_set.committee.total_weight());
-        let timed_out = cx.fx.reached(self.starts + timeout) || (is_lost && !is_fast);
+        let timed_out = is_overdue(self.starts + timeout, cx) || (is_lost && !is_fast);
         if timed_out || is_lost || (is_fast && self.is_hopeless(outlook, cx)) {
             self.skip(timed_out, cx);
         }
@@ -65,7 +65,7 @@ impl Rounds {
     /// Whether the leader's draft is overdue just as many lanes have fallen silent, while others have
     /// not. A late draft alone is more likely a hiccup, and a skip that only some send costs a round.
     fn fell_with_many(&self, leader: ValidatorId, cx: &mut Context) -> bool {
-        if !cx.fx.reached(self.starts + LANE_PATIENCE + cx.lead + SILENCE) {
+        if !is_overdue(self.starts + LANE_PATIENCE + cx.lead + SILENCE, cx) {
             return false;
         }
         let (silent, heard) = (
@@ -98,4 +98,10 @@ impl Rounds {
             cx.fx.send(to(self.leader(round)), holding);
         }
     }
+}
+
+/// Whether `time` has passed, and also the time that the waiting batches take. A backlog would
+/// otherwise time out by the measure of the last few blocks, and make the next block larger still.
+fn is_overdue(time: Duration, cx: &mut Context) -> bool {
+    cx.fx.reached(time) && cx.fx.reached(time + 3 * cx.batch_store.waiting_cost())
 }
