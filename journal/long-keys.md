@@ -23,5 +23,15 @@ From version 3 a leaf holds the suite and a fingerprint. It is 119 bytes for one
 Only the second was built. The first 256 MB of keys stay in memory, so a network of up to 130,000 lattice accounts never writes the
 file. A key that is read back is checked against its fingerprint, since a damaged one would make this node alone drop valid transfers.
 
+One real node, with its files in memory and no link-time optimisation, opened a million lattice accounts beside a million classical
+ones. It had 236 MB before and at most 908 MB, and 787 MB after a restart, which took 12 s on a busy machine. In `bench ledger`, a
+million lattice accounts alone took 597 MB. While their leaves were being converted, a block of 1,500 payments took 28 ms to execute.
+
+## Wrong guesses
+
+The fingerprint first stood inline in each record, to save a cache miss. Eight more bytes looked free, but they took a page of 32
+records just past 4 KiB, which the allocator rounds to 5. Four million classical accounts took 867 MB where they had taken 778. The
+figures above are from that build. The fingerprint now lies beside the keys' place.
+
 Where keys are kept turned out to be independent of the leaf's form. The plan was to move a key to disk when its leaf is converted,
 which would have left a new network at 2 GB for its first minute. But an old leaf can be hashed from the disk too, only more slowly.

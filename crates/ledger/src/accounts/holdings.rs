@@ -48,7 +48,7 @@ impl Holdings {
     fn of(&mut self, record: &Record) -> &mut Holding {
         match record.keys {
             AccountKeys::Ed25519(_) => &mut self.inline,
-            AccountKeys::Long { suite, .. } => self.others.entry(suite).or_default(),
+            AccountKeys::Long(suite, _) => self.others.entry(suite).or_default(),
         }
     }
 }

@@ -13,9 +13,14 @@ use super::key_store::Stored;
 pub enum AccountKeys {
     /// No longer than a fingerprint, so the key itself is kept inline.
     Ed25519([u8; 32]),
-    /// These take kilobytes, and may be on disk. Only a signature check needs more than the first
-    /// two fields.
-    Long { suite: Suite, fingerprint: Hash, stored: Arc<Stored> },
+    Long(Suite, Arc<LongKeys>),
+}
+
+/// These take kilobytes, and may be on disk. Only a signature check needs more than the fingerprint.
+#[derive(Debug)]
+pub struct LongKeys {
+    pub fingerprint: Hash,
+    stored: Stored,
 }
 
 /// An account's keys in memory.
@@ -31,8 +36,8 @@ impl AccountKeys {
         let first = keys.iter().next().filter(|_| suite == Suite::CLASSICAL);
         let inline = first.and_then(|key| key.bytes.as_slice().try_into().ok());
         let long = || {
-            let stored = Arc::new(Stored::Passing(keys.clone()));
-            Self::Long { suite, fingerprint: keys.fingerprint(), stored }
+            let (fingerprint, stored) = (keys.fingerprint(), Stored::Passing(keys.clone()));
+            Self::Long(suite, Arc::new(LongKeys { fingerprint, stored }))
         };
         Some(inline.map_or_else(long, Self::Ed25519))
     }
@@ -41,14 +46,14 @@ impl AccountKeys {
     pub fn suite(&self) -> Suite {
         match self {
             Self::Ed25519(_) => Suite::CLASSICAL,
-            Self::Long { suite, .. } => *suite,
+            Self::Long(suite, _) => *suite,
         }
     }
 
     pub fn fingerprint(&self) -> Hash {
         match self {
             Self::Ed25519(_) => self.expand().fingerprint(),
-            Self::Long { fingerprint, .. } => *fingerprint,
+            Self::Long(_, long) => long.fingerprint,
         }
     }
 
@@ -57,7 +62,7 @@ impl AccountKeys {
     pub fn identity(&self) -> (bool, &[u8; 32]) {
         match self {
             Self::Ed25519(key) => (false, key),
-            Self::Long { fingerprint, .. } => (true, &fingerprint.0),
+            Self::Long(_, long) => (true, &long.fingerprint.0),
         }
     }
 
@@ -66,7 +71,7 @@ impl AccountKeys {
     pub fn width(&self) -> u32 {
         match self {
             Self::Ed25519(key) => key.len() as u32,
-            Self::Long { stored, .. } => stored.width(),
+            Self::Long(_, long) => long.stored.width(),
         }
     }
 
@@ -75,7 +80,7 @@ impl AccountKeys {
     pub fn load(&self) -> Loaded<'_> {
         match self {
             Self::Ed25519(key) => Loaded::Ed25519(key),
-            Self::Long { fingerprint, stored, .. } => Loaded::Long(stored.load(fingerprint)),
+            Self::Long(_, long) => Loaded::Long(long.stored.load(&long.fingerprint)),
         }
     }
 
@@ -89,10 +94,10 @@ impl AccountKeys {
     /// Is called as they enter the table, and gives long keys their lasting place.
     #[inline]
     pub(super) fn store(&mut self) {
-        if let Self::Long { stored, .. } = self
-            && let Some(lasting) = stored.lasting()
+        if let Self::Long(_, long) = self
+            && let Some(stored) = long.stored.lasting()
         {
-            *stored = Arc::new(lasting);
+            *long = Arc::new(LongKeys { fingerprint: long.fingerprint, stored });
         }
     }
 }

@@ -151,7 +151,7 @@ impl Accounts {
     /// Those of `numbers` whose leaves a conversion changes.
     pub fn with_long_keys(&self, numbers: Range<u32>) -> impl Iterator<Item = u32> {
         let existing = numbers.start..numbers.end.min(self.records.len());
-        existing.filter(|&number| matches!(self.record(number).keys, AccountKeys::Long { .. }))
+        existing.filter(|&number| matches!(self.record(number).keys, AccountKeys::Long(..)))
     }
 
     fn patch(&self, groups: &[Group<'_>], size: u32, widths: &KeyWidths) -> Patch {

@@ -41,8 +41,8 @@ impl BorshSerialize for Leaf<'_> {
     #[inline]
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         match &self.record.keys {
-            AccountKeys::Long { suite, fingerprint, .. } if self.is_converted => {
-                ShortAccount::new(&self.record.posting, *suite, fingerprint).serialize(writer)
+            AccountKeys::Long(suite, long) if self.is_converted => {
+                ShortAccount::new(&self.record.posting, *suite, &long.fingerprint).serialize(writer)
             }
             _ => self.record.serialize(writer),
         }

@@ -1,0 +1,79 @@
+//! A ledger whose long keys are all on disk. The store belongs to the process, so this has its own.
+
+#[expect(dead_code, reason = "the other tests use the rest")]
+#[path = "accounts/bank.rs"]
+mod bank;
+
+use std::io;
+use std::sync::Mutex;
+
+use bank::{Bank, open, signer_of};
+use keyturn_chain::control::Change;
+use keyturn_chain::{AccountId, Action, Amount, Order, Outcome, Rekeying};
+use keyturn_crypto::{ProtocolVersion, Signer, Suite};
+use keyturn_ledger::{Restore, Scratch, spill_keys_to};
+
+static DISK: Mutex<Vec<u8>> = Mutex::new(Vec::new());
+
+struct Disk;
+
+impl Scratch for Disk {
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        let (mut disk, start) = (DISK.lock().unwrap(), offset as usize);
+        let len = disk.len().max(start + bytes.len());
+        disk.resize(len, 0);
+        disk[start..][..bytes.len()].copy_from_slice(bytes);
+        Ok(())
+    }
+
+    fn read_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
+        bytes.copy_from_slice(&DISK.lock().unwrap()[offset as usize..][..bytes.len()]);
+        Ok(())
+    }
+}
+
+/// How many accounts' keys the disk has room for.
+fn places() -> usize {
+    DISK.lock().unwrap().len() / keyturn_chain::encode(&lattice(0).keys()).len()
+}
+
+fn lattice(seed: u32) -> Signer {
+    signer_of(Suite::LATTICE, seed)
+}
+
+#[test]
+fn accounts_pay_and_rekey_in_both_forms_of_leaf_and_a_snapshot_keeps_the_keys_of_its_height() {
+    spill_keys_to(Disk, 0);
+    let mut bank = Bank::with((0..3).map(|who| (lattice(who).keys(), Amount(9))).collect());
+    let sender = AccountId::of(&lattice(0).keys());
+    assert_eq!(places(), 3);
+    let settle = |bank: &mut Bank, number, signer: &Signer, action| {
+        let order = Order { sender, ..bank.order(0, number, action) };
+        assert_eq!(bank.commit(&[bank.sign(order, signer)]), [Outcome::Settled]);
+    };
+    settle(&mut bank, 100, &lattice(0), open(&lattice(3), 1));
+    assert_eq!(places(), 4);
+    let (frozen, header) = (bank.state.freeze(), bank.tip().cloned());
+
+    let mut present = lattice(0);
+    for number in 10..30 {
+        if number == 20 {
+            bank.enact(Change::Version(ProtocolVersion::V3));
+        }
+        let (new, reference) = (lattice(number), bank::reference(number));
+        let keys = new.keys();
+        let rekeying = Rekeying { account: sender, reference, keys: &keys };
+        let proof = new.sign(&bank.genesis.hash(), &rekeying);
+        settle(&mut bank, number, &present, Action::Rekey { keys, proof });
+        present = new;
+    }
+    let proof = bank.state.prove_account(&sender).unwrap();
+    proof.check(bank.tip().unwrap()).unwrap();
+    assert_eq!(proof.account.keys, present.keys());
+    // One for the keys that only the snapshot has, and one for new keys while the old are still there.
+    assert_eq!(places(), 6);
+
+    let mut restore = Restore::new(&bank.genesis, frozen.manifest(), header.as_ref()).unwrap();
+    (0..).zip(frozen.into_chunks()).for_each(|(at, chunk)| restore.add(at, &chunk).unwrap());
+    assert_eq!(restore.finish().unwrap().account(&sender).unwrap().keys, lattice(0).keys());
+}
