@@ -100,7 +100,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: A validator signed two conflicting statements
-          description: Save /v1/equivocations from {{ $labels.instance }}, which holds both until it restarts.
+          description: /v1/equivocations on {{ $labels.instance }} has both.
       - alert: KeyturnSlowCommits
         expr: histogram_quantile(0.9, rate(keyturn_commit_delay_seconds_bucket[5m])) > 0.5
         for: 10m

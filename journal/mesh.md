@@ -55,6 +55,31 @@ gathers messages by itself, and on an idle one it could only add delay. It was d
 
 A killed validator of 150 had all its 149 links 0.46, 1.12 and 1.22 s after the command that started it.
 
+## Votes before batches, and the cost of a peer
+
+`examples/mesh_cost.rs` in the node's crate links one mesh to many on loopback. Each figure is the range of three runs with 499 peers and two
+with 149, the two builds in turn, at a load average of 140 on 32 cores. Times of processor are the one node's.
+
+| | Before, 149 | After, 149 | Before, 499 | After, 499 |
+|---|---|---|---|---|
+| A vote just after a batch of 34 KB, on an uplink paced to 1 Gbit/s, until all have answered (the quickest of 40), ms | 50–51 | **7** | 175–180 | **19–21** |
+| Idle, ms of processor a second | 10–11 | 8–9 | 27–29 | 20–21 |
+| To send a vote of 3.4 KB, µs | 12–14 | 12–15 | 11–17 | 11–15 |
+| To receive one, µs | 8–9 | 10 | 7–11 | 7–10 |
+| All links up after a start, s | 0.3 | 0.4 | 0.7–0.8 | 0.8–2 |
+
+The first row's gain is from writing votes to every link before any batch gets a turn, and the second's from visiting each link once a tick.
+What is left of the second is mostly pings, which an idle link needs and a busy one does not. A message is one `writev` and one `read`, and
+costs the same at 200 bytes as at 3,400, so only fewer messages can lower the next two rows. On loopback a write also pays for the
+receiver's side of TCP.
+
+A vote can overtake only what the node still holds. With no `uplink_mbit_s`, a batch under 64 KB goes straight to the kernel, and the vote
+queues behind it there. A second connection for votes would let a fair queue in the kernel put them first. It was not built: it doubles the
+handshakes and sockets, and its gain cannot be measured on loopback.
+
+First dials were spread over up to 2 s, to spare the nodes that stayed up when a wave returns. They are now spread over 0.4 s: by calculation,
+44 returning validators cost each of the others about 45 ms in all.
+
 ## What the hostile peers found
 
 One validator or twelve guests attacked a network of four in which the other three were all needed, at ten blocks a second.

@@ -46,11 +46,12 @@ pub struct ControlRecord {
     pub ruling: Ruling,
 }
 
-/// The equivocations that this node has seen since it started.
+/// The equivocations that this node has seen.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Equivocations {
+    /// Since it started.
     pub count: u64,
-    /// The first of each validator.
+    /// The first of each validator, also from before that.
     pub equivocations: Vec<Equivocation>,
 }
 

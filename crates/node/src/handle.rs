@@ -13,9 +13,9 @@ use keyturn_store::ChainStore;
 use parking_lot::RwLock;
 use tokio::sync::{broadcast, watch};
 
-use crate::Config;
 use crate::mesh::Board;
 use crate::runtime::{Command, DiskWatch, Inbox};
+use crate::{Config, Home};
 
 /// The replica as of its last change of standing, height or round.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -47,6 +47,7 @@ pub struct Counters {
 
 #[derive(Clone)]
 pub struct Handle {
+    pub home: Home,
     pub genesis: Arc<Genesis>,
     pub config: Arc<Config>,
     pub ledger: Shared,

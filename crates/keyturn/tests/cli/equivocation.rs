@@ -45,4 +45,12 @@ fn an_equivocation_is_reported_with_both_signed_votes() {
         assert_eq!((signer, evidence.validator), (liar, liar));
         assert_eq!((statement.height, statement.round), (evidence.height, evidence.round));
     }
+
+    let kept = net.home(0).dir().join(format!("{}.equivocations/3.json", schedule.network()));
+    until("the proof is on disk", || kept.exists());
+    net.kill(&[0]).unwrap();
+    std::fs::remove_dir_all(net.home(0).data_dir()).unwrap();
+    net.start(&[0]).unwrap();
+    until("it listens", || block_on(async { Ok(net.node(0)?.status().await?) }).is_ok());
+    assert_eq!(report().equivocations, equivocations);
 }

@@ -1,6 +1,7 @@
 //! A node's directory: `config.toml`, `genesis.json`, `keys/`, and all else under `data/`.
 
 mod config;
+mod equivocations;
 mod running;
 
 use std::collections::BTreeMap;

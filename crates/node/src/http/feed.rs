@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use keyturn_chain::{Height, ValidatorId, Vote};
+use keyturn_api::{Encoded, Equivocation};
+use keyturn_chain::{Height, Statement, ValidatorId};
 use keyturn_protocol::Event;
 use keyturn_protocol::admission::Admission;
 use keyturn_protocol::executor::Committed;
@@ -20,7 +21,7 @@ const TICK: Duration = Duration::from_secs(1);
 pub struct Seen {
     pub last_commit: Option<Instant>,
     /// The first of each validator, which bounds the list and is all the proof that anyone needs.
-    pub equivocations: BTreeMap<ValidatorId, [Vote; 2]>,
+    pub equivocations: BTreeMap<ValidatorId, Equivocation>,
     pub decided: Option<(Height, Duration)>,
 }
 
@@ -29,6 +30,8 @@ pub async fn follow(app: &App) {
     let (mut blocks, mut events) = (app.handle.commits.subscribe(), app.handle.events.subscribe());
     let mut view = app.handle.view.clone();
     view.mark_changed();
+    let kept = app.handle.home.equivocations(&app.network).into_iter();
+    app.seen.lock().equivocations.extend(kept.map(|proof| (proof.validator, proof)));
     let mut milestones = Milestones::default();
     let mut clock = tokio::time::interval(TICK);
     loop {
@@ -57,8 +60,17 @@ fn note(app: &App, event: Event) {
     let mut seen = app.seen.lock();
     match event {
         Event::Decided { height, delay, .. } => seen.decided = Some((height, delay)),
-        Event::Equivocation(votes) => {
-            seen.equivocations.entry(votes[0].signer).or_insert(*votes);
+        Event::Equivocation(votes) if !seen.equivocations.contains_key(&votes[0].signer) => {
+            let (validator, Statement { height, round, .. }) =
+                (votes[0].signer, votes[0].statement);
+            let proof = Equivocation { validator, height, round, votes: votes.map(Encoded) };
+            seen.equivocations.insert(validator, proof.clone());
+            let (home, network) = (app.handle.home.clone(), app.network);
+            tokio::task::spawn_blocking(move || {
+                if let Err(error) = home.keep_equivocation(&network, &proof) {
+                    tracing::error!(%error, "cannot keep the proof of an equivocation");
+                }
+            });
         }
         _ => {}
     }

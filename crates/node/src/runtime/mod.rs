@@ -99,6 +99,7 @@ pub fn run(home: &Home) -> Result<()> {
     let disk = DiskWatch::default();
     let collects_at = Arc::default();
     let handle = Handle {
+        home: home.clone(),
         genesis: genesis.clone(),
         config: config.clone(),
         ledger: executor.ledger(),

@@ -6,11 +6,11 @@ use axum::Json;
 use axum::extract::State;
 use keyturn_api::limits::COMMIT_TIMEOUT;
 use keyturn_api::{
-    ApiError, ControlRecord, ControlSubmission, Encoded, Equivocation, Equivocations, ErrorCode,
-    ScheduleReport, ValidatorSummary, Validators, paths,
+    ApiError, ControlRecord, ControlSubmission, Encoded, Equivocations, ErrorCode, ScheduleReport,
+    ValidatorSummary, Validators, paths,
 };
 use keyturn_chain::control::{Control, Dropped, Refusal, Ruling};
-use keyturn_chain::{Height, Member, Statement, Vote};
+use keyturn_chain::{Height, Member};
 use keyturn_ledger::Bundle;
 use keyturn_protocol::REOFFER_BLOCKS;
 
@@ -137,15 +137,11 @@ pub async fn validators(State(app): State<Arc<App>>, reader: Reader) -> Answer<J
     }))
 }
 
-/// Conflicting statements that validators have signed, as this node has seen them since it started.
+/// Conflicting statements that validators have signed, as far as this node has seen them.
 #[utoipa::path(get, path = paths::EQUIVOCATIONS, tag = "governance", responses(
     (status = OK, body = Equivocations),
 ))]
 pub async fn equivocations(State(app): State<Arc<App>>) -> Json<Equivocations> {
-    let describe = |votes: &[Vote; 2]| {
-        let (validator, Statement { height, round, .. }) = (votes[0].signer, votes[0].statement);
-        Equivocation { validator, height, round, votes: votes.clone().map(Encoded) }
-    };
-    let equivocations = app.seen.lock().equivocations.values().map(describe).collect();
+    let equivocations = app.seen.lock().equivocations.values().cloned().collect();
     Json(Equivocations { count: app.metrics.equivocations.get(), equivocations })
 }
