@@ -34,7 +34,7 @@ DEFAULT_MARGIN_S = 2.0
 LOST_DISKS = frozenset({"old_disk", "empty_disk", "damaged_disk", "torn_disk"})
 FAILED_WRITES = frozenset({"full_disk", "failed_disk"})
 RESTARTS = LOST_DISKS | FAILED_WRITES | {"kill", "stop", "power_loss"}
-KEY_FAULTS = frozenset({"missing_key", "unkeyed", "unready", "rotation", "twin"})
+KEY_FAULTS = frozenset({"missing_key", "unkeyed", "unready", "rotation", "twin", "standby"})
 KINDS = RESTARTS | KEY_FAULTS | {"pause", "partition", "muted", "held_back", "damaged_body"}
 
 _CLOCK_ORIGIN = time.time() - time.monotonic()

@@ -425,6 +425,13 @@ def a_laggard_keeps_its_old_keys(r: Record) -> Record:
     return changed(r, old, args=old.args | {"closes": old.args["closes"] - 1})
 
 
+@breaks(chain.standby_takes_over, "lacks its vote")
+def a_standby_never_signs(r: Record) -> Record:
+    old = last(r, "takeover")
+    signers = {s.signer for s in parse(Evidence, old.answer["evidence"]).certificate.signers}
+    return changed(r, old, node=min({0, 1, 2, 3} - signers))
+
+
 @pytest.mark.parametrize(("rule", "words", "doctor"), CASES, ids=[c[2].__name__ for c in CASES])
 def test_the_rule_fails(record: Record, rule: Rule, words: str, doctor: Doctor) -> None:
     doctored = doctor(record)

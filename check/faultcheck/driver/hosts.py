@@ -21,6 +21,9 @@ class Hosts(Protocol):
     def peer(self, dialer: int, target: int) -> str:
         """The address at which `dialer` reaches `target`."""
 
+    def signer(self) -> str:
+        """An address of the driver's own machine that every host reaches."""
+
     def launcher(self, node: int) -> list[str]:
         """What goes before a command to run it on that host."""
 

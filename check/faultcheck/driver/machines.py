@@ -10,11 +10,12 @@ from typing import Self
 from ..program import Stuck, say
 from .disk import Disk, prove_power_loss
 from .hosts import Direction
-from .switch import Switch, address
+from .switch import RECORDER, Switch, address
 
 MAX_VALIDATORS = 64
 P2P_PORT = 7600
 API_PORT = 7601
+SIGNER_PORT = 7650
 ENCLOSED = "FAULTCHECK_ENCLOSED"
 
 
@@ -59,6 +60,9 @@ class Machines:
 
     def peer(self, dialer: int, target: int) -> str:
         return self.p2p(target)
+
+    def signer(self) -> str:
+        return f"{address(RECORDER)}:{SIGNER_PORT}"
 
     def launcher(self, node: int) -> list[str]:
         return self._switch.launcher(node)

@@ -8,9 +8,12 @@ import signal
 import subprocess
 import tempfile
 from collections.abc import AsyncIterator, Callable
-from contextlib import AsyncExitStack, asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from http.client import HTTPException
 from pathlib import Path
 from random import Random
+from typing import Any
+from urllib.request import ProxyHandler, build_opener
 
 from ..program import Stuck, binary, keyturn, say, until
 from ..record import COMMIT_LIMIT_S
@@ -70,6 +73,16 @@ class Network:
         for node in nodes:
             self._processes[node].send_signal(number)
 
+    def status(self, node: int) -> dict[str, Any]:
+        """Unrecorded, for a standby and for the time before the recording. Empty with no answer."""
+        url = f"http://{self.hosts.api(node)}/v1/status"
+        with (
+            suppress(OSError, HTTPException),
+            build_opener(ProxyHandler({})).open(url, timeout=1) as answer,
+        ):
+            return dict(json.load(answer))
+        return {}
+
     def exit_status(self, node: int) -> int | None:
         return self._processes[node].poll()
 
@@ -116,7 +129,10 @@ class Network:
         """Makes a new home with the keys and genesis of `source`, which may be the old home."""
         home = self.home(node)
         with tempfile.TemporaryDirectory(dir=self.directory) as carried:
-            shutil.copytree(source / "keys", Path(carried, "keys"))
+            if (source / "signer.json").exists():
+                shutil.copy(source / "signer.json", carried)
+            else:
+                shutil.copytree(source / "keys", Path(carried, "keys"))
             shutil.copy(source / "genesis.json", carried)
             await self.hosts.new_disk(node)
             shutil.copytree(carried, home, dirs_exist_ok=True)
@@ -143,7 +159,7 @@ class Network:
         return self._prune and validator % 4 == 3
 
     @asynccontextmanager
-    async def running_twin(self, validator: int, disk: Path) -> AsyncIterator[None]:
+    async def running_twin(self, validator: int, disk: Path | None) -> AsyncIterator[None]:
         await self.install(self.twin, self.home(validator), disk, validator)
         self.start([self.twin])
         try:

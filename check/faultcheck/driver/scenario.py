@@ -6,6 +6,7 @@ from ..recorder.closing import await_rejoin
 from . import changes, episodes
 from .episodes import Episode
 from .faults import Faults
+from .standby import signer_failover
 from .storms import storm
 
 # What ends each era's episodes.
@@ -18,7 +19,8 @@ CHANGES: list[list[Episode]] = [
 
 async def play(f: Faults, rounds: int) -> None:
     """Plays each episode `rounds` times. With three rounds, each comes once in every era."""
-    playable = episodes.FAULTS + episodes.TASKS + (episodes.NEED_DISKS if f.net.hosts.disks else [])
+    playable = [*episodes.FAULTS, *episodes.TASKS, signer_failover]
+    playable += episodes.NEED_DISKS if f.net.hosts.disks else []
     shuffled = f.random.sample(playable, len(playable))
     for era, endings in enumerate(CHANGES):
         await f.back_up(f.net.nodes)

@@ -1,13 +1,11 @@
 """Episodes that lay different faults on top of each other, and one that comes before any commit."""
 
 import asyncio
-import json
-from contextlib import AsyncExitStack, suppress
+from contextlib import AsyncExitStack
 from random import Random
-from urllib.request import ProxyHandler, build_opener
 
 from ..program import say, until
-from ..record import COMMIT_LIMIT_S, REJOIN_LIMIT_S
+from ..record import REJOIN_LIMIT_S
 from .faults import Faults, Held
 from .network import EPOCH_BLOCKS, Network
 
@@ -52,9 +50,12 @@ async def false_start(net: Network, random: Random) -> None:
 
     It comes before the recording, which then needs every node to vote and to pass its audit.
     """
-    urls = [f"http://{net.hosts.api(node)}/v1/status" for node in net.nodes]
     net.start(net.nodes)
-    await until(lambda: all(map(_votes, urls)), REJOIN_LIMIT_S, "every node's first vote")
+    await until(
+        lambda: all(net.status(node).get("voting") for node in net.nodes),
+        REJOIN_LIMIT_S,
+        "every node's first vote",
+    )
     await asyncio.sleep(random.uniform(0, 0.2))
     await net.kill(net.nodes)
     node, harm = random.choice(net.nodes), random.choice(["kill", "torn_disk", "empty_disk"])
@@ -64,12 +65,3 @@ async def false_start(net: Network, random: Random) -> None:
     elif harm == "empty_disk":
         await net.install(node, net.home(node), None)
     net.start(net.nodes)
-
-
-def _votes(url: str) -> bool:
-    with (
-        suppress(OSError),
-        build_opener(ProxyHandler({})).open(url, timeout=COMMIT_LIMIT_S) as answer,
-    ):
-        return bool(json.load(answer)["voting"])
-    return False

@@ -37,6 +37,7 @@ class Switch:
         await tool("mount", "--mkdir", "-t", "tmpfs", "none", "/run/netns")
         await self._ip(
             None,
+            "link set lo up",
             f"link add name switch address {_mac(RECORDER)} up type bridge",
             f"address add {address(RECORDER)}/24 dev switch",
             *(_neighbour(host, "switch") for host in self._hosts),

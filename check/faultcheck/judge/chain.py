@@ -179,6 +179,19 @@ def rotates(facts: Facts, tally: Tally) -> None:
                 require(any(status["voting"] for status in since), "it did not vote with them")
 
 
+def standby_takes_over(facts: Facts, tally: Tally) -> None:
+    """With a remote signer, a validator votes on through the loss of either of its nodes"""
+    takeovers = list(facts.asked("takeover"))
+    for takeover in takeovers:
+        with tally.case(takeover):
+            evidence = parse(Evidence, takeover.answer["evidence"])
+            facts.schedule.check_evidence(evidence)
+            signers = (entry.signer for entry in evidence.certificate.signers)
+            require(takeover.node in signers, "the certificate lacks its vote")
+    tally.applies = bool(takeovers)
+    tally.note = f"longest {max((t.answer['took_s'] for t in takeovers), default=0):.1f} s"
+
+
 def _eras(facts: Facts, height: int) -> list[dict[str, object]]:
     eras = facts.schedule.eras()
     return [{"from_height": first, "suite": str(suite)} for first, suite in eras if first <= height]

@@ -34,7 +34,9 @@ def record_is_whole(facts: Facts, tally: Tally) -> None:
     """A vote is on disk before it is sent: no crash makes a node find its record lost"""
     excused = 0
     for node in facts.nodes:
-        losses = [f for f in facts.timeline.of_kind(*LOST_DISKS, "twin") if node in f.nodes]
+        losses = [
+            f for f in facts.timeline.of_kind(*LOST_DISKS, "twin", "standby") if node in f.nodes
+        ]
         mended = -1
         for sample in (e for e in facts.answered("metrics") if e.node == node):
             begun = [fault for fault in losses if fault.start < sample.done]

@@ -103,7 +103,7 @@ def stays_up(facts: Facts, tally: Tally) -> None:
         first_answer.setdefault(facts.life(exchange), exchange.done)
     for exchange in facts.record.exchanges:
         if exchange.failure == "refused":
-            meant = facts.timeline.overlaps(exchange, RESTARTS)
+            meant = facts.timeline.overlaps(exchange, RESTARTS | {"standby"})
             was_up = first_answer.get(facts.life(exchange), exchange.sent) < exchange.sent
             with tally.case(exchange):
                 require(meant or not was_up, "it is down, and nobody stopped it")

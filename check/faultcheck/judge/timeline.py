@@ -2,7 +2,7 @@
 
 import math
 from bisect import bisect_left, bisect_right
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from itertools import accumulate, pairwise
 
 from keyturn.committee import Committee
@@ -50,13 +50,16 @@ class Timeline:
     def restarts(self, node: int) -> list[Fault]:
         return self._restarts[node]
 
-    def overlaps(self, exchange: Exchange, kinds: Iterable[str]) -> bool:
+    def overlaps(self, exchange: Exchange, kinds: Collection[str]) -> bool:
         """Whether the node may have had such a fault during the exchange."""
-        own = (f for f in self.of_kind(*kinds) if exchange.node in f.nodes)
+        own = (f for f in self.faults if f.kind in kinds and exchange.node in f.nodes)
         return any(f.start < exchange.done and exchange.sent < f.end for f in own)
 
     def life(self, exchange: Exchange) -> int | None:
         """How many restarts came before the process that answered, if that is certain."""
+        if self.overlaps(exchange, ["standby"]):
+            # Such a node restarts itself.
+            return None
         restarts = self.restarts(exchange.node)
         at_least = sum(fault.sure_from <= exchange.sent for fault in restarts)
         at_most = sum(fault.sure_until <= exchange.done for fault in restarts)
@@ -64,12 +67,17 @@ class Timeline:
 
     def with_quorum(self) -> list[Span]:
         """When a quorum was surely up, connected, keyed and honest."""
-        unable = SILENT | {"missing_key", "unkeyed", "twin", "muted"}
+        unable = SILENT | {"missing_key", "unkeyed", "twin", "muted", "standby"}
         return self._spans(_outer, lambda active: self._has_quorum(active, unable))
 
     def without_quorum(self) -> list[Span]:
         """When surely none was up and connected."""
-        return self._spans(_inner, lambda active: not self._has_quorum(active, SILENT))
+
+        def lacks_one(active: list[Fault]) -> bool:
+            has_standby = any(fault.kind == "standby" for fault in active)
+            return not has_standby and not self._has_quorum(active, SILENT)
+
+        return self._spans(_inner, lacks_one)
 
     def cut_off(self, fault: Fault) -> list[int]:
         """The nodes on the sides of a partition that lack even a third of the weight."""

@@ -51,6 +51,7 @@ RULES: list[Rule] = [
     version_3.bulks_start_with_it,
     version_3.freeze_holds,
     version_3.window_closes,
+    chain.standby_takes_over,
 ]
 TIMED: set[Rule] = {progress.resumes_in_time, progress.stops_in_time, isolation.hands_back_in_time}
 
