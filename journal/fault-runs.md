@@ -36,3 +36,34 @@ A check that finds nothing must be shown to work. Besides the doctored records i
 | A node binary that takes exactly two thirds as a quorum, with 6 validators | P1 and P3 |
 | A node binary that answers before it has caught up | Restarts, in each of 9 runs |
 | A second node of four killed from outside | P5, naming the node |
+
+## One runner
+
+The runner above was later removed, since the [independent check](../check/README.md) had grown to do the same with a
+judge that shares nothing with the product. What only the runner had went into the check:
+
+| Kind | Moved |
+|---|---|
+| Faults | Torn disks; nodes that hear but are not heard; either key of a hybrid pair missing; different faults at once with an outage on top; operators who retry through them; faults around the first commit |
+| Load | Transfers signed by another account |
+| Rules | A transfer that met only `busy` never commits; an answer's readable fields are its receipt's; every mark of a lost record clears |
+
+Two things were not moved. The runner read every body from every node and replayed it with the product's ledger; the check
+has each node audited at depth `transfers`, which does that. And it recomputed readiness from the committed control messages.
+The simulator still does so for the same ledger code, and the check holds each lock against the keys of the committee that
+followed.
+
+The check's namespaces and the benchmarks' emulated regions stay apart. The first needs disks that lose power and no delay, and
+the second delays and rates at packet rates that Python cannot relay.
+
+**Three faults that the check had missed** were tried against release 0.1, which has the bugs:
+
+| Episode | Release 0.1 fails |
+|---|---|
+| Entry nodes cut off from their peers, but not from clients | Rules 35 and 36 |
+| A damaged body of a finished epoch | Rules 13, 24 and 38 |
+| A stale peer beside a wiped node | Rule 20 |
+
+**Wrong guess.** The last episode first passed on release 0.1. A wiped validator waits for a quorum, so one stale peer cannot
+mislead it. It takes that peer's word only if it is no voter in any committee that the two know, so the episode now rotates and
+retires one of its keys first.

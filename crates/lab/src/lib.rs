@@ -1,7 +1,6 @@
-//! Keyturn's simulator, fault runs, history generator and benchmarks.
+//! Keyturn's simulator, history generator and benchmarks.
 
 pub mod bench;
-pub mod faults;
 pub mod history;
 pub mod model;
 mod probe;
@@ -21,8 +20,6 @@ pub enum Command {
     Predict(sim::timed::Args),
     /// Explores every state of the consensus core in a small network, for forks and dead ends.
     Model(model::Args),
-    /// Runs real processes under load and faults, and checks every promise against the record.
-    Faults(faults::Args),
     /// Measures the product on this machine.
     #[command(subcommand)]
     Bench(Box<bench::Command>),
@@ -37,7 +34,6 @@ impl Command {
             Self::Sim(args) => args.run(),
             Self::Predict(args) => args.run(),
             Self::Model(args) => args.run(),
-            Self::Faults(args) => args.run(),
             Self::Bench(command) => command.run(),
         }
     }

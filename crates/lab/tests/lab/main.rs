@@ -2,7 +2,6 @@
 //! `cargo test --workspace` builds.
 
 mod catch_up;
-mod faults;
 mod guarantees;
 mod history;
 mod largest;

@@ -105,10 +105,6 @@ impl Judge {
         &self.hashes[0]
     }
 
-    pub fn blocks(&self) -> &[(Header, Arc<Body>)] {
-        &self.blocks
-    }
-
     pub fn block(&self, height: Height) -> Option<&(Header, Arc<Body>)> {
         self.blocks.get(height.0.checked_sub(1)? as usize)
     }
