@@ -5,6 +5,7 @@ use std::time::Duration;
 use keyturn_chain::{Ballot, Committee, Height};
 use keyturn_crypto::ProtocolVersion;
 use keyturn_protocol::Standing;
+use keyturn_storage::ChainReader;
 
 use super::judge::{Finding, Verdict, is_quorum, require};
 use super::machine::Machine;
@@ -131,6 +132,7 @@ impl Simulation {
                 && process.status.caught_up
                 && !(process.status.record_lost && can_clear)
                 && process.height >= height
+                && machine.disk.chain.gap().is_none()
                 && (machine.body_blocks.is_some() || machine.holds_bodies(height))
         })
     }

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyturn_chain::{Committee, Height, Transfer, ValidatorId};
+use keyturn_chain::{Checkpoint, Committee, Height, Transfer, ValidatorId};
 use keyturn_crypto::{Keyring, ProtocolVersion, Signer};
 use keyturn_protocol::executor::{self, Committed, Executor, Job};
 use keyturn_protocol::{Check, Gated, Input, Peer, Replica, Status, sync};
@@ -25,6 +25,8 @@ pub struct Machine {
     pub binary: ProtocolVersion,
     /// The operator's choice of how many bodies to keep.
     pub body_blocks: Option<u64>,
+    /// The block that the operator has put in its settings.
+    pub checkpoint: Option<Checkpoint>,
     pub disk: Disk,
     pub backup: Option<Disk>,
     pub clock: Clock,

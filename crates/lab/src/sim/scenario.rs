@@ -8,7 +8,7 @@ use keyturn_chain::control::Share;
 use keyturn_chain::{Committee, Height};
 use keyturn_crypto::{ProtocolVersion, Scheme, Suite};
 use keyturn_protocol::Standing;
-use keyturn_storage::ChainReader;
+use keyturn_storage::{ChainReader, MemoryChain};
 
 use super::judge::{Finding, Verdict, is_under_a_third};
 use super::machine::Clock;
@@ -35,6 +35,7 @@ impl Simulation {
             epoch_blocks: rng.one_of([10, 10, 10, 11, 14]),
             window_blocks: rng.one_of([20, 40]),
             version: rng.one_of([ProtocolVersion::FIRST, ProtocolVersion::newest()]),
+            skip_blocks: rng.one_of([15, 30, 200_000]),
             schemes: if seed.0 % REAL_SCHEMES_EVERY == REAL_SCHEMES_EVERY - 1 {
                 Schemes::Real
             } else {
@@ -98,7 +99,9 @@ impl Simulation {
             return None;
         }
         let scheme = self.rng.one_of([Scheme::ED25519, Scheme::ED25519, Scheme::ML_DSA_65]);
-        self.break_scheme(scheme, None);
+        let forks = scheme == Scheme::ED25519 && self.rng.percent(60);
+        let forks_from = Height(self.rng.number(0..=12));
+        self.break_scheme(scheme, forks.then_some(forks_from));
         Some(scheme)
     }
 
@@ -154,8 +157,10 @@ impl Simulation {
             Err(violation @ Finding::Violation(..)) => Err(violation),
             // No promise can be broken yet, so every disk that holds a block must pass too.
             Err(early_end) => {
-                let begun =
-                    self.machines_that(|it| it.disk.chain.extent().headers > Height::GENESIS);
+                let is_whole = |chain: &MemoryChain| {
+                    chain.extent().headers > Height::GENESIS && chain.gap().is_none()
+                };
+                let begun = self.machines_that(|it| is_whole(&it.disk.chain));
                 self.verify(begun).and(Err(early_end))
             }
         }

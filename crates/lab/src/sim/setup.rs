@@ -5,6 +5,7 @@ use std::time::Duration;
 use keyturn_chain::{Amount, Founder, Genesis, Weight};
 use keyturn_crypto::{Keys, ProtocolVersion, Scheme, SecretKey, Signer};
 use keyturn_ledger::{State, allocation};
+use keyturn_protocol::executor;
 
 use super::Schemes;
 use super::rng::SimRng;
@@ -23,6 +24,8 @@ pub struct Setup {
     pub epoch_blocks: u64,
     pub window_blocks: u64,
     pub version: ProtocolVersion,
+    /// A node that is this far behind skips to the tip, and checks the past afterwards.
+    pub skip_blocks: u64,
     pub schemes: Schemes,
     /// The longest that a message takes over a sound link, but for outliers.
     pub latency: Duration,
@@ -66,6 +69,7 @@ impl Setup {
             epoch_blocks: 10,
             window_blocks: 30,
             version: ProtocolVersion::FIRST,
+            skip_blocks: executor::Settings::default().skip_blocks,
             schemes: Schemes::StandIn,
             latency: Duration::from_millis(40),
             outliers: true,

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use keyturn_chain::Checkpoint;
 use keyturn_crypto::Scheme;
+use keyturn_storage::MemoryChain;
 
 use super::judge::{Verdict, is_quorum, is_under_a_third};
 use super::machine::Thread;
@@ -168,10 +170,27 @@ impl Simulation {
             [now, next].iter().all(|it| is_under_a_third(self.weight_of(doubtful, it), it));
         let moves_on = is_quorum(self.weight_of(self.voters() - machine.into(), now), now);
         if is_safe || (moves_on && self.rules.iter().next().is_none() && self.rng.percent(30)) {
+            let before = self.machines[machine].disk.chain.clone();
             self.rng.one_of([Self::wipe, Self::restore, Self::restore, Self::lose_record])(
                 self, machine,
             );
+            self.settle_trust(machine, &before);
             self.after(down / 4, move |world| world.start(machine));
+        }
+    }
+
+    /// The anchor of a damaged machine mostly survives. Otherwise it is that of the backup, or lost
+    /// with the rest, and now and then the operator names a recent checkpoint.
+    fn settle_trust(&mut self, machine: usize, before: &MemoryChain) {
+        let host = &mut self.machines[machine];
+        let backup = host.backup.as_ref().map(|backup| &backup.chain);
+        if let Some(source) = self.rng.one_of([Some(before), Some(before), backup, None]) {
+            let source = source.backup();
+            host.disk.chain = host.disk.chain.clone().with_anchor_of(&source);
+        }
+        let recent = self.judge.height().back(self.rng.number(3..=15));
+        if let Some((header, _)) = self.judge.block(recent).filter(|_| self.rng.percent(20)) {
+            host.checkpoint = Some(Checkpoint::of(header));
         }
     }
 }

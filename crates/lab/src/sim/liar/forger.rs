@@ -12,7 +12,7 @@ use keyturn_chain::{
 use keyturn_crypto::{Hash, Keyring, Keys, PublicKey, Scheme, SecretKey, Signer, Suite};
 use keyturn_ledger::{Batch, Bundle};
 use keyturn_protocol::{Consensus, Inquiry, Message, Report};
-use keyturn_storage::MemoryChain;
+use keyturn_storage::{ChainWriter, MemoryChain};
 
 use super::fork::Fork;
 use crate::sim::schemes::{break_key, with_nonce};
@@ -60,10 +60,13 @@ impl Simulation {
         !committee.members.iter().any(|member| self.can_forge(&member.keys))
     }
 
-    /// Whether the newest committee that `machine` knows is safe from the forger.
+    /// Whether `machine` has a committee, an anchor or a checkpoint that is safe from the forger.
     fn is_anchored(&self, machine: usize) -> bool {
         let newest = self.process(machine).and_then(|process| process.committees.last());
-        newest.is_some_and(|newest| self.is_safe(newest))
+        let host = &self.machines[machine];
+        let anchor = host.disk.chain.anchor().expect("memory can be read").map(|it| it.committee);
+        let named = host.checkpoint.map(|it| &**self.judge.committee_at(it.height));
+        newest.into_iter().chain(&anchor).chain(named).any(|committee| self.is_safe(committee))
     }
 
     /// Signs for `keys`: truly with those that it can, and with its own in place of the others.

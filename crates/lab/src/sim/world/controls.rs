@@ -36,6 +36,8 @@ impl Simulation {
             newest_version: host.binary,
             snapshot_work: SNAPSHOT_WORK,
             body_blocks: host.body_blocks,
+            checkpoint: host.checkpoint,
+            skip_blocks: self.setup.skip_blocks,
             ..executor::Settings::default()
         };
         let executor = match Executor::new(&self.genesis, settings, host.disk.chain.clone()) {

@@ -66,7 +66,8 @@ impl Simulation {
         let Machine { disk, process: Some(process), .. } = &mut self.machines[machine] else {
             return;
         };
-        let newer = disk.chain.link_committees(process.committees.len() as u32);
+        let known = process.committees.last().map_or(0, |newest| newest.number);
+        let newer = disk.chain.link_committees(known + 1);
         process.committees.extend(newer.expect("memory can be read"));
     }
 

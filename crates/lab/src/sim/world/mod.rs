@@ -133,6 +133,7 @@ impl Simulation {
             keyring,
             binary: ProtocolVersion::newest(),
             body_blocks: None,
+            checkpoint: None,
             disk: Disk::empty(&self.genesis),
             backup: None,
             clock: Clock::TRUE,

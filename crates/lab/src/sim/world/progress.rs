@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use keyturn_chain::{Committee, Height};
 use keyturn_protocol::Standing;
+use keyturn_storage::ChainReader;
 
 use super::{Simulation, trace};
 use crate::sim::Group;
@@ -88,7 +89,19 @@ impl Simulation {
     pub(in crate::sim) fn standings(&self) -> String {
         let standing = |machine| match self.process(machine).map(|process| &process.status) {
             None => format!("m{machine} down"),
-            Some(at) => format!("m{machine} {}/{} {:?}", at.open_height, at.round, at.standing),
+            Some(at) => {
+                let host = &self.machines[machine];
+                let lacks_bodies =
+                    host.body_blocks.is_none() && !host.holds_bodies(at.open_height.back(3));
+                let marks = [
+                    (at.record_lost, " (lost record)"),
+                    (!at.caught_up, " (not caught up)"),
+                    (host.disk.chain.gap().is_some(), " (unchecked past)"),
+                    (lacks_bodies, " (lacks bodies)"),
+                ];
+                let marks: String = marks.iter().filter(|it| it.0).map(|it| it.1).collect();
+                format!("m{machine} {}/{} {:?}{marks}", at.open_height, at.round, at.standing)
+            }
         };
         self.everyone().map(standing).collect::<Vec<_>>().join(", ")
     }

@@ -63,8 +63,8 @@ impl Node<'_> {
 
     /// Takes in the committees that the disk has gained, and proves new keys to every peer.
     pub(super) fn learn_committees(&mut self) {
-        let known = self.live().committees.len() as u32;
-        let newer = self.chain.link_committees(known).expect("memory can be read");
+        let known = self.live().committees.last().map_or(0, |newest| newest.number);
+        let newer = self.chain.link_committees(known + 1).expect("memory can be read");
         if newer.is_empty() {
             return;
         }
