@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use keyturn_chain::control::Control;
-use keyturn_chain::{Certificate, Height, Round, Schedule, Verified};
+use keyturn_chain::{Certificate, Height, Round, Schedule, ValidatorId, Verified};
 use keyturn_crypto::Hash;
 use keyturn_ledger::{Batch, Bundle, Leaders};
 
@@ -72,6 +72,10 @@ pub enum Done {
     Advanced(Arc<Tip>),
     /// A control message that the node signed by itself, for its lane.
     Offer(Control),
+    /// This batch is full of forgeries, or of more control messages than any block takes.
+    WastefulBatch(Hash),
+    /// So is what this validator has forwarded at this height.
+    WastefulForwards(ValidatorId),
 }
 
 /// What became of a [`Task::Execute`].

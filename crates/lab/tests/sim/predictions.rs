@@ -1,7 +1,7 @@
 //! Stories on machines that take time.
 
 use keyturn_crypto::Suite;
-use keyturn_lab::sim::timed::{Name, Prediction, Scenario};
+use keyturn_lab::sim::timed::{Garbage, Name, Prediction, Scenario};
 
 use crate::seconds;
 
@@ -43,4 +43,18 @@ fn a_predicted_migration_passes_through_all_three_eras() {
     let suites: Vec<_> = prediction.eras.iter().map(|era| era.suite).collect();
     assert_eq!(suites, [Suite::CLASSICAL, Suite::HYBRID, Suite::LATTICE]);
     assert!(prediction.waves.len() >= 3 && prediction.unanswered == 0, "{prediction}");
+}
+
+#[test]
+fn a_validator_that_sends_garbage_slows_the_others_little() {
+    let run = |name, garbage| {
+        Scenario { rate: 1000, ..scenario(name, 4, 20) }.spamming(garbage).predict(1)
+    };
+    let calm = run(Name::Calm, Garbage::ForgedTransfers).wait.p99;
+    for garbage in [Garbage::ForgedTransfers, Garbage::ForgedControls, Garbage::IdleControls] {
+        let spam = run(Name::Spam, garbage);
+        // The first ten seconds hold the one flood that comes before the throttle.
+        assert!(spam.windows[0] < 2000.0 && spam.windows[1] < 1.25 * calm, "{garbage:?}: {spam}");
+        assert!(spam.blocks_a_second >= 1.9, "{garbage:?}: {spam}");
+    }
 }

@@ -70,7 +70,7 @@ impl Metrics {
             Event::Skipped { timed_out, .. } => self.count_skips(*timed_out, 1),
             Event::Equivocation(_) => _ = self.equivocations.inc(),
             Event::Pulled(batches) => _ = self.pulled_batches.inc_by(*batches as u64),
-            Event::Misbehaved(..) => _ = self.misbehaviours.inc(),
+            Event::Misbehaved(..) | Event::Wasteful(_) => _ = self.misbehaviours.inc(),
         }
     }
 

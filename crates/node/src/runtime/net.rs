@@ -110,8 +110,10 @@ impl Net {
         for event in events {
             log(&event);
             self.timeline.event(now, &event);
-            if let Event::Misbehaved(peer, cause) = event {
-                self.mesh.disconnect(peer, cause);
+            match event {
+                Event::Misbehaved(peer, cause) => self.mesh.disconnect(peer, cause),
+                Event::Wasteful(validator) => self.mesh.throttle(validator),
+                _ => {}
             }
             // Nobody need be listening.
             let _ = self.events.send(event);

@@ -175,7 +175,10 @@ impl Chain {
         earlier_tips.push(Checkpoint { height: self.height, hash });
         let anchor = anchor.filter(|anchor| anchor.committee == committee);
         let epochs = start..self.epochs().of(last.height.next());
-        assert!(!epochs.is_empty(), "an empty gap would never close");
+        // The background check has just closed the gap, and an empty one would never close.
+        if epochs.is_empty() {
+            return Ok(());
+        }
         self.storage.skip(Gap {
             epochs,
             last_hash: last.hash,

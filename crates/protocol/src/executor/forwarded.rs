@@ -7,8 +7,8 @@ use keyturn_chain::Genesis;
 use keyturn_chain::control::Ruling;
 use keyturn_ledger::{Admissibility, Bundle, Refusal, State, cost};
 
-use crate::Peer;
 use crate::admission::{Census, OpeningRation};
+use crate::{Done, Peer};
 
 /// How long a proposal may have to wait behind these checks, if the transfers are genuine.
 const SLICE: Duration = Duration::from_millis(2);
@@ -53,15 +53,20 @@ impl Forwarded {
         self.wasted.clear();
     }
 
-    /// Checks the next slice, and returns what of it the open height would accept, if anything.
-    pub fn check_some(&mut self, state: Option<&State>) -> Option<Bundle> {
+    /// Checks the next slice, and tells what of it the open height would accept, if anything.
+    pub fn check_some(&mut self, state: Option<&State>, out: &mut dyn FnMut(Done)) {
         let (mut budget, mut fit) = (SLICE, Bundle::default());
         while !budget.is_zero()
             && let Some((from, mut rest, bytes)) = self.waiting.pop_front()
         {
             let wasted = self.wasted.entry(from).or_default();
             match state.filter(|_| *wasted < PEER_WASTE) {
-                Some(state) => *wasted += check(state, take(&mut rest, &mut budget), &mut fit),
+                Some(state) => {
+                    *wasted += check(state, take(&mut rest, &mut budget), &mut fit);
+                    if let (Peer::Validator(id), true) = (from, *wasted >= PEER_WASTE) {
+                        out(Done::WastefulForwards(id));
+                    }
+                }
                 None => rest = Bundle::default(),
             }
             if rest == Bundle::default() {
@@ -72,7 +77,9 @@ impl Forwarded {
         }
         state.into_iter().for_each(|state| self.openings.observe(Census::of(state)));
         fit.transfers.retain(|transfer| self.openings.allows(transfer));
-        (fit != Bundle::default()).then_some(fit)
+        if fit != Bundle::default() {
+            out(Done::Carry(fit));
+        }
     }
 }
 

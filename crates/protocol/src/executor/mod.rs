@@ -125,8 +125,10 @@ impl Executor {
     fn work_a_slice(&mut self, now: Now, out: &mut dyn FnMut(Done)) {
         let Some(height) = self.executions.working_at() else {
             let state = self.applied_state.state();
-            self.forwarded.check_some(state.as_deref()).map(Done::Carry).into_iter().for_each(out);
-            return self.executions.pre_verifier.verify_pending(state.as_deref());
+            self.forwarded.check_some(state.as_deref(), out);
+            let pre_verifier = &mut self.executions.pre_verifier;
+            pre_verifier.verify_pending(state.as_deref());
+            return pre_verifier.take_wasteful().into_iter().map(Done::WastefulBatch).for_each(out);
         };
         match self.applied_state.open(height) {
             Some((state, cursor)) => self.executions.step((&state, cursor), now, out),

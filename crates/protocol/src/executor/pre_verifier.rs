@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use keyturn_chain::{Genesis, Height, ValidatorId};
 use keyturn_crypto::Hash;
-use keyturn_ledger::{Batch, PreVerified, State};
+use keyturn_ledger::{Batch, PreVerified, State, cost};
 
 use crate::BatchRef;
 
@@ -37,6 +37,8 @@ pub(super) struct PreVerifier {
     pending: BTreeSet<Hash>,
     /// The height until which each lane counts as a forger.
     forgers: BTreeMap<ValidatorId, Height>,
+    /// The held batches that [`Self::take_wasteful`] has given.
+    reported: BTreeSet<Hash>,
     /// The cost of the last block's transfers.
     last_block: Duration,
 }
@@ -58,6 +60,7 @@ impl PreVerifier {
             held: BTreeMap::new(),
             pending: BTreeSet::new(),
             forgers: BTreeMap::new(),
+            reported: BTreeSet::new(),
             last_block: Duration::ZERO,
         }
     }
@@ -96,6 +99,23 @@ impl PreVerifier {
         };
         let wanted = std::mem::take(&mut self.pending);
         self.pending = self.verify_slice(state, self.without_wasteful_lanes(wanted));
+    }
+
+    /// The batches that have newly proved to be garbage. Repeats do not count, since clients resend.
+    pub fn take_wasteful(&mut self) -> Vec<Hash> {
+        let is_garbage = |held: &PreVerified| {
+            held.forgeries() >= MANY_FORGERIES
+                || (held.waste() > BLOCK_WASTE
+                    && held.batch().controls.iter().map(cost::of_control).sum::<Duration>()
+                        > BLOCK_WASTE)
+        };
+        let new = self
+            .held
+            .iter()
+            .filter(|(hash, held)| !self.reported.contains(hash) && is_garbage(held));
+        let new: Vec<_> = new.map(|(hash, _)| *hash).collect();
+        self.reported.extend(&new);
+        new
     }
 
     /// Verifies a slice of a leader's `candidates`, and says whether that was the last worth doing.
@@ -199,6 +219,7 @@ impl PreVerifier {
         let hopeful = self.held.iter_mut().filter(|(_, held)| held.waste() <= BLOCK_WASTE);
         self.pending = hopeful.map(|(hash, held)| (held.reopen(), *hash).1).collect();
         self.bytes = self.held.values().map(|held| u64::from(held.batch().bytes())).sum();
+        self.reported.retain(|hash| self.held.contains_key(hash));
         self.forgers.retain(|_, until| *until > height);
     }
 }

@@ -80,4 +80,8 @@ pub enum Event {
     Pulled(usize),
     /// A peer sent something that no honest node sends. The shell may close the link.
     Misbehaved(Peer, &'static str),
+    /// A validator sends garbage, which costs time to read even if it is never verified. The shell
+    /// should read its links slowly for a while. A change of keys can make an honest lane's
+    /// transfers look forged, so the links stay open.
+    Wasteful(ValidatorId),
 }

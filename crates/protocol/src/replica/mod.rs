@@ -47,7 +47,7 @@ use self::repair::Repair;
 use self::rounds::Rounds;
 use self::tuning::{FAR_BEHIND_BLOCKS, LARGE_BLOCK_PART, TRAILING_BLOCKS, stall_after};
 pub use crate::mempool::Limits;
-use crate::mempool::{BatchStore, Drafts, OwnLane, PreVerifying};
+use crate::mempool::{BatchStore, Drafts, OwnLane, PreVerifying, short};
 use crate::{Consensus, Done, Feed, Peer, Ready, Record, Recovered, Task, To};
 
 /// What outlasts a height and is shared by the replica's parts.
@@ -351,6 +351,13 @@ impl Replica {
         match (done, &mut self.rounds) {
             (Done::Advanced(tip), _) => self.advance(tip),
             (Done::Carry(bundle), _) => cx.own_lane.carry(bundle, cx.limits),
+            // A leader can make up a batch of any lane, so only one that its lane sent counts.
+            (Done::WastefulBatch(hash), _) => {
+                let pushed = cx.batch_store.get_short(short(hash)).filter(|it| it.hash() == hash);
+                let lane = pushed.map(|batch| batch.lane()).filter(|&lane| Some(lane) != cx.me);
+                cx.fx.ready.events.extend(lane.map(Event::Wasteful));
+            }
+            (Done::WastefulForwards(peer), _) => cx.fx.event(Event::Wasteful(peer)),
             (Done::Offer(control), _) => {
                 let bundle = Bundle { controls: vec![control], transfers: Vec::new() };
                 cx.own_lane.carry(bundle, cx.limits);

@@ -29,6 +29,8 @@ const MAX_WINDOW_BYTES: usize = 4 << 20;
 pub const HEADER_BYTES: usize = 90;
 /// What a retransmission timeout adds to the round trip.
 const LEAST_TIMEOUT: Duration = Duration::from_millis(200);
+/// A throttled peer is read at about 1 MB/s.
+const THROTTLED_BYTE: Duration = Duration::from_micros(1);
 /// A link whose queue is this long drops what comes next.
 const QUEUE: Duration = Duration::from_millis(250);
 
@@ -44,6 +46,8 @@ pub enum Payload {
     Control(Box<Control>),
     /// The machine's own reminder that the connection to this one may send again.
     Resume(usize),
+    /// The sender now reads what this machine sends it only slowly.
+    Throttle,
 }
 
 #[derive(Debug)]
@@ -107,7 +111,8 @@ struct Connection {
     has_lost: bool,
     flight_bytes: usize,
     flight_ends: Duration,
-    /// When its last bulk piece has left the machine.
+    is_throttled: bool,
+    /// When its last bulk or throttled piece has left the machine.
     piece_leaves: Duration,
     last_arrival: Duration,
     resumes_at: Duration,
@@ -158,7 +163,19 @@ impl<'a> Wire<'a> {
 
     /// Drops what waits to go to `to`. The next payload opens a new connection.
     pub fn close(&mut self, to: usize) {
-        self.connections[to] = Connection::default();
+        let is_throttled = self.connections[to].is_throttled;
+        self.connections[to] = Connection { is_throttled, ..Connection::default() };
+    }
+
+    pub fn is_throttled(&self) -> bool {
+        self.connections.iter().any(|connection| connection.is_throttled)
+    }
+
+    /// A liar drops its long messages so that its votes still arrive.
+    fn throttle(&mut self, to: usize) {
+        let connection = &mut self.connections[to];
+        connection.is_throttled = true;
+        connection.queues[0].retain(|unsent| unsent.bytes < PACKET_BYTES);
     }
 
     pub fn send(&mut self, now: Duration, to: usize, payload: Payload, bytes: usize) {
@@ -195,7 +212,7 @@ impl<'a> Wire<'a> {
             };
             let free_at = match queue {
                 _ if connection.flight_bytes >= connection.window_bytes => connection.flight_ends,
-                0 => now,
+                0 if !connection.is_throttled => now,
                 _ => connection.piece_leaves,
             };
             if free_at > now {
@@ -209,8 +226,11 @@ impl<'a> Wire<'a> {
             unsent.left -= piece;
             let whole = connection.queues[queue].pop_front_if(|unsent| unsent.left == 0);
             let arrival = self.transmit(now, to, piece, round_trip);
-            if queue == 1 {
-                self.connections[to].piece_leaves = self.uplink_free_at;
+            let connection = &mut self.connections[to];
+            if connection.is_throttled {
+                connection.piece_leaves = now + THROTTLED_BYTE * (piece + HEADER_BYTES) as u32;
+            } else if queue == 1 {
+                connection.piece_leaves = self.uplink_free_at;
             }
             let (payload, bytes) = whole.map_or((Payload::Piece, 0), |it| (it.payload, it.bytes));
             self.post(to, arrival, payload, bytes, piece + HEADER_BYTES);
@@ -266,6 +286,8 @@ impl<'a> Wire<'a> {
             let mut packet = self.arriving.pop()?;
             if let Payload::Resume(to) = packet.payload {
                 self.resume(now, to);
+            } else if let Payload::Throttle = packet.payload {
+                self.throttle(packet.from);
             } else if packet.wire_bytes == 0 {
                 return Some(packet);
             } else {

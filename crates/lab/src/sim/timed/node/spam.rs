@@ -24,7 +24,8 @@ impl Node<'_> {
     }
 
     /// For the height after `state`: the longest batch and forward that peers take, a batch that
-    /// is short enough to go into a block, and a draft of the long one.
+    /// is short enough to go into a block, and a draft of the long one. Once it is throttled it
+    /// sends only the short one, which its peers still read in time.
     pub(super) fn spam(&mut self, state: &State) {
         let Some(garbage) = self.garbage() else { return };
         let (stage, validator, committee) =
@@ -37,17 +38,18 @@ impl Node<'_> {
         let spammer = Spammer { network, state, author, accounts: &stage.account_ids };
         let (limits, height) =
             (Limits::new(stage.genesis.max_block_bytes, committee), state.height().next());
+        let is_throttled = self.wire.is_throttled();
         let mut bundle = |bytes| spammer.bundle(garbage, bytes, &mut self.rng);
-        let [short, long] = [garbage.sneaking_bytes(), 2 * limits.share]
-            .map(|bytes| Arc::new(Batch::new(validator, height, bundle(bytes))));
-        let draft = draft_of(&long, Round(0), if height.0 % 2 == 0 { 1 } else { REPEATS });
-        let forward = Consensus::Forward(bundle(limits.share));
+        let mut batch = |bytes| Arc::new(Batch::new(validator, height, bundle(bytes)));
+        let mut lies = vec![Consensus::Batch(batch(garbage.sneaking_bytes()))];
+        if !is_throttled {
+            let long = batch(2 * limits.share);
+            let draft = draft_of(&long, Round(0), if height.0 % 2 == 0 { 1 } else { REPEATS });
+            lies.extend([draft, Consensus::Batch(long), Consensus::Forward(bundle(limits.share))]);
+        }
         costs::take_charges();
-        let outgoing = |message| Outgoing {
-            to: To::Validators { first: None },
-            message: Message::Consensus(message),
-        };
-        let lies = [Consensus::Batch(short), draft, Consensus::Batch(long), forward];
-        self.post(lies.map(outgoing).into(), Vec::new());
+        let to = To::Validators { first: None };
+        let outgoing = |message| Outgoing { to, message: Message::Consensus(message) };
+        self.post(lies.into_iter().map(outgoing).collect(), Vec::new());
     }
 }

@@ -177,6 +177,9 @@ impl Node<'_> {
         for event in events {
             self.trace(format_args!("{event:?}"));
             self.diary.usage.counts.note(&event);
+            if let Event::Wasteful(peer) = event {
+                self.wire.send_aside(self.now, peer.0 as usize, Payload::Throttle);
+            }
             if let Event::Decided { height, delay, .. } = event {
                 self.diary.note(height, Moment::Due, self.now.saturating_sub(delay));
                 self.diary.note(height, Moment::Decided, self.now);
