@@ -113,8 +113,10 @@ impl Committee {
     }
 
     pub fn member(&self, id: ValidatorId) -> Option<&Member> {
-        let index = self.members.binary_search_by_key(&id, |member| member.id).ok()?;
-        Some(&self.members[index])
+        // Until a member leaves, ids are places. Each vote looks its signer up several times.
+        let search = || self.members.binary_search_by_key(&id, |member| member.id).ok();
+        let in_place = self.members.get(id.0 as usize).filter(|member| member.id == id);
+        in_place.or_else(|| self.members.get(search()?))
     }
 
     pub fn is_keyed(&self, member: &Member) -> bool {

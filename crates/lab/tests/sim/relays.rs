@@ -1,7 +1,5 @@
 //! Committees that are large enough to relay their votes, with relays that die or lie.
 
-use std::cell::RefCell;
-use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -72,18 +70,21 @@ fn relays_that_lose_power_cost_no_round() {
 }
 
 #[test]
+fn blocks_keep_their_pace_even_if_no_relay_delivers() {
+    let mut network = relaying(6);
+    network.impose(Rule::lose(ALL, ALL).only(is_bundle));
+    for _ in 0..6 {
+        assert!(longest_gap(&mut network, 1) < Duration::from_millis(700));
+        assert_eq!(network.header_at(network.height()).round, Round(0));
+    }
+}
+
+#[test]
 fn relays_that_hold_votes_back_are_replaced() {
     let mut network = relaying(3);
-    let requests = Rc::new(RefCell::new(0));
     network.impose(Rule::lose(FAULTY, ALL).only(is_bundle));
-    // They still look alive to their neighbours, but take no part in a quorum.
-    let counted = requests.clone();
-    network.impose(Rule::lose(ALL, ALL).only(move |message| {
-        *counted.borrow_mut() += usize::from(is_request(message));
-        false
-    }));
-    assert!(longest_gap(&mut network, 30) < Duration::from_millis(1200));
-    assert!(*requests.borrow() > 0);
+    assert!(count_a_block(&mut network, is_request) > 0);
+    assert!(longest_gap(&mut network, 25) < Duration::from_millis(1200));
     assert!(longest_gap(&mut network, 10) < Duration::from_millis(560));
 }
 
