@@ -35,6 +35,10 @@ pub struct Status {
     /// Whether its signing record is marked as lost.
     pub record_lost: bool,
     pub earliest: Earliest,
+    /// The free room where its data is.
+    pub disk_free_bytes: Option<u64>,
+    /// The whole days until that is used up, at the rate of the last day. Null while it does not shrink.
+    pub disk_days_left: Option<u64>,
 }
 
 /// The height from which on a node holds all data of a kind.

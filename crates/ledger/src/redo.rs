@@ -6,7 +6,7 @@ use crate::accounts::{AccountKeys, Record};
 use crate::references::Held;
 use crate::rules::Rules;
 use crate::state::summarize;
-use crate::{Mismatch, State};
+use crate::{Mismatch, State, StateSize};
 
 /// How many accounts are fetched from memory together.
 const LOOK_AHEAD: usize = 256;
@@ -35,9 +35,9 @@ impl Redo {
         self.height
     }
 
-    /// As [`State::approximate_bytes`].
-    pub fn approximate_bytes(&self) -> u64 {
-        self.state.approximate_bytes()
+    /// As [`State::size`].
+    pub fn size(&self) -> StateSize {
+        self.state.size()
     }
 
     /// Takes in the next body, whose header records `round`. What makes no sense in it is passed

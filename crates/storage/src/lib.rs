@@ -11,6 +11,7 @@ mod record;
 
 use std::io;
 use std::ops::RangeInclusive;
+use std::sync::Weak;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use epoch_tree::EpochTree;
@@ -194,6 +195,21 @@ pub trait ChainWriter: ChainReader {
 
     /// Forgets a snapshot that proved unusable, so that it is served no more.
     fn remove_snapshot(&mut self, height: Height) -> io::Result<()>;
+
+    /// The height of the newest increment. Increments are for this node's own starts, and only the
+    /// newest is kept.
+    fn increment(&self) -> Option<Height>;
+
+    /// As [`Self::draft_snapshot`].
+    fn draft_increment(&mut self, height: Height) -> io::Result<Box<dyn SnapshotDraft>>;
+
+    /// As [`Self::load_snapshot_part`].
+    fn load_increment_part(&self, height: Height, index: u32) -> io::Result<Option<Vec<u8>>>;
+
+    fn remove_increment(&mut self, height: Height) -> io::Result<()>;
+
+    /// Tells where a body that was just put is in memory, which spares reading it back.
+    fn note_body_in_memory(&mut self, _height: Height, _body: Weak<Body>) {}
 }
 
 /// A snapshot that is being written, on any thread. Dropped unfinished, it leaves nothing.

@@ -38,6 +38,7 @@ struct Disk {
     certificates_from: Height,
     bodies: BTreeMap<Height, Arc<[u8]>>,
     snapshots: BTreeMap<Height, Arc<[Vec<u8>]>>,
+    increment: Option<(Height, Arc<[Vec<u8>]>)>,
     unsynced: Vec<Write>,
     /// How many more writes succeed, if the disk is about to fail.
     writes_left: Option<usize>,
@@ -62,7 +63,8 @@ pub struct Pool(Arc<Mutex<Pooled>>);
 #[derive(Debug, Default)]
 struct Pooled {
     bodies: BTreeMap<Height, Arc<[u8]>>,
-    certificates: BTreeMap<Height, Arc<Certificate>>,
+    /// Also by their number of signers, or the first disk to store one would decide its size for all.
+    certificates: BTreeMap<(Height, usize), Arc<Certificate>>,
 }
 
 /// A write that a crash can undo.
@@ -90,6 +92,7 @@ impl MemoryChain {
             certificates_from: Height(1),
             bodies: BTreeMap::new(),
             snapshots: BTreeMap::new(),
+            increment: None,
             unsynced: Vec::new(),
             writes_left: None,
             traffic: Traffic::default(),
@@ -213,7 +216,13 @@ impl Disk {
     fn write_certificate(&mut self, certificate: &Certificate) -> bool {
         let (height, copy) = (certificate.statement.height, || Arc::new(certificate.clone()));
         let held = match &self.pool {
-            Some(pool) => pool.0.lock().certificates.entry(height).or_insert_with(copy).clone(),
+            Some(pool) => pool
+                .0
+                .lock()
+                .certificates
+                .entry((height, certificate.signers.len()))
+                .or_insert_with(copy)
+                .clone(),
             None => copy(),
         };
         self.traffic.written_bytes += borsh::object_length(certificate).unwrap_or_default();
@@ -474,7 +483,38 @@ impl ChainWriter for MemoryChain {
     }
 
     fn draft_snapshot(&mut self, height: Height) -> io::Result<Box<dyn SnapshotDraft>> {
-        Ok(Box::new(MemorySnapshot { chain: self.clone(), height, parts: Vec::new() }))
+        Ok(Box::new(MemorySnapshot {
+            chain: self.clone(),
+            height,
+            parts: Vec::new(),
+            is_increment: false,
+        }))
+    }
+
+    fn increment(&self) -> Option<Height> {
+        self.0.lock().increment.as_ref().map(|(height, _)| *height)
+    }
+
+    fn draft_increment(&mut self, height: Height) -> io::Result<Box<dyn SnapshotDraft>> {
+        Ok(Box::new(MemorySnapshot {
+            chain: self.clone(),
+            height,
+            parts: Vec::new(),
+            is_increment: true,
+        }))
+    }
+
+    fn load_increment_part(&self, height: Height, index: u32) -> io::Result<Option<Vec<u8>>> {
+        let mut disk = self.0.lock();
+        let held = disk.increment.as_ref().filter(|(held, _)| *held == height);
+        let part = held.and_then(|(_, parts)| parts.get(index as usize)).cloned();
+        disk.traffic.snapshot_bytes_read += part.as_ref().map_or(0, Vec::len);
+        Ok(part)
+    }
+
+    fn remove_increment(&mut self, height: Height) -> io::Result<()> {
+        self.0.lock().increment.take_if(|(held, _)| *held == height);
+        Ok(())
     }
 
     fn remove_snapshot(&mut self, height: Height) -> io::Result<()> {
@@ -504,6 +544,7 @@ struct MemorySnapshot {
     chain: MemoryChain,
     height: Height,
     parts: Vec<Vec<u8>>,
+    is_increment: bool,
 }
 
 impl SnapshotDraft for MemorySnapshot {
@@ -514,7 +555,11 @@ impl SnapshotDraft for MemorySnapshot {
     }
 
     fn finish(self: Box<Self>) -> io::Result<()> {
-        self.chain.put_snapshot(self.height, self.parts);
+        if self.is_increment {
+            self.chain.0.lock().increment = Some((self.height, self.parts.into()));
+        } else {
+            self.chain.put_snapshot(self.height, self.parts);
+        }
         Ok(())
     }
 }

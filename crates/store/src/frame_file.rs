@@ -77,6 +77,8 @@ pub(crate) struct FrameFile {
     has_torn_tail: bool,
     /// The last frames that it was opened with, until the first sync has written them again.
     doubtful: Vec<Place>,
+    /// About the length of recent appends, which spares the next from growing its buffer over and over.
+    last_bytes: usize,
 }
 
 impl FrameFile {
@@ -96,7 +98,16 @@ impl FrameFile {
         }
         let doubtful = places[first_doubtful(&places)..].to_vec();
         let places = places.into_iter().map(|place| (place.head.key, place)).collect();
-        Ok(Self { file, preamble, places, end, unsynced: None, has_torn_tail: end < len, doubtful })
+        Ok(Self {
+            file,
+            preamble,
+            places,
+            end,
+            unsynced: None,
+            has_torn_tail: end < len,
+            doubtful,
+            last_bytes: 0,
+        })
     }
 
     fn intact_frames(file: &Arc<File>, preamble: Preamble, len: u64) -> io::Result<Vec<Place>> {
@@ -171,7 +182,10 @@ impl FrameFile {
         if self.unsynced.unwrap_or(self.end) >= MAX_UNSYNCED_BYTES {
             self.sync()?;
         }
-        let mut bytes = if self.end == 0 { self.preamble.to_bytes() } else { Vec::new() };
+        let mut bytes = Vec::with_capacity(self.last_bytes + self.last_bytes / 4);
+        if self.end == 0 {
+            bytes.extend(self.preamble.to_bytes());
+        }
         let start = self.end + bytes.len() as u64;
         let head = self.preamble.framing().push(&mut bytes, key, value)?;
         let same = self.places.get(&key).filter(|held| held.head == head);
@@ -179,7 +193,8 @@ impl FrameFile {
             return Ok(());
         }
         self.file.write_all_at(&bytes, self.end)?;
-        self.end += bytes.len() as u64;
+        (self.end, self.last_bytes) =
+            (self.end + bytes.len() as u64, bytes.len().max(self.last_bytes / 2));
         self.unsynced = self.unsynced.map(|unsynced| unsynced + bytes.len() as u64);
         self.places.insert(key, Place { file: Arc::clone(&self.file), start, head });
         Ok(())

@@ -61,6 +61,8 @@ pub(crate) const BODIES: (&str, Kind) = ("bodies", *b"body");
 pub(crate) const CERTIFICATES: (&str, Kind) = ("certificates", *b"cert");
 /// One file a height, with a frame for each part.
 pub(crate) const SNAPSHOTS: (&str, Kind) = ("snapshots", *b"snap");
+/// The same for what changed since a snapshot. Only in a data directory.
+pub(crate) const INCREMENTS: (&str, Kind) = ("increments", *b"incr");
 /// A data directory has one file, and an archive one for each epoch that starts a committee.
 pub(crate) const HANDOVERS: (&str, Kind) = ("handovers", *b"hand");
 /// Only in an archive.

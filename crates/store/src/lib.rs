@@ -14,6 +14,7 @@ mod index;
 mod layout;
 mod probe;
 mod record;
+mod room;
 mod small_files;
 mod snapshots;
 
@@ -21,4 +22,5 @@ pub use archive::{Archive, ArchiveWriter, EpochWriter, Items};
 pub use chain::{ChainStore, Retention};
 pub use probe::DiskProbe;
 pub use record::SigningRecord;
+pub use room::DiskRoom;
 pub use snapshots::{link_genesis_accounts, write_genesis_accounts};

@@ -1,4 +1,4 @@
-//! Snapshots: one file each, with a frame for each part.
+//! Snapshots and their increments: one file each, with a frame for each part.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -38,9 +38,9 @@ pub(crate) struct Snapshots {
 }
 
 impl Snapshots {
-    /// A snapshot above `tip` is ignored, since nothing proves it.
-    pub fn open(root: &Path, network: Hash, tip: Height) -> io::Result<Self> {
-        let files = FileSet::open(Folder::new(root, network, SNAPSHOTS))?;
+    /// One above `tip` is ignored, since nothing proves it.
+    pub fn open(folder: Folder, tip: Height) -> io::Result<Self> {
+        let files = FileSet::open(folder)?;
         let heights = files.folder.numbers()?.into_iter().map(Height);
         let finished = heights.filter(|&height| height <= tip).map(|height| (height, None));
         Ok(Self { finished: Mutex::new(finished.collect()), files })
@@ -93,6 +93,13 @@ impl Snapshots {
     pub fn remove(&self, height: Height) -> io::Result<()> {
         self.finished.lock().remove(&height);
         self.files.remove(height.0)
+    }
+
+    /// Removes all but the newest, and that too unless it is above `height`.
+    pub fn keep_newest_above(&self, height: Height) -> io::Result<()> {
+        let mut heights = self.heights();
+        heights.pop_if(|newest| *newest > height);
+        heights.into_iter().try_for_each(|old| self.remove(old))
     }
 
     pub fn prune(&self) -> io::Result<()> {
@@ -148,7 +155,8 @@ impl Drop for SnapshotWriter {
 
 /// Starts the snapshot of height 0 in a data directory or archive that is not in use.
 pub(crate) fn draft_genesis(root: &Path, network: Hash) -> io::Result<Box<dyn SnapshotDraft>> {
-    let snapshots = Arc::new(Snapshots::open(root, network, Height::GENESIS)?);
+    let snapshots =
+        Arc::new(Snapshots::open(Folder::new(root, network, SNAPSHOTS), Height::GENESIS)?);
     Ok(Box::new(snapshots.draft(Height::GENESIS, false)?))
 }
 

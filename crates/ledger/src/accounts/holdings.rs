@@ -20,17 +20,21 @@ pub struct Holdings {
     /// Of the accounts with an inline key, which are too many to look up.
     inline: Holding,
     others: BTreeMap<Suite, Holding>,
+    /// Of the keys that are not inline.
+    pub long_key_bytes: u64,
 }
 
 impl Holdings {
     #[inline]
     pub fn count_in(&mut self, record: &Record) {
+        self.long_key_bytes += long_key_bytes(record);
         let Holding { accounts, money } = self.of(record);
         (*accounts, money.0) = (*accounts + 1, money.0.wrapping_add(record.posting.balance.0));
     }
 
     #[inline]
     pub fn count_out(&mut self, record: &Record) {
+        self.long_key_bytes -= long_key_bytes(record);
         let Holding { accounts, money } = self.of(record);
         (*accounts, money.0) = (*accounts - 1, money.0.wrapping_sub(record.posting.balance.0));
     }
@@ -50,5 +54,13 @@ impl Holdings {
             AccountKeys::Ed25519(_) => &mut self.inline,
             AccountKeys::Long(suite, _) => self.others.entry(suite).or_default(),
         }
+    }
+}
+
+#[inline]
+fn long_key_bytes(record: &Record) -> u64 {
+    match record.keys {
+        AccountKeys::Ed25519(_) => 0,
+        AccountKeys::Long { .. } => record.keys.width().into(),
     }
 }

@@ -8,6 +8,7 @@ mod pages;
 mod record;
 mod tree;
 mod widths;
+mod written;
 
 use std::ops::Range;
 
@@ -25,6 +26,7 @@ pub(crate) use record::{Leaf, Record};
 pub(crate) use tree::{GROUP_ACCOUNTS, Subtree, group_roots};
 use tree::{Group, Patch, group_of};
 pub(crate) use widths::{KeyWidths, STRETCH_ACCOUNTS};
+pub(crate) use written::Written;
 
 use crate::index::Index;
 use crate::parallel;
@@ -40,6 +42,7 @@ pub(crate) struct Accounts {
     pub tree: Levels,
     pub widths: KeyWidths,
     pub holdings: Holdings,
+    pub written: Written,
     numbers: Index,
 }
 
@@ -72,12 +75,18 @@ impl Accounts {
         let numbers = Index::new(ids.zip(0..), records.len(), |one, other| id(one) == id(other));
         let numbers = numbers.map_err(|number| AllocationError::Repeated(id(number)))?;
         u64::try_from(supply).map_err(|_| AllocationError::Supply)?;
-        Ok(Self { records, tree, widths, holdings, numbers })
+        Ok(Self { records, tree, widths, holdings, written: Written::default(), numbers })
     }
 
     /// Replaces or adds a record, and leaves the tree to [`Self::repair`].
     pub fn overwrite(&mut self, number: u32, record: Record) {
-        write(&mut self.records, &mut self.numbers, &mut self.holdings, number, record);
+        write(
+            &mut self.records,
+            &mut self.numbers,
+            (&mut self.holdings, &mut self.written),
+            number,
+            record,
+        );
     }
 
     /// Catches up with [`Self::overwrite`] of `numbers`, which are in order.
@@ -178,10 +187,11 @@ impl Accounts {
     }
 
     pub fn apply(&mut self, Change { records: new, patch, widths }: Change) {
-        let Self { records, tree, holdings, numbers, .. } = self;
+        let Self { records, tree, holdings, written, numbers, .. } = self;
         let count = new.len();
         let replace = || {
-            new.into_iter().for_each(|(at, record)| write(records, numbers, holdings, at, record));
+            new.into_iter()
+                .for_each(|(at, record)| write(records, numbers, (holdings, written), at, record));
         };
         parallel::join(count, replace, || patch.apply(tree));
         self.widths = widths;
@@ -189,8 +199,16 @@ impl Accounts {
 }
 
 #[inline]
-fn write(all: &mut Pages, numbers: &mut Index, holdings: &mut Holdings, number: u32, new: Record) {
-    match all.get(number) {
+fn write(
+    all: &mut Pages,
+    numbers: &mut Index,
+    (holdings, written): (&mut Holdings, &mut Written),
+    number: u32,
+    new: Record,
+) {
+    let old = all.get(number);
+    written.note(number, old.is_none_or(|old| old.keys != new.keys));
+    match old {
         Some(old) => holdings.count_out(old),
         None => numbers.insert(&key(&new.posting.account), number),
     }

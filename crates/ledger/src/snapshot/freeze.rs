@@ -5,25 +5,41 @@ use keyturn_crypto::Hash;
 
 use super::{Manifest, encode_sized};
 use crate::State;
-use crate::accounts::Pages;
+use crate::accounts::{Pages, Written};
 use crate::references::{Held, Run};
 
 /// A state as it was at one height. It shares its memory with the live state, which copies each page
 /// that it changes meanwhile, so turn it into chunks soon.
 #[derive(Debug)]
 pub struct Frozen {
-    manifest: Manifest,
-    records: Pages,
-    runs: Vec<Run>,
+    pub(super) manifest: Manifest,
+    pub(super) records: Pages,
+    pub(super) runs: Vec<Run>,
+    pub(super) written: Written,
+}
+
+/// About how long a state's full snapshot is.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct StateSize {
+    pub bytes: u64,
+    /// The part of that which is long keys. They seldom change, so increments hardly hold any.
+    pub long_key_bytes: u64,
 }
 
 impl State {
-    /// About how long its snapshot is, if the accounts have Ed25519 keys.
-    pub fn approximate_bytes(&self) -> u64 {
+    pub fn size(&self) -> StateSize {
+        /// With an Ed25519 key.
         const ACCOUNT_BYTES: u64 = 121;
         let references = u64::from(self.references.count()) * size_of::<Held>() as u64;
         let keys = u64::from(self.governance.used_keys.count()) * size_of::<Hash>() as u64;
-        u64::from(self.accounts.records.len()) * ACCOUNT_BYTES + references + keys
+        let accounts = u64::from(self.accounts.records.len()) * ACCOUNT_BYTES;
+        let long_key_bytes = self.accounts.holdings.long_key_bytes;
+        StateSize { bytes: accounts + long_key_bytes + references + keys, long_key_bytes }
+    }
+
+    /// Takes note that a full snapshot of it is written, from which later increments start.
+    pub fn begin_increment(&mut self) {
+        self.accounts.written = Written::default();
     }
 
     /// Copies no account and no reference.
@@ -42,7 +58,12 @@ impl State {
             governance: self.governance.clone(),
         };
         let runs = self.references.runs().cloned().collect();
-        Frozen { manifest, records: accounts.records.clone(), runs }
+        Frozen {
+            manifest,
+            records: accounts.records.clone(),
+            runs,
+            written: accounts.written.clone(),
+        }
     }
 }
 
@@ -58,7 +79,7 @@ impl Frozen {
 
     /// The chunks in order, each of about 1 MiB at most. Each is encoded when it is asked for.
     pub fn into_chunks(self) -> impl Iterator<Item = Vec<u8>> + Send {
-        let Self { manifest, records, runs } = self;
+        let Self { manifest, records, runs, .. } = self;
         let lengths = manifest.account_chunks().map(|chunk| chunk.accounts.len() as u32);
         let accounts = records.split(lengths.collect::<Vec<_>>().into_iter());
         let references = manifest.run_chunks().into_iter().map(move |chunk| {

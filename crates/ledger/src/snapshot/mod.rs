@@ -1,12 +1,14 @@
 //! Snapshots: a manifest that a state root proves, and chunks that the manifest proves one by one.
 
 mod freeze;
+mod increment;
 mod manifest;
 mod restore;
 mod transplant;
 
 use borsh::BorshSerialize;
-pub use freeze::Frozen;
+pub use freeze::{Frozen, StateSize};
+pub use increment::Rebuild;
 use keyturn_chain::Rejection;
 pub use manifest::Manifest;
 pub use restore::Restore;

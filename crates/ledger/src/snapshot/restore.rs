@@ -61,8 +61,8 @@ impl Restore {
         let first_references = self.accounts.len();
         let first_keys = first_references + self.references.len();
         let is_right = match index as usize {
-            at if at < first_references => self.add_accounts(at, chunk)?,
-            at if at < first_keys => self.add_references(at - first_references, chunk)?,
+            at if at < first_references => self.add_accounts(at, decode(chunk)?),
+            at if at < first_keys => self.add_references(at - first_references, decode(chunk)?),
             at if at < first_keys + self.keys.len() => self.add_keys(at - first_keys, chunk)?,
             _ => return Err(SnapshotError::NoSuchChunk(index)),
         };
@@ -90,11 +90,11 @@ impl Restore {
         Ok(State::assemble(&genesis, height, accounts, references, governance, clock))
     }
 
-    fn add_accounts(&mut self, at: usize, chunk: &[u8]) -> Result<bool, SnapshotError> {
-        let (subtree, kept @ None) = &mut self.accounts[at] else { return Ok(true) };
-        let records: Vec<Record> = decode(chunk)?;
+    /// Like the two after it, it says whether the chunk is right. `at` counts chunks of its kind.
+    pub(super) fn add_accounts(&mut self, at: usize, records: Vec<Record>) -> bool {
+        let (subtree, kept @ None) = &mut self.accounts[at] else { return true };
         if records.len() != subtree.accounts.len() {
-            return Ok(false);
+            return false;
         }
         // A bad chunk leaves wrong nodes only where the right one will write.
         let roots = group_roots(self.manifest.key_widths.leaves(subtree.accounts.start, &records));
@@ -102,19 +102,18 @@ impl Restore {
         self.tree.rehash(subtree.groups(), 0..subtree.level());
         let is_right = subtree.root_in(&self.tree) == self.manifest.subtrees[at];
         *kept = is_right.then(|| records.into_iter().collect());
-        Ok(is_right)
+        is_right
     }
 
-    fn add_references(&mut self, at: usize, chunk: &[u8]) -> Result<bool, SnapshotError> {
-        let (range, kept @ None) = &mut self.references[at] else { return Ok(true) };
-        let (lists, digests) =
-            (decode::<Vec<Vec<Held>>>(chunk)?, &self.manifest.runs[range.clone()]);
+    pub(super) fn add_references(&mut self, at: usize, lists: Vec<Vec<Held>>) -> bool {
+        let (range, kept @ None) = &mut self.references[at] else { return true };
+        let digests = &self.manifest.runs[range.clone()];
         let runs = digests.iter().zip(&lists).map(|(digest, held)| Run::new(digest.first, held));
         let runs: Vec<_> = runs.collect();
         let is_right =
             lists.len() == digests.len() && runs.iter().map(|run| &run.digest).eq(digests);
         *kept = is_right.then_some(runs);
-        Ok(is_right)
+        is_right
     }
 
     fn add_keys(&mut self, at: usize, chunk: &[u8]) -> Result<bool, SnapshotError> {

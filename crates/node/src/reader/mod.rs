@@ -11,7 +11,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use keyturn_api::{ApiError, ErrorCode};
-use keyturn_chain::{Body, Evidence, Header, Height, TransferId, encode};
+use keyturn_chain::{Ancestry, Body, Header, Height, TransferId, encode};
 use keyturn_protocol::executor::{Applied, Committed};
 use keyturn_storage::{ChainReader, Proofs};
 use keyturn_store::ChainStore;
@@ -191,7 +191,7 @@ impl Reader {
         Ok(block)
     }
 
-    /// The encoding of the block's [`Evidence`].
+    /// The encoding of the block's [`Evidence`](keyturn_chain::Evidence).
     pub async fn evidence(&self, height: Height) -> Result<Bytes, ApiError> {
         if let Some(evidence) = self.recent(height).and_then(|recent| recent.evidence()) {
             return Ok(evidence);
@@ -237,9 +237,9 @@ impl Reader {
 impl Recent {
     fn evidence(&self) -> Option<Bytes> {
         let encoded = || {
-            let certificate = self.block.certificate.as_deref()?.clone().into_inner();
-            let header = self.block.header.clone();
-            Some(encode(&Evidence { header, via: None, certificate }).into())
+            // As an `Evidence` with no path encodes, without a copy of the certificate.
+            let (via, certificate) = (None::<Ancestry>, self.block.certificate.as_deref()?);
+            Some(encode(&(&self.block.header, via, certificate)).into())
         };
         self.evidence.get_or_init(encoded).clone()
     }

@@ -96,9 +96,9 @@ impl AppliedState {
     }
 
     /// Takes a state that was checked against the chain, in place of any other.
-    pub fn install(&mut self, chain: &mut Chain, state: State) -> Result<(), Stop> {
+    pub fn install(&mut self, chain: &mut Chain, mut state: State) -> Result<(), Stop> {
         self.loading = None;
-        self.snapshots.take(chain, &state);
+        self.snapshots.adopt(chain, &mut state);
         self.show(chain, state)
     }
 
@@ -198,6 +198,7 @@ impl AppliedState {
         certificate: Option<Arc<Verified<Certificate>>>,
     ) -> Result<u64, Stop> {
         chain.put_body(&header, &execution.body)?;
+        chain.storage.note_body_in_memory(header.height, Arc::downgrade(&execution.body));
         self.unsettled.push(Arc::new(Committed {
             header: header.clone(),
             body: execution.body.clone(),
@@ -222,8 +223,8 @@ impl AppliedState {
         (applied.height, applied.hash, applied.header) = (header.height, hash, Some(header));
         applied.schedule = chain.schedule().clone();
         self.reached.write().raise_to(applied);
-        if self.snapshots.count(work, applied.state.approximate_bytes()) {
-            self.snapshots.take(chain, &applied.state);
+        if self.snapshots.count(work, applied.state.size()) {
+            self.snapshots.take(chain, &mut applied.state);
         }
         Ok(work)
     }

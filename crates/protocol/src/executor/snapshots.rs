@@ -1,12 +1,14 @@
 //! When snapshots are taken, and how they are written.
 //!
-//! Their heights are a function of the chain, so every node can serve parts of the same one.
+//! Their heights are a function of the chain, so every node can serve parts of the same one. Between
+//! two full snapshots of a large state, a node writes increments, which only its own starts read.
 
 use std::sync::Arc;
 use std::{io, iter};
 
-use keyturn_chain::{Body, Height};
-use keyturn_ledger::{Frozen, State};
+use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_chain::{Body, Height, encode};
+use keyturn_ledger::{Frozen, State, StateSize};
 
 use super::{Chain, Job};
 use keyturn_storage::SnapshotDraft;
@@ -24,6 +26,27 @@ const BUSY_SHARES: u64 = 3;
 /// After this many blocks, half of that work is enough: a node that is not busy has the time, and
 /// a wiped one has less to replay.
 const CALM_BLOCKS: u64 = 400;
+/// A snapshot is full once there was a unit of work for this many bytes since the last full one. By
+/// then the increments have grown to a good part of its length (journal/increments.md).
+const FULL_BYTES_A_WORK: u64 = 100;
+/// Or after this much work, which a wiped node executes in about 15 s.
+const MAX_WORK_AFTER_FULL: u64 = 3_000_000;
+
+/// An increment's first part.
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) struct SinceFull {
+    /// The height of the full snapshot that the state's changes are counted from.
+    pub base: Height,
+    /// Since a full one was last due. That was at `base`, unless this node had to leave it out.
+    work: u64,
+}
+
+type Parts = Box<dyn Iterator<Item = Vec<u8>> + Send>;
+
+enum Due {
+    Full(Frozen),
+    Increment(Frozen, SinceFull),
+}
 
 pub(super) fn work(body: &Body) -> u64 {
     BLOCK_WORK + body.transfers.len() as u64 + CONTROL_WORK * body.controls.len() as u64
@@ -34,29 +57,32 @@ pub(crate) struct Snapshots {
     /// Since the last height at which one was due.
     work: u64,
     blocks: u64,
-    due: Option<(Height, Frozen)>,
+    since_full: SinceFull,
+    due: Option<(Height, Due)>,
     /// Every unfinished job holds a clone.
     writing: Arc<()>,
 }
 
 impl Snapshots {
     pub fn new(least_work: u64) -> Self {
-        Self { least_work, work: 0, blocks: 0, due: None, writing: Arc::default() }
+        let since_full = SinceFull { base: Height::GENESIS, work: 0 };
+        Self { least_work, work: 0, blocks: 0, since_full, due: None, writing: Arc::default() }
     }
 
-    /// The usual work from one snapshot to the next.
+    /// The work that costs about as much as fetching a snapshot.
     pub fn interval(&self, state: &State) -> u64 {
-        self.least_work.max(state.approximate_bytes() / STATE_BYTES_A_WORK)
+        self.least_work.max(state.size().bytes / STATE_BYTES_A_WORK)
     }
 
     pub fn is_writing(&self) -> bool {
-        self.due.is_some() || Arc::strong_count(&self.writing) > 1
+        self.due.is_some() || !self.is_idle()
     }
 
-    /// Counts a block that led to a state of `state_bytes`, and says whether a snapshot is due.
-    pub(super) fn count(&mut self, work: u64, state_bytes: u64) -> bool {
+    /// Counts a block that led to a state of this `size`, and says whether a snapshot is due.
+    pub(super) fn count(&mut self, work: u64, size: StateSize) -> bool {
         (self.work, self.blocks) = (self.work + work, self.blocks + 1);
-        let share = state_bytes / STATE_BYTES_A_WORK;
+        self.since_full.work += work;
+        let share = (size.bytes - size.long_key_bytes) / STATE_BYTES_A_WORK;
         let due_at = match self.blocks {
             ..BUSY_BLOCKS => BUSY_SHARES * share,
             BUSY_BLOCKS..CALM_BLOCKS => share,
@@ -65,20 +91,63 @@ impl Snapshots {
         self.work >= due_at.max(self.least_work)
     }
 
-    /// A frozen state grows as the live one changes, so a slow disk makes a node skip snapshots.
-    pub(super) fn take(&mut self, chain: &Chain, state: &State) {
-        (self.work, self.blocks) = (0, 0);
-        let is_held = chain.storage.snapshots().contains(&state.height());
-        if !is_held && Arc::strong_count(&self.writing) == 1 {
-            self.due = Some((state.height(), state.freeze()));
+    /// Takes the snapshot that [`Self::count`] found due.
+    pub(super) fn take(&mut self, chain: &Chain, state: &mut State) {
+        let full_at = (state.size().bytes / FULL_BYTES_A_WORK).min(MAX_WORK_AFTER_FULL);
+        if self.since_full.work >= full_at {
+            return self.take_full(chain, state);
         }
+        self.resume(self.since_full);
+        let has_base = chain.storage.snapshots().contains(&self.since_full.base);
+        let is_held = chain.storage.increment() >= Some(state.height());
+        if has_base && !is_held && self.is_idle() && !matches!(self.due, Some((_, Due::Full(_)))) {
+            self.due = Some((state.height(), Due::Increment(state.freeze(), self.since_full)));
+        }
+    }
+
+    /// Starts counting at `state`, and writes its full snapshot unless that is held. A frozen state
+    /// grows as the live one changes, so a slow disk makes a node leave snapshots out.
+    pub(super) fn take_full(&mut self, chain: &Chain, state: &mut State) {
+        self.resume(SinceFull { work: 0, ..self.since_full });
+        let is_held = chain.storage.snapshots().contains(&state.height());
+        if !is_held && self.is_idle() {
+            self.due = Some((state.height(), Due::Full(state.freeze())));
+        }
+        if is_held || self.is_idle() {
+            self.since_full.base = state.height();
+            state.begin_increment();
+        }
+    }
+
+    /// Starts counting at a state that comes from elsewhere, and so shares no earlier base.
+    pub(super) fn adopt(&mut self, chain: &Chain, state: &mut State) {
+        self.since_full.base = state.height();
+        self.take_full(chain, state);
+    }
+
+    /// Goes on counting from an increment.
+    pub(super) fn resume(&mut self, since_full: SinceFull) {
+        (self.work, self.blocks, self.since_full) = (0, 0, since_full);
+    }
+
+    fn is_idle(&self) -> bool {
+        Arc::strong_count(&self.writing) == 1
     }
 
     /// The job for a snapshot that has fallen due. Its block must be durable.
     pub(super) fn next_job(&mut self, chain: &mut Chain) -> io::Result<Option<Job>> {
-        let Some((height, frozen)) = self.due.take() else { return Ok(None) };
-        let draft = chain.storage.draft_snapshot(height)?;
-        Ok(Some(self.job(height, draft, frozen.into_parts())))
+        let Some((height, due)) = self.due.take() else { return Ok(None) };
+        let (draft, parts): (_, Parts) = match due {
+            Due::Full(frozen) => {
+                (chain.storage.draft_snapshot(height)?, Box::new(frozen.into_parts()))
+            }
+            Due::Increment(frozen, since_full) => {
+                let parts =
+                    iter::once(encode(&since_full)).chain(frozen.into_increment(since_full.base));
+                (chain.storage.draft_increment(height)?, Box::new(parts))
+            }
+        };
+        Ok(Some(self.job(height, draft, parts)))
     }
 
     /// The job that finishes a draft which holds all of its parts.
@@ -109,9 +178,10 @@ mod tests {
 
     #[test]
     fn heavy_traffic_spaces_snapshots_out_and_light_traffic_does_not() {
-        let blocks_apart = |transfers: u64, state_bytes| {
+        let blocks_apart = |transfers: u64, bytes| {
+            let size = StateSize { bytes, long_key_bytes: 0 };
             let mut snapshots = Snapshots::new(200_000);
-            (1..).find(|_| snapshots.count(BLOCK_WORK + transfers, state_bytes)).unwrap()
+            (1..).find(|_| snapshots.count(BLOCK_WORK + transfers, size)).unwrap()
         };
         assert_eq!(blocks_apart(15_000, 481_000_000), 96);
         assert_eq!(blocks_apart(1_500, 157_000_000), 130);

@@ -4,6 +4,7 @@ mod bad_peers;
 mod catch_up;
 mod executor;
 mod forgers;
+mod increments;
 mod network;
 mod node;
 mod restarts;

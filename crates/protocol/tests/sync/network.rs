@@ -48,13 +48,20 @@ pub struct Network {
 
 impl Network {
     pub fn new() -> Self {
+        Self::with_idle_accounts(0)
+    }
+
+    /// Beside those that pay each other, it has this many accounts that do nothing.
+    pub fn with_idle_accounts(idle: u32) -> Self {
         let schemes = [Scheme::ED25519, Scheme::ML_DSA_65];
         let keyring = |id| Keyring(schemes.map(|scheme| secret(scheme, "validator", id)).into());
         let keyrings: Vec<_> = (0..VALIDATORS).map(keyring).collect();
         let founder = |keys: &Keyring| {
             Founder::sign("test", "operator".to_owned(), Weight(1), &keys.0[0].clone().into())
         };
-        let accounts = || (0..ACCOUNTS).map(|number| (account(number).keys(), Amount(1 << 30)));
+        let idle = (0..idle).map(|number| Signer::from(secret(Scheme::ED25519, "idle", number)));
+        let signers: Vec<_> = (0..ACCOUNTS).map(account).chain(idle).collect();
+        let accounts = || signers.iter().map(|signer| (signer.keys(), Amount(1 << 30)));
         let (founders, funds) = (keyrings.iter().map(founder).collect(), allocation(accounts()));
         let genesis = Genesis::new("test".to_owned(), 0, founders, funds.unwrap());
         let genesis = Genesis { epoch_blocks: 10, window_blocks: 10, ..genesis };

@@ -12,7 +12,7 @@ mod upkeep;
 use std::io;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use self::gap::GapRecord;
 use keyturn_chain::{
@@ -33,6 +33,8 @@ use self::headers::Headers;
 use self::signatures::SignaturePruner;
 use crate::durable;
 use crate::index::Index;
+use crate::layout::{Folder, INCREMENTS, SNAPSHOTS};
+use crate::room::{DiskRoom, DiskWatch};
 use crate::snapshots::Snapshots;
 
 /// A handle on a node's stored chain. Clones share it: one writes, and any may read.
@@ -52,6 +54,8 @@ pub(crate) struct Parts {
     pub bodies: Bodies,
     signatures: SignaturePruner,
     snapshots: Arc<Snapshots>,
+    increments: Arc<Snapshots>,
+    disk: DiskWatch,
     pub index: Index,
     _lock: std::fs::File,
 }
@@ -77,7 +81,15 @@ impl ChainStore {
             window_blocks: genesis.window_blocks,
             bodies: Bodies::open(data, network, epochs, headers.tip())?,
             signatures: SignaturePruner::open(data, network, epochs)?,
-            snapshots: Arc::new(Snapshots::open(data, network, headers.tip())?),
+            snapshots: Arc::new(Snapshots::open(
+                Folder::new(data, network, SNAPSHOTS),
+                headers.tip(),
+            )?),
+            increments: Arc::new(Snapshots::open(
+                Folder::new(data, network, INCREMENTS),
+                headers.tip(),
+            )?),
+            disk: DiskWatch::new(data),
             index: Index::open(data, network)?,
             home: home.to_owned(),
             anchor: AnchorFile::new(home, network),
@@ -88,6 +100,11 @@ impl ChainStore {
         }));
         store.sync()?;
         Ok(store)
+    }
+
+    /// As [`Self::maintain`] last found it.
+    pub fn disk_room(&self) -> Option<DiskRoom> {
+        self.0.disk.room()
     }
 
     /// A height from which on every block's own certificate is held. After a start, or when a gap
@@ -260,5 +277,25 @@ impl ChainWriter for ChainStore {
 
     fn remove_snapshot(&mut self, height: Height) -> io::Result<()> {
         self.0.snapshots.remove(height)
+    }
+
+    fn increment(&self) -> Option<Height> {
+        self.0.increments.heights().pop()
+    }
+
+    fn draft_increment(&mut self, height: Height) -> io::Result<Box<dyn SnapshotDraft>> {
+        Ok(Box::new(self.0.increments.draft(height, self.0.bodies.is_busy())?))
+    }
+
+    fn load_increment_part(&self, height: Height, index: u32) -> io::Result<Option<Vec<u8>>> {
+        self.0.increments.load_part(height, index)
+    }
+
+    fn remove_increment(&mut self, height: Height) -> io::Result<()> {
+        self.0.increments.remove(height)
+    }
+
+    fn note_body_in_memory(&mut self, height: Height, body: Weak<Body>) {
+        self.0.index.note_body_in_memory(height, body);
     }
 }

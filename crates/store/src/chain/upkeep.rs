@@ -28,6 +28,8 @@ impl ChainStore {
             headers.prune_certificates()?;
         }
         snapshots.prune()?;
+        self.0.increments.keep_newest_above(snapshots.heights().pop().unwrap_or_default())?;
+        self.0.disk.look();
         let first_kept_epoch = |blocks: Option<u64>| {
             epochs.of(blocks.map_or(Height::GENESIS, |blocks| {
                 let recent = bodies.highest_run().end.back(blocks.max(*window_blocks) + 1);

@@ -10,7 +10,7 @@ use keyturn_chain::{AccountId, Body, Height, Order, Reference, TransferId};
 use keyturn_crypto::{Domain, Hash};
 use keyturn_storage::Proofs;
 
-use super::{Source, block_keys};
+use super::Source;
 use crate::ChainStore;
 
 /// The most that one lookup reads of bodies that are not indexed yet.
@@ -157,7 +157,7 @@ impl ChainStore {
             }
             Source::Pending(keys) => keys,
             Source::Unindexed => {
-                let (keys, bytes) = block_keys(&self.0.bodies, height)?.unwrap_or_default();
+                let (keys, bytes) = index.block_keys(&self.0.bodies, height)?.unwrap_or_default();
                 budget.spend(bytes)?;
                 keys
             }

@@ -11,13 +11,13 @@ mod run;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
-use keyturn_chain::{Height, decode};
+use keyturn_chain::{Body, Height, decode};
 use keyturn_crypto::Hash;
 use keyturn_storage::damaged;
 use parking_lot::{Mutex, RwLock};
@@ -38,6 +38,8 @@ const RUN_BLOCKS: usize = 4096;
 const STEP_BYTES: usize = 16 << 20;
 /// The files of an earlier start that one step opens.
 const STEP_FILES: usize = 4096;
+/// As many as a node keeps in memory for its API.
+const BODIES_IN_MEMORY: usize = 16;
 
 #[derive(Debug, Default)]
 struct State {
@@ -63,6 +65,8 @@ pub(crate) struct Index {
     folder: Folder,
     state: RwLock<State>,
     merge: Mutex<Option<Merge>>,
+    /// The newest bodies, oldest first, for as long as the node holds them in memory anyway.
+    in_memory: Mutex<VecDeque<(Height, Weak<Body>)>>,
 }
 
 /// Where the keys of a height are.
@@ -73,13 +77,11 @@ enum Source {
     Unindexed,
 }
 
-/// The sorted keys of a body and its size, if it is held.
-fn block_keys(bodies: &Bodies, height: u64) -> io::Result<Option<(Arc<[u64]>, usize)>> {
-    let Some(bytes) = bodies.bytes(Height(height))? else { return Ok(None) };
-    let mut keys = lookups::keys(&decode(&bytes).map_err(damaged)?);
+fn sorted_keys(body: &Body) -> Arc<[u64]> {
+    let mut keys = lookups::keys(body);
     keys.sort_unstable();
     keys.dedup();
-    Ok(Some((keys.into(), bytes.len())))
+    keys.into()
 }
 
 impl Index {
@@ -87,7 +89,30 @@ impl Index {
         let folder = Folder::new(data, network, INDEX);
         folder.prepare()?;
         let state = State { unopened: folder.numbers()?, ..State::default() };
-        Ok(Self { folder, state: RwLock::new(state), merge: Mutex::default() })
+        Ok(Self {
+            folder,
+            state: RwLock::new(state),
+            merge: Mutex::default(),
+            in_memory: Mutex::default(),
+        })
+    }
+
+    pub fn note_body_in_memory(&self, height: Height, body: Weak<Body>) {
+        let mut in_memory = self.in_memory.lock();
+        if in_memory.len() == BODIES_IN_MEMORY {
+            in_memory.pop_front();
+        }
+        in_memory.push_back((height, body));
+    }
+
+    /// The sorted keys of a body that is held, and how many bytes were read for them.
+    fn block_keys(&self, bodies: &Bodies, height: u64) -> io::Result<Option<(Arc<[u64]>, usize)>> {
+        let noted = self.in_memory.lock().iter().find(|(at, _)| at.0 == height).cloned();
+        if let Some(body) = noted.and_then(|(_, body)| body.upgrade()) {
+            return Ok(Some((sorted_keys(&body), 0)));
+        }
+        let Some(bytes) = bodies.bytes(Height(height))? else { return Ok(None) };
+        Ok(Some((sorted_keys(&decode(&bytes).map_err(damaged)?), bytes.len())))
     }
 
     /// Takes in some files of an earlier start, so that the start itself does not wait for them.
@@ -167,7 +192,7 @@ impl Index {
             if read_bytes >= STEP_BYTES {
                 return Ok(true);
             }
-            let (keys, bytes) = match block_keys(bodies, height) {
+            let (keys, bytes) = match self.block_keys(bodies, height) {
                 // It stays unindexed, so lookups read it once it is mended. The node votes on.
                 Err(error) if is_damage(&error) => {
                     tracing::error!(%error, height, "cannot index a body");

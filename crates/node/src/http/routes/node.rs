@@ -110,7 +110,7 @@ impl App {
             self.disk_trouble().map(|it| it.to_string()).or(standing.map(Standing::to_string));
         // The store is read second, since it is never behind the ledger.
         let Reached { height, hash, suite, time_ms, committee } = *self.handle.reached.read();
-        let extent = store.extent();
+        let (extent, room) = (store.extent(), store.disk_room());
         Status {
             network: self.network,
             height,
@@ -125,6 +125,8 @@ impl App {
             validator: self.handle.config.validator,
             round: replica.round,
             record_lost: replica.record_lost,
+            disk_free_bytes: room.map(|room| room.free_bytes),
+            disk_days_left: room.and_then(|room| Some(room.days_left? as u64)),
             earliest: Earliest {
                 headers: store.headers_from(),
                 certificates: store.earliest_certificate(),

@@ -1,0 +1,161 @@
+//! Increments: what a state has that the last full snapshot, its base, has not.
+//!
+//! An increment has the state's own manifest, and for each chunk only what changed. Joined with the
+//! base's chunks, those give the state's chunks, which are checked as any others are. It logs
+//! records and not pages, since writes scatter: a fifth of the accounts lie on nearly every page.
+
+use std::collections::VecDeque;
+use std::iter;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_chain::{Genesis, Header, Height, Posting, decode, encode};
+
+use super::{Frozen, Manifest, Restore, SnapshotError, encode_sized};
+use crate::State;
+use crate::accounts::{AccountKeys, Record, Written};
+use crate::references::Held;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Logged {
+    number: u32,
+    posting: Posting,
+    /// `None` if they are the base's.
+    keys: Option<AccountKeys>,
+}
+
+impl Frozen {
+    /// The increment over the snapshot of height `base`: the manifest, and a part for each chunk.
+    /// The state must have [begun its increment](State::begin_increment) there.
+    pub fn into_increment(self, base: Height) -> impl Iterator<Item = Vec<u8>> + Send {
+        let Self { manifest, records, runs, written } = self;
+        let chunks: Vec<_> = manifest.account_chunks().map(|chunk| chunk.accounts).collect();
+        let lengths: Vec<_> = chunks.iter().map(|numbers| numbers.len() as u32).collect();
+        let accounts =
+            records.split(lengths.into_iter()).zip(chunks).map(move |(records, numbers)| {
+                let changed =
+                    numbers.zip(records.iter()).filter(|(at, _)| written.postings.contains(*at));
+                let log = |(number, Record { posting, keys }): (u32, &Record)| {
+                    let keys = written.keys.contains(number).then(|| keys.clone());
+                    Logged { number, posting: *posting, keys }
+                };
+                encode_sized(&changed.map(log).collect::<Vec<_>>())
+            });
+        let references = manifest.run_chunks().into_iter().map(move |chunk| {
+            let newer = runs[chunk].iter().filter(|run| run.digest.first.height > base);
+            encode_sized(&newer.map(|run| &*run.held).collect::<Vec<_>>())
+        });
+        let keys = manifest.key_chunks().into_iter().map(|chunk| encode(&chunk.keys()));
+        iter::once(encode(&manifest)).chain(accounts).chain(references).chain(keys)
+    }
+}
+
+/// Builds a state from an increment and its base. It reads each once and in order.
+#[derive(Debug)]
+pub struct Rebuild {
+    restore: Restore,
+    base: Manifest,
+    /// The base's chunks of accounts and of references that are yet to be read.
+    account_chunks: VecDeque<u32>,
+    run_chunks: VecDeque<(u32, usize)>,
+    /// What has been read of the base, and not used yet.
+    records: VecDeque<Record>,
+    runs: VecDeque<Vec<Held>>,
+    written: Written,
+}
+
+impl Rebuild {
+    /// Starts on the state that the committed `header` names, whose manifest is `own`.
+    pub fn new(
+        genesis: &Genesis,
+        base: Manifest,
+        own: Manifest,
+        header: &Header,
+    ) -> Result<Self, SnapshotError> {
+        let still_held = base.runs.iter().position(|run| Some(run) == own.runs.first());
+        let released = still_held.unwrap_or(base.runs.len());
+        let first = base.subtrees.len() as u32;
+        let run_chunks = (first..).zip(base.run_chunks()).filter(|(_, runs)| runs.end > released);
+        Ok(Self {
+            restore: Restore::new(genesis, own, Some(header))?,
+            account_chunks: (0..first).collect(),
+            run_chunks: run_chunks
+                .map(|(at, runs)| (at, released.saturating_sub(runs.start)))
+                .collect(),
+            records: VecDeque::new(),
+            runs: VecDeque::new(),
+            written: Written::default(),
+            base,
+        })
+    }
+
+    /// The chunk that [`Self::add`] takes next, unless it is complete.
+    pub fn next_chunk(&self) -> Option<u32> {
+        self.restore.missing().next()
+    }
+
+    /// Takes the increment's part for the next chunk. `read_base` gives a chunk of the base.
+    pub fn add<E: From<SnapshotError>>(
+        &mut self,
+        part: &[u8],
+        read_base: impl Fn(u32) -> Result<Vec<u8>, E>,
+    ) -> Result<(), E> {
+        let index = self.next_chunk().ok_or(SnapshotError::Manifest)?;
+        let (manifest, at) = (self.restore.manifest(), index as usize);
+        let accounts = manifest.account_chunks().nth(at).map(|chunk| chunk.accounts);
+        let run_chunk = at.saturating_sub(manifest.subtrees.len());
+        let is_right = if let Some(numbers) = accounts {
+            while self.records.len() < numbers.len()
+                && let Some(chunk) = self.account_chunks.pop_front()
+            {
+                self.records.extend(decoded::<Vec<Record>>(&read_base(chunk)?)?);
+            }
+            let old = self.records.drain(..numbers.len().min(self.records.len())).collect();
+            let records = overlay(old, numbers.start, decoded(part)?, &mut self.written);
+            records.is_some_and(|records| self.restore.add_accounts(at, records))
+        } else if let Some(runs) = manifest.run_chunks().get(run_chunk) {
+            let digests = manifest.runs[runs.clone()].iter();
+            let old = digests.filter(|run| run.first.height <= self.base.height).count();
+            while self.runs.len() < old
+                && let Some((chunk, released)) = self.run_chunks.pop_front()
+            {
+                self.runs.extend(decoded::<Vec<_>>(&read_base(chunk)?)?.into_iter().skip(released));
+            }
+            let old = self.runs.drain(..old.min(self.runs.len()));
+            let lists = old.chain(decoded::<Vec<_>>(part)?).collect();
+            self.restore.add_references(run_chunk, lists)
+        } else {
+            return Ok(self.restore.add(index, part)?);
+        };
+        if is_right { Ok(()) } else { Err(SnapshotError::Chunk(index).into()) }
+    }
+
+    /// The state, whose next increment has the same base.
+    pub fn finish(self) -> Result<State, SnapshotError> {
+        let mut state = self.restore.finish()?;
+        state.accounts.written = self.written;
+        Ok(state)
+    }
+}
+
+fn decoded<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, SnapshotError> {
+    Ok(decode(bytes)?)
+}
+
+/// The base's `records` from the number `first` on, with the logged ones in their places.
+fn overlay(
+    mut records: Vec<Record>,
+    first: u32,
+    log: Vec<Logged>,
+    written: &mut Written,
+) -> Option<Vec<Record>> {
+    for Logged { number, posting, keys } in log {
+        let (at, has_new_keys) = (number.checked_sub(first)? as usize, keys.is_some());
+        match (at == records.len(), keys) {
+            (true, keys) => records.push(Record { posting, keys: keys? }),
+            (false, Some(keys)) => *records.get_mut(at)? = Record { posting, keys },
+            (false, None) => records.get_mut(at)?.posting = posting,
+        }
+        written.note(number, has_new_keys);
+    }
+    Some(records)
+}
