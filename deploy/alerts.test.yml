@@ -106,6 +106,20 @@ tests:
         exp_samples:
           - {labels: '{alertname="KeyturnDiskHoldsNodeUp"}', value: 1}
           - {labels: '{alertname="KeyturnNotCaughtUp"}', value: 1}
+  - name: a disk that fills up
+    interval: 1m
+    input_series:
+      - {series: 'keyturn_disk_days_left{job="keyturn"}', values: 13+0x130 0+0x60}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 125m
+        exp_samples:
+          - {labels: '{alertname="KeyturnDiskFillingUp"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 170m
+        exp_samples:
+          - {labels: '{alertname="KeyturnDiskFillingUp"}', value: 1}
+          - {labels: '{alertname="KeyturnDiskNearlyFull"}', value: 1}
   - name: no commits and no halt
     interval: 5s
     input_series:

@@ -57,6 +57,20 @@ groups:
         annotations:
           summary: "A sync takes {{ $value | humanizeDuration }} on {{ $labels.instance }}"
           description: Every vote waits for one.
+      - alert: KeyturnDiskFillingUp
+        expr: keyturn_disk_days_left < 14
+        for: 2h
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full in {{ $value | humanize }} days"
+          description: Add room, or set retention.body_blocks. A node stops when its disk is full.
+      - alert: KeyturnDiskNearlyFull
+        expr: keyturn_disk_days_left < 1
+        for: 30m
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full within a day"
+          description: Add room, or set retention.body_blocks. A node stops when its disk is full.
       - alert: KeyturnBusy
         expr: rate(keyturn_http_responses_total{status="429"}[2m]) > 0
         for: 5m

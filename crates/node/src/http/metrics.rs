@@ -176,6 +176,13 @@ impl Scrape {
             "1 if its disk hangs, or is too slow for it to keep up",
             is_disk_slow,
         );
+        let room = app.handle.store.disk_room();
+        if let Some(room) = room {
+            self.gauge("disk_free_bytes", "The free room where its data is", room.free_bytes);
+        }
+        let days_left = room.and_then(|room| room.days_left).unwrap_or(f64::INFINITY);
+        let help = "Until that is used up, at the rate of the last day";
+        self.0.register("disk_days_left", help, ConstGauge::new(days_left));
     }
 
     fn network(&mut self, app: &App) {
