@@ -53,7 +53,7 @@ pub struct Build {
     /// How many blocks ahead a transfer may expire [default: 1200]
     #[arg(long, value_name = "W")]
     window_blocks: Option<u64>,
-    /// The network's first protocol version [default: 1]
+    /// The network's first protocol version [default: the newest]
     #[arg(long, value_name = "VERSION", value_parser = ceremony::protocol_version)]
     protocol_version: Option<ProtocolVersion>,
     /// Where to write the genesis
@@ -104,7 +104,7 @@ impl Build {
         let usual = Genesis::new(self.name, time_ms, founders, accounts.code(BAD_INPUT)?);
         let genesis = Genesis {
             suite,
-            version: self.protocol_version.unwrap_or(usual.version),
+            version: self.protocol_version.unwrap_or_else(ProtocolVersion::newest),
             epoch_blocks: self.epoch_blocks.unwrap_or(usual.epoch_blocks),
             block_ms: self.block_ms.unwrap_or(usual.block_ms),
             window_blocks: self.window_blocks.unwrap_or(usual.window_blocks),

@@ -46,7 +46,7 @@ pub struct Init {
     /// How many blocks ahead a transfer may expire [default: 1200]
     #[arg(long, value_name = "W")]
     pub window_blocks: Option<u64>,
-    /// The network's first protocol version [default: 1]
+    /// The network's first protocol version [default: the newest]
     #[arg(long, value_name = "VERSION", value_parser = ceremony::protocol_version)]
     pub protocol_version: Option<ProtocolVersion>,
     /// The number of funded test accounts [default: 10000]
@@ -160,7 +160,7 @@ fn draft_genesis(init: &Init, seats: &[Seat], secrets: &[SecretKey]) -> Result<G
     let time_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
     let usual = Genesis::new(NAME.to_owned(), time_ms, founders, keyturn_ledger::allocation([])?);
     let genesis = Genesis {
-        version: init.protocol_version.unwrap_or(usual.version),
+        version: init.protocol_version.unwrap_or_else(ProtocolVersion::newest),
         epoch_blocks: init.epoch_blocks.unwrap_or(20),
         block_ms: init.block_ms.unwrap_or(usual.block_ms),
         window_blocks: init.window_blocks.unwrap_or(usual.window_blocks),

@@ -174,7 +174,7 @@ async fn the_stream_goes_from_the_past_into_the_present_with_no_gap() {
         assert_eq!(std::mem::replace(&mut parent, commit.header.hash()), commit.header.parent);
         let body = commit.body.unwrap();
         body.contents().check(&commit.header).unwrap();
-        transfers.extend(body.transfers.into_iter().map(|(transfer, _)| transfer));
+        transfers.extend(body.signed_transfers().unwrap());
     }
     assert_eq!(transfers, [transfer]);
 }

@@ -130,7 +130,8 @@ fn the_receipts_verify_offline() {
 fn the_descriptor_and_the_account_file_found_a_network() {
     let sandbox = scratch_copy();
     fs::write(sandbox.path("accounts.csv"), "account,balance\nwallet,5\n").unwrap();
-    let build = "genesis build --name golden --accounts accounts.csv --out new.json";
+    let build =
+        "genesis build --name golden --accounts accounts.csv --protocol-version 1 --out new.json";
     assert_eq!(
         sandbox.ok(&format!("{build} descriptor.json"))["hash"],
         "737db8c3872e943d1158c730bd842f3dbc9d2c46d50e44d6c43bdbc3eca8cc2d"

@@ -153,10 +153,10 @@ fn operators_see_the_gate_before_they_propose_and_what_they_approve() {
     assert_eq!(check("--suite lattice").1["error"]["code"], "refused");
 
     pass(&sandbox, 0..4, "--suite hybrid");
-    let second = sandbox.ok("schedule propose --home net/node1 --protocol-version 3 --at 1000000");
+    let second = sandbox.ok("schedule propose --home net/node1 --max-accounts 500 --at 1000000");
     let id = second["proposal"].as_str().unwrap_or_default();
     let approved = sandbox.ok(&format!("schedule approve {} --proposal {id}", homes(0..3)));
-    assert_eq!(approved["action"], "raise the protocol version to 3");
+    assert_eq!(approved["action"], "limit the accounts to 500");
     let shown =
         sandbox.command("keyturn").args(["schedule", "show", "--node", api(&net, 0)]).output();
     let shown = String::from_utf8(shown.unwrap().stdout).unwrap();

@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
 use keyturn::commands::block_on;
-use keyturn::localnet::Localnet;
+use keyturn::localnet::{Init, Localnet};
+use keyturn_crypto::ProtocolVersion;
 use serde_json::Value;
 
 use crate::operators::{Traffic, activation, api, homes, pass, postponed};
@@ -37,7 +38,8 @@ fn a_rolling_upgrade_leads_through_five_eras_to_ml_dsa_87() {
     let sandbox = Sandbox::new();
     let old_build = sandbox.path("keyturn-version-1");
     fs::copy(build_version_1(), &old_build).unwrap();
-    let old = Localnet::init(&sandbox.path("net"), &quick(10)).unwrap().with_binary(&old_build);
+    let init = Init { protocol_version: Some(ProtocolVersion::FIRST), ..quick(10) };
+    let old = Localnet::init(&sandbox.path("net"), &init).unwrap().with_binary(&old_build);
     block_on(old.up()).unwrap();
     let (new, traffic) = (old.clone().with_binary(BINARY), Traffic::start(&old));
     let migrate = |suite| sandbox.ok(&format!("localnet migrate --dir net --suite {suite}"));

@@ -10,7 +10,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use keyturn_audit::{NodeSource, Options};
 use keyturn_chain::{Era, Height, encode};
 use keyturn_client::Node;
-use keyturn_crypto::{ProtocolVersion, Suite};
+use keyturn_crypto::Suite;
 use serde::Serialize;
 
 use super::{block_on, interruptible};
@@ -58,7 +58,6 @@ impl Args {
             validators: Some(self.validators),
             epoch_blocks: Some(EPOCH_BLOCKS),
             accounts: Some(1000),
-            protocol_version: Some(ProtocolVersion::newest()),
             ..Init::default()
         };
         let (binary, timeout) = (std::env::current_exe()?, self.timeout.timeout);
