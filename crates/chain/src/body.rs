@@ -74,6 +74,13 @@ impl Tree {
 }
 
 impl Body {
+    /// The accounts that get new keys, and so void the verdicts on what their old ones signed.
+    pub fn rekeyed(&self) -> impl Iterator<Item = AccountId> {
+        let settled = self.transfers.iter().filter(|(_, outcome)| *outcome == Outcome::Settled);
+        settled
+            .filter_map(|(Transfer { order, .. }, _)| order.action.new_keys().map(|_| order.sender))
+    }
+
     pub fn contents(&self) -> Contents {
         self.contents_and_paths().0
     }

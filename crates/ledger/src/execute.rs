@@ -5,8 +5,8 @@ use std::sync::Arc;
 use keyturn_chain::control::{Control, Ruling};
 use keyturn_chain::merkle::{self, Levels};
 use keyturn_chain::{
-    AccountId, Body, Committee, Contents, EpochCursor, Header, Outcome, Posting, Round,
-    StateSummary, StoredHeader, Transfer, Tree,
+    Body, Committee, Contents, EpochCursor, Header, Outcome, Posting, Round, StateSummary,
+    StoredHeader, Transfer, Tree,
 };
 use keyturn_crypto::Hash;
 
@@ -106,14 +106,6 @@ impl Execution {
     /// The committee of the height after the block's.
     pub fn next_committee(&self) -> &Arc<Committee> {
         self.transition.governance.committee()
-    }
-
-    /// The accounts that get new keys, and so void the verdicts on what their old ones signed.
-    pub fn rekeyed(&self) -> impl Iterator<Item = AccountId> {
-        let settled =
-            self.body.transfers.iter().filter(|(_, outcome)| *outcome == Outcome::Settled);
-        settled
-            .filter_map(|(Transfer { order, .. }, _)| order.action.new_keys().map(|_| order.sender))
     }
 
     /// The block's header, after the headers that led to `cursor`.

@@ -1,9 +1,10 @@
 //! What the replica and the executor say to each other.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use keyturn_chain::control::Control;
-use keyturn_chain::{Certificate, Height, Round, Schedule, ValidatorId, Verified};
+use keyturn_chain::{AccountId, Certificate, Height, Round, Schedule, ValidatorId, Verified};
 use keyturn_crypto::Hash;
 use keyturn_ledger::{Batch, Bundle, Leaders};
 
@@ -95,4 +96,6 @@ pub struct Tip {
     /// It holds the open height's committee.
     pub schedule: Arc<Schedule>,
     pub leaders: Leaders,
+    /// The accounts that have got new keys since the last tip.
+    pub rekeyed: BTreeSet<AccountId>,
 }

@@ -14,6 +14,7 @@ mod pre_verifier;
 mod snapshots;
 mod trusted;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -203,10 +204,16 @@ impl Executor {
             return Ok(());
         }
         self.announced = self.applied_state.height();
-        self.applied_state.settle(&mut self.chain, out)?;
+        let mut rekeyed = BTreeSet::new();
+        self.applied_state.settle(&mut self.chain, &mut |output| {
+            if let Output::Committed(block) = &output {
+                rekeyed.extend(block.body.rekeyed());
+            }
+            out(output);
+        })?;
         if let Some(Applied { state, height, hash, schedule, .. }) = &*self.ledger().read() {
             let (height, hash, schedule) = (*height, *hash, schedule.clone());
-            let tip = Tip { height, hash, schedule, leaders: state.leaders() };
+            let tip = Tip { height, hash, schedule, leaders: state.leaders(), rekeyed };
             out(Output::Done(Done::Advanced(Arc::new(tip))));
             tracing::trace!(height = height.0, "advanced");
             let max_block_bytes = state.governance().block_settings().max_block_bytes;

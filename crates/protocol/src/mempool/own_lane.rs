@@ -4,11 +4,11 @@
 //! transfers are then offered again. So nothing may make a lane's batch much larger than the mean,
 //! and least of all a late block.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
 
 use keyturn_chain::control::Control;
-use keyturn_chain::{Transfer, ValidatorId};
+use keyturn_chain::{AccountId, Transfer, ValidatorId};
 use keyturn_ledger::{Bundle, cost};
 
 use super::queue::{Queue, size};
@@ -78,9 +78,14 @@ impl OwnLane {
         admits
     }
 
-    /// Opens a height.
-    pub fn advance(&mut self) {
+    /// Opens a height. What the `rekeyed` accounts signed before would now pass for a forgery, and
+    /// get this lane's batch left out. Admission verifies it anew and offers it again.
+    pub fn advance(&mut self, rekeyed: &BTreeSet<AccountId>) {
         self.forwarded.clear();
+        if !rekeyed.is_empty() {
+            self.fresh.retain(|transfer| !rekeyed.contains(&transfer.order.sender));
+            self.staying.retain(|transfer| !rekeyed.contains(&transfer.order.sender));
+        }
     }
 
     pub fn has_fresh(&self) -> bool {
@@ -145,7 +150,7 @@ impl OwnLane {
 
 #[cfg(test)]
 mod tests {
-    use keyturn_chain::{AccountId, Action, Amount, Height, Order, Reference};
+    use keyturn_chain::{Action, Amount, Height, Order, Reference};
     use keyturn_crypto::Signatures;
 
     use super::*;
@@ -196,5 +201,23 @@ mod tests {
         lane.offer(payments(2, 10), LIMITS);
         let batch = lane.take_transfers(FLUSH.most_bytes, usize::MAX);
         assert_eq!(batch.iter().filter(|it| it.order.sender == AccountId([2; 32])).count(), 10);
+    }
+
+    #[test]
+    fn a_rekey_drops_what_its_account_signed_before() {
+        let mut lane = OwnLane::default();
+        lane.offer(payments(1, 3), LIMITS);
+        lane.carry(payments(1, 3), LIMITS);
+        lane.offer(payments(2, 4), LIMITS);
+        lane.advance(&[AccountId([1; 32])].into());
+        assert_eq!(lane.take_transfers(FLUSH.most_bytes, usize::MAX), payments(2, 4).transfers);
+    }
+
+    #[test]
+    fn what_still_waits_here_is_not_queued_twice() {
+        let mut lane = OwnLane::default();
+        lane.offer(payments(1, 1), LIMITS);
+        lane.offer_again(payments(1, 1), FLUSH.most_bytes, LIMITS);
+        assert_eq!(lane.take_transfers(FLUSH.most_bytes, usize::MAX).len(), 1);
     }
 }

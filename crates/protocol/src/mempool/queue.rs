@@ -29,6 +29,11 @@ impl<T: BorshSerialize> Queue<T> {
         self.items.iter()
     }
 
+    pub fn retain(&mut self, keep: impl Fn(&T) -> bool) {
+        self.items.retain(keep);
+        self.bytes = self.items.iter().map(size).sum();
+    }
+
     /// Adds items until it holds `cap` bytes. Whoever waits for the rest offers them again.
     pub fn extend(&mut self, items: impl IntoIterator<Item = T>, cap: usize) {
         for item in items {

@@ -35,7 +35,7 @@ impl Replica {
         let settings = committee.block_settings(self.first_settings);
         cx.limits = Limits::new(settings.max_block_bytes, committee);
         cx.pacemaker.block = settings.block_time();
-        cx.own_lane.advance();
+        cx.own_lane.advance(&tip.rekeyed);
         cx.health.advance(open, committee);
         cx.lead = batch_timer::lead(cx.peers.one_way(), cx.pacemaker.block);
         cx.pacemaker.advance(cx.fx.now, open, blocks, cx.lead);

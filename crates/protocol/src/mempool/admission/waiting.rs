@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::time::Duration;
 
 use keyturn_api::{ApiError, ErrorCode, Inclusion, Progress, Receipts};
-use keyturn_chain::{AccountId, Height, Outcome, Reference, Transfer};
+use keyturn_chain::{AccountId, Height, Reference, Transfer};
 use smallvec::SmallVec;
 
 use super::delivery::Moment;
@@ -256,14 +256,11 @@ impl Waiting {
         if self.attempts.is_empty() {
             return false;
         }
-        let (mut found, mut rekeyed) = (Vec::new(), HashSet::new());
-        for (position, (transfer, outcome)) in (0..).zip(&block.body.transfers) {
+        let (mut found, rekeyed) = (Vec::new(), block.body.rekeyed().collect::<HashSet<_>>());
+        for (position, (transfer, _)) in (0..).zip(&block.body.transfers) {
             let order = &transfer.order;
             let holders = self.holders.remove(&(order.sender, order.reference));
             found.extend(holders.into_iter().flatten().map(|holder| (holder, position)));
-            if order.action.new_keys().is_some() && *outcome == Outcome::Settled {
-                rekeyed.insert(order.sender);
-            }
         }
         let has_delivered =
             found.iter().any(|((id, _), _)| self.attempts[id].first_offer.is_some());
