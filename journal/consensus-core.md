@@ -41,7 +41,8 @@ ahead for ever, and never served the third.
 | Fault | Options | Choice |
 |---|---|---|
 | Other signature bytes on a node's own vote meant a twin. With Ed25519 broken, anyone could sign that half anew and stop every validator | Compare only the unbroken half; compare statements | Statements: a node cannot know which half is broken. A twin that signs only the same statements does no harm |
-| A copy of a running validator began to sign two heights later | Always wait some heights and ask again; wait only if a recent vote was shown | The second. A node that was down for more than two blocks is shown nothing, and loses no time |
+| A copy of a running validator began to sign two heights later | Always wait some heights and ask again; wait only if a recent vote was shown | The second. A node that was down for more than two blocks is shown no vote, and loses no time |
+| The copy began anyway in one seed: the first had missed a height, as live validators do now and then | Wait for more silent heights; let the first answer the copy itself | Both. Three silent heights cost an instant restart one second. The answer also works in a stall, but needs a link between the two |
 | The copy, once it has heard the first | Take over when that falls silent; stop for good | Stop. A pause of one second would otherwise leave two signers |
 | A node that kept its record but lost its chain could not sign at its last block's height | Prove from the record that it holds both heights; mark the record as lost | The mark. Records of release 0.1 hold one height, and look just like that of a node which had not voted at the other |
 | A validator with a third of the weight never lost its mark, as the others are no quorum | Clear it two heights after resuming; count itself among the voters that answer | The second. Restored peers can answer from an old height, and the first would clear the mark while the node still syncs past its old votes |

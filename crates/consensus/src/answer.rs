@@ -53,12 +53,10 @@ impl VerifiedAnswer {
 }
 
 impl Inquiry {
-    /// Whether `report` is another validator's answer to this attempt or an earlier one.
+    /// Whether `report` answers this attempt or an earlier one.
     pub fn is_answered_by(&self, report: &Report) -> bool {
         let Self { nonce, attempt, about } = report.inquiry;
-        (nonce, about) == (self.nonce, self.about)
-            && attempt <= self.attempt
-            && Some(report.signer) != about
+        (nonce, about) == (self.nonce, self.about) && attempt <= self.attempt
     }
 }
 

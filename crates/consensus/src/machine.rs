@@ -106,7 +106,9 @@ impl Core {
     /// Answers a peer in any standing, if it holds its keys. `shown` is all that this node holds of
     /// the asker's votes. Like a vote, the answer leaves only once earlier writes are on disk.
     pub fn answer(&self, inquiry: Inquiry, shown: Vec<Vote>) -> Option<Answer> {
-        let seat = self.seat().filter(|_| self.keys.is_ok())?;
+        // A liar could pass this node's own inquiry back to it, and its answer would show a twin.
+        let is_own = inquiry.nonce == self.inquiry().nonce;
+        let seat = self.seat().filter(|_| self.keys.is_ok() && !is_own)?;
         let report = Report {
             inquiry,
             signer: seat.member.id,

@@ -7,10 +7,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use keyturn_chain::{Height, ValidatorId, Vote, Weight};
+use keyturn_crypto::Hash;
 
 use crate::own_votes::OwnVotes;
 use crate::voting::OpenHeight;
 use crate::{Action, Inquiry, Report, Standing, VerifiedAnswer};
+
+/// Rule R4. A live validator misses a height now and then, when a block commits before it has voted.
+const SILENT_HEIGHTS: u64 = 3;
 
 #[derive(Debug, Clone)]
 pub struct Recovery {
@@ -28,6 +32,8 @@ pub struct Recovery {
     resumed: bool,
     held_back: bool,
     twin: bool,
+    /// The committee under which a voting process of this same validator has answered this one.
+    rival_in: Option<Hash>,
     /// Whether more than two thirds of the weight has vouched for a height that this node holds.
     pub caught_up: bool,
 }
@@ -44,6 +50,7 @@ impl Recovery {
             resumed: false,
             held_back: false,
             twin: false,
+            rival_in: None,
             caught_up: false,
         }
     }
@@ -51,7 +58,7 @@ impl Recovery {
     /// What keeps a validator that holds its keys from signing at `open`, if anything.
     pub fn standing(&self, open: Height) -> Standing {
         match self.fresh_from {
-            _ if self.twin => Standing::Twin,
+            _ if self.twin || self.rival_in.is_some() => Standing::Twin,
             _ if self.resumed || self.is_settled(open) => Standing::Voting,
             _ if self.held_back => Standing::HeldBack,
             Some(from) => Standing::Waiting(from.max(self.silent_from())),
@@ -64,9 +71,8 @@ impl Recovery {
         self.fresh_from.is_some_and(|from| open >= from) && (self.key_is_silent || self.resumed)
     }
 
-    /// An answer shows the votes of two heights, so one from here on is past the last vote shown.
     fn silent_from(&self) -> Height {
-        self.last_shown.map_or(Height::GENESIS, |height| height + 2)
+        self.last_shown.map_or(Height::GENESIS, |height| height + SILENT_HEIGHTS + 1)
     }
 
     /// Whether a new answer of `peer` could bring this node closer to being settled.
@@ -78,7 +84,8 @@ impl Recovery {
             _ if self.stalled => true,
             None => !votes_from(Height::GENESIS),
             Some(_) if self.key_is_silent || self.resumed => false,
-            Some(_) => open >= self.silent_from() && !votes_from(self.silent_from()),
+            // An answer shows only two heights, so it takes one from each to hear every vote.
+            Some(_) => !votes_from(open.min(self.silent_from())),
         }
     }
 
@@ -90,6 +97,8 @@ impl Recovery {
 
     pub fn on_open(&mut self, open: &OpenHeight) {
         self.on_moving();
+        // A node that is behind may have been answered under keys that are retired by now.
+        self.rival_in.take_if(|committee| *committee != open.committee().hash());
         self.reports.retain(|_, report| report.committee == open.committee().hash());
     }
 
@@ -130,6 +139,13 @@ impl Recovery {
             && report.open_height <= open.height
             && report.committee == open.committee().hash();
         if !counts {
+            return;
+        }
+        if Some(report.signer) == self.inquiry.about {
+            // Rule R4: the one that was there first goes on.
+            if report.voting && self.standing(open.height) != Standing::Voting {
+                self.rival_in = Some(report.committee);
+            }
             return;
         }
         shown.into_iter().for_each(|vote| self.on_shown(vote, open, own, actions));

@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use hashbrown::HashMap;
 use keyturn_chain::{Ballot, Height, Round, Statement};
+use keyturn_consensus::Inquiry;
 use keyturn_crypto::Hash;
 
 use super::node::{Event, Node, RecordFate, Verdict};
@@ -96,7 +97,10 @@ impl Network {
     fn number(&mut self, node: Node) -> u32 {
         *self.numbers.entry(Hash::raw(format!("{node:?}").as_bytes())).or_insert_with(|| {
             let core = &node.core;
-            let report = core.answer(core.inquiry(), Vec::new()).expect("it has its key").report;
+            let report = core
+                .answer(Inquiry { nonce: [1; 16], ..core.inquiry() }, Vec::new())
+                .expect("it has its key")
+                .report;
             let (height, voting, record_lost) =
                 (report.open_height, report.voting, report.record_lost);
             let reply = Reply { from: 0, height, voting, record_lost, shown: Shown::Nothing };

@@ -44,10 +44,14 @@ fn a_node_that_kept_only_its_record_helps_to_decide_its_last_block_again() {
 
 #[test]
 fn a_copy_of_a_running_validator_never_signs_and_the_first_goes_on() {
-    for seed in 0..20 {
-        let mut network = running(seed, 4);
-        network.run_for(Duration::from_millis(seed * 27));
+    for seed in 0..80 {
+        let mut network = running(seed / 2, 4);
+        network.run_for(Duration::from_millis(seed / 2 * 27));
         let copy = network.add_twin(3);
+        // Without a link between the two, it has only what its peers show.
+        if seed % 2 == 1 {
+            network.impose(Rule::lose(3, copy).both_ways());
+        }
         network.skew_clock(copy, 1_000_000, 7);
         network.start(copy);
         network.run_while(seconds(15), |network| {
@@ -57,6 +61,20 @@ fn a_copy_of_a_running_validator_never_signs_and_the_first_goes_on() {
         assert_eq!(network.status(copy).standing, Standing::Twin);
         assert_eq!(network.counts().equivocations, 0);
     }
+}
+
+#[test]
+fn a_copy_that_starts_in_a_stall_hears_from_the_first_itself() {
+    let mut network = running(6, 4);
+    network.impose(Rule::lose(ALL, ALL).of_kinds([Kind::Commit]));
+    let copy = network.add_twin(3);
+    network.start(copy);
+    network.run_while(seconds(15), |network| network.status(copy).standing != Standing::Voting);
+    assert_eq!(network.status(copy).standing, Standing::Twin);
+
+    network.heal();
+    network.run_until(network.height() + 5);
+    assert_eq!(network.status(3).standing, Standing::Voting);
 }
 
 #[test]

@@ -230,7 +230,7 @@ impl Replica {
 
     fn receive_answer(&mut self, from: ValidatorId, answer: Box<Answer>) {
         let peer = Peer::Validator(from);
-        if answer.report.signer != from || Some(from) == self.cx.me {
+        if answer.report.signer != from {
             return;
         }
         self.cx.peers.saw_claim(peer, answer.report.open_height.back(1), self.cx.fx.now);
