@@ -52,6 +52,10 @@ A reference that the cache loses is paid again, so damage has to be noticed.
 Before each use the cache is tied to a verified account by `entries_hash`, which catches a restored file and one from
 another history.
 
+With two million references the file has 120 MB, and opening it, adding one and finding one take 3.5 ms of CPU. Writing each
+page of a statement at once would have copied a fifth of the file for every thousand entries, so a first reading writes 200,000
+at a time.
+
 ## Wrong guess
 
 A 404 for a block's evidence first failed the whole attempt, which then started again from the account. Behind a balancer

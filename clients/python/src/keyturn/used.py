@@ -11,7 +11,7 @@ from dataclasses import replace
 from pathlib import Path
 from threading import Lock
 
-from .accounts import Role
+from .accounts import Entry, Role
 from .errors import Invalid, NodeError, require
 from .queries import Queries
 from .reader import Account
@@ -20,6 +20,8 @@ from .sent_store import Coverage, SentStore
 FILE_NAME = "sent.sqlite"
 # A later `since` keeps what was read before it, if no more entries than this lie between.
 BRIDGED_ENTRIES = 10_000
+# A large write copies nearly the whole file, so a first reading makes few of them.
+ENTRIES_A_WRITE = 200_000
 
 Found = dict[bytes, set[tuple[int, bytes]]]
 
@@ -69,23 +71,30 @@ class UsedReferences:
                 require(is_explained, "the cache is of another history")
             else:
                 try:
-                    self._read_page(store, held, account)
+                    self._read_pages(store, held, account)
                 except NodeError as error:
                     if error.code != "pruned" or held.end >= since:
                         raise
                     may_bridge = False
 
-    def _read_page(self, store: SentStore, held: Coverage, account: Account) -> None:
-        page = next(self._queries.pages(account.id, held.end, account.height))
-        require(held.entries_hash in (None, page.opening_hash), "the cache is of another history")
-        entries = held.least_entries + len(page.entries)
-        new = replace(
-            held, end=page.through + 1, entries_hash=page.closing_hash, least_entries=entries
-        )
-        store.extend(
-            held, new, (entry for entry in page.entries if entry.role is not Role.RECEIVER)
-        )
-        self._tied = new
+    def _read_pages(self, store: SentStore, held: Coverage, account: Account) -> None:
+        """Stores what it has read also if the next page fails."""
+        new, sent = held, list[Entry]()
+        try:
+            for page in self._queries.pages(account.id, held.end, account.height):
+                follows = new.entries_hash in (None, page.opening_hash)
+                require(follows, "the cache is of another history")
+                sent += (entry for entry in page.entries if entry.role is not Role.RECEIVER)
+                count = new.least_entries + len(page.entries)
+                new = replace(
+                    new, end=page.through + 1, entries_hash=page.closing_hash, least_entries=count
+                )
+                if len(sent) >= ENTRIES_A_WRITE:
+                    break
+        finally:
+            if new is not held:
+                store.extend(held, new, sent)
+                self._tied = new
 
     def _tie(self, store: SentStore, held: Coverage, account: Account) -> None:
         """Moves the end to the account's height, over heights at which it has no entry."""
