@@ -24,8 +24,12 @@ pub struct Moment {
 
 #[derive(Debug, Default)]
 pub struct Delivery {
+    /// That of the last block.
+    now: Moment,
     /// The last block that held a transfer which this node had offered.
     delivered: Moment,
+    /// For each of the last two blocks: the earliest height at which such a transfer was offered.
+    fronts: [Option<Height>; 2],
     pause_blocks: u64,
 }
 
@@ -34,23 +38,30 @@ impl Delivery {
         self.pause_blocks > 0
     }
 
-    /// `oldest` is the first offer of what has waited longest. Under overload that is old too, but
-    /// then other transfers of this node get through.
-    pub fn note_block(
-        &mut self,
-        time: Duration,
-        height: Height,
-        has_delivered: bool,
-        oldest: Option<Moment>,
-    ) {
+    /// `front` is the earliest first offer of this node's transfers in the block, if it has any.
+    pub fn note_block(&mut self, now: Moment, front: Option<Height>) {
         self.pause_blocks = self.pause_blocks.saturating_sub(1);
-        if has_delivered {
-            self.delivered = Moment { time, height };
+        (self.now, self.fronts) = (now, [self.fronts[1], front]);
+        if front.is_some() {
+            self.delivered = now;
         }
-        let is_long_ago =
-            |then: Moment| height >= then.height + PATIENCE_BLOCKS && time >= then.time + PATIENCE;
-        if oldest.is_some_and(is_long_ago) && is_long_ago(self.delivered) {
+    }
+
+    /// Whether to hand back a transfer that was first offered `then`. In a backlog it waits long
+    /// too, but those that came before it or with it get through. Later ones show nothing, since
+    /// their clients may have sent them to other nodes as well.
+    pub fn is_stuck(&self, then: Moment) -> bool {
+        self.is_long_ago(then) && !self.fronts.iter().flatten().any(|front| *front <= then.height)
+    }
+
+    /// Some transfers are stuck. If no other has got through either, the node stops taking any.
+    pub fn note_stuck(&mut self) {
+        if self.is_long_ago(self.delivered) {
             self.pause_blocks = PAUSE_BLOCKS;
         }
+    }
+
+    fn is_long_ago(&self, then: Moment) -> bool {
+        self.now.height >= then.height + PATIENCE_BLOCKS && self.now.time >= then.time + PATIENCE
     }
 }

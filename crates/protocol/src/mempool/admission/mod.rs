@@ -21,7 +21,7 @@ use keyturn_chain::control::ClassicalAccounts;
 use keyturn_chain::{Action, Genesis, Transfer, TransferId};
 use keyturn_ledger::{Admissibility, Place, Refusal, cost};
 
-use self::delivery::Delivery;
+use self::delivery::{Delivery, Moment};
 use self::gathering::Gathering;
 pub use self::openings::{Census, OpeningRation};
 pub use self::shares::Client;
@@ -197,19 +197,17 @@ impl Admission {
         census: Option<Census>,
     ) {
         let classical = census.map_or(self.classical, |census| census.classical);
-        let has_delivered = self.waiting.commit(block, classical != self.classical);
+        let front = self.waiting.commit(block, classical != self.classical);
         self.classical = classical;
         if let Some(census) = census {
             self.waiting.window.block_time = census.block_time;
             self.waiting.window.adapt(Load::of(&block.body, census.lanes), delay);
             self.openings.observe(census);
         }
-        self.delivery.note_block(
-            now,
-            block.header.height,
-            has_delivered,
-            self.waiting.oldest_offer(),
-        );
+        self.delivery.note_block(Moment { time: now, height: block.header.height }, front);
+        if self.waiting.hand_back(|offer| self.delivery.is_stuck(offer), delivery::UNHEARD) {
+            self.delivery.note_stuck();
+        }
         if self.delivery.is_failing() {
             self.waiting.give_up(Duration::MAX, delivery::UNHEARD);
         }

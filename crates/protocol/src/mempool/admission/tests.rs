@@ -241,17 +241,35 @@ fn the_loser_of_a_race_for_a_reference_gets_the_winners_receipt() {
 }
 
 #[test]
-fn a_lost_transfer_is_offered_again_until_it_expires_while_others_get_through() {
+fn a_transfer_in_a_backlog_that_moves_is_offered_again_until_it_expires() {
+    let (mut entry, last) = (Entry::new(), pay(1, 5));
+    let backlog: Vec<_> = (2..12).map(|reference| pay(reference, 5)).collect();
+    entry.send(&backlog.iter().collect::<Vec<_>>());
+    let call = entry.send(&[&last]);
+    entry.admit_all();
+    let mut next_block = |other| {
+        entry.commit(&[other]);
+        (entry.offered.contains(&last), entry.results(call))
+    };
+    let blocks: Vec<_> = backlog[..9].iter().map(&mut next_block).collect();
+    assert_eq!(blocks, [0, 0, 1, 0, 0, 1, 0, 0, 1].map(|offers| (offers == 1, Vec::new())));
+    assert_eq!(next_block(&backlog[9]), (false, vec![(0, Err(ErrorCode::Expired))]));
+}
+
+#[test]
+fn a_transfer_is_handed_back_although_later_ones_commit_through_other_nodes() {
     let mut entry = Entry::new();
     let call = entry.send(&[&pay(1, 5)]);
-    let mut next_block = |other| {
-        entry.send(&[&pay(other, 5)]);
+    let next_block = |hedged| {
+        entry.send(&[&pay(hedged, 5)]);
         entry.admit_all();
-        (entry.commit(&[&pay(other, 5)]), entry.results(call))
+        entry.commit(&[&pay(hedged, 5)]);
+        entry.results(call)
     };
-    let blocks: Vec<_> = (2..11).map(&mut next_block).collect();
-    assert_eq!(blocks, [0, 0, 1, 0, 0, 1, 0, 0, 1].map(|offers| (offers, Vec::new())));
-    assert_eq!(next_block(11), (0, vec![(0, Err(ErrorCode::Expired))]));
+    let results: Vec<_> = (2..7).map(next_block).collect();
+    assert_eq!(results[..4].concat(), []);
+    assert_eq!(results[4], [(0, Err(ErrorCode::Undecided))]);
+    assert_eq!(entry.refusal(), None, "it cannot tell that from one transfer's bad luck");
 }
 
 #[test]

@@ -214,11 +214,17 @@ impl Waiting {
         self.offer(lost, true);
     }
 
-    /// The first offer of what has waited longest. Openings do not count, since a block has room
-    /// for only so many.
-    pub fn oldest_offer(&self) -> Option<Moment> {
-        let offered = self.attempts.values().filter(|attempt| attempt.offered_at.is_some());
-        offered.filter(|attempt| !is_opening(&attempt.transfer)).find_map(|it| it.first_offer)
+    /// Hands back the attempts that are stuck, by their first offers, and says whether any was.
+    /// Openings are left, since a block has room for only so many.
+    pub fn hand_back(&mut self, is_stuck: impl Fn(Moment) -> bool, cause: &str) -> bool {
+        let stuck: Vec<_> = (self.attempts.iter())
+            .filter(|(_, it)| it.offered_at.is_some() && !is_opening(&it.transfer))
+            .filter(|(_, it)| it.first_offer.is_some_and(&is_stuck))
+            .map(|(&attempt, it)| (Ticket { attempt, check: it.check }, undecided(cause)))
+            .collect();
+        let has_any = !stuck.is_empty();
+        self.refuse_whole(stuck);
+        has_any
     }
 
     pub fn refuse(&mut self, refusals: impl IntoIterator<Item = (Member, ApiError)>) {
@@ -248,13 +254,13 @@ impl Waiting {
         self.answer(block, found);
     }
 
-    /// Answers from the next committed block. Returns whether it held anything that was offered here.
-    /// With `new_rules`, any verdict may have changed.
-    pub fn commit(&mut self, block: &Committed, new_rules: bool) -> bool {
+    /// Answers from the next committed block. With `new_rules`, any verdict may have changed.
+    /// Returns the earliest height at which this node first offered anything that the block holds.
+    pub fn commit(&mut self, block: &Committed, new_rules: bool) -> Option<Height> {
         let doubts_all = new_rules || block.header.height != self.height.next();
         self.height = block.header.height;
         if self.attempts.is_empty() {
-            return false;
+            return None;
         }
         let (mut found, rekeyed) = (Vec::new(), block.body.rekeyed().collect::<HashSet<_>>());
         for (position, (transfer, _)) in (0..).zip(&block.body.transfers) {
@@ -262,8 +268,8 @@ impl Waiting {
             let holders = self.holders.remove(&(order.sender, order.reference));
             found.extend(holders.into_iter().flatten().map(|holder| (holder, position)));
         }
-        let has_delivered =
-            found.iter().any(|((id, _), _)| self.attempts[id].first_offer.is_some());
+        let offers = found.iter().filter_map(|((id, _), _)| self.attempts[id].first_offer);
+        let front = offers.map(|offer| offer.height).min();
         self.answer(block, found);
         let height = self.height;
         self.check_again(|attempt| {
@@ -275,7 +281,7 @@ impl Waiting {
             doubts_all || is_expiring_bulk || rekeyed.contains(&order.sender)
         });
         self.expire();
-        has_delivered
+        front
     }
 
     /// Tells each request whose deadline is at most `until` that its outcomes are unknown.
@@ -284,8 +290,7 @@ impl Waiting {
         if !self.requests.values().any(is_over) {
             return;
         }
-        let advice = "the transfer may still commit, so send the same bytes again";
-        let error = ErrorCode::Undecided.because(format!("{cause}; {advice}"));
+        let error = undecided(cause);
         let (mut failures, mut unwanted) = (Results::new(), Vec::new());
         for (&id, attempt) in &mut self.attempts {
             let waiters = std::mem::take(&mut attempt.waiters).into_iter();
@@ -403,6 +408,11 @@ impl Attempt {
     fn open_places(&self) -> impl Iterator<Item = u32> {
         (0..).zip(&self.open).filter_map(|(place, open)| open.map(|_| place))
     }
+}
+
+fn undecided(cause: &str) -> ApiError {
+    let advice = "the transfer may still commit, so send the same bytes again";
+    ErrorCode::Undecided.because(format!("{cause}; {advice}"))
 }
 
 pub fn busy() -> ApiError {
