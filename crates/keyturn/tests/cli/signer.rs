@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::net::{Shutdown, TcpListener, TcpStream};
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use keyturn::commands::block_on;
 use keyturn::localnet::{Localnet, Process, free_ports};
 use keyturn_client::Node;
 use keyturn_node::{Config, Home};
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::docs::run_page;
 use crate::operators::{Traffic, api};
@@ -296,4 +297,16 @@ fn the_guide_founds_a_network_and_migrates_it_through_a_signer() {
     let (sandbox, output) = run_page("signer.md");
     assert!(!sandbox.path("alder/keys").exists());
     assert!(output.contains("active") && output.contains("ml-dsa-65.0.key"), "{output}");
+}
+
+#[test]
+fn a_process_that_holds_keys_dumps_no_core_whatever_its_limit() {
+    let (sandbox, port) = (Sandbox::new(), free_ports(1).unwrap());
+    sandbox.ok(&format!("signer init --dir signer --address 127.0.0.1:{port}"));
+    let mut unlimited = sandbox.command("bash");
+    unlimited.args(["-c", "ulimit -c hard && exec keyturn signer --dir signer"]);
+    let mut signer = Signer::start(&sandbox, unlimited, port);
+    kill_process(Pid::from_child(&signer.0), Signal::ABORT).unwrap();
+    let status = signer.0.wait().unwrap();
+    assert_eq!((status.signal(), status.core_dumped()), (Some(Signal::ABORT.as_raw()), false));
 }
