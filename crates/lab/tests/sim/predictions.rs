@@ -5,7 +5,7 @@ use keyturn_lab::sim::timed::{Garbage, Name, Prediction, Scenario};
 
 use crate::seconds;
 
-fn scenario(name: Name, validators: usize, length_s: u64) -> Scenario {
+pub fn scenario(name: Name, validators: usize, length_s: u64) -> Scenario {
     Scenario::new(name, validators, Some(seconds(length_s)), 1).unwrap()
 }
 

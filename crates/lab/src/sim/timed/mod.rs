@@ -22,5 +22,7 @@ mod wire;
 
 pub use super::liar::garbage::Garbage;
 pub use command::Args;
+pub use cpu::Thread;
+pub use node::Moment;
 pub use report::Prediction;
 pub use scenario::{Fault, Name, Scenario, Trouble};

@@ -1,0 +1,199 @@
+//! One story for each of the replica's shortcuts and waits, which fails without it
+//! (journal/heuristics.md).
+
+use std::time::Duration;
+
+use keyturn_chain::{Ballot, Height, Round};
+use keyturn_lab::sim::timed::{Moment, Name, Thread};
+use keyturn_lab::sim::{Effect, Group, Kind, Rule, Simulation};
+use keyturn_protocol::{Consensus, Message};
+
+use crate::predictions::scenario;
+use crate::{ALL, steady, tap, vote_in};
+
+fn delay(from: impl Into<Group>, to: impl Into<Group>, most_ms: u64) -> Rule {
+    Rule::new(from, to, Effect::Delay(Duration::from_millis(most_ms)))
+}
+
+/// Pays `count` times at `entry` as each of `blocks` heights opens. Returns how many missed it.
+fn pay_each_block(network: &mut Simulation, entry: usize, count: usize, blocks: u64) -> usize {
+    let late = |_| {
+        let open = network.height().next();
+        let payments: Vec<_> = (0..count).map(|_| network.pay_at(entry)).collect();
+        network.run_until(open);
+        payments.into_iter().filter(|&payment| network.outcome_of(payment).is_none()).count()
+    };
+    (0..blocks).map(late).sum()
+}
+
+/// A machine that leads neither of the open height's first two rounds.
+fn bystander(network: &Simulation) -> usize {
+    let leaders = [0, 1].map(|round| network.leader(Round(round)));
+    (0..).find(|machine| !leaders.contains(machine)).unwrap()
+}
+
+#[test]
+fn a_leader_that_missed_the_last_height_is_skipped_while_its_link_still_seems_open() {
+    let mut skipped = 0;
+    for seed in 0..5 {
+        let mut network = steady(seed, 4);
+        let (first, timeouts) = (network.height().next(), network.counts().timeouts);
+        network.cut_power(bystander(&network));
+        network.run_until(first + 6);
+        let heights = (first.0..=first.0 + 6).map(Height);
+        skipped += heights.filter(|&height| network.header_at(height).round > Round(0)).count();
+        assert_eq!(network.counts().timeouts, timeouts);
+    }
+    assert!(skipped > 0);
+}
+
+#[test]
+fn a_node_that_still_trusts_a_dead_leader_skips_once_a_third_has() {
+    let mut network = steady(1, 4);
+    let (open, leader) = (network.height().next(), network.leader(Round(0)));
+    network.run_for(Duration::from_millis(100));
+    network.impose(Rule::new(leader, bystander(&network), Effect::Sever));
+    network.kill(leader);
+    let timeouts = network.counts().timeouts;
+    network.run_until(open);
+    assert_eq!((network.header_at(open).round, network.counts().timeouts), (Round(1), timeouts));
+}
+
+#[test]
+fn nobody_skips_a_dead_leader_of_the_round_after_one_that_is_about_to_commit() {
+    let mut network = steady(1, 4);
+    let open = network.height().next();
+    network.kill(network.leader(Round(1)));
+    network.run_until(open);
+    let mut signed = (0..4).flat_map(|machine| network.signed_by(machine, open));
+    assert!(signed.all(|statement| statement.ballot != Ballot::Skip));
+}
+
+#[test]
+fn timeouts_that_had_to_grow_stay_longer_at_the_next_height() {
+    let mut network = steady(1, 4);
+    let (height, timeouts) = (network.height(), network.counts().timeouts);
+    network.impose(delay(ALL, ALL, 1500).of_kinds([Kind::Proposal]));
+    network.run_until(height + 100);
+    assert!(network.counts().timeouts < timeouts + 400, "{:?}", network.counts());
+}
+
+#[test]
+fn a_leader_waits_a_moment_for_the_batch_of_a_busy_lane() {
+    let mut network = steady(1, 4);
+    pay_each_block(&mut network, 0, 8, 2);
+    network.impose(delay(0, ALL, 50).of_kinds([Kind::Batch]));
+    let late = pay_each_block(&mut network, 0, 8, 40);
+    assert!(late < 32, "{late} of 320 payments missed their block");
+}
+
+#[test]
+fn a_batch_that_trails_its_proposal_a_little_is_not_pulled() {
+    let mut network = steady(1, 7);
+    network.impose(delay(0, 1..3, 80).of_kinds([Kind::Batch]));
+    let sent = tap(&mut network);
+    let is_pull = |sent: &Message| matches!(sent, Message::Consensus(Consensus::Want(_)));
+    pay_each_block(&mut network, 0, 1, 100);
+    let pulls = sent.borrow().iter().filter(|it| is_pull(it)).count();
+    assert!(pulls < 40, "{pulls} pulls in 100 blocks");
+}
+
+#[test]
+fn a_lane_that_keeps_reaching_only_some_is_no_longer_named_and_pulled() {
+    let mut network = steady(1, 7);
+    network.impose(Rule::lose(0, 3..7).of_kinds([Kind::Batch]));
+    pay_each_block(&mut network, 0, 1, 30);
+    assert!(network.counts().pulled_batches < 25, "{:?}", network.counts());
+}
+
+#[test]
+fn after_a_timeout_a_leader_names_no_batch_that_only_it_holds() {
+    let mut network = steady(1, 7);
+    let (open, lane) = (network.height().next(), bystander(&network));
+    let [first, second] = [0, 1].map(|round| network.leader(Round(round)));
+    network.impose(Rule::lose(lane, !Group::from(second)).of_kinds([Kind::Batch]));
+    network.impose(Rule::lose(first, ALL).of_kinds([Kind::Proposal]));
+    network.pay_at(lane);
+    network.run_until(open);
+    assert_eq!((network.header_at(open).round, network.counts().pulled_batches), (Round(1), 0));
+}
+
+#[test]
+fn a_carrier_that_drops_what_it_is_lent_is_lent_no_more() {
+    let mut network = steady(1, 7);
+    let is_forward = |sent: &Message| matches!(sent, Message::Consensus(Consensus::Forward(_)));
+    network.impose(Rule::lose(0, 1).only(is_forward));
+    let mut late_in_six_blocks = || {
+        let late = |_| {
+            // Its own lane stays busy, so it does not look dead.
+            (0..8).for_each(|_| _ = network.pay_at(1));
+            pay_each_block(&mut network, 0, 600, 1)
+        };
+        (0..6).map(late).sum::<usize>()
+    };
+    assert!(late_in_six_blocks() > 0);
+    assert_eq!(late_in_six_blocks(), 0);
+}
+
+#[test]
+fn a_node_whose_commit_votes_come_a_little_late_fetches_nothing() {
+    let mut network = steady(1, 4);
+    network.impose(delay(ALL, 0, 500).of_kinds([Kind::Commit]));
+    let (height, sent) = (network.height(), tap(&mut network));
+    network.run_until(height + 120);
+    let requests = sent.borrow().iter().filter(|it| matches!(it, Message::Request(_))).count();
+    assert!(requests < 3, "{requests} requests in 120 blocks");
+}
+
+#[test]
+fn a_node_that_missed_the_skips_behind_a_proposal_asks_for_them_at_once() {
+    let took = |seed| {
+        let mut network = steady(seed, 4);
+        let (open, behind) = (network.height().next(), bystander(&network));
+        let is_skip =
+            |sent: &Message| vote_in(sent).is_some_and(|it| it.statement.ballot == Ballot::Skip);
+        network.impose(Rule::lose(ALL, behind).only(is_skip));
+        network.kill(network.leader(Round(0)));
+        network.wait_for(|network| network.height() >= open)
+    };
+    let mean = (0..10).map(took).sum::<Duration>() / 10;
+    assert!(mean < Duration::from_millis(650), "{mean:?} from one commit to the next");
+}
+
+#[test]
+fn a_node_does_not_take_a_slow_network_for_a_lossy_one_while_votes_still_trickle_in() {
+    let mut network = steady(1, 10);
+    network.impose(delay(ALL, ALL, 3000).of_kinds([Kind::Commit]));
+    let (height, sent) = (network.height(), tap(&mut network));
+    network.run_until(height + 5);
+    let count = |kind| sent.borrow().iter().filter(|it| Kind::of(it) == kind).count();
+    assert!(count(Kind::Other) < 200 && count(Kind::Certificate) < 5, "{}", count(Kind::Other));
+}
+
+#[test]
+fn a_dear_block_is_verified_while_it_fills_and_executed_beside_its_leader() {
+    let mut dear = scenario(Name::Calm, 7, 4);
+    dear.rate = 12_000;
+    let prediction = dear.predict(1);
+    let moments = &prediction.eras[0].moments;
+    let to_prepare = moments[&Moment::PrepareSigned].p50 - moments[&Moment::ProposalSigned].p50;
+    // The way from the leader takes 40 ms, and an execution 60 more.
+    assert!(prediction.wait.p99 < 1300.0 && to_prepare < 75.0, "{prediction}");
+}
+
+#[test]
+fn votes_and_small_batches_are_verified_in_groups_and_spare_votes_not_at_all() {
+    let mut wide = scenario(Name::Calm, 40, 3);
+    wide.rate = 1_000;
+    let prediction = wide.predict(1);
+    let cpu = &prediction.eras[0].cpu_by_thread;
+    assert!(cpu[&Thread::Checks] < 6.5 && cpu[&Thread::Executor] < 9.2, "{prediction}");
+}
+
+#[test]
+fn validators_on_thin_links_give_up_their_turns_and_are_not_waited_for() {
+    let mut thin = scenario(Name::ThinLinks, 10, 24);
+    thin.rate = 500;
+    let prediction = thin.predict(1);
+    assert!(prediction.eras[0].later_rounds > 0 && prediction.wait.p99 < 890.0, "{prediction}");
+}
