@@ -43,5 +43,5 @@ newcomer's due time; and following late leaders.
 ## Wrong guess
 
 That the timed scenarios would show each heuristic by themselves. They showed about a third. The others act in one block of hundreds, and on a
-short run that is less than what another random order changes: switching one off looked better as often as worse. Each needed its
+short run that is less than what another random order changes: switching one off sometimes looked better. Each needed its
 rare case scripted.

@@ -8,6 +8,7 @@ use std::{iter, thread};
 
 use keyturn::failure::Result;
 use keyturn::output::{Report, progress};
+use keyturn_crypto::ProtocolVersion;
 use parking_lot::Mutex;
 use serde::Serialize;
 
@@ -39,6 +40,9 @@ pub struct Run {
     pub acknowledged: u64,
     pub simulated_seconds: u64,
     pub has_real_schemes: bool,
+    /// Whether a forger got to work.
+    pub has_forger: bool,
+    pub ends_in_newest_version: bool,
     /// Depends on the time and order of every event, and on the chain.
     pub fingerprint: u64,
 }
@@ -52,6 +56,8 @@ pub struct Summary {
     /// Runs that ended early, since the chain needed liars and they halted it.
     pub without_honest_quorum: u64,
     pub with_real_schemes: u64,
+    pub with_forger: u64,
+    pub in_newest_version: u64,
     pub blocks: u64,
     pub handovers: u64,
     pub acknowledged: u64,
@@ -100,6 +106,8 @@ impl Run {
             acknowledged: world.clients.acknowledged.len() as u64,
             simulated_seconds: world.now.as_secs(),
             has_real_schemes: world.setup.schemes == Schemes::Real,
+            has_forger: world.is_forger_at_work(),
+            ends_in_newest_version: world.judge.committee().version == ProtocolVersion::newest(),
             fingerprint: world.fingerprint ^ tip.map_or(0, u64::from_le_bytes),
         }
     }
@@ -139,6 +147,8 @@ impl Summary {
     fn add(&mut self, seed: u64, run: Run) {
         self.runs += 1;
         self.with_real_schemes += u64::from(run.has_real_schemes);
+        self.with_forger += u64::from(run.has_forger);
+        self.in_newest_version += u64::from(run.ends_in_newest_version);
         self.blocks += run.blocks;
         self.handovers += run.handovers;
         self.acknowledged += run.acknowledged;
@@ -168,6 +178,11 @@ impl std::fmt::Display for Summary {
             f,
             "{with_real_schemes} used the real schemes. {beyond_fault_bound} ended early beyond the fault bound, and {} with no honest quorum.",
             self.without_honest_quorum
+        )?;
+        let Self { with_forger, in_newest_version, .. } = self;
+        writeln!(
+            f,
+            "{with_forger} had a forger at work, and {in_newest_version} ended in the newest protocol version."
         )?;
         let Self { blocks, handovers, acknowledged, simulated_seconds, fingerprint, .. } = self;
         writeln!(

@@ -9,6 +9,7 @@ fn a_thousand_seeds_keep_every_promise() {
     // Runs that end early or do little would pass without showing anything.
     assert!(summary.beyond_fault_bound + summary.without_honest_quorum < 30, "{summary}");
     assert!(summary.handovers > 2 * summary.runs && summary.with_real_schemes > 0, "{summary}");
+    assert!(summary.with_forger > 400 && summary.in_newest_version > 700, "{summary}");
 }
 
 #[test]
