@@ -20,9 +20,28 @@ const TICK: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct Seen {
     pub last_commit: Option<Instant>,
+    /// The height that was new then.
+    height: Height,
     /// The first of each validator, which bounds the list and is all the proof that anyone needs.
     pub equivocations: BTreeMap<ValidatorId, Equivocation>,
     pub decided: Option<(Height, Duration)>,
+}
+
+impl Seen {
+    fn note_commit(&mut self, height: Height) {
+        if height > self.height {
+            (self.height, self.last_commit) = (height, Some(Instant::now()));
+        }
+    }
+}
+
+/// An answer can show a block before the feed has brought it, and the block's age counts from then.
+/// The height that a node loads at its start is no commit.
+pub fn note_shown(app: &App) {
+    let (height, mut seen) = (app.handle.reached.read().height, app.seen.lock());
+    if seen.last_commit.is_some() {
+        seen.note_commit(height);
+    }
 }
 
 /// Runs until the node stops. A block that it is too slow for shows as a gap, which admission notices.
@@ -78,7 +97,7 @@ fn note(app: &App, event: Event) {
 
 fn commit(app: &App, block: Arc<Committed>) {
     let mut seen = app.seen.lock();
-    seen.last_commit = Some(Instant::now());
+    seen.note_commit(block.header.height);
     // An executor that runs behind consensus gets the newest delay, which is the one that matters.
     let decided = seen.decided.filter(|(height, _)| *height >= block.header.height);
     drop(seen);

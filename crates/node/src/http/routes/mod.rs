@@ -129,5 +129,6 @@ async fn wrong_method(method: Method, uri: Uri) -> Failure {
 
 async fn count(State(app): State<Arc<App>>, response: Response) -> Response {
     app.metrics.count_answer(response.status());
+    super::feed::note_shown(&app);
     response
 }
