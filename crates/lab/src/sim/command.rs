@@ -8,6 +8,8 @@ use std::{iter, thread};
 
 use keyturn::failure::Result;
 use keyturn::output::{Report, progress};
+use keyturn_chain::control::Request;
+use keyturn_chain::{Action, Height};
 use keyturn_crypto::ProtocolVersion;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -43,6 +45,9 @@ pub struct Run {
     /// Whether a forger got to work.
     pub has_forger: bool,
     pub ends_in_newest_version: bool,
+    /// How often a validator, and an account, took up keys that a proposal had granted.
+    pub claimed_seats: u64,
+    pub claimed_accounts: u64,
     /// Depends on the time and order of every event, and on the chain.
     pub fingerprint: u64,
 }
@@ -58,6 +63,8 @@ pub struct Summary {
     pub with_real_schemes: u64,
     pub with_forger: u64,
     pub in_newest_version: u64,
+    pub claimed_seats: u64,
+    pub claimed_accounts: u64,
     pub blocks: u64,
     pub handovers: u64,
     pub acknowledged: u64,
@@ -99,8 +106,15 @@ impl Run {
             Err(Finding::Violation(Promise::Soundness, format!("a panic: {words}")))
         });
         let tip = world.judge.hashes().last().and_then(|hash| hash.0.first_chunk().copied());
+        let blocks = (1..).map_while(|height| world.judge.block(Height(height)));
+        let bodies = || blocks.clone().map(|(_, body)| body);
+        let requests = bodies().flat_map(|body| &body.controls).map(|(it, _)| &it.request);
+        let actions = bodies().flat_map(|body| &body.transfers).map(|(it, _)| &it.order.action);
         Self {
             finding: verdict.err(),
+            claimed_seats: requests.filter(|it| matches!(it, Request::Claim(..))).count() as u64,
+            claimed_accounts: actions.filter(|it| matches!(it, Action::Claim { .. })).count()
+                as u64,
             blocks: world.judge.height().0,
             handovers: world.judge.committee().number.into(),
             acknowledged: world.clients.acknowledged.len() as u64,
@@ -149,6 +163,8 @@ impl Summary {
         self.with_real_schemes += u64::from(run.has_real_schemes);
         self.with_forger += u64::from(run.has_forger);
         self.in_newest_version += u64::from(run.ends_in_newest_version);
+        self.claimed_seats += run.claimed_seats;
+        self.claimed_accounts += run.claimed_accounts;
         self.blocks += run.blocks;
         self.handovers += run.handovers;
         self.acknowledged += run.acknowledged;
@@ -184,6 +200,8 @@ impl std::fmt::Display for Summary {
             f,
             "{with_forger} had a forger at work, and {in_newest_version} ended in the newest protocol version."
         )?;
+        let Self { claimed_seats, claimed_accounts, .. } = self;
+        writeln!(f, "{claimed_seats} seats and {claimed_accounts} accounts came back by a grant.")?;
         let Self { blocks, handovers, acknowledged, simulated_seconds, fingerprint, .. } = self;
         writeln!(
             f,

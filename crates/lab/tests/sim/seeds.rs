@@ -10,6 +10,7 @@ fn a_thousand_seeds_keep_every_promise() {
     assert!(summary.beyond_fault_bound + summary.without_honest_quorum < 30, "{summary}");
     assert!(summary.handovers > 2 * summary.runs && summary.with_real_schemes > 0, "{summary}");
     assert!(summary.with_forger > 400 && summary.in_newest_version > 700, "{summary}");
+    assert!(summary.claimed_seats > 10 && summary.claimed_accounts > 10, "{summary}");
 }
 
 #[test]

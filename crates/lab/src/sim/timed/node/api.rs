@@ -55,8 +55,13 @@ impl Node<'_> {
         }
         let bytes = 50 * replies.len();
         self.reply(replies, bytes);
-        if self.live().admission.check_some(now) {
-            self.core.wake(Thread::Api);
+        let process = self.live();
+        if let Some(due) = process.admission.admission.check_due(process.replica.collects_at()) {
+            if due <= now {
+                process.admission.check_some(now);
+            }
+            let time = process.started + due;
+            self.core.wake_at(Thread::Api, time);
         }
         self.send_outcomes();
     }
