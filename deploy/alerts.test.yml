@@ -109,7 +109,7 @@ tests:
   - name: a disk that fills up
     interval: 1m
     input_series:
-      - {series: 'keyturn_disk_days_left{job="keyturn"}', values: 13+0x130 0+0x60}
+      - {series: 'keyturn_disk_left_seconds{job="keyturn"}', values: 1123200+0x130 0+0x60}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 125m

@@ -58,14 +58,14 @@ groups:
           summary: "A sync takes {{ $value | humanizeDuration }} on {{ $labels.instance }}"
           description: Every vote waits for one.
       - alert: KeyturnDiskFillingUp
-        expr: keyturn_disk_days_left < 14
+        expr: keyturn_disk_left_seconds < 14 * 86400
         for: 2h
         labels: {severity: ticket}
         annotations:
-          summary: "The disk of {{ $labels.instance }} is full in {{ $value | humanize }} days"
+          summary: "The disk of {{ $labels.instance }} is full in {{ $value | humanizeDuration }}"
           description: Add room, or set retention.body_blocks. A node stops when its disk is full.
       - alert: KeyturnDiskNearlyFull
-        expr: keyturn_disk_days_left < 1
+        expr: keyturn_disk_left_seconds < 86400
         for: 30m
         labels: {severity: page}
         annotations:

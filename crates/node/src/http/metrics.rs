@@ -182,7 +182,7 @@ impl Scrape {
         }
         let days_left = room.and_then(|room| room.days_left).unwrap_or(f64::INFINITY);
         let help = "Until that is used up, at the rate of the last day";
-        self.0.register("disk_days_left", help, ConstGauge::new(days_left));
+        self.seconds("disk_left_seconds", help, days_left * 86_400.0);
     }
 
     fn network(&mut self, app: &App) {
