@@ -14,6 +14,13 @@ A key in a signer or a token is a `SecretKey` like any other, so consensus, the 
 The cost is that signing can now fail. Making every constructor of a signed value return an error would have touched several hundred
 calls, nearly all with keys in memory. `try_signing` wraps the dozen that can meet a remote key, and a failure outside it panics.
 
+## What it costs
+
+Two networks of four hybrid validators ran side by side on one busy machine, at 300 transfers/s for 60 s, in a development build. In one,
+every validator had a signer behind a relay that added at least 2 ms to a round trip. The median wait was 341 ms against 320, and the p99
+594 against 568, or 4.5% more. The aim was 3%. A block waits for three signatures in a row, each with a round trip and a sync of the guard,
+and the consensus thread waits meanwhile. Signing off that thread, and a prepare vote in the proposal's round trip, have not been tried.
+
 ## The guard and the standby
 
 The guard is the node's own signing record, opened by the signer: it already keeps two heights, survives torn writes and notices damage.

@@ -44,3 +44,14 @@ spares each validator's first message. A proposal adds at most 16 validators, si
 Version 3 refuses ML-DSA keys for which anyone can sign. The rule first went into the one function that says whether a key is acceptable.
 A review of the specification found that one validator could register such a key beforehand, and so make the activating committee invalid
 for every verifier. A rule that comes later now applies only to keys that come later.
+
+## Changing the block time
+
+Four hybrid validators on one busy machine, at 300 transfers/s in a development build, one run:
+
+| | Median wait, ms | p99 | Longest gap |
+|---|---|---|---|
+| While 500 ms became 250 | 234 | 561 | 528 |
+| At 250 ms | 182 | 309 | 278 |
+| While it was put back | 261 | 559 | 536 |
+| At 500 ms | 315 | 562 | 539 |
