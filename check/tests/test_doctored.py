@@ -300,6 +300,15 @@ def lost_records_vote_unasked(r: Record) -> Record:
     return with_fault(r, "held_back", [0, 1], *Facts(r).timeline.calm()[-1])
 
 
+@breaks(disks.held_back, "resumed unasked")
+def a_third_resumes_with_lost_records(r: Record) -> Record:
+    [fault] = Facts(r).timeline.of_kind("held_back")
+    for node in fault.nodes:
+        old = last(r, "status", lambda e, node=node: e.node == node and e.sent < fault.sure_until)
+        r = answering(r, old, voting=True, record_lost=True)
+    return r
+
+
 @breaks(disks.exits_with_cause, "its status is 101")
 def a_stop_panics(r: Record) -> Record:
     return answering(r, last(r, "exit"), status=101)

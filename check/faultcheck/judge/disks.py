@@ -58,12 +58,25 @@ def _is_past(facts: Facts, sample: Exchange, time: float) -> bool:
 
 
 def held_back(facts: Facts, tally: Tally) -> None:
-    """With a third of the records lost in a stall, those nodes wait for their operators"""
+    """With a third of the records lost in a stall, under a third resume without their operators"""
+    members = facts.genesis.committee.members
     for fault in facts.timeline.of_kind("held_back"):
+        statuses = (e for e in facts.answered("status") if fault.start < e.sent < fault.sure_until)
+        unasked = {e.node for e in statuses if e.answer["voting"] and e.answer.get("record_lost")}
+        with tally.case(fault):
+            weight = sum(member.weight for member in members if member.id in unasked)
+            is_few = 3 * weight < sum(member.weight for member in members)
+            require(is_few, f"nodes {sorted(unasked)} resumed unasked")
+        if unasked:
+            # They caught up first, and knew of too few lost records. The chain may move with them.
+            continue
+        with tally.case(fault):
+            first, last = facts.known.at(fault.sure_from), facts.known.at(fault.sure_until)
+            require(first == last, f"the chain went from {first} to {last}")
         for node in fault.nodes:
             with tally.case(f"node {node} in {fault}"):
-                statuses = facts.statuses_during(fault, node)
-                said = {str(s.get("reason") or "voting")[: len("held back")] for s in statuses}
+                during = facts.statuses_during(fault, node)
+                said = {str(s.get("reason") or "voting")[: len("held back")] for s in during}
                 require(said == {"held back"}, f"it said {sorted(said)}")
 
 

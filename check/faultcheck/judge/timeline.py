@@ -75,7 +75,7 @@ class Timeline:
 
         def lacks_one(active: list[Fault]) -> bool:
             has_standby = any(fault.kind == "standby" for fault in active)
-            return not has_standby and not self._has_quorum(active, SILENT)
+            return not has_standby and not self._has_quorum(active, SILENT - {"held_back"})
 
         return self._spans(_inner, lacks_one)
 
