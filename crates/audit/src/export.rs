@@ -5,7 +5,7 @@ use std::iter::Sum;
 use std::ops::RangeInclusive;
 
 use borsh::BorshSerialize;
-use keyturn_chain::Height;
+use keyturn_chain::{Body, Height, Witnesses};
 use keyturn_store::{ArchiveWriter, EpochWriter};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use serde::Serialize;
@@ -98,13 +98,20 @@ fn export_epoch(
         selection.certificates.then(|| node.certificates(heights))
     })?;
     let bodies = copy(archive.bodies(epoch)?, last, |heights| {
-        selection.bodies.then(|| node.bodies(heights))
+        selection.bodies.then(|| with_signatures(node.bodies(heights)))
     })?;
     Ok(Exported {
         headers: last.next().since(first),
         certificates: certificates.since(first) + 1,
         bodies: bodies.since(first),
     })
+}
+
+/// Ends before a body whose signatures the node has dropped. An archive is only appended to, so
+/// that copy would keep out the whole one of another node.
+fn with_signatures(bodies: Stream<'_, Body>) -> Stream<'_, Body> {
+    let is_stripped = |body: &Body| matches!(body.witnesses, Witnesses::Pruned(_));
+    Box::new(bodies.take_while(move |body| !body.as_ref().is_ok_and(is_stripped)))
 }
 
 /// Extends a file toward `last`, and returns the first height that it still lacks.

@@ -50,4 +50,22 @@ async fn it_still_gives_receipts_and_statements_and_an_audit_says_what_is_missin
         serde_json::from_slice(&audit.arg(genesis.path()).output().unwrap().stdout).unwrap();
     assert_eq!(report["problem"], "missing", "{report}");
     assert!(report["reason"].as_str().unwrap().contains("pruned"), "{report}");
+
+    // An export leaves such bodies for a node that has them whole.
+    let (archive, to) = (tempfile::tempdir().unwrap(), height.to_string());
+    let mut export = Command::new(env!("CARGO_BIN_EXE_keyturn"));
+    export.args([
+        "export",
+        "--json",
+        "--node",
+        node.url(),
+        "--from",
+        &to,
+        "--to",
+        &to,
+        "--archive",
+    ]);
+    let held: Value =
+        serde_json::from_slice(&export.arg(archive.path()).output().unwrap().stdout).unwrap();
+    assert!(held["bodies"].as_u64().unwrap() < held["headers"].as_u64().unwrap(), "{held}");
 }

@@ -154,3 +154,36 @@ fn damage_to_any_old_data_is_mended_from_peers() {
     start_until_voting(&net);
     until("it holds after a restart", || sandbox.run(&audit).0 == 0);
 }
+
+#[test]
+fn a_client_finds_the_archive_for_what_the_validators_have_pruned() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&Init { window_blocks: Some(40), body_blocks: Some(1), ..quick(1) });
+    let ((_, archive), validator) = (follower(&sandbox, &net, "archive", ""), net.node(0).unwrap());
+    let both = format!("--node {},{}", validator.url(), archive.url());
+    let pay = "transfer --from test:0 --to test:1 --reference rent --amount 1";
+    let first = sandbox.ok(pay);
+    let paid_at = Height(first["height"].as_u64().unwrap());
+    until("the archive has it", || {
+        status(&archive).is_some_and(|it| it.height >= paid_at && it.earliest.bodies == Height(1))
+    });
+    // Bodies go only once a snapshot stands in for them, and it takes work to make one due.
+    let receiver = sandbox.ok("account show test:3")["id"].take();
+    let mut rounds = 0..;
+    until("the validator has pruned it", || {
+        let round = rounds.next().unwrap();
+        let row = |row| format!("{receiver},1,filler-{round}-{row}\n");
+        let rows: String = (0..25_000).map(row).collect();
+        fs::write(sandbox.path("filler.csv"), format!("to,amount,reference\n{rows}")).unwrap();
+        sandbox.ok(&format!("pay filler.csv --from test:{} {both}", 10 + round));
+        status(&validator).unwrap().earliest.bodies > paid_at
+    });
+
+    let id = first["id"].as_str().unwrap();
+    sandbox.fails("pruned", &format!("receipt get {id} --node {}", validator.url()));
+    assert_eq!(sandbox.ok(&format!("receipt get {id} {both}"))["height"], first["height"]);
+    assert_eq!(sandbox.ok(&format!("{pay} {both}"))["id"], first["id"]);
+    assert_eq!(sandbox.ok(&format!("account statement test:0 {both}"))["debits"], "1");
+    let later = sandbox.ok(&format!("{} {both}", pay.replace("rent", "power")));
+    assert_eq!(later["outcome"], "settled");
+}

@@ -31,7 +31,8 @@ impl Headers {
     pub fn plan(&mut self, chain: &Chain, trail: &Trail, peers: &mut Peers, bodies: u8) {
         let numbers = trail.whole_epochs(chain);
         self.runs.keep_only(numbers.clone());
-        if chain.is_cut_off() {
+        // A skip may spare these headers, and checking them would slow the handovers that lead there.
+        if chain.is_cut_off() || trail.is_following(peers) {
             return;
         }
         let per_reply = Queue::<HeaderRun>::per_reply(chain.epochs(), chain.schedule().newest());

@@ -71,6 +71,15 @@ impl Trail {
         chain.epochs().of(self.proven().next()) > chain.open_epoch()
     }
 
+    /// Whether more handovers are known to exist, and are on their way.
+    pub fn is_following(&self, peers: &Peers) -> bool {
+        let next = self.next_number();
+        self.has_more
+            && peers
+                .pending()
+                .any(|ask| matches!(*ask, Ask::Handovers { first } if u64::from(first) >= next))
+    }
+
     /// The epochs to fetch whole. They wait for the trail's end, since a skip may spare them.
     pub fn whole_epochs(&self, chain: &Chain) -> Range<u64> {
         let first = chain.first_untouched_epoch();

@@ -205,3 +205,24 @@ fn a_node_never_skips_to_where_it_already_is() {
     });
     assert_ends_like(&mut node, &network.node.disk);
 }
+
+#[test]
+fn a_node_asks_for_no_headers_while_more_handovers_are_coming() {
+    let (genesis, source) = &*LONG;
+    let mut node = Node::start(genesis, MemoryChain::new(genesis), eager());
+    // Its replies hold one handover each, and one epoch of headers.
+    node.link_with(source, Height(205), |mut response| {
+        match &mut response.reply {
+            Reply::Handovers { handovers, tip } if !handovers.is_empty() => {
+                handovers.truncate(1);
+                *tip = None;
+            }
+            Reply::Next { stretches, .. } => stretches.truncate(1),
+            _ => {}
+        }
+        Some(response)
+    });
+    node.run_until(|node| node.asked.iter().any(|(_, ask)| *ask == Ask::Handovers { first: 3 }));
+    assert_eq!(node.asked.iter().filter(|(_, ask)| matches!(ask, Ask::Next { .. })).count(), 1);
+    assert_ends_like(&mut node, source);
+}
