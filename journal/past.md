@@ -23,18 +23,23 @@ A start now trusts the handovers on its own disk, under their checksums, and rea
 small cache gives the others' heights and hashes.
 
 **Measured** with `keyturn-lab bench aged`, 150 validators, on a 32-core machine that other work kept
-at a load of 55 to 120, built without link-time optimisation. One run a row, in seconds.
+at a load of 40 to 120, built without link-time optimisation. One run a row, in seconds.
 
 | Blocks | Epoch | Changes | State loaded | Restart to vote | New node follows | Wiped node votes | It has checked all |
 |---|---|---|---|---|---|---|---|
 | 6 million | 7,200 | 57 | 0.2 | 0.9 | 2.1 | 0.8 | 12.5 |
 | 3 million | 7,200 | 300 | 0.4 | 0.9 | 9.0 | 1.5 | 65 |
-ROW3000
+| 3.1 million | 1,000 | 3,000 | 0.1 | 1.0 | 45 | 0.9 | 80 |
 
 The check runs at low priority, so those loads slowed it most. In the first row it took 3.3 µs of
 processor time a header, all threads together, and the others' 99th-percentile wait went from 582 to
 590 ms. Epochs are checked side by side only within one committee, which in the later rows lasts one
 or two. Writing does not overlap with checking; that is the next thing to try.
+
+The last row had two threads a node. Its new node also checked 750 early epochs, one by one, before it
+skipped them; it now asks for no headers while handovers are coming. That run's load left a fifth of
+its transfers unanswered, about as many as fell due while its own client followed the 3,000 handovers.
+The load now starts at a checkpoint. Neither change was measured at that size.
 
 **Forks.** Headers that do not fit prove nothing, since a sender can make up any. So the node asks that
 peer for the open epoch under a certificate, three ways at once, and stops only on one that its newest

@@ -10,7 +10,7 @@ mod signing;
 use std::path::Path;
 use std::time::Duration;
 
-use keyturn_chain::{Genesis, Height};
+use keyturn_chain::{Checkpoint, Genesis, Height};
 use keyturn_client::{Client, Light, Options};
 use keyturn_crypto::{ProtocolVersion, Suite};
 
@@ -30,6 +30,8 @@ const FIRST_BLOCK: Duration = Duration::from_secs(15);
 pub struct Load {
     pub plan: Plan,
     pub genesis: Genesis,
+    /// Spares it the handovers before that block, which on an old chain outlast its patience.
+    pub checkpoint: Option<Checkpoint>,
     /// Base URLs. A row's `entry` is a place in this list.
     pub nodes: Vec<String>,
     /// If given, only the rows that enter at one of these are sent. Other runs can send the rest.
@@ -73,6 +75,7 @@ impl Load {
         Ok(Self {
             plan,
             genesis: files::read_genesis(&network.genesis)?,
+            checkpoint: None,
             nodes: network.apis(),
             entries: None,
             accounts: TestAccounts::read(files::directory_of(network_file))?,
@@ -90,7 +93,12 @@ impl Load {
             self.plan.rows(self.accounts.count, self.nodes.len(), self.entries, self.bulk)?;
         // A test network is not worth remembering.
         let options = Options { anchors: None, ..Options::default() };
-        let client = Client::start(Light::with_options(self.genesis, None, &self.nodes, options)?);
+        let client = Client::start(Light::with_options(
+            self.genesis,
+            self.checkpoint,
+            &self.nodes,
+            options,
+        )?);
         // A network that is down is a result, not an error: its rows are unanswered.
         tokio::select! {
             _ = tokio::time::timeout(self.patience.min(FIRST_BLOCK), client.height()) => {}

@@ -13,7 +13,7 @@ use keyturn::network::Network;
 use keyturn::output::{Report, progress};
 use keyturn::test_accounts::TestAccounts;
 use keyturn_api::Status;
-use keyturn_chain::{Amount, Height, ValidatorId};
+use keyturn_chain::{Amount, Checkpoint, Height, ValidatorId};
 use keyturn_node::Config;
 use keyturn_store::SigningRecord;
 use rayon::prelude::*;
@@ -90,7 +90,8 @@ impl Args {
         if (shape.validators as usize) < RUNNING {
             return Err(failure(USAGE, format_args!("--validators must be at least {RUNNING}")));
         }
-        let nodes = Owned(self.lay_out(dir.path(), shape)?);
+        let (nodes, head) = self.lay_out(dir.path(), shape)?;
+        let nodes = Owned(nodes);
         let validators = Vec::from_iter(0..RUNNING);
         block_on(async {
             nodes.start(&validators)?;
@@ -100,7 +101,8 @@ impl Args {
                 seconds: LOAD_SECONDS,
                 seed: shape.seed,
             };
-            let mut load = Load::new(&nodes.network_file(), plan)?;
+            let mut load =
+                Load { checkpoint: Some(head), ..Load::new(&nodes.network_file(), plan)? };
             load.nodes.truncate(RETURNING);
             let monitor = Monitor::default();
             let watched = monitor.clone();
@@ -127,7 +129,8 @@ impl Args {
         })
     }
 
-    fn lay_out(&self, dir: &Path, shape: Shape) -> Result<Localnet> {
+    /// Also gives the last generated block.
+    fn lay_out(&self, dir: &Path, shape: Shape) -> Result<(Localnet, Checkpoint)> {
         progress(format_args!("generating {} blocks", shape.head));
         let funded = TestAccounts::generate(self.accounts);
         let account = |index| (funded.signer(index).keys(), Amount(1_000_000_000));
@@ -136,7 +139,8 @@ impl Args {
         let plan =
             Plan::new(shape, Some(Continuation { running: RUNNING, accounts, head_time_ms }))?;
         let history = dir.join("history");
-        history::generate(&plan, Sink::store(&history, &plan.genesis)?, shape.seed, None)?;
+        let hash =
+            history::generate(&plan, Sink::store(&history, &plan.genesis)?, shape.seed, None)?;
         funded.write(dir)?;
 
         let configure = |index: usize, network: &Network, config: Config| {
@@ -157,7 +161,8 @@ impl Args {
             }
         }
         // A run that is slower than a thousand blocks a second has failed.
-        Ok(Localnet { timeout: nodes.timeout + Duration::from_millis(shape.head.0), ..nodes })
+        let timeout = nodes.timeout + Duration::from_millis(shape.head.0);
+        Ok((Localnet { timeout, ..nodes }, Checkpoint { height: shape.head, hash }))
     }
 
     async fn measure(&self, nodes: &Localnet) -> Result<(Times, Spans)> {
