@@ -44,3 +44,49 @@ Every transfer settled in every run. Three waves in 50 s is several times the de
   On 40 validators confined to two cores, 45,000 transfers drew 135,000 and 159,000 resends of all kinds before, at a
   p99 of 20 and 22 s. Four runs with the budget drew 29,000 to 114,000, at 13 to 16 s. In the two that were counted by
   cause, under 5,000 were hedges, and the rest followed a "busy".
+
+## One measure of health
+
+**Problem.** On 150 machines, entry nodes that their peers did not hear kept their clients for 15 to 26 s, and nodes on
+thin links held the p99 at 2.1 s. The client had separate rules for silence, for missed blocks and for a node's return, a
+slow node passed all of them, and they were tangled with sockets and timers, so none could be simulated.
+
+**Choice.** Failover is a state machine. A request is late once one that was sent well after it has its receipts, so no
+node is late in a halt or when all are slow. Each fault is a strike. Strikes set how long a node rests (1, 4, 16, 64 s), and
+for how many blocks it is then tried with one transfer at a time. At most half of the nodes are shunned. The probation of 4 s
+above is gone, since a trial risks one transfer in place of a guess.
+
+Hedging alone was rejected on paper: a copy that leaves after the missed commit also misses the next cut, so a slow node
+must be avoided, not corrected.
+
+**Predicted** by `keyturn-lab predict` on 25 validators, one run each. These are not measurements of real machines.
+
+| Scenario | p99, ms | Worst ten seconds | Longest |
+|---|---|---|---|
+| `thin-links` | 900 | 945 | 1,439 |
+| `unheard-entries` | 999 | 1,597 | 1,849 |
+| `waves`, 50 s | 838 | 931 | 1,558 |
+
+## Backlogs
+
+**Problem.** An overload drew several resends for each transfer, and a halt ended in one giant block. The first guess was
+hedges. Counted by cause, 90 to 95% of the resends followed a "busy": the same backlog was offered again every 200 ms.
+
+| Change, by itself | Scenario | Without | With |
+|---|---|---|---|
+| A node that said "busy" gets only what it then held, and half more with each receipt | 16 validators offered 60,000/s for 6 s | 1,750,000 resends, p99 16.0 s | 247,000, 12.9 s |
+| The same | 25 validators, 3,000 lattice transfers/s for 8 s | 34,800 resends, p99 6.1 s | 12,000, 4.6 s |
+| From the start of a halt, all that is under way is kept within one window, which grows with timely blocks | 50 validators, a halt of 25 s | Largest block 25,800; longest wait 42.7 s, median 14.2 s | 9,000; 35.7 s, 18.4 s |
+
+The window does not end the backlog sooner: 19 s after the first commit either way. It keeps blocks small and serves the
+oldest first. Most of the time that is left goes to slow rounds of small blocks just after the links heal, which a client
+cannot help.
+
+**What failed.**
+
+- A window that opened only at a halt's end did nothing, since nodes had admitted the giant block during the halt.
+- No hedges at all while commits were 1.5 block times apart gained 4% on the lattice overload, within the noise, and was removed.
+- Halving the budget to 5% took the longest wait of `unheard-entries` from 1.8 to 4.2 s. So the budget now applies only
+  while blocks are late or bring this client no receipts.
+- With little traffic, a resend met a second and a third unheard node, and waited 5.5 s. It now goes to the node that sent
+  the newest receipt, if the one drawn has sent none lately.

@@ -1,14 +1,14 @@
-//! Limits resends to nodes that are only late. When all nodes are slow, those would feed the overload.
+//! Limits copies of transfers that a live node holds, while blocks are late. They would feed the overload.
 
 use std::time::Duration;
 
 /// Resends may add this share to the traffic.
-const SHARE: f64 = 0.1;
+const SHARE: f64 = 0.05;
 /// Unspent credit fades over this time, so it settles at one second of traffic. A wave of silent
 /// nodes holds about half of that.
-const MEMORY: Duration = Duration::from_secs(10);
+const MEMORY: Duration = Duration::from_secs(20);
 /// The credit of a client with no traffic.
-const RESTING: f64 = 1000.0;
+const RESTING: f64 = 256.0;
 
 #[derive(Debug)]
 pub(super) struct Budget {
@@ -62,9 +62,9 @@ mod tests {
     #[test]
     fn a_wave_is_resent_whole_but_a_slow_network_gets_little_more() {
         let mut budget = Budget::new(Duration::ZERO);
-        run(&mut budget, 10, false);
+        run(&mut budget, 20, false);
         assert!((0..1500).all(|_| budget.spend(1, budget.updated)));
         let resent = run(&mut budget, 100, true);
-        assert!((30_000..45_000).contains(&resent), "{resent} of 300,000");
+        assert!((15_000..25_000).contains(&resent), "{resent} of 300,000");
     }
 }

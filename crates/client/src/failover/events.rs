@@ -10,6 +10,8 @@ use super::{Failover, Failure, Output, Reach, RequestId, TicketId};
 
 /// How long a node that said "busy" gets nothing new.
 const BUSY_PAUSE: Duration = Duration::from_millis(200);
+/// The smallest window that a node has.
+const LEAST_ROOM: usize = 32;
 /// A node may lie or lag, so its word that a transfer is invalid is not enough alone.
 const REFUSALS: u32 = 3;
 /// A gap between commits of this many block times, and this long, is a halt.
@@ -38,9 +40,14 @@ impl<T: Clone> Failover<T> {
         answered: &[TicketId],
     ) {
         self.committed(now, height);
+        let open = answered.iter().filter_map(|ticket| self.tickets.get(ticket));
+        let payments: usize = open.map(|ticket| ticket.size.payments).sum();
         answered.iter().for_each(|&ticket| self.close(ticket));
         let Some(request) = self.requests.get(&id) else { return };
-        self.nodes[request.node].health.note_receipts(now, request.sent, height);
+        let entry = &mut self.nodes[request.node];
+        entry.health.note_receipts(now, request.sent, height);
+        // A node's own window grows by at most half with each block.
+        entry.room = entry.room.saturating_add(payments.div_ceil(2));
         // A transfer that was committed already is answered at once, which says nothing of blocks.
         if request.tries == 0 && height > request.height {
             self.frontier.note_receipts(now, request.sent, height);
@@ -77,8 +84,8 @@ impl<T: Clone> Failover<T> {
         if height <= self.frontier.height() {
             return;
         }
-        let halt = HALT.max(HALT_BLOCKS * self.block_time);
-        if self.frontier.last_commit().is_some_and(|last| last + halt < now) {
+        self.backlog.note_commit(self.frontier.since_commit(now), self.block_time);
+        if self.is_halted(now) {
             (self.resumed, self.next_check) = (Some(now), now);
             for health in self.nodes.iter_mut().map(|entry| &mut entry.health) {
                 health.pardon();
@@ -88,6 +95,10 @@ impl<T: Clone> Failover<T> {
             }
         }
         self.frontier.note_commit(now, height);
+    }
+
+    pub(super) fn is_halted(&self, now: Duration) -> bool {
+        self.frontier.since_commit(now) > HALT.max(HALT_BLOCKS * self.block_time)
     }
 
     /// The node's stream of commits broke, or failed verification.
@@ -129,6 +140,9 @@ impl<T: Clone> Failover<T> {
             }
         };
         tickets.iter().for_each(|&ticket| self.hand_on(now, id, ticket, setback, Duration::ZERO));
+        if setback == Setback::Busy {
+            self.nodes[node].room = self.nodes[node].owned.max(LEAST_ROOM);
+        }
     }
 
     /// Asks elsewhere, and then again after a block, in which a lagging node catches up.

@@ -6,6 +6,7 @@
 //! and carry out the [`Output`]s, and call that again by [`Failover::next_wake`]. Times count from
 //! any fixed moment.
 
+mod backlog;
 mod budget;
 mod events;
 mod frontier;
@@ -16,8 +17,7 @@ mod tests;
 mod ticket;
 mod watching;
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use keyturn_api::ErrorCode;
@@ -25,6 +25,7 @@ use keyturn_chain::Height;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
+use self::backlog::Backlog;
 use self::budget::Budget;
 use self::frontier::Frontier;
 pub use self::health::{Delay, Health, Reach};
@@ -84,8 +85,7 @@ pub struct Failover<T> {
     requests: BTreeMap<RequestId, Request>,
     /// Transfers that pause after a setback, by the pause's end, with the node to avoid.
     pausing: BTreeMap<(Duration, TicketId), Option<usize>>,
-    /// Transfers for which no node is up or has room. The oldest go first.
-    parked: BinaryHeap<Reverse<TicketId>>,
+    backlog: Backlog,
     frontier: Frontier,
     budget: Budget,
     /// When the last halt ended.
@@ -106,8 +106,13 @@ struct Entry {
     queue: Vec<TicketId>,
     next_send: Duration,
     busy_until: Duration,
-    /// The payments in its queue and in requests that it has not taken yet.
+    /// The payments in its queue, in requests that it has not taken yet, and that its requests see to.
+    queued: usize,
     untaken: usize,
+    owned: usize,
+    /// The most payments that it has room for: what it held when it last said "busy", and more with
+    /// each receipt since. Without that, a backlog is refused many times over.
+    room: usize,
     /// Its requests that see to some transfer, and those that it has not taken yet.
     owning: BTreeSet<RequestId>,
     unadmitted: BTreeSet<RequestId>,
@@ -148,7 +153,10 @@ impl<T: Clone> Failover<T> {
             queue: Vec::new(),
             next_send: Duration::ZERO,
             busy_until: Duration::ZERO,
+            queued: 0,
             untaken: 0,
+            owned: 0,
+            room: usize::MAX,
             owning: BTreeSet::new(),
             unadmitted: BTreeSet::new(),
             spare: Vec::new(),
@@ -161,7 +169,7 @@ impl<T: Clone> Failover<T> {
             tickets: HashMap::new(),
             requests: BTreeMap::new(),
             pausing: BTreeMap::new(),
-            parked: BinaryHeap::new(),
+            backlog: Backlog::default(),
             frontier: Frontier::default(),
             budget: Budget::new(Duration::ZERO),
             resumed: None,
@@ -185,7 +193,9 @@ impl<T: Clone> Failover<T> {
         let id = TicketId(self.fresh_id());
         self.tickets.insert(id, Ticket::new(cargo, size));
         self.budget.earn(size.payments, now);
+        self.backlog.open(size);
         match entry.filter(|&node| self.nodes.get(node).is_some_and(|it| it.takes_more(now))) {
+            _ if self.backlog.is_paced() => self.park(now, id),
             Some(node) => self.enqueue(id, node),
             None => self.route(now, id, None),
         }
@@ -195,7 +205,9 @@ impl<T: Clone> Failover<T> {
     /// Ends a transfer that has its answer, or that nobody waits for any more.
     pub fn close(&mut self, ticket: TicketId) {
         self.disown(ticket);
-        self.tickets.remove(&ticket);
+        if let Some(closed) = self.tickets.remove(&ticket) {
+            self.backlog.close(ticket, closed.size);
+        }
     }
 
     /// All that is due by `now`.
@@ -238,11 +250,13 @@ impl<T: Clone> Failover<T> {
 
     /// Frees the transfer from the request that sees to it.
     fn disown(&mut self, ticket: TicketId) {
-        let Some(id) = self.tickets.get_mut(&ticket).and_then(|it| it.owner.take()) else { return };
+        let Some(ticket) = self.tickets.get_mut(&ticket) else { return };
+        let Some(id) = ticket.owner.take() else { return };
         let request = self.requests.get_mut(&id).expect("a request ends after it is disowned");
         request.owned -= 1;
+        let entry = &mut self.nodes[request.node];
+        entry.owned -= ticket.size.payments;
         if request.owned == 0 {
-            let entry = &mut self.nodes[request.node];
             entry.owning.remove(&id);
             entry.spare.push(id);
         }

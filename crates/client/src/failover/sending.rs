@@ -1,6 +1,5 @@
 //! Choosing a node for each transfer, and cutting each node's queue into requests.
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
 use keyturn_api::limits::MAX_TRANSFERS;
@@ -8,7 +7,7 @@ use rand::RngExt;
 
 use super::ticket::Setback;
 use super::watching::CHECK_PERIOD;
-use super::{Entry, Failover, Output, Request, RequestId, TicketId};
+use super::{Entry, Failover, Output, Reach, Request, RequestId, TicketId};
 
 /// How many usable nodes are drawn for one choice. More would crowd the nearest ones.
 const CANDIDATES: usize = 3;
@@ -30,8 +29,12 @@ impl Entry {
     pub(super) fn takes_more(&self, now: Duration) -> bool {
         let is_idle = self.queue.is_empty() && self.owning.is_empty();
         (self.health.is_trusted() || (is_idle && self.health.is_on_trial(now)))
-            && self.busy_until <= now
-            && self.untaken < MAX_UNTAKEN
+            && !self.is_full(now)
+            && self.queued + self.untaken < MAX_UNTAKEN
+    }
+
+    fn is_full(&self, now: Duration) -> bool {
+        now < self.busy_until || self.queued + self.owned >= self.room
     }
 
     /// Nodes fail in waves, so one that has just been heard from is a better guess than one that
@@ -45,7 +48,7 @@ impl<T: Clone> Failover<T> {
     pub(super) fn enqueue(&mut self, id: TicketId, node: usize) {
         self.next_send = self.next_send.min(self.nodes[node].next_send);
         self.nodes[node].queue.push(id);
-        self.nodes[node].untaken += self.tickets[&id].size.payments;
+        self.nodes[node].queued += self.tickets[&id].size.payments;
     }
 
     /// Queues the transfer for a node, or has it wait.
@@ -56,11 +59,19 @@ impl<T: Clone> Failover<T> {
             let node = if was_unanswered { self.with_receipts(now, drawn, avoid) } else { drawn };
             self.enqueue(id, node);
         } else {
-            let is_busy = self.nodes.iter().any(|it| it.health.is_trusted() && it.busy_until > now);
-            self.tickets.get_mut(&id).expect("it was found above").heard_busy |= is_busy;
-            self.parked.push(Reverse(id));
-            self.next_check = self.next_check.min(now + CHECK_PERIOD);
+            self.park(now, id);
         }
+    }
+
+    pub(super) fn park(&mut self, now: Duration, id: TicketId) {
+        let Some(ticket) = self.tickets.get_mut(&id) else { return };
+        let mut up = self.nodes.iter().filter(|it| it.health.reach == Reach::Up).peekable();
+        if up.peek().is_none() {
+            self.backlog.note_outage();
+        }
+        ticket.heard_busy |= up.any(|entry| entry.is_full(now));
+        self.backlog.park(id, ticket.size);
+        self.next_check = self.next_check.min(now + CHECK_PERIOD);
     }
 
     /// Routes the transfer again after a setback, and at least `least_pause`.
@@ -86,17 +97,12 @@ impl<T: Clone> Failover<T> {
     pub(super) fn route_waiting(&mut self, now: Duration) {
         while let Some(first) = self.pausing.first_entry().filter(|first| first.key().0 <= now) {
             let ((_, id), avoid) = first.remove_entry();
-            match self.parked.is_empty() {
-                true => self.route(now, id, avoid),
-                false => self.parked.push(Reverse(id)),
-            }
+            if self.backlog.is_empty() { self.route(now, id, avoid) } else { self.park(now, id) }
         }
-        while let Some(&Reverse(id)) = self.parked.peek() {
-            if self.tickets.contains_key(&id) {
-                let Some(node) = self.choose(now, None) else { return };
-                self.enqueue(id, node);
-            }
-            self.parked.pop();
+        while self.backlog.has_next() {
+            let Some(node) = self.choose(now, None) else { return };
+            let id = self.backlog.take_next();
+            self.enqueue(id, node);
         }
     }
 
@@ -132,7 +138,7 @@ impl<T: Clone> Failover<T> {
             return;
         }
         let mut queue = std::mem::take(&mut entry.queue);
-        entry.untaken = entry.unadmitted.iter().map(|id| self.requests[id].payments).sum();
+        entry.queued = 0;
         if !is_usable {
             return queue.into_iter().for_each(|id| self.route(now, id, Some(node)));
         }
@@ -178,6 +184,7 @@ impl<T: Clone> Failover<T> {
         entry.owning.insert(id);
         entry.unadmitted.insert(id);
         entry.untaken += payments;
+        entry.owned += payments;
         self.next_check = self.next_check.min(now + CHECK_PERIOD);
     }
 }

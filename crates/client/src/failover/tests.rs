@@ -115,7 +115,9 @@ fn run(every_ms: u64, seconds: u64, backlog: u64, mode: impl Fn(usize, u64) -> M
         }
     }
     assert!(open.is_empty(), "{} transfers got no receipt", open.len());
-    assert!(failover.requests.is_empty() && failover.nodes.iter().all(|it| it.untaken == 0));
+    assert!(
+        failover.requests.is_empty() && failover.nodes.iter().all(|it| it.untaken + it.owned == 0)
+    );
     Run { resent: failover.resent(), ..run }
 }
 
@@ -174,12 +176,37 @@ fn a_node_that_returns_is_used_again() {
 }
 
 #[test]
-fn after_a_halt_the_backlog_goes_to_all_nodes_at_once() {
+fn after_a_halt_the_backlog_goes_to_all_nodes_at_once_but_not_into_one_block() {
     let halted = |_, ms| if (5000..25_000).contains(&ms) { Mode::Stalled } else { Mode::Healthy };
     let run = run(1, 30, 0, halted);
     let early = run.sends.iter().filter(|(ms, _)| (25_000..25_400).contains(ms));
     assert_eq!(early.map(|&(_, node)| node).collect::<BTreeSet<_>>().len(), NODES);
-    assert!(run.waits.iter().all(|&(due, wait)| due + wait <= due.max(25_000) + 1300));
+    let ends: Vec<_> = run.waits.iter().map(|&(due, wait)| due + wait).collect();
+    assert!(ends.chunk_by(|one, next| one == next).all(|block| block.len() < 16_000));
+    assert!(run.waits.iter().all(|&(due, wait)| due + wait <= due.max(26_000) + 1300));
+}
+
+#[test]
+fn a_busy_node_gets_no_more_than_it_has_room_for() {
+    let mut failover = Failover::new(1, Duration::from_millis(BLOCK_MS), 7);
+    let sent = |failover: &mut Failover<()>, ms| {
+        let send = |output| match output {
+            Output::Send { request, tickets, .. } => Some((request, tickets)),
+            _ => None,
+        };
+        let (request, tickets) =
+            failover.poll(Duration::from_millis(ms)).into_iter().find_map(send)?;
+        Some((request, tickets.into_iter().map(|(id, ())| id).collect::<Vec<_>>()))
+    };
+    for _ in 0..1000 {
+        failover.submit(Duration::ZERO, (), Size { bytes: 140, payments: 1 }, None);
+    }
+    let (request, tickets) = sent(&mut failover, 0).unwrap();
+    failover.admitted(Duration::ZERO, request);
+    failover.returned(Duration::ZERO, request, &tickets[100..], ErrorCode::Busy);
+    assert_eq!(sent(&mut failover, 400), None);
+    failover.receipts(Duration::from_millis(500), request, Height(1), &tickets[..100]);
+    assert_eq!(sent(&mut failover, 510).unwrap().1, tickets[100..250]);
 }
 
 #[test]

@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use keyturn_api::limits::COMMIT_TIMEOUT;
+
+use super::backlog::TIMELY;
 use super::health::SLACK;
 use super::ticket::Setback;
 use super::{Failover, Failure, Health, Output, Reach, Request, RequestId};
@@ -11,9 +14,9 @@ pub(super) const CHECK_PERIOD: Duration = Duration::from_millis(10);
 const IDLE_CHECK_PERIOD: Duration = Duration::from_millis(100);
 /// A node that answers other requests gets this long to take one.
 const MAX_ADMISSION: Duration = Duration::from_secs(3);
-/// With nothing to compare it with, a request is late after [`MAX_ADMISSION`] and this many block
-/// times. Each earlier try doubles that, up to three times.
-const MAX_BLOCKS: u32 = 6;
+/// A request is lost once this many blocks have committed without it, or its node should have given
+/// up. Each earlier try doubles that, up to three times.
+const MAX_BLOCKS: u64 = 8;
 /// A node that sent a receipt of one of the last this many blocks is slow, but works.
 const WORKING_BLOCKS: u64 = 2;
 const PROBE_PAUSE: Duration = Duration::from_millis(250);
@@ -55,8 +58,11 @@ impl<T: Clone> Failover<T> {
     }
 
     pub(super) fn check_nodes(&mut self, now: Duration) {
-        let is_idle = self.requests.is_empty() && self.parked.is_empty();
+        let is_idle = self.requests.is_empty() && self.backlog.is_empty();
         self.next_check = now + if is_idle { IDLE_CHECK_PERIOD } else { CHECK_PERIOD };
+        if self.is_halted(now) {
+            self.backlog.note_outage();
+        }
         for node in 0..self.nodes.len() {
             self.check_requests(now, node);
             self.abandon_spare(now, node);
@@ -114,11 +120,11 @@ impl<T: Clone> Failover<T> {
         }
     }
 
-    /// Whether the request's transfers now go elsewhere too. If so, the budget has paid for it.
+    /// Whether the request's transfers now go elsewhere too. If so, any budget for it is spent.
     fn may_hedge(&mut self, now: Duration, id: RequestId, is_silent: bool) -> bool {
         let request = &self.requests[&id];
         let health = &self.nodes[request.node].health;
-        // The budget guards against feeding an overload, and a node that is down carries no load.
+        // A node that is down carries no load, so a copy adds none.
         if health.reach == Reach::Down {
             return true;
         }
@@ -131,12 +137,16 @@ impl<T: Clone> Failover<T> {
             return false;
         }
         let payments = request.payments * request.owned / request.tickets.len();
-        health.reach == Reach::Stalled || self.budget.spend(payments, now)
+        // The budget guards against feeding an overload, and timely blocks show that there is none.
+        self.frontier.is_flowing(now, self.block_time.mul_f64(TIMELY))
+            || self.budget.spend(payments, now)
     }
 
     fn is_lost(&self, now: Duration, request: &Request) -> bool {
-        let patience = MAX_ADMISSION + MAX_BLOCKS * self.block_time;
-        request.sent + patience * (1 << request.tries.min(3)) < now
+        let (factor, age) = (1 << request.tries.min(3), now - request.sent);
+        let blocks = self.frontier.height().since(request.height);
+        (blocks >= MAX_BLOCKS * u64::from(factor) && age > MAX_ADMISSION)
+            || age > COMMIT_TIMEOUT * factor
     }
 
     /// A request whose transfers went elsewhere stays open while one has no answer: its node may

@@ -1,0 +1,85 @@
+//! Transfers that wait for a node, and the pace at which they are let go during and after a halt.
+//!
+//! Each node would take thousands at once. Together that is one block so large that its rounds time
+//! out, so the backlog goes through a window that follows how timely blocks are
+//! (journal/failover.md).
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::{Size, TicketId};
+
+/// In units of one classical payment.
+const FIRST_WINDOW: f64 = 12_288.0;
+const LEAST_WINDOW: f64 = 4096.0;
+/// A signature of this many bytes costs nodes about as much as a classical payment.
+const BYTES_PER_UNIT: usize = 400;
+/// A gap between commits of at most this many block times is timely, and beyond the second is late.
+pub(super) const TIMELY: f64 = 1.25;
+const LATE: f64 = 2.0;
+const GROWTH: f64 = 1.25;
+const CUT: f64 = 0.9;
+
+#[derive(Debug, Default)]
+pub(super) struct Backlog {
+    /// With their weights, oldest first.
+    waiting: BTreeMap<TicketId, usize>,
+    /// The weight of all other open transfers.
+    under_way: usize,
+    /// The most that may be under way, from the start of a halt or an outage until the backlog is gone.
+    window: Option<f64>,
+}
+
+fn weight(size: Size) -> usize {
+    size.payments + size.bytes / BYTES_PER_UNIT
+}
+
+impl Backlog {
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    /// Whether a new transfer must queue behind those that wait.
+    pub fn is_paced(&self) -> bool {
+        self.window.is_some()
+    }
+
+    pub fn open(&mut self, size: Size) {
+        self.under_way += weight(size);
+    }
+
+    pub fn close(&mut self, id: TicketId, size: Size) {
+        if self.waiting.remove(&id).is_none() {
+            self.under_way -= weight(size);
+        }
+    }
+
+    pub fn park(&mut self, id: TicketId, size: Size) {
+        self.under_way -= weight(size);
+        self.waiting.insert(id, weight(size));
+    }
+
+    pub fn has_next(&self) -> bool {
+        !self.is_empty() && self.window.is_none_or(|window| (self.under_way as f64) < window)
+    }
+
+    pub fn take_next(&mut self) -> TicketId {
+        let (id, weight) = self.waiting.pop_first().expect("one waits");
+        self.under_way += weight;
+        id
+    }
+
+    pub fn note_outage(&mut self) {
+        self.window.get_or_insert(FIRST_WINDOW);
+    }
+
+    pub fn note_commit(&mut self, gap: Duration, block_time: Duration) {
+        let change = match gap.div_duration_f64(block_time) {
+            ..=TIMELY => GROWTH,
+            ..=LATE => 1.0,
+            _ => CUT,
+        };
+        let window = self.window.filter(|_| !self.is_empty());
+        self.window = window.map(|window| (window * change).max(LEAST_WINDOW));
+    }
+}
