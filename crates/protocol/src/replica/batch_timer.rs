@@ -10,14 +10,9 @@ use keyturn_ledger::{Batch, Bundle};
 use super::Context;
 use super::effects::to;
 use super::rounds::Rounds;
-use super::tuning::{BATCH_MARGIN, LEND_MARGIN, LOAN_PATIENCE};
+use super::tuning::{BATCH_MARGIN, LEND_MARGIN, LOAN_PATIENCE, margin};
 use crate::mempool::{Flush, Helpers, Limits, Load, Loans, Role, plan};
 use crate::{Consensus, To};
-
-/// How long before the due time a lane cuts, so that its batch gets to the leader just in time.
-pub fn lead(one_way: Duration, block: Duration) -> Duration {
-    (one_way + BATCH_MARGIN).min(block / 2)
-}
 
 #[derive(Debug)]
 pub struct BatchTimer {
@@ -77,6 +72,11 @@ impl BatchTimer {
         self.take_back(lost, cx);
     }
 
+    /// How long before the due time a lane cuts, so that its batch gets to the leader just in time.
+    pub fn lead(&self, one_way: Duration, block: Duration) -> Duration {
+        (one_way + margin(BATCH_MARGIN, self.plan.len())).min(block / 2)
+    }
+
     /// Takes what has had no outcome for some blocks, and remembers who lost it.
     pub fn offer_again(&mut self, bundle: Bundle, cx: &mut Context) {
         self.loans
@@ -115,7 +115,8 @@ impl BatchTimer {
             let flush = self.plan[index];
             let at = cut_at.saturating_sub(flush.before_cut);
             if self.own_bytes.is_none() {
-                self.collects_at = at.saturating_sub(self.helpers.way(flush) + LEND_MARGIN);
+                self.collects_at = at
+                    .saturating_sub(self.helpers.way(flush) + margin(LEND_MARGIN, self.plan.len()));
                 if must_wait || !cx.fx.reached(self.collects_at) {
                     return;
                 }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use keyturn_consensus::Input as CoreInput;
 
 use super::Replica;
-use super::batch_timer;
 use super::check::Unchecked;
 use super::relay::Columns;
 use super::repair::Repair;
@@ -37,9 +36,9 @@ impl Replica {
         cx.pacemaker.block = settings.block_time();
         cx.own_lane.advance(&tip.rekeyed);
         cx.health.advance(open, committee);
-        cx.lead = batch_timer::lead(cx.peers.one_way(), cx.pacemaker.block);
-        cx.pacemaker.advance(cx.fx.now, open, blocks, cx.lead);
         self.batch_timer.advance(open, took, cx);
+        cx.lead = self.batch_timer.lead(cx.peers.one_way(), cx.pacemaker.block);
+        cx.pacemaker.advance(cx.fx.now, open, blocks, cx.lead);
         let columns = Columns::of(tip.schedule.committee_at(open));
         let opened = CoreInput::Open(open, tip.schedule.clone());
         self.rounds.insert(Rounds::new(tip, cx)).step(opened, cx);

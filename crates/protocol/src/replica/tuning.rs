@@ -171,6 +171,11 @@ pub const PULL_RETRY: Duration = ms(100);
 pub const BATCH_MARGIN: Duration = ms(20);
 /// The same for transfers that go to a carrier, which also verifies them.
 pub const LEND_MARGIN: Duration = ms(15);
+/// After an earlier flush, only the last few transfers can miss their block, and they have waited
+/// least. So both margins are then halved, which shortens every other wait.
+pub fn margin(full: Duration, flushes: usize) -> Duration {
+    if flushes > 1 { full / 2 } else { full }
+}
 /// A carrier that has sent no batch this long after a loan has probably died.
 pub const LOAN_PATIENCE: Duration = ms(55);
 
