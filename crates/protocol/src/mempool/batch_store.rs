@@ -32,6 +32,8 @@ struct Lane {
     /// The height of its latest batch, and the last height at which it was busy.
     sent_at: Height,
     busy_at: Option<Height>,
+    /// What the last block held of it.
+    carried_bytes: usize,
 }
 
 #[derive(Debug, Default)]
@@ -120,7 +122,13 @@ impl BatchStore {
         self.holders.clear();
         let done: BTreeSet<_> =
             committed.iter().flat_map(|block| &block.batches).map(|named| named.hash).collect();
+        self.lanes.values_mut().for_each(|lane| lane.carried_bytes = 0);
         if let Some(block) = committed {
+            for named in &block.batches {
+                self.lanes
+                    .entry(named.lane)
+                    .and_modify(|it| it.carried_bytes += named.bytes as usize);
+            }
             let held = block.batches.iter().filter_map(|named| self.get(&named.hash));
             let bytes = block.batches.iter().map(|named| named.bytes as usize).sum();
             self.last_block = Load { bytes, cost: held.map(|batch| batch.cost()).sum() };
@@ -140,6 +148,10 @@ impl BatchStore {
 
     pub fn waiting(&self) -> impl Iterator<Item = &Arc<Batch>> {
         self.lanes.values().flat_map(|lane| &lane.waiting)
+    }
+
+    pub fn carried_bytes(&self, lane: ValidatorId) -> usize {
+        self.lanes.get(&lane).map_or(0, |lane| lane.carried_bytes)
     }
 
     pub fn waiting_in(&self, lane: ValidatorId) -> &[Arc<Batch>] {

@@ -29,8 +29,8 @@ pub struct Helpers {
 pub enum Role {
     /// Carry if the ranking says so.
     Any,
-    /// Leave all to others, since it limps or is about to lead.
-    Lender,
+    /// Leave all to others, since it limps or is about to lead. It starts at this one of them.
+    Lender(usize),
 }
 
 /// Who carries in one flush.
@@ -77,9 +77,12 @@ impl Helpers {
         let mut ranked: Vec<_> = others.chain((role == Role::Any).then_some(me)).collect();
         let turn = (height.0 / TERM_BLOCKS).wrapping_mul(8).wrapping_add(turn as u64);
         ranked.sort_by_key(|id| rank(*id, turn));
-        let place = ranked.iter().position(|id| *id == me).unwrap_or(me.0 as usize);
+        let place = match role {
+            Role::Any => ranked.iter().position(|id| *id == me).expect("it was just added"),
+            Role::Lender(place) => place,
+        };
         // Pooling is worth a short hop only, but whoever must lend anyway lends to a carrier.
-        let pools = role == Role::Lender || self.way(flush) <= NEAR / 2;
+        let pools = role != Role::Any || self.way(flush) <= NEAR / 2;
         let count = ranked.len().div_ceil(if pools { flush.pool } else { 1 });
         let includes_me = count == 0 || ranked[..count].contains(&me);
         ranked[..count].rotate_left(place % count.max(1));
@@ -131,6 +134,6 @@ mod tests {
     #[test]
     fn with_no_neighbour_a_lane_carries_its_own_transfers_unless_it_limps() {
         assert!((0..148).all(|me| carriers(me, Role::Any, 2 * WAY).includes_me));
-        assert!((0..148).all(|me| !carriers(me, Role::Lender, 2 * WAY).includes_me));
+        assert!((0..148).all(|me| !carriers(me, Role::Lender(0), 2 * WAY).includes_me));
     }
 }

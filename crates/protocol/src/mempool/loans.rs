@@ -37,9 +37,16 @@ impl Loans {
     }
 
     /// Takes back what was lent before `time`, for a block up to `due`, to lanes that have sent no
-    /// batch since. Those have probably died.
-    pub fn take_unanswered(&mut self, time: Duration, due: Height) -> Vec<Transfer> {
-        let is_lost = |loan: &mut Loan| !loan.is_answered && loan.at < time && loan.due <= due;
+    /// batch since and `may_be_dead`.
+    pub fn take_unanswered(
+        &mut self,
+        time: Duration,
+        due: Height,
+        may_be_dead: impl Fn(ValidatorId) -> bool,
+    ) -> Vec<Transfer> {
+        let is_lost = |loan: &mut Loan| {
+            !loan.is_answered && loan.at < time && loan.due <= due && may_be_dead(loan.helper)
+        };
         self.0.extract_if(.., is_lost).flat_map(|loan| loan.transfers).collect()
     }
 

@@ -27,7 +27,7 @@ const FAIR_EGRESS_BYTES: usize = 400_000;
 /// Lanes pool up to this.
 const POOLED_EGRESS_BYTES: usize = 2_000_000;
 /// A lane sends up to this whatever the last block held.
-const BEARABLE_EGRESS_BYTES: usize = 3_500_000;
+const BEARABLE_EGRESS_BYTES: usize = 5_000_000;
 
 /// What the chain has lately carried in one block time.
 #[derive(Debug, Clone, Copy, Default)]
@@ -51,7 +51,7 @@ pub struct Flush {
     pub pool: usize,
     /// A carrier passes on what its own clients send beyond this.
     pub fair_bytes: usize,
-    /// The most in all of a lane's batches for one block. It lets the load double from block to block and no more, so a backlog
+    /// The most in all of a lane's batches for one block. It lets the load treble from block to block and no more, so a backlog
     /// drains in blocks that arrive on time.
     pub most_bytes: usize,
 }
@@ -69,7 +69,7 @@ pub fn plan(load: Load, lanes: usize, block: Duration, limits: Limits) -> Vec<Fl
             before_cut,
             pool: pool.max(1),
             fair_bytes: at_least(usual * 3 / 2, FAIR_EGRESS_BYTES),
-            most_bytes: (2 * load.bytes / (peers + 1)).max(BEARABLE_EGRESS_BYTES / peers),
+            most_bytes: (3 * load.bytes / (peers + 1)).max(BEARABLE_EGRESS_BYTES / peers),
         }
     };
     // Each flush leaves just the time that it needs before the cut.

@@ -28,7 +28,7 @@ pub struct BatchTimer {
     own_bytes: Option<usize>,
     /// What this lane has sent since the last cut.
     sent_bytes: usize,
-    /// For a node with no lane: whose turn it is to get a portion.
+    /// For a node that carries nothing itself: whose turn it is to get a portion.
     turn: usize,
     next_loan: Duration,
     /// When it next takes transfers from this node's lane, as of the last time that it acted.
@@ -64,17 +64,29 @@ impl BatchTimer {
         let (block, lanes) = (cx.pacemaker.block, cx.peers.validators().count() + 1);
         self.plan =
             plan(cx.batch_store.last_block.per_block_time(took, block), lanes, block, cx.limits);
-        self.helpers = Helpers::among(cx.health.helpers(&cx.peers), cx.peers.one_way());
+        // A lane that came near its allowance may have transfers left over.
+        let mut fit = cx.health.helpers(&cx.peers);
+        fit.retain(|(id, _)| cx.batch_store.carried_bytes(*id) < self.plan[0].most_bytes * 3 / 4);
+        self.helpers = Helpers::among(fit, cx.peers.one_way());
         self.cut = self.cut.max(open.back(1));
         self.loans.advance(open);
-        let lost =
-            self.loans.take_unanswered(cx.fx.now.saturating_sub(LOAN_PATIENCE), open.back(1));
+        // Under a heavy load a helper that votes is only late, and copies would make it later.
+        let is_light = self.is_light();
+        let may_be_dead =
+            |id| is_light || cx.peers.validator(id).is_none_or(|link| link.heard.next() < open);
+        let lent_by = cx.fx.now.saturating_sub(LOAN_PATIENCE);
+        let lost = self.loans.take_unanswered(lent_by, open.back(1), may_be_dead);
         self.take_back(lost, cx);
     }
 
     /// How long before the due time a lane cuts, so that its batch gets to the leader just in time.
     pub fn lead(&self, one_way: Duration, block: Duration) -> Duration {
         (one_way + margin(BATCH_MARGIN, self.plan.len())).min(block / 2)
+    }
+
+    /// Whether the last block was so small that sending some of it twice would cost little.
+    fn is_light(&self) -> bool {
+        self.plan.len() == 1 || self.plan[0].pool > 1
     }
 
     /// Takes what has had no outcome for some blocks, and remembers who lost it.
@@ -104,7 +116,7 @@ impl BatchTimer {
             && cx.own_lane.has_fresh()
             && cx.fx.every(&mut self.next_loan, LEND_MARGIN)
         {
-            self.lend(lane, self.plan.len() - 1, rounds, cx);
+            self.lend(lane, 0, rounds, cx);
         }
         loop {
             let (open, due) = (rounds.vote_set.height, cx.pacemaker.due);
@@ -151,7 +163,8 @@ impl BatchTimer {
         let leader = Some(rounds.leader(rounds.round))
             .filter(|_| cx.health.is_large() && due == rounds.vote_set.height);
         let is_lender = leader == Some(lane) || cx.health.has_no_lane(lane);
-        let role = if is_lender { Role::Lender } else { Role::Any };
+        self.turn += 1;
+        let role = if is_lender { Role::Lender(lane.0 as usize + self.turn) } else { Role::Any };
         let is_fit =
             |id| Some(id) != leader && cx.peers.validator(id).is_some_and(|link| link.voting);
         let turn = self.plan.len() - 1 - index;
@@ -173,11 +186,11 @@ impl BatchTimer {
         if cx.batch_store.needs_word(|lane| cx.health.is_distrusted(lane)) {
             rounds.tell_holding(rounds.round, cx);
         }
-        if cx.me.is_some_and(|me| cx.health.has_no_lane(me)) {
+        if !self.is_light() || cx.me.is_some_and(|me| cx.health.has_no_lane(me)) {
             return;
         }
         let lent_by = cx.fx.now.saturating_sub(2 * self.helpers.way(self.plan[0]) + LOAN_PATIENCE);
-        let lost = self.loans.take_unanswered(lent_by, self.cut);
+        let lost = self.loans.take_unanswered(lent_by, self.cut, |_| true);
         self.take_back(lost, cx);
     }
 
