@@ -21,7 +21,7 @@ const MAX_BLOCKS_OF_BATCHES: u64 = 2;
 const MAX_BATCHES: usize = 16_384;
 /// A batch that no block has named this many heights after its own probably never will be.
 const BATCH_LIFE_BLOCKS: u64 = 4;
-/// How long a task may have to wait behind a slice, unless blocks are large.
+/// How long a task may have to wait behind a slice. After a large block it is twice this.
 const SLICE: Duration = Duration::from_millis(8);
 /// One forgery makes a whole slice be checked twice, so a lane that has sent many gets small slices
 /// of its own for a while. That costs an honest lane only a little speed.
@@ -199,7 +199,7 @@ impl PreVerifier {
         let (mut of_forgers, mut others): (Vec<_>, Vec<_>) =
             batches.into_iter().partition(|held| self.forgers.contains_key(&held.batch().lane()));
         // A signature costs a third less among thousands than among hundreds.
-        let slice = SLICE.max(self.last_block / 4);
+        let slice = (self.last_block / 4).clamp(SLICE, 2 * SLICE);
         state.pre_verify_next(others.iter_mut().map(|held| &mut **held), slice);
         state.pre_verify_next(of_forgers.iter_mut().map(|held| &mut **held), FORGER_SLICE);
         for held in others.iter().chain(&of_forgers).filter(|it| it.forgeries() >= MANY_FORGERIES) {

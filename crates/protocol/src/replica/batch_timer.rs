@@ -108,8 +108,8 @@ impl BatchTimer {
         cx.own_lane.offer_again(bundle, own_bytes, cx.limits);
     }
 
-    /// The flushes for the next block begin once this one is decided, so they delay no vote, and a
-    /// node that is still pulling or storing it is not late with them.
+    /// The flushes for the next block wait until this one is stored, so they delay neither votes nor
+    /// receipts. They go ahead only if it is decided, and this node is still pulling it.
     pub fn act(&mut self, lane: ValidatorId, rounds: &Rounds, cx: &mut Context) {
         // Its sense of time is no better than its link, so it lends without waiting for a flush.
         if cx.health.has_no_lane(lane)
@@ -118,10 +118,12 @@ impl BatchTimer {
         {
             self.lend(lane, 0, rounds, cx);
         }
+        let is_held_up =
+            rounds.vote_set.certificates.committed().is_some() && !rounds.blocks.is_committing();
         loop {
             let (open, due) = (rounds.vote_set.height, cx.pacemaker.due);
             let is_ahead = self.cut >= open;
-            let must_wait = is_ahead && rounds.vote_set.certificates.committed().is_none();
+            let must_wait = is_ahead && !is_held_up;
             let cut_at = (due + cx.pacemaker.block * is_ahead.into()).saturating_sub(cx.lead);
             let Some(index) = self.next_flush(is_ahead) else { return };
             let flush = self.plan[index];
