@@ -10,7 +10,7 @@ use keyturn_ledger::{Batch, Bundle};
 use super::Context;
 use super::effects::to;
 use super::rounds::Rounds;
-use super::tuning::{BATCH_MARGIN, LEND_MARGIN, LOAN_PATIENCE, margin};
+use super::tuning::{BATCH_MARGIN, LEND_MARGIN, LIGHT_BLOCK_BYTES, LOAN_PATIENCE, margin};
 use crate::mempool::{Flush, Helpers, Limits, Load, Loans, Role, plan};
 use crate::{Consensus, To};
 
@@ -71,7 +71,7 @@ impl BatchTimer {
         self.cut = self.cut.max(open.back(1));
         self.loans.advance(open);
         // Under a heavy load a helper that votes is only late, and copies would make it later.
-        let is_light = self.is_light();
+        let is_light = is_light(cx);
         let may_be_dead =
             |id| is_light || cx.peers.validator(id).is_none_or(|link| link.heard.next() < open);
         let lent_by = cx.fx.now.saturating_sub(LOAN_PATIENCE);
@@ -82,11 +82,6 @@ impl BatchTimer {
     /// How long before the due time a lane cuts, so that its batch gets to the leader just in time.
     pub fn lead(&self, one_way: Duration, block: Duration) -> Duration {
         (one_way + margin(BATCH_MARGIN, self.plan.len())).min(block / 2)
-    }
-
-    /// Whether the last block was so small that sending some of it twice would cost little.
-    fn is_light(&self) -> bool {
-        self.plan.len() == 1 || self.plan[0].pool > 1
     }
 
     /// Takes what has had no outcome for some blocks, and remembers who lost it.
@@ -188,7 +183,7 @@ impl BatchTimer {
         if cx.batch_store.needs_word(|lane| cx.health.is_distrusted(lane)) {
             rounds.tell_holding(rounds.round, cx);
         }
-        if !self.is_light() || cx.me.is_some_and(|me| cx.health.has_no_lane(me)) {
+        if !is_light(cx) || cx.me.is_some_and(|me| cx.health.has_no_lane(me)) {
             return;
         }
         let lent_by = cx.fx.now.saturating_sub(2 * self.helpers.way(self.plan[0]) + LOAN_PATIENCE);
@@ -245,4 +240,8 @@ impl BatchTimer {
             }
         }
     }
+}
+
+fn is_light(cx: &Context) -> bool {
+    cx.batch_store.last_block.bytes <= LIGHT_BLOCK_BYTES
 }

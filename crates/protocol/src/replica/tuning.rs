@@ -176,6 +176,9 @@ pub const LEND_MARGIN: Duration = ms(15);
 pub fn margin(full: Duration, flushes: usize) -> Duration {
     if flushes > 1 { full / 2 } else { full }
 }
+/// After a block this small, sending some transfers twice costs little, so a loan is taken back on
+/// a mere suspicion. It holds about 3,500 Ed25519 transfers.
+pub const LIGHT_BLOCK_BYTES: usize = 500_000;
 /// A carrier that has sent no batch this long after a loan has probably died.
 pub const LOAN_PATIENCE: Duration = ms(55);
 
