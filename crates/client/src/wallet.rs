@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use keyturn_chain::{AccountId, Action, Format, Height, Reference, Rekeying};
-use keyturn_crypto::{Hash, Keyring, Keys, SecretKey, Signer, Suite};
+use keyturn_crypto::{Hash, KeyError, Keyring, Keys, ProtocolVersion, SecretKey, Signer, Suite};
 use keyturn_files::{FileError, KeyDir, files};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +28,10 @@ impl AccountFile {
         let file: Self = files::read_json(path, "an account file")?;
         if file.id != AccountId::of(&file.keys) {
             return Err(FileError::at(path)("the id is not that of the keys").into());
+        }
+        // Before protocol version 3 the chain would open such an account, for anyone to empty.
+        if let Err(weak @ KeyError::Weak(_)) = file.keys.check(ProtocolVersion::V3) {
+            return Err(FileError::at(path)(weak).into());
         }
         Ok(file)
     }

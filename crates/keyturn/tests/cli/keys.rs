@@ -5,7 +5,9 @@ use std::fs;
 use std::os::unix::ffi::OsStrExt;
 
 use keyturn::localnet::{Init, Localnet};
-use serde_json::Value;
+use keyturn_chain::AccountId;
+use keyturn_crypto::{Keys, ProtocolVersion, PublicKey, Scheme};
+use serde_json::{Value, json};
 
 use crate::operators::{api, get};
 use crate::support::{Sandbox, quick, until};
@@ -88,5 +90,19 @@ fn an_unusable_passphrase_is_refused_and_no_key_is_written_in_the_clear() {
         let output = sandbox.keyturn("account new wallet").env(variable, value).output().unwrap();
         assert!(String::from_utf8(output.stdout).unwrap().contains(cause), "{variable}");
         assert!(!output.status.success() && !sandbox.path("wallet").exists());
+    }
+}
+
+#[test]
+fn no_money_is_sent_to_a_blank_key_even_where_the_chain_would_take_it() {
+    let sandbox = Sandbox::new();
+    sandbox.network(&Init { protocol_version: Some(ProtocolVersion::FIRST), ..quick(1) });
+    let keys = Keys::from(PublicKey { scheme: Scheme::ML_DSA_65, bytes: vec![0; 1952] });
+    let file =
+        json!({"kind": "keyturn-account", "format": 1, "id": AccountId::of(&keys), "keys": keys});
+    fs::write(sandbox.path("blank.json"), file.to_string()).unwrap();
+    for words in ["account open blank.json", "transfer --to blank.json"] {
+        let message = sandbox.fails("bad_input", &format!("{words} --from test:0 --amount 5"));
+        assert!(message.contains("anyone can sign"), "{message}");
     }
 }
