@@ -2,8 +2,12 @@
 
 use std::fs;
 
+use keyturn::commands::block_on;
 use keyturn::localnet::Init;
+use keyturn::operator::Terms;
 use keyturn_api::{ErrorCode, paths};
+use keyturn_chain::control::Change;
+use keyturn_crypto::ProtocolVersion;
 use serde_json::{Value, json};
 
 use crate::relay::{Fault, Relay};
@@ -70,6 +74,26 @@ fn three_eras_pass_every_depth_from_the_node_and_from_an_export_made_in_parts() 
 
     fs::write(sandbox.path("files/genesis.json"), "{").unwrap();
     assert_eq!(verdict(sandbox.run(&format!("{AUDIT} --archive files"))), json!(["bad", 1]));
+}
+
+#[test]
+fn one_audit_passes_the_transfers_of_every_protocol_version() {
+    let sandbox = Sandbox::new();
+    let protocol_version = Some(ProtocolVersion::FIRST);
+    let net = sandbox.network(&Init { protocol_version, keep_certificates: true, ..quick(1) });
+    let load = |options| {
+        let load = format!("load --network net/network.json --rate 64 --seconds 1 {options}");
+        sandbox.ok(&load)["settled"].as_u64().unwrap()
+    };
+    let mut paid = load("");
+    sandbox.ok("localnet migrate --dir net --suite hybrid");
+    let upgrade = net.enact(Change::Version(ProtocolVersion::V3), Terms::default());
+    let activation = block_on(upgrade).unwrap();
+    paid += load("--bulk 16");
+    sandbox.ok(&format!("export --node {} --archive files", net.node(0).unwrap().url()));
+    let report = sandbox.ok(&format!("{AUDIT} --archive files --depth all"));
+    assert_eq!(report["transfers_checked"], paid);
+    assert_eq!(report["changes"][1]["height"], activation.0, "{report}");
 }
 
 #[test]
