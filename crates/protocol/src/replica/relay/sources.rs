@@ -38,6 +38,9 @@ pub struct Sources {
     former: BTreeMap<u32, ValidatorId>,
     /// Relays that have held back or spoiled a vote, and until when they are passed over.
     shunned: BTreeMap<ValidatorId, Height>,
+    /// The columns whose relay has just fallen silent, and the last height that they go without one.
+    /// Others among its neighbours may have died with it, and still look alive.
+    unrelayed: BTreeMap<u32, Height>,
     /// The last vote that has come of each signer.
     latest: BTreeMap<ValidatorId, Phase>,
     /// The highest height at which a relay has brought a vote in each signer's name, and that relay.
@@ -88,7 +91,9 @@ impl Sources {
             }
         }
         self.shunned.retain(|_, until| *until > open);
-        let relays = voter.map(|me| self.choose(me, peers, health)).unwrap_or_default();
+        self.unrelayed.retain(|_, last| *last >= open);
+        let mut relays = voter.map(|me| self.choose(me, peers, health)).unwrap_or_default();
+        relays.retain(|column, _| !self.unrelayed.contains_key(column));
         self.former = std::mem::replace(&mut self.relays, relays);
         self.ask_for_plan(|_| true, fx);
     }
@@ -183,6 +188,9 @@ impl Sources {
         let Some((vote, _)) = self.awaited.take_if(|(_, deadline)| fx.reached(*deadline)) else {
             return;
         };
+        let silent =
+            self.relays.iter().filter(|(_, id)| self.latest.get(id) != Some(&phase(&vote)));
+        self.unrelayed.extend(silent.map(|(column, _)| (*column, self.open.next())));
         for (&peer, asked) in &mut self.asked {
             let Some(&relay) = self.relays.get(&self.columns.column(peer)) else { continue };
             if *asked == Feed::Nothing && self.latest.get(&peer) != Some(&phase(&vote)) {
