@@ -187,6 +187,12 @@ impl Core {
         self.own.at(self.height())
     }
 
+    /// Its commit votes of the height before.
+    pub fn last_commits(&self) -> impl Iterator<Item = &Vote> {
+        let last = self.own.at(self.height().back(1));
+        last.filter(|own| matches!(own.statement.ballot, Ballot::Commit(_)))
+    }
+
     /// Whether it has signed a ballot of this `kind` in the current round.
     pub fn has_signed(&self, kind: fn(Ballot) -> bool) -> bool {
         self.signed().any(|own| own.statement.round == self.round() && kind(own.statement.ballot))

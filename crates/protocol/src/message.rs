@@ -84,7 +84,7 @@ pub enum Consensus {
 pub enum Feed {
     /// As `Own`, on a new link. It also says that the sender can relay.
     Start,
-    /// The receiver's own, with those that it has already cast at its open height.
+    /// The receiver's own, with those that it has cast at its open height and its last commit.
     Own,
     /// Those of the receiver's whole column, its own among them.
     Column,

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_chain::{Height, Round};
-use keyturn_lab::sim::{Group, Rule, Setup, Simulation};
+use keyturn_lab::sim::{Group, Kind, Rule, Setup, Simulation};
 use keyturn_protocol::{Attendance, Consensus, Message};
 
-use crate::{ALL, running_with, tap, vote_in};
+use crate::{ALL, is_commit, running_with, tap, vote_in};
 
 const VALIDATORS: usize = 49;
 /// Just under a third, so that a quorum needs every other vote.
@@ -77,6 +77,21 @@ fn blocks_keep_their_pace_even_if_no_relay_delivers() {
         assert!(longest_gap(&mut network, 1) < Duration::from_millis(700));
         assert_eq!(network.header_at(network.height()).round, Round(0));
     }
+}
+
+#[test]
+fn a_node_whose_relays_fail_gets_the_commits_of_peers_that_have_moved_on() {
+    let mut network = relaying(7);
+    network.impose(Rule::lose(ALL, 0).only(|message| match message {
+        Message::Consensus(Consensus::Relayed(votes)) => {
+            votes.iter().any(|it| is_commit(&it.statement))
+        }
+        other => matches!(Kind::of(other), Kind::Sync | Kind::Certificate),
+    }));
+    let next = network.height() + 2;
+    network.run_until(next);
+    let behind = network.wait_for(|network| network.status(0).open_height > next);
+    assert!(behind < Duration::from_millis(200));
 }
 
 #[test]

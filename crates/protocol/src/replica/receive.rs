@@ -171,9 +171,17 @@ impl Replica {
 
     fn receive_feed(&mut self, peer: ValidatorId, feed: Feed) {
         let cx = &mut self.cx;
+        let was_direct = cx.subscribers.is_direct(peer);
         cx.subscribers.set(peer, feed);
         cx.sources.on_feed(peer, feed, &mut cx.fx);
-        if feed == Feed::Own && cx.subscribers.may_repeat(peer, cx.core.signed().count()) {
+        if feed == Feed::Own
+            && !was_direct
+            && cx.subscribers.may_repeat(peer, cx.core.signed().count())
+        {
+            // The peer may have asked because it is stuck at the height that this node has just left.
+            for vote in cx.core.last_commits().filter(|_| self.was_voting) {
+                cx.fx.send_after_sync(to(peer), Consensus::Vote(vote.clone()));
+            }
             self.repeat_votes_to(peer);
         }
     }

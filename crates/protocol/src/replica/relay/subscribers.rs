@@ -52,13 +52,16 @@ impl Subscribers {
         self.repeated.insert(peer, (self.open, count)) != Some((self.open, count))
     }
 
+    pub fn is_direct(&self, peer: ValidatorId) -> bool {
+        !self.of_column.contains(&peer) && !self.of_nothing.contains(&peer)
+    }
+
     /// The peers that get this node's `vote` directly, farthest first, unless that is all of them.
     pub fn direct(&self, vote: &Statement, peers: &Peers) -> Option<Vec<ValidatorId>> {
         if !is_relayed(vote) || (self.of_column.is_empty() && self.of_nothing.is_empty()) {
             return None;
         }
-        let is_direct = |id: &_| !self.of_column.contains(id) && !self.of_nothing.contains(id);
-        let mut direct: Vec<_> = peers.validators().filter(|(id, _)| is_direct(id)).collect();
+        let mut direct: Vec<_> = peers.validators().filter(|(id, _)| self.is_direct(*id)).collect();
         direct.sort_by_key(|(_, link)| Reverse(link.round_trip));
         Some(direct.into_iter().map(|(id, _)| id).collect())
     }
