@@ -14,11 +14,11 @@ use keyturn_node::Home;
 
 use crate::support::{BINARY, Sandbox, height, quick, start_until_voting, until, wait_blocks};
 
-fn copy(sandbox: &Sandbox, from: &str, to: &str) {
+pub fn copy(sandbox: &Sandbox, from: &str, to: &str) {
     assert!(sandbox.command("cp").args(["-a", from, to]).status().unwrap().success());
 }
 
-fn status(node: &Node) -> Option<Status> {
+pub fn status(node: &Node) -> Option<Status> {
     block_on(async { Ok(node.status().await?) }).ok()
 }
 
@@ -57,14 +57,22 @@ fn a_node_that_meets_a_longer_branch_of_its_committee_stops_and_keeps_the_proofs
 
 /// A follower in the home `name`, with the nodes of `net` for its peers.
 fn follower(sandbox: &Sandbox, net: &Localnet, name: &str, options: &str) -> (Home, Node) {
-    let port = free_ports(2).unwrap();
     let peers: Vec<_> = net.network.validators.iter().map(|each| each.p2p.clone()).collect();
+    new_home(sandbox, name, &peers, options);
+    start_home(sandbox, net, name)
+}
+
+pub fn new_home(sandbox: &Sandbox, name: &str, peers: &[String], options: &str) {
+    let port = free_ports(2).unwrap();
     sandbox.ok(&format!(
         "init --home {name} --genesis net/genesis.json --p2p 127.0.0.1:{port} --api 127.0.0.1:{} \
          --peers {} {options}",
         port + 1,
         peers.join(",")
     ));
+}
+
+pub fn start_home(sandbox: &Sandbox, net: &Localnet, name: &str) -> (Home, Node) {
     let home = Home::new(sandbox.path(name));
     let process = keyturn::localnet::Process { home: home.clone(), log: home.dir().join("log") };
     let deadline = std::time::Instant::now() + net.timeout;

@@ -18,6 +18,7 @@ mod hostile;
 mod keys;
 mod load;
 mod localnet;
+mod newcomers;
 mod node;
 mod offline;
 mod operators;

@@ -1,0 +1,62 @@
+//! Nodes that must not take themselves to be ready: a follower of a restored peer, and a copy.
+
+use std::time::Duration;
+use std::{fs, thread};
+
+use keyturn::localnet::free_ports;
+use keyturn_node::Standing;
+
+use crate::history::{copy, new_home, start_home, status};
+use crate::support::{Sandbox, height, quick, reason, start_until_voting, until, wait_blocks};
+
+#[test]
+fn a_follower_of_one_restored_validator_is_caught_up_only_once_that_votes() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.voting_network(&quick(4));
+    net.stop(&[1]).unwrap();
+    copy(&sandbox, "net/node1/data", "backup");
+    start_until_voting(&net);
+    wait_blocks(&net, 0, 10);
+    let reached = height(&net, 0);
+    net.down().unwrap();
+    fs::remove_dir_all(net.home(1).data_dir()).unwrap();
+    copy(&sandbox, "backup", "net/node1/data");
+
+    net.start(&[1]).unwrap();
+    new_home(&sandbox, "follower", &[net.network.validators[1].p2p.clone()], "");
+    let (_, follower) = start_home(&sandbox, &net, "follower");
+    for _ in 0..40 {
+        assert!(!status(&follower).unwrap().caught_up);
+        thread::sleep(Duration::from_millis(100));
+    }
+
+    start_until_voting(&net);
+    until("it has caught up", || status(&follower).is_some_and(|status| status.caught_up));
+    assert!(status(&follower).unwrap().height.0 >= reached);
+}
+
+#[test]
+fn a_copy_of_a_running_validators_home_stops_itself_and_not_the_first() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.voting_network(&quick(4));
+    net.stop(&[3]).unwrap();
+    copy(&sandbox, "net/node3", "copy");
+    start_until_voting(&net);
+    let (port, path) = (free_ports(2).unwrap(), sandbox.path("copy/config.toml"));
+    let moved = |line: &str| match line.split_once(" = ") {
+        Some(("p2p", _)) => format!("p2p = \"127.0.0.1:{port}\"\n"),
+        Some(("api", _)) => format!("api = \"127.0.0.1:{}\"\n", port + 1),
+        _ => format!("{line}\n"),
+    };
+    let config: String = fs::read_to_string(&path).unwrap().lines().map(moved).collect();
+    fs::write(path, config).unwrap();
+
+    let (_, second) = start_home(&sandbox, &net, "copy");
+    until("the copy stops signing", || {
+        let status = status(&second).unwrap();
+        assert!(!status.voting);
+        status.reason == Some(Standing::Twin.to_string())
+    });
+    wait_blocks(&net, 3, 20);
+    assert_eq!(reason(&net, 3), None);
+}
