@@ -20,7 +20,7 @@ than FIPS 204, takes seconds to prove, or gives an aggregate no smaller than 101
 signers needs about 115 of 150 to prove two thirds, which is more than the plain certificate holds.
 
 **Choice.** Every validator sends its own signed vote to every peer and builds its own certificates.
-A node that lacks a certificate asks one peer for it. Prepare votes stay signed: dropping that saves
+In a large committee they go [through relays](relay.md). A node that lacks a certificate asks one peer for it. Prepare votes stay signed: dropping that saves
 two fifths of the bytes but 12 ms of the wait, and would make safety rest on the links.
 
 **Wrong guess.** Collecting votes at the leader looked cheapest, since it sends the fewest bytes on

@@ -43,6 +43,7 @@ impl Simulation {
             },
             latency: Duration::from_millis(rng.one_of([2, 20, 40, 40, 120])),
             outliers: true,
+            relays_from: None,
             trace,
         };
         let mut world = Self::found(seed, setup);

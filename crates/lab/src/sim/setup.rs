@@ -31,6 +31,8 @@ pub struct Setup {
     pub latency: Duration,
     /// Whether a message or a thread now and then takes several times as long as usual.
     pub outliers: bool,
+    /// The least committee that relays its votes, if not the product's own.
+    pub relays_from: Option<usize>,
     pub trace: Trace,
 }
 
@@ -73,6 +75,7 @@ impl Setup {
             schemes: Schemes::StandIn,
             latency: Duration::from_millis(40),
             outliers: true,
+            relays_from: None,
             trace: Trace::Nothing,
         }
     }

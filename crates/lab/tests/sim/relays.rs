@@ -16,8 +16,10 @@ const FAULTY: std::ops::Range<usize> = 0..16;
 /// All are near each other, and have had time to choose their relays.
 fn relaying(seed: u64) -> Simulation {
     let latency = Duration::from_millis(4);
-    let mut network =
-        running_with(seed, Setup { latency, outliers: false, ..Setup::new(VALIDATORS) });
+    let mut network = running_with(
+        seed,
+        Setup { latency, relays_from: Some(VALIDATORS), outliers: false, ..Setup::new(VALIDATORS) },
+    );
     network.run_until(network.height() + 3);
     network
 }

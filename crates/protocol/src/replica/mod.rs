@@ -144,6 +144,12 @@ impl Replica {
         }
     }
 
+    /// Has it use relays in any committee of this many members, so that a simulator can try them on few.
+    pub fn relaying_from(mut self, members: Option<usize>) -> Self {
+        self.cx.sources.least_members = members;
+        self
+    }
+
     pub fn handle(&mut self, now: Duration, input: Input) {
         self.cx.fx.now = now;
         match input {

@@ -110,8 +110,9 @@ pub const MAX_STATEMENTS: usize = 4096;
 
 // Relaying votes
 
-/// In a smaller committee a relay saves too few messages to pay for its wait.
-pub const LEAST_TO_RELAY: usize = 48;
+/// At 150, relays save 7% of a node's work, but lengthen the waits after a power cut by a third. At
+/// 300 they are what holds the pace (journal/relay.md).
+pub const LEAST_TO_RELAY: usize = 200;
 /// A node exchanges a message a vote with its own column, and about three with a relay of each
 /// other one. Their sum is least with this many columns. The number is odd, since ids are often dealt
 /// to two or four regions in turn.

@@ -45,7 +45,8 @@ impl Simulation {
             Err(stop) => return self.executor_stopped(machine, &stop),
         };
         let settings = Settings { validator, keyring, nonce: self.rng.bytes() };
-        let replica = Replica::new(&self.genesis, settings, host.disk.log.held.clone());
+        let replica = Replica::new(&self.genesis, settings, host.disk.log.held.clone())
+            .relaying_from(self.setup.relays_from);
         host.process = Some(Process {
             life: self.timeline.planned,
             started: self.now,

@@ -14,26 +14,29 @@ use keyturn_chain::{Ballot, Committee, Statement, ValidatorId};
 pub use sources::Sources;
 pub use subscribers::Subscribers;
 
-use super::tuning::{LEAST_TO_RELAY, column_count};
+use super::tuning::column_count;
 
-/// How a committee is split. One that is too small to relay is a single column.
+/// How a committee is split.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Columns(u32);
+pub struct Columns {
+    count: u32,
+    members: usize,
+}
 
 impl Default for Columns {
     fn default() -> Self {
-        Self(1)
+        Self { count: 1, members: 0 }
     }
 }
 
 impl Columns {
     pub fn of(committee: &Committee) -> Self {
         let members = committee.members.len();
-        if members < LEAST_TO_RELAY { Self::default() } else { Self(column_count(members)) }
+        Self { count: column_count(members), members }
     }
 
     pub fn column(self, id: ValidatorId) -> u32 {
-        id.0 % self.0
+        id.0 % self.count
     }
 
     pub fn is_shared(self, a: ValidatorId, b: ValidatorId) -> bool {

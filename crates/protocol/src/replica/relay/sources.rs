@@ -9,7 +9,7 @@ use super::Columns;
 use crate::replica::effects::{Effects, to};
 use crate::replica::health::Health;
 use crate::replica::peers::Peers;
-use crate::replica::tuning::{SHUN_BLOCKS, max_subscribers, near_relay};
+use crate::replica::tuning::{LEAST_TO_RELAY, SHUN_BLOCKS, max_subscribers, near_relay};
 use crate::{Consensus, Feed};
 
 /// A height, a round, and whether the vote is a commit.
@@ -29,6 +29,8 @@ struct Overdue {
 
 #[derive(Debug, Default)]
 pub struct Sources {
+    /// Stands in for [`LEAST_TO_RELAY`].
+    pub least_members: Option<usize>,
     columns: Columns,
     open: Height,
     /// The peers that can relay, each with what it was last asked for.
@@ -92,6 +94,8 @@ impl Sources {
         }
         self.shunned.retain(|_, until| *until > open);
         self.unrelayed.retain(|_, last| *last >= open);
+        let voter =
+            voter.filter(|_| columns.members >= self.least_members.unwrap_or(LEAST_TO_RELAY));
         let mut relays = voter.map(|me| self.choose(me, peers, health)).unwrap_or_default();
         relays.retain(|column, _| !self.unrelayed.contains_key(column));
         self.former = std::mem::replace(&mut self.relays, relays);
@@ -120,10 +124,10 @@ impl Sources {
         let place = near.range(..me).count();
         // If a column has too few members here, other neighbours go without for each such column.
         let turn = |column: u32| {
-            (place + near.len() * column as usize / self.columns.0 as usize) % (near.len() + 1)
+            (place + near.len() * column as usize / self.columns.count as usize) % (near.len() + 1)
         };
         let choice = |(column, fit): (u32, Vec<ValidatorId>)| {
-            let has_room = turn(column) / fit.len() < max_subscribers(self.columns.0) - 2;
+            let has_room = turn(column) / fit.len() < max_subscribers(self.columns.count) - 2;
             has_room.then(|| (column, fit[turn(column) % fit.len()]))
         };
         fit.into_iter().filter_map(choice).collect()

@@ -39,7 +39,7 @@ impl Subscribers {
         self.of_nothing.remove(&peer);
         match feed {
             // One that is turned away finds its votes missing, and asks elsewhere.
-            Feed::Column if self.of_column.len() < max_subscribers(self.columns.0) => {
+            Feed::Column if self.of_column.len() < max_subscribers(self.columns.count) => {
                 self.of_column.insert(peer);
             }
             Feed::Nothing => drop(self.of_nothing.insert(peer)),
