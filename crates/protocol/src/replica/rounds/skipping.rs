@@ -57,7 +57,8 @@ impl Rounds {
         // A live validator voted at the last height, and in any round of this one that is over.
         let expected = if self.round == Round(0) { self.tip.height } else { self.vote_set.height };
         let may_trail = link.heard.next() == expected;
-        let patience = (link.round_trip / 2 + SILENCE) * u32::from(may_trail);
+        let silence = SILENCE.max(cx.pacemaker.to_prepared.typical() / 4);
+        let patience = (link.round_trip / 2 + silence) * u32::from(may_trail);
         (link.heard < expected && cx.fx.reached(self.entered + patience))
             || (self.round == Round(0) && self.fell_with_many(leader, cx))
     }
@@ -65,7 +66,8 @@ impl Rounds {
     /// Whether the leader's draft is overdue just as many lanes have fallen silent, while others have
     /// not. A late draft alone is more likely a hiccup, and a skip that only some send costs a round.
     fn fell_with_many(&self, leader: ValidatorId, cx: &mut Context) -> bool {
-        if !is_overdue(self.starts + LANE_PATIENCE + cx.lead + SILENCE, cx) {
+        let usual = cx.pacemaker.to_proposal.typical() * 3 / 2;
+        if !is_overdue(self.starts + usual.max(LANE_PATIENCE + cx.lead + SILENCE), cx) {
             return false;
         }
         let (silent, heard) = (
