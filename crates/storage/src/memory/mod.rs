@@ -120,7 +120,7 @@ impl MemoryChain {
         self
     }
 
-    /// What [`ChainWriter::keep_evidence`] has kept, by name.
+    /// What [`crate::ChainWriter::keep_evidence`] has kept, by name.
     pub fn kept_evidence(&self) -> BTreeMap<String, Vec<u8>> {
         self.0.lock().evidence.clone()
     }
