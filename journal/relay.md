@@ -45,12 +45,18 @@ With 30% gone a quorum needs nearly every live vote, and 30% of the relays die u
   askers stayed behind for 700 ms.
 - A column whose relay fell silent goes without one for a height. The dead relay had still voted, and was chosen again.
 
+In the first run a live leader was also skipped, probably since its votes had been with dead relays. Why the tail is still
+longer than with direct votes was not found.
+
 **Choice.** Relays from 200 validators on. At 150 they save little and lengthen the tail of a power cut. The line between
 150 and 300 is a guess, and waves were not run at 300 or 500.
 
 **Wrong guess.** That a third of the messages would be about half the cost. A hybrid vote is 3.4 KB, and every node still reads
 every vote and sends as many bytes as before. At 500, a phase has about 32 ms of bytes and 23 ms of verifying (calculated),
 whatever the messages. What is left is to send or verify fewer votes: only the heaviest signers, or prepare votes that the link authenticates.
+
+**Left.** When all start at once, each asks all the others again every 500 ms until they vote, and each answer is signed
+and verified. At 500 that is probably why the network settles so slowly.
 
 ## What a vote costs a node
 
