@@ -17,3 +17,18 @@ know which it is.
 
 Older blocks are proved by a hash path to the newest trusted header. That costs about 2 KB in place of a certificate, and rests on
 no old key. It is also what makes a verified time for each entry of a statement affordable.
+
+## What a run downloads
+
+Measured through a counting relay, on real nodes that continue a generated chain of 150 validators and 300 changes of
+committee. Five validators held the quorum at its end, so recent certificates were far smaller than 341 KB.
+
+| `account show` | MB |
+|---|---|
+| From genesis, naming one node; four nodes | 69.2; 69.2 |
+| The same at 10 Mbit/s, killed after 16 s; then run again | 16.8; 53.4 |
+| From a recent checkpoint | 0.31 |
+| From the remembered anchor | 0.02 |
+
+A payment from a new wallet took 61 KB. That holds two certificates: one for the height up to which the reference is
+unused, and one for the receipt.
