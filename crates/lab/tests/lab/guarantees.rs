@@ -10,7 +10,9 @@ fn find_tests(path: &Path, names: &mut BTreeSet<String>) {
         path.read_dir().unwrap().for_each(|entry| find_tests(&entry.unwrap().path(), names));
     } else if path.extension().is_some_and(|extension| extension == "rs") {
         let text = fs::read_to_string(path).unwrap();
-        let lines: Vec<_> = text.lines().map(str::trim).collect();
+        // CI runs ignored tests too, and their attribute stands between `#[test]` and the name.
+        let lines: Vec<_> =
+            text.lines().map(str::trim).filter(|line| !line.starts_with("#[ignore")).collect();
         let is_test = |line: &str| line == "#[test]" || line.starts_with("#[tokio::test");
         let heads = lines.windows(2).filter(|pair| is_test(pair[0])).map(|pair| pair[1]);
         let name = |head: &str| Some(head.split_once("fn ")?.1.split_once('(')?.0.to_owned());
