@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use keyturn_chain::{
     Certificate, Checkpoint, Committee, Evidence, Handover, Header, Height, History, Rejection,
@@ -25,6 +26,8 @@ const FAR_EPOCHS: u64 = 4;
 const WINDOW: u64 = 16;
 /// Seals of this many signers are worth checking on other threads.
 const PARALLEL_SIGNERS: usize = 32;
+/// For how long a chain that is cut off waits on a tip that some peers lack, and then shuns it.
+const TIP_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 pub(super) struct Trail {
@@ -37,6 +40,10 @@ pub(super) struct Trail {
     has_more: bool,
     /// Whether a peer has shown that it holds the proven header.
     is_confirmed: bool,
+    /// When to give up a tip that some peers lack.
+    gives_up_at: Option<Duration>,
+    /// The height of a tip that was given up, and until when none so high is taken.
+    shunned: Option<(Height, Duration)>,
     handovers: Queue<Handover>,
 }
 
@@ -54,8 +61,16 @@ impl Trail {
             (None, _) => Some(chain.schedule().clone()),
         };
         let proven = anchor.map(|anchor| anchor.header.clone());
-        let handovers = Queue::default();
-        Ok(Self { skip_blocks, schedule, proven, has_more: false, is_confirmed: false, handovers })
+        Ok(Self {
+            skip_blocks,
+            schedule,
+            proven,
+            has_more: false,
+            is_confirmed: false,
+            gives_up_at: None,
+            shunned: None,
+            handovers: Queue::default(),
+        })
     }
 
     pub fn schedule(&self) -> Option<&Schedule> {
@@ -89,6 +104,7 @@ impl Trail {
 
     pub fn plan(&mut self, chain: &Chain, peers: &mut Peers) {
         self.keep_up_with(chain);
+        self.give_up_lone_tip(chain, peers);
         let Some(schedule) = &self.schedule else {
             let height =
                 chain.trusted.checkpoint.expect("only a checkpoint lacks a committee").height;
@@ -112,6 +128,26 @@ impl Trail {
         if !is_on_trail {
             self.schedule = Some(chain.schedule().clone());
             (self.proven, self.has_more, self.handovers) = (None, false, Queue::default());
+        }
+    }
+
+    /// A liar may be alone in holding the proven tip, and withhold where its epoch starts. A chain
+    /// that is cut off then goes back to the newest handover, to take the tip of another peer.
+    fn give_up_lone_tip(&mut self, chain: &Chain, peers: &mut Peers) {
+        let (now, tip) = (peers.now(), self.proven());
+        self.shunned.take_if(|(_, until)| *until <= now);
+        let naming = self.schedule.as_deref().and_then(Schedule::naming_header);
+        let enough = chain.required().map_or(chain.height(), |required| required.block.height);
+        let is_lone = chain.is_cut_off()
+            && self.proven.as_ref() != naming
+            && peers.sources().any(|(_, source)| (enough..tip).contains(&source.claim));
+        self.gives_up_at = is_lone.then(|| self.gives_up_at.unwrap_or(now + TIP_PATIENCE));
+        if self.gives_up_at.take_if(|at| *at <= now).is_some() {
+            (self.proven, self.is_confirmed) = (naming.cloned(), false);
+            self.shunned = Some((tip, now + TIP_PATIENCE));
+        }
+        if let Some(at) = self.gives_up_at {
+            peers.wake_by(at);
         }
     }
 
@@ -196,7 +232,9 @@ impl Trail {
 
     fn on_tip(&mut self, chain: &Chain, tip: Header, seal: &Certificate) -> Result<(), Failure> {
         self.has_more = false;
-        if let Some(schedule) = self.schedule().filter(|_| tip.height > self.proven()) {
+        let is_wanted =
+            tip.height > self.proven() && self.shunned.is_none_or(|(from, _)| tip.height < from);
+        if let Some(schedule) = self.schedule().filter(|_| is_wanted) {
             chain.refuse_if_excluded(Checkpoint::of(&tip))?;
             self.proven = Some(schedule.verify_commit(&tip, seal)?.into_inner());
         }

@@ -226,3 +226,22 @@ fn a_node_asks_for_no_headers_while_more_handovers_are_coming() {
     assert_eq!(node.asked.iter().filter(|(_, ask)| matches!(ask, Ask::Next { .. })).count(), 1);
     assert_ends_like(&mut node, source);
 }
+
+#[test]
+fn a_liar_that_alone_holds_the_tip_does_not_keep_a_cut_off_node_from_the_chain_of_the_others() {
+    let mut network = Network::new();
+    network.grow_to(44);
+    let honest = network.node.disk.backup();
+    network.grow_to(45);
+    let checkpoint = Some(checkpoint(&honest, 25));
+    let disk = MemoryChain::new(&network.genesis);
+    let mut node = Node::start(&network.genesis, disk, Settings { checkpoint, ..eager() });
+    node.link_with(&network.node.disk, Height(45), |sent| {
+        matches!(sent.reply, Reply::NextCommittee(_) | Reply::Handovers { .. }).then_some(sent)
+    });
+    node.run_until(|node| {
+        node.asked.iter().any(|(_, ask)| *ask == Ask::EpochStart { height: Height(45) })
+    });
+    node.link(&honest);
+    assert!(node.catch_up_with(&honest) < Duration::from_secs(15));
+}
