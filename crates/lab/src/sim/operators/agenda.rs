@@ -36,6 +36,8 @@ pub enum Goal {
 pub struct Agenda {
     pub goals: VecDeque<Goal>,
     pub(super) motion: Option<Motion>,
+    /// A motion that is postponed until a validator has new keys.
+    set_aside: Option<Motion>,
     /// The `min_ready` of proposals, if not the default.
     pub min_ready: Option<Share>,
     /// Whether operators register the keys that a goal needs, and erase retired ones.
@@ -64,7 +66,7 @@ pub(super) struct Motion {
 
 impl Agenda {
     pub fn is_done(&self) -> bool {
-        self.goals.is_empty() && self.motion.is_none()
+        self.goals.is_empty() && self.motion.is_none() && self.set_aside.is_none()
     }
 
     /// What `validator` can do for the motion.
@@ -75,7 +77,9 @@ impl Agenda {
         epochs: Epochs,
     ) -> Option<Request> {
         let motion = self.motion.as_ref()?;
-        if let Some(pending) = &view.pending {
+        let has_slot = |action| self.set_aside.as_ref().is_none_or(|aside| aside.action != action);
+        if let Some(pending) = view.pending.as_ref().filter(|it| has_slot(it.terms.action.as_str()))
+        {
             let cancels = self.regrets && matches!(motion.change, Change::Suite(_));
             return cancels.then_some(Request::Cancel(pending.terms.proposal));
         }
@@ -122,6 +126,17 @@ impl Simulation {
         let stranded = (view.validators.iter())
             .find(|it| !it.keys.iter().any(is_usable) && !may_claim(it.validator));
         let stranded = stranded.and_then(|stranded| self.machine_of(stranded.validator));
+        // From version 3 on, new keys may go ahead of a change that keeps being postponed.
+        let is_stuck = view.parameters.is_some()
+            && view.pending.as_ref().is_some_and(|pending| pending.postponements >= 2);
+        if is_stuck
+            && stranded.is_some()
+            && self.agenda.tends_keys
+            && self.agenda.set_aside.is_none()
+        {
+            self.agenda.set_aside = (self.agenda.motion)
+                .take_if(|it| matches!(it.change, Change::Members(_)) && it.applicant.is_none());
+        }
         if self.agenda.motion.is_none()
             && self.agenda.tends_keys
             && let Some(machine) = stranded
@@ -130,6 +145,9 @@ impl Simulation {
             let is_keyless = own.is_some_and(|own| own.keys.is_empty());
             let by_grant = is_keyless && view.parameters.is_some() && self.rng.percent(60);
             self.agenda.goals.push_front(if by_grant { Goal::Grants } else { Goal::Keys(machine) });
+        }
+        if self.agenda.motion.is_none() && stranded.is_none() {
+            self.agenda.motion = self.agenda.set_aside.take();
         }
         if self.agenda.motion.is_none()
             && let Some(&goal) = self.agenda.goals.front()
