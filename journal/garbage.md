@@ -24,6 +24,9 @@ read before it can be judged. It can come again each time the throttle lapses.
   its keys look forged, so an honest lane can be hit. At 1 MiB/s it still votes in time, and carries about 6,000 transfers a second.
 - *Repeats do not count.* After a halt, honest lanes are full of what clients have resent.
 
-**Not covered.** Bytes that are dropped unjudged, such as expired transfers or batches for old heights, are bounded only by a link's usual
+**Not covered.** A client can bring that about on purpose, with 16 transfers that wait in a lane while its keys change. Excusing accounts
+that have lately changed keys would let a faulty lane forge from its own. Telling the two apart needs the old keys, which no state keeps.
+
+Bytes that are dropped unjudged, such as expired transfers or batches for old heights, are bounded only by a link's usual
 64 MiB/s. Tying each link's rate to what its lane gets into blocks would cover every kind. It was not built, since it must let a lane's
 load double from block to block and exempt sync. Valid transfers that a faulty validator makes itself are load like any client's.
