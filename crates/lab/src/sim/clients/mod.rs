@@ -103,7 +103,7 @@ impl Simulation {
         Payment {
             owner,
             first_signed,
-            is_doomed: matches!(action, Action::Claim { .. }),
+            is_doomed: matches!(action, Action::Claim { .. }) || self.is_frozen(&sender),
             order: Order { sender, reference, last_valid, action },
             retry_at: self.now + PATIENCE,
             attempts: 0,
