@@ -1,0 +1,40 @@
+# One measure of health
+
+**Problem.** With 29% of the weight on thin, lossy links, the p99 wait was 1.9 to 3.0 s in every ten seconds, though the
+healthy weight was a quorum. A limping validator still led rounds, still sent its batch to 149 peers over its thin link,
+and was still asked for pulls. Each of the three had a rule of its own, and a validator that is slow but alive passed them all.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Separate rules for leaders, lanes and pulls (release 0.1) | p99 by ten seconds on 150 machines: 2,990, 2,314, 1,850, 2,235, 2,272 ms |
+| Each node skips the leaders that it finds slow | Not built. A skip that only some send costs a round, and the nodes in a limping region would disagree with the rest |
+| A reputation on the chain, from the signers of certificates | Not built. It needs a new rule, and a leader could then push rivals out by its choice of signers |
+| **Peers complain, and a validator declares itself limping** | 2,089 and 2,515 ms while it was found out, then 1,260, 1,335, 1,060 (`c458e5d`, the same machines) |
+
+A validator is *slow* at a node if its vote trailed the quorum's at three of the last four heights. That node then neither pulls
+from it nor lends to it, which needs no agreement, and it sends it a complaint. With complaints from a third of the weight, at least one
+is honest, and the validator declares that it is *limping*. All skip its rounds from the same height on, and it lends all its
+transfers to other lanes. It can give up only its own turns, so nobody has to check the declaration. A faulty validator that
+does not declare is no worse than before.
+
+The stories are in `crates/lab/tests/sim/health.rs`. Today's figures are in [Performance](../docs/performance.md#limping-machines).
+
+## What failed
+
+- **Limping nodes lent everything to one carrier.** The choice of carrier is stable for 64 blocks, so that leaders know whom to wait
+  for. Under load many nodes limp, and the allowance of that one lane stranded their transfers. 10,000 transfers/s had a p99 of
+  12.9 s, where release 0.1 had 1.5, while every block was on time. Lenders now take carriers in turn, and leave out full ones (`027dd97`).
+- **Taking back a loan from a carrier that was only late** made copies, which made it later. Under a heavy load a loan is now taken
+  back only from a carrier that has stopped voting.
+- **Skipping a leader early when many lanes fall silent** fired under load, with nobody down. The deadline now grows with the measured time
+  to a proposal.
+- **Distrusting limping lanes in small committees** cost more than it gained. In the story of lying lanes, 24 of 1,800 transfers were late before, 37
+  with it, and 28 without. Below 32 validators a limping one keeps its lane.
+
+## What is left
+
+- The first seconds of a fault are as bad as before. It takes three late votes, the complaints and two blocks of notice.
+- Lateness does not tell a bad machine from a busy one. Near saturation, 40 of 150 healthy validators declared themselves limping, and the
+  others carried their share.

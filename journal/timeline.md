@@ -1,0 +1,44 @@
+# The timeline of one transfer
+
+**Problem.** On 150 machines the cores were mostly idle while blocks were late, and totals of processor time did not say
+which step waited. So a node can now log each step of a block, in milliseconds after the block was due
+(`--log info,timeline=debug`).
+
+**Method.** 150 one-core machines in four regions, 80 ms apart, hybrid votes. A figure is the median over all nodes and
+the heights of one calm stretch. The floor counts only the 40 ms of each hop between regions.
+
+| Step, ms after due | Floor | An empty block, before any change | 3,000 transfers/s, `c458e5d` |
+|---|---|---|---|
+| Carriers send their early batches | | | -120 and -60 |
+| The last batch arrives | 0 | | -8 |
+| The leader sends its draft | 0 | | 4 |
+| The leader sends its proposal | 0 | | 24 |
+| The draft arrives | 40 | 44 | 47 |
+| The draft is executed | 40 | | 59 |
+| The proposal arrives | 40 | 50 | 64 |
+| Prepare is sent | 40 | 52 | 69 |
+| Commit is sent | 80 | 121 | 130 |
+| Decided | 120 | 190 | 190 |
+| Stored, so receipts leave | 120 | 196 | 199 |
+
+`c458e5d` relayed votes at this size, which nodes no longer do ([relay](relay.md)). Under the same load, release 0.1 committed
+262 to 265 ms after the due time, in a run with waves.
+
+The rest of a wait lies outside the table. The unluckiest transfer arrives just after a lane has collected for its cut, and
+waits 500 ms for the next. Collecting comes about 60 ms before the due time. The client is 40 ms from most entry nodes, each
+way. With 199 ms that makes about 840 ms, and the measured p99 of a calm stretch was 873.
+
+**What it showed.**
+
+- Transfers were not the main cost. A block with none took 196 ms. Each phase of votes takes 60 to 69 ms for one hop of 40.
+- A message costs such a machine about 125 µs, with the kernel and the tunnel. That is more than an ML-DSA verification,
+  so the count of messages matters more than the count of signatures. It led to [pooling and streaming](streaming.md).
+- A loaded block now takes as long as an empty one did. What remains above the floor is the two phases of votes, about 40 ms,
+  and the leader's execution and sync before its proposal, about 20 ms.
+
+**Wrong guesses.**
+
+- The first runs on separate machines cost 108 to 128 ms of processor time a block, against 58 to 82 expected. The hosts
+  were blamed. The binaries had been built without link-time optimization.
+- With 407 messages a block cut to 151, the node's own processor time in the classical era did not move (58.5 and 58.4 ms).
+  Most of a message's cost lies outside the process. So the goal of 0.6 of the processor time was not to be had this way.
