@@ -72,10 +72,10 @@ fn withstands<A: FnMut()>(dose: (&str, u64), attack: impl FnOnce(&Localnet) -> A
 }
 
 /// Well-formed payments with worthless signatures, of about `bytes` in all.
-fn forgeries(net: &Localnet, bytes: usize) -> Bundle {
+fn forgeries(net: &Localnet, bytes: usize, last_valid: Height) -> Bundle {
     let account = TestAccounts::read(&net.dir).unwrap().id(0);
     let forgery = |number: u128| {
-        let (reference, last_valid) = (Reference(number.to_le_bytes()), Height(1000));
+        let reference = Reference(number.to_le_bytes());
         let action = Action::Pay { receiver: account, amount: Amount(1) };
         let order = Order { sender: account, reference, last_valid, action };
         keyturn_chain::Transfer { order, signatures: Signatures(vec![1; 64]) }
@@ -116,26 +116,38 @@ fn a_validator_that_floods_small_messages_stops_nothing() {
     });
 }
 
+/// Sends batches and forwards of the greatest length, full of forgeries, as fast as they are read.
+fn largest_messages(net: &Localnet, last_valid: Height) -> impl FnMut() + use<> {
+    let (mut peer, genesis) = (TestPeer::new(net, Some(3), &[0]), net.genesis().unwrap());
+    let credentials = Credentials::new(&genesis, None, Default::default());
+    let longest = Allowance::known(&genesis, &credentials).longest(Cargo::Transfers) - 64;
+    let bundle = |bytes| forgeries(net, bytes, last_valid);
+    let batch = |bytes| Batch::new(ValidatorId(3), Height(20), bundle(bytes));
+    let messages = [
+        consensus(Consensus::Batch(batch(longest).into())),
+        consensus(Consensus::Batch(batch(4 << 20).into())),
+        Encoded::of(&Message::Consensus(Consensus::Forward(bundle(longest))), true),
+    ];
+    let mut turns = messages.into_iter().cycle();
+    move || {
+        if peer.mesh.is_flushed() {
+            peer.mesh.send(EVERYONE, &turns.next().unwrap());
+        }
+        peer.poll();
+    }
+}
+
+/// Expired transfers are dropped unverified, so their sender is not found out and is read at full speed.
 #[test]
 fn a_validator_that_sends_the_largest_messages_stops_nothing() {
     withstands(("keyturn_p2p_received_bytes_total", 400 << 20), |net| {
-        let (mut peer, genesis) = (TestPeer::new(net, Some(3), &[0]), net.genesis().unwrap());
-        let credentials = Credentials::new(&genesis, None, Default::default());
-        let longest = Allowance::known(&genesis, &credentials).longest(Cargo::Transfers) - 64;
-        let batch = |bytes| Batch::new(ValidatorId(3), Height(20), forgeries(net, bytes));
-        let messages = [
-            consensus(Consensus::Batch(batch(longest).into())),
-            consensus(Consensus::Batch(batch(4 << 20).into())),
-            Encoded::of(&Message::Consensus(Consensus::Forward(forgeries(net, longest))), true),
-        ];
-        let mut turns = messages.into_iter().cycle();
-        move || {
-            if peer.mesh.is_flushed() {
-                peer.mesh.send(EVERYONE, &turns.next().unwrap());
-            }
-            peer.poll();
-        }
+        largest_messages(net, Height::GENESIS)
     });
+}
+
+#[test]
+fn a_validator_that_sends_the_most_forgeries_is_found_out_and_stops_nothing() {
+    withstands(("keyturn_peer_misbehaviours_total", 1), |net| largest_messages(net, Height(1000)));
 }
 
 #[test]
@@ -160,7 +172,7 @@ fn guests_that_ask_for_much_and_never_read_stop_nothing() {
 fn guests_that_forward_forgeries_stop_nothing() {
     withstands(("keyturn_p2p_received_bytes_total", 200 << 20), |net| {
         let mut guests: Vec<_> = (0..12).map(|_| TestPeer::new(net, None, &[0])).collect();
-        let message = consensus(Consensus::Forward(forgeries(net, 3 << 20)));
+        let message = consensus(Consensus::Forward(forgeries(net, 3 << 20, Height(1000))));
         move || {
             for guest in &mut guests {
                 guest.mesh.send(EVERYONE, &message);
