@@ -276,3 +276,30 @@ impl Simulation {
         (is_under_a_third(moved.0, &committee) && is_under_a_third(liars, &next)).then_some(change)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use keyturn_crypto::Scheme;
+
+    use super::*;
+    use crate::sim::{Seed, Setup};
+
+    #[test]
+    fn new_keys_go_ahead_of_a_removal_that_needs_the_keyless_validator() {
+        let setup = Setup { version: ProtocolVersion::V3, ..Setup::new(4) };
+        let mut network = Simulation::with(Seed(1), setup);
+        network.agenda.min_ready = Some(Share(7_000));
+        network.register_keys(1..4, Scheme::ML_DSA_65);
+        network.agenda.goals.extend([Goal::Suite(Suite::HYBRID), Goal::Suite(Suite::LATTICE)]);
+        network.run_until(Height(80));
+        assert_eq!(network.suite_at(Height(80)), Suite::LATTICE);
+
+        let removal = Membership { remove: vec![ValidatorId(3)], ..Membership::default() };
+        network.agenda.goals.push_back(Goal::Members);
+        network.propose(Change::Members(removal), None);
+        network.agenda.tends_keys = true;
+        network.run_until(Height(200));
+        assert!(network.agenda.is_done());
+        assert_eq!(network.judge.committee().members.len(), 3);
+    }
+}
