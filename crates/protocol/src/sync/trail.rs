@@ -284,6 +284,7 @@ impl Trail {
             let header = header.into_inner();
             return fork::judge(chain, Evidence { header, via: None, certificate: seal.clone() });
         }
+        chain.refuse_if_excluded(Checkpoint::of(&header))?;
         // A trail from an older checkpoint must lead to the anchor.
         if let Some(anchor) = &chain.trusted.anchor
             && committee.number == anchor.committee.number

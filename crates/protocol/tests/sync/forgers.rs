@@ -6,7 +6,7 @@ use keyturn_chain::control::Change;
 use keyturn_chain::{Height, ProofFile, Trust};
 use keyturn_crypto::{Scheme, Suite};
 use keyturn_protocol::executor::{Executor, Settings, Stop};
-use keyturn_protocol::sync::Response;
+use keyturn_protocol::sync::{Reply, Response};
 use keyturn_storage::{ChainReader, ChainWriter, MemoryChain};
 
 use crate::network::{LONG, Network, secret, settings};
@@ -75,6 +75,26 @@ fn a_forger_with_every_classical_key_neither_misleads_nor_stops_a_node() {
             assert_ends_like(&mut node, source);
         }
     }
+}
+
+#[test]
+fn a_forged_handover_to_the_anchors_committee_does_not_stop_a_node_with_an_older_checkpoint() {
+    let mut network = Network::new();
+    network.register_lattice_keys();
+    network.approve(Change::Suite(Suite::HYBRID), 20);
+    network.grow_to(25);
+    let (genesis, source) = (&network.genesis, &network.node.disk);
+    let [.., past] = forgeries();
+    let own = Settings { checkpoint: Some(checkpoint(source, 13)), ..settings() };
+    let mut node = Node::start(genesis, MemoryChain::new(genesis).with_anchor_of(source), own);
+    node.link_with(source, Height(25), |sent| {
+        matches!(sent.reply, Reply::NextCommittee(_)).then_some(sent)
+    });
+    node.link_with(&past, Height(19), released);
+    while node.now < Duration::from_secs(20) && node.step().unwrap() {}
+    assert_eq!(node.disk.extent().headers, Height::GENESIS);
+    node.link(source);
+    assert_ends_like(&mut node, source);
 }
 
 #[test]
