@@ -135,7 +135,7 @@ impl Simulation {
             && self.agenda.set_aside.is_none()
         {
             self.agenda.set_aside = (self.agenda.motion)
-                .take_if(|it| matches!(it.change, Change::Members(_)) && it.applicant.is_none());
+                .take_if(|it| matches!(&it.change, Change::Members(new) if new.add.is_empty()));
         }
         if self.agenda.motion.is_none()
             && self.agenda.tends_keys
