@@ -14,6 +14,7 @@ use futures_util::{StreamExt, TryStreamExt};
 use hyper::body::Body as _;
 use keyturn_api::limits::{MAX_REQUEST_BYTES, REQUEST_TIMEOUT};
 use keyturn_api::{ApiError, BINARY, ErrorBody, ErrorCode};
+use keyturn_chain::Height;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout_at};
@@ -115,13 +116,38 @@ impl<S: Sync> FromRequestParts<S> for Form {
     }
 }
 
-/// Every route that reads the chain takes one, and so answers 503 until the node has caught up.
+/// A route that takes one answers 503 until the node has caught up.
 impl FromRequestParts<Arc<App>> for Reader {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, app: &Arc<App>) -> Answer<Self> {
         app.require_caught_up()?;
         Ok(app.reader.taking(connection(parts).turn.clone()))
+    }
+}
+
+/// For a route that gives blocks by their heights. A block that the node holds is final, so it is
+/// served even by a node that cannot know whether it has caught up, as after a start in a halt.
+pub struct HeldBlocks {
+    reader: Reader,
+    caught_up: Result<(), ApiError>,
+}
+
+impl HeldBlocks {
+    pub fn up_to(self, last: Height) -> Answer<Reader> {
+        if !self.reader.tip().is_ok_and(|tip| last <= tip) {
+            self.caught_up?;
+        }
+        Ok(self.reader)
+    }
+}
+
+impl FromRequestParts<Arc<App>> for HeldBlocks {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(parts: &mut Parts, app: &Arc<App>) -> Result<Self, Infallible> {
+        let reader = app.reader.taking(connection(parts).turn.clone());
+        Ok(Self { reader, caught_up: app.require_caught_up() })
     }
 }
 

@@ -12,7 +12,7 @@ use keyturn_storage::{ChainReader, Proofs};
 use keyturn_store::ChainStore;
 
 use crate::http::App;
-use crate::http::extract::{Answer, Query, malformed, typed};
+use crate::http::extract::{Answer, HeldBlocks, Query, malformed, typed};
 use crate::reader::{Reader, lacks};
 
 /// Small items are read until they fill this, so that each does not cost a turn and a write.
@@ -40,10 +40,10 @@ pub async fn runs(Query(span): Query<Span>, State(app): State<Arc<App>>, reader:
 pub async fn certificates(
     Query(span): Query<Span>,
     State(app): State<Arc<App>>,
-    reader: Reader,
+    blocks: HeldBlocks,
 ) -> Answer {
     let read: Read = |store, height| Ok(store.certificate(Height(height))?.as_ref().map(encode));
-    by_height(app, reader, span, "own certificate", read).await
+    by_height(app, blocks, span, "own certificate", read).await
 }
 
 /// Each block's body.
@@ -53,9 +53,9 @@ pub async fn certificates(
 pub async fn bodies(
     Query(span): Query<Span>,
     State(app): State<Arc<App>>,
-    reader: Reader,
+    blocks: HeldBlocks,
 ) -> Answer {
-    by_height(app, reader, span, "body", |store, height| store.body_bytes(Height(height))).await
+    by_height(app, blocks, span, "body", |store, height| store.body_bytes(Height(height))).await
 }
 
 /// The parts of the snapshot at height 0, which holds the first accounts.
@@ -69,8 +69,14 @@ pub async fn genesis_snapshot(State(app): State<Arc<App>>, reader: Reader) -> An
     stream_of(app, reader, Span { from: 0, to: u32::MAX.into() }, read, missing).await
 }
 
-async fn by_height(app: Arc<App>, reader: Reader, span: Span, what: &str, read: Read) -> Answer {
-    let first = Height(span.from);
+async fn by_height(
+    app: Arc<App>,
+    blocks: HeldBlocks,
+    span: Span,
+    what: &str,
+    read: Read,
+) -> Answer {
+    let (reader, first) = (blocks.up_to(Height(span.to))?, Height(span.from));
     reader.require_committed(what, first)?;
     let span = clip(span, reader.tip()?.0)?;
     stream_of(app, reader, span, read, lacks(what, first)).await

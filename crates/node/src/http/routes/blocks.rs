@@ -15,7 +15,7 @@ use keyturn_storage::Proofs;
 use keyturn_store::ChainStore;
 
 use crate::http::App;
-use crate::http::extract::{Answer, Form, Path, Query, malformed, typed};
+use crate::http::extract::{Answer, Form, HeldBlocks, Path, Query, malformed, typed};
 use crate::reader::{Reader, lacks};
 
 /// A committed block.
@@ -56,8 +56,9 @@ pub async fn evidence(
     Path(height): Path<Height>,
     State(app): State<Arc<App>>,
     form: Form,
-    reader: Reader,
+    blocks: HeldBlocks,
 ) -> Answer {
+    let reader = blocks.up_to(height)?;
     app.await_block(height).await;
     let bytes = reader.evidence(height).await?;
     if form == Form::Binary {
