@@ -10,8 +10,8 @@ use std::time::Duration;
 use super::Limits;
 
 /// How many times its estimated cost a flush is given to travel and be verified, since it shares
-/// the core with its own messages, with votes and with clients.
-const HEADROOM: f64 = 8.0;
+/// the core with its own messages and with clients.
+const HEADROOM: f64 = 3.0;
 /// The first flush is at least this long before the cut, so that one which fails can be repeated.
 const LEAST_FIRST_LEAD: Duration = Duration::from_millis(60);
 /// Release 0.1 holds eight batches of a lane, and may be a block behind.

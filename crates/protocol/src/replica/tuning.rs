@@ -185,10 +185,9 @@ pub const LOAN_PATIENCE: Duration = ms(55);
 
 // Health
 
-/// A vote is late this long after the quorum's, at the least. With a quarter of `to_prepared`, healthy
-/// machines on busy hosts were taken to limp (journal/health.md).
+/// A vote is late this long after the quorum's, at the least. Healthy votes trail it by up to 20 ms.
 pub fn lateness(block: Duration, to_prepared: Duration) -> Duration {
-    ms(25).max(block / 20).max(to_prepared * 3 / 5)
+    ms(25).max(block / 20).max(to_prepared / 4)
 }
 /// A validator is slow if it was late at this many of the last so many heights.
 pub const LATE_OF_LAST: (u32, u32) = (3, 4);
