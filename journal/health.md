@@ -33,6 +33,19 @@ The stories are in `crates/lab/tests/sim/health.rs`. Today's figures are in [Per
 - **Distrusting limping lanes in small committees** cost more than it gained. In the story of lying lanes, 24 of 1,800 transfers were late before, 37
   with it, and 28 without. Below 32 validators a limping one keeps its lane.
 
+## How late is late
+
+A vote is late once it trails the quorum's by a part of the time that preparing takes. With a quarter, healthy machines on busy hosts are now and
+then taken to limp. More patience ends that, and makes a real fault hurt for longer. On 150 machines, one or two runs a row:
+
+| Part | Leaders skipped for nothing | Calm p99, ms | Worst second's p99 as thin links begin, ms | Ten seconds later, ms |
+|---|---|---|---|---|
+| **A quarter** | 6 to 14 in 100 | 882 to 913 | 2,007 | 1,042 to 1,093 |
+| Two fifths | None | 869 to 886 | 3,441 | 942 to 1,028 |
+| Three fifths | None | 835 to 880 | 4,364 | 939 to 1,086 |
+
+The last two rows also flushed earlier. Up to 40 ms of the calm wait was not worth two seconds more at each fault.
+
 ## What is left
 
 - The first seconds of a fault are as bad as before. It takes three late votes, the complaints and two blocks of notice.

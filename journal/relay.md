@@ -4,7 +4,8 @@
 processor, and a message cost the machine more than the signatures in it. 300 validators made 1.7 blocks a second.
 
 All figures below are from `keyturn-lab predict`, one run each: hybrid votes, one core a machine, four regions, 3,000
-transfers/s. The relay has not been measured on separate machines here.
+transfers/s. Two designs were not compared on separate machines. With relays, 500 one-core machines whose hosts withheld a median of
+18% of the core made 0.9 classical blocks a second at 3,000 transfers/s, and even nearly empty blocks took 330 to 600 ms.
 
 ## Options
 
