@@ -24,6 +24,8 @@ use super::{Group, Simulation};
 
 /// How long a client waits at one node before it tries another.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// An attempt that is valid for fewer blocks may expire at an honest node, under faulty leaders.
+const FAIR_BLOCKS: u64 = 5;
 /// The answered payments that may still turn up in a bulk.
 const REMEMBERED: usize = 16;
 
@@ -51,6 +53,8 @@ struct Payment {
     attempts: u32,
     retry_at: Duration,
     has_tried_honest_node: bool,
+    /// Whether an honest node has had it singly, with [`FAIR_BLOCKS`] to go.
+    had_fair_chance: bool,
     /// Whether the rules may drop it, so that nothing is promised for it.
     is_doomed: bool,
 }
@@ -108,6 +112,7 @@ impl Simulation {
             retry_at: self.now + PATIENCE,
             attempts: 0,
             has_tried_honest_node: false,
+            had_fair_chance: false,
         }
     }
 
@@ -135,7 +140,7 @@ impl Simulation {
         let outcome = self.judge.books.outcome_of(&payment.order.reference);
         payment.is_doomed |= self.is_frozen(&payment.order.sender);
         if self.judge.height() >= last_chance {
-            let is_lost = outcome.is_none() && !payment.is_doomed;
+            let is_lost = outcome.is_none() && payment.had_fair_chance && !payment.is_doomed;
             self.clients.expired.extend(is_lost.then_some(payment.first_signed));
             return false;
         }
@@ -156,6 +161,8 @@ impl Simulation {
         let order = self.draw_bulk(payment).unwrap_or_else(|| payment.order.clone());
         let (is_single, is_honest) = (order == payment.order, self.machines[machine].is_honest());
         payment.has_tried_honest_node |= is_honest && is_single;
+        let has_time = order.last_valid >= self.judge.height() + FAIR_BLOCKS;
+        payment.had_fair_chance |= is_honest && is_single && has_time;
         let transfer = self.sign_order(payment.owner, order);
         // A node that has the outcome would not offer a repeat, but a stale or lying one does.
         let is_old_kind = transfer.order.action.is_usable_in(ProtocolVersion::FIRST);
