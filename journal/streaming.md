@@ -42,7 +42,7 @@ looked like the cause. Three settings then ran on the same machines, with classi
 
 **The guess was wrong**: going ahead did not move the point of saturation, so it was left out. It is one condition on `must_wait` in
 `replica/batch_timer.rs`. The third row's calm gain is mostly the patience (859 ms alone, and 879 for the headroom alone), and
-[that has a price](health.md#how-late-is-late). So the first row stands. The third is commit `COMMIT`, without going ahead.
+[that has a price](health.md#how-late-is-late). So the first row stands. The third is commit `b01eb66`, without going ahead.
 
 The node itself takes only about 120 ms of processor time a block over those runs. A machine also sends and receives 5 MB a block at 3,000/s through
 a tunnel on the same core, and its host withheld up to a fifth of that core. That the machine is full is an inference: the next step is
