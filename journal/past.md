@@ -41,6 +41,10 @@ skipped them; it now asks for no headers while handovers are coming. That run's 
 its transfers unanswered, about as many as fell due while its own client followed the 3,000 handovers.
 The load now starts at a checkpoint. Neither change was measured at that size.
 
+The full 315 million blocks with 3,000 changes then ran with eight threads a node and the files in memory. A new node followed after 25 s, and
+a wiped one had checked everything after 266 s, or 1.2 million headers a second. From the small runs, on a far busier machine and with no link-time
+optimisation, 620 s had been expected.
+
 **Forks.** Headers that do not fit prove nothing, since a sender can make up any. So the node asks that
 peer for the open epoch under a certificate, three ways at once, and stops only on one that its newest
 committee signed.
