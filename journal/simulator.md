@@ -63,11 +63,12 @@ with a status of "catching up". A node that sees a third of the weight far ahead
 
 ## A hundred thousand seeds with the forger
 
-Seeds 1,000,000 to 1,100,049 ran on `86e12ae`, and six failed. None was a fork, a loss or a wrong answer.
+Seeds 1,000,000 to 1,100,049 ran on `86e12ae`, and seven failed. None was a fork, a loss or a wrong answer.
 
 - In three a payment expired in the calm, because the simulated client had sent each retry to a liar or in a bulk that was about to expire.
   `f39678e` excuses those. That is a weaker check: a client that retries at honest nodes would keep the old one.
 - In 1071132, 1075801 and 1081523 a wiped node recorded a skip at height 1 that it had never signed. These are **not fixed**. The trace of 1075801 shows why. The
   node's headers had reached the hybrid era, but its open height was still under the classical committee, so the forger's vote verified. A forger cannot
   fake a quorum of answers that way, since an answer counts only from its signer's own link, and links go by the newest committee.
+  Seed 1075579 looks the same: 7 ms after an answer, a node that was behind recorded a skip beside its own commit, at a height of the classical era.
   The fix is to take no answer while a newer committee is known. It needs care where the block of that handover must be decided again.

@@ -42,3 +42,14 @@ way. With 199 ms that makes about 840 ms, and the measured p99 of a calm stretch
   were blamed. The binaries had been built without link-time optimization.
 - With 407 messages a block cut to 151, the node's own processor time in the classical era did not move (58.5 and 58.4 ms).
   Most of a message's cost lies outside the process. So the goal of 0.6 of the processor time was not to be had this way.
+
+## A wave's return
+
+The calm figures misled. With waves, `86e12ae` had a p99 of 1,301 ms, where release 0.1 had 1,165 on the same machines two hours earlier. Each run is
+one seed. Most ten-second windows were at 860 to 960 ms. The worst, 1.4 to 2.7 s, were the returns of waves in the hybrid and lattice eras.
+
+For about five seconds after 44 validators start, the others take 100 to 210 ms from their prepare to their commit, in place of 60, and some batches arrive
+400 ms late. A returning node needs 3 to 4 s to load its snapshot, and votes after a median of 7 to 10 s, against 5 to 7 before.
+
+The cause has not been found. The suspects are all new: a returning node dials every peer at once, each link proves one more lattice key and
+carries announced addresses, and a start applies increments. The mistake was to tune on calm and limping runs, and to leave the waves on real machines to the end.

@@ -15,6 +15,7 @@ fn the_demo_settles_through_three_eras_and_cleans_up() {
         story["eras"].as_array().unwrap().iter().map(|era| &era["suite"]).collect();
     assert_eq!(suites, ["ed25519", "ed25519+ml-dsa-65", "ml-dsa-65"]);
     assert_eq!((&story["lost"], &story["audit"]["ok"]), (&json!(0), &json!(true)));
+    assert_eq!(story["audit"]["eras"].as_array().unwrap().len(), suites.len());
     for (index, era) in story["eras"].as_array().unwrap().iter().enumerate() {
         let audited = &story["audit"]["eras"][index];
         assert_eq!(
