@@ -22,10 +22,10 @@ The simulator thus promised little for small transfers. On 150 machines the whol
 
 | | Release 0.1 | Streaming and pooling |
 |---|---|---|
-| Calm, 3,000/s | 865 to 970 | 851 to 913 |
+| Calm, 3,000/s | 865 to 970 | 851 to 941 |
 | 10,000/s | 1,474 | 1,056 |
 | 15,000/s | 1,907 | 1,496 to 2,092 |
-| Lattice accounts, 1,500/s | 1,500 to 1,600 | 1,172 to 1,791 |
+| Lattice accounts, 1,500/s | 1,500 to 1,600 | 1,172 to 1,341 |
 | Lattice accounts, 3,000/s | 4,700 to 8,000 | Saturated: about a tenth of the run's transfers gave up after 2 s of "busy" |
 
 ## Lattice accounts at 3,000/s
