@@ -8,6 +8,7 @@ mod reload;
 mod remote_keys;
 mod serve;
 mod timeline;
+mod usage;
 mod watch;
 mod workers;
 
@@ -123,6 +124,10 @@ pub fn run(home: &Home) -> Result<()> {
         api = %config.api,
         "starting"
     );
+    if usage::is_wanted() {
+        let node = handle.clone();
+        process::spawn("usage", Priority::Normal, &inbox, move |_| usage::run(&node))?;
+    }
     process::spawn("api", Priority::Normal, &inbox, |_| http::serve(handle, api, admin))?;
     let (timed, lagging) =
         (DiskProbe::new(&home.data_dir()).context("cannot write to the disk")?, view.subscribe());
