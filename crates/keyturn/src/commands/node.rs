@@ -4,6 +4,7 @@ use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 use std::time::Duration;
 
+use keyturn_api::Status;
 use keyturn_client::Node;
 use keyturn_node::{Home, HomeError, Standing};
 use serde_json::json;
@@ -11,7 +12,7 @@ use tracing_subscriber::EnvFilter;
 
 use super::block_on;
 use crate::failure::{BAD_INPUT, Result, USAGE, WithCode, failure};
-use crate::output::Report;
+use crate::output::{Report, progress};
 use crate::timeout::Timeout;
 
 #[derive(Debug, clap::Args)]
@@ -93,27 +94,36 @@ impl Resume {
                 format!("no node runs in {}", home.dir().display()),
             ));
         }
-        let resumed = async {
-            let node = Node::new(&url)?;
-            let is_held = |reason: &Option<String>| *reason == Some(Standing::HeldBack.to_string());
-            let mut status = node.status().await?;
-            if let Some(reason) = status.reason.as_ref().filter(|_| !is_held(&status.reason)) {
-                return Err(failure(
-                    "refused",
-                    format!("the node is not held back; it is {reason:?}"),
-                ));
-            }
-            if !status.voting {
-                home.request_resume()?;
-            }
-            while is_held(&status.reason) {
-                tokio::time::sleep(Duration::from_millis(100)).await;
-                status = node.status().await?;
-            }
-            Ok(status)
-        };
-        let status = block_on(self.timeout.wait_for("the node to resume", resumed))?;
-        let text = format!("The node is {}", status.reason.as_deref().unwrap_or("voting"));
-        Ok(Report::new(&status, text))
+        let node = Node::new(&url)?;
+        let status = block_on(self.timeout.wait_for("the node to vote", resume(&home, &node)))?;
+        Ok(Report::new(&status, "The node is voting"))
     }
+}
+
+/// Once enough operators have resumed their nodes, the chain moves and the rest start to vote by
+/// themselves. So this waits for a node that is on its way, but decides nothing for it.
+async fn resume(home: &Home, node: &Node) -> Result<Status> {
+    let is_held = |reason: &str| reason == Standing::HeldBack.to_string();
+    let is_on_its_way = |reason: &str| {
+        ["catching up", "restarted", "slow disk"].iter().any(|start| reason.starts_with(start))
+    };
+    let mut status = node.status().await?;
+    let was_held = status.reason.as_deref().is_some_and(is_held);
+    if was_held {
+        home.request_resume()?;
+    } else if let Some(reason) = status.reason.as_deref().filter(|it| is_on_its_way(it)) {
+        progress(format_args!("The node is not held back but {reason:?}. Waiting until it votes"));
+    }
+    while let Some(reason) = status.reason.as_deref() {
+        if is_held(reason) && !was_held {
+            let cause = "the node has only now been held back; to resume it, run this again";
+            return Err(failure("refused", cause));
+        }
+        if !is_held(reason) && !is_on_its_way(reason) {
+            return Err(failure("refused", format!("the node is not held back; it is {reason:?}")));
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        status = node.status().await?;
+    }
+    Ok(status)
 }

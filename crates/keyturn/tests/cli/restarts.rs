@@ -1,8 +1,9 @@
 //! Validators that come back with every kind of disk, while transfers flow.
 
 use std::fs;
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
+use std::process::Stdio;
 use std::thread;
 
 use keyturn::commands::block_on;
@@ -10,6 +11,7 @@ use keyturn::load::{Load, Monitor, Plan};
 use keyturn::localnet::Localnet;
 use keyturn::operator::Terms;
 use keyturn_crypto::Suite;
+use serde_json::Value;
 
 use crate::support::{Sandbox, height, quick, reason, start_until_voting, until, wait_blocks};
 
@@ -127,7 +129,11 @@ fn two_of_four_with_empty_disks_are_held_back_until_an_operator_resumes_them() {
         sandbox.fails("not_running", "resume --home net/node2");
         [2, 3].iter().for_each(|&index| fs::remove_dir_all(net.home(index).data_dir()).unwrap());
         // With validator 1 down, every quorum of answers has both lost records in it.
-        net.start(&[2, 3]).unwrap();
+        net.start(&[2]).unwrap();
+        // A decision that is given too early must not count.
+        let too_early = resume_while_catching_up(sandbox, net, 2);
+        net.start(&[3]).unwrap();
+        assert_eq!(too_early()["error"]["code"], "refused");
         let is_held = |index| reason(net, index).is_some_and(|it| it.starts_with("held back"));
         until("both are held back", || is_held(2) && is_held(3));
         assert_eq!(sandbox.ok("resume --home net/node2")["voting"], true);
@@ -135,4 +141,31 @@ fn two_of_four_with_empty_disks_are_held_back_until_an_operator_resumes_them() {
         assert_eq!(sandbox.ok("resume --home net/node3")["voting"], true);
         wait_blocks(net, 0, 3);
     });
+}
+
+#[test]
+fn resuming_a_node_that_turns_out_to_need_no_decision_succeeds() {
+    survives(|sandbox, net| {
+        net.kill(&[3]).unwrap();
+        net.pause(&[0, 1, 2]).unwrap();
+        net.start(&[3]).unwrap();
+        let needless = resume_while_catching_up(sandbox, net, 3);
+        net.resume(&[0, 1, 2]).unwrap();
+        assert_eq!(needless()["voting"], true);
+    });
+}
+
+/// Starts `keyturn resume` for a node that cannot hear a quorum yet. The closure awaits its result.
+fn resume_while_catching_up(
+    sandbox: &Sandbox,
+    net: &Localnet,
+    index: usize,
+) -> impl FnOnce() -> Value + use<> {
+    until("it answers", || reason(net, index).is_some_and(|it| it == "catching up"));
+    let mut command = sandbox.keyturn(&format!("resume --home net/node{index}"));
+    let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut line = String::new();
+    BufReader::new(child.stderr.as_mut().unwrap()).read_line(&mut line).unwrap();
+    assert!(line.contains("Waiting until it votes"), "{line}");
+    || serde_json::from_slice(&child.wait_with_output().unwrap().stdout).unwrap()
 }
