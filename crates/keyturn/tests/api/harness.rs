@@ -11,8 +11,9 @@ use keyturn_chain::{
 use keyturn_client::{Frames, Node};
 use reqwest::{Client, RequestBuilder};
 use serde_json::{Value, json};
-use tempfile::TempDir;
 use tokio::sync::OnceCell;
+
+use crate::scratch::Scratch;
 
 pub const BALANCE: u64 = 1_000_000;
 pub const ACCOUNTS: u64 = 20;
@@ -24,7 +25,7 @@ pub struct Net {
     pub accounts: TestAccounts,
     pub http: Client,
     description: OnceCell<Value>,
-    _dir: TempDir,
+    _dir: Scratch,
 }
 
 #[derive(Debug)]
@@ -77,7 +78,7 @@ pub async fn receipts(mut frames: Frames<Progress>, sent: &[Transfer]) -> Vec<Re
 
 impl Net {
     pub fn stopped(init: &Init) -> Self {
-        let dir = TempDir::new().unwrap();
+        let dir = Scratch::new();
         let localnet = Localnet::init(dir.path(), init).unwrap();
         Self {
             genesis: localnet.genesis().unwrap(),

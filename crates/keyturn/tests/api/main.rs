@@ -10,6 +10,8 @@ mod lagging;
 mod monitoring;
 mod page;
 mod reading;
+#[path = "../shared/scratch.rs"]
+mod scratch;
 mod sickness;
 mod signatures;
 mod statements;

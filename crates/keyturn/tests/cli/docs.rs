@@ -4,6 +4,7 @@ use std::path::Path;
 
 use keyturn::localnet::free_ports;
 
+use crate::scratch::end_of;
 use crate::support::Sandbox;
 
 /// Runs the `sh` blocks of `docs/PAGE` as one script in an empty directory, which it returns with
@@ -15,7 +16,7 @@ pub fn run_page(page: &str) -> (Sandbox, String) {
     let (script, sandbox) =
         (with_free_ports(&blocks.collect::<Vec<_>>().join("\n")), Sandbox::new());
     // Files, not pipes: a node that the script starts would hold a pipe open.
-    let [out, log] = ["script.out", "script.log"].map(|name| sandbox.path(name));
+    let [out, log] = ["script.out", "script.err"].map(|name| sandbox.path(name));
     let [stdout, stderr] = [&out, &log].map(|path| std::fs::File::create(path).unwrap());
     // A page may poll for something, which must not go on for ever if it never comes.
     let mut bash = sandbox.command("timeout");
@@ -23,7 +24,9 @@ pub fn run_page(page: &str) -> (Sandbox, String) {
     let status =
         bash.args(["-euxo", "pipefail", "-c", &script]).stdout(stdout).stderr(stderr).status();
     let [out, log] = [out, log].map(|path| std::fs::read_to_string(path).unwrap());
-    assert!(status.unwrap().success(), "{page} failed:\n{out}\n{log}");
+    // The cause comes first, since a long report may be cut short.
+    let status = status.unwrap();
+    assert!(status.success(), "{page} ended with {status}:\n{}\n{}", end_of(&log), end_of(&out));
     (sandbox, out)
 }
 

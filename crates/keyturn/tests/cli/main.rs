@@ -29,6 +29,8 @@ mod proxied;
 mod relay;
 mod restarts;
 mod schedule;
+#[path = "../shared/scratch.rs"]
+mod scratch;
 mod signer;
 mod support;
 #[cfg(feature = "protocol-2")]

@@ -10,14 +10,15 @@ use keyturn::localnet::{Init, Localnet, Process};
 use keyturn_node::Home;
 use rustix::process::Signal;
 use serde_json::Value;
-use tempfile::TempDir;
+
+use crate::scratch::Scratch;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_keyturn");
 /// Generous, since tests share a slow machine. No test that passes waits this long.
 pub const DEADLINE: Duration = Duration::from_secs(180);
 
 /// A temporary directory. Every node whose home is inside is killed when it is dropped.
-pub struct Sandbox(TempDir);
+pub struct Sandbox(Scratch);
 
 /// A small network with quick blocks and short epochs.
 pub fn quick(validators: usize) -> Init {
@@ -32,7 +33,7 @@ pub fn quick(validators: usize) -> Init {
 
 impl Sandbox {
     pub fn new() -> Self {
-        Self(TempDir::new().unwrap())
+        Self(Scratch::new())
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -66,7 +67,7 @@ impl Sandbox {
         let (binaries, path) =
             (Path::new(BINARY).parent().unwrap(), std::env::var("PATH").unwrap());
         command.env("XDG_STATE_HOME", self.path("state-home"));
-        command.current_dir(&self.0).env("PATH", format!("{}:{path}", binaries.display()));
+        command.current_dir(self.0.path()).env("PATH", format!("{}:{path}", binaries.display()));
         command
     }
 
