@@ -1,12 +1,14 @@
 //! Follows the changes of committee ahead of the stored chain, as a light client would, to a proven
 //! tip. If that is far, the chain skips there.
 //!
+//! A liar may be alone in holding the proven tip, but a quorum holds the tip's parent. So nothing that
+//! is fetched here depends on the tip itself, unless the node is required to have that very block.
+//!
 //! Nothing of this is stored. A handover's seal may be forged with old keys and still lead to a true
 //! committee, so only the hashes of the headers around it can show that it is the true one.
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use keyturn_chain::{
     Certificate, Checkpoint, Committee, Evidence, Handover, Header, Height, History, Rejection,
@@ -26,8 +28,6 @@ const FAR_EPOCHS: u64 = 4;
 const WINDOW: u64 = 16;
 /// Seals of this many signers are worth checking on other threads.
 const PARALLEL_SIGNERS: usize = 32;
-/// For how long a chain that is cut off waits on a tip that some peers lack, and then shuns it.
-const TIP_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 pub(super) struct Trail {
@@ -38,12 +38,10 @@ pub(super) struct Trail {
     proven: Option<Header>,
     /// Whether a reply has stopped short of its sender's tip, and none has reached one since.
     has_more: bool,
-    /// Whether a peer has shown that it holds the proven header.
+    /// Whether a peer has shown that it holds the proven header, or its parent if that is enough.
     is_confirmed: bool,
-    /// When to give up a tip that some peers lack.
-    gives_up_at: Option<Duration>,
-    /// The height of a tip that was given up, and until when none so high is taken.
-    shunned: Option<(Height, Duration)>,
+    /// The header that names the committee before the newest.
+    earlier_naming: Option<Header>,
     handovers: Queue<Handover>,
 }
 
@@ -67,8 +65,7 @@ impl Trail {
             proven,
             has_more: false,
             is_confirmed: false,
-            gives_up_at: None,
-            shunned: None,
+            earlier_naming: None,
             handovers: Queue::default(),
         })
     }
@@ -81,9 +78,23 @@ impl Trail {
         self.proven.as_ref().map_or(Height::GENESIS, |header| header.height)
     }
 
+    /// The highest block that may be waited for: the proven header's parent, or that header itself
+    /// if it is required.
+    fn dependable(&self, chain: &Chain) -> Option<Checkpoint> {
+        let tip = self.proven.as_ref()?;
+        Some(match chain.required() {
+            Some(required) if required.block.height >= tip.height => Checkpoint::of(tip),
+            _ => Checkpoint { height: tip.height.back(1), hash: tip.parent },
+        })
+    }
+
+    fn dependable_height(&self, chain: &Chain) -> Height {
+        self.dependable(chain).map_or(Height::GENESIS, |block| block.height)
+    }
+
     /// Whether whole epochs are known to be missing.
     pub fn is_far(&self, chain: &Chain) -> bool {
-        chain.epochs().of(self.proven().next()) > chain.open_epoch()
+        chain.epochs().of(self.proven()) > chain.open_epoch()
     }
 
     /// Whether more handovers are known to exist, and are on their way.
@@ -99,12 +110,11 @@ impl Trail {
     pub fn whole_epochs(&self, chain: &Chain) -> Range<u64> {
         let first = chain.first_untouched_epoch();
         let is_wanted = chain.is_usable() && !self.has_more;
-        first..if is_wanted { chain.epochs().of(self.proven().next()).max(first) } else { first }
+        first..if is_wanted { chain.epochs().of(self.proven()).max(first) } else { first }
     }
 
     pub fn plan(&mut self, chain: &Chain, peers: &mut Peers) {
         self.keep_up_with(chain);
-        self.give_up_lone_tip(chain, peers);
         let Some(schedule) = &self.schedule else {
             let height =
                 chain.trusted.checkpoint.expect("only a checkpoint lacks a committee").height;
@@ -115,8 +125,8 @@ impl Trail {
         let numbers = next..next + window * per_reply;
         let wanted = Wanted { numbers, order: Order::Rising, per_reply, window: window as usize };
         self.handovers.ask(peers, self.claim_worth_asking(chain), &wanted);
-        if let Some(Header { height, .. }) = self.target(chain) {
-            ask_once(peers, Ask::EpochStart { height: *height }, *height);
+        if let Some(Checkpoint { height, .. }) = self.target(chain) {
+            ask_once(peers, Ask::EpochStart { height }, height);
         }
     }
 
@@ -128,26 +138,7 @@ impl Trail {
         if !is_on_trail {
             self.schedule = Some(chain.schedule().clone());
             (self.proven, self.has_more, self.handovers) = (None, false, Queue::default());
-        }
-    }
-
-    /// A liar may be alone in holding the proven tip, and withhold where its epoch starts. A chain
-    /// that is cut off then goes back to the newest handover, to take the tip of another peer.
-    fn give_up_lone_tip(&mut self, chain: &Chain, peers: &mut Peers) {
-        let (now, tip) = (peers.now(), self.proven());
-        self.shunned.take_if(|(_, until)| *until <= now);
-        let naming = self.schedule.as_deref().and_then(Schedule::naming_header);
-        let enough = chain.required().map_or(chain.height(), |required| required.block.height);
-        let is_lone = chain.is_cut_off()
-            && self.proven.as_ref() != naming
-            && peers.sources().any(|(_, source)| (enough..tip).contains(&source.claim));
-        self.gives_up_at = is_lone.then(|| self.gives_up_at.unwrap_or(now + TIP_PATIENCE));
-        if self.gives_up_at.take_if(|at| *at <= now).is_some() {
-            (self.proven, self.is_confirmed) = (naming.cloned(), false);
-            self.shunned = Some((tip, now + TIP_PATIENCE));
-        }
-        if let Some(at) = self.gives_up_at {
-            peers.wake_by(at);
+            self.earlier_naming = None;
         }
     }
 
@@ -160,20 +151,23 @@ impl Trail {
         match chain.required().filter(|_| chain.is_cut_off()).map(|required| required.block.height)
         {
             Some(required) if is_unconfirmed(required) => required,
-            _ if self.has_more => self.proven(),
+            _ if self.has_more => self.dependable_height(chain),
             _ => chain.height().max(self.proven()) + FAR_EPOCHS * chain.epochs().0,
         }
     }
 
-    /// The header to whose epoch the chain should skip, if it should.
-    fn target(&self, chain: &Chain) -> Option<&Header> {
-        let header = self.proven.as_ref().filter(|_| !self.has_more)?;
+    /// The block to whose epoch the chain should skip, if it should. The tip is only a second
+    /// choice, for a chain that has another way on.
+    fn target(&self, chain: &Chain) -> Option<Checkpoint> {
+        let tip = self.proven.as_ref().filter(|_| !self.has_more)?;
         // The start of the open epoch is worth having only for a chain that lacks its tree of epochs.
         let lowest = chain.open_epoch() + u64::from(!chain.is_cut_off());
-        let is_ahead = chain.epochs().of(header.height) >= lowest;
-        let is_due = chain.is_cut_off() || header.height.since(chain.height()) >= self.skip_blocks;
-        let is_trusted = chain.required().is_none_or(|it| it.block.height <= header.height);
-        (is_ahead && is_due && is_trusted).then_some(header)
+        let is_worth_it = |Checkpoint { height, .. }: &Checkpoint| {
+            let is_ahead = chain.epochs().of(*height) >= lowest;
+            let is_due = chain.is_cut_off() || height.since(chain.height()) >= self.skip_blocks;
+            is_ahead && is_due && chain.required().is_none_or(|it| it.block.height <= *height)
+        };
+        [self.dependable(chain)?, Checkpoint::of(tip)].into_iter().find(is_worth_it)
     }
 
     /// Takes the answer to [`Ask::NextCommittee`].
@@ -232,13 +226,12 @@ impl Trail {
 
     fn on_tip(&mut self, chain: &Chain, tip: Header, seal: &Certificate) -> Result<(), Failure> {
         self.has_more = false;
-        let is_wanted =
-            tip.height > self.proven() && self.shunned.is_none_or(|(from, _)| tip.height < from);
-        if let Some(schedule) = self.schedule().filter(|_| is_wanted) {
+        if let Some(schedule) = self.schedule().filter(|_| tip.height > self.proven()) {
             chain.refuse_if_excluded(Checkpoint::of(&tip))?;
             self.proven = Some(schedule.verify_commit(&tip, seal)?.into_inner());
         }
-        self.is_confirmed |= self.proven.as_ref() == Some(&tip);
+        self.is_confirmed |= self.proven.as_ref() == Some(&tip)
+            || self.dependable(chain) == Some(Checkpoint::of(&tip));
         Ok(())
     }
 
@@ -298,7 +291,9 @@ impl Trail {
             chain.require_known(&header, committee)?;
         }
         let schedule = self.schedule.as_mut().expect("a handover follows a schedule");
+        let earlier_naming = schedule.naming_header().cloned();
         Arc::make_mut(schedule).append(&header, committee)?;
+        self.earlier_naming = earlier_naming;
         if header.height > self.proven() {
             self.proven = Some(header.into_inner());
         }
@@ -321,7 +316,7 @@ impl Trail {
         proof: EpochStartProof,
     ) -> Result<Worth, Failure> {
         let EpochStartProof { last, ancestry, committee } = proof;
-        if self.target(chain) != Some(&ancestry.descendant) {
+        if self.target(chain) != Some(Checkpoint::of(&ancestry.descendant)) {
             return Ok(Worth::Stale);
         }
         let history = Some(History::at_epoch_of(chain.epochs(), &last, &ancestry)?);
@@ -332,19 +327,19 @@ impl Trail {
         Ok(Worth::Useful)
     }
 
-    /// Skips to the newest handover, if the chain must get past a trusted block and no peer has
+    /// Skips to the newest dependable handover, if the chain must get past a trusted block and no peer has
     /// proved where an epoch starts. One of release 0.1 cannot. The node then goes on only once it
     /// has checked the whole past, or a peer has given that proof after all.
     pub fn skip_by_handover(&mut self, chain: &mut Chain) -> Result<(), Stop> {
         let Some((required, schedule)) = chain.required().zip(self.schedule()) else {
             return Ok(());
         };
-        let is_past_it = |last: &&Header| {
-            chain.epochs().is_last(last.height) && last.height >= required.block.height
-        };
-        match schedule.naming_header().filter(is_past_it) {
+        let heights = required.block.height..=self.dependable_height(chain);
+        let is_fit =
+            |last: &&Header| chain.epochs().is_last(last.height) && heights.contains(&last.height);
+        match schedule.naming_header().into_iter().chain(&self.earlier_naming).find(is_fit) {
             Some(last) if self.is_confirmed && chain.is_cut_off() => {
-                let committee = Committee::clone(schedule.newest());
+                let committee = Committee::clone(schedule.committee_at(last.height.next()));
                 self.skip(chain, Landing { last: Checkpoint::of(last), history: None, committee })
             }
             _ => Ok(()),

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use keyturn_chain::control::Change;
 use keyturn_chain::{Checkpoint, Height, decode, encode};
-use keyturn_crypto::Hash;
+use keyturn_crypto::{Hash, Suite};
 use keyturn_protocol::executor::Settings;
 use keyturn_protocol::sync::{Ask, Reply, Request, Response, serve};
 use keyturn_storage::{ChainReader, ChainWriter, MemoryChain, Proofs};
@@ -227,21 +228,64 @@ fn a_node_asks_for_no_headers_while_more_handovers_are_coming() {
     assert_ends_like(&mut node, source);
 }
 
-#[test]
-fn a_liar_that_alone_holds_the_tip_does_not_keep_a_cut_off_node_from_the_chain_of_the_others() {
+type Conduct = fn(Response) -> Option<Response>;
+
+/// The others are one block behind `tip`, and stay there as if they needed the new node to go on.
+/// The liar that alone holds that block answers first, and then withholds what it likes.
+fn catch_up_past_a_lone_holder(tip: u64) {
     let mut network = Network::new();
-    network.grow_to(44);
+    network.register_lattice_keys();
+    network.approve(Change::Suite(Suite::HYBRID), 20);
+    network.grow_to(25);
+    let anchored = network.node.disk.backup();
+    network.grow_to(60);
+    network.approve(Change::Suite(Suite::LATTICE), 80);
+    network.grow_to(tip - 1);
     let honest = network.node.disk.backup();
-    network.grow_to(45);
+    network.grow_to(tip);
+    let liars: [Conduct; 3] = [
+        |sent| {
+            matches!(sent.reply, Reply::NextCommittee(_) | Reply::Handovers { .. }).then_some(sent)
+        },
+        |mut sent| match &mut sent.reply {
+            Reply::NextCommittee(_) => Some(sent),
+            Reply::Handovers { handovers, tip } if !handovers.is_empty() => {
+                *tip = None;
+                Some(sent)
+            }
+            _ => None,
+        },
+        |sent| {
+            let is_served = !matches!(sent.reply, Reply::Next { .. } | Reply::Runs(_));
+            (is_served && !matches!(sent.reply, Reply::Bodies(_) | Reply::Part(_))).then_some(sent)
+        },
+    ];
+    let empty = || MemoryChain::new(&network.genesis);
     let checkpoint = Some(checkpoint(&honest, 25));
-    let disk = MemoryChain::new(&network.genesis);
-    let mut node = Node::start(&network.genesis, disk, Settings { checkpoint, ..eager() });
-    node.link_with(&network.node.disk, Height(45), |sent| {
-        matches!(sent.reply, Reply::NextCommittee(_) | Reply::Handovers { .. }).then_some(sent)
-    });
-    node.run_until(|node| {
-        node.asked.iter().any(|(_, ask)| *ask == Ask::EpochStart { height: Height(45) })
-    });
-    node.link(&honest);
-    assert!(node.catch_up_with(&honest) < Duration::from_secs(15));
+    for liar in liars {
+        let starts: [(_, _, Conduct); 5] = [
+            (empty(), settings(), Some),
+            (empty(), eager(), Some),
+            (empty(), Settings { checkpoint, ..eager() }, Some),
+            (empty().with_anchor_of(&anchored), settings(), Some),
+            (empty().with_anchor_of(&anchored), settings(), released),
+        ];
+        for (disk, settings, conduct) in starts {
+            let mut node = Node::start(&network.genesis, disk, settings);
+            node.link_with(&network.node.disk, Height(tip), liar);
+            node.run_until(|node| node.now > Duration::from_secs(2));
+            node.link_with(&honest, Height(tip - 1), conduct);
+            assert!(node.catch_up_with(&honest) < Duration::from_secs(15));
+        }
+    }
+}
+
+#[test]
+fn a_liar_that_alone_holds_the_tip_does_not_keep_a_node_from_the_chain_of_the_others() {
+    [69, 70, 85].into_iter().for_each(catch_up_past_a_lone_holder);
+}
+
+#[test]
+fn a_liar_that_alone_holds_the_newest_handover_does_not_keep_a_node_from_the_others() {
+    [79, 80].into_iter().for_each(catch_up_past_a_lone_holder);
 }
