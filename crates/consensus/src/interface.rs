@@ -34,6 +34,8 @@ pub struct Proposal {
 pub enum Input {
     /// The chain is on disk up to the height before this one. The schedule holds its committee.
     Open(Height, Arc<Schedule>),
+    /// The node has verified a committee that begins at this height, above the open one.
+    LaterCommittee(Height),
     /// A certificate that this node has built or received.
     Certificate(Certified),
     /// A certificate from this node's own signing record.

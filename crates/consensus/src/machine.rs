@@ -53,6 +53,7 @@ impl Core {
                 self.signer = signer;
                 self.find_keys();
             }
+            (Input::LaterCommittee(first), _) => self.recovery.on_later_committee(first),
             (Input::Stop, _) => self.stopping = true,
             (_, None) => {}
             (Input::Certificate(held), Some(open)) => {
@@ -75,7 +76,7 @@ impl Core {
                 self.recovery.on_stalled(open, &mut self.own, &mut actions);
             }
             (Input::Moving, Some(_)) => self.recovery.on_moving(),
-            (Input::Resume, Some(_)) => self.recovery.on_resume(),
+            (Input::Resume, Some(open)) => self.recovery.on_resume(open),
         }
         if let Some(open) = &self.open {
             self.recovery.conclude(open, &mut self.own, &mut actions);
@@ -220,6 +221,16 @@ impl Core {
     /// Whether this process is past all that an earlier one can have signed.
     pub fn is_settled(&self) -> bool {
         self.recovery.is_settled(self.height())
+    }
+
+    /// Whether a later committee is known than that of the open height, whose keys may so be broken.
+    pub fn is_superseded(&self) -> bool {
+        self.recovery.is_superseded(self.height())
+    }
+
+    /// Whether a quorum is known to hold the open height's block, which only sync can then bring.
+    pub fn is_left_to_sync(&self) -> bool {
+        self.recovery.is_superseded(self.height().next())
     }
 
     /// The question to put to peers.

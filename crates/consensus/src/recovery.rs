@@ -30,10 +30,14 @@ pub struct Recovery {
     /// Whether the chain has stalled since the inquiry's current attempt began.
     stalled: bool,
     resumed: bool,
+    /// Whether it resumed on the word of a superseded committee, which holds for that height alone.
+    resumed_for_handover: bool,
     held_back: bool,
     twin: bool,
     /// The committee under which a voting process of this same validator has answered this one.
     rival_in: Option<Hash>,
+    /// The first height of the newest committee that this node has been told of.
+    newest_committee_from: Height,
     /// Whether more than two thirds of the weight has vouched for a height that this node holds.
     pub caught_up: bool,
 }
@@ -48,9 +52,11 @@ impl Recovery {
             key_is_silent: false,
             stalled: false,
             resumed: false,
+            resumed_for_handover: false,
             held_back: false,
             twin: false,
             rival_in: None,
+            newest_committee_from: Height::GENESIS,
             caught_up: false,
         }
     }
@@ -69,6 +75,11 @@ impl Recovery {
     /// Whether this process is past all that an earlier one can have signed.
     pub fn is_settled(&self, open: Height) -> bool {
         self.fresh_from.is_some_and(|from| open >= from) && (self.key_is_silent || self.resumed)
+    }
+
+    /// Rule R8: whether a later committee is known than that of `height`.
+    pub fn is_superseded(&self, height: Height) -> bool {
+        height < self.newest_committee_from
     }
 
     fn silent_from(&self) -> Height {
@@ -95,8 +106,13 @@ impl Recovery {
         voting.map(|report| (report.signer, report.open_height))
     }
 
+    pub fn on_later_committee(&mut self, first: Height) {
+        self.newest_committee_from = self.newest_committee_from.max(first);
+    }
+
     pub fn on_open(&mut self, open: &OpenHeight) {
         self.on_moving();
+        self.resumed &= !std::mem::take(&mut self.resumed_for_handover);
         // A node that is behind may have been answered under keys that are retired by now.
         self.rival_in.take_if(|committee| *committee != open.committee().hash());
         self.reports.retain(|_, report| report.committee == open.committee().hash());
@@ -120,10 +136,15 @@ impl Recovery {
         (self.stalled, self.held_back) = (false, false);
     }
 
-    pub fn on_resume(&mut self) {
+    pub fn on_resume(&mut self, open: &OpenHeight) {
         if self.held_back {
-            (self.resumed, self.stalled, self.held_back) = (true, false, false);
+            self.resume(open);
         }
+    }
+
+    fn resume(&mut self, open: &OpenHeight) {
+        (self.resumed, self.stalled, self.held_back) = (true, false, false);
+        self.resumed_for_handover = self.is_superseded(open.height);
     }
 
     pub fn on_answer(
@@ -138,17 +159,22 @@ impl Recovery {
         let counts = self.inquiry.is_answered_by(&report)
             && report.open_height <= open.height
             && report.committee == open.committee().hash();
-        if !counts {
+        // Rule R8. The block that hands over may have to be decided again, by its own committee.
+        let is_superseded = self.is_superseded(open.height);
+        let is_at_handover = report.open_height.next() == self.newest_committee_from;
+        if !counts || (is_superseded && !is_at_handover) {
             return;
         }
         if Some(report.signer) == self.inquiry.about {
             // Rule R4: the one that was there first goes on.
-            if report.voting && self.standing(open.height) != Standing::Voting {
+            if report.voting && !is_superseded && self.standing(open.height) != Standing::Voting {
                 self.rival_in = Some(report.committee);
             }
             return;
         }
-        shown.into_iter().for_each(|vote| self.on_shown(vote, open, own, actions));
+        if !is_superseded {
+            shown.into_iter().for_each(|vote| self.on_shown(vote, open, own, actions));
+        }
         let age = |report: &Report| (report.inquiry.attempt, report.open_height);
         if self.reports.get(&report.signer).is_none_or(|held| age(held) <= age(&report)) {
             self.reports.insert(report.signer, report);
@@ -186,6 +212,10 @@ impl Recovery {
 
     /// Draws the conclusions from the reports so far.
     pub fn conclude(&mut self, open: &OpenHeight, own: &mut OwnVotes, actions: &mut Vec<Action>) {
+        if self.is_superseded(open.height) {
+            // Rule R8: nothing that outlasts this height may rest on such a committee's word.
+            return self.resume_in_stall(open, own.is_lost());
+        }
         if !self.is_settled(open.height) {
             self.fresh_from = self.fresh_from.or_else(|| self.unreached_height(open, None));
             self.caught_up |= self.fresh_from.is_some();
@@ -232,7 +262,10 @@ impl Recovery {
             // Answers from before the stall count too: the first quorum may leave out the lost.
             let lost = weigh(&|report| report.record_lost);
             self.held_back = is_lost && !lost.is_under_a_third_of(committee.total_weight());
-            (self.resumed, self.stalled, self.caught_up) = (!self.held_back, self.held_back, true);
+            self.caught_up |= !self.is_superseded(open.height);
+            if !self.held_back {
+                self.resume(open);
+            }
         }
     }
 }

@@ -71,6 +71,8 @@ pub enum Done {
     },
     /// The chain is durable up to a new tip, by [`Task::Commit`] or by sync. It may skip heights.
     Advanced(Arc<Tip>),
+    /// Sync has stored a committee that begins at this height, beyond the one after the tip.
+    LaterCommittee(Height),
     /// A control message that the node signed by itself, for its lane.
     Offer(Control),
     /// This batch is full of forgeries, or of more control messages than any block takes.

@@ -9,7 +9,9 @@ use curve25519_dalek::{EdwardsPoint, Scalar};
 use keyturn_chain::{Height, Statement, ValidatorId, Vote};
 use keyturn_crypto::{Domain, Hash, Scheme, SecretKey, Signable, Signer, Suite, signed_bytes};
 use keyturn_lab::sim::{Kind, Rule, Schemes, Setup, Simulation};
+use keyturn_protocol::sync::{Reply, Response};
 use keyturn_protocol::{Answer, Consensus, Inquiry, Message, Report, Standing};
+use keyturn_storage::ChainReader;
 use sha2::{Digest, Sha512};
 
 use crate::{ALL, is_commit, running, running_with, seconds, skip, tap, vote_in};
@@ -164,5 +166,76 @@ fn a_far_off_vote_under_a_retired_key_does_not_silence_a_restored_validator() {
     network.run_until(network.height() + 3);
     network.kill(1);
     network.run_until(network.height() + 5);
+    network.audit();
+}
+
+/// Whether `message` carries a block's body or a snapshot beyond those of genesis.
+fn moves_state(message: &Message) -> bool {
+    let Message::Response(Response { reply, .. }) = message else { return false };
+    match reply {
+        Reply::Next { pieces, .. } | Reply::Bodies(pieces) => !pieces.is_empty(),
+        other => matches!(other, Reply::Part(_)),
+    }
+}
+
+#[test]
+fn a_node_that_knows_a_later_committee_takes_no_vote_that_is_shown_under_its_own() {
+    let mut network = running(3, 7);
+    let (own, liars) =
+        (network.secret_of(3, Scheme::ED25519), network.secret_of(6, Scheme::ED25519));
+    network.kill(3);
+    network.register_keys([0, 1, 2, 4, 5, 6], Scheme::ML_DSA_65);
+    network.schedule(Suite::HYBRID, Height(20));
+    network.run_until(Height(25));
+    network.corrupt(6, []);
+    let forger = Forger::new(&mut network, 6, 6);
+
+    // Its headers reach the hybrid era, while its open height stays in the classical one.
+    let starved = network.impose(Rule::lose(ALL, 3).only(moves_state));
+    let sent = tap(&mut network);
+    network.start(3);
+    network.wait_for(|network| network.chain_of(3).extent().headers > Height(20));
+    network.run_for(seconds(5));
+    let open = network.status(3).open_height;
+    assert_eq!(network.suite_at(open), Suite::CLASSICAL);
+
+    let (genesis, committee) = (network.genesis().hash(), network.committee_at(open).hash());
+    let forged = Vote::sign(&genesis, committee, skip(open, 7), ValidatorId(3), &own.into());
+    network.note_forged(&forged);
+    let inquiry = last_inquiry(&sent.borrow(), ValidatorId(3)).unwrap();
+    forger.show(&mut network, (liars.into(), open), inquiry, forged.clone());
+    network.run_for(seconds(2));
+    assert!(!network.record_of(3).contains(&forged.statement) && !network.status(3).record_lost);
+
+    network.lift(starved);
+    network.wait_for(|network| network.status(3).caught_up);
+}
+
+#[test]
+fn a_node_that_holds_only_the_header_of_a_handover_helps_to_decide_its_block_again() {
+    let (mut network, handover) = (running(4, 4), Height(19));
+    network.register_keys(0..4, Scheme::ML_DSA_65);
+    network.schedule(Suite::HYBRID, handover.next());
+    network.wait_for(|network| (0..4).all(|node| network.status(node).open_height == handover));
+
+    // Only node 0 commits it. Node 3 restarts and gets its header, and then node 0 is gone.
+    network.impose(Rule::lose(ALL, 1..4).of_kinds([Kind::Commit, Kind::Certificate]));
+    network.impose(Rule::lose(ALL, 1..3).of_kinds([Kind::Sync]));
+    network.impose(Rule::lose(ALL, 3).only(moves_state));
+    network.run_until(handover);
+    network.chain_of(0).prune_bodies(handover.next());
+    network.kill(3);
+    network.start(3);
+    network.wait_for(|network| network.chain_of(3).extent().headers == handover);
+    network.kill(0);
+    network.heal();
+    network.impose(Rule::lose(3, ALL).of_kinds([Kind::Sync]));
+    network.wait_for(|network| network.status(3).standing == Standing::Voting);
+    assert_eq!(network.status(3).open_height, handover);
+
+    // The word of the superseded committee held for that height alone.
+    network.wait_for(|network| network.status(3).open_height > handover);
+    assert_eq!(network.status(3).standing, Standing::CatchingUp);
+    network.run_until(handover + 5);
     network.audit();
 }

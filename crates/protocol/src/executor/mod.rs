@@ -46,6 +46,8 @@ pub struct Executor {
     reporter: Reporter,
     /// The tip that the replica was last told of.
     announced: Option<Height>,
+    /// The first height of the last committee ahead of the tip that the replica was told of.
+    announced_committee: Height,
     /// The unknown version, and its height, that the operator was last warned of.
     warned: Option<(ProtocolVersion, Height)>,
 }
@@ -67,6 +69,7 @@ impl Executor {
             client: Client::new(genesis, &settings, &chain)?,
             reporter: Reporter::default(),
             announced: None,
+            announced_committee: Height::GENESIS,
             warned: None,
             chain,
             settings,
@@ -179,6 +182,10 @@ impl Executor {
         certificate: Arc<Verified<Certificate>>,
     ) -> Result<(), Stop> {
         let (header, height) = (&block.header, block.header.height);
+        if self.chain.is_overruled(header)? {
+            tracing::warn!(%height, "dropped a block that only an earlier committee has certified");
+            return Ok(());
+        }
         let Some((state, cursor)) = self.applied_state.open(height) else { return Ok(()) };
         let execution = self.executions.take((&state, cursor), block, batches);
         let execution = execution.ok_or(Stop::Diverged(height, Mismatch::Header("hash")))?;
@@ -192,12 +199,23 @@ impl Executor {
             .map(drop)
     }
 
+    /// Tells the replica once the committee of its open height is no longer the newest.
+    fn announce_committee(&mut self, out: &mut dyn FnMut(Output)) {
+        let first = self.chain.schedule().newest().first_height;
+        let open = self.applied_state.height().unwrap_or_default().next();
+        if first > open.max(self.announced_committee) {
+            self.announced_committee = first;
+            out(Output::Done(Done::LaterCommittee(first)));
+        }
+    }
+
     /// Tells of a new tip, once it is durable. `named` are the batches that it has used up.
     fn announce(
         &mut self,
         named: &[crate::BatchRef],
         out: &mut dyn FnMut(Output),
     ) -> Result<(), Stop> {
+        self.announce_committee(out);
         // A start announces nothing until it has replayed what it has on disk.
         let is_starting = self.announced.is_none() && self.applied_state.is_reading_disk();
         if self.applied_state.height() <= self.announced || is_starting {

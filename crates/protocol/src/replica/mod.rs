@@ -287,7 +287,8 @@ impl Replica {
         }
         rounds.act(cx);
         cx.health.act(&cx.peers, lane.is_some(), &mut cx.fx);
-        if !rounds.blocks.is_committing() {
+        // The executor drops a commit that a superseded committee has forged.
+        if !rounds.blocks.is_committing() || cx.core.is_superseded() {
             let takes_part = lane.is_some() && has_caught_up;
             let patience = if takes_part { cx.pacemaker.commit_wait() } else { Duration::ZERO };
             cx.peers.tell_executor(open, patience, &mut cx.fx);
@@ -356,6 +357,7 @@ impl Replica {
         let cx = &mut self.cx;
         match (done, &mut self.rounds) {
             (Done::Advanced(tip), _) => self.advance(tip),
+            (Done::LaterCommittee(first), _) => self.step(CoreInput::LaterCommittee(first)),
             (Done::Carry(bundle), _) => cx.own_lane.carry(bundle, cx.limits),
             // A leader can make up a batch of any lane, so only one that its lane sent counts.
             (Done::WastefulBatch(hash), _) => {

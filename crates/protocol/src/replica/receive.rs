@@ -266,6 +266,9 @@ impl Replica {
 
     pub(super) fn check(&mut self, from: Option<Peer>, item: Unchecked) {
         let Some(rounds) = &mut self.rounds else { return };
+        if from.is_some() && self.cx.core.is_left_to_sync() {
+            return;
+        }
         if from.is_none_or(|peer| self.cx.peers.start_check(peer)) {
             let schedule = rounds.tip.schedule.clone();
             self.cx.fx.ready.checks.push(Check { schedule, from, item });

@@ -7,6 +7,7 @@ use keyturn_chain::{Height, Round, ValidatorId};
 use keyturn_crypto::{Hash, ProtocolVersion, Suite};
 use keyturn_ledger::Bundle;
 use keyturn_protocol::executor::{Executor, Input, Settings, Stop};
+use keyturn_protocol::sync::Reply;
 use keyturn_protocol::{Block, Done, Peer, Task, Verdict};
 use keyturn_storage::ChainReader;
 
@@ -165,6 +166,25 @@ fn a_commit_that_conflicts_with_a_synced_header_stops_the_node() {
 
     let stop = node.handle(vec![Input::Task(fork)]).unwrap_err();
     assert!(matches!(stop, Stop::Conflict(Height(1), _)), "{stop}");
+}
+
+#[test]
+fn a_commit_of_a_superseded_committee_against_a_synced_header_stops_nothing() {
+    let mut network = Network::new();
+    let mut node = twin(&network, settings());
+    let other = network.batch(Vec::new(), 1);
+    let forged = network.decide(other);
+    network.migrate();
+    let source = &network.node.disk;
+    node.link_with(source, network.height(), |sent| {
+        matches!(sent.reply, Reply::Next { .. } | Reply::Handovers { .. }).then_some(sent)
+    });
+    node.run_until(|node| node.disk.extent().headers == network.height());
+
+    node.perform(forged);
+    assert_eq!(node.height(), Some(Height::GENESIS));
+    node.link(source);
+    node.catch_up_with(source);
 }
 
 #[test]

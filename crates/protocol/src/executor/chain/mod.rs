@@ -109,6 +109,14 @@ impl Chain {
         Ok(self.storage.append_handover(&Handover { header, seal: seal.clone(), committee })?)
     }
 
+    /// Whether the chain has another block at the height of `header`, and a later committee. Then a
+    /// certificate of `header` is no conflict: the keys of its committee may be in a forger's hands.
+    pub fn is_overruled(&self, header: &Header) -> io::Result<bool> {
+        let is_past =
+            header.height < self.schedule.newest().first_height && header.height <= self.height;
+        Ok(is_past && self.storage.header(header.height)?.as_ref() != Some(header))
+    }
+
     /// Stores a header that consensus has committed. Sync may have stored it already.
     pub fn commit(
         &mut self,
