@@ -65,10 +65,24 @@ with a status of "catching up". A node that sees a third of the weight far ahead
 
 Seeds 1,000,000 to 1,100,049 ran on `86e12ae`, and seven failed. None was a fork, a loss or a wrong answer.
 
-- In three a payment expired in the calm, because the simulated client had sent each retry to a liar or in a bulk that was about to expire.
-  `f39678e` excuses those. That is a weaker check: a client that retries at honest nodes would keep the old one.
-- In 1071132, 1075801 and 1081523 a wiped node recorded a skip at height 1 that it had never signed. These are **not fixed**. The trace of 1075801 shows why. The
-  node's headers had reached the hybrid era, but its open height was still under the classical committee, so the forger's vote verified. A forger cannot
-  fake a quorum of answers that way, since an answer counts only from its signer's own link, and links go by the newest committee.
-  Seed 1075579 looks the same: 7 ms after an answer, a node that was behind recorded a skip beside its own commit, at a height of the classical era.
-  The fix is to take no answer while a newer committee is known. It needs care where the block of that handover must be decided again.
+**Three payments expired in the calm,** because the simulated client had sent each retry to a liar or in a bulk that was about to expire.
+`f39678e` excused those, which weakened the check. Now at least every second attempt goes singly to an honest node, and the check is as it was.
+A payment was also excused if its sender had ever been frozen. Now it is only if the thaw left under twelve blocks.
+
+**Four nodes recorded a forged vote of their own** (1071132, 1075579, 1075801, 1081523). Each was behind: its headers had reached the hybrid era,
+but its open height was still under the classical committee, so the forger's vote verified. The replica learnt of committees only with a
+new tip, and so did not know what its own disk did. The executor now tells it, and rule R8 says what such a committee's word is still good for.
+
+- *Dropping every answer* would halt the chain where the block of the handover must be decided again. So answers from that one height can
+  still end a stall, and the node starts its recovery anew at the next.
+- *Reading for the same kind* found a worse case that no seed had. A forged commit of a valid block at such a height contradicted a stored header,
+  and that stopped the node. The replica now takes no votes there, and the executor drops the commit.
+
+## A tip that only a liar holds
+
+Seed 30275 left a wiped node waiting for a proof that only a withholding liar could give. The first fix gave up such a tip after five seconds
+and went back to the newest handover, which failed when the tip *was* that handover. There were three more ways to the same wait: the
+skip to a handover, the belief that more handovers follow, and the wait for a whole last epoch before a snapshot.
+
+A certificate proves that a quorum holds the block *before* the one that it commits, and the header names that block's hash. So a
+node now depends only on the tip's parent. That needs no timer, and the two of the first fix are gone.

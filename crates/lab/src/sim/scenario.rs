@@ -65,9 +65,10 @@ impl Simulation {
                 let mut tactics = Tactic::ALL.to_vec();
                 tactics.retain(|_| self.rng.percent(35));
                 if self.rng.percent(20) {
-                    tactics = vec![Tactic::WithholdVotes, self.rng.one_of(Tactic::ALL)];
+                    tactics = vec![Tactic::WithholdVotes, Tactic::IgnoreTwin];
+                    tactics.push(self.rng.one_of(Tactic::ALL));
                     let twin = self.add_twin(machine);
-                    self.corrupt(twin, [Tactic::OtherSide]);
+                    self.corrupt(twin, [Tactic::OtherSide, Tactic::IgnoreTwin]);
                 }
                 self.corrupt(machine, tactics);
             }

@@ -22,10 +22,9 @@ use super::machine::Thread;
 use super::setup::Founding;
 use super::{Group, Simulation};
 
-/// How long a client waits at one node before it tries another.
+/// How long a client waits at one node before it tries another, in time and in blocks.
 const PATIENCE: Duration = Duration::from_secs(3);
-/// An attempt that is valid for fewer blocks may expire at an honest node, under faulty leaders.
-const FAIR_BLOCKS: u64 = 5;
+const PATIENCE_BLOCKS: u64 = 6;
 /// The answered payments that may still turn up in a bulk.
 const REMEMBERED: usize = 16;
 
@@ -52,11 +51,12 @@ struct Payment {
     order: Order,
     attempts: u32,
     retry_at: Duration,
-    has_tried_honest_node: bool,
-    /// Whether an honest node has had it singly, with [`FAIR_BLOCKS`] to go.
+    retry_height: Height,
+    /// Whether its last attempt went singly to an honest node, with all the time that it has left.
+    /// If not, the next does: nothing is promised to a client that only tries liars.
     had_fair_chance: bool,
-    /// Whether the rules may drop it, so that nothing is promised for it.
-    is_doomed: bool,
+    /// The last height at which its sender was frozen, so that the rules dropped it.
+    frozen_at: Option<Height>,
 }
 
 impl Clients {
@@ -92,7 +92,7 @@ impl Simulation {
         let (owner, reference) = (self.draw_owner(), Reference(self.rng.bytes()));
         let action = self.draw_action(owner, reference);
         let mut payment = self.begin_payment(owner, reference, action);
-        self.submit(&mut payment, machine);
+        self.submit(&mut payment, machine, true);
         self.clients.waiting.push(payment);
         // A story that pays means this very moment.
         if self.machines[machine].running().is_some() {
@@ -107,12 +107,12 @@ impl Simulation {
         Payment {
             owner,
             first_signed,
-            is_doomed: matches!(action, Action::Claim { .. }) || self.is_frozen(&sender),
             order: Order { sender, reference, last_valid, action },
-            retry_at: self.now + PATIENCE,
             attempts: 0,
-            has_tried_honest_node: false,
+            retry_at: self.now + PATIENCE,
+            retry_height: first_signed + PATIENCE_BLOCKS,
             had_fair_chance: false,
+            frozen_at: self.is_frozen(&sender).then_some(first_signed),
         }
     }
 
@@ -126,7 +126,15 @@ impl Simulation {
         {
             self.pay_at(machine);
         }
-        while let Some(due) = self.clients.waiting.iter().position(|it| self.now >= it.retry_at) {
+        let (now, height) = (self.now, self.judge.height());
+        for index in 0..self.clients.waiting.len() {
+            if self.is_frozen(&self.clients.waiting[index].order.sender) {
+                let payment = &mut self.clients.waiting[index];
+                (payment.frozen_at, payment.had_fair_chance) = (Some(height), false);
+            }
+        }
+        let is_due = |it: &Payment| now >= it.retry_at || height >= it.retry_height;
+        while let Some(due) = self.clients.waiting.iter().position(is_due) {
             let mut payment = self.clients.waiting.remove(due);
             if self.retry(&mut payment) {
                 self.clients.waiting.push(payment);
@@ -138,31 +146,37 @@ impl Simulation {
     fn retry(&mut self, payment: &mut Payment) -> bool {
         let last_chance = payment.first_signed + self.genesis.window_blocks;
         let outcome = self.judge.books.outcome_of(&payment.order.reference);
-        payment.is_doomed |= self.is_frozen(&payment.order.sender);
         if self.judge.height() >= last_chance {
-            let is_lost = outcome.is_none() && payment.had_fair_chance && !payment.is_doomed;
+            // After a thaw it takes one wait until the next attempt, and one for that to commit.
+            let was_frozen =
+                payment.frozen_at.is_some_and(|at| at + 2 * PATIENCE_BLOCKS > last_chance);
+            // Owners also make claims that no grant in force covers.
+            let is_claim = matches!(payment.order.action, Action::Claim { .. });
+            let is_lost = outcome.is_none() && !was_frozen && !is_claim;
             self.clients.expired.extend(is_lost.then_some(payment.first_signed));
             return false;
         }
-        // Nothing is promised to a client that only ever tries liars.
-        let nodes =
-            self.serving() & if payment.has_tried_honest_node { Group::ALL } else { self.honest() };
-        payment.retry_at = self.now + PATIENCE / 30;
+        let must_be_fair = !payment.had_fair_chance && outcome.is_none();
+        let nodes = self.serving() & if must_be_fair { self.honest() } else { Group::ALL };
+        (payment.retry_at, payment.retry_height) =
+            (self.now + PATIENCE / 30, self.judge.height().next());
         let Some(machine) = self.rng.choose(nodes) else { return true };
         payment.order.last_valid = last_chance;
-        self.submit(payment, machine);
+        self.submit(payment, machine, !must_be_fair);
         let known = self.process(machine).map(|process| process.height);
         outcome.is_none_or(|(height, _)| Some(height) > known)
     }
 
-    fn submit(&mut self, payment: &mut Payment, machine: usize) {
-        payment.retry_at = self.now + PATIENCE;
+    fn submit(&mut self, payment: &mut Payment, machine: usize, may_be_bulk: bool) {
+        (payment.retry_at, payment.retry_height) =
+            (self.now + PATIENCE, self.judge.height() + PATIENCE_BLOCKS);
         payment.attempts += 1;
-        let order = self.draw_bulk(payment).unwrap_or_else(|| payment.order.clone());
-        let (is_single, is_honest) = (order == payment.order, self.machines[machine].is_honest());
-        payment.has_tried_honest_node |= is_honest && is_single;
-        let has_time = order.last_valid >= self.judge.height() + FAIR_BLOCKS;
-        payment.had_fair_chance |= is_honest && is_single && has_time;
+        let bulk = may_be_bulk.then(|| self.draw_bulk(payment)).flatten();
+        let is_honest = self.machines[machine].is_honest();
+        let has_time =
+            payment.order.last_valid == payment.first_signed + self.genesis.window_blocks;
+        payment.had_fair_chance = is_honest && bulk.is_none() && has_time;
+        let order = bulk.unwrap_or_else(|| payment.order.clone());
         let transfer = self.sign_order(payment.owner, order);
         // A node that has the outcome would not offer a repeat, but a stale or lying one does.
         let is_old_kind = transfer.order.action.is_usable_in(ProtocolVersion::FIRST);
@@ -177,11 +191,8 @@ impl Simulation {
     fn draw_bulk(&mut self, payment: &Payment) -> Option<Order> {
         let has_bulks = self.judge.committee().version >= ProtocolVersion::V3;
         let chance = self.clients.bulk_percent / if has_bulks { 1 } else { 10 };
-        // Most retries are single, so that each payment is sure of an attempt that can succeed.
         let is_first = payment.attempts == 1;
-        if payment.order.payment().is_none()
-            || !self.rng.percent(if is_first { chance } else { chance / 3 })
-        {
+        if payment.order.payment().is_none() || !self.rng.percent(chance) {
             return None;
         }
         for _ in 0..self.rng.index(3) * usize::from(is_first) {

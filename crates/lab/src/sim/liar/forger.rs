@@ -56,6 +56,16 @@ impl Simulation {
         suite.is_some() && keys.suite() == suite
     }
 
+    /// Whether `machine` is a liar, and can pass for its validator under these earlier `keys`.
+    pub(in crate::sim) fn forges_proof(&self, machine: usize, keys: &Keys) -> bool {
+        self.is_forger_at_work() && self.is_lying(machine) && self.can_forge(keys)
+    }
+
+    /// A liar that has relented must help its peers back.
+    fn is_lying(&self, machine: usize) -> bool {
+        self.machines[machine].liar.as_ref().is_some_and(|liar| !liar.tactics.is_empty())
+    }
+
     fn is_safe(&self, committee: &Committee) -> bool {
         !committee.members.iter().any(|member| self.can_forge(&member.keys))
     }
@@ -175,7 +185,7 @@ impl Simulation {
         (is_fair && self.rng.percent(80)).then(|| fork.chain.clone())
     }
 
-    /// Returns whether the forger keeps the inquiry from the liar's node, to answer it later.
+    /// Returns whether the forger keeps the inquiry from the liar's node, to answer it itself.
     pub(super) fn intercept(&mut self, from: usize, liar: usize, inquiry: Inquiry) -> bool {
         let is_liar = !self.machines[liar].is_honest();
         let Some(forger) = self.forger.as_mut().filter(|forger| forger.is_at_work && is_liar)
@@ -183,8 +193,15 @@ impl Simulation {
             return false;
         };
         forger.inquiries.insert((liar, from), inquiry);
-        // A liar that has relented must help its peers back.
-        self.machines[liar].liar.as_ref().is_some_and(|liar| !liar.tactics.is_empty())
+        // A node that has just started is at a height of the broken era for only a moment.
+        if self.is_lying(liar)
+            && self.machines[from].is_honest()
+            && self.rng.percent(50)
+            && let Some(lie) = self.forged_answer(liar, from)
+        {
+            self.transmit(liar, from, &Message::Consensus(lie));
+        }
+        self.is_lying(liar)
     }
 
     /// Shows `victim` its true votes signed anew, and false ones under any keys that it ever had.

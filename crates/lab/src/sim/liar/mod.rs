@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use keyturn_chain::{Ballot, Certificate, Round, Statement, Vote};
 use keyturn_crypto::{Hash, Signer};
-use keyturn_protocol::{Consensus, Message, Proposal};
+use keyturn_protocol::{Consensus, Message, Proposal, Report};
 
 pub use self::forger::Forger;
 use super::world::trace;
@@ -29,6 +29,8 @@ pub enum Tactic {
     WithholdBatches,
     /// Talks only to the other side. A twin does this, while the first process withholds.
     OtherSide,
+    /// Heeds no sign of a twin, so that both processes sign however often they restart.
+    IgnoreTwin,
     /// As a leader, gives each side its own block, justified or not, and valid or not.
     Equivocate,
     /// Prepares and commits every block for one side, and skips its round for the other.
@@ -159,6 +161,22 @@ impl Simulation {
         let message = self.falsify(from, &message).unwrap_or(message);
         self.remember(from, &message);
         self.transmit(from, to, &message);
+    }
+
+    /// Takes out of an answer all that would show a liar its twin. It is signed anew only because
+    /// the liar runs a real node, which verifies it.
+    pub(super) fn hide_twin(&self, from: usize, to: usize, message: Message) -> Option<Message> {
+        match message {
+            Message::Consensus(Consensus::Answer(answer)) if self.uses(to, Tactic::IgnoreTwin) => {
+                let report = Report { shown: Vec::new(), ..answer.report };
+                let keys =
+                    self.machines[from].signer_in(self.judge.committee_at(report.open_height))?;
+                let is_twin = report.signer == self.machines[to].validator;
+                let answer = Box::new(report.sign(self.judge.network(), &keys));
+                (!is_twin).then_some(Message::Consensus(Consensus::Answer(answer)))
+            }
+            other => Some(other),
+        }
     }
 
     /// Returns whether the message is kept from the node.

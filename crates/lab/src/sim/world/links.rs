@@ -82,7 +82,7 @@ impl Simulation {
     fn accepts(&self, near: usize, far: usize, keys: &Keys) -> bool {
         let newest = self.process(near).and_then(|process| process.committees.last());
         let member = newest.and_then(|newest| newest.member(self.machines[far].validator));
-        member.is_some_and(|member| member.keys == *keys)
+        member.is_some_and(|it| it.keys == *keys || self.forges_proof(far, &it.keys))
     }
 
     fn open_end(&mut self, near: usize, far: usize, is_proved: bool) {
@@ -205,6 +205,7 @@ impl Simulation {
         if self.hear_as_liar(from, to, &message) {
             return;
         }
+        let Some(message) = self.hide_twin(from, to, message) else { return };
         self.note_answer(from, to, &message);
         match message {
             Message::Consensus(message) => self.tell_replica(to, Input::Message(peer, message)),
