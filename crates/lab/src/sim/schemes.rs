@@ -1,7 +1,9 @@
 //! The signature schemes of a simulated run.
 
 use std::cell::Cell;
+use std::io;
 
+use borsh::BorshSerialize;
 use keyturn_crypto::registry::{self, Algorithm, Claim, Sign};
 use keyturn_crypto::{Hash, PublicKey, Scheme, SecretKey, Seed};
 use ml_dsa::{ExpandedSigningKey, MlDsa65, MlDsa87, MlDsaParams};
@@ -41,12 +43,47 @@ impl Schemes {
     }
 }
 
+/// As [`Schemes::FullSize`], but ML-DSA-65 signatures are short in memory, and only [`full_length`]
+/// counts them whole. Each machine holds each vote, which took 16 GB with 500 validators. A batch
+/// measures itself, so accounts must not use that scheme.
+pub fn abridge_on_this_thread() {
+    registry::simulate_on_this_thread(Some(|scheme| &ABRIDGED[usize::from(scheme.0) - 1]));
+}
+
+/// The length of `value`'s encoding, with abridged signatures counted whole.
+pub fn full_length(value: &impl BorshSerialize) -> usize {
+    struct Count(usize);
+    impl io::Write for Count {
+        fn write(&mut self, run: &[u8]) -> io::Result<usize> {
+            let others = run.len().checked_sub(ABRIDGED_LEN);
+            let is_abridged = others
+                .is_some_and(|it| [0, FULL_SIZE[0].signature_len].contains(&it))
+                && run.ends_with(&[0; CHECKED_ZEROS]);
+            let absent = FULL_SIZE[1].signature_len - ABRIDGED_LEN;
+            self.0 += run.len() + if is_abridged { absent } else { 0 };
+            Ok(run.len())
+        }
+
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+    let mut count = Count(0);
+    value.serialize(&mut count).expect("counting cannot fail");
+    count.0
+}
+
 /// Their signatures differ in length, as the real ones do.
 static STAND_INS: [StandIn; 3] = [
     StandIn { scheme: Scheme::ED25519, key_len: 32, signature_len: 9 },
     StandIn { scheme: Scheme::ML_DSA_65, key_len: 32, signature_len: 13 },
     StandIn { scheme: ML_DSA_87, key_len: 32, signature_len: 19 },
 ];
+
+static ABRIDGED: [StandIn; 3] =
+    [FULL_SIZE[0], StandIn { signature_len: ABRIDGED_LEN, ..FULL_SIZE[1] }, FULL_SIZE[2]];
+/// No other run of bytes in a message is as long as a signature that ends with one of these.
+const ABRIDGED_LEN: usize = 45;
 
 static FULL_SIZE: [StandIn; 3] = [
     StandIn { scheme: Scheme::ED25519, key_len: 32, signature_len: 64 },
@@ -179,9 +216,27 @@ impl<P: MlDsaParams> Sign for RepeatableKey<P> {
 mod tests {
     use std::thread;
 
+    use keyturn_chain::{Ballot, Height, Round, Statement, ValidatorId, Vote};
+    use keyturn_crypto::{Signer, Suite};
     use rayon::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn an_abridged_vote_counts_as_long_as_a_full_one() {
+        Schemes::FullSize.use_on_this_thread();
+        let vote = |suite: Suite| {
+            let keys = suite.schemes().iter().map(|scheme| SecretKey::from_seed(*scheme, &[1; 32]));
+            let statement = Statement { height: Height(1), round: Round(0), ballot: Ballot::Skip };
+            let (none, signer) = (Hash::default(), Signer::new(keys).unwrap());
+            Vote::sign(&none, none, statement, ValidatorId(0), &signer)
+        };
+        let suites = [Suite::CLASSICAL, Suite::HYBRID, Suite::LATTICE];
+        let full = suites.map(|suite| borsh::object_length(&vote(suite)).unwrap());
+        abridge_on_this_thread();
+        assert_eq!(suites.map(|suite| full_length(&vote(suite))), full);
+        assert!(vote(Suite::HYBRID).signatures.0.len() < 200);
+    }
 
     #[test]
     fn parallel_work_stays_on_the_thread_that_has_the_schemes() {

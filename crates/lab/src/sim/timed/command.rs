@@ -42,6 +42,10 @@ pub struct Args {
     #[arg(long, value_name = "MBIT", default_value_t = 1000)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     mbit_s: u32,
+    /// Relay votes in committees of at least this many, and send them directly in smaller ones
+    /// [default: as a node does]
+    #[arg(long, value_name = "N")]
+    relays_from: Option<usize>,
     #[arg(long, value_name = "K", default_value_t = 1)]
     seed: u64,
     /// How many threads simulate each of the four regions. More than one pays only on idle cores
@@ -65,6 +69,7 @@ impl Args {
             suite: self.suite.unwrap_or(usual.suite),
             account_suite: self.accounts.unwrap_or(usual.account_suite),
             mbit_s: self.mbit_s,
+            relays_from: self.relays_from,
             traced: self.trace,
             bulk: self.bulk.into(),
             version: self.protocol_version.map_or(usual.version, ProtocolVersion),

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::thread;
 use std::time::Duration;
 
+use keyturn_crypto::Suite;
 use parking_lot::Mutex;
 
 use super::client::{Client, Experience};
@@ -17,7 +18,7 @@ use super::wire::{Mailboxes, Wire};
 use super::{Prediction, Scenario, sharing};
 use crate::bench::migration::topology::REGIONS;
 use crate::sim::rng::SimRng;
-use crate::sim::{Schemes, Seed};
+use crate::sim::{Schemes, Seed, schemes};
 
 /// How long the last transfers may take, once clients have stopped sending.
 const MAX_DRAIN: Duration = Duration::from_secs(30);
@@ -48,10 +49,17 @@ fn windows(span: Duration) -> u64 {
 }
 
 impl Scenario {
+    fn use_schemes(&self) {
+        Schemes::FullSize.use_on_this_thread();
+        if self.account_suite == Suite::CLASSICAL {
+            schemes::abridge_on_this_thread();
+        }
+    }
+
     /// Runs it. A fork, or a node that stops, is a panic.
     pub fn predict(&self, threads_a_region: usize) -> Prediction {
         let run = || {
-            Schemes::FullSize.use_on_this_thread();
+            self.use_schemes();
             let stage = Stage::set(self);
             let mailboxes: Vec<_> = (0..=stage.client()).map(|_| Mutex::default()).collect();
             let threads = 0..REGIONS * threads_a_region;
@@ -91,7 +99,7 @@ impl Engine<'_> {
     fn run(&self, thread: usize, validators: Vec<usize>) -> (Vec<Diary>, Option<Experience>) {
         let _ending = Ending(&self.progress[thread].1, &self.has_panicked);
         let stage = self.stage;
-        Schemes::FullSize.use_on_this_thread();
+        stage.scenario.use_schemes();
         sharing::share_on_this_thread(&stage.executions);
         let parts = |machine: usize| {
             let seed = stage.scenario.seed.rotate_left(16) ^ machine as u64;

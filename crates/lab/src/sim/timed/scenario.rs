@@ -57,6 +57,8 @@ pub struct Scenario {
     pub wave_down: Option<Duration>,
     pub faults: Vec<Fault>,
     pub mbit_s: u32,
+    /// The least committee that relays its votes, if not as in a node.
+    pub relays_from: Option<usize>,
     pub traced: Option<usize>,
 }
 
@@ -154,6 +156,7 @@ impl Scenario {
             },
             faults,
             mbit_s: 1000,
+            relays_from: None,
             traced: None,
         })
     }

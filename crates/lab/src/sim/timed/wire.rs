@@ -18,7 +18,7 @@ use super::client::{Call, Reply};
 use super::conductor::Cue;
 use super::stage::{FAR, Stage};
 use crate::sim::rng::SimRng;
-pub(super) use crate::sim::wire_length as length;
+pub(super) use crate::sim::schemes::full_length as length;
 
 /// The measured machines had packets of about this size. Bulk messages leave in pieces of it.
 const PACKET_BYTES: usize = 32 << 10;

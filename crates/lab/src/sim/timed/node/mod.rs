@@ -168,7 +168,8 @@ impl<'a> Node<'a> {
         let executor = Executor::new(genesis, settings, self.chain.clone());
         let executor = executor.unwrap_or_else(|stop| panic!("m{} stops: {stop}", self.me));
         let settings = Settings { validator, keyring, nonce: self.rng.bytes() };
-        let replica = Replica::new(genesis, settings, self.log.held.clone());
+        let replica = Replica::new(genesis, settings, self.log.held.clone())
+            .relaying_from(self.stage.scenario.relays_from);
         self.has_power = true;
         self.process = Some(Box::new(Process {
             started: self.now,

@@ -66,6 +66,12 @@ impl Log for Counted<'_> {
     }
 }
 
+/// What the disk does not see of the certificate that `input` has it write.
+fn abridged_bytes(input: &executor::Input) -> usize {
+    let executor::Input::Task(Task::Commit { certificate, .. }) = input else { return 0 };
+    length(certificate) - crate::sim::wire_length(certificate)
+}
+
 impl Node<'_> {
     pub(super) fn monotonic(&mut self) -> Duration {
         self.now - self.live().started
@@ -226,16 +232,20 @@ impl Node<'_> {
         let now = Now { monotonic: self.monotonic(), wall_ms };
         let (inputs, chain) = (take(&mut self.live().queues.executor), self.chain.clone());
         self.trace(format_args!("executor begins on {} inputs", inputs.len()));
+        let mut abridged_bytes: usize = inputs.iter().map(abridged_bytes).sum();
         let mut outputs = Vec::new();
         let result = self.live().executor.handle(now, inputs, &mut |output| {
             outputs.push((costs::take_charges(), chain.take_traffic(), Effect::Output(output)));
         });
         result.unwrap_or_else(|stop| panic!("m{} stops: {stop}", self.me));
         outputs.push((costs::take_charges(), chain.take_traffic(), Effect::EndOfExecution));
-        for (cost, traffic, effect) in outputs {
+        for (cost, mut traffic, effect) in outputs {
             costs::charge(cost);
+            self.live().queues.unindexed_bytes += traffic.written_bytes;
+            if traffic.written_bytes > 0 {
+                traffic.written_bytes += take(&mut abridged_bytes);
+            }
             self.use_disk(Thread::Executor, traffic);
-            self.live().queues.unindexed_bytes += traffic.written_bytes / 2;
             self.work(Thread::Executor, Duration::ZERO, Some(effect));
         }
     }
