@@ -1,7 +1,10 @@
 //! Ed25519 under ZIP-215, whose single and batched verdicts agree on every input.
+//!
+//! Another library signs, in under half the time. RFC 8032 fixes the bytes of keys and signatures.
 
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use curve25519_dalek::edwards::CompressedEdwardsY;
-use ed25519_zebra::{Signature, SigningKey, VerificationKeyBytes, batch};
+use ed25519_zebra::{Signature, VerificationKeyBytes, batch};
 
 use crate::registry::{Algorithm, Claim, Entry, Sign};
 use crate::{BatchCheck, ProtocolVersion, Scheme, Seed};
@@ -36,8 +39,8 @@ impl Algorithm for Ed25519 {
     }
 
     fn expand(&self, seed: &Seed) -> (Vec<u8>, Box<dyn Sign>) {
-        let key = SigningKey::from_bytes(seed);
-        (key.verification_key().as_ref().to_vec(), Box::new(key))
+        let key = Ed25519KeyPair::from_seed_unchecked(seed).expect("any 32 bytes are a seed");
+        (key.public_key().as_ref().to_vec(), Box::new(key))
     }
 
     fn verify(&self, claim: Claim<'_>) -> bool {
@@ -71,8 +74,8 @@ fn all_valid(claims: &[Claim<'_>]) -> bool {
         && verifier.verify(rand::rng()).is_ok()
 }
 
-impl Sign for SigningKey {
+impl Sign for Ed25519KeyPair {
     fn sign(&self, message: &[u8]) -> Vec<u8> {
-        SigningKey::sign(self, message).to_bytes().to_vec()
+        Ed25519KeyPair::sign(self, message).as_ref().to_vec()
     }
 }

@@ -106,7 +106,8 @@ impl Signing {
     }
 
     fn id(&self, index: u64) -> AccountId {
-        let derive = || self.holder(index).id;
+        // Not through the cache, where a rare receiver would displace a frequent sender.
+        let derive = || AccountId::of(&self.accounts.signer_of_suite(index, self.suite).keys());
         self.ids.get(index as usize).map_or_else(derive, |id| *id.get_or_init(derive))
     }
 
