@@ -216,7 +216,7 @@ impl<T: Clone> Failover<T> {
             self.check_nodes(now);
         }
         self.route_waiting(now);
-        (0..self.nodes.len()).for_each(|node| self.send_queue(now, node));
+        self.send_queues(now);
         let sends = self.nodes.iter().filter(|it| !it.queue.is_empty()).map(|it| it.next_send);
         let pauses = self.pausing.first_key_value().map(|(&(ends, _), _)| ends);
         self.next_send = sends.chain(pauses).min().unwrap_or(Duration::MAX);

@@ -21,6 +21,11 @@ const MAX_REQUEST_BYTES: usize = 1 << 20;
 /// The pause after a request to a node, for each request that it has open. A lone transfer leaves
 /// at once, and a steady flow settles at about one request every 10 ms.
 const PAUSE_PER_OPEN_REQUEST: Duration = Duration::from_micros(200);
+/// The least pause, for each payment that the client has open anywhere, and its limit. A request
+/// costs both ends as much as fifty payments, and a busy client of 150 nodes would otherwise make
+/// 13,000 a second. At 3,000 payments a second this is under 3 ms (journal/entry-node.md).
+const PAUSE_PER_OPEN_PAYMENT: Duration = Duration::from_nanos(1500);
+const MAX_LOAD_PAUSE: Duration = Duration::from_millis(40);
 /// A receipt of one of this many last blocks shows that a node works.
 const RECENT_BLOCKS: u64 = 4;
 
@@ -130,7 +135,13 @@ impl<T: Clone> Failover<T> {
         newest.filter(|&node| delivered(node) > delivered(drawn) + RECENT_BLOCKS).unwrap_or(drawn)
     }
 
-    pub(super) fn send_queue(&mut self, now: Duration, node: usize) {
+    pub(super) fn send_queues(&mut self, now: Duration) {
+        let open: usize = self.nodes.iter().map(|entry| entry.owned).sum();
+        let least_pause = PAUSE_PER_OPEN_PAYMENT.mul_f64(open as f64).min(MAX_LOAD_PAUSE);
+        (0..self.nodes.len()).for_each(|node| self.send_queue(now, node, least_pause));
+    }
+
+    fn send_queue(&mut self, now: Duration, node: usize, least_pause: Duration) {
         let entry = &mut self.nodes[node];
         let is_usable = entry.health.is_trusted() || entry.health.is_on_trial(now);
         let is_usable = is_usable && entry.busy_until <= now;
@@ -149,7 +160,7 @@ impl<T: Clone> Failover<T> {
             self.send(now, node, tickets);
         }
         let entry = &mut self.nodes[node];
-        entry.next_send = now + PAUSE_PER_OPEN_REQUEST * entry.owning.len() as u32;
+        entry.next_send = now + least_pause.max(PAUSE_PER_OPEN_REQUEST * entry.owning.len() as u32);
     }
 
     /// How many of `tickets` fit in one request. An oversized one goes alone, for the node to refuse.

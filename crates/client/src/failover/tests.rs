@@ -187,6 +187,22 @@ fn after_a_halt_the_backlog_goes_to_all_nodes_at_once_but_not_into_one_block() {
 }
 
 #[test]
+fn a_client_with_much_under_way_makes_fewer_and_larger_requests() {
+    let requests_in_a_second = |under_way: usize| {
+        let mut failover = Failover::new(2, Duration::from_millis(BLOCK_MS), 7);
+        failover.submit(Duration::ZERO, (), Size { bytes: 140, payments: under_way }, Some(0));
+        let sends = (0..1000).flat_map(|ms| {
+            let now = Duration::from_millis(ms);
+            failover.submit(now, (), Size { bytes: 140, payments: 1 }, Some(1));
+            failover.poll(now)
+        });
+        sends.filter(|output| matches!(output, Output::Send { node: 1, .. })).count()
+    };
+    assert!(requests_in_a_second(1500) > 80);
+    assert!((24..=28).contains(&requests_in_a_second(100_000)));
+}
+
+#[test]
 fn a_busy_node_gets_no_more_than_it_has_room_for() {
     let mut failover = Failover::new(1, Duration::from_millis(BLOCK_MS), 7);
     let sent = |failover: &mut Failover<()>, ms| {
