@@ -63,12 +63,7 @@ pub fn export(
     if end == Height::GENESIS {
         return Ok(Exported::default());
     }
-    for (_, handover) in node.handovers() {
-        let handover = handover.map_err(io::Error::other)?;
-        if (first..=last).contains(&epochs.of(handover.committee.first_height)) {
-            archive.put_handover(&handover)?;
-        }
-    }
+    export_handovers(node, archive, first..=last)?;
     let meter = Meter::new(end.since(epochs.start(first)), progress);
     let export_window = |start: u64| {
         let window = start..(start + WINDOW_EPOCHS).min(last + 1);
@@ -79,6 +74,27 @@ pub fn export(
         Ok(exported)
     };
     (first..=last).step_by(WINDOW_EPOCHS as usize).map(export_window).sum()
+}
+
+/// Copies the handovers to the committees that start in the epochs `wanted`. Five years of them take
+/// gigabytes, so it fetches none that is before those epochs or that the archive has.
+fn export_handovers(
+    node: &NodeSource,
+    archive: &ArchiveWriter,
+    wanted: RangeInclusive<u64>,
+) -> io::Result<()> {
+    let epochs = archive.epochs();
+    let before = node.committee_number_at(epochs.start(*wanted.start()).back(1)).unwrap_or(0);
+    for handover in node.handovers_after(archive.committee_reached(before, *wanted.start())?) {
+        let handover = handover.map_err(io::Error::other)?;
+        let epoch = epochs.of(handover.committee.first_height);
+        if epoch > *wanted.end() {
+            break;
+        } else if wanted.contains(&epoch) {
+            archive.put_handover(&handover)?;
+        }
+    }
+    Ok(())
 }
 
 fn export_epoch(

@@ -131,6 +131,30 @@ impl NodeSource {
         self.client.ask(async || self.client.node.genesis().await)
     }
 
+    /// The number of the committee of the block at `height`, if the node says. Release 0.1 does not.
+    pub(crate) fn committee_number_at(&self, height: Height) -> Option<u32> {
+        let named = self.client.once(self.client.node.next_committee(height.back(1)));
+        Some(named.ok()?.committee.0.number)
+    }
+
+    pub(crate) fn handovers_after(
+        &self,
+        number: u32,
+    ) -> impl Iterator<Item = Result<Handover, Fault>> {
+        let mut after = Some(number);
+        let pages = iter::from_fn(move || {
+            let number = after.take()?;
+            Some(match self.client.ask(async || self.client.node.handovers(number).await) {
+                Ok((page, more)) => {
+                    after = number.checked_add(page.len() as u32).filter(|_| more);
+                    page.into_iter().map(Ok).collect()
+                }
+                Err(error) => vec![Err(error.into())],
+            })
+        });
+        pages.flatten()
+    }
+
     fn stream<T: BorshDeserialize + Send + 'static>(
         &self,
         path: &'static str,
@@ -168,18 +192,7 @@ impl Source for NodeSource {
     fn handovers(
         &self,
     ) -> Box<dyn Iterator<Item = (Option<Height>, Result<Handover, Fault>)> + '_> {
-        let mut after = Some(0);
-        let pages = iter::from_fn(move || {
-            let number = after.take()?;
-            Some(match self.client.ask(async || self.client.node.handovers(number).await) {
-                Ok((page, more)) => {
-                    after = number.checked_add(page.len() as u32).filter(|_| more);
-                    page.into_iter().map(|handover| (None, Ok(handover))).collect()
-                }
-                Err(error) => vec![(None, Err(error.into()))],
-            })
-        });
-        Box::new(pages.flatten())
+        Box::new(self.handovers_after(0).map(|handover| (None, handover)))
     }
 
     fn run(&self, epoch: u64) -> Result<HeaderRun, Fault> {

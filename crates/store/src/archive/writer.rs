@@ -76,6 +76,17 @@ impl ArchiveWriter {
         writer.finish()
     }
 
+    /// The last committee to which its handovers lead with no gap, from the committee numbered
+    /// `before` that ends before `epoch` or runs into it. If there is a gap, that is `before`.
+    pub fn committee_reached(&self, before: u32, epoch: u64) -> io::Result<u32> {
+        let mut held = self.archive.handover_epochs()?;
+        held.retain(|&start| start >= epoch);
+        // Only the last file can have been cut short by a crash.
+        let last = held.last().and_then(|&start| self.archive.handover(start).ok());
+        let reached = last.map(|handover| handover.committee.number);
+        Ok(reached.filter(|&number| number == before + held.len() as u32).unwrap_or(before))
+    }
+
     pub fn certificates(&self, epoch: u64) -> io::Result<EpochWriter<Certificate>> {
         self.epoch_writer(&self.archive.certificates, epoch)
     }
