@@ -4,7 +4,8 @@ use std::io;
 use std::path::Path;
 
 use anyhow::Context;
-use keyturn_chain::{Format, Genesis, ProofFile};
+use keyturn_chain::{Format, Genesis, Header, ProofFile, Subject, Support};
+use keyturn_crypto::Hash;
 use keyturn_files::files;
 pub use keyturn_files::files::directory_of;
 use serde::de::DeserializeOwned;
@@ -21,6 +22,13 @@ pub fn read_text(path: &Path) -> Result<String> {
 pub fn read_proof(path: &Path) -> Result<ProofFile> {
     let proof = ProofFile::from_bytes(&files::read(path).code(BAD_INPUT)?);
     proof.with_context(|| path.display().to_string()).code(BAD_INPUT)
+}
+
+/// Writes a block's header alone, as a proof for whoever takes that block as a checkpoint.
+pub fn write_block(path: &Path, network: Hash, header: Header) -> Result<()> {
+    let (subject, support) = (Subject::Block(header.into()), Support::Checkpoint(None));
+    let file = ProofFile { network, subject, support, handovers: vec![], checkpoint_header: None };
+    replace(path, &file.to_bytes())
 }
 
 /// Reads a JSON file. `kind` completes "it is not ...", as in "a genesis file".

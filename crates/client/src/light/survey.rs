@@ -52,6 +52,13 @@ impl Light {
         }
         // The checkpoint's own block is trusted with no committee, and callers want its suite.
         self.follow_committees(leader, newest.next_committee).await?;
+        // A forged header can commit to true ancestors, but not descend from their committee.
+        if let Some(saved) = saved
+            && let Ok(own) = self.schedule().signers_at(saved.height.next())
+            && own.hash() != saved.next_committee
+        {
+            return Err(disagreement(leader.url(), newest, REMEMBERED));
+        }
         let newest = newest.clone();
         let tips = tips.into_iter().map(|(node, tip)| (node.url().to_owned(), tip));
         Ok(Survey { tips: tips.collect(), newest })

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::path::PathBuf;
 
-use keyturn_chain::{Checkpoint, Height, ProofFile, Subject, Support, TransferId};
+use keyturn_chain::{Checkpoint, Height, Subject, TransferId};
 use keyturn_client::{Error, Light, Survey};
 use serde_json::json;
 
@@ -88,14 +88,7 @@ impl Take {
         }
         let time = header.time_ms;
         if let Some(path) = &self.out {
-            let file = ProofFile {
-                network: light.network(),
-                subject: Subject::Block(header.into()),
-                support: Support::Checkpoint(None),
-                handovers: Vec::new(),
-                checkpoint_header: None,
-            };
-            files::replace(path, &file.to_bytes())?;
+            files::write_block(path, light.network(), header)?;
         }
         let fields = json!({
             "checkpoint": checkpoint, "height": checkpoint.height, "hash": checkpoint.hash,

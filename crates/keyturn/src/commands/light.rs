@@ -4,7 +4,7 @@ use std::fmt::Write;
 use std::path::PathBuf;
 use std::time::Instant;
 
-use keyturn_chain::{Distrust, Header, Subject};
+use keyturn_chain::{Distrust, Header};
 use keyturn_client::{Light, Survey};
 use serde_json::{Value, json};
 
@@ -36,6 +36,7 @@ impl Args {
                     return Err(Distrust::OtherNetwork(file.network).into());
                 }
                 Some(file) => {
+                    // Release 0.1 kept its handovers there, in place of an anchor.
                     light.learn_handovers(file.handovers).await?;
                     Some(file.subject.header().clone())
                 }
@@ -55,8 +56,7 @@ impl Args {
                 self.source.note_progress();
             }
             if let Some(path) = &self.state {
-                let proof = light.prove(Subject::Block(survey.newest.clone().into())).await?;
-                files::replace(path, &proof.to_bytes())?;
+                files::write_block(path, light.network(), survey.newest.clone())?;
             }
             report(&light, &survey, started.elapsed().as_secs_f64()).await
         })
