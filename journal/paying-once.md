@@ -39,3 +39,33 @@ no result depends on whether it is there.
 **Measured** on a busy machine, in a build without link-time optimization, from a lattice account on four local validators.
 A million rows took 37 s and 750 MB, and added 190 bytes a payment to a node's disk. The next payment read them into a cache
 of 57 MB in 10 s. Those after it took 0.5 s and 19 MB.
+
+## One certificate a payment
+
+**Problem.** A payment fetched the tip's certificate, to prove its keys and that its reference was unused, and then its receipt's.
+With 150 hybrid validators each takes 341 KB, and all the rest under 30 KB.
+
+| Option | Result |
+|---|---|
+| Sign on the node's word for the tip, and verify later | Unsafe. A node that hides an earlier payment has it made twice, and no later check takes a signature back |
+| Verify only a third of the tip's signatures | Half a certificate, and a second meaning of "committed" |
+| Move the anchor up to the newest verified block after each command | Every read would rewrite a file of 300 KB, and any restored test network would conflict with it |
+| **Sign at the block of the wallet's last payment** | Taken |
+
+The rule for signing never asked for a recent height, only for a verified one up to which the reference is unused. An earlier attempt
+after that height still holds the reference when this one expires. The wallet keeps that block's header, and takes it back only if the
+committee that is trusted now certified it.
+
+Two things are then taken on a node's word: that the account has sent nothing since, and that the block is under half a window old. A
+lie costs one refused attempt. The file is removed when it is read, so the run after a failure proves everything again.
+
+After a longer pause, two certificates are the least that is safe: absence must be proved within a window before the payment,
+and the receipt after it.
+
+**What went wrong.** The first test for "this page of the statement reaches the tip" was that it ended in a proof of state. A page
+whose last entry is in the newest block ends in that block instead, so a quick second payment took the slow way.
+
+A client that paid once also opened two streams of commits 1.5 s after its start. During a long first reading they brought 11 Mbit/s of
+certificates that nobody needed. They now open 1.5 s after the first submission.
+
+Statements came as JSON, with each entry both readable and in hex: 525 bytes an entry. In binary they take 110.

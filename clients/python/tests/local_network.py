@@ -14,7 +14,7 @@ BINARY = Path(os.environ.get("KEYTURN_BIN", REPOSITORY / "target/debug/keyturn")
 
 
 class LocalNetwork:
-    def __init__(self, directory: Path, *options: str) -> None:
+    def __init__(self, directory: Path, *options: str, window_blocks: int = 200) -> None:
         self.directory = directory
         self.run(
             "localnet",
@@ -23,7 +23,7 @@ class LocalNetwork:
             "--accounts=4",
             "--block-ms=100",
             "--epoch-blocks=20",
-            "--window-blocks=200",
+            f"--window-blocks={window_blocks}",
             *options,
         )
         self.genesis = Genesis.load(directory / "net/genesis.json")
@@ -75,6 +75,8 @@ class Meddler(httpx.HTTPTransport):
         self.meddle = meddle
 
     def handle_request(self, request: httpx.Request) -> httpx.Response:
+        if request.url.path.endswith(("/statement", "/evidence")):
+            request.headers["Accept"] = "application/json"
         response = super().handle_request(request)
         if request.url.path == "/readyz" or "octet-stream" in request.headers["Accept"]:
             return response

@@ -54,7 +54,10 @@ class Nodes(httpx.BaseTransport):
         if is_missing or ("next-committee" in path and request.url.host == "released"):
             return httpx.Response(404, json={"error": {"code": "not_found", "message": ""}})
         header = chain.headers[numbers[0]]
-        fields = {"header": header, "committee": chain.committee(header.height + 1)}
+        if "next-committee" in path:
+            committee = chain.committee(header.height + 1)
+            return httpx.Response(200, content=encode(header) + encode(committee))
+        fields = {"header": header}
         if "evidence" in path:
             fields["evidence"] = chain.evidence(header)
         if "ancestry" in path:

@@ -32,6 +32,7 @@ def test_a_later_run_reads_no_entry_again(network, bank, shop):
     with network.client() as client:
         client.pay_many(bank, [Payment(shop, 1, f"PAY-{number}") for number in range(50)])
         second = client.pay(bank, shop, 1, "SECOND")
+    (bank.directory / "last-payment").unlink()
     with network.client(transport=(counter := Counter())) as client:
         client.header(second.height)
         assert client.pay(bank, shop, 1, "PAY-7").height < second.height

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use keyturn_chain::{Action, Height};
-use keyturn_client::{Client, Light, Paid, Payment, Payments, ReferenceText, Wallet};
+use keyturn_client::{Light, Paid, Payment, ReferenceText, Wallet};
 
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -14,15 +14,12 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let genesis = serde_json::from_str(&std::fs::read_to_string(genesis)?)?;
     let light = Light::new(genesis, None, nodes)?;
     let wallet = Wallet::open(Path::new(wallet))?;
-    let payer = wallet.payer(&light).await?;
 
-    let payment = Payment {
-        reference: reference.parse::<ReferenceText>()?.reference(),
-        action: Action::Pay { receiver: receiver.parse()?, amount: amount.parse()? },
-    };
-    let search = wallet.search(Height::GENESIS);
-    let payments = Payments { list: &[payment], former: &[], search: Some(&search) };
-    match Client::start_briefly(light).pay_all(&payer, payments, |_, _| ()).await?.remove(0) {
+    let reference: ReferenceText = reference.parse()?;
+    let action = Action::Pay { receiver: receiver.parse()?, amount: amount.parse()? };
+    let payment = Payment { reference: reference.reference(), action };
+    let next = wallet.next_payment(&light).await?;
+    match next.send(payment, &reference.former(), Some(Height::GENESIS)).await? {
         Paid::Now(record) => println!("{:?} in block {}", record.outcome, record.height),
         Paid::Before(record) => {
             println!("{:?} earlier, in block {}", record.outcome, record.height)

@@ -40,6 +40,10 @@ pub enum Error {
         "its signature is of no more use, and its last valid height is {last_valid}; sign it anew"
     )]
     Expired { last_valid: Height },
+    #[error(
+        "the proof would be longer than 1 GiB, which no verifier reads; give a recent checkpoint"
+    )]
+    ProofTooLong,
     #[error("the cursor is of another network, account or history")]
     OtherCursor,
     /// The remembered anchor is damaged. The message names its file.
@@ -82,6 +86,11 @@ impl Error {
         matches!(self, Self::AnchorConflict(_) | Self::Distrust(Distrust::Conflict { .. }))
     }
 
+    /// Whether asking another node cannot change it.
+    pub(crate) fn is_final(&self) -> bool {
+        self.is_conflict() || *self == Self::ProofTooLong
+    }
+
     /// For a read of something that is known to be committed: a node that lacks it is behind.
     pub(crate) fn if_absent_behind(mut self) -> Self {
         if let Self::Api { error, .. } = &mut self
@@ -112,6 +121,7 @@ impl Error {
             Self::Expired { .. } | Self::OtherCursor => 4,
             Self::BadAnswer { .. } | Self::Distrust(_) => 5,
             Self::Disagreement { .. } | Self::BadAnchor(_) | Self::AnchorConflict(_) => 6,
+            Self::ProofTooLong => 6,
         }
     }
 
@@ -120,6 +130,7 @@ impl Error {
         match self {
             Self::BadUrl(_) | Self::NoNodes | Self::SinceAboveTip { .. } => "bad_input",
             Self::BadAnchor(_) | Self::File(_) | Self::OtherCursor => "bad_input",
+            Self::ProofTooLong => "too_large",
             Self::MissingKey(_) => "missing_key",
             Self::Stale { .. } => "stalled",
             Self::Expired { .. } => "expired",

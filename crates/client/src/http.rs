@@ -108,8 +108,21 @@ impl Node {
         query: &impl Serialize,
     ) -> Result<T> {
         let response = timeout(2 * LEAST_PROGRESS.1, self.ask_for_binary(path, query)).await;
-        let response = response.map_err(|_| self.unreachable("it does not answer"))??;
-        decode(&self.body(response).await?).map_err(|error| self.bad_answer(error))
+        self.binary(response.map_err(|_| self.unreachable("it does not answer"))??).await
+    }
+
+    /// Gets a value in the canonical encoding, or its JSON form `J` from a node that has only that.
+    pub(crate) async fn get_binary_or_json<T: BorshDeserialize, J: DeserializeOwned>(
+        &self,
+        path: &str,
+        query: &impl Serialize,
+        of_json: impl FnOnce(J) -> T,
+    ) -> Result<T> {
+        let response = self.ask_for_binary(path, query).await?;
+        if response.headers().get(CONTENT_TYPE).is_some_and(|kind| kind == "application/json") {
+            return self.json(response).await.map(of_json);
+        }
+        self.binary(response).await
     }
 
     /// Gets a stream of frames.
@@ -151,6 +164,10 @@ impl Node {
 
     async fn json<T: DeserializeOwned>(&self, response: Response) -> Result<T> {
         serde_json::from_slice(&self.body(response).await?).map_err(|error| self.bad_answer(error))
+    }
+
+    async fn binary<T: BorshDeserialize>(&self, response: Response) -> Result<T> {
+        decode(&self.body(response).await?).map_err(|error| self.bad_answer(error))
     }
 
     fn frames<T>(&self, response: Response) -> Frames<T> {

@@ -13,10 +13,12 @@
 #![doc = include_str!("../examples/pay_once.rs")]
 //! ```
 
+mod checksummed;
 mod error;
 pub mod failover;
 mod http;
 mod light;
+mod next_payment;
 mod pay;
 mod pool;
 mod reference;
@@ -28,6 +30,7 @@ mod wallet;
 pub use error::{Error, Result};
 pub use http::{Frames, Node};
 pub use light::{Commits, Cursor, Incoming, Light, Lookup, Notice, Options, Statement, Survey};
+pub use next_payment::NextPayment;
 pub use pay::{Paid, Payer, Payment, Payments};
 pub use reference::ReferenceText;
 pub use sent::{Record, Search};

@@ -2,12 +2,14 @@
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use keyturn_api::ErrorCode;
 use keyturn_chain::{AccountId, Action, Height, Order, Outcome, Receipt, Reference, Transfer};
 use keyturn_crypto::{ProtocolVersion, Signer};
+use tokio::time::Instant;
 
 use crate::sent::{Sent, Wanted};
 use crate::{Answer, Client, Error, Light, Pending, Record, Result, Search};
@@ -73,7 +75,7 @@ impl Light {
         payments: Payments<'_>,
     ) -> Result<(Vec<Option<Paid>>, Height)> {
         let mut tally = Tally::new(sender, payments);
-        let proved = tally.search_to_tip(self, &mut |_, _| ()).await?;
+        let proved = tally.search_through(self, None, &mut |_, _| ()).await?;
         Ok((tally.results, proved))
     }
 
@@ -109,11 +111,22 @@ impl Client {
         &self,
         payer: &Payer,
         payments: Payments<'_>,
+        on_result: impl FnMut(usize, &Paid),
+    ) -> Result<Vec<Paid>> {
+        self.pay_at(None, payer, payments, on_result).await
+    }
+
+    /// As [`Self::pay_all`]. The first attempts are signed at the verified `height`, or at the tip.
+    pub(crate) async fn pay_at(
+        &self,
+        height: Option<Height>,
+        payer: &Payer,
+        payments: Payments<'_>,
         mut on_result: impl FnMut(usize, &Paid),
     ) -> Result<Vec<Paid>> {
         let (light, window) = (self.light(), self.light().genesis().window_blocks);
         let mut tally = Tally::new(payer.account, payments);
-        let mut proved = tally.search_to_tip(light, &mut on_result).await?;
+        let mut proved = tally.search_through(light, height, &mut on_result).await?;
         let mut unsent: VecDeque<_> = (0..payments.list.len()).collect();
         let mut attempts = FuturesUnordered::new();
         loop {
@@ -158,7 +171,7 @@ impl Client {
         let Some(first) = transfers.first() else { return Ok(Vec::new()) };
         let (light, window) = (self.light(), self.light().genesis().window_blocks);
         let mut tally = Tally::new(first.order.sender, payments);
-        let proved = tally.search_to_tip(light, &mut on_result).await?;
+        let proved = tally.search_through(light, None, &mut on_result).await?;
         let (mut attempts, mut places) = (FuturesUnordered::new(), 0..0);
         for transfer in transfers {
             places = places.end..places.end + transfer.order.member_count();
@@ -208,17 +221,32 @@ impl<'a> Tally<'a> {
         self.results[place].is_none()
     }
 
-    async fn search_to_tip(
+    /// Searches through the verified `height`, or through the tip, and returns where it ended.
+    async fn search_through(
         &mut self,
         light: &Light,
+        mut height: Option<Height>,
         on_result: &mut impl FnMut(usize, &Paid),
     ) -> Result<Height> {
-        let since = self.payments.search.map(|search| search.since);
-        let tip = light.end_of_search(since.unwrap_or_default()).await?;
-        if let Some(since) = since {
-            self.search(light, since, tip, on_result).await?;
+        let mut since = self.payments.search.map(|search| search.since);
+        // A first reading of a long statement can outlast the window, and is then continued.
+        let longest = light.block_time().mul_f64(light.genesis().window_blocks as f64 / 4.0);
+        let mut last_took = Duration::MAX;
+        loop {
+            let end = match height.take() {
+                Some(height) => height,
+                None => light.end_of_search(since.unwrap_or_default()).await?,
+            };
+            let Some(from) = since.filter(|&from| from <= end) else { return Ok(end) };
+            let started = Instant::now();
+            self.search(light, from, end, on_result).await?;
+            let took = started.elapsed();
+            let is_catching_up = took < last_took / 2;
+            if took < longest || !is_catching_up {
+                return Ok(end);
+            }
+            (since, last_took) = (Some(end.next()), took);
         }
-        Ok(tip)
     }
 
     async fn search(
@@ -262,8 +290,8 @@ impl<'a> Tally<'a> {
     }
 }
 
-/// What became of an attempt, or `None` if it must be signed again. Only a rival at one of the `valid` heights
-/// holds the reference for as long as the attempt lives.
+/// What became of an attempt, or `None` if it must be signed again. Only a rival at one of the
+/// `valid` heights holds the reference for as long as the attempt lives.
 async fn conclude(mut pending: Pending, valid: RangeInclusive<Height>) -> Option<Paid> {
     let record = |receipt: Box<Receipt>| Record {
         id: receipt.transfer.order.id(),

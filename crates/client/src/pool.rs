@@ -91,7 +91,7 @@ impl Pool {
                 answer = asked.next() => match answer {
                     None => return Err(failure),
                     Some(Ok(value)) => return Ok(value),
-                    Some(Err(error)) if error.is_conflict() => return Err(error),
+                    Some(Err(error)) if error.is_final() => return Err(error),
                     Some(Err(error)) => {
                         denials += usize::from(error.api_code() == Some(ErrorCode::NotFound));
                         failure = std::cmp::max_by_key(error, failure, Error::gravity);

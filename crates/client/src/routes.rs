@@ -9,7 +9,8 @@ use keyturn_api::{
 };
 use keyturn_chain::control::Control;
 use keyturn_chain::{
-    AccountId, Evidence, Genesis, Handover, Height, Reference, Transfer, TransferId, encode,
+    AccountId, Evidence, Genesis, Handover, Height, Reference, StatementPage, Transfer, TransferId,
+    encode,
 };
 
 use crate::{Frames, Node, Result};
@@ -94,6 +95,16 @@ impl Node {
         query: &StatementQuery,
     ) -> Result<StatementRecord> {
         self.get(&fill(paths::STATEMENT, id), query).await
+    }
+
+    /// The proof in [`Self::statement`] alone, which is a quarter of its length.
+    pub async fn statement_page(
+        &self,
+        id: AccountId,
+        query: &StatementQuery,
+    ) -> Result<StatementPage> {
+        let of_json = |record: StatementRecord| record.page.0;
+        self.get_binary_or_json(&fill(paths::STATEMENT, id), query, of_json).await
     }
 
     pub async fn supply(&self) -> Result<Supply> {

@@ -37,8 +37,8 @@ impl AccountFile {
     }
 }
 
-/// A directory with `account.json`, the private keys in `keys/`, and a cache in `sent/`. Keys are
-/// under the passphrase that the environment gives, if any.
+/// A directory with `account.json`, the private keys in `keys/`, and the caches `sent/` and
+/// `last-payment`. Keys are under the passphrase that the environment gives, if any.
 #[derive(Debug, Clone)]
 pub struct Wallet {
     pub id: AccountId,
@@ -90,6 +90,10 @@ impl Wallet {
     /// A search from the height `since` that reads only what is new since this wallet's last.
     pub fn search(&self, since: Height) -> Search {
         Search { since, cache: Some(self.directory.join("sent")) }
+    }
+
+    pub(crate) fn last_payment_file(&self) -> PathBuf {
+        self.directory.join("last-payment")
     }
 
     /// Makes new keys beside those that it has. They are on disk before it returns.

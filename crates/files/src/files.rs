@@ -13,7 +13,7 @@ use tempfile::{NamedTempFile, PersistError};
 use super::FileError;
 
 /// The longest file that is read whole.
-const MAX_BYTES: u64 = 1 << 30;
+pub const MAX_BYTES: u64 = 1 << 30;
 
 pub fn read(path: &Path) -> Result<Vec<u8>, FileError> {
     let read = || {

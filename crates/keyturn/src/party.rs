@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::str::FromStr;
 
 use keyturn_chain::{AccountId, Height};
-use keyturn_client::{AccountFile, Light, Payer, Search, Wallet};
+use keyturn_client::{AccountFile, Light, NextPayment, Payer, Search, Wallet};
 use keyturn_crypto::{Keyring, Signer};
 
 use crate::failure::{BAD_INPUT, Result, failure};
@@ -58,6 +58,16 @@ impl Party {
         Payer::with_current_keys(light, self.id(roots)?, &keyring).await.map_err(about_sender)
     }
 
+    /// As [`Self::payer`], for a single payment.
+    pub async fn next_payment(&self, roots: &Roots, light: &Light) -> Result<NextPayment> {
+        match self {
+            Self::Path(wallet) => {
+                Wallet::open(wallet)?.next_payment(light).await.map_err(about_sender)
+            }
+            _ => Ok(NextPayment::new(light, self.payer(roots, light).await?)),
+        }
+    }
+
     /// A search of what it has sent, which a wallet's cache makes short.
     pub fn search(&self, since: Height) -> Result<Search> {
         match self {
@@ -69,7 +79,7 @@ impl Party {
 
 pub fn about_sender(error: keyturn_client::Error) -> anyhow::Error {
     match error {
-        keyturn_client::Error::MissingKey(_) => error.into(),
+        keyturn_client::Error::MissingKey(_) | keyturn_client::Error::File(_) => error.into(),
         _ => anyhow::Error::from(error).context("cannot look up the sender"),
     }
 }

@@ -5,9 +5,9 @@ from dataclasses import dataclass
 
 from .blocks import Ancestry, Evidence, Handover, HandoverDiff, Header
 from .committee import Committee
-from .encoding import U32, decode
+from .encoding import U32
 from .errors import NodeError, require
-from .node import Node, encoded_field
+from .node import Node, committed, encoded_field
 from .proofs import Checkpoint
 
 
@@ -23,6 +23,12 @@ class _Handovers:
     handovers: tuple[Handover, ...]
 
 
+@dataclass(frozen=True)
+class _NextCommittee:
+    header: Header
+    committee: Committee
+
+
 def unverified_header(node: Node, height: int) -> Header:
     header = encoded_field(node.get_committed(f"/v1/blocks/{height}"), "header", Header)
     require(header.height == height, "the header is of another height")
@@ -30,15 +36,15 @@ def unverified_header(node: Node, height: int) -> Header:
 
 
 def unverified_evidence(node: Node, header: Header) -> Evidence:
-    answer = node.get_committed(f"/v1/blocks/{header.height}/evidence")
-    given = encoded_field(answer, "evidence", Evidence)
+    path = f"/v1/blocks/{header.height}/evidence"
+    given = committed(lambda: node.get_encoded(path, Evidence, "evidence"))
     return Evidence(header, given.via, given.certificate)
 
 
 def unverified_handovers(node: Node, after: Committee) -> Iterator[Handover]:
     """The next few, and at least one. A node of version 0.1 has no route for differences."""
     try:
-        diffs = decode(_Diffs, node.get_bytes(f"/v1/handovers/diffs?after={after.number}")).diffs
+        diffs = node.get_encoded(f"/v1/handovers/diffs?after={after.number}", _Diffs).diffs
     except NodeError as error:
         if error.code != "not_found":
             raise
@@ -53,7 +59,7 @@ def unverified_handovers(node: Node, after: Committee) -> Iterator[Handover]:
 
 def whole_handovers(node: Node, after: int) -> tuple[Handover, ...]:
     """As `unverified_handovers`, for a caller that lacks the committee numbered `after`."""
-    handovers = decode(_Handovers, node.get_bytes(f"/v1/handovers?after={after}")).handovers
+    handovers = node.get_encoded(f"/v1/handovers?after={after}", _Handovers).handovers
     _require_some(len(handovers))
     return handovers
 
@@ -67,8 +73,8 @@ def checkpoint_header(node: Node, checkpoint: Checkpoint) -> Header:
 def next_committee(node: Node, header: Header) -> Committee:
     """The valid committee that a trusted header names as the next."""
     try:
-        answer = node.get(f"/v1/blocks/{header.height}/next-committee")
-        committee = encoded_field(answer, "committee", Committee)
+        path = f"/v1/blocks/{header.height}/next-committee"
+        committee = node.get_encoded(path, _NextCommittee).committee
     except NodeError as error:
         if error.code != "not_found":
             raise

@@ -2,6 +2,7 @@
 
 import json
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, Self, TypeVar
 
@@ -37,6 +38,21 @@ def encoded_field(answer: object, name: str, kind: type[T]) -> T:
 def refusal(answer: object) -> NodeError:
     error = field(answer, "error", dict)
     return NodeError(field(error, "code", str)[:40], field(error, "message", str)[:400])
+
+
+def committed(get: Callable[[], T]) -> T:
+    """Gets something that must exist, since it belongs to a block that was shown to us.
+
+    Behind a balancer, the next request may reach a node that is a block behind.
+    """
+    for pause_s in LAG_PAUSES_S:
+        try:
+            return get()
+        except NodeError as error:
+            if error.code != "not_found":
+                raise
+        time.sleep(pause_s)
+    raise NodeError("catching_up", "the node does not have that block yet")
 
 
 def _json(status: int, data: bytearray) -> dict[str, Any]:
@@ -92,24 +108,21 @@ class Node:
         return answer
 
     def get_committed(self, path: str) -> dict[str, Any]:
-        """Asks for something that must exist, since it belongs to a block that was shown to us.
+        return committed(lambda: self.get(path))
 
-        Behind a balancer, the next request may reach a node that is a block behind.
-        """
-        for pause_s in LAG_PAUSES_S:
-            try:
-                return self.get(path)
-            except NodeError as error:
-                if error.code != "not_found":
-                    raise
-            time.sleep(pause_s)
-        raise NodeError("catching_up", f"the node does not have {path} yet")
+    def get_bytes(self, path: str, name: str | None = None) -> bytes:
+        """Asks for the binary form. A node that has only JSON gives it in the field `name`."""
+        response, data = self._exchange("GET", path, None, "application/octet-stream")
+        is_json = response.headers.get("Content-Type") == "application/json"
+        if response.status_code == httpx.codes.OK and not is_json:
+            return bytes(data)
+        answer = _json(response.status_code, data)
+        if "error" in answer or name is None:
+            raise refusal(answer)
+        return from_hex(field(answer, name, str))
 
-    def get_bytes(self, path: str) -> bytes:
-        status, data = self._exchange("GET", path, None, "application/octet-stream")
-        if status != httpx.codes.OK:
-            raise refusal(_json(status, data))
-        return bytes(data)
+    def get_encoded(self, path: str, kind: type[T], name: str | None = None) -> T:
+        return decode(kind, self.get_bytes(path, name))
 
     def note_progress(self) -> None:
         """Called when something new has been verified."""
@@ -118,15 +131,16 @@ class Node:
 
     def is_ready(self) -> bool:
         """Whether the node says that it sees commits."""
-        return self._exchange("GET", "/readyz", None)[0] == httpx.codes.OK
+        return self._exchange("GET", "/readyz", None)[0].status_code == httpx.codes.OK
 
     def request(self, method: str, path: str, body: object = None) -> dict[str, Any]:
         """The JSON answer, whatever its status."""
-        return _json(*self._exchange(method, path, body))
+        response, data = self._exchange(method, path, body)
+        return _json(response.status_code, data)
 
     def _exchange(
         self, method: str, path: str, body: object, accept: str = "*/*"
-    ) -> tuple[int, bytearray]:
+    ) -> tuple[httpx.Response, bytearray]:
         data = bytearray()
         try:
             with self.http.stream(
@@ -148,7 +162,7 @@ class Node:
                     self.seconds_left()
         except httpx.HTTPError as error:
             raise NodeError("unreachable", repr(error)) from error
-        return response.status_code, data
+        return response, data
 
     def is_overdue(self) -> bool:
         return min(self.patience.left(), self.deadline.left()) <= 0

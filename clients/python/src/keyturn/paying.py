@@ -4,16 +4,18 @@ from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
+from threading import Lock
 from typing import Self
 from uuid import UUID
 
-from .encoding import U64, encode
+from .encoding import FORMAT_VERSION, U64, encode
 from .errors import NodeError, require
+from .last_payment import LastPayment
 from .queries import Queries
 from .reader import Account, VerifiedReceipt
 from .references import known_as
 from .sending import Conflict, Result, Sending
-from .transfers import MAX_BULK_PAYMENTS, Action, Claim, Order, Pay
+from .transfers import MAX_BULK_PAYMENTS, Action, Claim, Open, Order, Pay
 from .used import UsedReferences
 from .wallet import Wallet
 
@@ -49,6 +51,8 @@ class Payer:
         self._queries = queries
         self._genesis = queries.trust.genesis
         self._used: dict[tuple[bytes, Path | None], UsedReferences] = {}
+        self._alone = Lock()
+        """Held by the one payment that uses `last-payment`. Others share its certificates."""
 
     def close(self) -> None:
         for used in self._used.values():
@@ -62,10 +66,17 @@ class Payer:
             encode(intent.order(wallet.account, 0))
             require(intent.references[0] not in seen, f"payment {place} repeats a reference")
             seen.add(intent.references[0])
+        if len(intents) == 1 and wallet.directory and self._alone.acquire(blocking=False):
+            try:
+                return [self._pay_after_last(wallet, wallet.directory, intents[0], since)]
+            finally:
+                self._alone.release()
         groups = (
             intents[at : at + GROUP_PAYMENTS] for at in range(0, len(intents), GROUP_PAYMENTS)
         )
-        return [result for group in groups for result in self._pay_group(wallet, group, since)]
+        return [
+            result for group in groups for result in self._pay_group(wallet, group, since, None)[0]
+        ]
 
     def look_up(
         self, sender: bytes, references: Sequence[bytes], since: int
@@ -73,9 +84,26 @@ class Payer:
         (ids,) = self._transfers(self._queries.account(sender), None, since, [references])
         return self._receipts(ids)
 
-    def _pay_group(self, wallet: Wallet, intents: Sequence[Intent], since: int) -> list[Result]:
+    def _pay_after_last(
+        self, wallet: Wallet, directory: Path, intent: Intent, since: int
+    ) -> Result:
+        last = LastPayment.take(directory)
+        then = last.account_then(self._queries, wallet.account) if last else None
+        (result,), signed_as = self._pay_group(wallet, [intent], since, then)
+        keeps_keys = isinstance(intent.action, Pay | Open)
+        if keeps_keys and isinstance(result, VerifiedReceipt) and result.height > signed_as.height:
+            network, keys = self._genesis.hash, signed_as.keys
+            LastPayment(FORMAT_VERSION, network, wallet.account, result.header, keys).write(
+                directory
+            )
+        return result
+
+    def _pay_group(
+        self, wallet: Wallet, intents: Sequence[Intent], since: int, known: Account | None
+    ) -> tuple[list[Result], Account]:
+        """Also returns the account as it was when the last attempt was signed."""
         # An old height is safe to sign at, so the first try does not wait to hear from all nodes.
-        account = self._queries.ask(lambda reader: reader.account(wallet.account))
+        account = known or self._queries.ask(lambda reader: reader.account(wallet.account))
         if since > account.height + 1 or not wallet.holds(account.keys):
             account = self._queries.account(wallet.account)
         results = self._earlier(wallet, account, since, intents)
@@ -96,7 +124,7 @@ class Payer:
                     raise
                 results |= self._earlier(wallet, account, since, unpaid)
             results |= sending.results
-        return [results[intent.references[0]] for intent in intents]
+        return [results[intent.references[0]] for intent in intents], account
 
     def _in_bulks(self, orders: list[Order]) -> list[Order]:
         has_bulks = self._queries.trust.committee.version >= 3

@@ -5,8 +5,9 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from dataclasses import field as attribute
 from functools import cached_property, partial
+from typing import Self, TypeVar
 
-from .accounts import AccountProof, Statement, StatementPage
+from .accounts import AccountProof, Posting, Statement, StatementPage
 from .blocks import Evidence, Header
 from .errors import NodeError, require
 from .keys import Keys
@@ -14,6 +15,8 @@ from .node import Node, encoded_field, field
 from .proofs import ProofFile
 from .transfers import Order, Reason, Receipt
 from .trust import Trust
+
+T = TypeVar("T")
 
 # The longer of these is when a node, too, stops calling itself ready.
 STALE_S, STALE_BLOCKS = 5, 10
@@ -31,6 +34,18 @@ class Account:
     time_ms: int
     entries_hash: bytes
 
+    @classmethod
+    def of(cls, posting: Posting, keys: Keys, header: Header) -> Self:
+        return cls(
+            id=posting.account,
+            balance=posting.balance,
+            keys=keys,
+            entries=posting.entries,
+            height=header.height,
+            time_ms=header.time_ms,
+            entries_hash=posting.entries_hash,
+        )
+
 
 @dataclass(frozen=True)
 class VerifiedReceipt:
@@ -41,6 +56,7 @@ class VerifiedReceipt:
     reason: Reason | None
     height: int
     time_ms: int
+    header: Header = attribute(repr=False, compare=False)
     _write_proof: Callable[[], ProofFile] = attribute(repr=False, compare=False)
 
     @cached_property
@@ -71,7 +87,7 @@ class Reader:
 
     def account(self, account: bytes, stale: bool = False) -> Account:
         try:
-            answer = self._get_state(f"/v1/accounts/{account.hex()}?", stale)
+            answer = _get_state(self.node.get, f"/v1/accounts/{account.hex()}?", stale)
         except NodeError as error:
             if error.code == "not_found":
                 self._check_network()
@@ -83,21 +99,22 @@ class Reader:
         self.trust.prove(self.node, header)
         if not stale:
             self._check_current(header)
-        return Account(
-            id=account,
-            balance=proof.posting.balance,
-            keys=proof.keys,
-            entries=proof.posting.entries,
-            height=header.height,
-            time_ms=header.time_ms,
-            entries_hash=proof.posting.entries_hash,
-        )
+        return Account.of(proof.posting, proof.keys, header)
+
+    def account_at(self, account: bytes, header: Header, keys: Keys) -> Account:
+        """As a trusted block that gave it an entry left it. The caller vouches for `keys`."""
+        query = f"from={header.height}&to={header.height}"
+        anchor = self.unverified_page(account, query, stale=True).anchor
+        anchor.check(header, account)
+        return Account.of(anchor.posting, keys, header)
+
+    def unverified_page(self, account: bytes, query: str, stale: bool) -> StatementPage:
+        get = partial(self.node.get_encoded, kind=StatementPage, name="page")
+        return _get_state(get, f"/v1/accounts/{account.hex()}/statement?{query}&", stale)
 
     def statement_page(self, account: bytes, first: int, last: int, limit: int) -> Statement:
-        query = f"from={first}&to={last}&limit={limit}&"
         # A range of heights is as true from a node that has stopped as from any other.
-        answer = self._get_state(f"/v1/accounts/{account.hex()}/statement?{query}", stale=True)
-        page = encoded_field(answer, "page", StatementPage)
+        page = self.unverified_page(account, f"from={first}&to={last}&limit={limit}", stale=True)
         statement = page.check(account, first, last)
         self.trust.prove(self.node, page.header)
         return statement
@@ -117,17 +134,9 @@ class Reader:
             reason=outcome.reason,
             height=header.height,
             time_ms=header.time_ms,
+            header=header,
             _write_proof=partial(self.write_proof, receipt, self.trust.prove(self.node, header)),
         )
-
-    def _get_state(self, path: str, stale: bool) -> object:
-        """`path` ends where a parameter can follow. Nodes that never say `stalled` refuse it."""
-        try:
-            return self.node.get(path[:-1])
-        except NodeError as error:
-            if stale and error.code == "stalled":
-                return self.node.get(f"{path}stale=true")
-            raise
 
     def _check_recent(self, height: int) -> None:
         if height < self.floor:
@@ -144,3 +153,13 @@ class Reader:
         network = field(self.node.get("/v1/status"), "network", str)
         if network != self.trust.genesis.hash.hex():
             raise NodeError("wrong_network", "the node has another genesis")
+
+
+def _get_state(get: Callable[[str], T], path: str, stale: bool) -> T:
+    """`path` ends where a parameter can follow. Nodes that never say `stalled` refuse it."""
+    try:
+        return get(path[:-1])
+    except NodeError as error:
+        if stale and error.code == "stalled":
+            return get(f"{path}stale=true")
+        raise

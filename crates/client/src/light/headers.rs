@@ -123,8 +123,10 @@ impl Light {
                 false => node.bad_answer(cause),
             });
         }
-        let verified = off_thread(move || trust.verify(&header, &support)).await;
+        let (verified, support) =
+            off_thread(move || (trust.verify(&header, &support), support)).await;
         let verified = verified.map_err(|distrust| node.bad_answer(distrust))?;
+        *self.0.last_support.lock() = Some((verified.hash(), support));
         self.remember(&verified).map(|()| verified.into_inner())
     }
 

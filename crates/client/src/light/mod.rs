@@ -17,7 +17,9 @@ use std::time::Duration;
 
 use futures_util::TryFutureExt;
 use keyturn_api::ErrorCode;
-use keyturn_chain::{Checkpoint, Genesis, Handover, Header, Height, Schedule, Trust, Verified};
+use keyturn_chain::{
+    Checkpoint, Genesis, Handover, Header, Height, Schedule, Support, Trust, Verified,
+};
 use keyturn_crypto::{Hash, ProtocolVersion};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Mutex as Turn, watch};
@@ -57,6 +59,8 @@ struct Shared {
     anchoring: Anchoring,
     /// Some handovers by their committees' numbers, so that a proof file need not fetch them again.
     handovers: Mutex<BTreeMap<u32, Handover>>,
+    /// The certificate that was verified last and its block's hash, for the same reason.
+    last_support: Mutex<Option<(Hash, Support)>>,
     /// The newest trusted height. It signals each newly trusted header, older ones too.
     tip: watch::Sender<Height>,
     /// The first sign of two certified histories. From then on nothing is believed.
@@ -99,6 +103,7 @@ impl Light {
             trust: RwLock::new(trust),
             anchoring,
             handovers: Mutex::default(),
+            last_support: Mutex::default(),
             tip: watch::Sender::default(),
             conflict: Mutex::default(),
             verifying: Turn::default(),

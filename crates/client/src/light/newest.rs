@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use keyturn_api::paths::{self, fill};
-use keyturn_api::{AccountRecord, ErrorCode, Status, Supply};
+use keyturn_api::{AccountRecord, ErrorCode, StateQuery, Status, Supply};
 use keyturn_chain::{Account, AccountId, Header, Height};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -131,19 +131,19 @@ impl Light {
     }
 
     async fn current<T: DeserializeOwned>(&self, node: &Node, path: &str) -> Result<T> {
-        self.stale_if_allowed(async |stale| node.get(path, &stale).await).await
+        self.stale_if_allowed(async |stale| node.get(path, &StateQuery { stale }).await).await
     }
 
     /// A node that sees no commits gives its state only if the query says that old state will do.
     pub(super) async fn stale_if_allowed<T>(
         &self,
-        read: impl AsyncFn(&[(&str, bool)]) -> Result<T>,
+        read: impl AsyncFn(Option<bool>) -> Result<T>,
     ) -> Result<T> {
-        match read(&[]).await {
+        match read(None).await {
             Err(error)
                 if self.0.options.allow_stale && error.api_code() == Some(ErrorCode::Stalled) =>
             {
-                read(&[("stale", true)]).await
+                read(Some(true)).await
             }
             answer => answer,
         }

@@ -4,10 +4,16 @@ use std::ops::RangeInclusive;
 
 use keyturn_api::ErrorCode;
 use keyturn_chain::{Distrust, Handover, Header, Height, ProofFile, Subject, Support, Trust};
+use keyturn_files::files;
 
 use super::committees::handovers_after;
 use super::{Light, Notice, off_thread};
-use crate::{Node, Result};
+use crate::{Error, Node, Result};
+
+/// With 150 hybrid validators, this many take 64 MB.
+const MANY_HANDOVERS: usize = 100;
+/// Leaves room for the rest of a file within what a verifier reads.
+const MAX_HANDOVER_BYTES: u64 = files::MAX_BYTES - (16 << 20);
 
 impl Light {
     /// A file that proves `subject` offline. At or below the checkpoint that is by hashes alone.
@@ -54,7 +60,11 @@ impl Light {
                 (Support::Checkpoint(Some(path)), vec![], None)
             }
             _ => {
-                let support = node.evidence(height).await?.into_support().1;
+                let held = self.0.last_support.lock().clone();
+                let support = match held.filter(|(block, _)| *block == subject.header().hash()) {
+                    Some((_, support)) => support,
+                    None => node.evidence(height).await?.into_support().1,
+                };
                 let first = match checkpoint {
                     Some(checkpoint) => self.committee_after(node, checkpoint.height).await?,
                     None => 0,
@@ -93,7 +103,11 @@ impl Light {
     ) -> Result<Vec<Handover>> {
         let _turn = self.pool().download.lock().await;
         let mut handovers: Vec<Handover> = Vec::new();
-        let mut wanted = numbers.clone();
+        let (mut wanted, mut bytes) = (numbers.clone(), 0);
+        if let count @ MANY_HANDOVERS.. = wanted.clone().count() {
+            let cause = format!("this file needs {count} changes of committee");
+            self.notify(Notice::Warning(format!("{cause}; a recent checkpoint keeps it small")));
+        }
         while let Some(number) = wanted.clone().next() {
             let kept = self.0.handovers.lock().get(&number).cloned();
             let page = match (kept, handovers.last()) {
@@ -104,7 +118,12 @@ impl Light {
             if page.is_empty() {
                 return Err(super::behind(node, height));
             }
+            let held = handovers.len();
             handovers.extend(page.into_iter().zip(&mut wanted).map(|(handover, _)| handover));
+            bytes += borsh::object_length(&handovers[held..]).expect("it has an encoding") as u64;
+            if bytes > MAX_HANDOVER_BYTES {
+                return Err(Error::ProofTooLong);
+            }
             let done = numbers.start() + handovers.len() as u32 - 1;
             self.notify(Notice::Committees { done, newest: *numbers.end() });
         }

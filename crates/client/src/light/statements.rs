@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keyturn_api::StatementRecord;
-use keyturn_api::paths::{self, fill};
+use keyturn_api::StatementQuery;
 use keyturn_chain::{AccountId, Amount, Entry, Height};
 use keyturn_crypto::Hash;
 
@@ -52,11 +51,11 @@ impl Light {
         from: Height,
         to: Height,
     ) -> Result<Statement> {
-        let path = &format!("{}?from={from}&to={to}", fill(paths::STATEMENT, account));
         let read = async |node: crate::Node| {
-            let record = self.stale_if_allowed(async |stale| node.get(path, &stale).await);
-            let StatementRecord { page, .. } = record.await?;
-            let page = page.0;
+            let query =
+                |stale| StatementQuery { from: Some(from), to: Some(to), limit: None, stale };
+            let ask = async |stale| node.statement_page(account, &query(stale)).await;
+            let page = self.stale_if_allowed(ask).await?;
             let proved = page.check(&account, from, to).map_err(|error| node.bad_answer(error))?;
             self.confirm(&node, &page.header, Duration::ZERO).await?;
             let hash_after = |hash, entry: &Entry| entry.hash_after(&hash);

@@ -6,12 +6,13 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_chain::{AccountId, Format, Height, Reference, decode, encode};
+use keyturn_chain::{AccountId, Format, Height, Reference};
 use keyturn_crypto::Hash;
 use keyturn_files::{FileError, files};
 
 use super::Sent;
 use super::run::{Run, RunName};
+use crate::checksummed;
 
 const MANIFEST: &str = "manifest";
 const LOCK: &str = "lock";
@@ -49,9 +50,8 @@ impl Cache {
     pub fn open(dir: &Path, network: Hash, account: AccountId) -> Self {
         let seen = files::read(&dir.join(MANIFEST)).ok();
         let load = |bytes: &Vec<u8>| {
-            let (manifest, checksum): (Manifest, Hash) = decode(bytes).ok()?;
-            let is_own = (manifest.network, manifest.account) == (network, account);
-            (is_own && checksum == Hash::raw(&encode(&manifest))).then_some(())?;
+            let is_own = |it: &Manifest| (it.network, it.account) == (network, account);
+            let manifest = checksummed::decode(bytes).filter(is_own)?;
             let runs = manifest.runs.iter().map(|&name| Run::open(dir, name).ok());
             Some((Some(manifest.range), runs.collect::<Option<_>>()?))
         };
@@ -108,7 +108,7 @@ impl Cache {
         let runs: Vec<_> = self.runs.iter().map(|run| run.name).collect();
         let mut kept: Vec<_> = runs.iter().map(|name| name.path(&self.dir)).collect();
         let manifest = Manifest { format: Format, network, account, range, runs };
-        let bytes = encode(&(&manifest, Hash::raw(&encode(&manifest))));
+        let bytes = checksummed::encode(&manifest);
         files::replace(&path, &bytes)?;
         (self.seen, self.range) = (Some(bytes), Some(range));
         kept.extend([path, self.dir.join(LOCK)]);

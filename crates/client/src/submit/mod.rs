@@ -47,6 +47,13 @@ pub struct Statistics {
     pub first_lie: Option<Error>,
 }
 
+/// When a client opens commit streams. Each brings every certificate: 5 Mbit/s with 150 validators.
+#[derive(PartialEq)]
+enum Streams {
+    AtOnce,
+    IfPaymentsTakeLong,
+}
+
 #[derive(Debug)]
 struct Driver {
     light: Light,
@@ -54,6 +61,7 @@ struct Driver {
     failover: Mutex<Failover<Arc<Submitted>>>,
     /// Tells the main task that the failover must be polled sooner than planned.
     news: Notify,
+    has_submitted: Notify,
     open_streams: AtomicUsize,
     last_errors: Mutex<Vec<Option<Error>>>,
     lies: Mutex<(u64, Option<Error>)>,
@@ -62,22 +70,22 @@ struct Driver {
 impl Client {
     /// Starts its tasks on the current Tokio runtime.
     pub fn start(light: Light) -> Self {
-        Self::with_streams_after(light, Duration::ZERO)
+        Self::launch(light, Streams::AtOnce)
     }
 
-    /// As [`Self::start`], for a program that makes a payment and ends. It fetches that block's
-    /// certificate alone, and follows the commit stream only if it lives for some blocks.
+    /// As [`Self::start`], for a program that pays and ends. It fetches the certificates of its
+    /// receipts alone, and follows the commit stream only if it still waits some blocks later.
     pub fn start_briefly(light: Light) -> Self {
-        let delay = BRIEF_BLOCKS * light.block_time();
-        Self::with_streams_after(light, delay)
+        Self::launch(light, Streams::IfPaymentsTakeLong)
     }
 
-    fn with_streams_after(light: Light, delay: Duration) -> Self {
+    fn launch(light: Light, streams: Streams) -> Self {
         let nodes = light.pool().nodes.len();
         let driver = Arc::new(Driver {
             start: Instant::now(),
             failover: Mutex::new(Failover::new(nodes, light.block_time(), rand::random())),
             news: Notify::new(),
+            has_submitted: Notify::new(),
             open_streams: AtomicUsize::new(0),
             last_errors: Mutex::new(vec![None; nodes]),
             lies: Mutex::default(),
@@ -87,7 +95,10 @@ impl Client {
         tasks.spawn(driver.clone().run());
         let own = driver.clone();
         tasks.spawn(async move {
-            sleep(delay).await;
+            if streams == Streams::IfPaymentsTakeLong {
+                own.has_submitted.notified().await;
+                sleep(BRIEF_BLOCKS * own.light.block_time()).await;
+            }
             feed::run(&own).await;
         });
         Self { driver, _tasks: tasks }
@@ -129,6 +140,7 @@ impl Client {
         let ticket = self
             .driver
             .report(|failover, now| failover.submit(now, submitted.clone(), size, entry));
+        self.driver.has_submitted.notify_one();
         let pending = |(member, answer)| {
             let (driver, submitted) = (self.driver.clone(), submitted.clone());
             Pending { driver, ticket, submitted, member, answer: Some(answer) }

@@ -1,10 +1,10 @@
 //! `keyturn transfer`, and the sending of any single order.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use keyturn_chain::{Action, Amount, Height, Outcome, Reference};
-use keyturn_client::{Client, Light, Paid, Payment, Payments, ReferenceText};
+use keyturn_client::{Light, Paid, Payment, Record, ReferenceText};
 
 use super::receipt::report_receipt;
 use crate::failure::{Result, failure};
@@ -67,50 +67,45 @@ impl Sending {
     ) -> Result<Report> {
         let named = self.reference.as_ref();
         let reference = named.map_or_else(|| Reference(rand::random()), ReferenceText::reference);
-        let former = named.into_iter().flat_map(ReferenceText::former);
-        let former: Vec<_> = former.map(|reference| (reference, 0)).collect();
+        let former = named.map(ReferenceText::former).unwrap_or_default();
         let mut awaited = "a receipt".to_owned();
         if !self.repeatable {
             awaited +=
                 &format!("; it may still commit, so retry only with --reference {reference}");
         }
         source.run(&awaited, async |light| {
-            let payer = sender.payer(&source.roots, &light).await?;
-            let list = &[Payment { reference, action: prepare(&light, reference)? }];
-            if self.reference.is_none() && !self.repeatable {
+            let next = sender.next_payment(&source.roots, &light).await?;
+            let payment = Payment { reference, action: prepare(&light, reference)? };
+            if named.is_none() && !self.repeatable {
                 progress(format_args!(
                     "sending with --reference {reference} --since {}",
-                    light.height()
+                    next.height()
                 ));
             }
-            let search = named.map(|_| sender.search(self.since)).transpose()?;
-            let payments = Payments { list, former: &former, search: search.as_ref() };
-            let paid =
-                Client::start_briefly(light.clone()).pay_all(&payer, payments, |_, _| ()).await;
-            let record = match paid.map_err(explain_pruned)?.remove(0) {
-                Paid::Now(record) => record,
-                Paid::Before(record) => {
-                    progress("this payment was made before, and is not sent again");
-                    record
-                }
-                Paid::Conflict(other) => {
-                    let (id, height) = (other.id, other.height);
-                    let message =
-                        format!("another payment has this reference: {id} at height {height}");
-                    return Err(failure("conflict", message));
-                }
-                Paid::Refused(error) => return Err(error.into()),
-            };
-            let report = async {
-                report_receipt(&light, light.receipt_of(&record).await?, self.receipt.as_deref())
-                    .await
-            };
-            let committed = || {
-                format!("the transfer {} is committed, but its receipt is not at hand", record.id)
-            };
-            Ok(report.await.with_context(committed)?.ok_if(record.outcome == Outcome::Settled))
+            let paid = next.send(payment, &former, named.map(|_| self.since)).await;
+            report_paid(&light, paid.map_err(explain_pruned)?, self.receipt.as_deref()).await
         })
     }
+}
+
+/// Reports the receipt of a single order, and writes it to `out`.
+pub async fn report_paid(light: &Light, paid: Paid, out: Option<&Path>) -> Result<Report> {
+    let record = match paid {
+        Paid::Now(record) => record,
+        Paid::Before(record) => {
+            progress("this payment was made before, and is not sent again");
+            record
+        }
+        Paid::Conflict(Record { id, height, .. }) => {
+            let message = format!("another payment has this reference: {id} at height {height}");
+            return Err(failure("conflict", message));
+        }
+        Paid::Refused(error) => return Err(error.into()),
+    };
+    let report = async { report_receipt(light, light.receipt_of(&record).await?, out).await };
+    let committed =
+        || format!("the transfer {} is committed, but its receipt is not at hand", record.id);
+    Ok(report.await.with_context(committed)?.ok_if(record.outcome == Outcome::Settled))
 }
 
 /// Says what to do when no node has the old part of a statement.

@@ -3,12 +3,12 @@
 use std::path::PathBuf;
 
 use keyturn_chain::control::Holder;
-use keyturn_chain::{Action, Outcome, Reference};
-use keyturn_client::{Client, Paid, Payer, Payment, Wallet};
+use keyturn_chain::{Action, Reference};
+use keyturn_client::{NextPayment, Payer, Payment, Wallet};
 use keyturn_crypto::Suite;
 use serde_json::json;
 
-use crate::commands::receipt::report_receipt;
+use crate::commands::transfer::report_paid;
 use crate::failure::{Result, USAGE, failure};
 use crate::operator::grants;
 use crate::output::Report;
@@ -70,20 +70,8 @@ impl Claim {
                 return Ok(Report::new(&fields, "The account has these keys already"));
             }
             let payer = Payer { account: wallet.id, signer: signer.clone() };
-            let client = Client::start_briefly(light.clone());
-            let record = match client
-                .pay(&payer, std::slice::from_ref(&claim), None, |_| ())
-                .await?
-                .remove(0)
-            {
-                Paid::Now(record) | Paid::Before(record) => record,
-                Paid::Conflict(_) => {
-                    return Err(failure("conflict", "its random reference is taken"));
-                }
-                Paid::Refused(error) => return Err(error.into()),
-            };
-            let report = report_receipt(&light, light.receipt_of(&record).await?, None).await?;
-            Ok(report.ok_if(record.outcome == Outcome::Settled))
+            let paid = NextPayment::new(&light, payer).send(claim, &[], None).await?;
+            report_paid(&light, paid, None).await
         })
     }
 }

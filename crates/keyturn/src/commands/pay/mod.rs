@@ -53,7 +53,8 @@ impl Args {
         let ended = self.source.run(awaited, async |light| {
             interruptible(async {
                 let payer = self.from.payer(&self.source.roots, &light).await?;
-                let (client, search) = (Client::start(light), self.from.search(self.since)?);
+                let (client, search) =
+                    (Client::start_briefly(light), self.from.search(self.since)?);
                 let note = results.recorder(&self.source);
                 let paid = client.pay_all(&payer, payroll.payments(&search), note).await;
                 Ok((paid.map_err(explain_pruned)?, client.light().checkpoint()))

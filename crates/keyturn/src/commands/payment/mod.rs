@@ -227,7 +227,7 @@ impl Submit {
         let search = Search::since(document.unpaid_through.next());
         let mut results = Results::new(&payroll, self.results.clone())?;
         let ended = self.source.run("the receipts; run the same command again", async |light| {
-            let (client, note) = (Client::start(light), results.recorder(&self.source));
+            let (client, note) = (Client::start_briefly(light), results.recorder(&self.source));
             let paid = client.pay_signed(transfers, payroll.payments(&search), note);
             let paid = interruptible(async { paid.await.map_err(explain_pruned) }).await?;
             Ok((paid, client.light().checkpoint()))

@@ -5,16 +5,19 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
+use axum::response::{IntoResponse, Response};
 use keyturn_api::limits::MAX_STATEMENT_ENTRIES;
-use keyturn_api::{Encoded, ErrorCode, StatementQuery, StatementRecord, paths};
-use keyturn_chain::{AccountId, AccountProof, Anchor, Entry, Header, Height, StatementPage};
+use keyturn_api::{BINARY, Encoded, ErrorCode, StatementQuery, StatementRecord, paths};
+use keyturn_chain::{
+    AccountId, AccountProof, Anchor, Entry, Header, Height, StatementPage, encode,
+};
 use keyturn_crypto::Hash;
 use keyturn_storage::{ChainReader, Proofs, damaged};
 use keyturn_store::ChainStore;
 
 use super::accounts::prove;
 use crate::http::App;
-use crate::http::extract::{Answer, Path, Query, malformed};
+use crate::http::extract::{Answer, Form, Path, Query, malformed, typed};
 use crate::reader::Reader;
 
 /// A page ends early once its blocks hold this many transfers, which bounds the work of a request.
@@ -32,14 +35,17 @@ struct Wanted {
 #[utoipa::path(
     get, path = paths::STATEMENT, tag = "accounts",
     params(("id" = String, Path, description = "The account's id."), StatementQuery),
-    responses((status = OK, body = StatementRecord)),
+    responses((status = OK, content(
+        (StatementRecord = "application/json"), ("application/octet-stream"),
+    ))),
 )]
 pub async fn statement(
     Path(account): Path<AccountId>,
     Query(query): Query<StatementQuery>,
     State(app): State<Arc<App>>,
+    form: Form,
     reader: Reader,
-) -> Answer<Json<StatementRecord>> {
+) -> Answer {
     let (from, limit) = (query.from.unwrap_or_default(), query.limit);
     if query.to.is_some_and(|to| to < from) {
         return Err(malformed("`to` is below `from`"));
@@ -60,9 +66,10 @@ pub async fn statement(
     let to = query.to.map_or(tip.height, |to| to.min(tip.height));
     let wanted =
         Wanted { account, from, to, limit: limit.unwrap_or(MAX_STATEMENT_ENTRIES) as usize };
-    let record = reader.slowly(move |store| Ok(wanted.record(wanted.page(store, proof, tip)?)));
+    let answer =
+        reader.slowly(move |store| Ok(wanted.answer(wanted.page(store, proof, tip)?, form)));
     let lacking = "this node does not hold all the bodies that the statement needs; ask another";
-    Ok(Json(record.await?.ok_or_else(|| ErrorCode::Pruned.because(lacking))?))
+    Ok(answer.await?.ok_or_else(|| ErrorCode::Pruned.because(lacking))?)
 }
 
 impl Wanted {
@@ -110,9 +117,12 @@ impl Wanted {
     }
 
     /// Checks the page as a client will, so that a missing body never passes for a quiet account.
-    fn record(self, page: StatementPage) -> Option<StatementRecord> {
+    fn answer(self, page: StatementPage, form: Form) -> Option<Response> {
         let proved = page.check(&self.account, self.from, self.to).ok()?;
-        Some(StatementRecord {
+        if form == Form::Binary {
+            return Some(typed(BINARY, encode(&page)));
+        }
+        let record = StatementRecord {
             from: self.from,
             through: proved.through,
             next: (proved.through < self.to).then(|| proved.through.next()),
@@ -120,6 +130,7 @@ impl Wanted {
             closing_balance: proved.closing_balance,
             entries: proved.entries.iter().map(Into::into).collect(),
             page: Encoded(page),
-        })
+        };
+        Some(Json(record).into_response())
     }
 }

@@ -1,5 +1,7 @@
 //! Ways in which a payment could be made twice, or a row be lost, and is not.
 
+mod next_payment;
+
 use std::fs;
 
 use keyturn::localnet::Init;

@@ -1,0 +1,66 @@
+"""A payment that follows another takes one certificate, and is still made only once."""
+
+import shutil
+
+import pytest
+
+from keyturn import Signer, Wallet
+from local_network import Counter, LocalNetwork, Meddler
+from test_payments import wait_for
+
+
+@pytest.fixture(scope="module")
+def patient(tmp_path_factory):
+    """A network whose window outlasts any pause between two payments of a test."""
+    network = LocalNetwork(tmp_path_factory.mktemp("patient"), window_blocks=20_000)
+    try:
+        network.localnet("up")
+        yield network
+    finally:
+        network.localnet("down")
+
+
+def certificates(network, bank, reference):
+    """Pays from a new client, and counts the certificates that it fetched."""
+    receiver = Wallet.load_test(network.directory / "net", 1).account
+    with network.client(transport=(counter := Counter()), patience_s=300) as client:
+        assert client.pay(bank, receiver, 1, reference).settled
+    return len({path for path in counter.asked if "/evidence" in path})
+
+
+def test_the_next_payment_fetches_only_its_own_certificate(patient, tmp_path):
+    bank = patient.fund(tmp_path / "bank")
+    assert [certificates(patient, bank, name) for name in ("A", "B")] == [2, 1]
+    patient.run("transfer", "--from=test:0", "--to", bank.directory, "--amount=5")
+    patient.run("transfer", "--from", bank.directory, "--to=test:1", "--amount=1")
+    assert certificates(patient, bank, "C") == 1
+    file = bank.directory / "last-payment"
+    file.write_bytes(file.read_bytes()[:-1])
+    assert certificates(patient, bank, "D") == 2
+
+
+def test_a_rekey_elsewhere_is_noticed(patient, tmp_path):
+    bank = patient.fund(tmp_path / "bank")
+    certificates(patient, bank, "A")
+    bank.add(signer := Signer.generate("lattice"))
+    with patient.client() as client:
+        client.rekey(Wallet(bank.signer(bank.keys)), signer, "KEYS")
+    assert certificates(patient, bank, "B") == 2
+
+
+def test_a_node_that_hides_a_later_payment_cannot_have_it_made_again(network, client, bank, shop):
+    def freeze(request, answer):
+        is_question = "limit=256" in str(request.url) or request.url.path == "/v1/status"
+        return frozen.setdefault(request.url.path, answer) if is_question else answer
+
+    frozen = {}
+    first = client.pay(bank, shop, 1, "FIRST")
+    shutil.copy(bank.directory / "last-payment", kept := bank.directory / "kept")
+    with network.client(transport=Meddler(freeze)) as deceived:
+        assert deceived.pay(bank, shop, 1, "FIRST") == first
+    late = client.pay(Wallet(bank.signer(bank.keys)), shop, 1, "LATE")
+    wait_for(client, late.height + network.genesis.window_blocks + 1)
+    kept.replace(bank.directory / "last-payment")
+    with network.client(transport=Meddler(freeze)) as deceived:
+        assert deceived.pay(bank, shop, 1, "LATE") == late
+    assert client.account(bank.account).balance == 998

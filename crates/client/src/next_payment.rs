@@ -1,0 +1,131 @@
+//! One payment from a wallet, for the price of one certificate (journal/paying-once.md).
+//!
+//! A payment may be signed at any verified height up to which its reference is unused, however old:
+//! an old height only makes it expire sooner. So the block of the wallet's last payment will do, and
+//! saves fetching the tip's certificate before the receipt's.
+
+use std::fs;
+use std::path::Path;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_api::StatementQuery;
+use keyturn_chain::{AccountId, Action, Format, Header, Height, Reference, Role};
+use keyturn_crypto::{Hash, Keys};
+use keyturn_files::files;
+
+use crate::{Client, Light, Paid, Payer, Payment, Payments, Result, Search, Wallet, checksummed};
+
+/// More entries than this since the last payment cost more to read twice than a certificate does.
+const MAX_NEW_ENTRIES: u32 = 256;
+
+/// A sender that is ready to make one payment.
+#[derive(Debug)]
+pub struct NextPayment {
+    light: Light,
+    payer: Payer,
+    height: Height,
+    wallet: Option<Wallet>,
+}
+
+/// The wallet's file `last-payment`, which the Python client shares.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct LastPayment {
+    format: Format,
+    network: Hash,
+    account: AccountId,
+    /// Of the block that holds the payment.
+    header: Header,
+    /// The keys that signed it.
+    keys: Keys,
+}
+
+impl Wallet {
+    /// Finds the account's current keys, and a verified height to sign at.
+    pub async fn next_payment(&self, light: &Light) -> Result<NextPayment> {
+        let (keyring, wallet) = (self.keyring()?, Some(self.clone()));
+        if let Some(last) = LastPayment::take(&self.last_payment_file())
+            && (last.network, last.account) == (light.network(), self.id)
+            && let Ok(signer) = keyring.signer(&last.keys)
+            && last.is_said_to_be_recent(light).await
+            && light.recall(&last.header)?
+        {
+            let (payer, height) = (Payer { account: self.id, signer }, last.header.height);
+            return Ok(NextPayment { light: light.clone(), payer, height, wallet });
+        }
+        let payer = Payer::with_current_keys(light, self.id, &keyring).await?;
+        Ok(NextPayment { wallet, ..NextPayment::new(light, payer) })
+    }
+}
+
+impl NextPayment {
+    /// For a payer that has no wallet, and whose keys `light` has just looked up.
+    pub fn new(light: &Light, payer: Payer) -> Self {
+        Self { light: light.clone(), payer, height: light.height(), wallet: None }
+    }
+
+    /// A verified height before this attempt, from which a retry may search.
+    pub fn height(&self) -> Height {
+        self.height
+    }
+
+    /// Makes `payment` take effect at most once, as [`Client::pay`] does with the same `since`.
+    /// `former` is from [`ReferenceText::former`](crate::ReferenceText::former).
+    pub async fn send(
+        self,
+        payment: Payment,
+        former: &[Reference],
+        since: Option<Height>,
+    ) -> Result<Paid> {
+        let Self { light, payer, height, wallet } = self;
+        let keeps_keys = matches!(payment.action, Action::Pay { .. } | Action::Open { .. });
+        let former: Vec<_> = former.iter().map(|&reference| (reference, 0)).collect();
+        let search = since.map(|since| match &wallet {
+            Some(wallet) => wallet.search(since),
+            None => Search::since(since),
+        });
+        let payments = Payments { list: &[payment], former: &former, search: search.as_ref() };
+        // A search that starts above the height needs the tip, to tell a height from a mistake.
+        let height = Some(height).filter(|height| since.is_none_or(|since| since <= height.next()));
+        let client = Client::start_briefly(light.clone());
+        let paid = client.pay_at(height, &payer, payments, |_, _| ()).await?.remove(0);
+        if let (Paid::Now(record), Some(wallet), true) = (&paid, wallet, keeps_keys)
+            && let Some(header) = light.newest().filter(|header| header.height == record.height)
+        {
+            let (network, account, keys) = (light.network(), payer.account, payer.signer.keys());
+            let last = LastPayment { format: Format, network, account, header, keys };
+            // Without the file, the next payment only fetches one more certificate.
+            let _ = files::replace(&wallet.last_payment_file(), &checksummed::encode(&last));
+        }
+        Ok(paid)
+    }
+}
+
+impl LastPayment {
+    /// Removes the file, so that an attempt that fails for any reason is followed by one that asks
+    /// for proof of everything.
+    fn take(path: &Path) -> Option<Self> {
+        let last = checksummed::decode(&files::read(path).ok()?);
+        fs::remove_file(path).ok().and(last)
+    }
+
+    /// Whether a node says that the account has sent nothing since, so that its keys are the same,
+    /// and that an order signed at this height has time to commit. A lie costs one refused attempt.
+    async fn is_said_to_be_recent(&self, light: &Light) -> bool {
+        let height = self.header.height;
+        let query = StatementQuery {
+            from: Some(height),
+            limit: Some(MAX_NEW_ENTRIES),
+            ..Default::default()
+        };
+        let said = light.pool().ask(async |node| {
+            let tip = node.status().await?.height;
+            Ok((tip, node.statement_page(self.account, &query).await?))
+        });
+        said.await.is_ok_and(|(tip, page)| {
+            let mut sent = page.entries.iter().filter(|entry| entry.role != Role::Receiver);
+            sent.next_back().is_some_and(|newest| newest.height == height)
+                && page.header.height >= tip
+                && page.header.height.since(height) <= light.genesis().window_blocks / 2
+        })
+    }
+}
