@@ -33,7 +33,7 @@ pub struct Shape {
 
 /// What real nodes need to continue a history.
 pub struct Continuation {
-    /// The first this many validators outweigh all others in the last committee.
+    /// The first this many validators outweigh any others in the last committee.
     pub running: usize,
     pub accounts: Vec<(Keys, Amount)>,
     /// The time of the last block.
@@ -66,7 +66,9 @@ impl Plan {
         let usual = Genesis::new(NETWORK_NAME.to_owned(), GENESIS_TIME_MS, founders, allocation);
         let age_ms = head.0 * u64::from(usual.block_ms);
         let time_ms = head_time_ms.map_or(usual.time_ms, |time_ms| time_ms.saturating_sub(age_ms));
-        let genesis = Genesis { epoch_blocks, time_ms, version: ProtocolVersion::FIRST, ..usual };
+        // Clients of a chain that is continued pay in bulks. Release 0.1 can audit any other.
+        let version = if running > 0 { ProtocolVersion::V3 } else { ProtocolVersion::FIRST };
+        let genesis = Genesis { epoch_blocks, time_ms, version, ..usual };
 
         let committees = committees(&genesis, shape, &mut signers, running);
         let mut states = vec![State::genesis(&genesis, accounts)?];
@@ -136,12 +138,8 @@ fn committees(
         let span = count * shape.epoch_blocks;
         let nearest_epoch = (2 * number * shape.head.0 + span) / (2 * span);
         let first_height = genesis.epochs().start(nearest_epoch.max(number));
-        all.push(Arc::new(Committee::new(Roster {
-            number: number as u32,
-            first_height,
-            suite,
-            ..roster
-        })));
+        let roster = Roster { number: number as u32, first_height, suite, ..roster };
+        all.push(Arc::new(Committee::with_terms(roster, all[0].terms())));
     }
     all
 }

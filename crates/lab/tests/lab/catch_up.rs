@@ -29,7 +29,10 @@ fn a_fresh_node_syncs_three_eras_of_headers_over_sockets() {
 #[test]
 fn nodes_continue_an_old_chain_and_a_wiped_one_votes_and_checks_all_of_it() {
     let size = "--blocks 250000 --committee-changes 40 --validators 7 --epoch-blocks 1000";
-    let figures = lab(&format!("bench aged {size} --rate 100 --accounts 100 --warm-seconds 1"));
+    let load = "--rate 100 --accounts 100 --warm-seconds 1 --entries 3000";
+    let figures = lab(&format!("bench aged {size} {load}"));
+    let bytes = |name: &str| figures[name]["bytes_received"].as_u64().unwrap();
+    assert!(bytes("rust_balance_from_anchor") < bytes("rust_balance_from_genesis"), "{figures}");
     assert!(figures["vote_s"].as_f64() <= figures["verified_s"].as_f64());
     assert_eq!(figures["settled"], figures["offered"], "{figures}");
 }

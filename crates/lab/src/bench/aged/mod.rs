@@ -1,4 +1,9 @@
 //! `bench aged`: real nodes continue a generated chain under load, and restart and join on it.
+//! Then clients read and pay on it.
+
+mod clients;
+mod meter;
+mod program;
 
 use std::fs;
 use std::num::NonZeroUsize;
@@ -24,10 +29,8 @@ use super::{homes, scratch, table};
 use crate::history::{self, Continuation, Plan, Shape, Sink, Size};
 use crate::probe::{await_status, peak_rss_mb};
 
-/// The validators that run. The last is the one that restarts, and the follower comes after it.
-const RUNNING: usize = 5;
-const RETURNING: usize = RUNNING - 1;
-const FOLLOWER: usize = RUNNING;
+/// The one that restarts, and is wiped. Those before it serve the load and the clients.
+const RETURNING: usize = 4;
 /// Longer than any run, which ends the load itself.
 const LOAD_SECONDS: f64 = 36_000.0;
 
@@ -35,6 +38,9 @@ const LOAD_SECONDS: f64 = 36_000.0;
 pub struct Args {
     #[command(flatten)]
     size: Size,
+    /// The validators that run. Unless that is all, they outweigh the rest, so certificates are small
+    #[arg(long, value_name = "N", default_value_t = RETURNING + 1)]
+    running: usize,
     /// The number of funded accounts
     #[arg(long, value_name = "A", default_value_t = 10_000)]
     #[arg(value_parser = clap::value_parser!(u64).range(2..=100_000_000))]
@@ -52,6 +58,8 @@ pub struct Args {
     /// Where to make the temporary directory, which takes the history twice [default: the system's]
     #[arg(long, value_name = "DIR")]
     dir: Option<PathBuf>,
+    #[command(flatten)]
+    clients: clients::Args,
 }
 
 /// Seconds count from the start of a node's process.
@@ -79,6 +87,8 @@ struct Figures {
     checking_p99_ms: Option<f64>,
     #[serde(flatten)]
     load: Summary,
+    #[serde(flatten)]
+    clients: clients::Figures,
 }
 
 /// When the usual load and the check of the past began and ended.
@@ -87,12 +97,13 @@ type Spans = [[SystemTime; 2]; 2];
 impl Args {
     pub fn run(self) -> Result<Report> {
         let (dir, shape) = (scratch(self.dir.as_deref())?, self.size.shape()?);
-        if (shape.validators as usize) < RUNNING {
-            return Err(failure(USAGE, format_args!("--validators must be at least {RUNNING}")));
+        if self.running <= RETURNING || self.running > shape.validators as usize {
+            let least = RETURNING + 1;
+            return Err(failure(USAGE, format!("--running must be from {least} to --validators")));
         }
         let (nodes, head) = self.lay_out(dir.path(), shape)?;
         let nodes = Owned(nodes);
-        let validators = Vec::from_iter(0..RUNNING);
+        let validators = Vec::from_iter(0..self.running);
         block_on(async {
             nodes.start(&validators)?;
             nodes.wait_until_voting(&validators).await?;
@@ -117,6 +128,7 @@ impl Args {
             let (times, spans) = measured?;
             let [usual_p99_ms, checking_p99_ms] =
                 spans.map(|span| p99_within(&outcome.rows, outcome.summary.started_ms, span));
+            let clients = self.clients.measure(&nodes, head).await?;
             let Shape { head: blocks, committee_changes, .. } = shape;
             table(&Figures {
                 blocks,
@@ -125,6 +137,7 @@ impl Args {
                 usual_p99_ms,
                 checking_p99_ms,
                 load: outcome.summary,
+                clients,
             })
         })
     }
@@ -136,24 +149,24 @@ impl Args {
         let account = |index| (funded.signer(index).keys(), Amount(1_000_000_000));
         let accounts = (0..self.accounts).into_par_iter().map(account).collect();
         let head_time_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
-        let plan =
-            Plan::new(shape, Some(Continuation { running: RUNNING, accounts, head_time_ms }))?;
+        let running = self.running;
+        let plan = Plan::new(shape, Some(Continuation { running, accounts, head_time_ms }))?;
         let history = dir.join("history");
         let hash =
             history::generate(&plan, Sink::store(&history, &plan.genesis)?, shape.seed, None)?;
         funded.write(dir)?;
 
         let configure = |index: usize, network: &Network, config: Config| {
-            let others = network.validators[..RUNNING].iter().filter(|other| other.index != index);
+            let others = network.validators[..running].iter().filter(|other| other.index != index);
             Ok(Config {
-                validator: (index < RUNNING).then_some(ValidatorId(index as u32)),
+                validator: (index < running).then_some(ValidatorId(index as u32)),
                 peers: others.map(|other| other.p2p.parse()).collect::<Result<_, _>>()?,
                 workers: self.workers.unwrap_or(config.workers),
                 ..config
             })
         };
-        let nodes = homes::lay_out(dir, &plan.genesis, RUNNING + 1, configure)?;
-        for (index, home) in (0..RUNNING).map(|index| (index, nodes.home(index))) {
+        let nodes = homes::lay_out(dir, &plan.genesis, running + 1, configure)?;
+        for (index, home) in (0..running).map(|index| (index, nodes.home(index))) {
             homes::share_data(&history, &home.data_dir())?;
             SigningRecord::init(&home.data_dir())?;
             for secret in plan.signers.secrets(index) {
@@ -175,10 +188,11 @@ impl Args {
         let loaded_s = restart.until("got a state", |now| now.height > Height::GENESIS).await?;
         let restart_s = restart.until("voted", |now| now.voting).await?;
 
+        let follower = self.running;
         let follow_s =
-            Started::now(nodes, FOLLOWER)?.until("followed", |now| now.caught_up).await?;
-        nodes.kill(&[FOLLOWER, RETURNING])?;
-        for index in [FOLLOWER, RETURNING] {
+            Started::now(nodes, follower)?.until("followed", |now| now.caught_up).await?;
+        nodes.kill(&[follower, RETURNING])?;
+        for index in [follower, RETURNING] {
             fs::remove_dir_all(nodes.home(index).data_dir())?;
         }
         let wiped = Started::now(nodes, RETURNING)?;
