@@ -7,6 +7,7 @@ mod ledger;
 pub(crate) mod migration;
 mod regions;
 mod rejoin;
+mod spam;
 mod sync;
 
 use std::path::Path;
@@ -31,6 +32,8 @@ pub enum Command {
     Aged(aged::Args),
     /// Times a fresh node that checks a long history's headers, which it fetches over sockets.
     Sync(sync::Args),
+    /// Compares the waits in the calm with those while one validator sends garbage.
+    Spam(spam::Args),
 }
 
 impl Command {
@@ -43,6 +46,7 @@ impl Command {
             Self::Rejoin(args) => args.run(),
             Self::Aged(args) => args.run(),
             Self::Sync(args) => args.run(),
+            Self::Spam(args) => args.run(),
         }
     }
 }

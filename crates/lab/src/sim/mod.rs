@@ -12,7 +12,7 @@ mod describe;
 mod disk;
 mod group;
 pub(crate) mod judge;
-mod liar;
+pub(crate) mod liar;
 mod machine;
 mod network;
 mod operators;

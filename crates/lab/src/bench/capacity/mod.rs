@@ -17,7 +17,7 @@ use keyturn_audit::Depth;
 use keyturn_crypto::Suite;
 use serde::Serialize;
 
-use self::cores::Cores;
+pub use self::cores::Cores;
 pub use self::figures::Stretch;
 use self::phases::{Climb, Hold, Overload, Phases, Storm};
 use super::migration::builds::Builds;

@@ -106,7 +106,8 @@ impl Simulation {
         let signer = self.machines[machine].signer_in(committee)?;
         let author = Author { network, validator, sequence, suite, signer };
         let accounts: Vec<_> = self.clients.accounts().take(ACCOUNTS).collect();
-        let spammer = Spammer { network, state, author, accounts: &accounts };
+        let last_valid = state.height() + 10;
+        let spammer = Spammer { network, state, author, accounts: &accounts, last_valid };
         // Its own true messages would keep its operator's from ever having the right number.
         let garbage = self.rng.one_of([Garbage::ForgedTransfers, Garbage::ForgedControls]);
         let bytes = self.rng.one_of([1_000, 10_000, 10_000, 100_000]);

@@ -1,18 +1,27 @@
 //! What costs its receivers the most to find worthless.
 
+use std::sync::Arc;
+
 use keyturn_chain::control::{Author, Control, ProposalId, Request};
-use keyturn_chain::{AccountId, Action, Amount, Order, Reference, Round, Transfer};
+use keyturn_chain::{
+    AccountId, Action, Amount, Height, Order, Reference, Round, Transfer, ValidatorId,
+};
 use keyturn_crypto::{Hash, Keys, SecretKey, Signer};
 use keyturn_ledger::{Batch, Bundle, State};
-use keyturn_protocol::{Consensus, Draft};
+use keyturn_protocol::{Consensus, Draft, Limits};
 
 use crate::sim::rng::SimRng;
 use crate::sim::wire_length;
+
+/// As often as the longest batch fits in a block of 150 validators.
+const REPEATS: usize = 104;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum Garbage {
     /// Transfers of real accounts, with signatures that are well formed and wrong
     ForgedTransfers,
+    /// Transfers that have expired, which are dropped unverified and so prove nothing against it
+    ExpiredTransfers,
     /// Control messages of real validators, with the right sequence numbers and wrong signatures
     ForgedControls,
     /// The liar's own, truly signed control messages, which all get a ruling
@@ -25,6 +34,31 @@ pub struct Spammer<'a> {
     pub state: &'a State,
     pub author: Author,
     pub accounts: &'a [AccountId],
+    /// That of its forged transfers.
+    pub last_valid: Height,
+}
+
+/// All the garbage that peers take from one validator at one height.
+pub struct Flood {
+    lane: ValidatorId,
+    /// Short enough to go into a block.
+    sneaking: Bundle,
+    longest: Bundle,
+    forwarded: Bundle,
+}
+
+impl Flood {
+    /// The batches, a draft of the long one, and the forward.
+    pub fn at(&self, height: Height) -> [Consensus; 4] {
+        let batch = |bundle: &Bundle| Arc::new(Batch::new(self.lane, height, bundle.clone()));
+        let (sneaking, longest) = (batch(&self.sneaking), batch(&self.longest));
+        let draft = draft_of(&longest, Round(0), if height.0 % 2 == 0 { 1 } else { REPEATS });
+        [Consensus::Batch(sneaking), draft, Consensus::Batch(longest), self.forward()]
+    }
+
+    pub fn forward(&self) -> Consensus {
+        Consensus::Forward(self.forwarded.clone())
+    }
 }
 
 /// Keys of the same schemes as `keys`, whose signatures are therefore worth a whole check.
@@ -37,6 +71,7 @@ impl Garbage {
     pub fn sneaking_bytes(self) -> usize {
         match self {
             Self::ForgedTransfers => 80_000,
+            Self::ExpiredTransfers => 1_000_000,
             Self::ForgedControls | Self::IdleControls => 400_000,
         }
     }
@@ -50,12 +85,24 @@ pub fn draft_of(batch: &Batch, round: Round, times: usize) -> Consensus {
 }
 
 impl Spammer<'_> {
+    pub fn flood(&self, garbage: Garbage, limits: Limits, rng: &mut SimRng) -> Flood {
+        let mut bundle = |bytes| self.bundle(garbage, bytes, rng);
+        Flood {
+            lane: self.author.validator,
+            sneaking: bundle(garbage.sneaking_bytes().min(limits.share)),
+            longest: bundle(2 * limits.share),
+            forwarded: bundle(limits.share),
+        }
+    }
+
     /// As much of `garbage` as fits in `bytes`.
     pub fn bundle(&self, garbage: Garbage, bytes: usize, rng: &mut SimRng) -> Bundle {
         let (mut bundle, mut room) = (Bundle::default(), bytes);
         let mut fits = |bytes| room.checked_sub(bytes).map(|left| room = left).is_some();
-        if garbage == Garbage::ForgedTransfers {
-            let forged = std::iter::from_fn(|| self.forged_transfer(rng));
+        if matches!(garbage, Garbage::ForgedTransfers | Garbage::ExpiredTransfers) {
+            let is_expired = garbage == Garbage::ExpiredTransfers;
+            let last_valid = if is_expired { Height::GENESIS } else { self.last_valid };
+            let forged = std::iter::from_fn(|| self.forged_transfer(last_valid, rng));
             bundle.transfers.extend(forged.take_while(|it| fits(wire_length(it))));
         } else {
             let controls = (0..).map_while(|count| self.control(garbage, count, rng));
@@ -64,10 +111,10 @@ impl Spammer<'_> {
         bundle
     }
 
-    fn forged_transfer(&self, rng: &mut SimRng) -> Option<Transfer> {
+    fn forged_transfer(&self, last_valid: Height, rng: &mut SimRng) -> Option<Transfer> {
         let sender = self.accounts[rng.index(self.accounts.len())];
         let action = Action::Pay { receiver: sender, amount: Amount(1) };
-        let (reference, last_valid) = (Reference(rng.bytes()), self.state.height() + 10);
+        let reference = Reference(rng.bytes());
         let signer = impostor(&self.state.account(&sender)?.keys)?;
         Some(Order { sender, reference, last_valid, action }.sign(&self.network, &signer))
     }

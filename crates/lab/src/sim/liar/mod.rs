@@ -4,7 +4,7 @@
 mod forger;
 mod forgeries;
 mod fork;
-pub(super) mod garbage;
+pub(crate) mod garbage;
 
 use std::sync::Arc;
 

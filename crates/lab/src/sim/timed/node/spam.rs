@@ -2,18 +2,18 @@
 
 use std::sync::Arc;
 
+use keyturn_chain::ValidatorId;
 use keyturn_chain::control::Author;
-use keyturn_chain::{Round, ValidatorId};
 use keyturn_ledger::{Batch, State};
 use keyturn_protocol::{Consensus, Limits, Message, Outgoing, To};
 
 use super::Node;
 use crate::sim::costs;
-use crate::sim::liar::garbage::{Garbage, Spammer, draft_of};
+use crate::sim::liar::garbage::{Garbage, Spammer};
 use crate::sim::timed::Trouble;
 
-/// As often as the longest batch fits in a block of 150 validators.
-const REPEATS: usize = 104;
+/// What a throttled validator can send for a block, and still have its votes read in time.
+const THROTTLED_BYTES: usize = 400_000;
 
 impl Node<'_> {
     pub(super) fn garbage(&self) -> Option<Garbage> {
@@ -35,18 +35,17 @@ impl Node<'_> {
         let (network, suite) = (stage.genesis.hash(), committee.suite);
         let sequence = state.governance().sequence(validator);
         let author = Author { network, validator, sequence, suite, signer };
-        let spammer = Spammer { network, state, author, accounts: &stage.account_ids };
+        let (accounts, last_valid) = (&stage.account_ids, state.height() + 10);
+        let spammer = Spammer { network, state, author, accounts, last_valid };
         let (limits, height) =
             (Limits::new(stage.genesis.max_block_bytes, committee), state.height().next());
-        let is_throttled = self.wire.is_throttled();
-        let mut bundle = |bytes| spammer.bundle(garbage, bytes, &mut self.rng);
-        let mut batch = |bytes| Arc::new(Batch::new(validator, height, bundle(bytes)));
-        let mut lies = vec![Consensus::Batch(batch(garbage.sneaking_bytes()))];
-        if !is_throttled {
-            let long = batch(2 * limits.share);
-            let draft = draft_of(&long, Round(0), if height.0 % 2 == 0 { 1 } else { REPEATS });
-            lies.extend([draft, Consensus::Batch(long), Consensus::Forward(bundle(limits.share))]);
-        }
+        let lies = if self.wire.is_throttled() {
+            let bytes = garbage.sneaking_bytes().min(THROTTLED_BYTES);
+            let bundle = spammer.bundle(garbage, bytes, &mut self.rng);
+            vec![Consensus::Batch(Arc::new(Batch::new(validator, height, bundle)))]
+        } else {
+            spammer.flood(garbage, limits, &mut self.rng).at(height).into()
+        };
         costs::take_charges();
         let to = To::Validators { first: None };
         let outgoing = |message| Outgoing { to, message: Message::Consensus(message) };
