@@ -21,7 +21,9 @@ pub struct PreVerified {
     seen: usize,
     cost_left: Duration,
     waste: Duration,
-    forgeries: usize,
+    useful: Duration,
+    /// The positions of those so far that their senders' keys have not signed.
+    badly_signed: Vec<usize>,
 }
 
 impl PreVerified {
@@ -40,9 +42,14 @@ impl PreVerified {
         self.waste
     }
 
-    /// How many transfers so far are not signed by their senders.
-    pub fn forgeries(&self) -> usize {
-        self.forgeries
+    /// The [cost](cost::of_transfer) of those transfers so far that would get an outcome.
+    pub fn useful(&self) -> Duration {
+        self.useful
+    }
+
+    /// The transfers so far that their senders' keys have not signed.
+    pub fn badly_signed(&self) -> impl ExactSizeIterator<Item = &Transfer> {
+        self.badly_signed.iter().map(|&position| &self.batch.transfers[position])
     }
 
     /// Starts again for a new state, in which senders may have other keys. Verdicts that still
@@ -88,7 +95,9 @@ impl PreVerified {
                 self.waste += cost::of_dropping(transfer);
             } else if verdict.as_ref().is_some_and(|verdict| verdict.signed.is_err()) {
                 self.waste += cost::of_forgery(transfer);
-                self.forgeries += 1;
+                self.badly_signed.push(position);
+            } else {
+                self.useful += cost::of_transfer(transfer);
             }
         }
     }
@@ -101,7 +110,8 @@ impl From<Arc<Batch>> for PreVerified {
             seen: 0,
             cost_left: batch.cost(),
             waste: batch.controls.iter().map(cost::of_control).sum(),
-            forgeries: 0,
+            useful: Duration::ZERO,
+            badly_signed: Vec::new(),
             batch,
         }
     }

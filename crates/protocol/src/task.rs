@@ -13,7 +13,7 @@ use crate::{BatchRef, Block, Peer};
 /// From the replica to the executor. A task for a height that is not the open one is ignored.
 #[derive(Debug, Clone)]
 pub enum Task {
-    /// Verify this batch's signatures now, since a block will probably name it. It is only a hint.
+    /// Verify this batch's signatures now, since a block will probably name it. Its own lane sent it.
     PreVerify(Arc<Batch>),
     /// Drop from a peer's forwarded bundle all that this node would not admit from a client.
     CheckForwarded(Peer, Bundle),
@@ -75,10 +75,11 @@ pub enum Done {
     LaterCommittee(Height),
     /// A control message that the node signed by itself, for its lane.
     Offer(Control),
-    /// This batch is full of forgeries, or of more control messages than any block takes.
-    WastefulBatch(Hash),
-    /// So is what this validator has forwarded at this height.
-    WastefulForwards(ValidatorId),
+    /// This validator has sent many transfers that their senders' keys have not signed, among them
+    /// one of each of these accounts. None of them has lately changed keys.
+    Forgeries(ValidatorId, Vec<AccountId>),
+    /// This validator has sent forged control messages, or more than any block takes.
+    ControlFlood(ValidatorId),
 }
 
 /// What became of a [`Task::Execute`].

@@ -1,6 +1,8 @@
 //! One story for each of the replica's shortcuts and waits, which fails without it
 //! (journal/heuristics.md).
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use keyturn_chain::{Ballot, Height, Round};
@@ -120,19 +122,25 @@ fn after_a_timeout_a_leader_names_no_batch_that_only_it_holds() {
 
 #[test]
 fn a_carrier_that_drops_what_it_is_lent_is_lent_no_more() {
-    let mut network = steady(1, 7);
-    let is_forward = |sent: &Message| matches!(sent, Message::Consensus(Consensus::Forward(_)));
-    network.impose(Rule::lose(0, 1).only(is_forward));
-    let mut late_in_six_blocks = || {
-        let late = |_| {
-            // Its own lane stays busy, so it does not look dead.
-            (0..8).for_each(|_| _ = network.pay_at(1));
-            pay_each_block(&mut network, 0, 600, 1)
+    for seed in 0..3 {
+        let (mut network, loans) = (steady(seed, 7), Rc::new(Cell::new(0)));
+        let counted = loans.clone();
+        network.impose(Rule::lose(0, 1).only(move |sent| {
+            let is_forward = matches!(sent, Message::Consensus(Consensus::Forward(_)));
+            counted.set(counted.get() + usize::from(is_forward));
+            is_forward
+        }));
+        let mut loans_in_six_blocks = || {
+            for _ in 0..6 {
+                // Its own lane stays busy, so it does not look dead.
+                (0..8).for_each(|_| _ = network.pay_at(1));
+                pay_each_block(&mut network, 0, 600, 1);
+            }
+            loans.take()
         };
-        (0..6).map(late).sum::<usize>()
-    };
-    assert!(late_in_six_blocks() > 0);
-    assert_eq!(late_in_six_blocks(), 0);
+        assert!(loans_in_six_blocks() > 0, "seed {seed}");
+        assert_eq!(loans_in_six_blocks(), 0, "seed {seed}");
+    }
 }
 
 #[test]

@@ -3,43 +3,79 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use keyturn_chain::Genesis;
-use keyturn_chain::control::Ruling;
+use keyturn_chain::control::{Control, Dropped, Ruling};
+use keyturn_chain::{AccountId, Genesis, Transfer};
 use keyturn_ledger::{Admissibility, Bundle, Refusal, State, cost};
 
+use super::key_changes::KeyChanges;
+use super::pre_verifier::MANY_FORGERIES;
 use crate::admission::{Census, OpeningRation};
 use crate::{Done, Peer};
 
 /// How long a proposal may have to wait behind these checks, if the transfers are genuine.
 const SLICE: Duration = Duration::from_millis(2);
-/// A peer's forgeries and control messages may cost this much a height. The rest of what it
-/// forwards then is dropped. An honest node forwards only what it has checked itself.
+/// A peer's forged transfers may cost this much a height, and so may its control messages. No more
+/// of that kind is checked then. An honest node forwards only what it has checked itself.
 const PEER_WASTE: Duration = Duration::from_millis(10);
 
 pub(super) struct Forwarded {
-    max_block_bytes: u32,
-    bytes: usize,
+    max_block_bytes: usize,
     /// They take turns, so a long one holds up no other.
-    waiting: VecDeque<(Peer, Bundle, usize)>,
-    wasted: BTreeMap<Peer, Duration>,
+    waiting: VecDeque<Parcel>,
+    waiting_bytes: usize,
+    /// What may be fit at the next height, since its sender may be a block ahead.
+    early: Vec<Parcel>,
+    early_bytes: usize,
+    spent: BTreeMap<Peer, Spent>,
     /// A guest can forward openings, and so would get round the ration of admission.
     openings: OpeningRation,
 }
 
+/// What is left of one forwarded bundle.
+struct Parcel {
+    from: Peer,
+    rest: Bundle,
+    /// What it took when it was whole.
+    bytes: usize,
+    is_last_try: bool,
+}
+
+/// What one peer has cost at this height, beyond valid transfers.
+#[derive(Default)]
+struct Spent {
+    forgeries: Duration,
+    /// The sender of each forged transfer.
+    forged: Vec<AccountId>,
+    controls: Duration,
+    forged_controls: usize,
+}
+
+impl Parcel {
+    fn new(from: Peer, rest: Bundle, is_last_try: bool) -> Self {
+        let bytes = size_of::<Self>() + borsh::object_length(&rest).expect("it has a length");
+        Self { from, rest, bytes, is_last_try }
+    }
+}
+
 impl Forwarded {
     pub fn new(genesis: &Genesis) -> Self {
-        let max_block_bytes = genesis.max_block_bytes;
-        let (waiting, wasted) = Default::default();
-        Self { max_block_bytes, bytes: 0, waiting, wasted, openings: OpeningRation::new(genesis) }
+        Self {
+            max_block_bytes: genesis.max_block_bytes as usize,
+            waiting: VecDeque::new(),
+            waiting_bytes: 0,
+            early: Vec::new(),
+            early_bytes: 0,
+            spent: BTreeMap::new(),
+            openings: OpeningRation::new(genesis),
+        }
     }
 
     /// Queues a bundle, if there is room. Its sender offers again what is lost.
     pub fn push(&mut self, from: Peer, bundle: Bundle) {
-        if self.bytes < self.max_block_bytes as usize / 2 {
-            let bytes =
-                size_of::<Bundle>() + borsh::object_length(&bundle).expect("it has a length");
-            self.bytes += bytes;
-            self.waiting.push_back((from, bundle, bytes));
+        if self.waiting_bytes < self.max_block_bytes / 2 {
+            let parcel = Parcel::new(from, bundle, false);
+            self.waiting_bytes += parcel.bytes;
+            self.waiting.push_back(parcel);
         }
     }
 
@@ -47,39 +83,122 @@ impl Forwarded {
         !self.waiting.is_empty()
     }
 
-    /// Gives every peer a new allowance.
+    /// Gives every peer a new allowance, and what came early its second try.
     pub fn advance(&mut self, max_block_bytes: u32) {
-        self.max_block_bytes = max_block_bytes;
-        self.wasted.clear();
+        self.max_block_bytes = max_block_bytes as usize;
+        self.spent.clear();
+        self.waiting.extend(self.early.drain(..));
+        self.waiting_bytes += std::mem::take(&mut self.early_bytes);
     }
 
     /// Checks the next slice, and tells what of it the open height would accept, if anything.
-    pub fn check_some(&mut self, state: Option<&State>, out: &mut dyn FnMut(Done)) {
+    pub fn check_some(
+        &mut self,
+        state: Option<&State>,
+        key_changes: &KeyChanges,
+        out: &mut dyn FnMut(Done),
+    ) {
+        let Some(state) = state else {
+            (self.waiting, self.waiting_bytes) = Default::default();
+            return;
+        };
         let (mut budget, mut fit) = (SLICE, Bundle::default());
         while !budget.is_zero()
-            && let Some((from, mut rest, bytes)) = self.waiting.pop_front()
+            && let Some(mut parcel) = self.waiting.pop_front()
         {
-            let wasted = self.wasted.entry(from).or_default();
-            match state.filter(|_| *wasted < PEER_WASTE) {
-                Some(state) => {
-                    *wasted += check(state, take(&mut rest, &mut budget), &mut fit);
-                    if let (Peer::Validator(id), true) = (from, *wasted >= PEER_WASTE) {
-                        out(Done::WastefulForwards(id));
-                    }
-                }
-                None => rest = Bundle::default(),
+            let (from, rest) = (parcel.from, &mut parcel.rest);
+            let spent = self.spent.entry(from).or_default();
+            let was_suspect = spent.suspicion(from, key_changes).is_some();
+            let mut early = Vec::new();
+            if spent.controls >= PEER_WASTE {
+                rest.controls.clear();
             }
-            if rest == Bundle::default() {
-                self.bytes -= bytes;
+            if spent.forgeries >= PEER_WASTE {
+                early = std::mem::take(&mut rest.transfers);
+            }
+            let Bundle { controls, transfers } = take(rest, &mut budget);
+            fit.controls.extend(spent.check_controls(state, controls));
+            spent.check_transfers((state, key_changes), transfers, &mut fit.transfers, &mut early);
+            spent
+                .suspicion(from, key_changes)
+                .filter(|_| !was_suspect)
+                .into_iter()
+                .for_each(&mut *out);
+            if !parcel.is_last_try {
+                self.keep_for_next_height(from, early);
+            }
+            if parcel.rest == Bundle::default() {
+                self.waiting_bytes -= parcel.bytes;
             } else {
-                self.waiting.push_back((from, rest, bytes));
+                self.waiting.push_back(parcel);
             }
         }
-        state.into_iter().for_each(|state| self.openings.observe(Census::of(state)));
+        self.openings.observe(Census::of(state));
         fit.transfers.retain(|transfer| self.openings.allows(transfer));
         if fit != Bundle::default() {
             out(Done::Carry(fit));
         }
+    }
+
+    fn keep_for_next_height(&mut self, from: Peer, transfers: Vec<Transfer>) {
+        if !transfers.is_empty() && self.early_bytes < self.max_block_bytes / 8 {
+            let parcel = Parcel::new(from, Bundle { controls: Vec::new(), transfers }, true);
+            self.early_bytes += parcel.bytes;
+            self.early.push(parcel);
+        }
+    }
+}
+
+impl Spent {
+    /// Those of `controls` that the open height would neither drop nor refuse.
+    fn check_controls(&mut self, state: &State, mut controls: Vec<Control>) -> Vec<Control> {
+        controls.retain(|control| {
+            let ruling = state.governance().dry_run(control);
+            self.controls += cost::of_control(control);
+            self.forged_controls += usize::from(ruling == Err(Dropped::BadSignature));
+            matches!(ruling, Ok(Ruling::Applied | Ruling::Unchanged))
+        });
+        controls
+    }
+
+    /// Sorts out the `transfers` that are `fit`, and those that the next block may make so.
+    fn check_transfers(
+        &mut self,
+        (state, key_changes): (&State, &KeyChanges),
+        transfers: Vec<Transfer>,
+        fit: &mut Vec<Transfer>,
+        early: &mut Vec<Transfer>,
+    ) {
+        let answers = state.admit_many(&transfers).verify(&transfers);
+        for (transfer, answer) in transfers.into_iter().zip(answers) {
+            match answer {
+                Admissibility::Fit => fit.push(transfer),
+                Admissibility::Refused(Refusal::Signature(_)) => {
+                    if !key_changes.includes(&transfer.order.sender) {
+                        self.forgeries += cost::of_forgery(&transfer);
+                        self.forged.push(transfer.order.sender);
+                    }
+                    early.push(transfer);
+                }
+                Admissibility::Refused(
+                    Refusal::UnknownSender
+                    | Refusal::TooFarAhead { .. }
+                    | Refusal::NeedsVersion3
+                    | Refusal::Frozen
+                    | Refusal::NotGranted,
+                ) => early.push(transfer),
+                Admissibility::Refused(_) | Admissibility::Repeat(_) => {}
+            }
+        }
+    }
+
+    fn suspicion(&self, from: Peer, key_changes: &KeyChanges) -> Option<Done> {
+        let Peer::Validator(id) = from else { return None };
+        if self.forged_controls >= MANY_FORGERIES {
+            return Some(Done::ControlFlood(id));
+        }
+        let senders = self.forged.get(..MANY_FORGERIES).filter(|_| key_changes.is_complete())?;
+        Some(Done::Forgeries(id, senders.to_vec()))
     }
 }
 
@@ -96,21 +215,4 @@ fn take(bundle: &mut Bundle, budget: &mut Duration) -> Bundle {
         controls: bundle.controls.drain(..controls).collect(),
         transfers: bundle.transfers.drain(..transfers).collect(),
     }
-}
-
-/// Adds to `fit` what of `slice` the open height would neither drop nor refuse. Returns the waste.
-fn check(state: &State, slice: Bundle, fit: &mut Bundle) -> Duration {
-    let mut waste: Duration = slice.controls.iter().map(cost::of_control).sum();
-    let answers = state.admit_many(&slice.transfers).verify(&slice.transfers);
-    for (transfer, answer) in slice.transfers.into_iter().zip(answers) {
-        match answer {
-            Admissibility::Fit => fit.transfers.push(transfer),
-            Admissibility::Refused(Refusal::Signature(_)) => waste += cost::of_forgery(&transfer),
-            _ => {}
-        }
-    }
-    fit.controls.extend(slice.controls.into_iter().filter(|control| {
-        matches!(state.governance().dry_run(control), Ok(Ruling::Applied | Ruling::Unchanged))
-    }));
-    waste
 }

@@ -7,8 +7,10 @@ mod applied_state;
 mod chain;
 mod executions;
 mod forwarded;
+mod inspection;
 mod interface;
 mod job;
+mod key_changes;
 mod loading;
 mod pre_verifier;
 mod snapshots;
@@ -129,10 +131,10 @@ impl Executor {
     fn work_a_slice(&mut self, now: Now, out: &mut dyn FnMut(Done)) {
         let Some(height) = self.executions.working_at() else {
             let state = self.applied_state.state();
-            self.forwarded.check_some(state.as_deref(), out);
             let pre_verifier = &mut self.executions.pre_verifier;
+            self.forwarded.check_some(state.as_deref(), &pre_verifier.key_changes, out);
             pre_verifier.verify_pending(state.as_deref());
-            return pre_verifier.take_wasteful().into_iter().map(Done::WastefulBatch).for_each(out);
+            return pre_verifier.report(out);
         };
         match self.applied_state.open(height) {
             Some((state, cursor)) => self.executions.step((&state, cursor), now, out),
@@ -222,15 +224,18 @@ impl Executor {
             return Ok(());
         }
         self.announced = self.applied_state.height();
-        let mut rekeyed = BTreeSet::new();
+        let (mut rekeyed, mut blocks) = (BTreeSet::new(), 0);
         self.applied_state.settle(&mut self.chain, &mut |output| {
             if let Output::Committed(block) = &output {
                 rekeyed.extend(block.body.rekeyed());
+                blocks += 1;
             }
             out(output);
         })?;
         if let Some(Applied { state, height, hash, schedule, .. }) = &*self.ledger().read() {
             let (height, hash, schedule) = (*height, *hash, schedule.clone());
+            let key_changes = &mut self.executions.pre_verifier.key_changes;
+            key_changes.advance(height, blocks, rekeyed.iter().copied());
             let tip = Tip { height, hash, schedule, leaders: state.leaders(), rekeyed };
             out(Output::Done(Done::Advanced(Arc::new(tip))));
             tracing::trace!(height = height.0, "advanced");

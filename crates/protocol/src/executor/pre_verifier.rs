@@ -2,7 +2,7 @@
 //!
 //! A block is valid whatever its batches hold, so a faulty lane or leader could make every node
 //! verify forgeries for seconds. Instead a leader names only batches that it has verified and that
-//! [waste](PreVerified::waste) little, and a voter gives up on a proposal that wastes much.
+//! [waste](Inspection::waste) little, and a voter gives up on a proposal that wastes much.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -10,12 +10,17 @@ use std::time::Duration;
 
 use keyturn_chain::{Genesis, Height, ValidatorId};
 use keyturn_crypto::Hash;
-use keyturn_ledger::{Batch, PreVerified, State, cost};
+use keyturn_ledger::{Batch, PreVerified, State};
 
-use crate::BatchRef;
+use super::inspection::Inspection;
+use super::key_changes::KeyChanges;
+use crate::{BatchRef, Done};
 
 /// The most that the batches of a new block may waste together. It holds the dearest control message.
 const BLOCK_WASTE: Duration = Duration::from_millis(30);
+/// A lane's transfers may waste this much more in one block than its valid ones cost. It covers a
+/// lane's usual allowance of bytes, all of them repeats.
+const LANE_WASTE: Duration = Duration::from_millis(5);
 /// The batches that are remembered, in blocks' worth of bytes, and in number.
 const MAX_BLOCKS_OF_BATCHES: u64 = 2;
 const MAX_BATCHES: usize = 16_384;
@@ -23,22 +28,21 @@ const MAX_BATCHES: usize = 16_384;
 const BATCH_LIFE_BLOCKS: u64 = 4;
 /// How long a task may have to wait behind a slice. After a large block it is twice this.
 const SLICE: Duration = Duration::from_millis(8);
-/// One forgery makes a whole slice be checked twice, so a lane that has sent many gets small slices
-/// of its own for a while. That costs an honest lane only a little speed.
-const MANY_FORGERIES: usize = 16;
+/// One bad signature makes a whole slice be checked twice, so a batch with many gets small slices of
+/// its own. So do all batches of a lane that has lately forged as many.
+pub(super) const MANY_FORGERIES: usize = 16;
 const FORGER_SLICE: Duration = Duration::from_micros(500);
 const FORGER_BLOCKS: u64 = 256;
 
 pub(super) struct PreVerifier {
     max_block_bytes: u32,
     bytes: u64,
-    held: BTreeMap<Hash, PreVerified>,
+    held: BTreeMap<Hash, Inspection>,
     /// The held batches that are to be verified further when nothing else is wanted.
     pending: BTreeSet<Hash>,
     /// The height until which each lane counts as a forger.
     forgers: BTreeMap<ValidatorId, Height>,
-    /// The held batches that [`Self::take_wasteful`] has given.
-    reported: BTreeSet<Hash>,
+    pub key_changes: KeyChanges,
     /// The cost of the last block's transfers.
     last_block: Duration,
 }
@@ -60,7 +64,7 @@ impl PreVerifier {
             held: BTreeMap::new(),
             pending: BTreeSet::new(),
             forgers: BTreeMap::new(),
-            reported: BTreeSet::new(),
+            key_changes: KeyChanges::new(genesis),
             last_block: Duration::ZERO,
         }
     }
@@ -69,22 +73,20 @@ impl PreVerifier {
         self.last_block
     }
 
-    /// Queues a batch for [`Self::verify_pending`], if there is room.
+    /// Queues a batch that its own lane has sent for [`Self::verify_pending`], if there is room.
     pub fn hint(&mut self, batch: &Arc<Batch>) {
         let max_bytes = MAX_BLOCKS_OF_BATCHES * u64::from(self.max_block_bytes);
-        if self.bytes < max_bytes && self.held.len() < MAX_BATCHES && self.hold(batch) {
+        if self.bytes < max_bytes && self.held.len() < MAX_BATCHES {
+            self.hold(batch).is_from_lane = true;
             self.pending.insert(batch.hash());
         }
     }
 
-    /// Returns whether the batch is new here.
-    fn hold(&mut self, batch: &Arc<Batch>) -> bool {
-        let is_new = !self.held.contains_key(&batch.hash());
-        if is_new {
+    fn hold(&mut self, batch: &Arc<Batch>) -> &mut Inspection {
+        self.held.entry(batch.hash()).or_insert_with(|| {
             self.bytes += u64::from(batch.bytes());
-            self.held.insert(batch.hash(), batch.clone().into());
-        }
-        is_new
+            Inspection::new(batch.clone())
+        })
     }
 
     pub fn has_work(&self) -> bool {
@@ -101,26 +103,27 @@ impl PreVerifier {
         self.pending = self.verify_slice(state, self.without_wasteful_lanes(wanted));
     }
 
-    /// The batches that have newly proved to be garbage. Repeats do not count, since clients resend.
-    pub fn take_wasteful(&mut self) -> Vec<Hash> {
-        let is_garbage = |held: &PreVerified| {
-            held.forgeries() >= MANY_FORGERIES
-                || (held.waste() > BLOCK_WASTE
-                    && held.batch().controls.iter().map(cost::of_control).sum::<Duration>()
-                        > BLOCK_WASTE)
-        };
-        let new = self
-            .held
-            .iter()
-            .filter(|(hash, held)| !self.reported.contains(hash) && is_garbage(held));
-        let new: Vec<_> = new.map(|(hash, _)| *hash).collect();
-        self.reported.extend(&new);
-        new
+    /// Tells of the lanes whose batches newly look like garbage. Repeats do not count, since clients
+    /// resend.
+    pub fn report(&mut self, out: &mut dyn FnMut(Done)) {
+        for held in self.held.values_mut().filter(|it| it.is_from_lane && !it.is_reported) {
+            let lane = held.batch().lane();
+            if let Some(senders) = held.forged().get(..MANY_FORGERIES)
+                && self.key_changes.is_complete()
+            {
+                out(Done::Forgeries(lane, senders.to_vec()));
+                held.is_reported = true;
+            } else if held.waste() > BLOCK_WASTE && held.distinct_controls_cost() > BLOCK_WASTE {
+                out(Done::ControlFlood(lane));
+                held.is_reported = true;
+            }
+        }
     }
 
     /// Verifies a slice of a leader's `candidates`, and says whether that was the last worth doing.
     pub fn verify_candidates(&mut self, state: &State, candidates: &[Arc<Batch>]) -> bool {
-        let wanted = self.hold_all(candidates);
+        candidates.iter().for_each(|batch| self.hold(batch).is_from_lane = true);
+        let wanted = candidates.iter().map(|batch| batch.hash()).collect();
         let left = self.verify_slice(state, self.without_wasteful_lanes(wanted));
         self.without_wasteful_lanes(left).is_empty()
     }
@@ -128,15 +131,17 @@ impl PreVerifier {
     /// Those of `candidates` that a leader names: the verified ones, without the most wasteful.
     pub fn select(&self, mut candidates: Vec<Arc<Batch>>) -> Vec<Arc<Batch>> {
         let held = candidates.iter().filter_map(|batch| self.held.get(&batch.hash()));
-        let mut verified: Vec<_> = held.filter(|held| held.cost_left().is_zero()).collect();
+        let mut verified: Vec<_> = held.filter(|held| held.is_finished()).collect();
         verified.sort_by_key(|held| held.waste());
-        let mut waste = Duration::ZERO;
-        let fits = |held: &&&PreVerified| {
-            waste += held.waste();
-            waste <= BLOCK_WASTE
+        let (mut block_room, mut lane_rooms) = (BLOCK_WASTE, BTreeMap::new());
+        let mut take_room = |held: &Inspection| {
+            let lane_room = lane_rooms.entry(held.batch().lane()).or_insert(LANE_WASTE);
+            let lane_left =
+                (*lane_room + held.verdicts.useful()).checked_sub(held.transfers_waste())?;
+            (block_room, *lane_room) = (block_room.checked_sub(held.waste())?, lane_left);
+            Some(held.batch().hash())
         };
-        let named: BTreeSet<_> =
-            verified.iter().take_while(fits).map(|held| held.batch().hash()).collect();
+        let named: BTreeSet<_> = verified.into_iter().filter_map(&mut take_room).collect();
         candidates.retain(|batch| named.contains(&batch.hash()));
         candidates
     }
@@ -149,7 +154,7 @@ impl PreVerifier {
         named: &[Arc<Batch>],
         optional: bool,
     ) -> Readiness {
-        let wanted = self.hold_all(named);
+        let wanted: BTreeSet<_> = named.iter().map(|it| self.hold(it).batch().hash()).collect();
         let is_wasteful = |this: &Self| {
             let waste = named.iter().map(|batch| this.held[&batch.hash()].waste());
             optional && (wanted.len() < named.len() || waste.sum::<Duration>() > 2 * BLOCK_WASTE)
@@ -165,19 +170,14 @@ impl PreVerifier {
 
     /// `batches` with all that is known of them. Execution verifies the rest.
     pub fn verdicts(&self, batches: &[Arc<Batch>]) -> Vec<PreVerified> {
-        let known = |batch: &Arc<Batch>| self.held.get(&batch.hash()).cloned();
+        let known = |batch: &Arc<Batch>| Some(self.held.get(&batch.hash())?.verdicts.clone());
         batches.iter().map(|batch| known(batch).unwrap_or_else(|| batch.clone().into())).collect()
-    }
-
-    fn hold_all(&mut self, batches: &[Arc<Batch>]) -> BTreeSet<Hash> {
-        batches.iter().for_each(|batch| _ = self.hold(batch));
-        batches.iter().map(|batch| batch.hash()).collect()
     }
 
     /// Leaves out the lanes whose batches have wasted more than a whole block may.
     fn without_wasteful_lanes(&self, mut batches: BTreeSet<Hash>) -> BTreeSet<Hash> {
         let mut wasted: BTreeMap<ValidatorId, Duration> = BTreeMap::new();
-        for held in self.held.values().filter(|held| held.forgeries() > 0) {
+        for held in self.held.values().filter(|it| it.is_from_lane && !it.forged().is_empty()) {
             *wasted.entry(held.batch().lane()).or_default() += held.waste();
         }
         batches.retain(|hash| {
@@ -192,34 +192,49 @@ impl PreVerifier {
     /// shortest go first, so that a lane which sends too much delays only itself.
     fn verify_slice(&mut self, state: &State, mut wanted: BTreeSet<Hash>) -> BTreeSet<Hash> {
         let mut batches: Vec<_> = (self.held.iter_mut())
-            .filter(|(hash, held)| !held.cost_left().is_zero() && wanted.contains(hash))
+            .filter(|(hash, held)| !held.is_finished() && wanted.contains(hash))
             .map(|(_, held)| held)
             .collect();
-        batches.sort_by_key(|held| held.cost_left());
-        let (mut of_forgers, mut others): (Vec<_>, Vec<_>) =
-            batches.into_iter().partition(|held| self.forgers.contains_key(&held.batch().lane()));
+        batches.sort_by_key(|held| held.verdicts.cost_left());
+        let (mut apart, mut together): (Vec<_>, Vec<_>) = batches.into_iter().partition(|held| {
+            held.verdicts.badly_signed().len() >= MANY_FORGERIES
+                || self.forgers.contains_key(&held.batch().lane())
+        });
         // A signature costs a third less among thousands than among hundreds.
         let slice = (self.last_block / 4).clamp(SLICE, 2 * SLICE);
-        state.pre_verify_next(others.iter_mut().map(|held| &mut **held), slice);
-        state.pre_verify_next(of_forgers.iter_mut().map(|held| &mut **held), FORGER_SLICE);
-        for held in others.iter().chain(&of_forgers).filter(|it| it.forgeries() >= MANY_FORGERIES) {
-            self.forgers.insert(held.batch().lane(), state.height() + FORGER_BLOCKS);
+        state.pre_verify_next(together.iter_mut().map(|held| &mut held.verdicts), slice);
+        state.pre_verify_next(apart.iter_mut().map(|held| &mut held.verdicts), FORGER_SLICE);
+        for held in together.into_iter().chain(apart) {
+            held.excuse(&self.key_changes);
+            if held.is_from_lane && held.forged().len() >= MANY_FORGERIES {
+                self.forgers.insert(held.batch().lane(), state.height() + FORGER_BLOCKS);
+            }
         }
-        wanted.retain(|hash| !self.held[hash].cost_left().is_zero());
+        wanted.retain(|hash| !self.held[hash].is_finished());
         wanted
     }
 
-    /// Forgets what is of no use once `height` has committed, with the batches `named` in it.
+    /// Forgets what is of no use once `height` has committed, with the batches `named` in it. Call
+    /// it after [`KeyChanges::advance`].
     pub fn advance(&mut self, height: Height, named: &[BatchRef], max_block_bytes: u32) {
         self.max_block_bytes = max_block_bytes;
         let used = named.iter().filter_map(|batch| self.held.remove(&batch.hash));
         self.last_block = used.map(|held| held.batch().cost()).sum();
         self.held.retain(|_, held| held.batch().height().0.abs_diff(height.0) < BATCH_LIFE_BLOCKS);
-        // What has proved wasteful stays so. For the rest, the new state may give other verdicts.
-        let hopeful = self.held.iter_mut().filter(|(_, held)| held.waste() <= BLOCK_WASTE);
-        self.pending = hopeful.map(|(hash, held)| (held.reopen(), *hash).1).collect();
+        self.pending.clear();
+        for (hash, held) in &mut self.held {
+            // Its lane was ahead of this node, and had the new keys.
+            let is_explained = held.forged().iter().any(|it| self.key_changes.includes(it));
+            if is_explained {
+                self.forgers.remove(&held.batch().lane());
+            }
+            // What has proved wasteful stays so. For the rest, the new state may give other verdicts.
+            if is_explained || held.waste() <= BLOCK_WASTE {
+                held.reopen();
+                self.pending.extend(held.is_from_lane.then_some(*hash));
+            }
+        }
         self.bytes = self.held.values().map(|held| u64::from(held.batch().bytes())).sum();
-        self.reported.retain(|hash| self.held.contains_key(hash));
         self.forgers.retain(|_, until| *until > height);
     }
 }

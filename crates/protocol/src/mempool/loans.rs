@@ -1,9 +1,11 @@
 //! The transfers that this node has passed to other lanes, until it knows what became of them.
 
 use std::collections::{BTreeSet, HashSet};
+use std::sync::Arc;
 use std::time::Duration;
 
-use keyturn_chain::{Height, Transfer, ValidatorId};
+use keyturn_chain::{Action, Height, Transfer, ValidatorId};
+use keyturn_ledger::Batch;
 
 use crate::REOFFER_BLOCKS;
 
@@ -16,6 +18,8 @@ struct Loan {
     transfers: Vec<Transfer>,
     /// Whether the helper has sent a batch since, which probably holds the transfers.
     is_answered: bool,
+    /// The helper's batches that blocks have named since.
+    carried: Vec<Arc<Batch>>,
 }
 
 #[derive(Debug, Default)]
@@ -29,11 +33,17 @@ impl Loans {
         due: Height,
         transfers: Vec<Transfer>,
     ) {
-        self.0.push(Loan { helper, at, due, transfers, is_answered: false });
+        self.0.push(Loan { helper, at, due, transfers, is_answered: false, carried: Vec::new() });
     }
 
     pub fn saw_batch(&mut self, lane: ValidatorId) {
         self.0.iter_mut().filter(|loan| loan.helper == lane).for_each(|it| it.is_answered = true);
+    }
+
+    pub fn saw_committed(&mut self, batches: &[Arc<Batch>]) {
+        for loan in &mut self.0 {
+            loan.carried.extend(batches.iter().filter(|it| it.lane() == loan.helper).cloned());
+        }
     }
 
     /// Takes back what was lent before `time`, for a block up to `due`, to lanes that have sent no
@@ -50,17 +60,25 @@ impl Loans {
         self.0.extract_if(.., is_lost).flat_map(|loan| loan.transfers).collect()
     }
 
-    /// The helpers that were given any of `lost`, and sent a batch without it.
+    /// The helpers that were given any of `lost`, sent a batch, and did not get it into a block. A
+    /// block may have had no room for it, and a helper's ration none for an opening.
     pub fn defaulters(&self, lost: &[Transfer]) -> BTreeSet<ValidatorId> {
         let name = |transfer: &Transfer| (transfer.order.sender, transfer.order.reference);
-        let lost: HashSet<_> = lost.iter().map(name).collect();
-        let holds_lost = |loan: &&Loan| loan.transfers.iter().any(|it| lost.contains(&name(it)));
-        self.0
-            .iter()
-            .filter(|loan| loan.is_answered)
-            .filter(holds_lost)
-            .map(|it| it.helper)
-            .collect()
+        let owed = lost.iter().filter(|it| !matches!(it.order.action, Action::Open { .. }));
+        let lost: HashSet<_> = owed.map(name).collect();
+        let has_defaulted = |loan: &&Loan| {
+            let mut missing: HashSet<_> =
+                loan.transfers.iter().map(name).filter(|it| lost.contains(it)).collect();
+            let mut carried = loan.carried.iter().flat_map(|batch| &batch.transfers);
+            while !missing.is_empty()
+                && let Some(transfer) = carried.next()
+            {
+                missing.remove(&name(transfer));
+            }
+            !missing.is_empty()
+        };
+        let answered = self.0.iter().filter(|loan| loan.is_answered);
+        answered.filter(has_defaulted).map(|loan| loan.helper).collect()
     }
 
     /// Forgets the loans whose transfers would have been offered again by now.

@@ -34,14 +34,14 @@ pub struct OwnLane {
 impl OwnLane {
     /// Takes what this node's clients send.
     pub fn offer(&mut self, bundle: Bundle, limits: Limits) {
-        self.controls.extend(bundle.controls, limits.block / 4);
+        self.queue_controls(bundle.controls, limits);
         self.fresh.extend(bundle.transfers, limits.block / 4);
     }
 
     /// Takes what was lost once, unless it still waits here. This lane carries up to `own_bytes` of
     /// it itself.
     pub fn offer_again(&mut self, bundle: Bundle, own_bytes: usize, limits: Limits) {
-        self.controls.extend(bundle.controls, limits.block / 4);
+        self.queue_controls(bundle.controls, limits);
         if bundle.transfers.is_empty() {
             return;
         }
@@ -54,16 +54,21 @@ impl OwnLane {
         }
     }
 
-    /// Takes what only this lane is to carry. Of a validator's messages with one sequence number a
-    /// block takes one, so copies cannot crowd out the others.
+    /// Takes what only this lane is to carry.
     pub fn carry(&mut self, bundle: Bundle, limits: Limits) {
-        for control in bundle.controls {
+        self.queue_controls(bundle.controls, limits);
+        self.staying.extend(bundle.transfers, limits.block / 4);
+    }
+
+    /// Of a validator's messages with one sequence number a block takes one, so copies cannot crowd
+    /// out the others.
+    fn queue_controls(&mut self, controls: Vec<Control>, limits: Limits) {
+        for control in controls {
             let place = |it: &Control| (it.validator, it.sequence);
             if self.controls.iter().all(|queued| place(queued) != place(&control)) {
                 self.controls.extend([control], limits.block / 4);
             }
         }
-        self.staying.extend(bundle.transfers, limits.block / 4);
     }
 
     /// Whether a peer may still have this lane check and carry `bundle` at this height.
@@ -78,8 +83,8 @@ impl OwnLane {
         admits
     }
 
-    /// Opens a height. What the `rekeyed` accounts signed before would now pass for a forgery, and
-    /// get this lane's batch left out. Admission verifies it anew and offers it again.
+    /// Opens a height. What the `rekeyed` accounts signed before is now worthless, and dear
+    /// to verify. Admission verifies it anew and offers it again.
     pub fn advance(&mut self, rekeyed: &BTreeSet<AccountId>) {
         self.forwarded.clear();
         if !rekeyed.is_empty() {

@@ -19,6 +19,7 @@ mod receive;
 mod relay;
 mod repair;
 mod rounds;
+mod suspects;
 mod tuning;
 mod vote_batcher;
 
@@ -45,9 +46,10 @@ use self::peers::Peers;
 use self::relay::{Sources, Subscribers};
 use self::repair::Repair;
 use self::rounds::Rounds;
+use self::suspects::Suspects;
 use self::tuning::{FAR_BEHIND_BLOCKS, LARGE_BLOCK_PART, TRAILING_BLOCKS, stall_after};
 pub use crate::mempool::Limits;
-use crate::mempool::{BatchStore, Drafts, OwnLane, PreVerifying, short};
+use crate::mempool::{BatchStore, Drafts, OwnLane, PreVerifying};
 use crate::{Consensus, Done, Feed, Peer, Ready, Record, Recovered, Task, To};
 
 /// What outlasts a height and is shared by the replica's parts.
@@ -93,6 +95,7 @@ pub struct Replica {
     batch_timer: BatchTimer,
     early: Early,
     roll_call: RollCall,
+    suspects: Suspects,
     /// The part of the signing record that is for heights that are not open yet.
     recorded: Vec<Record>,
     was_voting: bool,
@@ -138,6 +141,7 @@ impl Replica {
             batch_timer,
             early: Early::default(),
             roll_call: RollCall::default(),
+            suspects: Suspects::default(),
             recorded,
             was_voting: false,
             trails_until: Height::GENESIS,
@@ -359,13 +363,9 @@ impl Replica {
             (Done::Advanced(tip), _) => self.advance(tip),
             (Done::LaterCommittee(first), _) => self.step(CoreInput::LaterCommittee(first)),
             (Done::Carry(bundle), _) => cx.own_lane.carry(bundle, cx.limits),
-            // A leader can make up a batch of any lane, so only one that its lane sent counts.
-            (Done::WastefulBatch(hash), _) => {
-                let pushed = cx.batch_store.get_short(short(hash)).filter(|it| it.hash() == hash);
-                let lane = pushed.map(|batch| batch.lane()).filter(|&lane| Some(lane) != cx.me);
-                cx.fx.ready.events.extend(lane.map(Event::Wasteful));
-            }
-            (Done::WastefulForwards(peer), _) => cx.fx.event(Event::Wasteful(peer)),
+            (Done::Forgeries(peer, _) | Done::ControlFlood(peer), _) if Some(peer) == cx.me => {}
+            (Done::Forgeries(peer, senders), _) => self.suspects.add(peer, senders),
+            (Done::ControlFlood(peer), _) => cx.fx.event(Event::Wasteful(peer)),
             (Done::Offer(control), _) => {
                 let bundle = Bundle { controls: vec![control], transfers: Vec::new() };
                 cx.own_lane.carry(bundle, cx.limits);

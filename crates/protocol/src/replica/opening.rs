@@ -11,7 +11,7 @@ use super::repair::Repair;
 use super::rounds::Rounds;
 use super::tuning::REMIND_BLOCKS;
 use crate::mempool::Limits;
-use crate::{Peer, Record, Tip, To};
+use crate::{Event, Peer, Record, Tip, To};
 
 impl Replica {
     /// Opens the height after `tip`.
@@ -24,6 +24,8 @@ impl Replica {
         let cx = &mut self.cx;
         let closed = self.rounds.take().filter(|_| blocks == 1);
         let committed = closed.as_ref().and_then(|closed| closed.blocks.get(&tip.hash));
+        let batches = committed.and_then(|block| cx.batch_store.all_of(block));
+        self.batch_timer.loans.saw_committed(batches.as_deref().unwrap_or_default());
         cx.batch_store.advance(open, committed.map(Arc::as_ref));
         let took = cx.fx.now - std::mem::replace(&mut cx.peers.opened, cx.fx.now);
         cx.pre_verifying.advance(&cx.batch_store);
@@ -35,6 +37,12 @@ impl Replica {
         cx.limits = Limits::new(settings.max_block_bytes, committee);
         cx.pacemaker.block = settings.block_time();
         cx.own_lane.advance(&tip.rekeyed);
+        self.suspects.acquit(&tip, blocks > 1);
+        // Until a third vote on the open height, nobody can have committed it.
+        let ahead = committee.weight_of(cx.peers.claiming(tip.height));
+        if ahead.is_under_a_third_of(committee.total_weight()) {
+            cx.fx.ready.events.extend(self.suspects.convict().map(Event::Wasteful));
+        }
         cx.health.advance(open, committee);
         self.batch_timer.advance(open, took, cx);
         cx.lead = self.batch_timer.lead(cx.peers.one_way(), cx.pacemaker.block);

@@ -228,12 +228,12 @@ impl Replica {
         }
         if is_pushed {
             self.batch_timer.loans.saw_batch(lane);
+            return cx.pre_verifying.add(batch, &mut cx.fx);
         }
         let steady = cx.peers.validator(lane).is_some_and(|l| l.since + STEADY_LINK < cx.fx.now);
-        if !is_pushed && steady && rounds.blocks.blames(lane, &rounds.vote_set) {
+        if steady && rounds.blocks.blames(lane, &rounds.vote_set) {
             cx.health.on_pulled(lane);
         }
-        cx.pre_verifying.add(batch, &mut cx.fx);
     }
 
     fn receive_answer(&mut self, from: ValidatorId, answer: Box<Answer>) {

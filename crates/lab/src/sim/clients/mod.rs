@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use keyturn_api::{ErrorCode, Progress, Receipts};
 use keyturn_chain::{AccountId, Action, Height, Order, Outcome, Reference, Transfer};
-use keyturn_crypto::{Keys, ProtocolVersion};
+use keyturn_crypto::{Keys, ProtocolVersion, Suite};
 use keyturn_ledger::Bundle;
 use keyturn_protocol::Input;
 use keyturn_storage::{ChainReader, Extent, Proofs};
@@ -91,6 +91,29 @@ impl Simulation {
     pub fn pay_at(&mut self, machine: usize) -> Reference {
         let (owner, reference) = (self.draw_owner(), Reference(self.rng.bytes()));
         let action = self.draw_action(owner, reference);
+        self.order_at(machine, owner, reference, action)
+    }
+
+    /// As [`Self::pay_at`], from the account of this owner.
+    pub fn pay_from(&mut self, owner: usize, machine: usize) -> Reference {
+        let (reference, action) = (Reference(self.rng.bytes()), self.draw_pay());
+        self.order_at(machine, owner, reference, action)
+    }
+
+    /// Has an owner ask `machine` for new classical keys.
+    pub fn rekey(&mut self, owner: usize, machine: usize) -> Reference {
+        let (reference, signer) = (Reference(self.rng.bytes()), self.new_signer(Suite::CLASSICAL));
+        let action = self.rekeying(owner, reference, &signer);
+        self.order_at(machine, owner, reference, action)
+    }
+
+    fn order_at(
+        &mut self,
+        machine: usize,
+        owner: usize,
+        reference: Reference,
+        action: Action,
+    ) -> Reference {
         let mut payment = self.begin_payment(owner, reference, action);
         self.submit(&mut payment, machine, true);
         self.clients.waiting.push(payment);

@@ -53,7 +53,6 @@ impl Simulation {
 
     /// Mostly a payment. Otherwise new keys or a new account, of any suite.
     pub(super) fn draw_action(&mut self, owner: usize, reference: Reference) -> Action {
-        let account = self.clients.owners[owner].account;
         if let Some(claim) = self.claim_for(owner) {
             return claim;
         } else if !self.rng.percent(self.clients.key_percent) {
@@ -69,6 +68,16 @@ impl Simulation {
             }
             return Action::Open { keys, amount: Amount(self.rng.number(0..=BALANCE.0 / 4)) };
         }
+        self.rekeying(owner, reference, &signer)
+    }
+
+    pub(super) fn rekeying(
+        &mut self,
+        owner: usize,
+        reference: Reference,
+        signer: &Signer,
+    ) -> Action {
+        let (account, keys) = (self.clients.owners[owner].account, signer.keys());
         self.clients.owners[owner].keyring.0.extend_from_slice(signer.secrets());
         let proof =
             signer.sign(self.judge.network(), &Rekeying { account, reference, keys: &keys });

@@ -33,6 +33,8 @@ pub struct Counts {
     pub equivocations: u64,
     pub timeouts: u64,
     pub pulled_batches: u64,
+    /// How often a node has found that a validator sends garbage.
+    pub throttles: u64,
 }
 
 pub struct Judge {
@@ -58,6 +60,7 @@ impl Counts {
         match event {
             Event::Equivocation(_) => self.equivocations += 1,
             Event::Skipped { timed_out: true, .. } => self.timeouts += 1,
+            Event::Wasteful(_) => self.throttles += 1,
             Event::Pulled(batches) => self.pulled_batches += *batches as u64,
             _ => {}
         }

@@ -52,7 +52,8 @@ impl Flood {
     pub fn at(&self, height: Height) -> [Consensus; 4] {
         let batch = |bundle: &Bundle| Arc::new(Batch::new(self.lane, height, bundle.clone()));
         let (sneaking, longest) = (batch(&self.sneaking), batch(&self.longest));
-        let draft = draft_of(&longest, Round(0), if height.0 % 2 == 0 { 1 } else { REPEATS });
+        let draft =
+            draft_of(&longest, Round(0), if height.0.is_multiple_of(2) { 1 } else { REPEATS });
         [Consensus::Batch(sneaking), draft, Consensus::Batch(longest), self.forward()]
     }
 

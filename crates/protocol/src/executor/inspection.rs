@@ -1,0 +1,80 @@
+//! What is known of one batch ahead of its execution: its verdicts, and how much of it is waste.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyturn_chain::AccountId;
+use keyturn_ledger::{Batch, PreVerified, cost};
+
+use super::key_changes::KeyChanges;
+
+pub(super) struct Inspection {
+    pub verdicts: PreVerified,
+    /// Whether its own lane sent it. Batches are unsigned, so a leader can make up one of any lane.
+    pub is_from_lane: bool,
+    pub is_reported: bool,
+    /// The sender of each bad signature that no change of keys explains.
+    forged: Vec<AccountId>,
+    /// What the other bad signatures cost. That is load and not waste: any client can bring it
+    /// about, and can cost more with as many bytes of valid rekeys.
+    excused: Duration,
+}
+
+impl Inspection {
+    pub fn new(batch: Arc<Batch>) -> Self {
+        Self {
+            verdicts: batch.into(),
+            is_from_lane: false,
+            is_reported: false,
+            forged: Vec::new(),
+            excused: Duration::ZERO,
+        }
+    }
+
+    pub fn batch(&self) -> &Arc<Batch> {
+        self.verdicts.batch()
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.verdicts.cost_left().is_zero()
+    }
+
+    pub fn waste(&self) -> Duration {
+        self.verdicts.waste() - self.excused
+    }
+
+    /// The part of [`Self::waste`] that is not for control messages.
+    pub fn transfers_waste(&self) -> Duration {
+        self.waste() - self.batch().controls.iter().map(cost::of_control).sum::<Duration>()
+    }
+
+    /// What its control messages cost without copies, which a client can bring about by resending.
+    pub fn distinct_controls_cost(&self) -> Duration {
+        let mut seen = BTreeSet::new();
+        let distinct = self.batch().controls.iter().filter(|it| seen.insert(&it.signatures.0));
+        distinct.map(cost::of_control).sum()
+    }
+
+    pub fn forged(&self) -> &[AccountId] {
+        &self.forged
+    }
+
+    /// Sorts the bad signatures that have been found so far.
+    pub fn excuse(&mut self, key_changes: &KeyChanges) {
+        (self.forged, self.excused) = Default::default();
+        for transfer in self.verdicts.badly_signed() {
+            if key_changes.includes(&transfer.order.sender) {
+                self.excused += cost::of_forgery(transfer);
+            } else {
+                self.forged.push(transfer.order.sender);
+            }
+        }
+    }
+
+    /// As [`PreVerified::reopen`].
+    pub fn reopen(&mut self) {
+        self.verdicts.reopen();
+        (self.forged, self.excused) = Default::default();
+    }
+}
