@@ -21,6 +21,8 @@ pub struct Core {
     /// Whether it holds a whole suite of keys at the open height, or why not.
     keys: Result<(), Standing>,
     holds_registered_keys: bool,
+    /// Statements of the open height that the rules called for while the signer failed, in order.
+    unsigned: Vec<Statement>,
     stopping: bool,
 }
 
@@ -34,6 +36,7 @@ impl Core {
             open: None,
             keys: Err(Standing::CatchingUp),
             holds_registered_keys: false,
+            unsigned: Vec::new(),
             stopping: false,
         }
     }
@@ -47,6 +50,7 @@ impl Core {
             (Input::Open(height, schedule), open) => {
                 assert!(open.as_ref().is_none_or(|open| open.height < height), "the chain grows");
                 self.recovery.on_open(open.insert(OpenHeight::new(height, schedule)));
+                self.unsigned.clear();
                 self.find_keys();
             }
             (Input::Keys(signer), _) => {
@@ -85,9 +89,10 @@ impl Core {
             && let Some(open) = &mut self.open
         {
             open.take_part(&self.own, &mut actions);
-            for statement in open.commits().into_iter().chain(wanted) {
+            let earlier = std::mem::take(&mut self.unsigned);
+            for statement in earlier.into_iter().chain(open.commits()).chain(wanted) {
                 // Rules 2 to 4: one prepare a round, and only the first of commit and skip.
-                if self.own.allows(&statement) && self.keys.is_ok() {
+                if self.own.allows(&statement) {
                     self.sign(statement, &mut actions);
                 }
             }
@@ -96,11 +101,19 @@ impl Core {
     }
 
     /// The only place where a vote or a proposal is signed.
+    ///
+    /// What the signer fails on is asked for again, before anything else, once the keys are back.
+    /// The quorum may need that vote, and a signer whose reply was lost refuses any that conflicts.
     fn sign(&mut self, statement: Statement, actions: &mut Vec<Action>) {
-        let seat = self.seat().expect("a voter is a member");
-        match self.signer.vote(seat, statement) {
-            Ok(vote) => self.own.cast(vote, actions),
-            Err(missing) => self.keys = Err(standing_without(missing)),
+        if self.keys.is_ok() {
+            let seat = self.seat().expect("a voter is a member");
+            match self.signer.vote(seat, statement) {
+                Ok(vote) => return self.own.cast(vote, actions),
+                Err(missing) => self.keys = Err(standing_without(missing)),
+            }
+        }
+        if !self.unsigned.contains(&statement) {
+            self.unsigned.push(statement);
         }
     }
 
