@@ -1,13 +1,14 @@
 //! Real nodes that meet another history, or damage to their own.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use keyturn::commands::block_on;
 use keyturn::localnet::{Init, Localnet, free_ports};
 use keyturn::operator::Terms;
 use keyturn_api::Status;
-use keyturn_chain::Height;
+use keyturn_chain::{Height, encode};
 use keyturn_client::Node;
 use keyturn_crypto::Suite;
 use keyturn_node::Home;
@@ -141,13 +142,20 @@ fn damage_to_any_old_data_is_mended_from_peers() {
 
     let data = net.home(3).data_dir();
     let spoil = |name: &str, at: usize| {
-        let mut bytes = fs::read(data.join(name)).unwrap();
-        bytes[at] ^= 1;
-        fs::write(data.join(name), bytes).unwrap();
+        // In place, since the node goes on appending to some of these files.
+        let path = data.join(name);
+        let (byte, file) =
+            (fs::read(&path).unwrap()[at], fs::File::options().write(true).open(path));
+        file.unwrap().write_all_at(&[byte ^ 1], at as u64).unwrap();
     };
+    // A handover is mended from the epoch that it ends, so that one is damaged too.
+    let handover = block_on(async { Ok(net.node(3)?.handovers(0).await?) }).unwrap().0.remove(0);
+    let (sealed, seal) = ("sealed/000000000000.sealed", encode(&handover.seal));
+    let held = fs::read(data.join(sealed)).unwrap();
+    spoil(sealed, held.windows(seal.len()).position(|bytes| bytes == seal).unwrap());
     spoil("bodies/000000000000.bodies", 75);
     spoil("certificates/000000000001.certificates", 100);
-    spoil("sealed/000000000000.sealed", 100);
+    spoil(sealed, 100);
     spoil("handovers/000000000000.handovers", 200);
     let cut =
         fs::File::options().write(true).open(data.join("bodies/000000000001.bodies")).unwrap();

@@ -38,9 +38,18 @@ fn print_logs(directory: &Path) {
     for path in BTreeSet::from_iter(entries.map(|entry| entry.path())) {
         if path.is_file() && path.extension().is_some_and(|extension| extension == "log") {
             let log = fs::read_to_string(&path).unwrap_or_else(|error| error.to_string());
-            eprintln!("--- the end of {}\n{}", path.display(), end_of(&log));
+            eprintln!("--- the end of {}\n{}", path.display(), end_of(&without_repeats(&log)));
         } else {
             print_logs(&path);
         }
     }
+}
+
+/// Only the last of the lines that differ in nothing but their time.
+fn without_repeats(log: &str) -> String {
+    let mut seen = BTreeSet::new();
+    let is_new = |line: &&str| seen.insert(line.split_once(' ').map(|(_, rest)| rest.to_owned()));
+    let mut lines: Vec<_> = log.lines().rev().filter(is_new).collect();
+    lines.reverse();
+    lines.join("\n")
 }

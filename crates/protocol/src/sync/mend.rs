@@ -1,6 +1,6 @@
 //! Fetches again the sealed epochs and handovers that were found damaged on this node's disk.
 
-use keyturn_chain::{Handover, HeaderRun, Rejection};
+use keyturn_chain::{Handover, HeaderRun, Height, Rejection};
 use keyturn_storage::Damage;
 
 use super::Ask;
@@ -10,16 +10,25 @@ use crate::executor::{Chain, Failure};
 
 /// The request for what is damaged.
 pub(super) fn request(chain: &Chain) -> Option<Ask> {
-    Some(match chain.storage.damage()? {
-        Damage::Epoch(first) => Ask::Runs { first, count: 1 },
-        Damage::Handover { number, .. } => Ask::Handovers { first: number },
-    })
+    wanted(chain).map(|(ask, _)| ask)
 }
 
+/// Any peer that has got past the damage will do. Few are known to be at this node's own height,
+/// since of those that keep in step it hears late.
 pub(super) fn plan(chain: &Chain, peers: &mut Peers) {
-    if let Some(ask) = request(chain).filter(|ask| !peers.is_pending(ask)) {
-        peers.ask(ask, chain.height());
+    if let Some((ask, height)) = wanted(chain).filter(|(ask, _)| !peers.is_pending(ask)) {
+        peers.ask(ask, height);
     }
+}
+
+/// The request, and the height that a peer needs to answer it.
+fn wanted(chain: &Chain) -> Option<(Ask, Height)> {
+    Some(match chain.storage.damage()? {
+        Damage::Epoch(first) => (Ask::Runs { first, count: 1 }, chain.epochs().last(first)),
+        Damage::Handover { number, first_height, .. } => {
+            (Ask::Handovers { first: number }, first_height.back(1))
+        }
+    })
 }
 
 /// The store still has the epoch's root in memory, which fixes every header of it.

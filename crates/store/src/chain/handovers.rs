@@ -118,7 +118,8 @@ impl Handovers {
     }
 
     pub fn damage(&self) -> Option<Damage> {
-        let number = *self.damaged.lock().last()?;
+        let lowest = self.held.read().lowest.number;
+        let number = *self.damaged.lock().range(lowest + 1..).next()?;
         let Outline { era, hash } = self.held.read().outline(number)?;
         Some(Damage::Handover { number, first_height: era.from_height, committee: hash })
     }

@@ -188,9 +188,16 @@ impl ChainReader for ChainStore {
         self.0.headers.certificate_gap()
     }
 
+    /// The lowest: an epoch is mended under its committee, and a handover from the epoch before it.
     fn damage(&self) -> Option<Damage> {
-        let epoch = || self.0.headers.sealed.damaged_epoch().map(Damage::Epoch);
-        self.0.handovers.damage().or_else(epoch)
+        let epoch = self.0.headers.sealed.damaged_epoch();
+        let comes_first = |handover: &Damage| match (handover, epoch) {
+            (Damage::Handover { first_height, .. }, Some(epoch)) => {
+                *first_height <= self.epochs().start(epoch)
+            }
+            _ => true,
+        };
+        self.0.handovers.damage().filter(comes_first).or(epoch.map(Damage::Epoch))
     }
 
     fn signatures_from(&self) -> Height {

@@ -121,7 +121,7 @@ impl Sealed {
     }
 
     pub fn damaged_epoch(&self) -> Option<u64> {
-        self.damaged.lock().last().copied()
+        self.damaged.lock().first().copied()
     }
 
     pub fn headers(&self, epoch: u64) -> io::Result<Vec<StoredHeader>> {
