@@ -116,8 +116,18 @@ fn with_no_commit_stream_each_block_is_proved_once() {
             let headers = futures_util::future::join_all(sent).await;
             (before, headers.iter().map(|header| header.height).collect::<HashSet<_>>())
         });
-    // A header also proves its parent, which then needs no request.
-    assert!((1..=heights.len()).contains(&(relay.requests("/blocks/").len() - before)));
+    let mut requests = relay.requests("/blocks/").split_off(before);
+    for &height in &heights {
+        let path = paths::fill(paths::EVIDENCE, height);
+        match requests.iter().position(|request| *request == path) {
+            Some(at) => drop(requests.remove(at)),
+            // A header also proves its parent, which then needs no request.
+            None => {
+                assert!(heights.contains(&height.next()), "{height} of {heights:?} is unproved")
+            }
+        }
+    }
+    assert!(requests.is_empty(), "{requests:?} were not needed for {heights:?}");
 }
 
 #[test]

@@ -86,7 +86,10 @@ fn a_damaged_body_counts_as_missing_and_is_found_again_once_it_is_put_back() {
     let mut store = crowded(&chain, data.path());
     let first = store.body(Height(1)).unwrap().unwrap();
     flip(&data.path().join("bodies/000000000000.bodies"), 1000);
+    // A lookup either fails, or finds nothing in a store that says that it lacks the body.
+    assert_eq!(store.find_transfer(&id(1, 0)).unwrap_err().kind(), ErrorKind::InvalidData);
     maintain(&store, Retention::default());
+    assert_eq!(store.find_transfer(&id(1, 0)).unwrap(), None);
     assert_eq!(store.extent().bodies_from, Height(2));
     assert_eq!(store.find_transfer(&id(30, 0)).unwrap(), Some((Height(30), 0)));
     store.put_body(Height(1), &first).unwrap();
