@@ -59,6 +59,7 @@ pub fn audit(
         blocks,
         head_hash: head.hash,
         head_time: head.time,
+        may_be_behind: source.may_be_behind(),
         checkpoint,
         anchored: checkpoint.is_some_and(|checkpoint| checkpoint.height <= blocks),
         certificates_checked: if has_each { blocks.0 } else { genesis.epochs().of(blocks) + 1 },

@@ -6,7 +6,7 @@ use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use borsh::BorshDeserialize;
-use keyturn_api::{ErrorCode, Span, Status, paths};
+use keyturn_api::{ErrorCode, NetworkStatus, Span, Status, paths};
 use keyturn_chain::{Body, Certificate, Genesis, Handover, HeaderRun, Height};
 use keyturn_client::{Error, Node};
 use keyturn_crypto::Hash;
@@ -119,8 +119,7 @@ impl NodeSource {
         let client = Client { node, timeout, requests, runtime, given_up: OnceLock::new() };
         let mut status = client.once(client.node.status())?;
         if !status.caught_up {
-            // Its height says nothing yet. This route answers once it does.
-            client.ask(async || client.node.handovers(u32::MAX).await)?;
+            client.ask(async || require_final_height(&client.node).await)?;
             status = client.ask(async || client.node.status().await)?;
         }
         Ok(Self { client, status })
@@ -141,7 +140,8 @@ impl NodeSource {
         &self,
         number: u32,
     ) -> impl Iterator<Item = Result<Handover, Fault>> {
-        let mut after = Some(number);
+        // A node that has not caught up does not say that there are no more.
+        let mut after = (self.status.caught_up || number < self.status.committee).then_some(number);
         let pages = iter::from_fn(move || {
             let number = after.take()?;
             Some(match self.client.ask(async || self.client.node.handovers(number).await) {
@@ -175,6 +175,17 @@ impl NodeSource {
     }
 }
 
+/// Fails while the node is on its way to the chain's tip, when its height says little. A node that
+/// was started in a halt cannot learn that it has caught up, but it gets no further either.
+async fn require_final_height(node: &Node) -> Result<(), Error> {
+    // Only a node that has caught up says that there are no more.
+    let Err(behind) = node.handovers(u32::MAX).await else { return Ok(()) };
+    match node.get::<NetworkStatus>(paths::NETWORK, &()).await {
+        Ok(network) if network.halted && network.height > Height::GENESIS => Ok(()),
+        _ => Err(behind),
+    }
+}
+
 impl Source for NodeSource {
     fn network(&self) -> Result<Hash, Fault> {
         Ok(self.status.network)
@@ -182,6 +193,10 @@ impl Source for NodeSource {
 
     fn head(&self) -> Height {
         self.status.height
+    }
+
+    fn may_be_behind(&self) -> bool {
+        !self.status.caught_up
     }
 
     /// Every node keeps both for its newest blocks.

@@ -83,6 +83,8 @@ pub struct Report {
     pub blocks: Height,
     pub head_hash: Hash,
     pub head_time: u64,
+    /// The source is a node that cannot tell whether the chain has later blocks.
+    pub may_be_behind: bool,
     pub checkpoint: Option<Checkpoint>,
     /// Whether the proved blocks include the checkpoint.
     pub anchored: bool,
@@ -127,6 +129,12 @@ impl fmt::Display for Report {
                 _ => "transfers, approvals and their execution",
             };
             writeln!(f, "NOT checked: the {what}, which the source holds. --depth all does.")?;
+        }
+        if self.may_be_behind {
+            writeln!(
+                f,
+                "There may be later blocks: the node sees none, and hears too few to know."
+            )?;
         }
         match self.checkpoint {
             Some(block) if self.anchored => {

@@ -20,6 +20,11 @@ pub trait Source: Sync {
     /// A height in the last epoch that it claims, or 0 if it claims no block.
     fn head(&self) -> Height;
 
+    /// Whether it is a node that cannot tell if the chain has later blocks.
+    fn may_be_behind(&self) -> bool {
+        false
+    }
+
     /// Whether it claims any of the data that only `depth` reads.
     fn has_data_for(&self, depth: Depth) -> bool;
 

@@ -92,6 +92,9 @@ impl ExportArgs {
             return Err(failure(USAGE, "--from is above --to"));
         }
         let node = NodeSource::connect(&self.node, self.patience.timeout)?;
+        if node.may_be_behind() {
+            progress("warning: the node cannot tell whether the chain has later blocks");
+        }
         if self.from > node.head() {
             let cause = format_args!("--from is above the node's last block, {}", node.head());
             return Err(failure(BAD_INPUT, cause));

@@ -11,7 +11,7 @@ use keyturn_crypto::ProtocolVersion;
 use serde_json::{Value, json};
 
 use crate::relay::{Fault, Relay};
-use crate::support::{Sandbox, quick, until, wait_blocks};
+use crate::support::{Sandbox, height, quick, until, wait_blocks};
 
 const AUDIT: &str = "audit --genesis net/genesis.json";
 const DEPTHS: [&str; 4] = ["seals", "certificates", "transfers", "all"];
@@ -151,4 +151,42 @@ fn wrong_input_is_named() {
     assert!(sandbox.fails("usage", &format!("{AUDIT} --archive a --depth most")).contains("seals"));
     assert!(sandbox.fails("bad_input", &format!("{AUDIT} --archive absent")).contains("absent"));
     sandbox.fails("bad_input", &format!("{AUDIT} --node localhost"));
+}
+
+#[test]
+fn a_node_that_starts_in_a_halt_is_audited_and_exported_as_far_as_it_holds_blocks() {
+    for suite in ["ed25519", "hybrid"] {
+        let sandbox = Sandbox::new();
+        let net = sandbox.network(&Init { keep_certificates: true, ..quick(2) });
+        let node = net.node(0).unwrap();
+        let url = node.url();
+        sandbox.ok(&format!("localnet migrate --dir net --suite {suite}"));
+        let paid =
+            sandbox.ok(&format!("transfer --from test:0 --to test:1 --amount 1 --node {url}"));
+        assert_eq!(sandbox.ok(&format!("{AUDIT} --node {url}"))["may_be_behind"], false);
+        net.stop(&[0, 1]).unwrap();
+        net.start(&[0]).unwrap();
+        until("it answers", || height(&net, 0) > 0);
+
+        let report = sandbox.ok(&format!("{AUDIT} --node {url} --depth all --timeout 180"));
+        assert_eq!(report["may_be_behind"], true);
+        let tip = height(&net, 0);
+        assert_eq!([&report["blocks"], &report["transfers_checked"]], [tip, 1]);
+        let exported = sandbox.ok(&format!("export --node {url} --archive files"));
+        assert_eq!(exported, json!({"headers": tip, "certificates": tip, "bodies": tip}));
+
+        let get = |path: &str| block_on(async { Ok(node.get::<Value>(path, &()).await) }).unwrap();
+        let code = |path: &str| get(path).unwrap_err().api_code();
+        for route in ["", "/evidence", "/next-committee"] {
+            get(&format!("/v1/blocks/{tip}{route}")).unwrap();
+            assert_eq!(
+                code(&format!("/v1/blocks/{}{route}", tip + 1)),
+                Some(ErrorCode::CatchingUp)
+            );
+        }
+        let id = paid["id"].as_str().unwrap();
+        assert_eq!(get(&paths::fill(paths::TRANSFER, id)).unwrap()["height"], paid["height"]);
+        let unknown = paths::fill(paths::TRANSFER, "0".repeat(id.len()));
+        assert_eq!(code(&unknown), Some(ErrorCode::CatchingUp));
+    }
 }

@@ -121,13 +121,14 @@ impl FromRequestParts<Arc<App>> for Reader {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, app: &Arc<App>) -> Answer<Self> {
-        app.require_caught_up()?;
-        Ok(app.reader.taking(connection(parts).turn.clone()))
+        let Ok(blocks) = HeldBlocks::from_request_parts(parts, app).await;
+        blocks.if_held(|_| false)
     }
 }
 
-/// For a route that gives blocks by their heights. A block that the node holds is final, so it is
-/// served even by a node that cannot know whether it has caught up, as after a start in a halt.
+/// For a route that gives a part of the chain's history. A block that the node holds is final, so it
+/// is served even by a node that cannot know whether it has caught up, as after a start in a halt.
+/// Only a node that has caught up may say that there is no such block.
 pub struct HeldBlocks {
     reader: Reader,
     caught_up: Result<(), ApiError>,
@@ -135,10 +136,19 @@ pub struct HeldBlocks {
 
 impl HeldBlocks {
     pub fn up_to(self, last: Height) -> Answer<Reader> {
-        if !self.reader.tip().is_ok_and(|tip| last <= tip) {
-            self.caught_up?;
+        self.if_held(|reader| reader.tip().is_ok_and(|tip| last <= tip))
+    }
+
+    pub fn if_held(self, is_held: impl FnOnce(&Reader) -> bool) -> Answer<Reader> {
+        match self.caught_up {
+            Err(behind) if !is_held(&self.reader) => Err(behind.into()),
+            _ => Ok(self.reader),
         }
-        Ok(self.reader)
+    }
+
+    /// For a search whose height is not known beforehand.
+    pub async fn find<T>(self, search: impl AsyncFnOnce(Reader) -> Answer<T>) -> Answer<T> {
+        search(self.reader).await.map_err(|error| self.caught_up.err().map_or(error, Failure))
     }
 }
 

@@ -25,9 +25,14 @@ type Read = fn(&ChainStore, u64) -> io::Result<Option<Vec<u8>>>;
 #[utoipa::path(get, path = paths::RUNS, tag = "archive", params(Span), responses(
     (status = OK, content_type = "application/octet-stream"),
 ))]
-pub async fn runs(Query(span): Query<Span>, State(app): State<Arc<App>>, reader: Reader) -> Answer {
-    let (epochs, tip) = (app.handle.genesis.epochs(), reader.tip()?);
-    let first = epochs.first_header(span.from);
+pub async fn runs(
+    Query(span): Query<Span>,
+    State(app): State<Arc<App>>,
+    blocks: HeldBlocks,
+) -> Answer {
+    let epochs = app.handle.genesis.epochs();
+    let reader = blocks.up_to(epochs.first_header(span.to))?;
+    let (first, tip) = (epochs.first_header(span.from), reader.tip()?);
     reader.require_committed("header", first)?;
     let read: Read = |store, epoch| Ok(store.header_run(epoch)?.as_ref().map(encode));
     stream_of(app, reader, clip(span, epochs.of(tip))?, read, lacks("header", first)).await
@@ -62,7 +67,8 @@ pub async fn bodies(
 #[utoipa::path(get, path = paths::GENESIS_SNAPSHOT, tag = "archive", responses(
     (status = OK, content_type = "application/octet-stream"),
 ))]
-pub async fn genesis_snapshot(State(app): State<Arc<App>>, reader: Reader) -> Answer {
+pub async fn genesis_snapshot(State(app): State<Arc<App>>, blocks: HeldBlocks) -> Answer {
+    let reader = blocks.up_to(Height(1))?;
     let read: Read =
         |store, index| Ok(store.snapshot_part(Height::GENESIS, index as u32)?.as_ref().map(encode));
     let missing = ErrorCode::Pruned.because("this node does not hold the first accounts yet");

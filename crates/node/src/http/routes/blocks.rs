@@ -27,8 +27,9 @@ use crate::reader::{Reader, lacks};
 pub async fn block(
     Path(height): Path<Height>,
     State(app): State<Arc<App>>,
-    reader: Reader,
+    blocks: HeldBlocks,
 ) -> Answer<Json<BlockRecord>> {
+    let reader = blocks.up_to(height)?;
     if height == Height::GENESIS {
         let (suite, time) = (app.handle.genesis.suite, app.handle.genesis.time_ms);
         return Ok(Json(BlockRecord { height, hash: app.network, suite, time, header: None }));
@@ -88,8 +89,9 @@ pub async fn ancestry(
     Path(height): Path<Height>,
     Query(AncestryQuery { to }): Query<AncestryQuery>,
     State(app): State<Arc<App>>,
-    reader: Reader,
+    blocks: HeldBlocks,
 ) -> Answer<Json<AncestryRecord>> {
+    let reader = blocks.up_to(to)?;
     if to <= height {
         return Err(malformed(format!("`to` must be above the block's height, {height}")));
     }

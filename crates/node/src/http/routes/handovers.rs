@@ -1,8 +1,10 @@
 //! Committees and their changes: all that a light client needs to follow the chain.
 
 use std::io;
+use std::sync::Arc;
 
 use axum::Json;
+use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use borsh::BorshSerialize;
 use keyturn_api::limits::MAX_HANDOVERS;
@@ -14,8 +16,8 @@ use keyturn_storage::{ChainReader, Proofs};
 use keyturn_store::ChainStore;
 use serde::Serialize;
 
-use crate::http::extract::{Answer, Form, Path, Query, typed};
-use crate::reader::Reader;
+use crate::http::App;
+use crate::http::extract::{Answer, Form, HeldBlocks, Path, Query, typed};
 
 /// Changes of committee, each with the whole new committee.
 #[utoipa::path(
@@ -25,8 +27,13 @@ use crate::reader::Reader;
         (Handovers = "application/json"), ("application/octet-stream"),
     ))),
 )]
-pub async fn whole(Query(query): Query<HandoverQuery>, form: Form, reader: Reader) -> Answer {
-    page(query, reader, move |_, newest, handovers| {
+pub async fn whole(
+    Query(query): Query<HandoverQuery>,
+    State(app): State<Arc<App>>,
+    form: Form,
+    blocks: HeldBlocks,
+) -> Answer {
+    page(query, &app, blocks, move |_, newest, handovers| {
         let handovers = handovers.into_iter().map(Encoded).collect();
         Ok(Some(in_form(form, Handovers { newest, handovers })))
     })
@@ -41,8 +48,13 @@ pub async fn whole(Query(query): Query<HandoverQuery>, form: Form, reader: Reade
         (HandoverDiffs = "application/json"), ("application/octet-stream"),
     ))),
 )]
-pub async fn diffs(Query(query): Query<HandoverQuery>, form: Form, reader: Reader) -> Answer {
-    page(query, reader, move |store, newest, handovers| {
+pub async fn diffs(
+    Query(query): Query<HandoverQuery>,
+    State(app): State<Arc<App>>,
+    form: Form,
+    blocks: HeldBlocks,
+) -> Answer {
+    page(query, &app, blocks, move |store, newest, handovers| {
         let mut diffs = Vec::new();
         if !handovers.is_empty() {
             let Some(known) = store.committee(query.after)? else { return Ok(None) };
@@ -62,7 +74,8 @@ pub async fn diffs(Query(query): Query<HandoverQuery>, form: Form, reader: Reade
         (NextCommittee = "application/json"), ("application/octet-stream"),
     ))),
 )]
-pub async fn next_committee(Path(height): Path<Height>, form: Form, reader: Reader) -> Answer {
+pub async fn next_committee(Path(height): Path<Height>, form: Form, blocks: HeldBlocks) -> Answer {
+    let reader = blocks.up_to(height)?;
     let header = Encoded(reader.header(height).await?);
     let read = move |store: &ChainStore| {
         let committee = store.committee_at(height.next())?.map(Encoded);
@@ -74,11 +87,13 @@ pub async fn next_committee(Path(height): Path<Height>, form: Form, reader: Read
 /// Reads the handovers that `query` asks for, and has `answer` shape them on the same thread.
 async fn page(
     HandoverQuery { after }: HandoverQuery,
-    reader: Reader,
+    app: &App,
+    blocks: HeldBlocks,
     answer: impl FnOnce(&ChainStore, u32, Vec<Handover>) -> io::Result<Option<Response>>
     + Send
     + 'static,
 ) -> Answer {
+    let reader = blocks.if_held(|_| after < app.handle.store.newest_committee())?;
     reader.tip()?;
     let read = move |store: &ChainStore| {
         let newest = store.newest_committee();

@@ -22,7 +22,9 @@ use keyturn_storage::receipt_at;
 use tokio::sync::mpsc::unbounded_channel;
 
 use crate::http::App;
-use crate::http::extract::{Answer, Form, Path, Payload, Query, failed, malformed, streamed};
+use crate::http::extract::{
+    Answer, Form, HeldBlocks, Path, Payload, Query, failed, malformed, streamed,
+};
 use crate::reader::Reader;
 
 /// Submits one or many signed transfers, and answers after the commit with a result for each payment.
@@ -164,9 +166,15 @@ fn judge(sent: &Transfer, receipt: Receipt) -> TransferResult {
     params(("id" = String, Path, description = "The transfer's id.")),
     responses((status = OK, body = TransferRecord)),
 )]
-pub async fn transfer(Path(id): Path<TransferId>, reader: Reader) -> Answer<Json<TransferRecord>> {
-    let (height, position) = reader.find_transfer(id).await?;
-    record(&reader, height, position).await
+pub async fn transfer(
+    Path(id): Path<TransferId>,
+    blocks: HeldBlocks,
+) -> Answer<Json<TransferRecord>> {
+    let search = async |reader: Reader| {
+        let (height, position) = reader.find_transfer(id).await?;
+        record(&reader, height, position).await
+    };
+    blocks.find(search).await
 }
 
 /// The sender's newest transfer with this reference, and its receipt.
