@@ -18,7 +18,7 @@ use keyturn_crypto::Suite;
 use keyturn_node::Home;
 pub use ports::free_ports;
 pub use process::Process;
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal};
 
 use crate::failure::{BAD_INPUT, Result, failure};
 use crate::files;
@@ -139,7 +139,7 @@ impl Localnet {
     /// Stops them cleanly, also if paused, and waits for their exits. Returns those that ran.
     pub fn stop(&self, indexes: &[usize]) -> Result<Vec<usize>> {
         let running = self.signal(indexes, Signal::TERM)?;
-        self.resume(&running)?;
+        self.resume(indexes)?;
         self.await_exits(running)
     }
 
@@ -149,11 +149,11 @@ impl Localnet {
     }
 
     pub fn pause(&self, indexes: &[usize]) -> Result<Vec<usize>> {
-        self.signal(indexes, Signal::STOP)
+        self.signal(indexes, Signal::STOP).map(indexes_of)
     }
 
     pub fn resume(&self, indexes: &[usize]) -> Result<Vec<usize>> {
-        self.signal(indexes, Signal::CONT)
+        self.signal(indexes, Signal::CONT).map(indexes_of)
     }
 
     /// Stops all, and kills those that do not stop. Returns those that ran.
@@ -181,19 +181,21 @@ impl Localnet {
         validators.map(|each| OperatorClient::open(&each.home, Some(&each.api))).collect()
     }
 
-    fn signal(&self, indexes: &[usize], signal: Signal) -> Result<Vec<usize>> {
+    fn signal(&self, indexes: &[usize], signal: Signal) -> Result<Vec<(usize, Pid)>> {
         self.check(indexes)?;
         let mut running = Vec::new();
         for &index in indexes {
-            running.extend(self.process(index).signal(signal)?.then_some(index));
+            running.extend(self.process(index).signal(signal)?.map(|pid| (index, pid)));
         }
         Ok(running)
     }
 
-    fn await_exits(&self, indexes: Vec<usize>) -> Result<Vec<usize>> {
+    fn await_exits(&self, ending: Vec<(usize, Pid)>) -> Result<Vec<usize>> {
         let deadline = Instant::now() + self.timeout;
-        indexes.iter().try_for_each(|&index| self.process(index).await_exit(deadline))?;
-        Ok(indexes)
+        ending
+            .iter()
+            .try_for_each(|&(index, pid)| self.process(index).await_exit(pid, deadline))?;
+        Ok(indexes_of(ending))
     }
 
     fn check(&self, indexes: &[usize]) -> Result<()> {
@@ -202,6 +204,10 @@ impl Localnet {
         let range = format!("there is no validator {index}: indexes go from 0 to {}", count - 1);
         Err(failure(BAD_INPUT, range)).with_context(|| self.dir.display().to_string())
     }
+}
+
+fn indexes_of(signalled: Vec<(usize, Pid)>) -> Vec<usize> {
+    signalled.into_iter().map(|(index, _)| index).collect()
 }
 
 /// A network that is killed when this is dropped, so that no failure leaves processes behind.

@@ -9,7 +9,7 @@ use std::{fs, thread};
 use anyhow::Context;
 use keyturn_node::Home;
 use rustix::io::Errno;
-use rustix::process::{Signal, kill_process};
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::failure::{Result, TIMEOUT, failure};
 
@@ -28,12 +28,12 @@ impl Process {
         Ok(self.home.running_node()?.is_some())
     }
 
-    /// Signals the node, and says whether it was running.
-    pub fn signal(&self, signal: Signal) -> Result<bool> {
-        let Some(pid) = self.home.running_node()? else { return Ok(false) };
+    /// Signals the node, and returns its process if it was running.
+    pub fn signal(&self, signal: Signal) -> Result<Option<Pid>> {
+        let Some(pid) = self.home.running_node()? else { return Ok(None) };
         match kill_process(pid, signal) {
-            Ok(()) => Ok(true),
-            Err(Errno::SRCH) => Ok(false),
+            Ok(()) => Ok(Some(pid)),
+            Err(Errno::SRCH) => Ok(None),
             Err(error) => Err(error).with_context(|| format!("cannot signal {}", self.name())),
         }
     }
@@ -64,8 +64,10 @@ impl Process {
         started
     }
 
-    pub fn await_exit(&self, deadline: Instant) -> Result<()> {
-        self.wait("exit", deadline, || Ok(!self.is_running()?))
+    /// Waits until another node can start in its place. A process that ends gives up the lock on
+    /// its home first, and its ports and its other locks only later.
+    pub fn await_exit(&self, pid: Pid, deadline: Instant) -> Result<()> {
+        self.wait("exit", deadline, || Ok(self.home.running_node()? != Some(pid) && is_gone(pid)))
     }
 
     /// The error for a node that should be running, with its last words.
@@ -95,4 +97,11 @@ impl Process {
         }
         Ok(())
     }
+}
+
+/// Whether every thread of the process has ended, though its parent may not have collected it.
+/// A system without `/proc` cannot tell, and says yes.
+fn is_gone(pid: Pid) -> bool {
+    let Ok(status) = fs::read_to_string(format!("/proc/{pid}/status")) else { return true };
+    status.contains("\nState:\tZ") && status.contains("\nThreads:\t1\n")
 }

@@ -67,7 +67,7 @@ fn a_hangup_does_not_end_a_node() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(1));
     for signal in [Signal::HUP, Signal::USR1, Signal::USR2] {
-        assert!(net.process(0).signal(signal).unwrap());
+        assert!(net.process(0).signal(signal).unwrap().is_some());
         wait_blocks(&net, 0, 3);
     }
     assert!(net.process(0).is_running().unwrap());

@@ -160,8 +160,8 @@ fn a_standby_takes_over_from_a_node_that_is_killed_paused_or_cut_off() {
         until("one votes and one stands by", || active.is(true) && standby.is(false));
         let struck = Instant::now();
         match fault {
-            "kill" => assert!(active.process.signal(Signal::KILL).unwrap()),
-            "pause" => assert!(active.process.signal(Signal::STOP).unwrap()),
+            "kill" => assert!(active.process.signal(Signal::KILL).unwrap().is_some()),
+            "pause" => assert!(active.process.signal(Signal::STOP).unwrap().is_some()),
             _ => active.cable.0.store(true, SeqCst),
         }
         until("the standby votes", || standby.is(true));
@@ -169,7 +169,7 @@ fn a_standby_takes_over_from_a_node_that_is_killed_paused_or_cut_off() {
         println!("{fault}, needed {is_needed}: the standby voted after {:?}", struck.elapsed());
         match fault {
             "kill" => active.start(),
-            "pause" => assert!(active.process.signal(Signal::CONT).unwrap()),
+            "pause" => assert!(active.process.signal(Signal::CONT).unwrap().is_some()),
             _ => active.cable.0.store(false, SeqCst),
         }
         (active, standby) = (standby, active);

@@ -118,8 +118,8 @@ impl Drop for Sandbox {
 fn kill_nodes(directory: &Path) {
     let process = Process { home: Home::new(directory), log: PathBuf::new() };
     if process.home.config_path().exists() {
-        if process.signal(Signal::KILL).unwrap_or(false) {
-            let _ = process.await_exit(Instant::now() + DEADLINE);
+        if let Ok(Some(pid)) = process.signal(Signal::KILL) {
+            let _ = process.await_exit(pid, Instant::now() + DEADLINE);
         }
     } else if let Ok(entries) = fs::read_dir(directory) {
         entries.flatten().for_each(|entry| kill_nodes(&entry.path()));
