@@ -1,5 +1,6 @@
 //! A test network whose keys are all in one directory, with one process a validator.
 
+mod builds;
 mod init;
 mod ports;
 mod process;
@@ -10,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+pub use builds::Builds;
 pub use init::Init;
 use keyturn_chain::control::Change;
 use keyturn_chain::{Genesis, Height};

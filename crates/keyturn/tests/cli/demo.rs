@@ -1,16 +1,30 @@
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::support::Sandbox;
+use crate::upgrade::build_version_1;
 
 #[test]
 fn the_demo_settles_through_three_eras_and_cleans_up() {
+    assert_eq!(demo(&[])["upgraded"], json!([]));
+}
+
+#[test]
+fn the_demo_runs_with_half_of_the_validators_on_an_older_build() {
+    let older = build_version_1();
+    let story = demo(&["--mixed", "--keyturn", older.to_str().unwrap()]);
+    assert_eq!(story["upgraded"], json!([0, 2]));
+    let changes = story["audit"]["changes"].as_array().unwrap();
+    assert!(changes[2]["action"].as_str().unwrap().contains("protocol version"), "{changes:?}");
+}
+
+fn demo(options: &[&str]) -> Value {
     let sandbox = Sandbox::new();
-    let output = sandbox.keyturn("demo --timeout 180").env("TMPDIR", sandbox.path("")).output();
-    let output = output.unwrap();
+    let mut demo = sandbox.keyturn("demo --timeout 180");
+    let output = demo.args(options).env("TMPDIR", sandbox.path("")).output().unwrap();
     let shown = String::from_utf8(output.stderr).unwrap();
     assert!(output.status.success(), "{shown}");
 
-    let story: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    let story: Value = serde_json::from_slice(&output.stdout).unwrap();
     let suites: Vec<_> =
         story["eras"].as_array().unwrap().iter().map(|era| &era["suite"]).collect();
     assert_eq!(suites, ["ed25519", "ed25519+ml-dsa-65", "ml-dsa-65"]);
@@ -27,4 +41,5 @@ fn the_demo_settles_through_three_eras_and_cleans_up() {
     assert!(story["acknowledged"].as_u64() > Some(0));
     assert_eq!(shown.matches("a certificate of").count(), 3, "{shown}");
     assert_eq!(sandbox.path("").read_dir().unwrap().count(), 0);
+    story
 }

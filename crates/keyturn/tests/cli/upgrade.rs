@@ -13,7 +13,7 @@ use crate::operators::{Traffic, activation, api, homes, pass, postponed};
 use crate::support::{BINARY, Sandbox, height, quick, until};
 
 /// Builds the command line without protocol version 2.
-fn build_version_1() -> PathBuf {
+pub fn build_version_1() -> PathBuf {
     let mut cargo = Command::new(env!("CARGO"));
     cargo.current_dir(env!("CARGO_MANIFEST_DIR")).stderr(Stdio::inherit());
     cargo.args(["build", "--locked", "--no-default-features", "--example", "version_1"]);

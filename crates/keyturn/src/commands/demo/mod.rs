@@ -2,6 +2,7 @@
 //! that keep classical keys, and is audited.
 
 mod accounts;
+mod upgrade;
 
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use serde::Serialize;
 use super::{block_on, interruptible};
 use crate::failure::Result;
 use crate::load::{Load, Monitor, Plan, Row, Summary, nearest_rank};
-use crate::localnet::{Init, Localnet, Owned};
+use crate::localnet::{Builds, Init, Localnet, Owned};
 use crate::operator::Terms;
 use crate::output::{Report, progress};
 use crate::timeout::Timeout;
@@ -37,12 +38,16 @@ pub struct Args {
     #[arg(long)]
     keep: bool,
     #[command(flatten)]
+    builds: Builds,
+    #[command(flatten)]
     timeout: Timeout,
 }
 
 #[derive(Serialize)]
 struct Story {
     eras: Vec<Era>,
+    /// The validators that ran another build until after both migrations.
+    upgraded: Vec<usize>,
     acknowledged: usize,
     /// Acknowledged, but not on the chain.
     lost: usize,
@@ -61,11 +66,12 @@ impl Args {
             ..Init::default()
         };
         let (binary, timeout) = (std::env::current_exe()?, self.timeout.timeout);
-        let localnet = Owned(Localnet { binary, timeout, ..Localnet::init(dir.path(), &init)? });
-        let story =
-            block_on(interruptible(self.timeout.wait_for("the demo to end", tell(&localnet))))?;
+        let localnet = Owned(Localnet { binary, timeout, ..self.builds.init(dir.path(), &init)? });
+        let story = block_on(interruptible(
+            self.timeout.wait_for("the demo to end", tell(&localnet, &self.builds)),
+        ))?;
 
-        let Story { eras, acknowledged, lost, load, accounts, audit } = &story;
+        let Story { eras, acknowledged, lost, load, accounts, audit, .. } = &story;
         let is_ok = audit.ok && *lost == 0 && *acknowledged > 0 && load.bad_receipts == 0;
         let (eras, accounts::Accounts { lattice, frozen }) = (eras.len(), accounts);
         let mut text = format!(
@@ -83,9 +89,10 @@ impl Args {
     }
 }
 
-async fn tell(localnet: &Localnet) -> Result<Story> {
+async fn tell(localnet: &Localnet, builds: &Builds) -> Result<Story> {
     let validators = &localnet.network.validators;
     progress(format_args!("Starting {} validators", validators.len()));
+    let others = upgrade::start_other_build(localnet, builds)?;
     localnet.up().await?;
     progress(format_args!("All vote. Watch them at {}/", validators[0].api));
 
@@ -102,6 +109,7 @@ async fn tell(localnet: &Localnet) -> Result<Story> {
             };
             show_era(localnet, &watched, suite, from).await?;
         }
+        upgrade::to_this_build(localnet, &others).await?;
         watched.stop();
         Ok(())
     })?;
@@ -123,6 +131,7 @@ async fn tell(localnet: &Localnet) -> Result<Story> {
     let (eras, audit) = (node.schedule().await?.eras, audit.await??);
     Ok(Story {
         eras,
+        upgraded: others,
         acknowledged: acknowledged.len(),
         lost,
         load: outcome.summary,
