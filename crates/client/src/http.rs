@@ -26,6 +26,8 @@ const READ_TIMEOUT: Duration = Duration::from_secs(40);
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 /// A long answer has no deadline, but must bring this many more bytes within each such time.
 const LEAST_PROGRESS: (usize, Duration) = (64 << 10, Duration::from_secs(5));
+/// A node's own messages are shorter.
+const MAX_MESSAGE_BYTES: usize = 2000;
 
 /// One node's HTTP API, typed. It verifies nothing and retries nothing. Clones share a connection.
 #[derive(Clone)]
@@ -188,7 +190,10 @@ impl Node {
             return Ok(response);
         }
         Err(match (serde_json::from_slice(&self.body(response).await?), status) {
-            (Ok(ErrorBody { error }), _) => Error::Api { node: self.url().to_owned(), error },
+            (Ok(ErrorBody { error }), _) => {
+                let message = &error.message;
+                self.lacks(error.code, &message[..message.floor_char_boundary(MAX_MESSAGE_BYTES)])
+            }
             // These are how a proxy limits its clients' rates.
             (Err(_), StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) => {
                 self.lacks(ErrorCode::Busy, format_args!("a proxy gave the status {status}"))

@@ -34,7 +34,7 @@ impl Report {
     /// `fields` must serialize as a JSON object; `text` is what people see without `--json`.
     pub fn new(fields: &impl Serialize, text: impl Display) -> Self {
         let json = serde_json::to_value(fields).expect("a report has only text keys");
-        Self { json, text: text.to_string(), ok: true, list: None }
+        Self { json, text: printable(text), ok: true, list: None }
     }
 
     /// Unless `ok`, the command prints this report and exits with status 1.
@@ -68,7 +68,13 @@ impl Report {
 /// Writes a line of progress to standard error.
 pub fn progress(line: impl Display) {
     // A reader that has gone away must not stop the work.
-    let _ = writeln!(io::stderr(), "{line}");
+    let _ = writeln!(io::stderr(), "{}", printable(line));
+}
+
+/// Nodes word their own errors, and operators choose their own names. Neither may steer a terminal.
+fn printable(text: impl Display) -> String {
+    let steers = |letter: char| letter.is_control() && !matches!(letter, '\n' | '\t');
+    text.to_string().replace(steers, "\u{fffd}")
 }
 
 /// The command line of `C`, with `--json` allowed anywhere in it.

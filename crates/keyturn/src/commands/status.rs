@@ -18,6 +18,7 @@ use crate::timeout::Timeout;
 pub struct Args {
     /// A node's base URL. Of several, the first that answers is shown
     #[arg(long = "node", value_name = "URL", env = "KEYTURN_NODES", value_delimiter = ',')]
+    #[arg(hide_env_values = true)]
     nodes: Vec<String>,
     /// Ask the node of this home
     #[arg(long, value_name = "H")]
@@ -57,8 +58,7 @@ impl Args {
         )?;
         let mut text = String::new();
         seen.write(&mut text)?;
-        // Operators choose their own names, which must not steer a terminal.
-        Ok(Report::new(&seen, text.replace(|it: char| it.is_control() && it != '\n', "\u{fffd}")))
+        Ok(Report::new(&seen, text))
     }
 }
 

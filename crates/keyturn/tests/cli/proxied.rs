@@ -5,8 +5,10 @@ use std::net::TcpStream;
 use std::process::Child;
 
 use keyturn::localnet::free_ports;
+use keyturn_api::Status;
 
 use crate::paying::write_payments;
+use crate::relay::{Fault, Relay};
 use crate::support::{BINARY, Sandbox, quick, until};
 
 struct Nginx(Child);
@@ -71,6 +73,8 @@ fn a_password_in_a_url_is_never_printed() {
             "checkpoint take --min-nodes 1 --json".to_owned(),
             "account show test:0".to_owned(),
             "light --help".to_owned(),
+            "status --help".to_owned(),
+            "status --timeout 0.2".to_owned(),
             format!("light {url}"),
             format!("account show {url}"),
             format!("schedule show --timeout 0.2 --node {url}"),
@@ -82,4 +86,15 @@ fn a_password_in_a_url_is_never_printed() {
             assert!(!printed.is_empty() && !printed.contains("s3cret"), "{words}: {printed}");
         }
     }
+}
+
+#[test]
+fn a_nodes_words_cannot_steer_the_terminal() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    let steer = Fault::json(|status: &mut Status| status.reason = Some("\u{1b}[2Jsettled".into()));
+    let relay = Relay::new(&net.network.validators[0].api, "/v1/status", steer);
+    let output = sandbox.command(BINARY).args(["status", "--node", &relay.url]).output().unwrap();
+    let printed = String::from_utf8(output.stdout).unwrap();
+    assert!(printed.contains("\u{fffd}[2Jsettled"), "{printed}");
 }

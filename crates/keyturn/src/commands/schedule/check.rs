@@ -10,7 +10,7 @@ use keyturn_client::Node;
 use keyturn_crypto::Suite;
 use serde_json::json;
 
-use super::show::{printable, share, write_not_ready};
+use super::show::{share, write_not_ready};
 use crate::failure::{Result, WithCode, failure};
 use crate::operator::REFUSED;
 use crate::output::Report;
@@ -47,7 +47,7 @@ pub async fn report(node: &Node, suite: Suite, min_ready: Share) -> Result<Repor
         "suite": suite, "would_pass": would_pass, "total_weight": total, "ready_weight": ready,
         "needed_weight": needed, "not_ready": not_ready,
     });
-    Ok(Report::new(&fields, printable(&text)).ok_if(would_pass))
+    Ok(Report::new(&fields, text).ok_if(would_pass))
 }
 
 fn obstacle(view: &GovernanceView, suite: Suite, member: &ValidatorSummary) -> Option<String> {

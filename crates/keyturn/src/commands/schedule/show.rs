@@ -34,7 +34,7 @@ pub async fn report(node: &Node) -> Result<Report> {
     Shown { view, block_ms: blocks.block_ms, classical }.write(&mut text, &report.eras)?;
     let mut fields = serde_json::to_value(&report)?;
     fields["classical"] = serde_json::to_value(classical)?;
-    Ok(Report::new(&fields, printable(&text)))
+    Ok(Report::new(&fields, text))
 }
 
 /// What the proposal `id` does, and a sentence that has its terms too.
@@ -50,12 +50,7 @@ pub fn subject(view: &GovernanceView, id: ProposalId) -> (String, String) {
         (None, Some(past)) => (&*past.action, format!("{} at height {}", past.ending, past.height)),
         (None, None) => ("", String::new()),
     };
-    (action.to_owned(), printable(&format!("The proposal is to {action} ({terms})")))
-}
-
-/// Operators choose their own names, which must not steer a terminal.
-pub fn printable(text: &str) -> String {
-    text.replace(|letter: char| letter.is_control() && letter != '\n', "\u{fffd}")
+    (action.to_owned(), format!("The proposal is to {action} ({terms})"))
 }
 
 struct Shown<'a> {
