@@ -66,22 +66,27 @@ impl Hash {
         values: impl IntoIterator<Item = T>,
         write: impl Fn(T, &mut Vec<u8>) -> io::Result<()>,
     ) -> Vec<Self> {
-        const AT_A_TIME: usize = 128;
+        /// So few that short messages stay in the fastest cache.
+        const AT_A_TIME: usize = 32;
+        const USUAL_BYTES: usize = 160;
         let mut values = values.into_iter();
-        let mut hashes = Vec::with_capacity(values.size_hint().0);
-        let (mut bytes, mut spans) = (Vec::new(), Vec::new());
+        let mut hashes = Vec::with_capacity(values.size_hint().0.max(AT_A_TIME));
+        let mut bytes = Vec::with_capacity(AT_A_TIME * USUAL_BYTES);
         loop {
+            let (mut ends, mut count) = ([0; AT_A_TIME + 1], 0);
             for value in values.by_ref().take(AT_A_TIME) {
-                let start = bytes.len();
                 write(value, &mut bytes).expect("a vector takes every write");
-                spans.push(start..bytes.len());
+                count += 1;
+                ends[count] = bytes.len();
             }
-            let messages: Vec<_> = spans.drain(..).map(|span| &bytes[span]).collect();
+            let mut messages = [&[][..]; AT_A_TIME];
+            (0..count).for_each(|at| messages[at] = &bytes[ends[at]..ends[at + 1]]);
+            let messages = &messages[..count];
             match Accelerator::installed() {
-                Some(accelerator) => (accelerator.hash_each)(&messages, &mut hashes),
+                Some(accelerator) => (accelerator.hash_each)(messages, &mut hashes),
                 None => hashes.extend(messages.iter().map(|message| Self::raw(message))),
             }
-            if messages.len() < AT_A_TIME {
+            if count < AT_A_TIME {
                 return hashes;
             }
             bytes.clear();

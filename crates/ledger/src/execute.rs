@@ -6,17 +6,15 @@ use keyturn_chain::control::{Control, Ruling};
 use keyturn_chain::merkle::{self, Levels};
 use keyturn_chain::{
     Body, Committee, Contents, EpochCursor, Header, Outcome, Posting, Round, StateSummary,
-    StoredHeader, Transfer, Tree,
+    StoredHeader, Tree,
 };
 use keyturn_crypto::Hash;
 
 use crate::clock::Clock;
-use crate::gate::{Gated, Sender};
 use crate::listing::Listing;
 use crate::rules::Rules;
-use crate::settle::{Cleared, Settlement};
+use crate::settle::Settled;
 use crate::simulation::{self, ExecutionKey};
-use crate::verify::{self, Ids, Verdict, Verifier};
 use crate::{Governance, Mismatch, PreVerified, State, accounts, parallel, references};
 
 /// A block that has been executed, and has not yet changed the state.
@@ -40,44 +38,6 @@ pub(crate) struct Transition {
     references: references::Change,
     governance: Governance,
     clock: Clock,
-}
-
-/// What is known of a transfer's signatures before its execution.
-#[derive(Clone, Copy)]
-pub(crate) enum Authority<'a> {
-    /// It is verified now, unless this verdict still stands.
-    PreVerified(Option<&'a Verdict>),
-    /// A certificate vouches for its signatures, and for whether its proof of new keys is valid.
-    Certified { proved: bool },
-}
-
-impl Authority<'_> {
-    /// Itself, if it stands for a sender that has these keys now.
-    fn on(self, sender: &Sender) -> Option<Self> {
-        let stands = match self {
-            Self::PreVerified(verdict) => {
-                verdict.is_some_and(|verdict| verdict.keys == sender.keys)
-            }
-            Self::Certified { .. } => true,
-        };
-        stands.then_some(self)
-    }
-}
-
-/// What a transfer's members need for their settlement, once its signatures are known to be good.
-struct Authorized {
-    sender: u32,
-    proved: bool,
-    ids: Ids,
-}
-
-pub(crate) struct Inputs<'a> {
-    /// For the signatures that have no verdict yet.
-    pub verifier: &'a Verifier,
-    pub round: Round,
-    pub clock_ms: u64,
-    pub controls: Vec<&'a Control>,
-    pub transfers: Vec<(&'a Transfer, Authority<'a>)>,
 }
 
 pub(crate) struct Results {
@@ -160,17 +120,13 @@ impl State {
         batches_hash: Hash,
         batches: &[PreVerified],
     ) -> Execution {
+        let batches = self.finish_pre_verifying(batches);
         let offered = || batches.iter().flat_map(PreVerified::transfers);
-        let Results { controls, outcomes, postings, transition } = self.run(Inputs {
-            verifier: &self.verifier,
-            round,
-            clock_ms,
-            controls: batches
-                .iter()
-                .flat_map(|pre_verified| &pre_verified.batch().controls)
-                .collect(),
-            transfers: offered().map(|(sent, seen)| (sent, Authority::PreVerified(seen))).collect(),
-        });
+        let cleared: Vec<_> = batches.iter().map(PreVerified::cleared).collect();
+        let settled = self.settle(offered().map(|(transfer, _)| &transfer.order), &cleared);
+        let controls = batches.iter().flat_map(|pre_verified| &pre_verified.batch().controls);
+        let Results { controls, outcomes, postings, transition } =
+            self.conclude(round, clock_ms, controls.collect(), settled);
         let listing = Listing::new(self.committee().version, offered(), &outcomes);
         let witness_tree = listing.witness_tree();
         let Listing { transfers, witnesses, .. } = listing;
@@ -214,25 +170,19 @@ impl State {
         (self.summary, self.governance, self.clock) = (summary, governance, clock);
     }
 
-    pub(crate) fn run(&self, inputs: Inputs<'_>) -> Results {
-        let Inputs { verifier, round, clock_ms, controls, transfers } = inputs;
-        let members = transfers.iter().map(|(transfer, _)| transfer.order.member_count()).sum();
+    /// All that a block does once its transfers are settled.
+    pub(crate) fn conclude(
+        &self,
+        round: Round,
+        clock_ms: u64,
+        controls: Vec<&Control>,
+        Settled { outcomes, used, postings, records }: Settled,
+    ) -> Results {
         if let Some(hooks) = simulation::hooks() {
-            (hooks.count_payments)(members);
+            (hooks.count_payments)(outcomes.len());
         }
         let height = self.height().next();
-        let rules = Rules::of(&self.governance);
-        let gated = self.gate(&transfers.iter().map(|(sent, _)| *sent).collect::<Vec<_>>());
-        let authorized = authorize(verifier, &transfers, &gated);
-        let each = transfers.iter().zip(&gated).zip(&authorized);
-        let cleared = each
-            .flat_map(|(((sent, _), gated), authorized)| clear(sent, gated, authorized.as_ref()));
-        let mut settlement = Settlement::new(self, rules.max_outcomes.min(members));
-        let outcomes = settlement.settle_all(cleared);
-        let Settlement { touched, used, .. } = settlement;
-        let postings = touched.iter().map(|(_, record)| record.posting).collect();
-
-        let accounts = self.accounts.change(touched, rules.has_version_3());
+        let accounts = self.accounts.change(records, Rules::of(&self.governance).has_version_3());
         let references = self.references.change(height, self.window_blocks, &used);
         let mut governance = self.governance.clone();
         let controls = governance.run(round, controls);
@@ -250,53 +200,4 @@ impl State {
             Transition { from, round, committee, summary, accounts, references, governance, clock };
         Results { controls, outcomes, postings, transition }
     }
-}
-
-/// `None` for each transfer that the gate or its signatures drop.
-fn authorize(
-    verifier: &Verifier,
-    transfers: &[(&Transfer, Authority<'_>)],
-    gated: &[Gated],
-) -> Vec<Option<Authorized>> {
-    let passed = transfers.iter().zip(gated).map(|(&(transfer, authority), gated)| {
-        gated.sender.as_ref().ok().map(|sender| (transfer, sender, authority.on(sender)))
-    });
-    let unverified = passed.clone().flatten().filter(|(.., authority)| authority.is_none());
-    let mut fresh = verifier
-        .verify(unverified.map(|(sent, sender, _)| (sent, Some(sender))))
-        .into_iter()
-        .flatten();
-    let certified = passed.clone().flatten().filter_map(|(transfer, _, authority)| {
-        matches!(authority, Some(Authority::Certified { .. })).then_some(&transfer.order)
-    });
-    let mut certified_ids = verify::ids(certified);
-    let mut authorize = |(_, sender, authority): (_, &Sender, _)| {
-        let sender = sender.number;
-        let by = |Verdict { signed, proved, ids, .. }: &Verdict| {
-            signed.ok().map(|()| Authorized { sender, proved: *proved, ids: ids.clone() })
-        };
-        match authority {
-            Some(Authority::Certified { proved }) => {
-                Some(Authorized { sender, proved, ids: certified_ids.next()? })
-            }
-            Some(Authority::PreVerified(verdict)) => by(verdict?),
-            None => by(&fresh.next().expect("a verdict for each that had none")),
-        }
-    };
-    passed.map(|passed| authorize(passed?)).collect()
-}
-
-/// Each member of `transfer`, or `None` if the state at the block's start is enough to drop it.
-#[inline]
-fn clear(
-    transfer: &Transfer,
-    gated: &Gated,
-    authorized: Option<&Authorized>,
-) -> impl Iterator<Item = Option<Cleared>> {
-    (0..transfer.order.member_count()).map(move |index| {
-        let Authorized { sender, proved, ids } =
-            authorized.filter(|_| gated.repeat(index).is_none())?;
-        let (order, id) = (transfer.order.member(index), ids.get(index));
-        Some(Cleared { order, id, sender: *sender, proved: *proved })
-    })
 }

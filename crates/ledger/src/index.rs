@@ -81,7 +81,12 @@ impl Index {
     /// For each key, `None` if it is absent, and otherwise a number that is most likely its own.
     pub fn guesses(&self, keys: impl Iterator<Item = impl Hash>) -> Vec<Option<u32>> {
         let places: Vec<_> = keys.map(|key| self.locate(&key)).collect();
-        places.into_iter().map(|place| self.find_at(place, |_| true)).collect()
+        let mut guesses = Vec::with_capacity(places.len());
+        for some in places.chunks(LOOK_AHEAD) {
+            some.iter().for_each(|&place| self.warm(place));
+            guesses.extend(some.iter().map(|&place| self.find_at(place, |_| true)));
+        }
+        guesses
     }
 
     /// Adds a key that is not in the index.
@@ -103,7 +108,6 @@ impl Index {
         });
     }
 
-    /// A loop that only reads lets the processor overlap the cache misses of the changes after it.
     fn change_all(
         &mut self,
         entries: impl Iterator<Item = (impl Hash, u32)>,
@@ -111,13 +115,19 @@ impl Index {
     ) {
         let places: Vec<_> = entries.map(|(key, number)| (self.locate(&key), number)).collect();
         for some in places.chunks(LOOK_AHEAD) {
-            for &((shard, fingerprint), _) in some {
-                let table = &self.shards[shard];
-                let bucket = fingerprint as usize & table.num_buckets().wrapping_sub(1);
-                std::hint::black_box(table.get_bucket(bucket).copied());
-            }
+            some.iter().for_each(|&(place, _)| self.warm(place));
             some.iter().for_each(|&(place, number)| change(self, place, number));
         }
+    }
+
+    /// Brings into the cache where a search starts. In a loop that does only this, with no branch
+    /// to mispredict, the processor overlaps the misses.
+    #[inline]
+    fn warm(&self, (shard, fingerprint): (usize, u32)) {
+        let table = &self.shards[shard];
+        let bucket = fingerprint as usize & table.num_buckets().wrapping_sub(1);
+        let slot = table.get_bucket(bucket).unwrap_or(&Slot { fingerprint: 0, number: 0 });
+        std::hint::black_box(std::hint::black_box(slot).number);
     }
 
     #[inline]

@@ -8,6 +8,7 @@ mod accounts;
 mod admit;
 mod batch;
 mod block;
+mod clear;
 mod clock;
 pub mod cost;
 mod entries;
@@ -28,6 +29,7 @@ mod settle;
 pub mod simulation;
 mod snapshot;
 mod state;
+mod touched;
 mod verify;
 
 pub use accounts::{AllocationError, Holding, Scratch, allocation, spill_keys_to};

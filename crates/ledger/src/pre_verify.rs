@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_chain::{Transfer, Witness, merkle};
+use keyturn_crypto::Hash;
 
+use crate::clear::{Cleared, Judged};
 use crate::gate::Sender;
 use crate::rules::Rules;
 use crate::verify::Verdict;
@@ -17,8 +19,13 @@ use crate::{Batch, State, cost};
 pub struct PreVerified {
     batch: Arc<Batch>,
     verdicts: Arc<Vec<Option<Verdict>>>,
-    /// How many of its first transfers were looked at since [`Self::reopen`].
+    /// A place for each member of each transfer, once any was looked at.
+    cleared: Arc<Vec<Option<Cleared>>>,
+    /// How many of its first transfers were looked at since [`Self::reopen`], and their members.
     seen: usize,
+    seen_members: usize,
+    /// The root of the state that looked at them, if one state looked at all.
+    seen_by: Option<Hash>,
     cost_left: Duration,
     waste: Duration,
     useful: Duration,
@@ -55,12 +62,30 @@ impl PreVerified {
     /// Starts again for a new state, in which senders may have other keys. Verdicts that still
     /// stand are not reached twice.
     pub fn reopen(&mut self) {
-        *self = Self { verdicts: std::mem::take(&mut self.verdicts), ..self.batch.clone().into() };
+        let (verdicts, cleared) = (self.verdicts.clone(), self.cleared.clone());
+        *self = Self { verdicts, cleared, ..self.batch.clone().into() };
     }
 
     pub(crate) fn transfers(&self) -> impl Iterator<Item = (&Transfer, Option<&Verdict>)> {
         let verdict = |position: usize| self.verdicts.get(position)?.as_ref();
         self.batch.transfers.iter().zip((0..).map(verdict))
+    }
+
+    pub(crate) fn cleared(&self) -> &[Option<Cleared>] {
+        &self.cleared
+    }
+
+    /// The places of the members of the transfers at `positions`, which were the last to be taken.
+    fn places_to_clear(&mut self, positions: Range<usize>, root: Hash) -> &mut [Option<Cleared>] {
+        let members = |some: &[Transfer]| some.iter().map(|it| it.order.member_count()).sum();
+        let cleared = Arc::make_mut(&mut self.cleared);
+        if cleared.is_empty() {
+            *cleared = vec![None; members(&self.batch.transfers)];
+        }
+        self.seen_by = (positions.start == 0 || self.seen_by == Some(root)).then_some(root);
+        let first = self.seen_members;
+        self.seen_members += members(&self.batch.transfers[positions]);
+        &mut cleared[first..self.seen_members]
     }
 
     /// The positions of the next transfers, until they have used up `budget`.
@@ -77,7 +102,7 @@ impl PreVerified {
 
     /// Whether the transfer at `position` has a verdict under `sender`'s keys.
     fn knows(&self, position: usize, sender: &Sender) -> bool {
-        matches!(self.verdicts.get(position), Some(Some(known)) if known.keys == sender.keys)
+        matches!(self.verdicts.get(position), Some(Some(known)) if known.stands_for(sender))
     }
 
     /// Notes for each transfer at `positions` whether it has a sender, and any new verdict.
@@ -87,7 +112,7 @@ impl PreVerified {
         found: impl Iterator<Item = (bool, Option<Verdict>)>,
     ) {
         let verdicts = Arc::make_mut(&mut self.verdicts);
-        verdicts.resize(verdicts.len().max(positions.end), None);
+        verdicts.resize(self.batch.transfers.len(), None);
         for (position, (has_sender, fresh)) in positions.zip(found) {
             let (transfer, verdict) = (&self.batch.transfers[position], &mut verdicts[position]);
             *verdict = fresh.or(verdict.take());
@@ -107,7 +132,10 @@ impl From<Arc<Batch>> for PreVerified {
     fn from(batch: Arc<Batch>) -> Self {
         Self {
             verdicts: Arc::default(),
+            cleared: Arc::default(),
             seen: 0,
+            seen_members: 0,
+            seen_by: None,
             cost_left: batch.cost(),
             waste: batch.controls.iter().map(cost::of_control).sum(),
             useful: Duration::ZERO,
@@ -125,6 +153,14 @@ impl State {
         all
     }
 
+    /// `batches` with all their transfers looked at by this very state, as execution needs them.
+    pub(crate) fn finish_pre_verifying(&self, batches: &[PreVerified]) -> Vec<PreVerified> {
+        let (mut batches, root) = (batches.to_vec(), Some(self.root()));
+        batches.iter_mut().filter(|batch| batch.seen_by != root).for_each(PreVerified::reopen);
+        self.pre_verify_next(&mut batches, Duration::MAX);
+        batches
+    }
+
     /// Verifies the next transfers of `batches`, in order, until they have used up `budget`. They
     /// are verified together: the more at once, the cheaper each.
     pub fn pre_verify_next<'a>(
@@ -133,13 +169,14 @@ impl State {
         mut budget: Duration,
     ) {
         let parts = batches.into_iter().map(|batch| (batch.take(&mut budget), batch));
-        let parts: Vec<_> = parts.filter(|(positions, _)| !positions.is_empty()).collect();
-        let places =
-            || parts.iter().flat_map(|(all, batch)| all.clone().map(move |at| (batch, at)));
-        let transfers: Vec<_> = places().map(|(batch, at)| &batch.batch.transfers[at]).collect();
+        let mut parts: Vec<_> = parts.filter(|(positions, _)| !positions.is_empty()).collect();
+        let taken: Vec<_> = parts.iter().map(|(all, it)| (all.clone(), it.batch.clone())).collect();
+        let transfers =
+            taken.iter().flat_map(|(positions, batch)| &batch.transfers[positions.clone()]);
+        let transfers: Vec<_> = transfers.collect();
         let gated = self.gate(&transfers);
         let senders = gated.iter().map(|gated| gated.sender.as_ref().ok());
-        let unknown = places()
+        let unknown = places(&parts)
             .zip(senders.clone())
             .map(|((batch, at), sender)| sender.filter(|sender| !batch.knows(at, sender)));
         let mut verdicts = self.verifier.verify(transfers.iter().copied().zip(unknown));
@@ -147,8 +184,23 @@ impl State {
             hash_witnesses(&transfers, &mut verdicts);
         }
         let mut found = senders.map(|sender| sender.is_some()).zip(verdicts);
-        parts.into_iter().for_each(|(positions, batch)| batch.note(positions, &mut found));
+        parts.iter_mut().for_each(|(positions, batch)| batch.note(positions.clone(), &mut found));
+        let proved =
+            places(&parts).map(|(batch, at)| batch.verdicts[at].as_ref()?.proved_if_signed());
+        let each = transfers.iter().zip(&gated).zip(proved.collect::<Vec<_>>());
+        let root = self.root();
+        self.clear(
+            each.map(|((Transfer { order, .. }, gated), proved)| Judged { order, gated, proved }),
+            parts.into_iter().flat_map(|(positions, batch)| batch.places_to_clear(positions, root)),
+        );
     }
+}
+
+/// Each position of each part, with its batch.
+fn places<'a>(
+    parts: &'a [(Range<usize>, &mut PreVerified)],
+) -> impl Iterator<Item = (&'a PreVerified, usize)> {
+    parts.iter().flat_map(|(positions, batch)| positions.clone().map(move |at| (&**batch, at)))
 }
 
 /// A lattice signature takes as long to hash as half of its transfer's execution.

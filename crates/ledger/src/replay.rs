@@ -5,8 +5,9 @@ use std::sync::Arc;
 use keyturn_chain::merkle::Levels;
 use keyturn_chain::{Action, Body, Contents, Header, Order, Outcome, Reason, Transfer, Witnesses};
 
-use crate::execute::{Authority, Inputs, Results};
-use crate::gate::Sender;
+use crate::clear::Judged;
+use crate::execute::Results;
+use crate::gate::{Gated, Sender};
 use crate::listing::Listing;
 use crate::rules::Rules;
 use crate::verify::{Verdict, Verifier};
@@ -84,18 +85,17 @@ impl State {
     ) -> Result<Execution, Mismatch> {
         let hashed = Hashed::new(body.into());
         let body = self.check_form(header, &hashed)?;
-        let certified = body.transfers.iter().map(|(transfer, outcome)| {
-            let proved = *outcome != Outcome::Rejected(Reason::BadProof);
-            (transfer, Authority::Certified { proved })
-        });
-        let results = self.rerun(&self.verifier, header, body, certified.collect());
+        let transfers: Vec<_> = body.transfers.iter().map(|(transfer, _)| transfer).collect();
+        let proved =
+            body.transfers.iter().map(|(_, it)| Some(*it != Outcome::Rejected(Reason::BadProof)));
+        let results = self.rerun(header, body, &transfers, &self.gate(&transfers), proved);
         let outcomes = body.transfers.iter().zip(&results.outcomes);
         for (position, ((_, recorded), outcome)) in outcomes.enumerate() {
             if outcome.ok_or(Mismatch::Dropped(position))? != *recorded {
                 return Err(Mismatch::Outcome(position));
             }
         }
-        conclude(header, hashed, results)
+        compare(header, hashed, results)
     }
 
     /// The first step of an audit of any later block. [`Self::audit`] itself verifies the transfers
@@ -117,8 +117,16 @@ impl State {
             Witnesses::Pruned(_) => Mismatch::Pruned,
             _ => Mismatch::Listing,
         })?;
-        let authorities = verdicts.iter().map(|verdict| Authority::PreVerified(verdict.as_ref()));
-        let results = self.rerun(&verifier, header, body, signed.iter().zip(authorities).collect());
+        let transfers: Vec<_> = signed.iter().collect();
+        let gated = self.gate(&transfers);
+        let unverified = gated.iter().zip(&verdicts).map(|(gated, verdict)| {
+            let sender = gated.sender.as_ref().ok();
+            sender.filter(|sender| !verdict.as_ref().is_some_and(|it| it.stands_for(sender)))
+        });
+        let fresh = verifier.verify(signed.iter().zip(unverified));
+        let proved =
+            fresh.into_iter().zip(verdicts).map(|(new, old)| new.or(old)?.proved_if_signed());
+        let results = self.rerun(header, body, &transfers, &gated, proved);
         let offered = signed.iter().map(|transfer| (transfer, None));
         let listing = Listing::new(self.committee().version, offered, &results.outcomes);
         for (position, (transfer, recorded)) in body.transfers.iter().enumerate() {
@@ -130,7 +138,7 @@ impl State {
         if listing.witnesses != body.witnesses {
             return Err(Mismatch::Listing);
         }
-        conclude(header, hashed, results)
+        compare(header, hashed, results)
     }
 
     /// Checks that the body is the header's, and has the form of the open height's version.
@@ -149,26 +157,29 @@ impl State {
         is_right.then_some(&**body).ok_or(Mismatch::Listing)
     }
 
-    fn rerun<'a>(
+    /// `gated` and [`proved`](Judged::proved) have an item for each of `transfers`.
+    fn rerun(
         &self,
-        verifier: &'a Verifier,
         header: &Header,
-        body: &'a Body,
-        transfers: Vec<(&'a Transfer, Authority<'a>)>,
+        body: &Body,
+        transfers: &[&Transfer],
+        gated: &[Gated],
+        proved: impl Iterator<Item = Option<bool>>,
     ) -> Results {
+        let orders = transfers.iter().map(|transfer| &transfer.order);
+        let mut cleared = vec![None; orders.clone().map(Order::member_count).sum()];
+        let each = orders.clone().zip(gated).zip(proved);
+        self.clear(
+            each.map(|((order, gated), proved)| Judged { order, gated, proved }),
+            cleared.iter_mut(),
+        );
         let controls = body.controls.iter().map(|(control, _)| control).collect();
-        self.run(Inputs {
-            verifier,
-            round: header.round,
-            clock_ms: body.clock_ms,
-            controls,
-            transfers,
-        })
+        self.conclude(header.round, body.clock_ms, controls, self.settle(orders, &[&cleared]))
     }
 }
 
 /// Checks all that is left once the transfers have their recorded outcomes.
-fn conclude(header: &Header, hashed: Hashed, results: Results) -> Result<Execution, Mismatch> {
+fn compare(header: &Header, hashed: Hashed, results: Results) -> Result<Execution, Mismatch> {
     let Hashed { body, contents, paths } = hashed;
     if results.controls != body.controls {
         return Err(Mismatch::Controls);

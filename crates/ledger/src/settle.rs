@@ -1,131 +1,151 @@
 //! The rules that give a block's transfers their outcomes.
 
-use hashbrown::{HashMap, HashSet};
+use std::hash::BuildHasher;
+
+use hashbrown::hash_table::{self, HashTable};
+use hashbrown::{DefaultHashBuilder, HashMap, HashSet};
 use keyturn_chain::{
-    AccountId, Action, Amount, Entry, Height, Order, Outcome, Reason, Role, TransferId,
+    AccountId, Action, Amount, Entry, Height, Order, Outcome, Posting, Reason, Role,
 };
 use keyturn_crypto::Keys;
 
 use crate::State;
 use crate::accounts::{AccountKeys, Accounts, Record};
+use crate::clear::Cleared;
 use crate::entries::Entries;
 use crate::references::Held;
 use crate::rules::Rules;
+use crate::touched::Touched;
 
-/// How many transfers' accounts are fetched from memory together. They must then stay in the cache.
-const LOOK_AHEAD: usize = 128;
-/// So many that bulks of 16 have enough senders to hash side by side, and so few that their entries
-/// stay in the cache.
-const HASHED_AT_A_TIME: usize = 8 * LOOK_AHEAD;
+/// How many members' accounts are fetched from memory together. They must then stay in the cache.
+const LOOK_AHEAD: usize = 64;
 
-/// A member of a transfer that its sender authorized, inside its window and with a reference that
-/// no earlier block holds.
-pub struct Cleared {
-    pub order: Order,
-    pub id: TransferId,
-    pub sender: u32,
-    /// Whether the new keys' proof is valid, if the order has one.
-    pub proved: bool,
+/// What a block's transfers come to.
+pub struct Settled {
+    /// One for each member: `None` if it is not cleared, repeats one of this block, or finds no room.
+    pub outcomes: Vec<Option<Outcome>>,
+    /// One for each member with an outcome.
+    pub used: Vec<Held>,
+    /// In order of first entry.
+    pub postings: Vec<Posting>,
+    /// The same accounts whole, in order of number.
+    pub records: Vec<(u32, Record)>,
 }
 
-impl Cleared {
-    /// The account that a payment goes to. Other orders need no look-up, and give their sender.
-    fn receiver(&self) -> &AccountId {
-        match &self.order.action {
-            Action::Pay { receiver, .. } => receiver,
-            _ => &self.order.sender,
+impl State {
+    /// Settles a block's `orders`. The lists in `cleared`, joined, have a place for each member.
+    pub(crate) fn settle<'a>(
+        &self,
+        orders: impl Iterator<Item = &'a Order>,
+        cleared: &[&[Option<Cleared>]],
+    ) -> Settled {
+        let mut settlement = Settlement::new(self, cleared);
+        let mut outcomes = Vec::with_capacity(cleared.iter().map(|some| some.len()).sum());
+        let mut groups = cleared.iter().flat_map(|some| some.chunks(LOOK_AHEAD));
+        let (mut group, mut firsts) = ([].iter(), first_claimants(cleared).into_iter());
+        for order in orders {
+            for index in 0..order.member_count() {
+                if group.len() == 0 {
+                    group = groups.next().expect("each member has a place").iter();
+                    settlement.touched.warm(accounts_of(group.as_slice()));
+                }
+                let member = group.next().and_then(Option::as_ref);
+                outcomes.push(member.and_then(|member| {
+                    let first = firsts.next().expect("each cleared member has a first claimant");
+                    settlement.settle(&order.member(index), member, first)
+                }));
+            }
         }
+        let Settlement { mut touched, entries, used, .. } = settlement;
+        entries.finish(&mut touched.records);
+        let postings = touched.records.iter().map(|record| record.posting).collect();
+        Settled { outcomes, used, postings, records: touched.by_number() }
     }
 }
 
+/// The numbers of the senders and likely receivers.
+#[inline]
+fn accounts_of(members: &[Option<Cleared>]) -> impl Iterator<Item = u32> {
+    let both = |it: &Cleared| [it.held.sender, it.receiver.unwrap_or(it.held.sender)];
+    members.iter().flatten().flat_map(both)
+}
+
+/// For each cleared member, the place among them of the first with its sender and reference. It is
+/// a pass of its own, so that its table stays in the cache.
+fn first_claimants(cleared: &[&[Option<Cleared>]]) -> Vec<u32> {
+    let members = cleared.iter().map(|some| some.len()).sum();
+    let mut claims: Vec<&Held> = Vec::with_capacity(members);
+    claims.extend(cleared.iter().copied().flatten().flatten().map(|member| &member.held));
+    let (hasher, mut firsts) = (DefaultHashBuilder::default(), HashTable::with_capacity(members));
+    let hash = |place: &u32| hasher.hash_one(claims[*place as usize]);
+    let first = |place: u32| {
+        let is_same = |other: &u32| claims[*other as usize] == claims[place as usize];
+        match firsts.entry(hash(&place), is_same, hash) {
+            hash_table::Entry::Occupied(first) => *first.get(),
+            hash_table::Entry::Vacant(vacant) => *vacant.insert(place).get(),
+        }
+    };
+    (0..claims.len() as u32).map(first).collect()
+}
+
 /// The accounts and references as the block's transfers so far leave them.
-pub struct Settlement<'a> {
+struct Settlement<'a> {
     before: &'a Accounts,
     height: Height,
     rules: Rules<'a>,
-    /// In order of first entry, each with its number.
-    pub touched: Vec<(u32, Record)>,
-    slots: HashMap<u32, usize>,
+    touched: Touched<'a>,
     opened: HashMap<AccountId, u32>,
     /// The `Open` orders so far of senders that may open accounts.
     openings: usize,
     /// The numbers of the accounts that have claimed new keys.
     claimed: HashSet<u32>,
-    /// One for each transfer that was not dropped.
-    pub used: Vec<Held>,
-    seen: HashSet<Held>,
+    used: Vec<Held>,
+    /// Whether each reference is in `used`, by its [first claimant](first_claimants).
+    is_used: Vec<bool>,
     entries: Entries,
 }
 
 impl<'a> Settlement<'a> {
-    pub fn new(state: &'a State, transfers: usize) -> Self {
+    fn new(state: &'a State, cleared: &[&[Option<Cleared>]]) -> Self {
+        let members = cleared.iter().map(|some| some.len()).sum();
         Self {
             before: &state.accounts,
             height: state.height().next(),
             rules: Rules::of(&state.governance),
-            touched: Vec::with_capacity(2 * transfers),
-            slots: HashMap::with_capacity(2 * transfers),
+            touched: Touched::new(&state.accounts, cleared.iter().copied().flat_map(accounts_of)),
             opened: HashMap::new(),
             openings: 0,
             claimed: HashSet::new(),
-            used: Vec::with_capacity(transfers),
-            seen: HashSet::with_capacity(transfers),
-            entries: Entries::default(),
+            used: Vec::with_capacity(members),
+            is_used: vec![false; members],
+            entries: Entries::new(),
         }
     }
 
-    /// The outcome of each member: `None` if it is not cleared, repeats one of this block, or finds
-    /// no room.
-    pub fn settle_all(
-        &mut self,
-        mut members: impl Iterator<Item = Option<Cleared>>,
-    ) -> Vec<Option<Outcome>> {
-        let (mut outcomes, mut group) = (Vec::with_capacity(self.used.capacity()), Vec::new());
-        loop {
-            group.extend(members.by_ref().take(LOOK_AHEAD));
-            if group.is_empty() {
-                break;
-            }
-            let cleared = group.iter().flatten();
-            let mut receivers =
-                self.before.numbers(cleared.clone().map(Cleared::receiver)).into_iter();
-            let numbers = receivers.as_slice().iter().flatten().copied();
-            self.before.warm(numbers.chain(cleared.map(|member| member.sender)));
-            outcomes.extend(
-                group.iter().map(|member| self.settle(member.as_ref()?, receivers.next()?)),
-            );
-            group.clear();
-            if outcomes.len().is_multiple_of(HASHED_AT_A_TIME) {
-                self.entries.hash_into(&mut self.touched);
-            }
-        }
-        self.entries.hash_into(&mut self.touched);
-        outcomes
-    }
-
-    /// `receiver` is the number that a payment's receiver had before the block.
-    fn settle(&mut self, transfer: &Cleared, receiver: Option<u32>) -> Option<Outcome> {
-        let Cleared { ref order, id, sender, proved } = *transfer;
-        let held = Held { sender, reference: order.reference };
-        if !self.has_room_for(transfer) || !self.seen.insert(held) {
+    #[inline]
+    fn settle(&mut self, order: &Order, member: &Cleared, first_claimant: u32) -> Option<Outcome> {
+        if !self.has_room_for(order, member.held.sender)
+            || std::mem::replace(&mut self.is_used[first_claimant as usize], true)
+        {
             return None;
         }
-        let sender = self.touch(sender);
-        let receiver = self.decide(order, sender, receiver, proved);
+        let sender = self.touched.touch(member.held.sender);
+        let receiver = self.decide(order, member, sender);
         let outcome = receiver.map_or_else(Outcome::Rejected, |_| Outcome::Settled);
         let position = self.used.len() as u32;
-        for (_, entry) in Entry::of_transfer(self.height, position, (id, order), outcome) {
+        let entries = Entry::of_transfer(self.height, position, (member.id, order), outcome);
+        entries.for_each(|(_, entry)| {
             let receiver = receiver.ok().filter(|_| entry.role == Role::Receiver);
             self.post(receiver.unwrap_or(sender), entry);
-        }
-        self.used.push(held);
+        });
+        self.used.push(member.held);
         Some(outcome)
     }
 
-    fn has_room_for(&self, Cleared { order, sender, .. }: &Cleared) -> bool {
+    fn has_room_for(&self, order: &Order, sender: u32) -> bool {
         let is_within_its_kind = match order.action {
             Action::Open { .. } => self.openings < self.rules.max_openings,
-            Action::Claim { .. } => !self.claimed.contains(sender),
+            Action::Claim { .. } => !self.claimed.contains(&sender),
             _ => true,
         };
         is_within_its_kind && self.used.len() < self.rules.max_outcomes
@@ -133,22 +153,16 @@ impl<'a> Settlement<'a> {
 
     /// Rejects the order with no change, or does all of it but move the money, and gives the slot
     /// of the account to which that goes.
-    fn decide(
-        &mut self,
-        order: &Order,
-        sender: usize,
-        known: Option<u32>,
-        proved: bool,
-    ) -> Result<usize, Reason> {
+    #[inline]
+    fn decide(&mut self, order: &Order, member: &Cleared, sender: usize) -> Result<usize, Reason> {
         let require = |holds: bool, reason| holds.then_some(()).ok_or(reason);
-        let balance = self.touched[sender].1.posting.balance;
+        let balance = self.touched.records[sender].posting.balance;
         match &order.action {
             Action::Pay { receiver, amount } => {
                 require(amount.0 > 0, Reason::ZeroAmount)?;
-                let receiver = known.or_else(|| self.opened.get(receiver).copied());
-                let receiver = receiver.ok_or(Reason::UnknownReceiver)?;
+                let receiver = self.number(receiver, member).ok_or(Reason::UnknownReceiver)?;
                 require(*amount <= balance, Reason::InsufficientFunds)?;
-                Ok(self.touch(receiver))
+                Ok(self.touched.touch(receiver))
             }
             Action::Open { keys, amount } => {
                 require(self.rules.lets_open(&order.sender), Reason::NotAnOpener)?;
@@ -163,8 +177,8 @@ impl<'a> Settlement<'a> {
             }
             Action::Rekey { keys, .. } => {
                 let keys = self.usable(keys)?;
-                require(proved, Reason::BadProof)?;
-                let present = &mut self.touched[sender].1.keys;
+                require(member.proved, Reason::BadProof)?;
+                let present = &mut self.touched.records[sender].keys;
                 require(
                     self.rules.allows_rekey(present.suite(), keys.suite()),
                     Reason::WeakerKeys,
@@ -173,9 +187,9 @@ impl<'a> Settlement<'a> {
                 Ok(sender)
             }
             Action::Claim { keys, .. } => {
-                let (number, record) = &mut self.touched[sender];
+                let record = &mut self.touched.records[sender];
                 record.keys = AccountKeys::new(keys).expect("the gate lets no empty keys through");
-                self.claimed.insert(*number);
+                self.claimed.insert(member.held.sender);
                 Ok(sender)
             }
             Action::Bulk { .. } => unreachable!("a bulk comes here as its members"),
@@ -189,12 +203,14 @@ impl<'a> Settlement<'a> {
             .ok_or(Reason::BadKeys)
     }
 
-    /// The slot of an account that is about to get an entry.
-    fn touch(&mut self, number: u32) -> usize {
-        *self.slots.entry(number).or_insert_with(|| {
-            self.touched.push((number, self.before.record(number).clone()));
-            self.touched.len() - 1
-        })
+    /// The number of a payment's `receiver`, if that is open by now.
+    #[inline]
+    fn number(&self, receiver: &AccountId, member: &Cleared) -> Option<u32> {
+        let is_it =
+            |at: &u32| self.touched.get(*at).is_some_and(|it| it.posting.account == *receiver);
+        let look_up =
+            || self.before.number(receiver).or_else(|| self.opened.get(receiver).copied());
+        member.receiver.filter(is_it).or_else(look_up)
     }
 
     /// How many accounts there are by now.
@@ -203,19 +219,19 @@ impl<'a> Settlement<'a> {
     }
 
     fn open(&mut self, id: AccountId, keys: AccountKeys) -> usize {
-        let (number, slot) = (self.count(), self.touched.len());
+        let number = self.count();
         self.opened.insert(id, number);
-        self.slots.insert(number, slot);
-        self.touched.push((number, Record::new(id, keys, Amount(0))));
-        slot
+        self.touched.open(number, Record::new(id, keys, Amount(0)))
     }
 
+    #[inline]
     fn post(&mut self, slot: usize, entry: Entry) {
-        let posting = &mut self.touched[slot].1.posting;
+        let posting = &mut self.touched.records[slot].posting;
         let balance = (i128::from(posting.balance.0) + entry.change()).try_into();
         posting.balance =
             Amount(balance.expect("funds were checked, and the supply fits an amount"));
         posting.entries += 1;
-        self.entries.push(slot, Entry { balance: posting.balance, ..entry });
+        let entry = Entry { balance: posting.balance, ..entry };
+        self.entries.push(slot, entry, &mut self.touched.records);
     }
 }

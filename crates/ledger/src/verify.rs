@@ -1,9 +1,9 @@
 //! Verifies transfers' signatures, each once a node.
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use hashbrown::HashMap;
-use keyturn_chain::{Action, Order, Rekeying, Transfer, TransferId};
+use keyturn_chain::{Action, Rekeying, Transfer};
 use keyturn_crypto::{Checks, Domain, Hash, SignatureError};
 
 use crate::accounts::AccountKeys;
@@ -25,27 +25,23 @@ pub(crate) struct Verdict {
     pub signed: Result<(), SignatureError>,
     /// Whether the new keys' proof is valid, if the transfer has one.
     pub proved: bool,
-    /// Hashed here, where the time is not on a block's critical path.
-    pub ids: Ids,
-    /// So is the leaf of its witness, for the usual case that no member is dropped. Only
-    /// [pre-verifying](crate::State::pre_verify) sets it.
+    /// The leaf of its witness, for the usual case that no member is dropped. Only
+    /// [pre-verifying](crate::State::pre_verify) sets it, where the time is not on a block's
+    /// critical path.
     pub witness: Option<Hash>,
 }
 
-/// The id of each member of a transfer.
-#[derive(Debug, Clone)]
-pub(crate) enum Ids {
-    One(TransferId),
-    Many(Arc<[TransferId]>),
-}
-
-impl Ids {
+impl Verdict {
+    /// Whether `sender` has the keys that it is about.
     #[inline]
-    pub fn get(&self, index: usize) -> TransferId {
-        match self {
-            Self::One(id) => *id,
-            Self::Many(ids) => ids[index],
-        }
+    pub fn stands_for(&self, sender: &Sender) -> bool {
+        self.keys == sender.keys
+    }
+
+    /// As [`Judged::proved`](crate::clear::Judged::proved).
+    #[inline]
+    pub fn proved_if_signed(&self) -> Option<bool> {
+        self.signed.ok().map(|()| self.proved)
     }
 }
 
@@ -164,27 +160,14 @@ impl Verifier {
         }
         let mut results = checks.run().into_iter();
         let mut next = || results.next().expect("one result for each queued check");
-        let ids = ids(each.iter().map(|(transfer, _)| &transfer.order));
-        let mut verdicts =
-            each.iter().zip(known).zip(ids).map(|(((sent, sender), is_known), ids)| {
-                let has_proof = matches!(sent.order.action, Action::Rekey { .. });
-                let signed = if is_known { Ok(()) } else { next() };
-                let proved = is_known || !has_proof || next().is_ok();
-                Verdict { keys: sender.keys.clone(), signed, proved, ids, witness: None }
-            });
+        let mut verdicts = each.iter().zip(known).map(|((sent, sender), is_known)| {
+            let has_proof = matches!(sent.order.action, Action::Rekey { .. });
+            let signed = if is_known { Ok(()) } else { next() };
+            let proved = is_known || !has_proof || next().is_ok();
+            Verdict { keys: sender.keys.clone(), signed, proved, witness: None }
+        });
         jobs.iter().map(|(_, sender)| sender.and_then(|_| verdicts.next())).collect()
     }
-}
-
-/// The ids of each order's members, hashed side by side.
-pub(crate) fn ids<'a>(
-    orders: impl Iterator<Item = &'a Order> + Clone,
-) -> impl Iterator<Item = Ids> {
-    let mut ids = Order::ids(orders.clone().flat_map(Order::members));
-    orders.map(move |order| match order.member_count() {
-        1 => Ids::One(ids.next().expect("one id for each member")),
-        members => Ids::Many(ids.by_ref().take(members).collect()),
-    })
 }
 
 /// Takes the sender from each transfer that an earlier one equals, and gives the places of both. A

@@ -80,6 +80,7 @@ struct Figures {
 struct Bench {
     args: Args,
     accounts: TestAccounts,
+    ids: Vec<AccountId>,
     genesis: Genesis,
     pool: rayon::ThreadPool,
 }
@@ -90,11 +91,11 @@ impl Args {
         keyturn_accelerator::install();
         keyturn_node::spill_keys_into(&std::env::temp_dir())?;
         let accounts = TestAccounts::new([0; 32], self.accounts.into());
-        let (genesis, state) =
+        let (genesis, state, ids) =
             first_state(&accounts, self.suite, ProtocolVersion(self.protocol_version))?;
         let pool = rayon::ThreadPoolBuilder::new().thread_name(|_| "timed".to_owned());
         let pool = pool.num_threads(self.threads.into()).build()?;
-        let figures = Bench { args: self, accounts, genesis, pool }.measure(state)?;
+        let figures = Bench { args: self, accounts, ids, genesis, pool }.measure(state)?;
         super::table(&figures)
     }
 }
@@ -103,7 +104,7 @@ fn first_state(
     accounts: &TestAccounts,
     suite: Suite,
     version: ProtocolVersion,
-) -> Result<(Genesis, State)> {
+) -> Result<(Genesis, State, Vec<AccountId>)> {
     // In one allocation, which leaves no trace in the process's memory once it is freed.
     let encoded = |index| encode(&accounts.signer_of_suite(index, suite).keys());
     let width = encoded(0).len();
@@ -116,7 +117,7 @@ fn first_state(
     let genesis = Genesis { version, ..genesis };
     genesis.check()?;
     let state = State::genesis(&genesis, funded())?;
-    Ok((genesis, state))
+    Ok((genesis, state, funded().map(|(keys, _)| AccountId::of(&keys)).collect()))
 }
 
 impl Bench {
@@ -219,7 +220,7 @@ impl Bench {
         let signer = |index| self.accounts.signer_of_suite(index, self.args.suite);
         let payment = |&(_, receiver, reference): &(u64, u64, _)| Payment {
             reference: Reference(reference),
-            receiver: AccountId::of(&signer(receiver).keys()),
+            receiver: self.ids[receiver as usize],
             amount: Amount(1),
         };
         let transfer = |drawn: &[(u64, u64, _)]| {

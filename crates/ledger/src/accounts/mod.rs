@@ -33,6 +33,8 @@ use crate::parallel;
 
 /// So few that their records stay in the cache between being fetched and being hashed.
 const GROUPS_AT_A_TIME: usize = 128;
+/// The same, between being fetched and being replaced.
+const WRITTEN_AT_A_TIME: usize = 128;
 /// So few that a repair's patch takes little memory.
 const GROUPS_A_REPAIR: usize = 8192;
 
@@ -112,12 +114,18 @@ impl Accounts {
         &self,
         ids: impl Iterator<Item = &'a AccountId> + Clone,
     ) -> Vec<Option<u32>> {
-        let guesses = self.numbers.guesses(ids.clone().map(key));
+        let guesses = self.guesses(ids.clone());
+        self.warm(guesses.iter().flatten().copied());
         let confirm = |(id, guess): (&AccountId, Option<u32>)| match guess? {
             number if self.record(number).posting.account == *id => Some(number),
             _ => self.number(id),
         };
         ids.zip(guesses).map(confirm).collect()
+    }
+
+    /// For each id, `None` if it has no account, and otherwise a number that is most likely its own.
+    pub fn guesses<'a>(&self, ids: impl Iterator<Item = &'a AccountId>) -> Vec<Option<u32>> {
+        self.numbers.guesses(ids.map(key))
     }
 
     #[inline]
@@ -138,10 +146,9 @@ impl Accounts {
         Amount(self.holdings.by_suite().values().map(|holding| holding.money.0).sum())
     }
 
-    /// The change that gives accounts these `records`. New ones follow the old with no gap. If
-    /// it `converts`, one more stretch then gets short leaves.
-    pub fn change(&self, mut records: Vec<(u32, Record)>, converts: bool) -> Change {
-        records.sort_by_cached_key(|(number, _)| *number);
+    /// The change that gives accounts these `records`, which are in order. New ones follow the old
+    /// with no gap. If it `converts`, one more stretch then gets short leaves.
+    pub fn change(&self, records: Vec<(u32, Record)>, converts: bool) -> Change {
         let mut widths = self.widths.clone();
         records.iter().for_each(|(number, record)| widths.note(*number, &record.keys));
         let size = self.records.len().max(records.last().map_or(0, |(last, _)| last + 1));
@@ -190,8 +197,13 @@ impl Accounts {
         let Self { records, tree, holdings, written, numbers, .. } = self;
         let count = new.len();
         let replace = || {
-            new.into_iter()
-                .for_each(|(at, record)| write(records, numbers, (holdings, written), at, record));
+            let mut new = new.into_iter();
+            while new.len() > 0 {
+                new.as_slice().iter().take(WRITTEN_AT_A_TIME).for_each(|(at, _)| records.warm(*at));
+                for (at, record) in new.by_ref().take(WRITTEN_AT_A_TIME) {
+                    write(records, numbers, (holdings, written), at, record);
+                }
+            }
         };
         parallel::join(count, replace, || patch.apply(tree));
         self.widths = widths;

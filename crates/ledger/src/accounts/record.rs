@@ -32,6 +32,14 @@ impl Record {
         Self::new(AccountId::default(), AccountKeys::Ed25519([0; 32]), Amount(0))
     }
 
+    /// Brings it into the cache. A loop that does only this lets the processor overlap its misses.
+    #[inline]
+    pub fn warm(&self) {
+        let Self { posting, keys } = self;
+        let parts = [posting.account.0[0], posting.entries_hash.0[31], posting.entries as u8];
+        std::hint::black_box((parts, keys.identity().0));
+    }
+
     pub fn expand(&self) -> Account {
         Account { posting: self.posting, keys: self.keys.expand() }
     }

@@ -6,6 +6,7 @@ mod bulks;
 mod conversion;
 mod genesis;
 mod model;
+mod preparation;
 mod redo;
 mod replay;
 mod snapshots;

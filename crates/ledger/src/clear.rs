@@ -1,0 +1,83 @@
+//! Prepares for settlement those members of transfers that nothing before their block drops.
+
+use keyturn_chain::{AccountId, Action, Order, TransferId};
+
+use crate::State;
+use crate::gate::Gated;
+use crate::references::Held;
+
+/// So few that their orders stay in the cache.
+const CLEARED_AT_A_TIME: usize = 256;
+
+/// A member of a transfer that its sender authorized, inside its window and with a reference that
+/// no earlier block holds.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Cleared {
+    pub id: TransferId,
+    pub held: Held,
+    /// Most likely the number of a payment's receiver. Settlement checks that, since it has to
+    /// fetch the account anyway.
+    pub receiver: Option<u32>,
+    /// Whether the new keys' proof is valid, if the order has one.
+    pub proved: bool,
+}
+
+/// A transfer's order, and what the gate and its signatures made of it.
+pub(crate) struct Judged<'a> {
+    pub order: &'a Order,
+    pub gated: &'a Gated,
+    /// `None` unless its sender signed it. Otherwise, whether any proof of new keys is valid.
+    pub proved: Option<bool>,
+}
+
+impl State {
+    /// Sets each member's place in `cleared`, to `None` if it is dropped. What another state has
+    /// left there saves hashing it again.
+    pub(crate) fn clear<'a, 'c>(
+        &self,
+        transfers: impl Iterator<Item = Judged<'a>>,
+        mut cleared: impl Iterator<Item = &'c mut Option<Cleared>>,
+    ) {
+        let mut new = Vec::with_capacity(CLEARED_AT_A_TIME);
+        for Judged { order, gated, proved } in transfers {
+            let authorized = gated.sender.as_ref().ok().zip(proved);
+            for (index, reference) in order.references().enumerate() {
+                let place = cleared.next().expect("each member has a place");
+                let Some((sender, proved)) = authorized.filter(|_| gated.repeat(index).is_none())
+                else {
+                    *place = None;
+                    continue;
+                };
+                let held = Held { sender: sender.number, reference };
+                if let Some(known) = place {
+                    (known.held, known.proved) = (held, proved);
+                    continue;
+                }
+                let blank = Cleared { id: TransferId::default(), held, receiver: None, proved };
+                new.push((order.member(index), place.insert(blank)));
+                if new.len() == CLEARED_AT_A_TIME {
+                    self.fill_in(&mut new);
+                }
+            }
+        }
+        self.fill_in(&mut new);
+    }
+
+    /// Gives new members their ids and receivers, and empties the list.
+    fn fill_in(&self, new: &mut Vec<(Order, &mut Cleared)>) {
+        let orders = new.iter().map(|(order, _)| order);
+        let receivers = self.accounts.guesses(orders.clone().map(receiver_or_sender));
+        let ids: Vec<_> = Order::ids(orders).collect();
+        for (((_, cleared), id), receiver) in new.drain(..).zip(ids).zip(receivers) {
+            (cleared.id, cleared.receiver) = (id, receiver);
+        }
+    }
+}
+
+/// Only a payment has a receiver to look up.
+fn receiver_or_sender(order: &Order) -> &AccountId {
+    match &order.action {
+        Action::Pay { receiver, .. } => receiver,
+        _ => &order.sender,
+    }
+}
