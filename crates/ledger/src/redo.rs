@@ -1,4 +1,4 @@
-//! Brings a state past blocks that this node has executed before, by what their bodies record.
+//! Brings a state past committed blocks without executing them, by what their bodies record.
 
 use keyturn_chain::{AccountId, Action, Amount, Body, Header, Height, Outcome, Round};
 
@@ -13,13 +13,14 @@ const LOOK_AHEAD: usize = 256;
 
 /// A state that has taken in bodies unchecked, and can be had only by matching a header's root.
 ///
-/// Like a snapshot, it proves the state and not the way there. So it is for a node's own blocks, and
-/// those of peers go through [`State::replay`].
+/// Like a snapshot, it proves the state and not the way there. So it is for a node that starts, and
+/// a running one goes through [`State::replay`].
 #[derive(Debug)]
 pub struct Redo {
     /// Its tree and summary are out of date.
     state: State,
     height: Height,
+    supply: Amount,
     /// The accounts that were written, by number.
     is_written: Vec<bool>,
 }
@@ -27,7 +28,7 @@ pub struct Redo {
 impl Redo {
     pub fn new(state: State) -> Self {
         let is_written = vec![false; state.accounts.records.len() as usize];
-        Self { height: state.height(), state, is_written }
+        Self { height: state.height(), supply: state.accounts.supply(), state, is_written }
     }
 
     /// The height of the last body.
@@ -66,13 +67,17 @@ impl Redo {
 
     /// The state, if it is the one that the committed `header` names. Genesis has none.
     pub fn finish(self, header: Option<&Header>) -> Result<State, Mismatch> {
-        let Self { mut state, height, is_written } = self;
+        let Self { mut state, height, supply, is_written } = self;
         let root = header.map_or_else(|| state.root(), |header| header.state);
         let State { accounts, references, governance, clock, summary, .. } = &mut state;
         let written = (0..).zip(is_written).filter_map(|(number, is)| is.then_some(number));
         accounts.repair(&written.collect::<Vec<_>>());
         *summary = summarize(height, accounts, references, governance, clock);
-        if state.root() == root { Ok(state) } else { Err(Mismatch::Header("state root")) }
+        if state.root() != root {
+            return Err(Mismatch::Header("state root"));
+        }
+        // Not even a certificate can make money.
+        if state.accounts.supply() == supply { Ok(state) } else { Err(Mismatch::Postings) }
     }
 
     fn senders(&self, body: &Body) -> Vec<Option<u32>> {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use keyturn_chain::{Body, Certificate, EpochCursor, Genesis, Header, Height, Verified};
-use keyturn_ledger::{Execution, Mismatch, State};
+use keyturn_ledger::{Execution, Mismatch, State, StateSize};
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 
 use super::loading::{LoadStep, Loading, damage_or_stop};
@@ -70,18 +70,48 @@ impl AppliedState {
         self.loading = Loading::start(chain, self.stored.end);
     }
 
+    /// Whether a load has work that needs no answer of a peer.
     pub fn is_loading(&self) -> bool {
-        self.loading.is_some()
+        self.loading.is_some() && self.awaits_after().is_none()
     }
 
-    /// Whether the disk may hold more than the state has taken from it.
+    /// The height and the size of the state that is being loaded, if that has taken all from the disk
+    /// and waits for [`Self::load_fetched`].
+    pub fn awaits_after(&self) -> Option<(Height, StateSize)> {
+        self.loading.as_ref()?.awaits_after()
+    }
+
+    /// Whether a load is unfinished, or the disk may hold more than the state has taken from it.
     pub fn is_reading_disk(&self) -> bool {
-        self.is_loading() || self.next_stored().is_some()
+        self.loading.is_some() || self.next_stored().is_some()
     }
 
     pub fn load_some(&mut self, chain: &mut Chain) -> Result<(), Stop> {
         let Some(loading) = self.loading.take() else { return Ok(()) };
-        match loading.step(&self.genesis, chain, &mut self.snapshots)? {
+        let step = loading.step(&self.genesis, chain, &mut self.snapshots)?;
+        self.go_on(chain, step)
+    }
+
+    /// Stores a peer's body of `height` and adds it to the load that awaits it. Returns its work.
+    pub fn load_fetched(
+        &mut self,
+        chain: &mut Chain,
+        height: Height,
+        body: Body,
+        certificate: Option<Certificate>,
+    ) -> Result<u64, Failure> {
+        let header = chain.header(height)?;
+        body.contents().check(&header)?;
+        chain.own_certificate(&header, certificate)?;
+        chain.put_body(&header, &body)?;
+        let loading = self.loading.take().expect("a load awaits the body");
+        let step = loading.add_missed(chain, &mut self.snapshots, (&header, &body))?;
+        self.go_on(chain, step)?;
+        Ok(snapshots::work(&body))
+    }
+
+    fn go_on(&mut self, chain: &mut Chain, step: LoadStep) -> Result<(), Stop> {
+        match step {
             LoadStep::Going(loading) => self.loading = Some(loading),
             LoadStep::Loaded(state) => self.show(chain, *state)?,
             LoadStep::NoSnapshot => {}
@@ -115,9 +145,10 @@ impl AppliedState {
         Ok(())
     }
 
-    /// The height of the state, or of the snapshot that is being loaded.
+    /// The height after which the state, or the one that is being loaded, needs bodies.
     pub fn base(&self) -> Option<Height> {
-        self.height().or(self.loading.as_ref().map(|loading| loading.from))
+        let of_load = |load: &Loading| load.awaits_after().map_or(load.from, |(height, _)| height);
+        self.height().or(self.loading.as_ref().map(of_load))
     }
 
     /// The next height, if its body may be on disk.

@@ -1,12 +1,13 @@
-//! Builds the state from this node's own disk: the newest snapshot, its increment, and the
-//! bodies after those.
+//! Builds the state at a start: from the newest snapshot, its increment, the stored bodies after
+//! those, and the bodies that the node has missed.
 //!
-//! It goes in slices, so that peers send the missed blocks meanwhile.
+//! No body is executed. Its recorded postings are written in, and a certified state root proves the
+//! result, as it does a snapshot's. The work goes in slices, so that peers are asked meanwhile.
 
 use std::io;
 
-use keyturn_chain::{Genesis, Height, decode};
-use keyturn_ledger::{Rebuild, Redo, Restore, SnapshotError, State};
+use keyturn_chain::{Body, Genesis, Header, Height, decode};
+use keyturn_ledger::{Rebuild, Redo, Restore, SnapshotError, State, StateSize};
 
 use super::snapshots::{self, SinceFull, Snapshots};
 use super::{Chain, Failure, Stop};
@@ -19,17 +20,34 @@ pub(super) struct Loading {
     /// The height of the snapshot, or of the increment.
     pub from: Height,
     is_increment: bool,
-    /// Bodies are redone up to here. With a wrong one among them, the load starts again with none,
-    /// and leaves them to be executed one by one, which finds it.
-    end: Height,
+    reach: Reach,
     stage: Stage,
+}
+
+/// Which bodies are redone.
+#[derive(Clone, Copy)]
+enum Reach {
+    /// The stored ones, which end before this height, and then those that peers give.
+    Missed(Height),
+    /// The stored ones before this height. After a wrong one the load starts again with none, and
+    /// leaves them to be executed one by one, which finds it.
+    Stored(Height),
+}
+
+impl Reach {
+    fn stored_end(self) -> Height {
+        let (Self::Missed(end) | Self::Stored(end)) = self;
+        end
+    }
 }
 
 enum Stage {
     Manifest,
     Chunks(Box<Restore>),
     Increment(Box<Rebuild>, SinceFull),
-    Bodies(Box<Redo>),
+    StoredBodies(Box<Redo>),
+    /// With the last header that was known when this began. Blocks after it are executed.
+    MissedBodies(Box<Redo>, Height),
 }
 
 pub(super) enum LoadStep {
@@ -41,21 +59,53 @@ pub(super) enum LoadStep {
 impl Loading {
     /// Starts on the newest usable snapshot, if there is one. No body from `end` on is stored.
     pub fn start(chain: &Chain, end: Height) -> Option<Self> {
+        Self::reaching(chain, Reach::Missed(end))
+    }
+
+    fn reaching(chain: &Chain, reach: Reach) -> Option<Self> {
         let full = chain.storage.snapshots().into_iter().rfind(|&at| chain.can_hold_state(at))?;
         let increment =
             chain.storage.increment().filter(|&at| at > full && chain.can_hold_state(at));
         let (from, is_increment) = (increment.unwrap_or(full), increment.is_some());
-        Some(Self { from, is_increment, end, stage: Stage::Manifest })
+        Some(Self { from, is_increment, reach, stage: Stage::Manifest })
     }
 
-    /// Does one slice. A snapshot that does not match the chain is removed, for an older one.
+    /// The height and the size of the state so far, if it waits for a peer's body of the next height.
+    pub fn awaits_after(&self) -> Option<(Height, StateSize)> {
+        let Stage::MissedBodies(redo, _) = &self.stage else { return None };
+        Some((redo.height(), redo.size()))
+    }
+
+    /// Takes the body that it [awaits](Self::awaits_after), which fits `header`.
+    pub fn add_missed(
+        mut self,
+        chain: &Chain,
+        snapshots: &mut Snapshots,
+        (header, body): (&Header, &Body),
+    ) -> Result<LoadStep, Stop> {
+        let Stage::MissedBodies(mut redo, last) = std::mem::replace(&mut self.stage, Stage::Manifest)
+        else {
+            panic!("no body is awaited")
+        };
+        redo.add(header.round, body);
+        if snapshots.count(snapshots::work(body), redo.size()) {
+            return self.take_snapshot(redo, chain, snapshots);
+        }
+        if redo.height() == last {
+            return self.finish(redo, chain);
+        }
+        Ok(LoadStep::Going(Self { stage: Stage::MissedBodies(redo, last), ..self }))
+    }
+
+    /// Does one slice, or stops waiting for peers. A snapshot that does not match the chain is
+    /// removed, for an older one.
     pub fn step(
         self,
         genesis: &Genesis,
         chain: &mut Chain,
         snapshots: &mut Snapshots,
     ) -> Result<LoadStep, Stop> {
-        let Self { from: height, is_increment, end, .. } = self;
+        let Self { from: height, is_increment, reach, .. } = self;
         match self.advance(genesis, chain, snapshots) {
             Ok(progress) => Ok(progress),
             Err(Failure::Stop(stop)) => Err(stop),
@@ -66,7 +116,7 @@ impl Loading {
                 } else {
                     chain.storage.remove_snapshot(height)?;
                 }
-                Ok(Self::start(chain, end).map_or(LoadStep::NoSnapshot, LoadStep::Going))
+                Ok(Self::reaching(chain, reach).map_or(LoadStep::NoSnapshot, LoadStep::Going))
             }
         }
     }
@@ -99,7 +149,7 @@ impl Loading {
                 let mut state = restore.finish()?;
                 tracing::info!(height = from.0, "loaded a snapshot");
                 snapshots.adopt(chain, &mut state);
-                return Ok(self.redo_from(state));
+                return Ok(self.redo_from(state, chain));
             }
             Stage::Chunks(mut restore) => {
                 for chunk in restore.missing().take(CHUNKS_A_SLICE).collect::<Vec<_>>() {
@@ -111,7 +161,7 @@ impl Loading {
                 let state = rebuild.finish()?;
                 tracing::info!(height = from.0, base = since_full.base.0, "loaded a snapshot");
                 snapshots.resume(since_full);
-                return Ok(self.redo_from(state));
+                return Ok(self.redo_from(state, chain));
             }
             Stage::Increment(mut rebuild, since_full) => {
                 for _ in 0..CHUNKS_A_SLICE {
@@ -121,54 +171,90 @@ impl Loading {
                 }
                 Stage::Increment(rebuild, since_full)
             }
-            Stage::Bodies(redo) => return Ok(self.redo(redo, chain, snapshots)?),
+            Stage::StoredBodies(redo) => return Ok(self.redo_stored(redo, chain, snapshots)?),
+            Stage::MissedBodies(redo, _) => return Ok(self.finish(redo, chain)?),
         };
         Ok(LoadStep::Going(self))
     }
 
-    fn redo_from(self, state: State) -> LoadStep {
-        if state.height().next() >= self.end {
+    fn redo_from(self, state: State, chain: &Chain) -> LoadStep {
+        let stage = if state.height().next() < self.reach.stored_end() {
+            Stage::StoredBodies(Redo::new(state).into())
+        } else if self.has_missed(state.height(), chain) {
+            Stage::MissedBodies(Redo::new(state).into(), chain.height())
+        } else {
             return LoadStep::Loaded(state.into());
-        }
-        LoadStep::Going(Self { stage: Stage::Bodies(Redo::new(state).into()), ..self })
+        };
+        LoadStep::Going(Self { stage, ..self })
     }
 
-    /// Takes in some bodies. The root is checked after the last, and where a snapshot is due.
-    fn redo(
+    /// Whether peers have shown blocks after `height`, and those are to be redone.
+    fn has_missed(&self, height: Height, chain: &Chain) -> bool {
+        matches!(self.reach, Reach::Missed(_)) && chain.height() > height
+    }
+
+    /// Takes in some stored bodies.
+    fn redo_stored(
         mut self,
         mut redo: Box<Redo>,
         chain: &Chain,
         snapshots: &mut Snapshots,
     ) -> Result<LoadStep, Stop> {
-        let (mut done, mut is_due) = (0, false);
-        while !is_due && redo.height().next() < self.end {
+        let mut done = 0;
+        while redo.height().next() < self.reach.stored_end() {
             if done >= WORK_A_SLICE {
-                return Ok(LoadStep::Going(Self { stage: Stage::Bodies(redo), ..self }));
+                return Ok(LoadStep::Going(Self { stage: Stage::StoredBodies(redo), ..self }));
             }
             let height = redo.height().next();
             match chain.storage.body(height).map_err(damage_or_stop) {
                 Ok(Some(body)) => {
                     redo.add(chain.header(height)?.round, &body);
                     let work = snapshots::work(&body);
-                    (done, is_due) = (done + work, snapshots.count(work, redo.size()));
+                    if snapshots.count(work, redo.size()) {
+                        return self.take_snapshot(redo, chain, snapshots);
+                    }
+                    done += work;
                 }
-                Ok(None) | Err(Failure::Lie(_)) => self.end = height,
+                Ok(None) | Err(Failure::Lie(_)) => self.reach = Reach::Stored(height),
                 Err(Failure::Stop(stop)) => return Err(stop),
             }
         }
-        let height = redo.height();
-        let Ok(mut state) = redo.finish(chain.header_of_state(height)?.as_ref()) else {
-            tracing::warn!(
-                height = height.0,
-                "the stored bodies do not give the state, so each is executed"
-            );
-            return Ok(LoadStep::Going(Self { end: self.from, stage: Stage::Manifest, ..self }));
-        };
-        if is_due {
-            snapshots.take(chain, &mut state);
+        if self.has_missed(redo.height(), chain) {
+            let stage = Stage::MissedBodies(redo, chain.height());
+            return Ok(LoadStep::Going(Self { stage, ..self }));
         }
-        Ok(self.redo_from(state))
+        self.finish(redo, chain)
     }
+
+    fn take_snapshot(
+        self,
+        redo: Box<Redo>,
+        chain: &Chain,
+        snapshots: &mut Snapshots,
+    ) -> Result<LoadStep, Stop> {
+        let Some(mut state) = proved(*redo, chain)? else { return Ok(self.start_again()) };
+        snapshots.take(chain, &mut state);
+        Ok(self.redo_from(state, chain))
+    }
+
+    fn finish(self, redo: Box<Redo>, chain: &Chain) -> Result<LoadStep, Stop> {
+        let loaded = proved(*redo, chain)?.map(|state| LoadStep::Loaded(state.into()));
+        Ok(loaded.unwrap_or_else(|| self.start_again()))
+    }
+
+    fn start_again(self) -> LoadStep {
+        LoadStep::Going(Self { reach: Reach::Stored(self.from), stage: Stage::Manifest, ..self })
+    }
+}
+
+/// The state, if it has the root that the chain names for its height.
+fn proved(redo: Redo, chain: &Chain) -> Result<Option<State>, Stop> {
+    let height = redo.height();
+    let state = redo.finish(chain.header_of_state(height)?.as_ref());
+    if state.is_err() {
+        tracing::warn!(height = height.0, "the bodies do not give the state, so each is executed");
+    }
+    Ok(state.ok())
 }
 
 fn required(part: io::Result<Option<Vec<u8>>>, index: u32) -> Result<Vec<u8>, Failure> {

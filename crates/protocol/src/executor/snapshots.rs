@@ -70,8 +70,8 @@ impl Snapshots {
     }
 
     /// The work that costs about as much as fetching a snapshot.
-    pub fn interval(&self, state: &State) -> u64 {
-        self.least_work.max(state.size().bytes / STATE_BYTES_A_WORK)
+    pub fn interval(&self, size: StateSize) -> u64 {
+        self.least_work.max(size.bytes / STATE_BYTES_A_WORK)
     }
 
     pub fn is_writing(&self) -> bool {

@@ -3,11 +3,11 @@
 use std::io;
 use std::time::Duration;
 
-use keyturn_chain::{Genesis, Height, Rejection, decode};
+use keyturn_chain::{Body, Certificate, Genesis, Height, Rejection, decode};
 use keyturn_storage::Proofs;
 
 use super::backfill::Backfill;
-use super::bodies::Bodies;
+use super::bodies::{Bodies, Fetched};
 use super::headers::Headers;
 use super::past::Past;
 use super::peers::{Flight, Peers, Worth};
@@ -211,12 +211,16 @@ impl Client {
         self.trail.skip_by_handover(chain)?;
         // Peers work on these while this thread does.
         self.plan(chain, applied_state, out);
-        let before = (chain.height(), applied_state.height());
+        let before = (chain.height(), applied_state.base());
         self.headers.work(chain, &self.trail, &mut self.peers)?;
         self.exchange_state(chain, applied_state)?;
-        let was_loading = applied_state.is_loading();
-        applied_state.load_some(chain)?;
-        let is_unfinished = was_loading || self.replay(chain, applied_state)?;
+        let is_unfinished = if applied_state.is_loading() {
+            applied_state.load_some(chain).map(|()| true)?
+        } else if applied_state.awaits_after().is_some() {
+            self.load_missed(chain, applied_state)?
+        } else {
+            self.replay(chain, applied_state)?
+        };
         if is_unfinished || self.headers.has_work(chain) {
             self.peers.wake_by(Duration::ZERO);
         }
@@ -233,7 +237,7 @@ impl Client {
             self.past.step(chain, &mut self.peers, None)?;
         }
         mend::plan(chain, &mut self.peers);
-        if before != (chain.height(), applied_state.height()) {
+        if before != (chain.height(), applied_state.base()) {
             self.plan(chain, applied_state, out);
         }
         self.send(out);
@@ -302,8 +306,7 @@ impl Client {
         }
         if let Some(first) = applied_state.next_to_fetch() {
             let heights = (first.0..=chain.height().0).map(Height);
-            let window =
-                if applied_state.is_loading() { REQUESTS_WHILE_LOADING } else { usize::MAX };
+            let window = if applied_state.is_loading() { REQUESTS_WHILE_LOADING } else { usize::MAX };
             self.bodies.plan(&mut self.peers, heights, window);
         }
         self.send(out);
@@ -312,16 +315,16 @@ impl Client {
     /// Whether a snapshot would bring the state to the last header sooner than bodies.
     fn is_far(&self, chain: &Chain, applied_state: &AppliedState) -> bool {
         let block_work = BLOCK_WORK + self.bodies.usual_bytes() as u64 / BODY_BYTES_A_WORK;
-        applied_state.state().is_none_or(|state| {
-            let work = chain.height().since(state.height()).saturating_mul(block_work);
-            work / FAR_INTERVALS > applied_state.snapshots.interval(&state)
+        let shown = || applied_state.state().map(|state| (state.height(), state.size()));
+        applied_state.awaits_after().or_else(shown).is_none_or(|(height, size)| {
+            let work = chain.height().since(height).saturating_mul(block_work);
+            work / FAR_INTERVALS > applied_state.snapshots.interval(size)
         })
     }
 
     fn is_stuck(&mut self, chain: &Chain, applied_state: &AppliedState) -> bool {
         let now = self.peers.now();
-        let needed =
-            applied_state.height().map(Height::next).filter(|next| *next <= chain.height());
+        let needed = applied_state.base().map(Height::next).filter(|next| *next <= chain.height());
         let same = self.waiting.filter(|(height, _)| Some(*height) == needed);
         self.waiting = same.or(needed.map(|height| (height, now)));
         let Some((_, since)) = self.waiting else { return false };
@@ -329,6 +332,43 @@ impl Client {
             self.peers.wake_by(since + STUCK);
         }
         now >= since + STUCK
+    }
+
+    /// Gives the load a slice of the missed bodies, and says whether more can be done at once. It
+    /// ends the load where a snapshot may be the better way.
+    fn load_missed(&mut self, chain: &mut Chain, applied_state: &mut AppliedState) -> Result<bool, Stop> {
+        let mut work = 0;
+        while let Some((height, _)) = applied_state.awaits_after()
+            && !self.is_far(chain, applied_state)
+        {
+            match self.bodies.take(height.next()) {
+                Some(fetched) => {
+                    work += self.apply(fetched, |body, certificate| {
+                        applied_state.load_fetched(chain, height.next(), body, certificate)
+                    })?;
+                }
+                None if self.is_stuck(chain, applied_state) => break,
+                None => return Ok(false),
+            }
+            if work >= SLICE_WORK {
+                return Ok(true);
+            }
+        }
+        applied_state.load_some(chain).map(|()| true)
+    }
+
+    /// Returns the work that `apply` did. A peer whose body it refuses is asked no more.
+    fn apply(
+        &mut self,
+        Fetched { peer, bytes, certificate }: Fetched,
+        apply: impl FnOnce(Body, Option<Certificate>) -> Result<u64, Failure>,
+    ) -> Result<u64, Stop> {
+        let mut work = 0;
+        let applied = decode(&bytes).map_err(Failure::from).and_then(|it| apply(it, certificate));
+        if let Some(lie) = Failure::lie(applied.map(|done| work = done))? {
+            self.bodies.disown(&mut self.peers, peer, lie);
+        }
+        Ok(work)
     }
 
     /// Applies the bodies that are at hand, and says whether it left some for the next slice.
@@ -341,12 +381,9 @@ impl Client {
         while work < SLICE_WORK {
             let Some(height) = applied_state.height().map(Height::next) else { return Ok(false) };
             if let Some(fetched) = self.bodies.take(height) {
-                let replayed = decode(&fetched.bytes).map_err(Failure::from).and_then(|body| {
-                    applied_state.replay_fetched(chain, height, body, fetched.certificate)
-                });
-                if let Some(lie) = Failure::lie(replayed.map(|done| work += done))? {
-                    self.bodies.disown(&mut self.peers, fetched.peer, lie);
-                }
+                work += self.apply(fetched, |body, certificate| {
+                    applied_state.replay_fetched(chain, height, body, certificate)
+                })?;
             } else if applied_state.next_stored().is_some() {
                 work += applied_state.replay_stored(chain, height)?;
                 if applied_state.next_stored().is_none() {

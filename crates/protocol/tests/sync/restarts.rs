@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use keyturn_chain::Height;
+use keyturn_chain::{Genesis, Height};
 use keyturn_ledger::{Redo, State};
 use keyturn_protocol::executor::Settings;
-use keyturn_protocol::sync::Ask;
+use keyturn_protocol::sync::{Ask, Reply, Response};
 use keyturn_storage::{ChainReader, ChainWriter, MemoryChain, Proofs};
 
 use crate::network::{LONG, Network, settings};
@@ -53,7 +53,86 @@ fn the_missed_blocks_are_asked_for_before_the_disk_has_given_a_state() {
     });
     assert_eq!(bodies.min(), Some(Height(16)));
     node.catch_up_with(&network.node.disk);
-    assert_eq!(node.committed_heights(), (16..=30).collect::<Vec<_>>());
+}
+
+/// A node that has the headers up to `source`'s last before its disk has given a state.
+fn returning(
+    (genesis, settings): (&Genesis, Settings),
+    disk: &MemoryChain,
+    source: &MemoryChain,
+    conduct: impl FnMut(Response) -> Option<Response> + 'static,
+) -> Node {
+    let mut node = Node::open(genesis, disk.backup(), settings);
+    node.link_with(source, source.extent().headers, conduct);
+    node.take_steps(1);
+    node.now += ROUND_TRIP;
+    node.take_steps(1);
+    assert_eq!((node.disk.extent().headers, node.heights().1), (source.extent().headers, None));
+    node
+}
+
+/// A disk at height 3, and the network at height 50. Both migrations lie between.
+fn outage() -> (MemoryChain, Network) {
+    let mut network = Network::new();
+    network.grow_to(3);
+    let disk = network.node.disk.backup();
+    network.migrate();
+    network.grow_to(50);
+    (disk, network)
+}
+
+#[test]
+fn a_start_redoes_the_missed_blocks_and_announces_only_the_end() {
+    let (disk, network) = outage();
+    let source = &network.node.disk;
+    let mut node = returning((&network.genesis, Settings::default()), &disk, source, Some);
+    node.catch_up_with(source);
+    assert_eq!((node.tips.len(), node.committed.len()), (1, 0));
+    assert_eq!(node.disk.backup().extent().bodies_end, Height(51));
+    node.fill_in_from(source);
+}
+
+#[test]
+fn a_start_takes_the_snapshot_that_fell_due_while_it_was_down() {
+    let mut network = Network::new();
+    network.grow_to(18);
+    let disk = network.node.disk.backup();
+    network.grow_to(21);
+    let source = &network.node.disk;
+    let mut node = returning((&network.genesis, settings()), &disk, source, Some);
+    node.catch_up_with(source);
+    assert_eq!((node.tips.len(), disk.snapshots().len()), (1, 1));
+    assert_eq!(node.disk.snapshots(), [Height::GENESIS, Height(20)]);
+    assert_eq!(node.disk.snapshots(), source.snapshots());
+}
+
+#[test]
+fn a_start_whose_peer_stops_giving_bodies_goes_on_with_what_it_has() {
+    let (disk, network) = outage();
+    let source = &network.node.disk;
+    let no_bodies = |it: Response| (!matches!(it.reply, Reply::Bodies(_))).then_some(it);
+    let mut node = returning((&network.genesis, Settings::default()), &disk, source, no_bodies);
+    node.run_until(|node| node.height().is_some());
+    assert_eq!(node.height(), Some(Height(3)));
+    node.link(source);
+    node.catch_up_with(source);
+}
+
+#[test]
+fn a_start_neither_stores_nor_redoes_a_body_that_is_not_its_headers() {
+    let (disk, network) = outage();
+    let source = &network.node.disk;
+    let other_clock = |mut response: Response| {
+        if let Reply::Bodies(pieces) = &mut response.reply {
+            pieces[0].bytes[0] ^= 1;
+        }
+        Some(response)
+    };
+    let mut node = returning((&network.genesis, Settings::default()), &disk, source, other_clock);
+    node.link(source);
+    node.catch_up_with(source);
+    assert_eq!(node.tips.len(), 1);
+    node.fill_in_from(source);
 }
 
 #[test]
