@@ -42,6 +42,11 @@ impl Channel {
         self.writable |= event.is_writable();
     }
 
+    /// Whether the peer has closed its end. What it sent before may be unread.
+    pub fn has_hung_up(&self) -> bool {
+        self.hung_up
+    }
+
     /// Reads the socket once, and returns the number of bytes.
     pub fn read(&mut self, scratch: &mut [u8], into: &mut Vec<Incoming>) -> Result<usize, Fault> {
         let count = match self.socket.read(scratch) {

@@ -229,21 +229,25 @@ impl Dialer {
     }
 
     /// Notes a validator that dialled in and listens at `address`, which then needs no dialling.
-    /// That is only a claim, so it never displaces a process that is still linked.
+    /// That is only a claim, so it never displaces a process that is still linked. Returns the
+    /// targets that it covers.
     pub fn claimed(
         &mut self,
         address: SocketAddr,
         instance: Instance,
         is_linked: impl Fn(Instance) -> bool,
-    ) {
-        for target in self.targets.values_mut().filter(|it| it.resolved.contains(&address)) {
+    ) -> Vec<TargetId> {
+        let mut covered = Vec::new();
+        for (&id, target) in self.targets.iter_mut().filter(|it| it.1.resolved.contains(&address)) {
             if !matches!(target.found, Found::Process(found) if is_linked(found)) {
+                covered.push(id);
                 target.found = Found::Process(instance);
                 if matches!(target.state, State::Connecting { .. }) {
                     target.state = State::Waiting { ticks_left: 0 };
                 }
             }
         }
+        covered
     }
 }
 

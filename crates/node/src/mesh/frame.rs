@@ -27,11 +27,20 @@ pub enum Signal {
     /// The sender has moved to another link, and writes no more to this one.
     Done,
     /// The second dialect's hello. It and all that follow are unknown to the first dialect.
-    Introduction(Hello, ProcessProof),
+    Introduction(Hello, Introduction),
     Condition(Condition),
     Address(Announcement),
     /// Asks for these validators' announcements, where they are later than the given time.
     WantAddresses(Vec<(ValidatorId, u64)>),
+    /// The sender, which was loading its state at its hello, now wants votes and batches.
+    Loaded,
+}
+
+/// What the second dialect adds to a hello.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct Introduction {
+    pub process: ProcessProof,
+    pub is_loading: bool,
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]

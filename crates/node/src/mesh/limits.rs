@@ -20,6 +20,9 @@ pub const HANDSHAKE_TICKS: u32 = 80;
 /// A link that is silent for this long is pinged, and for [`DEAD_TICKS`] closed.
 pub const QUIET_TICKS: u32 = 20;
 pub const DEAD_TICKS: u32 = 50;
+/// The gaps between a link's pings grow by this factor, up to the limit. At a factor of 2, pings were
+/// most of the messages that a new link cost.
+pub const PING_GAP_FACTOR: u32 = 4;
 pub const MAX_PING_GAP_TICKS: u32 = 320;
 /// A peer that talks but does not read is closed when a ping has waited this long.
 pub const PONG_PATIENCE: Duration = Duration::from_secs(20);

@@ -17,6 +17,7 @@ use super::fault::Fault;
 use super::frame::{Encoded, Signal};
 use super::identity::{Credentials, End, Identity, Prover, Side};
 use super::limits::{Allowance, HANDSHAKE_TICKS, RETELL_TICKS, TICKS_A_SECOND};
+use super::loading::Loaders;
 use super::process::{Dialect, Instance};
 use super::pulse::Pulse;
 use super::tls::Tls;
@@ -57,6 +58,7 @@ pub struct Session {
     pub own_keys: Option<Hash>,
     pub pulse: Pulse,
     pub identity: Identity,
+    pub loaders: Loaders,
     /// Set by the peer's hello.
     pub greeting: Option<Greeting>,
     pub done_sent: bool,
@@ -155,7 +157,7 @@ impl Link {
             // It is this node that does not listen. A peer deep in debt is left to time out.
             session.pulse.heard();
         }
-        if session.pulse.tick()? {
+        if session.pulse.tick(!session.loaders.any())? {
             self.signal(&Signal::Ping);
         }
         Ok(())
@@ -164,7 +166,8 @@ impl Link {
     /// Tells a validator this node's condition and address, unless it has them.
     pub fn tell(&mut self, condition: Condition, address: Option<&Announcement>) {
         let is_validator = matches!(self.peer(), Some(Peer::Validator(_)));
-        if !(self.is_routed && is_validator && self.dialect() >= Dialect::Second) {
+        let is_early = self.session.as_ref().is_some_and(|session| session.loaders.any());
+        if is_early || !(self.is_routed && is_validator && self.dialect() >= Dialect::Second) {
             return;
         }
         if self.told_condition.replace(condition) != Some(condition) {

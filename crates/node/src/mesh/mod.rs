@@ -13,6 +13,7 @@ mod gossip;
 mod identity;
 mod limits;
 mod link;
+mod loading;
 mod outbox;
 mod process;
 mod pulse;
@@ -109,6 +110,7 @@ pub struct Mesh {
     to_write: VecDeque<LinkId>,
     to_prove: Vec<LinkId>,
     descriptors: Descriptors,
+    is_loading: bool,
     has_callers: bool,
     accepts_left: usize,
     next_tick: Instant,
@@ -162,6 +164,7 @@ impl Mesh {
             to_write: VecDeque::new(),
             to_prove: Vec::new(),
             descriptors: Descriptors::of_this_process(),
+            is_loading: false,
             has_callers: false,
             accepts_left: limits::ACCEPT_BURST,
             next_tick: Instant::now(),

@@ -37,7 +37,9 @@ impl Mesh {
         let routes = self.routes.range(peers).filter(|(peer, _)| Some(**peer) != but);
         for id in routes.flat_map(|(_, ids)| ids) {
             let link = self.links.get_mut(id).expect("a route names a link");
-            if link.dialect() < message.dialect {
+            if link.dialect() < message.dialect
+                || link.session.as_mut().is_some_and(|session| session.loaders.withholds(message))
+            {
                 continue;
             }
             if is_vote || !link.channel.can_write() {

@@ -7,18 +7,24 @@ use std::sync::atomic::Ordering::Relaxed;
 use keyturn_chain::Format;
 use keyturn_protocol::Peer;
 
+use super::dialer::TargetId;
 use super::fault::Fault;
-use super::frame::{Hello, Incoming, Signal};
-use super::identity::{End, Identity};
+use super::frame::{Hello, Incoming, Introduction, Signal};
+use super::identity::{End, Identity, Side};
 use super::limits::MESSAGE_COST_BYTES;
-use super::link::{Greeting, LinkId, Session};
-use super::process::{Dialect, Instance, ProcessProof};
+use super::link::{Greeting, Link, LinkId, Session};
+use super::loading::Loaders;
+use super::process::{Dialect, Instance};
 use super::pulse::Pulse;
 use super::{Mesh, News, tls};
 
 impl Mesh {
     pub(super) fn receive(&mut self, id: LinkId) -> Result<(), Fault> {
         let link = self.links.get_mut(&id).ok_or(Fault::Closed)?;
+        // A call that waited while this node loaded may have been given up, and is dear to answer.
+        if link.side == Side::Acceptor && link.first_write.is_none() && link.channel.has_hung_up() {
+            return Err(Fault::Closed);
+        }
         let mut incoming = mem::take(&mut self.incoming);
         let read = link.channel.read(&mut self.scratch, &mut incoming);
         let bytes = *read.as_ref().unwrap_or(&0);
@@ -62,6 +68,7 @@ impl Mesh {
             own_keys: proof.as_ref().map(|proof| proof.keys),
             pulse: Pulse::new(link.first_write.map(|at| at.elapsed()).unwrap_or_default()),
             identity: Identity::default(),
+            loaders: Loaders::new(self.is_loading && dialect >= Dialect::Second),
             greeting: None,
             done_sent: false,
             done_received: false,
@@ -71,7 +78,8 @@ impl Mesh {
         link.signal(&match dialect {
             Dialect::First => Signal::Hello(hello),
             Dialect::Second => {
-                Signal::Introduction(hello, self.process_key.prove(&network, own_end))
+                let process = self.process_key.prove(&network, own_end);
+                Signal::Introduction(hello, Introduction { process, is_loading: self.is_loading })
             }
         });
         Ok(())
@@ -82,8 +90,8 @@ impl Mesh {
         let (Some(peer), Some(session)) = (link.peer(), &mut link.session) else {
             return match incoming {
                 Incoming::Signal(Signal::Hello(hello)) => self.greet(id, hello, None),
-                Incoming::Signal(Signal::Introduction(hello, process)) => {
-                    self.greet(id, hello, Some(process))
+                Incoming::Signal(Signal::Introduction(hello, introduction)) => {
+                    self.greet(id, hello, Some(introduction))
                 }
                 _ => Err(Fault::OutOfTurn),
             };
@@ -99,6 +107,7 @@ impl Mesh {
                 return Err(Fault::OutOfTurn);
             }
             Incoming::Signal(Signal::Proof(proof)) => session.identity.keep(proof),
+            Incoming::Signal(Signal::Loaded) => link.on_peer_loaded()?,
             Incoming::Signal(Signal::Ping) => link.signal(&Signal::Pong),
             Incoming::Signal(Signal::Pong) => {
                 if session.pulse.ponged() && is_linked {
@@ -132,7 +141,7 @@ impl Mesh {
         &mut self,
         id: LinkId,
         hello: Hello,
-        process: Option<ProcessProof>,
+        introduction: Option<Introduction>,
     ) -> Result<(), Fault> {
         let network = self.credentials.network;
         if hello.network != network {
@@ -141,7 +150,8 @@ impl Mesh {
         let known = self.guest_numbers();
         let session = self.link(id)?.session.as_ref().ok_or(Fault::OutOfTurn)?;
         let far_end = session.own_end.opposite();
-        let lattice = process.map(|proof| proof.verify(&network, far_end)).transpose()?;
+        let is_loading = introduction.as_ref().is_some_and(|it| it.is_loading);
+        let lattice = introduction.map(|it| it.process.verify(&network, far_end)).transpose()?;
         let (instance, mut identity) =
             (Instance { lattice, ..session.instance }, Identity::default());
         if let Some(proof) = hello.proof {
@@ -153,18 +163,33 @@ impl Mesh {
             }
         }
         let link = self.links.get_mut(&id).ok_or(Fault::Closed)?;
+        let mut called_there = Vec::new();
         if let Some(target) = link.dialed.take() {
             self.dialer.found(target, instance);
         } else if identity.validator().is_some() {
             let address = SocketAddr::new(link.remote.ip().to_canonical(), hello.port);
-            self.dialer.claimed(address, instance, |it| known.contains_key(&it));
+            called_there = self.dialer.claimed(address, instance, |it| known.contains_key(&it));
         }
         self.hellos += 1;
         let guest = known.get(&instance).copied().unwrap_or(self.hellos);
         let session = link.session.as_mut().ok_or(Fault::OutOfTurn)?;
         (session.instance, session.identity) = (instance, identity);
         session.greeting = Some(Greeting { order: self.hellos, guest });
+        session.loaders.note_peer(is_loading);
+        self.give_up_calls(&called_there);
         self.reroute();
         Ok(())
+    }
+
+    /// Hangs up where `targets` have not answered yet. The far end has no use of such a link, so two
+    /// nodes that call each other at once cannot lose both.
+    fn give_up_calls(&mut self, targets: &[TargetId]) {
+        let is_unanswered = |link: &Link| {
+            link.session.is_none() && link.dialed.is_some_and(|it| targets.contains(&it))
+        };
+        let calls = self.links.iter().filter(|(_, link)| is_unanswered(link)).map(|(id, _)| *id);
+        for id in calls.collect::<Vec<_>>() {
+            self.remove(id, Fault::Redundant);
+        }
     }
 }

@@ -13,7 +13,7 @@ use super::link::{Link, LinkId};
 
 impl Mesh {
     pub(super) fn accept(&mut self) {
-        while self.has_callers && self.accepts_left > 0 {
+        while self.has_callers && !self.is_loading && self.accepts_left > 0 {
             match self.listener.accept() {
                 Ok((socket, remote)) => {
                     self.accepts_left -= 1;
@@ -41,6 +41,9 @@ impl Mesh {
         self.to_prove.clear();
         for (&id, link) in &mut self.links {
             let (peer, could_write) = (link.peer(), link.channel.can_write());
+            if !self.is_loading {
+                link.tell_loaded();
+            }
             failed.extend(link.tick(&self.credentials).err().map(|fault| (id, fault)));
             link.tell(condition, address);
             has_changed |= link.peer() != peer;

@@ -16,6 +16,8 @@ pub enum Command {
     Send(To, Encoded),
     /// The store has the handovers to these next committees.
     Committees(Vec<Committee>),
+    /// The executor has taken all that a start takes from the disk and, for that, from peers.
+    Loaded,
     /// Say goodbye and end.
     Stop,
     /// Another thread cannot go on.

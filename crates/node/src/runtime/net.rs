@@ -39,6 +39,7 @@ impl Net {
     /// Returns after a clean stop, or with the first failure of any thread.
     pub fn run(mut self) -> Result<()> {
         let mut news = Vec::new();
+        self.mesh.begin_loading();
         loop {
             let mut patience = self.replica.wake_at().saturating_sub(self.origin.elapsed());
             if let Some(since) = self.stopping_since.map(|since| since.elapsed()) {
@@ -89,6 +90,7 @@ impl Net {
             }
             Command::Send(to, message) => self.mesh.send(to, &message),
             Command::Committees(committees) => self.mesh.extend_schedule(committees),
+            Command::Loaded => self.mesh.end_loading(),
             Command::Stop => {
                 self.stopping_since.get_or_insert_with(Instant::now);
                 self.replica.handle(now, Input::Goodbye);

@@ -214,7 +214,7 @@ impl ExecutorShell {
         queue: &Receiver<(executor::Input, usize)>,
         inbox: &Inbox,
     ) -> Result<()> {
-        let mut patience = Duration::ZERO;
+        let (mut patience, mut is_loading) = (Duration::ZERO, true);
         while let Some(queued) = take_all(queue, patience) {
             let bytes = queued.iter().map(|(_, bytes)| bytes).sum();
             let inputs = queued.into_iter().map(|(input, _)| input).collect();
@@ -223,6 +223,10 @@ impl ExecutorShell {
             executor.handle(now, inputs, &mut |output| self.route(output, inbox))?;
             self.backlog_bytes.fetch_sub(bytes, Relaxed);
             self.tell_committees(inbox)?;
+            if is_loading && !executor.is_loading() {
+                is_loading = false;
+                inbox.push(Command::Loaded);
+            }
             patience = executor.wake_at().saturating_sub(self.origin.elapsed());
         }
         Ok(())

@@ -10,7 +10,7 @@ use keyturn_chain::{Body, Genesis, Header, Height, decode};
 use keyturn_ledger::{Rebuild, Redo, Restore, SnapshotError, State, StateSize};
 
 use super::snapshots::{self, SinceFull, Snapshots};
-use super::{Chain, Failure, Stop};
+use super::{Chain, Executor, Failure, Stop};
 use keyturn_storage::Proofs;
 
 const CHUNKS_A_SLICE: usize = 8;
@@ -56,6 +56,13 @@ pub(super) enum LoadStep {
     NoSnapshot,
 }
 
+impl Executor {
+    /// Whether it is building its state from the disk, with or without the bodies that it missed.
+    pub fn is_loading(&self) -> bool {
+        self.applied_state.is_reading_disk()
+    }
+}
+
 impl Loading {
     /// Starts on the newest usable snapshot, if there is one. No body from `end` on is stored.
     pub fn start(chain: &Chain, end: Height) -> Option<Self> {
@@ -83,7 +90,8 @@ impl Loading {
         snapshots: &mut Snapshots,
         (header, body): (&Header, &Body),
     ) -> Result<LoadStep, Stop> {
-        let Stage::MissedBodies(mut redo, last) = std::mem::replace(&mut self.stage, Stage::Manifest)
+        let Stage::MissedBodies(mut redo, last) =
+            std::mem::replace(&mut self.stage, Stage::Manifest)
         else {
             panic!("no body is awaited")
         };

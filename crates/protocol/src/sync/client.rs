@@ -306,7 +306,8 @@ impl Client {
         }
         if let Some(first) = applied_state.next_to_fetch() {
             let heights = (first.0..=chain.height().0).map(Height);
-            let window = if applied_state.is_loading() { REQUESTS_WHILE_LOADING } else { usize::MAX };
+            let window =
+                if applied_state.is_loading() { REQUESTS_WHILE_LOADING } else { usize::MAX };
             self.bodies.plan(&mut self.peers, heights, window);
         }
         self.send(out);
@@ -336,7 +337,11 @@ impl Client {
 
     /// Gives the load a slice of the missed bodies, and says whether more can be done at once. It
     /// ends the load where a snapshot may be the better way.
-    fn load_missed(&mut self, chain: &mut Chain, applied_state: &mut AppliedState) -> Result<bool, Stop> {
+    fn load_missed(
+        &mut self,
+        chain: &mut Chain,
+        applied_state: &mut AppliedState,
+    ) -> Result<bool, Stop> {
         let mut work = 0;
         while let Some((height, _)) = applied_state.awaits_after()
             && !self.is_far(chain, applied_state)

@@ -4,6 +4,7 @@ mod addresses;
 mod decoding;
 mod delivery;
 mod identities;
+mod loading;
 mod strangers;
 
 use std::collections::BTreeSet;

@@ -1,0 +1,72 @@
+use super::frame::Precedence;
+use super::*;
+
+fn is_calling(node: &TestNode, calls: usize) -> bool {
+    let links = node.mesh.links.values();
+    links.filter(|link| link.session.is_none() && link.first_write.is_some()).count() == calls
+}
+
+#[test]
+fn a_node_that_loads_gets_no_votes_or_batches_and_then_the_last_two_votes() {
+    let mut nodes = vec![TestNode::dialing(Some(0), &[])];
+    nodes.push(TestNode::dialing(Some(1), &[nodes[0].address]));
+    nodes[1].mesh.begin_loading();
+    run_until(&mut nodes, |nodes| nodes.iter().all(|node| node.peers.len() == 1));
+    let send = |node: &mut TestNode, number, precedence| {
+        node.mesh.send(EVERYONE, &Encoded::with(&numbered(number), precedence));
+    };
+    (1..=3).for_each(|number| send(&mut nodes[0], number, Precedence::Vote));
+    send(&mut nodes[0], 4, Precedence::Transfers);
+    send(&mut nodes[0], 5, Precedence::InTurn);
+    send(&mut nodes[0], 6, Precedence::Bulk);
+    run_until(&mut nodes, |nodes| nodes[1].heard.contains(&Some(6)));
+    assert_eq!(nodes[1].heard, [5, 6].map(Some));
+
+    nodes[1].mesh.end_loading();
+    run_until(&mut nodes, |nodes| nodes[1].heard.len() == 4);
+    send(&mut nodes[0], 7, Precedence::Transfers);
+    run_until(&mut nodes, |nodes| nodes[1].heard.len() == 5);
+    assert_eq!(nodes[1].heard, [5, 6, 2, 3, 7].map(Some));
+    assert_eq!(nodes[0].unlinks + nodes[1].unlinks, 0);
+}
+
+#[test]
+fn a_call_that_waits_for_a_load_is_given_up_for_the_loaders_own_and_never_answered() {
+    let (running, loading) = (listener(), listener());
+    let addresses = [&running, &loading].map(|it| it.local_addr().unwrap());
+    let mut nodes = [
+        TestNode::new(genesis("test"), Some(0), running, &addresses[1..]),
+        TestNode::new(genesis("test"), Some(1), loading, &addresses[..1]),
+    ];
+    nodes[1].mesh.begin_loading();
+    nodes[1].is_frozen = true;
+    run_until(&mut nodes, |nodes| is_calling(&nodes[0], 1));
+    nodes[1].is_frozen = false;
+    run_until(&mut nodes, |nodes| nodes.iter().all(|node| node.peers.len() == 1));
+    assert!(nodes.iter().all(|node| node.mesh.links.len() == 1));
+    assert_eq!(nodes[1].mesh.last_link, 1);
+
+    let sent_bytes = |node: &TestNode| node.mesh.counters.sent_bytes.load(Relaxed);
+    let before = sent_bytes(&nodes[1]);
+    nodes[1].mesh.end_loading();
+    run_until(&mut nodes, |nodes| nodes[1].mesh.last_link > 1 && nodes[1].mesh.links.len() == 1);
+    // The key exchange alone would take more.
+    assert!(sent_bytes(&nodes[1]) - before < 1000);
+    assert!(nodes.iter().all(|node| node.mesh.hellos == 1));
+}
+
+#[test]
+fn two_nodes_that_load_link_once_either_has_loaded() {
+    let (first, second) = (listener(), listener());
+    let addresses = [&first, &second].map(|it| it.local_addr().unwrap());
+    let mut nodes = [
+        TestNode::new(genesis("test"), Some(0), first, &addresses[1..]),
+        TestNode::new(genesis("test"), Some(1), second, &addresses[..1]),
+    ];
+    nodes.iter_mut().for_each(|node| node.mesh.begin_loading());
+    run_until(&mut nodes, |nodes| nodes.iter().all(|node| is_calling(node, 1)));
+    assert!(nodes.iter().all(|node| node.peers.is_empty()));
+    nodes[0].mesh.end_loading();
+    run_until(&mut nodes, |nodes| nodes.iter().all(|node| node.peers.len() == 1));
+    assert!(nodes.iter().all(|node| node.mesh.links.len() == 1));
+}
