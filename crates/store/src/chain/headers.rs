@@ -286,6 +286,14 @@ impl Headers {
                 }
                 Ok(None)
             }
+            // When a file is opened anew, damage near its end passes for a torn tail. It takes the
+            // later frames with it, so the survey starts again above them.
+            Ok(None) if height >= self.earliest_certificate() => {
+                tracing::warn!(height = height.0, "a block's own certificate is damaged or gone");
+                let above = self.epochs.last(epoch).min(self.tip());
+                self.gapless_from.fetch_max(above.0, Ordering::Relaxed);
+                Ok(None)
+            }
             read => read,
         }
     }

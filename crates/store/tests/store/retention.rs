@@ -3,7 +3,7 @@ use keyturn_storage::{ChainReader, ChainWriter, Proofs};
 use keyturn_store::{ChainStore, Retention, link_genesis_accounts, write_genesis_accounts};
 use tempfile::tempdir;
 
-use crate::support::{Chain, body, files, maintain};
+use crate::support::{Chain, body, files, flip, maintain};
 
 pub fn snapshot(store: &mut ChainStore, height: u64) {
     let mut draft = store.draft_snapshot(Height(height)).unwrap();
@@ -131,4 +131,26 @@ fn the_earliest_certificate_lies_above_every_gap() {
     assert_eq!(store.certificate_gap(), None);
     maintain(&store, Retention::default());
     assert_eq!(earliest(&store), 40);
+}
+
+#[test]
+fn certificates_that_a_closed_file_has_lost_are_a_gap_once_one_is_missed() {
+    let (data, chain) = (tempdir().unwrap(), Chain::new(125));
+    let archive = Retention { keep_certificates: true, ..Retention::default() };
+    let mut store = chain.open(data.path());
+    chain.commit(&mut store, 125);
+    maintain(&store, archive);
+    // So many files are read that the first ones are closed.
+    (20..=125).for_each(|height| assert!(store.certificate(Height(height)).unwrap().is_some()));
+    flip(&data.path().join("certificates/000000000001.certificates"), 100);
+    assert_eq!(store.earliest_certificate(), Height(1));
+
+    assert_eq!(store.certificate(Height(10)).unwrap(), None);
+    for lost in (10..19).rev() {
+        maintain(&store, archive);
+        assert_eq!(store.certificate_gap(), Some(Height(lost)));
+        store.put_certificate(&chain.certificate(lost)).unwrap();
+    }
+    maintain(&store, archive);
+    assert_eq!((store.certificate_gap(), store.earliest_certificate()), (None, Height(1)));
 }
