@@ -23,8 +23,8 @@ pub struct Submission {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct SubmissionQuery {
-    /// In binary: leave out of each receipt's path what it shares with the one before.
-    pub shared_paths: Option<bool>,
+    /// In binary: give one proof for the receipts of a frame, in place of a path for each.
+    pub joint_proofs: Option<bool>,
 }
 
 /// What became of one submitted transfer.

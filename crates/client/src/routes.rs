@@ -3,9 +3,9 @@
 use keyturn_api::paths::{self, fill};
 use keyturn_api::{
     AccountRecord, AncestryQuery, AncestryRecord, BlockRecord, Commit, CommitQuery, ControlRecord,
-    ControlSubmission, Encoded, HandoverDiffs, HandoverQuery, Handovers, Health, NextCommittee,
-    Progress, ScheduleReport, StatementQuery, StatementRecord, Status, Supply, TransferRecord,
-    Validators,
+    ControlSubmission, Encoded, HandoverDiffs, HandoverQuery, Handovers, Health, JointProgress,
+    NextCommittee, Progress, ScheduleReport, StatementQuery, StatementRecord, Status, Supply,
+    TransferRecord, Validators,
 };
 use keyturn_chain::control::Control;
 use keyturn_chain::{
@@ -67,9 +67,16 @@ impl Node {
 
     /// Returns once the node has taken the transfers. Their results follow in the stream.
     pub async fn submit(&self, transfers: &[&Transfer]) -> Result<Frames<Progress>> {
-        // A node of an earlier release ignores the query.
-        self.post_for_frames(&format!("{}?shared_paths=true", paths::TRANSFERS), encode(transfers))
-            .await
+        self.post_for_frames(paths::TRANSFERS, encode(transfers)).await
+    }
+
+    /// As [`Self::submit`], with an answer that is far smaller and quicker to verify.
+    pub async fn submit_for_joint_proofs(
+        &self,
+        transfers: &[&Transfer],
+    ) -> Result<Frames<JointProgress>> {
+        let path = format!("{}?joint_proofs=true", paths::TRANSFERS);
+        self.post_for_frames(&path, encode(transfers)).await
     }
 
     pub async fn transfer(&self, id: TransferId) -> Result<TransferRecord> {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use keyturn_api::{ApiError, ErrorCode, Progress, Receipts};
-use keyturn_chain::Transfer;
+use keyturn_api::{ApiError, ErrorCode, JointProgress, JointReceipts, Receipts};
+use keyturn_chain::{Contents, Header, Receipt, Transfer};
 
 use super::Driver;
 use super::answer::{Answer, Submitted};
@@ -47,12 +47,19 @@ impl Request {
 
     async fn exchange(&self) -> Result<()> {
         let transfers: Vec<_> = self.tickets.iter().map(|(_, sent)| &sent.transfer).collect();
-        let mut frames = self.node().submit(&transfers).await?;
+        let mut frames = self.node().submit_for_joint_proofs(&transfers).await?;
         self.driver.report(|failover, now| failover.admitted(now, self.id));
         while let Some(progress) = frames.next().await? {
             match progress {
-                Progress::Committed(receipts) => self.verify(*receipts).await?,
-                Progress::Failed(errors) => self.take_back(&errors)?,
+                JointProgress::Joint(receipts) => {
+                    self.confirm(&receipts.header).await?;
+                    self.deliver(self.check_jointly(*receipts)?)?;
+                }
+                JointProgress::Committed(receipts) => {
+                    self.confirm(&receipts.header).await?;
+                    self.deliver(self.check_each(*receipts)?)?;
+                }
+                JointProgress::Failed(errors) => self.take_back(&errors)?,
             }
         }
         Ok(())
@@ -69,37 +76,69 @@ impl Request {
         Ok((*ticket, submitted, member))
     }
 
-    async fn verify(&self, Receipts { header, contents, inclusions }: Receipts) -> Result<()> {
+    async fn confirm(&self, header: &Header) -> Result<()> {
         let has_stream = self.driver.open_streams.load(Relaxed) > 0;
         let grace = if has_stream { CERTIFICATE_GRACE } else { Duration::ZERO };
-        self.driver.light.confirm(self.node(), &header, grace).await.map_err(|error| {
+        self.driver.light.confirm(self.node(), header, grace).await.map_err(|error| {
             // Other nodes gave these errors, so they do not say that this one is down.
             match error.api_code().is_some() || error.is_transient() {
                 true => self.node().lacks(ErrorCode::Undecided, "no node proves its block"),
                 false => error,
             }
-        })?;
-        let mut finished = Vec::new();
-        let checked = inclusions.into_iter().try_for_each(|(place, inclusion)| {
-            let (ticket, submitted, member) = self.payment(place)?;
-            let (own, signatures) = (&submitted.transfer.order, &submitted.transfer.signatures);
-            let is_bulk = own.member_count() > 1;
-            let signatures = if is_bulk { Default::default() } else { signatures.clone() };
-            let own = Transfer { order: own.member(member), signatures };
-            let receipt = Box::new(inclusion.receipt(&own, &header, &contents));
+        })
+    }
+
+    /// The payments of `results`, as a block with `contents` would list them.
+    fn listed<T>(&self, results: &[(u32, T)], contents: &Contents) -> Result<Vec<Transfer>> {
+        // Each result takes a hundred times its bytes once it is a receipt.
+        let members = |(_, sent): &(_, Arc<Submitted>)| sent.transfer.order.member_count();
+        if results.len() > self.tickets.iter().map(members).sum() {
+            return Err(self.node().bad_answer("more results than payments"));
+        }
+        let listed = |&(place, _): &(u32, T)| {
+            let (_, Submitted { transfer, .. }, member) = self.payment(place)?;
+            Ok(match contents.witnesses {
+                Some(_) => Transfer::bare(transfer.order.member(member)),
+                None => transfer.clone(),
+            })
+        };
+        results.iter().map(listed).collect()
+    }
+
+    fn check_jointly(&self, receipts: JointReceipts) -> Result<Vec<(u32, Receipt)>> {
+        let listed = self.listed(&receipts.listings, &receipts.contents)?;
+        receipts.check(listed).map_err(|rejection| self.node().bad_answer(rejection))
+    }
+
+    fn check_each(&self, receipts: Receipts) -> Result<Vec<(u32, Receipt)>> {
+        let Receipts { header, contents, inclusions } = receipts;
+        let listed = self.listed(&inclusions, &contents)?;
+        let checked = inclusions.into_iter().zip(listed).map(|((place, inclusion), own)| {
+            let receipt = inclusion.receipt(&own, &header, &contents);
             receipt.check_inclusion().map_err(|rejection| self.node().bad_answer(rejection))?;
-            let (own, held) = (&own.order, &receipt.transfer.order);
+            Ok((place, receipt))
+        });
+        checked.collect()
+    }
+
+    /// Answers payments with verified receipts of one block.
+    fn deliver(&self, receipts: Vec<(u32, Receipt)>) -> Result<()> {
+        let Some(height) = receipts.first().map(|(_, it)| it.header.height) else { return Ok(()) };
+        let mut finished = Vec::new();
+        let delivered = receipts.into_iter().try_for_each(|(place, receipt)| {
+            let (ticket, submitted, member) = self.payment(place)?;
+            let (own, held) = (submitted.transfer.order.member(member), &receipt.transfer.order);
             if (own.sender, own.reference) != (held.sender, held.reference) {
                 return Err(self.node().bad_answer("a receipt is of another reference"));
             }
             let answer =
                 if own.is_same_payment(held) { Answer::Committed } else { Answer::Conflict };
-            finished.extend(submitted.finish(member, Some(answer(receipt))).then_some(ticket));
+            let is_last = submitted.finish(member, Some(answer(receipt.into())));
+            finished.extend(is_last.then_some(ticket));
             Ok(())
         });
-        self.driver
-            .report(|failover, now| failover.receipts(now, self.id, header.height, &finished));
-        checked
+        self.driver.report(|failover, now| failover.receipts(now, self.id, height, &finished));
+        delivered
     }
 
     fn take_back(&self, errors: &[(u32, ApiError)]) -> Result<()> {

@@ -2,7 +2,7 @@
 
 use keyturn::localnet::Init;
 use keyturn_api::frames::FrameReader;
-use keyturn_api::{BINARY, Progress, paths};
+use keyturn_api::{BINARY, JointProgress, paths};
 use keyturn_chain::{Order, Outcome, Transfer, encode};
 use keyturn_crypto::ProtocolVersion;
 use serde_json::{Value, json};
@@ -72,26 +72,20 @@ async fn every_member_of_a_bulk_that_cannot_be_taken_is_told_why() {
 }
 
 #[tokio::test]
-async fn receipts_that_share_their_paths_are_the_same_in_a_third_of_the_bytes() {
+async fn a_joint_proof_gives_the_same_receipts_in_a_dozen_bytes_each() {
     let net = network(ProtocolVersion::V3).await;
-    let bulks =
-        [0, 1000, 2000, 3000].map(|first| bulk(&net, (first..first + 256).map(|at| (1, at))));
-    let members = bulks.iter().flat_map(|bulk| bulk.order.members());
-    let members: Vec<_> = members.map(Transfer::bare).collect();
-    let frames = net.node(0).submit(&bulks.each_ref()).await.unwrap();
-    assert!(receipts(frames, &members).await.iter().all(|it| it.outcome == Outcome::Settled));
+    let bulk = bulk(&net, (0..256).map(|at| (1, at)));
+    let members: Vec<_> = bulk.order.members().map(Transfer::bare).collect();
+    let plain = receipts(net.node(0).submit(&[&bulk]).await.unwrap(), &members).await;
+    assert!(plain.iter().all(|it| it.outcome == Outcome::Settled));
 
-    let resend = async |query: &str| {
-        let request =
-            net.http.post(net.url(0, paths::TRANSFERS) + query).header("content-type", BINARY);
-        let bytes =
-            request.body(encode(&bulks.to_vec())).send().await.unwrap().bytes().await.unwrap();
-        let mut reader = FrameReader::default();
-        reader.push(&bytes);
-        (std::iter::from_fn(|| reader.pop::<Progress>().unwrap()).collect::<Vec<_>>(), bytes.len())
-    };
-    let ((plain, plain_bytes), (shared, shared_bytes)) =
-        (resend("").await, resend("?shared_paths=true").await);
-    assert_eq!(plain, shared);
-    assert!(3 * shared_bytes < plain_bytes, "{shared_bytes} against {plain_bytes}");
+    let request = net.http.post(net.url(0, paths::TRANSFERS) + "?joint_proofs=true");
+    let request = request.header("content-type", BINARY).body(encode(&vec![bulk]));
+    let bytes = request.send().await.unwrap().bytes().await.unwrap();
+    assert!(bytes.len() < 12 * members.len(), "{}", bytes.len());
+    let mut reader = FrameReader::default();
+    reader.push(&bytes);
+    let Some(JointProgress::Joint(joint)) = reader.pop().unwrap() else { panic!("another frame") };
+    let joint = joint.check(members).unwrap();
+    assert_eq!(joint, Vec::from_iter((0..).zip(plain)));
 }

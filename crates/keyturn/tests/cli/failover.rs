@@ -7,7 +7,7 @@ use keyturn::commands::block_on;
 use keyturn::localnet::Localnet;
 use keyturn::test_accounts::TestAccounts;
 use keyturn::timeout::Timeout;
-use keyturn_api::{AccountRecord, ErrorCode, Progress, StatementRecord, paths};
+use keyturn_api::{AccountRecord, ErrorCode, JointProgress, StatementRecord, paths};
 use keyturn_chain::{Action, Amount, Header, Height, Order, Outcome, Reason, Reference, Transfer};
 use keyturn_client::{Answer, Client, Light, Options, Pending};
 
@@ -50,15 +50,15 @@ async fn settled(mut pending: Pending) -> Header {
     }
 }
 
-pub fn flip_outcomes(progress: &mut Progress) {
-    if let Progress::Committed(receipts) = progress {
+pub fn flip_outcomes(progress: &mut JointProgress) {
+    if let JointProgress::Joint(receipts) = progress {
         let rejected = Outcome::Rejected(Reason::InsufficientFunds);
-        receipts.inclusions.iter_mut().for_each(|(_, inclusion)| inclusion.outcome = rejected);
+        receipts.listings.iter_mut().for_each(|(_, listing)| listing.outcome = rejected);
     }
 }
 
-fn forge_header(progress: &mut Progress) {
-    if let Progress::Committed(receipts) = progress {
+fn forge_header(progress: &mut JointProgress) {
+    if let JointProgress::Joint(receipts) = progress {
         receipts.header.time_ms += 1;
     }
 }
@@ -89,6 +89,29 @@ fn a_bad_entry_node_costs_only_time() {
         until("the bad node was tried", || !bad.requests(paths::TRANSFERS).is_empty());
     }
     assert_eq!(sandbox.ok("account statement test:0")["debits"], faults.len().to_string());
+}
+
+#[test]
+fn a_node_that_knows_no_joint_proofs_has_each_path_checked() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    let old = Relay::new(&net.network.validators[0].api, paths::TRANSFERS, Fault::NoQuery);
+    let move_receipts: fn(&mut JointProgress) = |progress| {
+        if let JointProgress::Committed(receipts) = progress {
+            receipts.inclusions.iter_mut().for_each(|(_, inclusion)| inclusion.position += 1);
+        }
+    };
+    let liar = Relay::new(&old.url, paths::TRANSFERS, Fault::frames(move_receipts));
+    with_client(&net, std::slice::from_ref(&liar.url), async |client, payment| {
+        let _pending = client.submit(payment(), None);
+        while client.statistics().lies == 0 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    });
+    with_client(&net, std::slice::from_ref(&old.url), async |client, payment| {
+        settled(client.submit(payment(), None)).await;
+        assert_eq!(client.statistics().lies, 0);
+    });
 }
 
 #[test]

@@ -22,6 +22,8 @@ pub enum Fault {
     /// It takes the request, and then says nothing.
     Swallow,
     Refuse(ErrorCode),
+    /// It drops the query, as a node ignores one that it does not know.
+    NoQuery,
     /// The fault strikes only the first this many requests.
     Times(usize, Box<Self>),
     Edit(Arc<dyn Fn(Bytes) -> Vec<u8> + Send + Sync>),
@@ -76,8 +78,10 @@ impl Relay {
             seen.lock().push(path.clone());
             let (parts, body) = request.into_parts();
             let body = axum::body::to_bytes(body, usize::MAX).await.unwrap_or_default();
+            let drops_query = matches!(fault, Fault::NoQuery) && path.contains(route);
+            let passed = if drops_query { parts.uri.path() } else { &path };
             let onward =
-                http.request(parts.method, upstream + &path).headers(parts.headers).body(body);
+                http.request(parts.method, upstream + passed).headers(parts.headers).body(body);
             let count = seen.lock().iter().filter(|path| path.contains(route)).count();
             let fault = match fault {
                 Fault::Times(times, fault) => (count <= times).then_some(*fault),
@@ -98,7 +102,7 @@ impl Relay {
 
 async fn relay(onward: reqwest::RequestBuilder, fault: Option<Fault>) -> reqwest::Result<Response> {
     Ok(match fault {
-        None | Some(Fault::Times(..)) => {
+        None | Some(Fault::Times(..) | Fault::NoQuery) => {
             let answer = onward.send().await?;
             (answer.status(), Body::from_stream(answer.bytes_stream())).into_response()
         }

@@ -85,8 +85,9 @@ impl<T: Clone> AdmissionShell<T> {
             };
             for output in outputs {
                 match output {
-                    Output::Reply(request, progress) => {
-                        outcomes.push(Outcome::Reply(self.requests[&request].clone(), progress));
+                    Output::Reply(request, reply) => {
+                        let name = self.requests[&request].clone();
+                        outcomes.push(Outcome::Reply(name, reply.with_paths()));
                     }
                     Output::Finished(request) => {
                         outcomes.extend(self.requests.remove(&request).map(Outcome::Finished));

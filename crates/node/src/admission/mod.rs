@@ -7,11 +7,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use keyturn_api::Progress;
 use keyturn_chain::Transfer;
 use keyturn_ledger::Bundle;
 pub use keyturn_protocol::admission::Client;
-use keyturn_protocol::admission::{Admission, Census, Output, RequestId};
+use keyturn_protocol::admission::{Admission, Census, Output, Reply, RequestId};
 use keyturn_protocol::executor::Committed;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime;
@@ -23,7 +22,7 @@ use crate::reader::Reader;
 /// The most signatures in one check, which is how long the first of them waits to be offered.
 const CHECKED_AT_ONCE: usize = 512;
 
-type Reply = Box<dyn Fn(Progress) + Send>;
+type Replier = Box<dyn Fn(Reply) + Send>;
 
 pub struct AdmissionShell {
     handle: Handle,
@@ -36,7 +35,7 @@ pub struct AdmissionShell {
 
 struct Inner {
     admission: Admission,
-    replies: HashMap<RequestId, Reply>,
+    replies: HashMap<RequestId, Replier>,
     /// When the checking thread looks next by itself.
     wakes_at: Duration,
 }
@@ -64,7 +63,7 @@ impl AdmissionShell {
         self: &Arc<Self>,
         client: Client,
         transfers: Vec<(u32, Transfer)>,
-        reply: impl Fn(Progress) + Send + 'static,
+        reply: impl Fn(Reply) + Send + 'static,
     ) {
         let mut inner = self.inner.lock();
         let request = inner.admission.submit(self.handle.origin.elapsed(), client, transfers);
@@ -111,7 +110,7 @@ impl AdmissionShell {
         let mut lookups = Lookups::default();
         for output in admission.take_outputs() {
             match output {
-                Output::Reply(request, progress) => replies[&request](progress),
+                Output::Reply(request, reply) => replies[&request](reply),
                 Output::Finished(request) => drop(replies.remove(&request)),
                 Output::Offer { transfers, again } => {
                     self.handle.offer(Bundle { controls: Vec::new(), transfers }, again);

@@ -12,8 +12,8 @@ use futures_util::stream;
 use keyturn_api::frames::frame;
 use keyturn_api::limits::{MAX_JSON_PAYMENTS, MAX_TRANSFERS};
 use keyturn_api::{
-    ApiError, BINARY, ErrorCode, Progress, Receipts, ReferenceQuery, SharingPaths, Submission,
-    SubmissionAnswer, SubmissionQuery, TransferRecord, TransferResult, paths,
+    ApiError, BINARY, ErrorCode, Progress, Receipts, ReferenceQuery, Submission, SubmissionAnswer,
+    SubmissionQuery, TransferRecord, TransferResult, paths,
 };
 use keyturn_chain::{
     AccountId, Action, Height, Order, Receipt, Reference, Transfer, TransferId, decode,
@@ -47,7 +47,7 @@ pub async fn submit(
     let room = app.admission.look(|admission| admission.require_room(payload.connection.client));
     room.map_err(|error| app.blame_disk(error))?;
     match payload.form {
-        Form::Binary => submit_binary(&app, payload, query.shared_paths.unwrap_or(false)),
+        Form::Binary => submit_binary(&app, payload, query.joint_proofs.unwrap_or(false)),
         Form::Json => submit_json(&app, payload).await,
     }
 }
@@ -55,7 +55,7 @@ pub async fn submit(
 fn submit_binary(
     app: &App,
     Payload { bytes, connection, .. }: Payload,
-    shares_paths: bool,
+    joins_proofs: bool,
 ) -> Answer {
     require_at_most(
         MAX_TRANSFERS,
@@ -72,8 +72,11 @@ fn submit_binary(
     // No more than one frame a payment goes in, and the connection is charged for each.
     let (frames, mut unsent) = unbounded_channel();
     let client = connection.client;
-    app.admission.submit(client, transfers, move |progress| {
-        let bytes = if shares_paths { frame(&SharingPaths(&progress)) } else { frame(&progress) };
+    app.admission.submit(client, transfers, move |reply| {
+        let bytes = match joins_proofs {
+            true => frame(&reply.with_joint_proof()),
+            false => frame(&reply.with_paths()),
+        };
         drop(frames.send(connection.hold(bytes.into())));
     });
     let frames = stream::poll_fn(move |context| {
@@ -114,7 +117,9 @@ async fn settle(app: &App, payload: &Payload, texts: &[String]) -> Answer<Vec<Tr
     }
     require_at_most(MAX_JSON_PAYMENTS, "payments in JSON", parsed.len())?;
     let (sender, mut progress) = unbounded_channel();
-    app.admission.submit(payload.connection.client, transfers, move |next| drop(sender.send(next)));
+    app.admission.submit(payload.connection.client, transfers, move |reply| {
+        drop(sender.send(reply.with_paths()));
+    });
     let failure = |error| TransferResult::Failed { error, first: None };
     let mut results: Vec<_> = parsed.iter().map(|one| one.clone().err().map(failure)).collect();
     let mut charge = payload.connection.charge(0);

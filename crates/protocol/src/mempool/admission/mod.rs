@@ -7,6 +7,7 @@
 mod delivery;
 mod gathering;
 mod openings;
+mod reply;
 mod shares;
 #[cfg(test)]
 mod tests;
@@ -16,7 +17,7 @@ mod window;
 use std::time::Duration;
 
 use keyturn_api::limits::COMMIT_TIMEOUT;
-use keyturn_api::{ApiError, ErrorCode, Progress};
+use keyturn_api::{ApiError, ErrorCode};
 use keyturn_chain::control::ClassicalAccounts;
 use keyturn_chain::{Action, Genesis, Transfer, TransferId};
 use keyturn_ledger::{Admissibility, Place, Refusal, cost};
@@ -24,6 +25,7 @@ use keyturn_ledger::{Admissibility, Place, Refusal, cost};
 use self::delivery::{Delivery, Moment};
 use self::gathering::Gathering;
 pub use self::openings::{Census, OpeningRation};
+pub use self::reply::Reply;
 pub use self::shares::Client;
 use self::waiting::Waiting;
 pub use self::waiting::{Member, RequestId, Ticket};
@@ -34,7 +36,7 @@ use crate::{Standing, Status};
 #[derive(Debug)]
 pub enum Output {
     /// Results for some of a request's payments. Each payment gets exactly one.
-    Reply(RequestId, Progress),
+    Reply(RequestId, Reply),
     /// Every payment of the request has had its result.
     Finished(RequestId),
     /// For [`Input::Offer`](crate::Input::Offer).

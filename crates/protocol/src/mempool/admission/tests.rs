@@ -1,6 +1,6 @@
 use std::collections::BTreeMap;
 
-use keyturn_api::Receipts;
+use keyturn_api::{Progress, Receipts};
 use keyturn_chain::{
     AccountId, Amount, Body, Epochs, Height, History, Order, Outcome, Payment, Reference, Round,
     StoredHeader,
@@ -141,7 +141,9 @@ impl Entry {
     fn drain(&mut self) {
         for output in self.admission.take_outputs() {
             match output {
-                Output::Reply(id, progress) => self.calls.get_mut(&id).unwrap().note(progress),
+                Output::Reply(id, reply) => {
+                    self.calls.get_mut(&id).unwrap().note(reply.with_paths())
+                }
                 Output::Finished(id) => self.calls.get_mut(&id).unwrap().has_ended = true,
                 Output::Offer { transfers, .. } => self.offered.extend(transfers),
                 Output::Repeat(member, _) | Output::Expired(member, ..) => {

@@ -1,14 +1,16 @@
 //! The transfers that clients wait for, and the one result that each of their payments gets.
 
-use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::time::Duration;
 
-use keyturn_api::{ApiError, ErrorCode, Inclusion, Progress, Receipts};
+use hashbrown::HashMap;
+use hashbrown::hash_map::Entry;
+use keyturn_api::{ApiError, ErrorCode, Listing};
 use keyturn_chain::{AccountId, Height, Reference, Transfer};
 use smallvec::SmallVec;
 
 use super::delivery::Moment;
+use super::reply::{Prover, Reply};
 use super::shares::{Client, Places};
 use super::window::Window;
 use super::{Output, is_opening};
@@ -119,7 +121,7 @@ impl Waiting {
         if transfers.len() > 0 {
             let error = refusal.unwrap_or_else(busy);
             let indexes = transfers.flat_map(|(first, it)| (first..).take(it.order.member_count()));
-            let failed = Progress::Failed(indexes.map(|index| (index, error.clone())).collect());
+            let failed = Reply::Failed(indexes.map(|index| (index, error.clone())).collect());
             self.outputs.push(Output::Reply(request, failed));
         }
         if open == 0 {
@@ -234,7 +236,7 @@ impl Waiting {
                 self.close(ticket.attempt, place, &mut failures, |_| error);
             }
         }
-        self.send(failures, Progress::Failed);
+        self.send(failures, Reply::Failed);
     }
 
     /// Gives each open payment of these attempts the error.
@@ -265,8 +267,9 @@ impl Waiting {
         let (mut found, rekeyed) = (Vec::new(), block.body.rekeyed().collect::<HashSet<_>>());
         for (position, (transfer, _)) in (0..).zip(&block.body.transfers) {
             let order = &transfer.order;
-            let holders = self.holders.remove(&(order.sender, order.reference));
-            found.extend(holders.into_iter().flatten().map(|holder| (holder, position)));
+            if let Some(holders) = self.holders.remove(&(order.sender, order.reference)) {
+                found.extend(holders.into_iter().map(|holder| (holder, position)));
+            }
         }
         let offers = found.iter().filter_map(|((id, _), _)| self.attempts[id].first_offer);
         let front = offers.map(|offer| offer.height).min();
@@ -309,7 +312,7 @@ impl Waiting {
         for (id, place) in unwanted {
             self.close(id, place, &mut Results::new(), |_| ());
         }
-        self.send(failures, Progress::Failed);
+        self.send(failures, Reply::Failed);
     }
 
     fn expire(&mut self) {
@@ -348,15 +351,12 @@ impl Waiting {
                     None => listed == submitted,
                     Some(_) => *listed == Transfer::bare(submitted.order.member(place as usize)),
                 };
-                let other = (!is_own).then(|| listed.clone());
-                let path = block.levels.path(position as usize);
-                Inclusion { other, outcome: *outcome, position, path }
+                let other = (!is_own).then(|| listed.clone().into());
+                Listing { other, outcome: *outcome, position }
             });
         }
-        self.send(results, |inclusions| {
-            let (header, contents) = (block.header.clone(), block.contents);
-            Progress::Committed(Box::new(Receipts { header, contents, inclusions }))
-        });
+        let prover = Prover::of(block);
+        self.send(results, |listings| Reply::Committed(prover.clone(), listings));
     }
 
     /// Gives every waiter for a payment its result, unless it has had one. An attempt ends with its
@@ -391,7 +391,7 @@ impl Waiting {
         }
     }
 
-    fn send<T>(&mut self, results: Results<T>, frame: impl Fn(Vec<(u32, T)>) -> Progress) {
+    fn send<T>(&mut self, results: Results<T>, frame: impl Fn(Vec<(u32, T)>) -> Reply) {
         for (id, results) in results {
             let request = self.requests.get_mut(&id).expect("a request outlives its waiters");
             request.open -= results.len();
