@@ -75,19 +75,22 @@ pub enum Consensus {
         from: Height,
     },
     Feed(Feed),
-    /// Prepare and commit votes of the sender's column, which it has not verified.
+    /// Votes of the sender's column, which it has not verified.
     Relayed(Arc<Vec<Vote>>),
+    /// What a leader in the sender's column has sent it.
+    RelayedDraft(ValidatorId, Draft),
+    RelayedProposal(Proposal),
 }
 
-/// Which prepare and commit votes the sender wants from the receiver, from now on.
+/// Which votes, drafts and proposals the sender wants from the receiver, from now on.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Feed {
     /// As `Own`, on a new link. It also says that the sender can relay.
     Start,
     /// The receiver's own, with those that it has cast at its open height and its last commit.
     Own,
-    /// Those of the receiver's whole column, its own among them.
-    Column,
+    /// Those of the receiver's whole column, its own among them, from this height on.
+    Column(Height),
     /// None, since a relay brings them.
     Nothing,
 }
@@ -164,6 +167,8 @@ impl Message {
                         | Consensus::Limping { .. }
                         | Consensus::Feed(_)
                         | Consensus::Relayed(_)
+                        | Consensus::RelayedDraft(..)
+                        | Consensus::RelayedProposal(_)
                 )
             ),
         }

@@ -68,7 +68,9 @@ impl Kind {
         let Message::Consensus(message) = message else { return Self::Sync };
         match message {
             Consensus::Vote(vote) => Self::of_ballot(vote.statement),
-            Consensus::Proposal(_) | Consensus::Block(_) => Self::Proposal,
+            Consensus::Proposal(_) | Consensus::RelayedProposal(_) | Consensus::Block(_) => {
+                Self::Proposal
+            }
             Consensus::Certificate(_) => Self::Certificate,
             Consensus::Batch(_) => Self::Batch,
             Consensus::Inquiry(_) | Consensus::Answer(_) => Self::Recovery,

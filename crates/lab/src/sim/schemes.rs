@@ -44,8 +44,7 @@ impl Schemes {
 }
 
 /// As [`Schemes::FullSize`], but ML-DSA-65 signatures are short in memory, and only [`full_length`]
-/// counts them whole. Each machine holds each vote, which took 16 GB with 500 validators. A batch
-/// measures itself, so accounts must not use that scheme.
+/// counts them whole. Each machine holds each vote, which took 16 GB with 500 validators.
 pub fn abridge_on_this_thread() {
     registry::simulate_on_this_thread(Some(|scheme| &ABRIDGED[usize::from(scheme.0) - 1]));
 }

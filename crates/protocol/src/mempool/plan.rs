@@ -80,7 +80,9 @@ pub fn plan(load: Load, lanes: usize, block: Duration, limits: Limits) -> Vec<Fl
             if flushes.is_empty() { LEAST_FIRST_LEAD.min(block / 4) } else { Duration::ZERO };
         let early = flush(since.mul_f64(busy / (1.0 + busy)).max(least), since);
         let saved = load.cost.mul_f64((since - early.before_cut).div_duration_f64(block));
-        if saved <= MESSAGE_COST * (lanes / early.pool).max(LEAST_CARRIERS) as u32 {
+        // A carrier writes to every lane, and should be done before the next flush.
+        let messages = (lanes / early.pool).max(LEAST_CARRIERS).max(lanes / 4);
+        if saved <= MESSAGE_COST * messages as u32 {
             break;
         }
         since = early.before_cut;
@@ -107,6 +109,7 @@ mod tests {
     fn dearer_blocks_get_more_flushes_and_smaller_pools() {
         assert_eq!(of(0, 140, 7, 150), [(0, 9)]);
         assert_eq!(of(1500, 140, 7, 150), [(60, 9), (0, 9)]);
+        assert_eq!(of(1500, 140, 7, 500), [(0, 9)]);
         assert_eq!(of(1500, 3400, 72, 150), [(196, 1), (77, 1), (30, 4), (0, 6)]);
     }
 

@@ -10,13 +10,17 @@ use keyturn_ledger::{Batch, Bundle};
 use super::Context;
 use super::effects::to;
 use super::rounds::Rounds;
-use super::tuning::{BATCH_MARGIN, LEND_MARGIN, LIGHT_BLOCK_BYTES, LOAN_PATIENCE, margin};
+use super::tuning::{
+    BATCH_MARGIN, LEND_MARGIN, LIGHT_BLOCK_BYTES, LOAN_PATIENCE, for_lanes, margin,
+};
 use crate::mempool::{Flush, Helpers, Limits, Load, Loans, Role, plan};
 use crate::{Consensus, To};
 
 #[derive(Debug)]
 pub struct BatchTimer {
     plan: Vec<Flush>,
+    /// How many lanes the plan is for.
+    lanes: usize,
     helpers: Helpers,
     pub loans: Loans,
     /// The height of the last cut. The flushes after it are for the next block, and carry this
@@ -47,6 +51,7 @@ impl BatchTimer {
     pub fn new(block: Duration, limits: Limits) -> Self {
         Self {
             plan: plan(Load::default(), 1, block, limits),
+            lanes: 1,
             helpers: Helpers::default(),
             loans: Loans::default(),
             cut: Height::GENESIS,
@@ -62,6 +67,7 @@ impl BatchTimer {
     /// Plans for the height `open`, whose predecessor `took` this long.
     pub fn advance(&mut self, open: Height, took: Duration, cx: &mut Context) {
         let (block, lanes) = (cx.pacemaker.block, cx.peers.validators().count() + 1);
+        self.lanes = lanes;
         self.plan =
             plan(cx.batch_store.last_block.per_block_time(took, block), lanes, block, cx.limits);
         // A lane that came near its allowance may have transfers left over.
@@ -74,7 +80,7 @@ impl BatchTimer {
         let is_light = is_light(cx);
         let may_be_dead =
             |id| is_light || cx.peers.validator(id).is_none_or(|link| link.heard.next() < open);
-        let lent_by = cx.fx.now.saturating_sub(LOAN_PATIENCE);
+        let lent_by = cx.fx.now.saturating_sub(for_lanes(LOAN_PATIENCE, lanes));
         let lost = self.loans.take_unanswered(lent_by, open.back(1), may_be_dead);
         self.take_back(lost, cx);
     }
@@ -124,8 +130,8 @@ impl BatchTimer {
             let flush = self.plan[index];
             let at = cut_at.saturating_sub(flush.before_cut);
             if self.own_bytes.is_none() {
-                self.collects_at = at
-                    .saturating_sub(self.helpers.way(flush) + margin(LEND_MARGIN, self.plan.len()));
+                let margin = margin(for_lanes(LEND_MARGIN, self.lanes), self.plan.len());
+                self.collects_at = at.saturating_sub(self.helpers.way(flush) + margin);
                 if must_wait || !cx.fx.reached(self.collects_at) {
                     return;
                 }
@@ -186,7 +192,8 @@ impl BatchTimer {
         if !is_light(cx) || cx.me.is_some_and(|me| cx.health.has_no_lane(me)) {
             return;
         }
-        let lent_by = cx.fx.now.saturating_sub(2 * self.helpers.way(self.plan[0]) + LOAN_PATIENCE);
+        let patience = 2 * self.helpers.way(self.plan[0]) + for_lanes(LOAN_PATIENCE, self.lanes);
+        let lent_by = cx.fx.now.saturating_sub(patience);
         let lost = self.loans.take_unanswered(lent_by, self.cut, |_| true);
         self.take_back(lost, cx);
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyturn_chain::{Certificate, Rejection, Schedule, Verified, Vote};
+use keyturn_chain::{Ballot, Certificate, Height, Rejection, Schedule, Statement, Verified, Vote};
 use keyturn_consensus::{Answer, VerifiedAnswer};
 
 use crate::{Block, Input, Peer};
@@ -48,6 +48,8 @@ pub struct Check {
 pub struct Checked {
     pub(super) from: Option<Peer>,
     pub(super) verdict: Result<Valid, Rejection>,
+    /// The height of a vote that came from the vote batcher.
+    pub(super) batched_at: Option<Height>,
 }
 
 impl Check {
@@ -68,8 +70,10 @@ impl Check {
         for Self { from, item, .. } in checks {
             let verdict = match item {
                 Unchecked::Vote(vote, proposed) => {
+                    let Statement { height, ballot, .. } = vote.statement;
+                    let batched_at = (!matches!(ballot, Ballot::Propose { .. })).then_some(height);
                     votes.push(vote);
-                    senders.push((from, proposed));
+                    senders.push((from, proposed, batched_at));
                     continue;
                 }
                 Unchecked::Certificate(held) if certified.contains(&held.statement) => {
@@ -81,11 +85,12 @@ impl Check {
                     .map(Valid::Certificate),
                 Unchecked::Answer(answer) => answer.verify(schedule).map(Valid::Answer),
             };
-            checked.push(Checked { from, verdict });
+            checked.push(Checked { from, verdict, batched_at: None });
         }
-        for (verdict, (from, proposed)) in schedule.verify_votes(votes).into_iter().zip(senders) {
-            checked
-                .push(Checked { from, verdict: verdict.map(|vote| Valid::Vote(vote, proposed)) });
+        for (verdict, sender) in schedule.verify_votes(votes).into_iter().zip(senders) {
+            let (from, proposed, batched_at) = sender;
+            let verdict = verdict.map(|vote| Valid::Vote(vote, proposed));
+            checked.push(Checked { from, verdict, batched_at });
         }
         // A peer that lags signs under a committee that this node may no longer hold.
         for Checked { verdict, .. } in &mut checked {

@@ -12,6 +12,11 @@ pub fn to(validator: ValidatorId) -> To {
     To::One(Peer::Validator(validator))
 }
 
+/// Everyone, or `only` these.
+pub fn each(only: Option<Vec<ValidatorId>>) -> Vec<To> {
+    only.map_or(vec![EVERYONE], |peers| peers.into_iter().map(to).collect())
+}
+
 #[derive(Debug, Default)]
 pub struct Effects {
     pub now: Duration,
@@ -55,7 +60,7 @@ impl Effects {
         only: Option<Vec<ValidatorId>>,
         statement: Consensus,
     ) {
-        for to in only.map_or(vec![EVERYONE], |peers| peers.into_iter().map(to).collect()) {
+        for to in each(only) {
             self.send_after_sync(to, statement.clone());
         }
         self.gated().own.push(Input::Message(Peer::Validator(me), statement));

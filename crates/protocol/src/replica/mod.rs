@@ -47,7 +47,9 @@ use self::relay::{Sources, Subscribers};
 use self::repair::Repair;
 use self::rounds::Rounds;
 use self::suspects::Suspects;
-use self::tuning::{FAR_BEHIND_BLOCKS, LARGE_BLOCK_PART, TRAILING_BLOCKS, stall_after};
+use self::tuning::{
+    FAR_BEHIND_BLOCKS, LARGE_BLOCK_PART, LEAST_TO_RELAY, TRAILING_BLOCKS, stall_after,
+};
 pub use crate::mempool::Limits;
 use crate::mempool::{BatchStore, Drafts, OwnLane, PreVerifying};
 use crate::{Consensus, Done, Feed, Peer, Ready, Record, Recovered, Task, To};
@@ -100,6 +102,8 @@ pub struct Replica {
     recorded: Vec<Record>,
     was_voting: bool,
     trails_until: Height,
+    /// The least committee in which it uses relays.
+    relays_from: usize,
 }
 
 impl Replica {
@@ -145,12 +149,13 @@ impl Replica {
             recorded,
             was_voting: false,
             trails_until: Height::GENESIS,
+            relays_from: LEAST_TO_RELAY,
         }
     }
 
     /// Has it use relays in any committee of this many members, so that a simulator can try them on few.
     pub fn relaying_from(mut self, members: Option<usize>) -> Self {
-        self.cx.sources.least_members = members;
+        self.relays_from = members.unwrap_or(LEAST_TO_RELAY);
         self
     }
 
@@ -162,7 +167,7 @@ impl Replica {
             Input::Unlinked(peer) => {
                 self.cx.peers.unlink(peer);
                 if let Peer::Validator(id) = peer {
-                    self.cx.subscribers.set(id, Feed::Own);
+                    self.cx.subscribers.set(id, Feed::Own, &mut self.cx.fx);
                     self.cx.sources.on_unlinked(id, &mut self.cx.fx);
                 }
                 self.cx.fx.task(Task::PeerGone(peer));
@@ -298,10 +303,14 @@ impl Replica {
             cx.peers.tell_executor(open, patience, &mut cx.fx);
         }
         cx.subscribers.act(&mut cx.fx);
-        cx.sources.act(|vote| rounds.awaits_certificate(vote), &mut cx.fx);
+        cx.sources.act(rounds, &mut cx.fx);
         let batched = rounds.vote_batcher.take(&rounds.vote_set, &mut cx.fx);
         let repeats = self.repair.act(rounds, cx);
-        batched.into_iter().for_each(|vote| self.check_vote(vote, None));
+        for vote in batched {
+            if let (false, Some(rounds)) = (self.check_vote(vote, None), &mut self.rounds) {
+                rounds.vote_batcher.on_checked();
+            }
+        }
         if repeats {
             self.announce(EVERYONE);
             // The validator that the chain waits for may be a guest that is an era behind.

@@ -9,7 +9,7 @@ use super::check::Unchecked;
 use super::relay::Columns;
 use super::repair::Repair;
 use super::rounds::Rounds;
-use super::tuning::REMIND_BLOCKS;
+use super::tuning::{REMIND_BLOCKS, relay_wait};
 use crate::mempool::Limits;
 use crate::{Event, Peer, Record, Tip, To};
 
@@ -47,11 +47,12 @@ impl Replica {
         self.batch_timer.advance(open, took, cx);
         cx.lead = self.batch_timer.lead(cx.peers.one_way(), cx.pacemaker.block);
         cx.pacemaker.advance(cx.fx.now, open, blocks, cx.lead);
-        let columns = Columns::of(tip.schedule.committee_at(open));
+        let columns = Columns::of(tip.schedule.committee_at(open), self.relays_from);
         let opened = CoreInput::Open(open, tip.schedule.clone());
         self.rounds.insert(Rounds::new(tip, cx)).step(opened, cx);
         self.previous = closed;
-        cx.subscribers.advance(open, columns);
+        let wait = relay_wait(cx.pacemaker.to_prepared.typical());
+        cx.subscribers.advance((open, columns), cx.me, wait);
         let voter = cx.me.filter(|_| cx.core.is_voting());
         cx.sources.advance((open, columns), voter, (&cx.peers, &cx.health), &mut cx.fx);
         self.roll_call.outdate();
@@ -74,7 +75,9 @@ impl Replica {
             self.recorded.extract_if(.., |entry| entry.height() <= open).collect();
         for entry in reached.into_iter().filter(|entry| entry.height() == open) {
             match (entry, &mut self.rounds) {
-                (Record::Certificate(held), _) => self.check(None, Unchecked::Certificate(held)),
+                (Record::Certificate(held), _) => {
+                    _ = self.check(None, Unchecked::Certificate(held))
+                }
                 (Record::Batch(_, batch), _) => self.cx.batch_store.restore(batch),
                 (Record::Block(block), Some(rounds)) => {
                     rounds.blocks.add(block.header.hash(), block, open, self.cx.limits);

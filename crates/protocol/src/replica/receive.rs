@@ -10,11 +10,10 @@ use super::Replica;
 use super::check::{Check, Checked, Proposed, Unchecked, Valid};
 use super::effects::to;
 use super::peers::Costly;
-use super::relay::is_relayed;
 use super::repair::send_certificates;
-use super::tuning::{MAX_SIGNATURE_BYTES, RELAYED_AHEAD_BLOCKS, STEADY_LINK};
+use super::tuning::{MAX_SIGNATURE_BYTES, STEADY_LINK};
 use crate::mempool::Limits;
-use crate::{Consensus, Event, Feed, Peer, Proposal, Task, To, Want};
+use crate::{Block, Consensus, Draft, Event, Peer, Proposal, Task, To, Want};
 
 impl Replica {
     pub(super) fn receive(&mut self, from: Peer, message: Consensus) {
@@ -57,20 +56,22 @@ impl Replica {
     }
 
     fn receive_from_validator(&mut self, id: ValidatorId, message: Consensus) {
-        let (from, now, open) = (Peer::Validator(id), self.cx.fx.now, self.open_height());
+        let (from, open) = (Peer::Validator(id), self.open_height());
         match (message, &mut self.rounds) {
-            (Consensus::Vote(vote), _) => self.receive_vote(id, vote, None),
-            (Consensus::Proposal(Proposal { vote, block, late_us }), _) => {
-                let due = self.cx.peers.time_there(from, late_us, now);
-                self.cx.pacemaker.glimpse(vote.statement.height, due);
-                self.receive_vote(id, vote, Some(Proposed { block, due, arrived: now }));
+            (Consensus::Vote(vote), _) => self.receive_vote(id, vote),
+            (Consensus::Proposal(proposal), _) => self.receive_proposal(id, proposal),
+            (Consensus::Relayed(votes), _) => self.receive_relayed_votes(id, &votes),
+            (Consensus::RelayedDraft(leader, draft), _) => {
+                self.receive_relayed_draft(id, leader, draft);
             }
-            (Consensus::Relayed(votes), _) => self.receive_relayed(id, Arc::unwrap_or_clone(votes)),
+            (Consensus::RelayedProposal(proposal), _) => {
+                self.receive_relayed_proposal(id, proposal);
+            }
             (Consensus::Feed(feed), _) => self.receive_feed(id, feed),
             (Consensus::Batch(batch), _) => self.receive_batch(id, batch),
             (Consensus::Draft(draft), _) => {
-                let due = self.cx.peers.time_there(from, draft.late_us, now);
-                self.cx.drafts.note(id, draft, due, open);
+                self.cx.subscribers.offer_draft(id, &draft, &mut self.cx.fx);
+                self.note_draft(id, draft);
             }
             (Consensus::Complaint, Some(rounds)) => {
                 if let Some(me) = self.cx.lane() {
@@ -118,71 +119,56 @@ impl Replica {
         }
     }
 
-    fn receive_vote(&mut self, id: ValidatorId, vote: Vote, proposed: Option<Proposed>) {
-        let from = Peer::Validator(id);
-        if vote.signer != id
-            || vote.signatures.0.len() > MAX_SIGNATURE_BYTES
-            || proposed.as_ref().is_some_and(|with| with.block.batches.len() > Limits::BATCHES)
-        {
-            return self.cx.fx.event(Event::Misbehaved(from, "an oversized vote, or another's"));
+    fn receive_vote(&mut self, id: ValidatorId, vote: Vote) {
+        if self.is_its_own(id, &vote, None) {
+            self.cx.subscribers.offer_vote(&vote, self.cx.fx.now);
+            self.note_voter(&vote, None);
+            self.consider(vote, None);
         }
-        if let Some(me) = self.cx.me {
-            self.cx.subscribers.offer(&vote, me, self.cx.fx.now);
+    }
+
+    fn receive_proposal(&mut self, id: ValidatorId, proposal: Proposal) {
+        if self.is_its_own(id, &proposal.vote, Some(&proposal.block)) {
+            self.cx.subscribers.offer_proposal(&proposal, &mut self.cx.fx);
+            let (vote, proposed) = self.time_proposal(proposal);
+            self.cx.pacemaker.glimpse(vote.statement.height, proposed.due);
+            self.note_voter(&vote, None);
+            self.consider(vote, Some(proposed));
         }
-        self.note_voter(&vote, None);
-        self.consider(vote, proposed);
+    }
+
+    /// Whether `sender` may send this vote as its own. If not, it has misbehaved.
+    fn is_its_own(&mut self, sender: ValidatorId, vote: &Vote, block: Option<&Block>) -> bool {
+        let is_fit = vote.signer == sender && !is_oversized(vote, block);
+        if !is_fit {
+            let cause = "an oversized vote, or another's";
+            self.cx.fx.event(Event::Misbehaved(Peer::Validator(sender), cause));
+        }
+        is_fit
+    }
+
+    pub(super) fn time_proposal(&self, proposal: Proposal) -> (Vote, Proposed) {
+        let (Proposal { vote, block, late_us }, arrived) = (proposal, self.cx.fx.now);
+        let due = self.cx.peers.time_there(Peer::Validator(vote.signer), late_us, arrived);
+        (vote, Proposed { block, due, arrived })
+    }
+
+    pub(super) fn note_draft(&mut self, leader: ValidatorId, draft: Draft) {
+        let due = self.cx.peers.time_there(Peer::Validator(leader), draft.late_us, self.cx.fx.now);
+        self.cx.drafts.note(leader, draft, due, self.open_height());
     }
 
     /// Takes an unverified vote as a sign of life.
-    fn note_voter(&mut self, Vote { signer, statement, .. }: &Vote, relay: Option<ValidatorId>) {
-        let cx = &mut self.cx;
-        if is_relayed(statement) {
-            cx.sources.saw_vote(*signer, statement, relay);
-        }
+    pub(super) fn note_voter(&mut self, vote: &Vote, relay: Option<ValidatorId>) {
+        let (cx, Vote { signer, statement, .. }) = (&mut self.cx, vote);
+        cx.sources.saw_vote(*signer, statement, relay);
         // A few lying relays could otherwise make it seem that the chain is far ahead.
         if relay.is_none() || statement.height <= cx.core.height().next() {
             cx.peers.saw_vote(Peer::Validator(*signer), statement.height, cx.fx.now);
             self.roll_call.saw_vote(*signer, statement.height, cx.fx.now);
-            if is_relayed(statement) {
+            if matches!(statement.ballot, Ballot::Prepare(_) | Ballot::Commit(_)) {
                 cx.health.saw_vote(*signer, statement.height);
             }
-        }
-    }
-
-    fn receive_relayed(&mut self, relay: ValidatorId, votes: Vec<Vote>) {
-        let Some(committee) = self.rounds.as_ref().map(|it| it.vote_set.committee.clone()) else {
-            return;
-        };
-        let furthest = self.open_height() + RELAYED_AHEAD_BLOCKS;
-        for vote in votes {
-            if !is_relayed(&vote.statement) || vote.signatures.0.len() > MAX_SIGNATURE_BYTES {
-                let relay = Peer::Validator(relay);
-                return self.cx.fx.event(Event::Misbehaved(relay, "a vote that is never relayed"));
-            }
-            if self.cx.sources.accepts(relay, vote.signer)
-                && committee.member(vote.signer).is_some()
-                && vote.statement.height <= furthest
-            {
-                self.note_voter(&vote, Some(relay));
-                self.consider(vote, None);
-            }
-        }
-    }
-
-    fn receive_feed(&mut self, peer: ValidatorId, feed: Feed) {
-        let cx = &mut self.cx;
-        let was_direct = cx.subscribers.is_direct(peer);
-        cx.subscribers.set(peer, feed);
-        cx.sources.on_feed(peer, feed, &mut cx.fx);
-        if feed == Feed::Own
-            && !was_direct
-            && cx.subscribers.may_repeat(peer, cx.core.signed().count())
-        {
-            // The peer may have asked because it is stuck at the height that this node has just left.
-            for vote in cx.core.last_commits().filter(|_| self.was_voting) {
-                cx.fx.send_after_sync(to(peer), Consensus::Vote(vote.clone()));
-            }
-            self.repeat_votes_to(peer);
         }
     }
 
@@ -202,13 +188,13 @@ impl Replica {
         if matches!(vote.statement.ballot, Ballot::Propose { .. }) {
             self.check_vote(vote, proposed);
         } else {
-            rounds.vote_batcher.add(vote, &rounds.vote_set, self.cx.fx.now);
+            rounds.add_unverified(vote, &mut self.cx);
         }
     }
 
-    pub(super) fn check_vote(&mut self, vote: Vote, proposed: Option<Proposed>) {
+    pub(super) fn check_vote(&mut self, vote: Vote, proposed: Option<Proposed>) -> bool {
         let from = (Some(vote.signer) != self.cx.me).then_some(Peer::Validator(vote.signer));
-        self.check(from, Unchecked::Vote(vote, proposed));
+        self.check(from, Unchecked::Vote(vote, proposed))
     }
 
     fn receive_batch(&mut self, from: ValidatorId, batch: Arc<Batch>) {
@@ -264,22 +250,28 @@ impl Replica {
         }
     }
 
-    pub(super) fn check(&mut self, from: Option<Peer>, item: Unchecked) {
-        let Some(rounds) = &mut self.rounds else { return };
+    /// Returns whether a verdict will come.
+    pub(super) fn check(&mut self, from: Option<Peer>, item: Unchecked) -> bool {
+        let Some(rounds) = &mut self.rounds else { return false };
         if from.is_some() && self.cx.core.is_left_to_sync() {
-            return;
+            return false;
         }
-        if from.is_none_or(|peer| self.cx.peers.start_check(peer)) {
+        let has_room = from.is_none_or(|peer| self.cx.peers.start_check(peer));
+        if has_room {
             let schedule = rounds.tip.schedule.clone();
             self.cx.fx.ready.checks.push(Check { schedule, from, item });
         } else {
             rounds.vote_batcher.distrust(self.cx.fx.now);
         }
+        has_room
     }
 
-    pub(super) fn on_checked(&mut self, Checked { from, verdict }: Checked) {
+    pub(super) fn on_checked(&mut self, Checked { from, verdict, batched_at }: Checked) {
         let (cx, Some(rounds)) = (&mut self.cx, &mut self.rounds) else { return };
         from.into_iter().for_each(|peer| cx.peers.end_check(peer));
+        if batched_at == Some(rounds.vote_set.height) {
+            rounds.vote_batcher.on_checked();
+        }
         match verdict {
             Ok(Valid::Vote(vote, proposed)) if vote.statement.height == rounds.vote_set.height => {
                 rounds.on_vote(vote, proposed, cx);
@@ -302,4 +294,9 @@ impl Replica {
             }
         }
     }
+}
+
+pub(super) fn is_oversized(vote: &Vote, block: Option<&Block>) -> bool {
+    vote.signatures.0.len() > MAX_SIGNATURE_BYTES
+        || block.is_some_and(|block| block.batches.len() > Limits::BATCHES)
 }

@@ -104,10 +104,8 @@ pub const MAX_EARLY_BLOCKS: usize = 2;
 pub const VOTE_GROUP: usize = 24;
 /// A smaller group waits no longer than this, so that skips and stragglers count soon.
 pub const MAX_GROUP_WAIT: Duration = ms(25);
-/// Spare votes are verified after all if their certificate has not formed within this time.
-pub const SPARE_WAIT: Duration = ms(200);
 /// Beyond this a signer's votes are verified, and so come under the limit on its checks.
-pub const MAX_SPARE_A_SIGNER: usize = 8;
+pub const MAX_WAITING_A_SIGNER: usize = 8;
 /// Only a flood makes this many. Forgetting the counts then costs a few checks and no vote.
 pub const MAX_STATEMENTS: usize = 4096;
 
@@ -122,8 +120,24 @@ pub const LEAST_TO_RELAY: usize = 200;
 pub fn column_count(members: usize) -> u32 {
     (members / 3).isqrt() as u32 | 1
 }
-/// How long a relay gathers votes for one message.
-pub const RELAY_WAIT: Duration = ms(8);
+/// A relay sends once it has gathered this part of its column's votes.
+pub const BUNDLES_A_PHASE: usize = 3;
+/// The longest that it gathers for one message. It grows with the load, or a slow network would
+/// send each vote by itself, and get slower still.
+pub fn relay_wait(to_prepared: Duration) -> Duration {
+    (to_prepared / 12).clamp(ms(4), ms(50))
+}
+/// How long a relay may stay silent once a third of the weight's votes have come through others.
+pub fn relay_silence(to_prepared: Duration) -> Duration {
+    (to_prepared / 5).max(ms(10))
+}
+/// How many neighbours are tried in a silent relay's place. With 30% down, all three are dead for one
+/// column in forty.
+pub const STAND_INS: usize = 2;
+/// A change of relay costs two messages, and the new one sends again what the old one has sent.
+pub const RELAY_TERM_BLOCKS: u64 = 32;
+/// A silent relay is passed over until it would no longer seem to be alive.
+pub const SILENT_BLOCKS: u64 = 3;
 /// The longest round trip to a relay. A far one would add a second long hop to each vote.
 pub fn near_relay(one_way: Duration) -> Duration {
     (one_way / 2).max(ms(10))
@@ -141,7 +155,7 @@ pub const SHUN_BLOCKS: u64 = 200;
 /// How long after its own vote a node waits for relays. Preparing takes two hops and this only one,
 /// so it is ample, and it grows with the load: asking for all votes directly would only add to that.
 pub fn relay_patience(to_prepared: Duration) -> Duration {
-    to_prepared + ms(20)
+    to_prepared * 3 / 2 + ms(20)
 }
 
 // Making up for lost messages
@@ -185,6 +199,12 @@ pub fn margin(full: Duration, flushes: usize) -> Duration {
 pub const LIGHT_BLOCK_BYTES: usize = 500_000;
 /// A carrier that has sent no batch this long after a loan has probably died.
 pub const LOAN_PATIENCE: Duration = ms(55);
+/// The margins and the patience for loans suit up to this many lanes. With more, a carrier takes
+/// longer to write to them all, and they are further out of step.
+const TUNED_LANES: u32 = 150;
+pub fn for_lanes(time: Duration, lanes: usize) -> Duration {
+    time.max(time * lanes as u32 / TUNED_LANES)
+}
 
 // Health
 

@@ -10,7 +10,7 @@ use keyturn_client::failover::{Failover, Failure, Output, Reach, RequestId, Size
 
 use super::conductor::{Conductor, Cue, Wave};
 use super::load::{Load, Row};
-use super::stage::{Stage, WARM_UP};
+use super::stage::Stage;
 use super::wire::{Packet, Payload, Wire, length};
 use crate::sim::rng::SimRng;
 
@@ -114,7 +114,7 @@ impl<'a> Client<'a> {
     }
 
     pub fn is_done(&self) -> bool {
-        self.now > WARM_UP + self.stage.scenario.length && self.open == 0
+        self.now > self.stage.scenario.warm_up() + self.stage.scenario.length && self.open == 0
     }
 
     pub fn into_experience(self) -> Experience {
@@ -129,7 +129,7 @@ impl<'a> Client<'a> {
         while let Some(packet) = self.wire.receive(self.now) {
             self.receive(packet);
         }
-        if self.now + Duration::from_secs(2) < WARM_UP {
+        if self.now + Duration::from_secs(2) < self.stage.scenario.warm_up() {
             return;
         }
         let newer = self.verified.range(self.height.next()..);

@@ -42,6 +42,10 @@ pub struct Args {
     #[arg(long, value_name = "MBIT", default_value_t = 1000)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     mbit_s: u32,
+    /// The mean time that a host withholds a machine's core, in percent of the time that it is used
+    #[arg(long, value_name = "PERCENT", default_value_t = 50)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..=400))]
+    steal: u64,
     /// Relay votes in committees of at least this many, and send them directly in smaller ones
     /// [default: as a node does]
     #[arg(long, value_name = "N")]
@@ -69,6 +73,7 @@ impl Args {
             suite: self.suite.unwrap_or(usual.suite),
             account_suite: self.accounts.unwrap_or(usual.account_suite),
             mbit_s: self.mbit_s,
+            steal_percent: self.steal,
             relays_from: self.relays_from,
             traced: self.trace,
             bulk: self.bulk.into(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keyturn_chain::Height;
 
-use super::stage::{FAR, Stage, WARM_UP};
+use super::stage::{FAR, Stage};
 use super::wire::{Payload, Wire};
 use crate::bench::migration::topology::WAVES;
 
@@ -72,7 +72,8 @@ impl Conductor {
                 wave.started_at = Some(now + FAR);
                 tell(&wave.absent, Cue::Start);
             }
-        } else if (WARM_UP + scenario.length / 6..WARM_UP + scenario.length * 5 / 6).contains(&now)
+        } else if (scenario.length / 6..scenario.length * 5 / 6)
+            .contains(&now.saturating_sub(scenario.warm_up()))
         {
             let count = self.waves.len();
             // Shifting by one each time round gives each wave every kind of failure.

@@ -13,9 +13,9 @@ use parking_lot::Mutex;
 
 use super::client::{Client, Experience};
 use super::node::{Diary, Node};
-use super::stage::{FAR, NEAR, Stage, WARM_UP};
+use super::stage::{FAR, NEAR, Stage};
 use super::wire::{Mailboxes, Wire};
-use super::{Prediction, Scenario, sharing};
+use super::{Prediction, Scenario, Trouble, sharing};
 use crate::bench::migration::topology::REGIONS;
 use crate::sim::rng::SimRng;
 use crate::sim::{Schemes, Seed, schemes};
@@ -51,7 +51,9 @@ fn windows(span: Duration) -> u64 {
 impl Scenario {
     fn use_schemes(&self) {
         Schemes::FullSize.use_on_this_thread();
-        if self.account_suite == Suite::CLASSICAL {
+        // A batch measures itself, and a spammer's are full of control messages.
+        let has_spam = self.faults.iter().any(|it| matches!(it.trouble, Trouble::Spam(_)));
+        if self.account_suite == Suite::CLASSICAL && !has_spam {
             schemes::abridge_on_this_thread();
         }
     }
@@ -67,7 +69,7 @@ impl Scenario {
                 stage: &stage,
                 mailboxes: &mailboxes,
                 progress: threads.clone().map(|it| (it % REGIONS, AtomicU64::new(0))).collect(),
-                last_window: windows(WARM_UP + self.length + MAX_DRAIN).into(),
+                last_window: windows(self.warm_up() + self.length + MAX_DRAIN).into(),
                 has_panicked: false.into(),
             };
             let (mut diaries, mut experience) = (Vec::new(), None);

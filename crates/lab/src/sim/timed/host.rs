@@ -8,8 +8,6 @@ use crate::sim::rng::SimRng;
 
 /// What work takes on the best and the worst of the hosts, in percent of its listed cost.
 const PACE_PERCENT: std::ops::RangeInclusive<u64> = 100..=145;
-/// The time that a host withholds the core, in percent of the time that it is used.
-const WITHHELD_PERCENT: std::ops::RangeInclusive<u64> = 25..=75;
 const MEAN_STALL: Duration = Duration::from_millis(6);
 
 pub struct Host {
@@ -25,9 +23,11 @@ pub fn about(mean: Duration, rng: &mut SimRng) -> Duration {
 }
 
 impl Host {
-    pub fn draw(rng: &mut SimRng) -> Self {
+    /// Hosts withhold the core for about `steal_percent` of the time that it is used.
+    pub fn draw(steal_percent: u64, rng: &mut SimRng) -> Self {
+        let withheld = steal_percent.div_ceil(2)..=steal_percent * 3 / 2;
         let [pace_percent, withheld_percent] =
-            [PACE_PERCENT, WITHHELD_PERCENT].map(|range| rng.number(range) as u32);
+            [PACE_PERCENT, withheld].map(|range| rng.number(range) as u32);
         Self { pace_percent, withheld_percent, until_stall: Duration::ZERO }
     }
 

@@ -8,7 +8,7 @@ use rand::distr::weighted::WeightedIndex;
 use rand_distr::Zipf;
 
 use super::client::Passage;
-use super::stage::{Stage, WARM_UP};
+use super::stage::Stage;
 use crate::sim::rng::SimRng;
 
 /// One payment.
@@ -45,7 +45,7 @@ impl<'a> Load<'a> {
     pub fn next(&mut self, now: Duration, height: Height) -> Option<(usize, Transfer, usize)> {
         let (stage, first) = (self.stage, self.rows.len());
         let offset = Duration::from_secs(first as u64) / stage.scenario.rate;
-        if WARM_UP + offset > now || offset >= stage.scenario.length {
+        if stage.scenario.warm_up() + offset > now || offset >= stage.scenario.length {
             return None;
         }
         let mut account = || self.rng.sample(self.ranks) as usize - 1;
@@ -58,7 +58,7 @@ impl<'a> Load<'a> {
         let payments: Vec<_> = (first..first + stage.scenario.bulk).map(payment).collect();
         let last_valid = height + (stage.genesis.window_blocks - 10);
         let order = Order::bulk(stage.account_ids[sender], last_valid, &payments)?;
-        let row = Row { due: WARM_UP + offset, done: None, passage: None };
+        let row = Row { due: stage.scenario.warm_up() + offset, done: None, passage: None };
         self.rows.resize(first + payments.len(), row);
         let transfer = order.sign(&self.network, &stage.accounts[sender]);
         Some((first, transfer, self.rng.sample(&self.entries)))

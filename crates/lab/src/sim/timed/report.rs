@@ -13,7 +13,7 @@ use super::conductor::Cue;
 use super::cpu::Thread;
 use super::load::Row;
 use super::node::{Diary, Moment, Usage};
-use super::stage::{Stage, WARM_UP};
+use super::stage::Stage;
 
 const WINDOW: Duration = Duration::from_secs(10);
 const STAGES: [&str; 5] =
@@ -89,10 +89,6 @@ fn millis(span: Duration) -> f64 {
     span.as_secs_f64() * 1000.0
 }
 
-fn moment(time: Duration) -> f64 {
-    time.as_secs_f64() - WARM_UP.as_secs_f64()
-}
-
 impl Spread {
     fn of(values: impl IntoIterator<Item = f64>) -> Self {
         let mut values: Vec<_> = values.into_iter().collect();
@@ -110,7 +106,9 @@ impl Prediction {
         let Experience { rows, resent, waves, ended } = experience;
         let wait = |row: &Row| millis(row.done.map_or(ended, |(done, _)| done) - row.due);
         let length = stage.scenario.length;
-        let mut blocks = blocks(diaries);
+        let warm_up = stage.scenario.warm_up();
+        let moment = |time: Duration| time.as_secs_f64() - warm_up.as_secs_f64();
+        let mut blocks = blocks(diaries, moment);
         for row in &rows {
             if let Some(block) = row.done.and_then(|(_, height)| blocks.get_mut(&height)) {
                 block.longest_wait = block.longest_wait.max(wait(row));
@@ -120,7 +118,7 @@ impl Prediction {
         let durable =
             |block: &BlockFigures| block.due_at + block.moments[&Moment::Durable] / 1000.0;
         let commits: Vec<_> = blocks.values().map(durable).collect();
-        let window = |row: &Row| (row.due - WARM_UP).as_secs() / WINDOW.as_secs();
+        let window = |row: &Row| (row.due - warm_up).as_secs() / WINDOW.as_secs();
         let windows = rows.chunk_by(|a, b| window(a) == window(b));
         let windows: Vec<_> = windows.map(|rows| Spread::of(rows.iter().map(wait)).p99).collect();
         let blocks: Vec<_> = blocks.into_values().collect();
@@ -155,7 +153,7 @@ impl Prediction {
 }
 
 /// Every committed block. Its moments are the medians of the validators that saw it decided.
-fn blocks(diaries: &[Diary]) -> BTreeMap<Height, BlockFigures> {
+fn blocks(diaries: &[Diary], moment: impl Fn(Duration) -> f64) -> BTreeMap<Height, BlockFigures> {
     let mut times = BTreeMap::<Height, BTreeMap<Moment, Vec<f64>>>::new();
     let mut chain = BTreeMap::new();
     for diary in diaries {

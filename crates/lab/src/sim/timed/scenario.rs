@@ -57,6 +57,8 @@ pub struct Scenario {
     pub wave_down: Option<Duration>,
     pub faults: Vec<Fault>,
     pub mbit_s: u32,
+    /// The time that a host withholds the core, in percent of the time that it is used.
+    pub steal_percent: u64,
     /// The least committee that relays its votes, if not as in a node.
     pub relays_from: Option<usize>,
     pub traced: Option<usize>,
@@ -156,6 +158,7 @@ impl Scenario {
             },
             faults,
             mbit_s: 1000,
+            steal_percent: 50,
             relays_from: None,
             traced: None,
         })
@@ -166,6 +169,12 @@ impl Scenario {
         let spam = self.faults.iter_mut().filter(|it| matches!(it.trouble, Trouble::Spam(_)));
         spam.for_each(|fault| fault.trouble = Trouble::Spam(garbage));
         self
+    }
+
+    /// The time that the validators get to link up and vote before clients send.
+    pub fn warm_up(&self) -> Duration {
+        Duration::from_secs(8)
+            + Duration::from_millis(15) * self.validators().saturating_sub(50) as u32
     }
 
     pub fn validators(&self) -> usize {

@@ -13,8 +13,6 @@ use super::{Fault, Scenario, Trouble};
 use crate::sim::Seed;
 use crate::sim::rng::SimRng;
 
-/// The time that the validators get to link up and vote before clients send.
-pub const WARM_UP: Duration = Duration::from_secs(8);
 /// The accounts whose snapshots the disks are charged for.
 const CHARGED_ACCOUNTS: usize = 1_000_000;
 /// The accounts that each machine really holds.
@@ -108,12 +106,14 @@ impl<'a> Stage<'a> {
     /// The first height of the epoch that begins nearest to `time`, if no block is late.
     pub fn epoch_start_near(&self, time: Duration) -> Height {
         let epochs = self.genesis.epochs();
-        let blocks = (time + WARM_UP / 2).div_duration_f64(self.block_time()) as u64;
+        let blocks =
+            (time + self.scenario.warm_up() / 2).div_duration_f64(self.block_time()) as u64;
         epochs.start(epochs.of(Height(blocks + epochs.0 / 2)))
     }
 
     fn faults(&self, now: Duration) -> impl Iterator<Item = &Fault> {
-        let is_on = move |fault: &&Fault| now >= WARM_UP && fault.span.contains(&(now - WARM_UP));
+        let since = now.checked_sub(self.scenario.warm_up());
+        let is_on = move |fault: &&Fault| since.is_some_and(|since| fault.span.contains(&since));
         self.scenario.faults.iter().filter(is_on)
     }
 
@@ -128,7 +128,8 @@ impl<'a> Stage<'a> {
             Trouble::Split => fault.hits(from) != fault.hits(to),
             _ => false,
         };
-        let end = self.faults(now).filter(cuts).map(|fault| WARM_UP + fault.span.end).max();
+        let end = self.faults(now).filter(cuts).map(|fault| fault.span.end).max();
+        let end = end.map(|end| self.scenario.warm_up() + end);
         end.filter(|_| from != self.client() && to != self.client())
     }
 

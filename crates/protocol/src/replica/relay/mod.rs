@@ -1,16 +1,19 @@
-//! Carries prepare and commit votes in fewer messages, in a large committee (journal/relay.md).
+//! Carries votes, drafts and proposals in fewer messages, in a large committee (journal/relay.md).
 //!
 //! A message costs more than the vote in it. So validators fall into *columns* by their ids, and the
 //! members of a column send their votes to each other. For each other column, a node asks one member
 //! that is near it to pass the whole column's votes on, many to a message, and asks the rest for none.
+//! A leader's draft and proposal take the same way, so that it need not write to every peer in turn.
 //!
 //! Each node chooses its own [`Sources`], so nobody has to agree on a layout, and a peer that has asked
 //! for nothing gets every vote directly. Votes stay signed, so a relay can cost only time.
 
+mod receive;
 mod sources;
 mod subscribers;
 
-use keyturn_chain::{Ballot, Committee, Statement, ValidatorId};
+use keyturn_chain::{Committee, Round, ValidatorId};
+use keyturn_ledger::Leaders;
 pub use sources::Sources;
 pub use subscribers::Subscribers;
 
@@ -21,18 +24,20 @@ use super::tuning::column_count;
 pub struct Columns {
     count: u32,
     members: usize,
+    are_in_use: bool,
 }
 
 impl Default for Columns {
     fn default() -> Self {
-        Self { count: 1, members: 0 }
+        Self { count: 1, members: 0, are_in_use: false }
     }
 }
 
 impl Columns {
-    pub fn of(committee: &Committee) -> Self {
+    /// They are in use if the committee has at least `least_members`.
+    pub fn of(committee: &Committee, least_members: usize) -> Self {
         let members = committee.members.len();
-        Self { count: column_count(members), members }
+        Self { count: column_count(members), members, are_in_use: members >= least_members }
     }
 
     pub fn column(self, id: ValidatorId) -> u32 {
@@ -42,9 +47,14 @@ impl Columns {
     pub fn is_shared(self, a: ValidatorId, b: ValidatorId) -> bool {
         self.column(a) == self.column(b)
     }
+
+    /// About how many members a column has.
+    fn length(self) -> usize {
+        self.members / self.count as usize
+    }
 }
 
-/// Proposals and skips go to everyone directly. They are rare, and skips come when relays may be dead.
-pub fn is_relayed(statement: &Statement) -> bool {
-    matches!(statement.ballot, Ballot::Prepare(_) | Ballot::Commit(_))
+/// In the later rounds of a height all goes directly, so that progress rests on no relay.
+pub fn is_relayed(round: Round) -> bool {
+    round < Leaders::FAST_ROUNDS
 }

@@ -1,22 +1,45 @@
 //! From whom this node gets each validator's votes, and what it does when they do not come.
+//!
+//! With 30% down a quorum needs nearly every live vote, and a relay that has lost power gives no sign.
+//! So there are two remedies. A relay that is silent while the others bring votes is replaced by a
+//! neighbour, which costs one near message. If the certificate is overdue even so, the node asks the
+//! signers themselves, which costs hundreds of far ones.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::discriminant;
 use std::time::Duration;
 
 use keyturn_chain::{Ballot, Height, Round, Statement, ValidatorId};
 
-use super::Columns;
+use super::{Columns, is_relayed};
 use crate::replica::effects::{Effects, to};
 use crate::replica::health::Health;
 use crate::replica::peers::Peers;
-use crate::replica::tuning::{LEAST_TO_RELAY, SHUN_BLOCKS, max_subscribers, near_relay};
+use crate::replica::rounds::Rounds;
+use crate::replica::tuning::{
+    RELAY_TERM_BLOCKS, SHUN_BLOCKS, SILENT_BLOCKS, STAND_INS, max_subscribers, near_relay,
+};
 use crate::{Consensus, Feed};
 
-/// A height, a round, and whether the vote is a commit.
-type Phase = (Height, Round, bool);
+/// A height, a round, and the step within it.
+type Phase = (Height, Round, u8);
 
 fn phase(statement: &Statement) -> Phase {
-    (statement.height, statement.round, matches!(statement.ballot, Ballot::Commit(_)))
+    let step = match statement.ballot {
+        Ballot::Propose { .. } => 0,
+        Ballot::Prepare(_) => 1,
+        Ballot::Commit(_) | Ballot::Skip => 2,
+    };
+    (statement.height, statement.round, step)
+}
+
+#[derive(Debug)]
+struct Relay {
+    id: ValidatorId,
+    /// The latest phase of which it has brought a vote.
+    brought: Phase,
+    /// Who takes its place if it fails at this height, the last one first.
+    stand_ins: Vec<ValidatorId>,
 }
 
 /// A vote that was asked of its signer, since its relay had not brought it.
@@ -27,27 +50,35 @@ struct Overdue {
     has_come_directly: bool,
 }
 
+/// A statement that a third of the weight has sent, so that every relay should bring some of it.
+#[derive(Debug)]
+struct Expected {
+    statement: Statement,
+    patience: Duration,
+    by: Duration,
+}
+
 #[derive(Debug, Default)]
 pub struct Sources {
-    /// Stands in for [`LEAST_TO_RELAY`].
-    pub least_members: Option<usize>,
     columns: Columns,
     open: Height,
     /// The peers that can relay, each with what it was last asked for.
     asked: BTreeMap<ValidatorId, Feed>,
-    /// Each column's relay, and its last one, whose messages may still be on their way.
-    relays: BTreeMap<u32, ValidatorId>,
-    former: BTreeMap<u32, ValidatorId>,
-    /// Relays that have held back or spoiled a vote, and until when they are passed over.
+    /// Each column's relay.
+    relays: BTreeMap<u32, Relay>,
+    /// Those that were relays at this height or the last, whose messages may still be on their way.
+    former: BTreeSet<ValidatorId>,
+    /// Relays that have fallen silent, or held back or spoiled a vote, and until when they are passed
+    /// over.
     shunned: BTreeMap<ValidatorId, Height>,
-    /// The columns whose relay has just fallen silent, and the last height that they go without one.
-    /// Others among its neighbours may have died with it, and still look alive.
-    unrelayed: BTreeMap<u32, Height>,
     /// The last vote that has come of each signer.
     latest: BTreeMap<ValidatorId, Phase>,
     /// The highest height at which a relay has brought a vote in each signer's name, and that relay.
     relayed: BTreeMap<ValidatorId, (Height, ValidatorId)>,
     overdue: BTreeMap<ValidatorId, Overdue>,
+    expected: Vec<Expected>,
+    /// A round whose proposal a peer has prepared, and when its leader is asked for that.
+    expected_proposal: Option<(Round, Duration)>,
     /// This node's last vote, and when it goes to the signers if that has no certificate.
     awaited: Option<(Statement, Duration)>,
 }
@@ -67,13 +98,25 @@ impl Sources {
         self.drop_relay(peer, fx);
     }
 
-    /// If `peer` is a relay, has its column's members send their own votes until the next height.
+    /// If `peer` is a relay, turns to its next stand-in. With none left, its column's members send
+    /// their own votes until the next height.
     pub fn drop_relay(&mut self, peer: ValidatorId, fx: &mut Effects) {
         let column = self.columns.column(peer);
-        if self.relays.get(&column) == Some(&peer) {
-            self.relays.remove(&column);
-            self.ask_for_plan(|id| id == column, fx);
+        let Some(relay) = self.relays.get_mut(&column).filter(|relay| relay.id == peer) else {
+            return;
+        };
+        self.former.insert(peer);
+        relay.stand_ins.retain(|id| self.asked.contains_key(id));
+        match relay.stand_ins.pop() {
+            Some(id) => (relay.id, relay.brought) = (id, Phase::default()),
+            None => drop(self.relays.remove(&column)),
         }
+        self.ask_for_plan(|id| id == column, fx);
+    }
+
+    fn shun(&mut self, relay: ValidatorId, blocks: u64) {
+        let until = self.shunned.entry(relay).or_default();
+        *until = (self.open + blocks).max(*until);
     }
 
     /// Chooses the relays for a height. With no `voter` it takes all votes directly, since a node
@@ -86,6 +129,7 @@ impl Sources {
         fx: &mut Effects,
     ) {
         (self.open, self.columns, self.awaited) = (open, columns, None);
+        (self.expected, self.expected_proposal) = Default::default();
         // By now an honest relay has passed on whatever it got.
         for (_, vote) in self.overdue.extract_if(.., |_, vote| vote.phase.0.next() < open) {
             if vote.has_come_directly {
@@ -93,22 +137,16 @@ impl Sources {
             }
         }
         self.shunned.retain(|_, until| *until > open);
-        self.unrelayed.retain(|_, last| *last >= open);
-        let voter =
-            voter.filter(|_| columns.members >= self.least_members.unwrap_or(LEAST_TO_RELAY));
-        let mut relays = voter.map(|me| self.choose(me, peers, health)).unwrap_or_default();
-        relays.retain(|column, _| !self.unrelayed.contains_key(column));
-        self.former = std::mem::replace(&mut self.relays, relays);
+        let voter = voter.filter(|_| columns.are_in_use);
+        let relays = voter.map(|me| self.choose(me, peers, health)).unwrap_or_default();
+        let last = std::mem::replace(&mut self.relays, relays);
+        self.former = last.into_values().map(|relay| relay.id).collect();
         self.ask_for_plan(|_| true, fx);
     }
 
-    /// Neighbours take a column's members among them in turn, so that each has as many to serve.
-    fn choose(
-        &self,
-        me: ValidatorId,
-        peers: &Peers,
-        health: &Health,
-    ) -> BTreeMap<u32, ValidatorId> {
+    /// Neighbours take a column's members among them in turn, so that each has as many to serve. Their
+    /// views of each other keep changing, so they deal the relays anew only now and then.
+    fn choose(&self, me: ValidatorId, peers: &Peers, health: &Health) -> BTreeMap<u32, Relay> {
         let reach = near_relay(peers.one_way());
         let near = peers.live(self.open).filter(|(_, round_trip)| *round_trip <= reach);
         let near: BTreeSet<_> = near.map(|(id, _)| id).collect();
@@ -126,9 +164,23 @@ impl Sources {
         let turn = |column: u32| {
             (place + near.len() * column as usize / self.columns.count as usize) % (near.len() + 1)
         };
-        let choice = |(column, fit): (u32, Vec<ValidatorId>)| {
-            let has_room = turn(column) / fit.len() < max_subscribers(self.columns.count) - 2;
-            has_room.then(|| (column, fit[turn(column) % fit.len()]))
+        let choice = |(column, mut fit): (u32, Vec<ValidatorId>)| {
+            let (turn, count) = (turn(column), fit.len());
+            let has_room = turn / count < max_subscribers(self.columns.count) - 2;
+            let last =
+                self.relays.get(&column).filter(|_| !self.open.0.is_multiple_of(RELAY_TERM_BLOCKS));
+            let kept = last.and_then(|last| fit.iter().position(|id| *id == last.id));
+            let id = fit.remove(kept.unwrap_or(turn % count));
+            // One relay's subscribers spread over the rest. Neighbours by id tend to have one
+            // operator and to die together, so each stand-in is far from the last.
+            let stand_in = |step: usize| {
+                let at = (turn / count + step * count / STAND_INS).checked_rem(fit.len())?;
+                Some(fit.remove(at))
+            };
+            let stand_ins = (0..STAND_INS).filter_map(stand_in).collect();
+            let brought = self.relays.get(&column).filter(|it| it.id == id).map(|it| it.brought);
+            let relay = Relay { id, brought: brought.unwrap_or_default(), stand_ins };
+            (has_room || kept.is_some()).then_some((column, relay))
         };
         fit.into_iter().filter_map(choice).collect()
     }
@@ -138,11 +190,11 @@ impl Sources {
             self.asked.iter_mut().filter(|(id, _)| columns(self.columns.column(**id)))
         {
             let feed = match self.relays.get(&self.columns.column(peer)) {
-                Some(relay) if *relay == peer => Feed::Column,
+                Some(relay) if relay.id == peer => Feed::Column(self.open),
                 Some(_) => Feed::Nothing,
                 None => Feed::Own,
             };
-            if std::mem::replace(asked, feed) != feed {
+            if discriminant(&std::mem::replace(asked, feed)) != discriminant(&feed) {
                 fx.send(to(peer), Consensus::Feed(feed));
             }
         }
@@ -150,16 +202,24 @@ impl Sources {
 
     /// Whether `relay` has been asked for the votes of `signer`.
     pub fn accepts(&self, relay: ValidatorId, signer: ValidatorId) -> bool {
-        let column = self.columns.column(signer);
-        [&self.relays, &self.former].iter().any(|relays| relays.get(&column) == Some(&relay))
+        let current = self.relays.get(&self.columns.column(signer));
+        current.is_some_and(|current| current.id == relay)
+            || (self.former.contains(&relay) && self.columns.is_shared(relay, signer))
     }
 
-    /// Notes a prepare or commit vote, which has come through `relay` or from its signer.
+    /// Notes a vote or a proposal, which has come through `relay` or from its signer.
     pub fn saw_vote(&mut self, signer: ValidatorId, vote: &Statement, relay: Option<ValidatorId>) {
+        if !self.columns.are_in_use {
+            return;
+        }
         let is_overdue = self.overdue.get(&signer).is_some_and(|it| it.phase == phase(vote));
         if let Some(relay) = relay {
             let last = self.relayed.entry(signer).or_insert((vote.height, relay));
             *last = (last.0.max(vote.height), relay);
+            let current = self.relays.get_mut(&self.columns.column(signer));
+            if let Some(current) = current.filter(|current| current.id == relay) {
+                current.brought = current.brought.max(phase(vote));
+            }
             if is_overdue {
                 self.overdue.remove(&signer);
             }
@@ -174,35 +234,72 @@ impl Sources {
     pub fn on_forgery(&mut self, signer: ValidatorId, fx: &mut Effects) -> bool {
         let lately = self.relayed.get(&signer).filter(|(height, _)| height.next() >= self.open);
         let Some(&(_, relay)) = lately else { return false };
-        self.shunned.insert(relay, self.open + SHUN_BLOCKS);
-        self.former.retain(|_, former| *former != relay);
+        self.shun(relay, SHUN_BLOCKS);
         self.drop_relay(relay, fx);
+        self.former.remove(&relay);
         true
+    }
+
+    /// A third of the weight has just sent `statement`. Each relay has `patience` to bring some too.
+    pub fn expect(&mut self, statement: Statement, patience: Duration, now: Duration) {
+        if !self.relays.is_empty() && is_relayed(statement.round) {
+            self.expected.push(Expected { statement, patience, by: now + patience });
+        }
+    }
+
+    /// A peer has prepared a proposal of `round` that has not come here.
+    pub fn expect_proposal(&mut self, round: Round, by: Duration) {
+        if !self.relays.is_empty() && self.expected_proposal.is_none_or(|(last, _)| last < round) {
+            self.expected_proposal = Some((round, by));
+        }
     }
 
     /// This node has cast `vote`, and expects its certificate by `deadline`.
     pub fn await_certificate(&mut self, vote: Statement, deadline: Duration) {
-        self.awaited = Some((vote, deadline)).filter(|_| !self.relays.is_empty());
+        let rests_on_relays = !self.relays.is_empty() && is_relayed(vote.round);
+        self.awaited = Some((vote, deadline)).filter(|_| rests_on_relays);
     }
 
-    /// Once a certificate is overdue, asks for each vote that a relay has not brought. With 30% down
-    /// a quorum needs nearly every live vote, and a relay that has lost power gives no sign.
-    pub fn act(&mut self, lacks: impl Fn(&Statement) -> bool, fx: &mut Effects) {
-        self.awaited.take_if(|(vote, _)| !lacks(vote));
-        let Some((vote, _)) = self.awaited.take_if(|(_, deadline)| fx.reached(*deadline)) else {
-            return;
-        };
-        let silent =
-            self.relays.iter().filter(|(_, id)| self.latest.get(id) != Some(&phase(&vote)));
-        self.unrelayed.extend(silent.map(|(column, _)| (*column, self.open.next())));
-        for (&peer, asked) in &mut self.asked {
-            let Some(&relay) = self.relays.get(&self.columns.column(peer)) else { continue };
-            if *asked == Feed::Nothing && self.latest.get(&peer) != Some(&phase(&vote)) {
-                let overdue = Overdue { phase: phase(&vote), relay, has_come_directly: false };
-                self.overdue.entry(peer).or_insert(overdue);
-                *asked = Feed::Own;
-                fx.send(to(peer), Consensus::Feed(Feed::Own));
+    pub fn act(&mut self, rounds: &Rounds, fx: &mut Effects) {
+        self.expected_proposal.take_if(|(round, _)| rounds.has_proposal(*round));
+        if let Some((round, _)) = self.expected_proposal.take_if(|(_, by)| fx.reached(*by)) {
+            self.ask_signer(rounds.leader(round), (self.open, round, 0), fx);
+        }
+        for mut expected in std::mem::take(&mut self.expected) {
+            let statement = expected.statement;
+            let is_live = rounds.lacks_votes(&statement)
+                && (!fx.every(&mut expected.by, expected.patience)
+                    || self.replace_the_silent(&statement, fx));
+            self.expected.extend(is_live.then_some(expected));
+        }
+        self.awaited.take_if(|(vote, _)| !rounds.lacks_votes(vote));
+        if let Some((vote, _)) = self.awaited.take_if(|(_, deadline)| fx.reached(*deadline)) {
+            let lacking = self.asked.keys().filter(|id| self.latest.get(id) != Some(&phase(&vote)));
+            for signer in Vec::from_iter(lacking.copied()) {
+                self.ask_signer(signer, phase(&vote), fx);
             }
+        }
+    }
+
+    /// Returns whether any relay had brought no vote on `statement`.
+    fn replace_the_silent(&mut self, statement: &Statement, fx: &mut Effects) -> bool {
+        let silent = self.relays.values().filter(|relay| relay.brought < phase(statement));
+        let silent: Vec<_> = silent.map(|relay| relay.id).collect();
+        for &relay in &silent {
+            self.shun(relay, SILENT_BLOCKS);
+            self.drop_relay(relay, fx);
+        }
+        !silent.is_empty()
+    }
+
+    /// Asks `signer` for its own votes until the next height, since that of `phase` has not come.
+    fn ask_signer(&mut self, signer: ValidatorId, phase: Phase, fx: &mut Effects) {
+        let Some(relay) = self.relays.get(&self.columns.column(signer)) else { return };
+        if let Some(asked @ Feed::Nothing) = self.asked.get_mut(&signer) {
+            let overdue = Overdue { phase, relay: relay.id, has_come_directly: false };
+            self.overdue.entry(signer).or_insert(overdue);
+            *asked = Feed::Own;
+            fx.send(to(signer), Consensus::Feed(Feed::Own));
         }
     }
 }

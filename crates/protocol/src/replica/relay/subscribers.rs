@@ -1,49 +1,84 @@
-//! What each peer wants from this node, and the votes that wait to be passed on.
+//! What each peer wants from this node, and what it passes on to those that want its column.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyturn_chain::{Height, Statement, ValidatorId, Vote};
+use keyturn_chain::{Ballot, Height, Round, Statement, ValidatorId, Vote};
 
 use super::{Columns, is_relayed};
+use crate::mempool::Limits;
 use crate::replica::effects::{Effects, to};
 use crate::replica::peers::Peers;
-use crate::replica::tuning::{MAX_RELAYED_A_SIGNER, RELAY_WAIT, max_subscribers};
-use crate::{Consensus, Feed};
+use crate::replica::tuning::{BUNDLES_A_PHASE, MAX_RELAYED_A_SIGNER, max_subscribers};
+use crate::{Consensus, Draft, Feed, Proposal};
+
+/// A height, a round, and whether it is the proposal that follows the draft.
+type Step = (Height, Round, bool);
 
 #[derive(Debug, Default)]
 pub struct Subscribers {
+    me: Option<ValidatorId>,
     columns: Columns,
     open: Height,
+    /// How long it gathers votes for one message.
+    wait: Duration,
     /// The peers that want this node's whole column, and those that want nothing.
     of_column: BTreeSet<ValidatorId>,
     of_nothing: BTreeSet<ValidatorId>,
     /// What was last sent again to each peer: a height, and the number of this node's votes there.
     repeated: BTreeMap<ValidatorId, (Height, usize)>,
-    /// What has been taken for passing on, of the heights beside the open one.
-    taken: BTreeMap<ValidatorId, Vec<Statement>>,
+    /// The open height at which each peer last got all that is held.
+    replayed: BTreeMap<ValidatorId, Height>,
+    /// The column's votes of the heights beside the open one, and each member's last two messages
+    /// as a leader. They are for a peer that subscribes late.
+    held: BTreeMap<ValidatorId, Vec<Vote>>,
+    led: BTreeMap<ValidatorId, Vec<(Step, Consensus)>>,
     waiting: Vec<Vote>,
     due: Option<Duration>,
 }
 
 impl Subscribers {
-    pub fn advance(&mut self, open: Height, columns: Columns) {
-        (self.open, self.columns) = (open, columns);
-        self.taken.values_mut().for_each(|taken| taken.retain(|it| it.height.next() >= open));
+    pub fn advance(
+        &mut self,
+        (open, columns): (Height, Columns),
+        me: Option<ValidatorId>,
+        wait: Duration,
+    ) {
+        (self.open, self.columns, self.me, self.wait) = (open, columns, me, wait);
+        self.held
+            .values_mut()
+            .for_each(|held| held.retain(|it| it.statement.height.next() >= open));
+        self.led.values_mut().for_each(|led| led.retain(|((height, ..), _)| *height >= open));
     }
 
-    pub fn set(&mut self, peer: ValidatorId, feed: Feed) {
+    pub fn set(&mut self, peer: ValidatorId, feed: Feed, fx: &mut Effects) {
         self.of_column.remove(&peer);
         self.of_nothing.remove(&peer);
         match feed {
             // One that is turned away finds its votes missing, and asks elsewhere.
-            Feed::Column if self.of_column.len() < max_subscribers(self.columns.count) => {
+            Feed::Column(from) if self.of_column.len() < max_subscribers(self.columns.count) => {
                 self.of_column.insert(peer);
+                self.replay(peer, from, fx);
             }
             Feed::Nothing => drop(self.of_nothing.insert(peer)),
-            Feed::Start | Feed::Own | Feed::Column => {}
+            Feed::Start | Feed::Own | Feed::Column(_) => {}
+        }
+    }
+
+    /// Sends what `peer` has missed of the height `from` and later ones, once a height.
+    fn replay(&mut self, peer: ValidatorId, from: Height, fx: &mut Effects) {
+        if self.replayed.insert(peer, self.open) == Some(self.open) {
+            return;
+        }
+        for (_, message) in self.led.values().flatten().filter(|(step, _)| step.0 >= from) {
+            fx.send(to(peer), message.clone());
+        }
+        let votes = self.held.values().flatten().filter(|vote| vote.statement.height >= from);
+        let votes: Vec<_> = votes.cloned().collect();
+        if !votes.is_empty() {
+            fx.send(to(peer), Consensus::Relayed(Arc::new(votes)));
         }
     }
 
@@ -52,13 +87,19 @@ impl Subscribers {
         self.repeated.insert(peer, (self.open, count)) != Some((self.open, count))
     }
 
+    /// How much later a vote may come through a relay than it would directly.
+    pub fn longest_wait(&self) -> Duration {
+        self.wait * u32::from(self.columns.are_in_use)
+    }
+
     pub fn is_direct(&self, peer: ValidatorId) -> bool {
         !self.of_column.contains(&peer) && !self.of_nothing.contains(&peer)
     }
 
-    /// The peers that get this node's `vote` directly, farthest first, unless that is all of them.
-    pub fn direct(&self, vote: &Statement, peers: &Peers) -> Option<Vec<ValidatorId>> {
-        if !is_relayed(vote) || (self.of_column.is_empty() && self.of_nothing.is_empty()) {
+    /// The peers that get what this node says in `round` directly, farthest first, unless that is
+    /// all of them.
+    pub fn direct(&self, round: Round, peers: &Peers) -> Option<Vec<ValidatorId>> {
+        if !is_relayed(round) || (self.of_column.is_empty() && self.of_nothing.is_empty()) {
             return None;
         }
         let mut direct: Vec<_> = peers.validators().filter(|(id, _)| self.is_direct(*id)).collect();
@@ -66,21 +107,64 @@ impl Subscribers {
         Some(direct.into_iter().map(|(id, _)| id).collect())
     }
 
+    fn carries(&self, sender: ValidatorId, height: Height, round: Round) -> bool {
+        self.columns.are_in_use
+            && is_relayed(round)
+            && self.me.is_some_and(|me| self.columns.is_shared(sender, me))
+            && (self.open.back(1)..=self.open.next()).contains(&height)
+    }
+
     /// Takes a vote that has come from its signer, or from this node's own disk.
-    pub fn offer(&mut self, vote: &Vote, me: ValidatorId, now: Duration) {
-        let Statement { height, .. } = vote.statement;
-        if self.of_column.is_empty()
-            || !is_relayed(&vote.statement)
-            || !self.columns.is_shared(vote.signer, me)
-            || !(self.open.back(1)..=self.open.next()).contains(&height)
-        {
+    pub fn offer_vote(&mut self, vote: &Vote, now: Duration) {
+        let Statement { height, round, ballot } = vote.statement;
+        if matches!(ballot, Ballot::Propose { .. }) || !self.carries(vote.signer, height, round) {
             return;
         }
-        let taken = self.taken.entry(vote.signer).or_default();
-        if taken.len() < MAX_RELAYED_A_SIGNER && !taken.contains(&vote.statement) {
-            taken.push(vote.statement);
+        let held = self.held.entry(vote.signer).or_default();
+        if held.len() < MAX_RELAYED_A_SIGNER && held.iter().all(|it| it.statement != vote.statement)
+        {
+            held.push(vote.clone());
             self.waiting.push(vote.clone());
-            self.due.get_or_insert(now + RELAY_WAIT);
+            let due = self.due.get_or_insert(now + self.wait);
+            if self.waiting.len() * BUNDLES_A_PHASE >= self.columns.length() {
+                *due = now;
+            }
+        }
+    }
+
+    pub fn offer_draft(&mut self, leader: ValidatorId, draft: &Draft, fx: &mut Effects) {
+        if draft.batches.len() <= Limits::BATCHES {
+            let relayed = || Consensus::RelayedDraft(leader, draft.clone());
+            self.pass_on(leader, (draft.height, draft.round, false), relayed, fx);
+        }
+    }
+
+    pub fn offer_proposal(&mut self, proposal: &Proposal, fx: &mut Effects) {
+        let Vote { signer, statement: Statement { height, round, ballot }, .. } = proposal.vote;
+        if matches!(ballot, Ballot::Propose { .. }) {
+            let relayed = || Consensus::RelayedProposal(proposal.clone());
+            self.pass_on(signer, (height, round, true), relayed, fx);
+        }
+    }
+
+    /// Sends a leader's message at once. Its height may not be open here, so anyone counts as a
+    /// leader, but only once a step.
+    fn pass_on(
+        &mut self,
+        leader: ValidatorId,
+        step: Step,
+        relayed: impl FnOnce() -> Consensus,
+        fx: &mut Effects,
+    ) {
+        if !self.carries(leader, step.0, step.1) {
+            return;
+        }
+        let led = self.led.entry(leader).or_default();
+        if step.0 >= self.open && led.last().is_none_or(|(last, _)| *last < step) {
+            let message = relayed();
+            self.of_column.iter().for_each(|&peer| fx.send(to(peer), message.clone()));
+            led.drain(..led.len().saturating_sub(1));
+            led.push((step, message));
         }
     }
 

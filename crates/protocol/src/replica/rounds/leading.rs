@@ -7,9 +7,8 @@ use keyturn_consensus::{Input as CoreInput, Proposal};
 
 use super::Rounds;
 use crate::mempool::short;
-use crate::replica::Context;
-use crate::replica::effects::EVERYONE;
 use crate::replica::tuning::{AFTER_TIMEOUT, LANE_PATIENCE};
+use crate::replica::{Context, effects};
 use crate::{BatchRef, Block, Consensus, Draft, Record, Task};
 
 impl Rounds {
@@ -56,7 +55,11 @@ impl Rounds {
         if round == self.round {
             let (height, late_us) = (self.vote_set.height, cx.pacemaker.late_us(cx.fx.now));
             let batches = batches.iter().map(|named| short(named.hash)).collect();
-            cx.fx.send(EVERYONE, Consensus::Draft(Draft { height, round, batches, late_us }));
+            let draft = Draft { height, round, batches, late_us };
+            for to in effects::each(cx.subscribers.direct(round, &cx.peers)) {
+                cx.fx.send(to, Consensus::Draft(draft.clone()));
+            }
+            cx.subscribers.offer_draft(self.leader(round), &draft, &mut cx.fx);
         }
     }
 

@@ -15,9 +15,8 @@ use keyturn_crypto::Hash;
 use super::Context;
 use super::blocks::Blocks;
 use super::check::Proposed;
-use super::relay::is_relayed;
 use super::vote_batcher::VoteBatcher;
-use crate::replica::tuning::{ROUNDS_AHEAD, lateness, relay_patience};
+use crate::replica::tuning::{ROUNDS_AHEAD, lateness, relay_patience, relay_silence};
 use crate::{Consensus, Event, Record, Tip};
 
 #[derive(Debug, Clone, Copy)]
@@ -155,7 +154,7 @@ impl Rounds {
         }
         if matches!(ballot, Ballot::Prepare(_)) && !is_stored {
             let slack = lateness(cx.pacemaker.block, cx.pacemaker.to_prepared.typical());
-            cx.health.saw_quorum(height, cx.fx.now + slack);
+            cx.health.saw_quorum(height, cx.fx.now + slack + cx.subscribers.longest_wait());
         }
         self.vote_set.certificates.keep(held.clone());
         let input = if is_stored { CoreInput::StoredCertificate } else { CoreInput::Certificate };
@@ -200,9 +199,35 @@ impl Rounds {
         (!self.vote_set.certificates.justify(offered.proposal)).then(|| self.leader(round))
     }
 
-    pub fn awaits_certificate(&self, statement: &Statement) -> bool {
-        self.vote_set.certificates.committed().is_none()
+    pub fn has_proposal(&self, round: Round) -> bool {
+        self.proposals.contains_key(&round)
+    }
+
+    /// Whether the height waits for more votes on `statement` than have come.
+    pub fn lacks_votes(&self, statement: &Statement) -> bool {
+        let is_passed = statement.ballot == Ballot::Skip && statement.round < self.round;
+        !is_passed
+            && self.vote_set.certificates.committed().is_none()
             && self.vote_set.lacks_certificate(statement)
+            && !self.vote_batcher.has_enough(statement, &self.vote_set.committee)
+    }
+
+    /// Takes a vote that is not verified yet.
+    pub fn add_unverified(&mut self, vote: Vote, cx: &mut Context) {
+        let (statement, total) = (vote.statement, self.vote_set.committee.total_weight());
+        let is_few = |it: &VoteBatcher| it.weight_on(&statement).is_under_a_third_of(total);
+        let silence = |cx: &Context| relay_silence(cx.pacemaker.to_prepared.typical());
+        let was_few = is_few(&self.vote_batcher);
+        self.vote_batcher.add(vote, &self.vote_set, cx.fx.now);
+        if was_few && !is_few(&self.vote_batcher) {
+            cx.sources.expect(statement, silence(cx), cx.fx.now);
+        }
+        let is_prepare = matches!(statement.ballot, Ballot::Prepare(_));
+        if is_prepare && statement.round == self.round && !self.has_proposal(self.round) {
+            // A liar can send that vote at any time, and would have everyone fall on the leader.
+            let usual = self.starts + cx.pacemaker.to_proposal.typical();
+            cx.sources.expect_proposal(self.round, usual.max(cx.fx.now) + silence(cx));
+        }
     }
 
     /// Does all that the height allows now. A node that does not vote only follows.
@@ -258,10 +283,12 @@ impl Rounds {
     fn cast(&self, vote: Vote, cx: &mut Context) {
         cx.fx.record(Record::Signed(vote.clone()));
         let (me, ballot) = (vote.signer, vote.statement.ballot);
-        let direct = cx.subscribers.direct(&vote.statement, &cx.peers);
-        if is_relayed(&vote.statement) {
+        let direct = cx.subscribers.direct(vote.statement.round, &cx.peers);
+        if !matches!(ballot, Ballot::Propose { .. }) {
+            // An early skip may be this node's alone, and the round has yet to take its course.
             let patience = relay_patience(cx.pacemaker.to_prepared.typical());
-            cx.sources.await_certificate(vote.statement, cx.fx.now + patience);
+            let from = if ballot == Ballot::Skip { self.starts } else { Duration::ZERO };
+            cx.sources.await_certificate(vote.statement, cx.fx.now.max(from) + patience);
         }
         let mut message = self.message(vote, cx);
         if let (Consensus::Proposal(drafted), Ballot::Propose { prepared: None, .. }) =

@@ -90,7 +90,7 @@ impl<'a> Node<'a> {
             stage,
             me,
             now: Duration::ZERO,
-            host: Host::draw(&mut rng),
+            host: Host::draw(stage.scenario.steal_percent, &mut rng),
             rng,
             wire,
             core: Core::new(),
