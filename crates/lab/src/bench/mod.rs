@@ -1,6 +1,7 @@
 //! Benchmarks.
 
 mod aged;
+mod background;
 mod capacity;
 mod homes;
 mod ledger;

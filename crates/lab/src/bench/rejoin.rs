@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::try_join_all;
 use keyturn::commands::block_on;
 use keyturn::failure::Result;
-use keyturn::load::{Load, Monitor, Plan, Summary};
+use keyturn::load::{Load, Summary};
 use keyturn::localnet::{Init, Localnet, Owned};
 use keyturn::operator::Terms;
 use keyturn::output::{Report, progress};
@@ -20,11 +20,8 @@ use tokio::time::sleep;
 use super::migration::stage::Stage;
 use super::migration::topology::Topology;
 use super::regions::Links;
-use super::{scratch, table};
+use super::{background, scratch, table};
 use crate::probe::{Reading, await_status, peak_rss_mb};
-
-/// Longer than any run, which ends the load itself.
-const LOAD_SECONDS: f64 = 7200.0;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -97,17 +94,11 @@ impl Args {
         block_on(async {
             stage.start(&localnet, &localnet.all())?;
             localnet.wait_until_voting(&localnet.all()).await?;
-            let plan =
-                Plan::Rate { rate: self.rate.into(), seconds: LOAD_SECONDS, seed: self.seed };
+            let plan = background::plan(self.rate, self.seed);
             let load = Load { keep_rows: false, ..Load::new(&localnet.network_file(), plan)? };
-            let running = Monitor::default();
-            let watched = running.clone();
-            // Signalling and starting processes blocks, which the load must not feel.
-            let load = std::thread::spawn(move || block_on(load.run(&watched)));
-            let rejoining = self.rejoin(&stage, &localnet).await;
-            running.stop();
-            let load = load.join().expect("the load does not panic")?.summary;
-            table(&Figures { rejoining: rejoining?, load })
+            let (rejoining, outcome) =
+                background::beside(load, self.rejoin(&stage, &localnet)).await?;
+            table(&Figures { rejoining, load: outcome.summary })
         })
     }
 

@@ -25,7 +25,7 @@ const NAMED_NODES: usize = 4;
 const FILL_PAYMENTS: u64 = 250_000;
 
 #[derive(Debug, clap::Args)]
-pub struct Args {
+pub struct ClientArgs {
     /// The entries of the account that the clients pay from. Each takes 190 bytes on every node
     #[arg(long, value_name = "N", default_value_t = 100_000)]
     entries: u64,
@@ -52,7 +52,7 @@ struct Cost {
     seconds: f64,
 }
 
-impl Args {
+impl ClientArgs {
     pub async fn measure(&self, nodes: &Localnet, checkpoint: Checkpoint) -> Result<Figures> {
         let apis = &nodes.network.apis()[..NAMED_NODES];
         let options = Options { anchors: None, ..Options::default() };

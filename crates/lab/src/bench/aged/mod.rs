@@ -12,7 +12,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use keyturn::commands::block_on;
 use keyturn::failure::{Result, USAGE, failure};
-use keyturn::load::{self, Load, Monitor, Row, Summary, nearest_rank};
+use keyturn::load::{Load, Row, Summary, nearest_rank};
 use keyturn::localnet::{Localnet, Owned};
 use keyturn::network::Network;
 use keyturn::output::{Report, progress};
@@ -25,14 +25,12 @@ use rayon::prelude::*;
 use serde::Serialize;
 use tokio::time::sleep;
 
-use super::{homes, scratch, table};
+use super::{background, homes, scratch, table};
 use crate::history::{self, Continuation, Plan, Shape, Sink, Size};
 use crate::probe::{await_status, peak_rss_mb};
 
 /// The one that restarts, and is wiped. Those before it serve the load and the clients.
 const RETURNING: usize = 4;
-/// Longer than any run, which ends the load itself.
-const LOAD_SECONDS: f64 = 36_000.0;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -59,7 +57,7 @@ pub struct Args {
     #[arg(long, value_name = "DIR")]
     dir: Option<PathBuf>,
     #[command(flatten)]
-    clients: clients::Args,
+    clients: clients::ClientArgs,
 }
 
 /// Seconds count from the start of a node's process.
@@ -107,25 +105,11 @@ impl Args {
         block_on(async {
             nodes.start(&validators)?;
             nodes.wait_until_voting(&validators).await?;
-            let plan = load::Plan::Rate {
-                rate: self.rate.into(),
-                seconds: LOAD_SECONDS,
-                seed: shape.seed,
-            };
+            let plan = background::plan(self.rate, shape.seed);
             let mut load =
                 Load { checkpoint: Some(head), ..Load::new(&nodes.network_file(), plan)? };
             load.nodes.truncate(RETURNING);
-            let monitor = Monitor::default();
-            let watched = monitor.clone();
-            // Signalling and starting processes blocks, which the load must not feel.
-            let running = std::thread::spawn(move || block_on(load.run(&watched)));
-            while monitor.counts().settled == 0 && !running.is_finished() {
-                sleep(Duration::from_millis(50)).await;
-            }
-            let measured = self.measure(&nodes).await;
-            monitor.stop();
-            let outcome = running.join().expect("the load does not panic")?;
-            let (times, spans) = measured?;
+            let ((times, spans), outcome) = background::beside(load, self.measure(&nodes)).await?;
             let [usual_p99_ms, checking_p99_ms] =
                 spans.map(|span| p99_within(&outcome.rows, outcome.summary.started_ms, span));
             let clients = self.clients.measure(&nodes, head).await?;
