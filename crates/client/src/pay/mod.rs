@@ -1,17 +1,19 @@
 //! Paying exactly once, however long ago an earlier attempt was.
 
+mod next;
+mod tally;
+
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use keyturn_api::ErrorCode;
-use keyturn_chain::{AccountId, Action, Height, Order, Outcome, Receipt, Reference, Transfer};
+use keyturn_chain::{AccountId, Action, Height, Order, Receipt, Reference, Transfer};
 use keyturn_crypto::{ProtocolVersion, Signer};
-use tokio::time::Instant;
 
-use crate::sent::{Sent, Wanted};
+pub use self::next::NextPayment;
+use self::tally::Tally;
 use crate::{Answer, Client, Error, Light, Pending, Record, Result, Search};
 
 /// The most payments that wait for receipts at one time.
@@ -52,19 +54,6 @@ pub enum Paid {
     Conflict(Record),
     /// As [`Answer::Refused`].
     Refused(Error),
-}
-
-impl Paid {
-    /// Of a reference's several outcomes, the one that counts most: money that moved must not be
-    /// reported as unpaid.
-    fn weight(&self) -> u8 {
-        match self {
-            Self::Now(record) | Self::Before(record) if record.outcome == Outcome::Settled => 3,
-            Self::Now(_) | Self::Before(_) => 2,
-            Self::Conflict(_) => 1,
-            Self::Refused(_) => 0,
-        }
-    }
 }
 
 impl Light {
@@ -117,7 +106,7 @@ impl Client {
     }
 
     /// As [`Self::pay_all`]. The first attempts are signed at the verified `height`, or at the tip.
-    pub(crate) async fn pay_at(
+    async fn pay_at(
         &self,
         height: Option<Height>,
         payer: &Payer,
@@ -193,100 +182,6 @@ impl Client {
             tally.note(place, paid, &mut on_result);
         }
         Ok(tally.finish())
-    }
-}
-
-/// What is known of each payment.
-struct Tally<'a> {
-    sender: AccountId,
-    payments: Payments<'a>,
-    wanted: Wanted,
-    results: Vec<Option<Paid>>,
-    was_sent: Vec<bool>,
-}
-
-impl<'a> Tally<'a> {
-    fn new(sender: AccountId, payments: Payments<'a>) -> Self {
-        let own = payments.list.iter().map(|payment| payment.reference).zip(0..);
-        let wanted = Wanted::new(own.chain(payments.former.iter().copied()));
-        let count = payments.list.len();
-        Self { sender, payments, wanted, results: vec![None; count], was_sent: vec![false; count] }
-    }
-
-    fn finish(self) -> Vec<Paid> {
-        self.results.into_iter().map(|paid| paid.expect("each has ended")).collect()
-    }
-
-    fn is_open(&self, place: usize) -> bool {
-        self.results[place].is_none()
-    }
-
-    /// Searches through the verified `height`, or through the tip, and returns where it ended.
-    async fn search_through(
-        &mut self,
-        light: &Light,
-        mut height: Option<Height>,
-        on_result: &mut impl FnMut(usize, &Paid),
-    ) -> Result<Height> {
-        let mut since = self.payments.search.map(|search| search.since);
-        // A first reading of a long statement can outlast the window, and is then continued.
-        let longest = light.block_time().mul_f64(light.genesis().window_blocks as f64 / 4.0);
-        let mut last_took = Duration::MAX;
-        loop {
-            let end = match height.take() {
-                Some(height) => height,
-                None => light.end_of_search(since.unwrap_or_default()).await?,
-            };
-            let Some(from) = since.filter(|&from| from <= end) else { return Ok(end) };
-            let started = Instant::now();
-            self.search(light, from, end, on_result).await?;
-            let took = started.elapsed();
-            let is_catching_up = took < last_took / 2;
-            if took < longest || !is_catching_up {
-                return Ok(end);
-            }
-            (since, last_took) = (Some(end.next()), took);
-        }
-    }
-
-    async fn search(
-        &mut self,
-        light: &Light,
-        since: Height,
-        to: Height,
-        on_result: &mut impl FnMut(usize, &Paid),
-    ) -> Result<()> {
-        let search = Search { since, cache: self.payments.search.and_then(|it| it.cache.clone()) };
-        let found = light.search(self.sender, &self.wanted, &search, to).await?;
-        let places = |sent: Sent| self.wanted.places(sent.reference).map(move |at| (at, sent));
-        let mut found: Vec<_> = found.into_iter().flat_map(places).collect();
-        found.sort_by_key(|&(place, _)| place);
-        for outcomes in found.chunk_by(|one, next| one.0 == next.0) {
-            let place = outcomes[0].0;
-            let judged = outcomes.iter().map(|(_, sent)| self.judge(place, sent));
-            self.note(place, judged.rev().max_by_key(Paid::weight).expect("it has one"), on_result);
-        }
-        Ok(())
-    }
-
-    /// Whether a transfer under one of this payment's references is the payment or another.
-    fn judge(&self, place: usize, &Sent { reference, record }: &Sent) -> Paid {
-        let own = self.payments.list[place].order(self.sender, record.id.last_valid());
-        match (Order { reference, ..own }).id() == record.id {
-            true if self.was_sent[place] => Paid::Now(record),
-            true => Paid::Before(record),
-            false => Paid::Conflict(record),
-        }
-    }
-
-    fn note(&mut self, place: usize, paid: Paid, on_result: &mut impl FnMut(usize, &Paid)) {
-        let known = &mut self.results[place];
-        if known.is_none() {
-            on_result(place, &paid);
-        }
-        if known.as_ref().is_none_or(|known| known.weight() < paid.weight()) {
-            *known = Some(paid);
-        }
     }
 }
 
