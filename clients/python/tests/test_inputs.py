@@ -22,6 +22,7 @@ from keyturn import (
     Wallet,
     make_reference,
 )
+from keyturn.grants import read_grants
 
 GENESIS = Path(__file__).parents[3] / "golden/chains/written/genesis.json"
 
@@ -103,3 +104,10 @@ def test_every_spelling_of_a_uuid_is_its_bytes():
     for spelling in (uuid, str(uuid), str(uuid).upper(), uuid.hex, f"{{{uuid}}}", uuid.urn.upper()):
         assert make_reference(spelling) == uuid.bytes
     assert make_reference(f"INV-{uuid}") == sha256(f"INV-{uuid}".encode()).digest()[:16]
+
+
+def test_a_list_of_grants_may_have_what_the_command_line_passes_over(tmp_path):
+    row = f"{'7a' * 32};{'03' * 32};{'E4' * 32}"
+    (plain := tmp_path / "plain.csv").write_text(f"holder;old_keys;new_keys\n{row}")
+    (saved := tmp_path / "saved.csv").write_text(f"March\r\n\r\nHolder;Old keys;New keys\r\n{row}")
+    assert read_grants(saved) == read_grants(plain) != []

@@ -26,5 +26,6 @@ pub fn seconds(text: &str) -> Result<Duration, &'static str> {
     const YEAR_SECONDS: f64 = 365.0 * 86_400.0;
     let number = text.strip_suffix('s').unwrap_or(text).parse::<f64>().ok();
     let number = number.filter(|&number| number > 0.0 && number <= YEAR_SECONDS);
-    number.map(Duration::from_secs_f64).ok_or("expected seconds: above 0, and a year at most")
+    let time = number.map(Duration::from_secs_f64).filter(|time| !time.is_zero());
+    time.ok_or("expected seconds: above 0, and a year at most")
 }

@@ -1,6 +1,7 @@
 """The list of new keys that a proposal has granted, of which the chain holds only the root."""
 
 import csv
+import re
 from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
@@ -43,11 +44,12 @@ def read_grants(file: str | Path) -> list[Grant]:
             [cell.strip().lower() for cell in row] for row in csv.reader(lines, delimiter=delimiter)
         )
         numbered = [(number, row) for number, row in enumerate(rows, 1) if any(row)]
-        if numbered and set(_COLUMNS) <= set(header := numbered[0][1]):
-            return [
-                _grant(file, n, dict(zip(header, row, strict=False))) for n, row in numbered[1:]
-            ]
-    raise Invalid(f"the first row of {file} does not name the columns {', '.join(_COLUMNS)}")
+        for place, (_, row) in enumerate(numbered):
+            header = [re.sub("[ -]", "_", cell) for cell in row]
+            if set(_COLUMNS) <= set(header):
+                data = numbered[place + 1 :]
+                return [_grant(file, n, dict(zip(header, row, strict=False))) for n, row in data]
+    raise Invalid(f"no row of {file} names the columns {', '.join(_COLUMNS)}")
 
 
 def claim(grants: Iterable[Grant], account: bytes, keys: Keys) -> Claim:

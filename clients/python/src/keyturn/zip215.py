@@ -6,6 +6,7 @@ every encoding of a curve point and returns the canonical one. Three doublings b
 the prime-order subgroup, where its multiplication works too. All inputs here are public.
 """
 
+from functools import lru_cache
 from hashlib import sha512
 
 from nacl import bindings as sodium
@@ -14,6 +15,8 @@ from nacl.exceptions import CryptoError
 ORDER = 2**252 + 27742317777372353535851937790883648493
 IDENTITY = (1).to_bytes(32, "little")
 _BASE = sodium.crypto_scalarmult_ed25519_base_noclamp((1).to_bytes(32, "little"))
+# Each committee has nearly all the keys of the one before.
+_KEPT_KEYS = 2048
 
 
 def verify(key: bytes, message: bytes, signature: bytes) -> bool:
@@ -28,6 +31,7 @@ def verify(key: bytes, message: bytes, signature: bytes) -> bool:
     return _multiply(8 * s, _BASE) == sodium.crypto_core_ed25519_add(eight_r, _multiply(k, eight_a))
 
 
+@lru_cache(_KEPT_KEYS)
 def is_acceptable(key: bytes) -> bool:
     """Whether 32 bytes are the canonical encoding of a point that is not of small order."""
     if _times_eight(key) in (None, IDENTITY):

@@ -38,7 +38,7 @@ pub struct Args {
     #[arg(long, value_name = "INDEX", value_delimiter = ',')]
     entries: Option<Vec<usize>>,
     /// Give up a row that has heard nothing but "busy" for this long [default: never]
-    #[arg(long, value_name = "SECONDS", value_parser = pause)]
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     give_up: Option<Duration>,
     /// Fixes the accounts, amounts and entry nodes [default: a random one]
     #[arg(long, requires = "rate")]
@@ -67,13 +67,6 @@ pub struct Args {
 fn rate(text: &str) -> Result<f64, &'static str> {
     let rate = text.parse().ok().filter(|rate: &f64| rate.is_finite() && *rate > 0.0);
     rate.ok_or("expected a number above 0")
-}
-
-fn pause(text: &str) -> Result<Duration, &'static str> {
-    seconds(text)
-        .ok()
-        .filter(|pause| !pause.is_zero())
-        .ok_or("expected a number of seconds above 0")
 }
 
 impl Args {

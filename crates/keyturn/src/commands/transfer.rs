@@ -113,7 +113,7 @@ pub fn explain_pruned(error: keyturn_client::Error) -> anyhow::Error {
     if error.api_code() != Some(keyturn_api::ErrorCode::Pruned) {
         return error.into();
     }
-    let advice =
-        "cannot search the statement; give a later --since, or name a node that keeps all bodies";
+    let advice = "cannot search the statement; name a node that keeps all bodies, or give a --since \
+                  that is after entries which these nodes still hold";
     anyhow::Error::from(error).context(advice)
 }
