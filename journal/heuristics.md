@@ -37,7 +37,6 @@ newcomer's due time; and following late leaders.
 | Heuristic | What was tried |
 |---|---|
 | Taking the due time from an unverified proposal while catching up | Waves on 10 validators: a p99 of 808 ms with it, and 806 without |
-| Small slices for a lane that has sent forgeries | One of four sends garbage: 32.3 ms in the executor with it, and 34.6 without. The [throttle](garbage.md) came later |
 | Saying "busy" while trailing large blocks | Its gain was measured on 150 machines at 30,000 transfers a second ([late blocks](late-blocks.md)), which is too dear for a test. Admission's side of it has one |
 
 ## Wrong guess

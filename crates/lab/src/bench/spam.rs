@@ -129,7 +129,7 @@ impl Args {
             last_valid: Height(genesis.window_blocks),
         };
         let limits = Limits::new(genesis.max_block_bytes, committee);
-        Ok(spammer.flood(self.garbage, limits, &mut SimRng::new(crate::sim::Seed(1))))
+        Ok(spammer.flood(self.garbage, limits, usize::MAX, &mut SimRng::new(crate::sim::Seed(1))))
     }
 }
 

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use keyturn_chain::{Format, ValidatorId, decode};
 use keyturn_crypto::Hash;
-use keyturn_protocol::{Cargo, Consensus, Message};
+use keyturn_protocol::{Cargo, Consensus, Message, Want};
 
 use super::board::Condition;
 use super::directory::Announcement;
@@ -99,6 +99,8 @@ pub struct Encoded {
     pub(super) precedence: Precedence,
     /// A link of an earlier dialect goes without it.
     pub(super) dialect: Dialect,
+    /// Whether its answer may be long.
+    pub(super) is_request: bool,
 }
 
 impl Encoded {
@@ -111,12 +113,14 @@ impl Encoded {
             }
             _ => Precedence::InTurn,
         };
-        let is_old = message.is_understood_by_release_1();
-        Self::with(message, precedence).needing(if is_old {
-            Dialect::First
-        } else {
-            Dialect::Second
-        })
+        let dialect =
+            if message.is_understood_by_release_1() { Dialect::First } else { Dialect::Second };
+        let is_request = matches!(
+            message,
+            Message::Request(_)
+                | Message::Consensus(Consensus::Want(Want::Block(..) | Want::Batches(_)))
+        );
+        Self { is_request, ..Self::with(message, precedence) }.needing(dialect)
     }
 
     /// Sends `value` in a message's place, whether or not it is one.
@@ -131,7 +135,7 @@ impl Encoded {
     pub(super) fn with(value: &impl BorshSerialize, precedence: Precedence) -> Self {
         let mut bytes = Vec::with_capacity(borsh::object_length(value).expect("it has a length"));
         value.serialize(&mut bytes).expect("a vector takes every write");
-        Self { bytes: bytes.into(), precedence, dialect: Dialect::First }
+        Self { bytes: bytes.into(), precedence, dialect: Dialect::First, is_request: false }
     }
 
     /// Keeps the message from links that do not understand `dialect`.

@@ -20,6 +20,7 @@ use super::limits::{Allowance, HANDSHAKE_TICKS, RETELL_TICKS, TICKS_A_SECOND};
 use super::loading::Loaders;
 use super::process::{Dialect, Instance};
 use super::pulse::Pulse;
+use super::ration::Ration;
 use super::tls::Tls;
 
 /// Round trips count as alike in steps of this.
@@ -37,6 +38,7 @@ pub struct Link {
     pub allowance: Allowance,
     /// The bytes that may be read before the next tick.
     pub credit: isize,
+    pub ration: Ration,
     pub age_ticks: u32,
     /// Whether it carries what is sent to its peer.
     pub is_routed: bool,
@@ -97,6 +99,7 @@ impl Link {
             dialed,
             allowance: Allowance::STRANGER,
             credit: Allowance::STRANGER.bytes_a_second as isize,
+            ration: Ration::default(),
             age_ticks: 0,
             is_routed: false,
             first_write: None,
@@ -125,7 +128,7 @@ impl Link {
     }
 
     pub fn can_read(&self) -> bool {
-        self.channel.readable && self.credit > 0
+        self.channel.readable && self.credit > 0 && self.ration.has_room()
     }
 
     pub fn allow(&mut self, allowance: Allowance) {

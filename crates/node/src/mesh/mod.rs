@@ -17,6 +17,7 @@ mod loading;
 mod outbox;
 mod process;
 mod pulse;
+mod ration;
 mod resolver;
 mod routes;
 mod sending;
@@ -104,6 +105,8 @@ pub struct Mesh {
     linked: Linked,
     /// The validators that are read slowly, each with the ticks for which that lasts.
     throttled: BTreeMap<ValidatorId, u32>,
+    /// The bytes a second that each link is read for unasked, if that is limited.
+    ration: Option<usize>,
     to_read: BTreeSet<LinkId>,
     /// Links that a vote waits for, and then those that anything does.
     to_vote: VecDeque<LinkId>,
@@ -159,6 +162,7 @@ impl Mesh {
             routes: BTreeMap::new(),
             linked: Linked::default(),
             throttled: BTreeMap::new(),
+            ration: None,
             to_read: BTreeSet::new(),
             to_vote: VecDeque::new(),
             to_write: VecDeque::new(),

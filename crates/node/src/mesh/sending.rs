@@ -42,6 +42,10 @@ impl Mesh {
             {
                 continue;
             }
+            if message.is_request {
+                link.ration.note_request();
+                self.to_read.extend(link.can_read().then_some(*id));
+            }
             if is_vote || !link.channel.can_write() {
                 turns.push((link.place_in_broadcast(), *id));
             }

@@ -29,6 +29,7 @@ impl Mesh {
         let read = link.channel.read(&mut self.scratch, &mut incoming);
         let bytes = *read.as_ref().unwrap_or(&0);
         link.credit -= (bytes + incoming.len() * MESSAGE_COST_BYTES) as isize;
+        link.ration.spend(bytes);
         self.counters.received_bytes.fetch_add(bytes as u64, Relaxed);
         match &mut link.session {
             Some(session) if bytes > 0 => session.pulse.heard(),

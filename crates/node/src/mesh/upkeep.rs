@@ -44,6 +44,7 @@ impl Mesh {
             if !self.is_loading {
                 link.tell_loaded();
             }
+            link.ration.tick(self.ration);
             failed.extend(link.tick(&self.credentials).err().map(|fault| (id, fault)));
             link.tell(condition, address);
             has_changed |= link.peer() != peer;

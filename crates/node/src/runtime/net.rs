@@ -124,6 +124,7 @@ impl Net {
 
     fn publish(&mut self) {
         self.collects_at.store(self.replica.collects_at().as_micros() as u64, Relaxed);
+        self.mesh.set_ration(self.replica.ration());
         let status = self.replica.status();
         if status.caught_up {
             self.workers.begin_upkeep();

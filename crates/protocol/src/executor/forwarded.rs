@@ -26,7 +26,8 @@ pub(super) struct Forwarded {
     /// What may be fit at the next height, since its sender may be a block ahead.
     early: Vec<Parcel>,
     early_bytes: usize,
-    spent: BTreeMap<Peer, Spent>,
+    /// Second tries count apart, so that they take nothing from what their peer sends now.
+    spent: BTreeMap<(Peer, bool), Spent>,
     /// A guest can forward openings, and so would get round the ration of admission.
     openings: OpeningRation,
 }
@@ -107,7 +108,7 @@ impl Forwarded {
             && let Some(mut parcel) = self.waiting.pop_front()
         {
             let (from, rest) = (parcel.from, &mut parcel.rest);
-            let spent = self.spent.entry(from).or_default();
+            let spent = self.spent.entry((from, parcel.is_last_try)).or_default();
             let was_suspect = spent.suspicion(from, key_changes).is_some();
             let mut early = Vec::new();
             if spent.controls >= PEER_WASTE {

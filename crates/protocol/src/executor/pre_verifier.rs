@@ -28,11 +28,10 @@ const MAX_BATCHES: usize = 16_384;
 const BATCH_LIFE_BLOCKS: u64 = 4;
 /// How long a task may have to wait behind a slice. After a large block it is twice this.
 const SLICE: Duration = Duration::from_millis(8);
-/// One bad signature makes a whole slice be checked twice, so a batch with many gets small slices of
-/// its own. So do all batches of a lane that has lately forged as many.
+/// One bad signature makes its whole slice be checked twice and one at a time, so a batch with many
+/// gets small slices of its own.
 pub(super) const MANY_FORGERIES: usize = 16;
 const FORGER_SLICE: Duration = Duration::from_micros(500);
-const FORGER_BLOCKS: u64 = 256;
 
 pub(super) struct PreVerifier {
     max_block_bytes: u32,
@@ -40,8 +39,6 @@ pub(super) struct PreVerifier {
     held: BTreeMap<Hash, Inspection>,
     /// The held batches that are to be verified further when nothing else is wanted.
     pending: BTreeSet<Hash>,
-    /// The height until which each lane counts as a forger.
-    forgers: BTreeMap<ValidatorId, Height>,
     pub key_changes: KeyChanges,
     /// The cost of the last block's transfers.
     last_block: Duration,
@@ -63,7 +60,6 @@ impl PreVerifier {
             bytes: 0,
             held: BTreeMap::new(),
             pending: BTreeSet::new(),
-            forgers: BTreeMap::new(),
             key_changes: KeyChanges::new(genesis),
             last_block: Duration::ZERO,
         }
@@ -196,20 +192,14 @@ impl PreVerifier {
             .map(|(_, held)| held)
             .collect();
         batches.sort_by_key(|held| held.verdicts.cost_left());
-        let (mut apart, mut together): (Vec<_>, Vec<_>) = batches.into_iter().partition(|held| {
-            held.verdicts.badly_signed().len() >= MANY_FORGERIES
-                || self.forgers.contains_key(&held.batch().lane())
-        });
+        let (mut apart, mut together): (Vec<_>, Vec<_>) = batches
+            .into_iter()
+            .partition(|held| held.verdicts.badly_signed().len() >= MANY_FORGERIES);
         // A signature costs a third less among thousands than among hundreds.
         let slice = (self.last_block / 4).clamp(SLICE, 2 * SLICE);
         state.pre_verify_next(together.iter_mut().map(|held| &mut held.verdicts), slice);
         state.pre_verify_next(apart.iter_mut().map(|held| &mut held.verdicts), FORGER_SLICE);
-        for held in together.into_iter().chain(apart) {
-            held.excuse(&self.key_changes);
-            if held.is_from_lane && held.forged().len() >= MANY_FORGERIES {
-                self.forgers.insert(held.batch().lane(), state.height() + FORGER_BLOCKS);
-            }
-        }
+        together.into_iter().chain(apart).for_each(|held| held.excuse(&self.key_changes));
         wanted.retain(|hash| !self.held[hash].is_finished());
         wanted
     }
@@ -225,9 +215,6 @@ impl PreVerifier {
         for (hash, held) in &mut self.held {
             // Its lane was ahead of this node, and had the new keys.
             let is_explained = held.forged().iter().any(|it| self.key_changes.includes(it));
-            if is_explained {
-                self.forgers.remove(&held.batch().lane());
-            }
             // What has proved wasteful stays so. For the rest, the new state may give other verdicts.
             if is_explained || held.waste() <= BLOCK_WASTE {
                 held.reopen();
@@ -235,6 +222,5 @@ impl PreVerifier {
             }
         }
         self.bytes = self.held.values().map(|held| u64::from(held.batch().bytes())).sum();
-        self.forgers.retain(|_, until| *until > height);
     }
 }

@@ -86,3 +86,40 @@ impl Loans {
         self.0.retain(|loan| loan.due + REOFFER_BLOCKS + 1 >= open);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use keyturn_chain::{AccountId, Amount, Order, Reference};
+    use keyturn_crypto::{Keys, Signatures};
+    use keyturn_ledger::Bundle;
+
+    use super::*;
+
+    const HELPER: ValidatorId = ValidatorId(1);
+
+    fn lent(action: Action) -> (Loans, Vec<Transfer>) {
+        let (sender, reference) = (AccountId([1; 32]), Reference([2; 16]));
+        let order = Order { sender, reference, last_valid: Height(9), action };
+        let (mut loans, transfers) =
+            (Loans::default(), vec![Transfer { order, signatures: Signatures::default() }]);
+        loans.add(HELPER, Duration::ZERO, Height(1), transfers.clone());
+        loans.saw_batch(HELPER);
+        (loans, transfers)
+    }
+
+    #[test]
+    fn a_helper_is_not_blamed_for_what_a_full_block_dropped() {
+        let (mut loans, lost) =
+            lent(Action::Pay { receiver: AccountId([3; 32]), amount: Amount(1) });
+        assert_eq!(loans.defaulters(&lost), [HELPER].into());
+        let bundle = Bundle { controls: Vec::new(), transfers: lost.clone() };
+        loans.saw_committed(&[Arc::new(Batch::new(HELPER, Height(1), bundle))]);
+        assert_eq!(loans.defaulters(&lost), [].into());
+    }
+
+    #[test]
+    fn a_helper_is_not_blamed_for_an_opening() {
+        let (loans, lost) = lent(Action::Open { keys: Keys::default(), amount: Amount(1) });
+        assert_eq!(loans.defaulters(&lost), [].into());
+    }
+}

@@ -9,6 +9,7 @@ mod own_lane;
 mod plan;
 mod pre_verifying;
 mod queue;
+mod ration;
 
 use keyturn_chain::control::Control;
 use keyturn_chain::{Committee, Transfer};
@@ -20,6 +21,7 @@ pub use loans::Loans;
 pub use own_lane::OwnLane;
 pub use plan::{Flush, LEAST_CARRIERS, Load, plan};
 pub use pre_verifying::PreVerifying;
+pub use ration::ration;
 
 /// The size limits of one height, all derived from genesis and the committee.
 #[derive(Debug, Clone, Copy, Default)]

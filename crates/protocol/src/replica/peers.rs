@@ -7,6 +7,7 @@ use keyturn_chain::{Height, ValidatorId};
 
 use super::effects::Effects;
 use super::tuning::{ANSWER_GAP, MAX_CHECKS, MAX_ROUND_TRIP, NEAR_BLOCKS};
+use crate::mempool::ration;
 use crate::{Peer, Task};
 
 #[derive(Debug, Default)]
@@ -38,6 +39,15 @@ pub struct Peers {
     highest_claim: Height,
     /// When the open height was opened.
     pub opened: Duration,
+}
+
+impl super::Replica {
+    /// The bytes a second that the shell should read from a peer of which this node has asked
+    /// nothing. One that does not vote may be far behind, and cannot tell what lanes need.
+    pub fn ration(&self) -> Option<usize> {
+        let (last_block, block_time) = (self.cx.batch_store.last_block, self.cx.pacemaker.block);
+        (self.was_voting && !self.is_far_behind()).then(|| ration(last_block.bytes, block_time))
+    }
 }
 
 impl Peers {

@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use keyturn_chain::control::{Author, Change, Control, Proposal, Request};
 use keyturn_chain::{
     AccountId, Action, Amount, Ballot, Certificate, Founder, Genesis, Height, Order, Reference,
-    Round, Statement, Transfer, ValidatorId, Verified, Vote, Weight,
+    Rekeying, Round, Statement, Transfer, ValidatorId, Verified, Vote, Weight,
 };
 use keyturn_crypto::{Hash, Keyring, ProtocolVersion, Scheme, SecretKey, Signer, Suite};
 use keyturn_ledger::{Batch, Bundle, Reporter, State, allocation};
@@ -96,6 +96,15 @@ impl Network {
             action: Action::Pay { receiver, amount: Amount(1) },
         };
         order.sign(&self.genesis.hash(), &account(sender))
+    }
+
+    /// Gives the sender of `transfer` the keys of `signer`.
+    pub fn rekey(&self, transfer: &Transfer, signer: &Signer) -> Transfer {
+        let Order { sender: account, reference, .. } = transfer.order;
+        let (network, keys) = (self.genesis.hash(), signer.keys());
+        let proof = signer.sign(&network, &Rekeying { account, reference, keys: &keys });
+        let order = Order { action: Action::Rekey { keys, proof }, ..transfer.order.clone() };
+        order.sign(&network, &self::account(u128::from_le_bytes(reference.0) as u32))
     }
 
     pub fn batch(&mut self, controls: Vec<Control>, transfers: usize) -> Arc<Batch> {

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use keyturn_chain::control::{Author, Request};
-use keyturn_chain::{Height, Round, ValidatorId, decode};
-use keyturn_crypto::Suite;
+use keyturn_chain::{Height, Order, Reference, Round, Transfer, ValidatorId, decode};
+use keyturn_crypto::{Scheme, Signer, Suite};
 use keyturn_ledger::{Batch, Bundle};
 use keyturn_protocol::executor::Input;
-use keyturn_protocol::{BatchRef, Block, Done, Task, Verdict};
+use keyturn_protocol::{BatchRef, Block, Done, Peer, Task, Verdict};
 
-use crate::network::Network;
+use crate::network::{Network, secret, settings};
+use crate::node::Node;
 
 const LIAR: ValidatorId = ValidatorId(3);
 const OPEN: Height = Height(1);
@@ -106,4 +107,148 @@ fn a_leader_that_runs_out_of_time_names_the_small_batches_and_leaves_the_backlog
     network.node.now += std::time::Duration::from_millis(100);
     let dones = network.node.handle(Vec::new()).unwrap();
     assert!(matches!(dones.last(), Some(Done::Built(block)) if block.batches == small));
+}
+
+fn of_lane(lane: ValidatorId, height: Height, transfers: Vec<Transfer>) -> Arc<Batch> {
+    Arc::new(Batch::new(lane, height, Bundle { controls: Vec::new(), transfers }))
+}
+
+/// Does `task` and all the verifying that follows from it.
+fn work_off(node: &mut Node, task: Task) -> Vec<Done> {
+    let mut dones = node.perform(task);
+    // More slices than the longest of these batches takes.
+    (0..200).for_each(|_| dones.extend(node.handle(Vec::new()).unwrap()));
+    dones
+}
+
+fn accuses(dones: &[Done]) -> bool {
+    dones.iter().any(|done| matches!(done, Done::Forgeries(..) | Done::ControlFlood(_)))
+}
+
+fn carried(dones: Vec<Done>) -> Vec<Transfer> {
+    let each = dones.into_iter().filter_map(|done| match done {
+        Done::Carry(bundle) => Some(bundle.transfers),
+        _ => None,
+    });
+    each.flatten().collect()
+}
+
+fn forward(transfers: &[Transfer]) -> Task {
+    let bundle = Bundle { controls: Vec::new(), transfers: transfers.to_vec() };
+    Task::CheckForwarded(Peer::Validator(LIAR), bundle)
+}
+
+/// One account's change of keys, and a thousand payments each by its old and its new keys.
+struct Rekey {
+    batch: Arc<Batch>,
+    before: Vec<Transfer>,
+    after: Vec<Transfer>,
+}
+
+impl Rekey {
+    fn new(network: &mut Network) -> Self {
+        let (first, signer) = (network.transfer(), Signer::from(secret(Scheme::ED25519, "new", 0)));
+        let all = std::iter::repeat_with(|| network.transfer());
+        let before: Vec<_> =
+            all.filter(|it| it.order.sender == first.order.sender).take(1000).collect();
+        let anew = |it: &Transfer| it.order.clone().sign(&network.genesis.hash(), &signer);
+        let after = before.iter().map(anew).collect();
+        let batch = of_lane(ValidatorId(0), OPEN, vec![network.rekey(&first, &signer)]);
+        Self { batch, before, after }
+    }
+
+    fn commit(&self, network: &mut Network) -> Vec<Done> {
+        let commit = network.decide(self.batch.clone());
+        work_off(&mut network.node, commit)
+    }
+}
+
+#[test]
+fn what_a_rekey_has_overtaken_is_no_forgery_and_keeps_nothing_out_of_a_block() {
+    let mut network = Network::new();
+    let rekey = Rekey::new(&mut network);
+    rekey.commit(&mut network);
+    let mixed = [rekey.before, vec![network.transfer()]].concat();
+    let mixed_batch = [of_lane(LIAR, OPEN, mixed.clone())];
+
+    assert!(!accuses(&work_off(&mut network.node, Task::PreVerify(mixed_batch[0].clone()))));
+    assert_eq!(network.build(&mixed_batch).batches, BatchRef::list(&mixed_batch));
+    let dones = work_off(&mut network.node, forward(&mixed));
+    assert!(!accuses(&dones));
+    assert_eq!(carried(dones), mixed[1000..]);
+}
+
+#[test]
+fn what_came_a_block_before_its_keys_is_carried_and_named_once_they_are_here() {
+    let mut network = Network::new();
+    let rekey = Rekey::new(&mut network);
+    let early = [of_lane(LIAR, OPEN, rekey.after.clone())];
+    work_off(&mut network.node, Task::PreVerify(early[0].clone()));
+    assert_eq!(carried(work_off(&mut network.node, forward(&rekey.after))), []);
+
+    assert_eq!(carried(rekey.commit(&mut network)).len(), rekey.after.len());
+    assert_eq!(network.build(&early).batches, BatchRef::list(&early));
+}
+
+#[test]
+fn bad_signatures_are_verified_a_few_at_a_time_so_that_no_task_waits_long_behind_them() {
+    let steps = |is_overtaken: bool| {
+        let mut network = Network::new();
+        let rekey = Rekey::new(&mut network);
+        is_overtaken.then(|| rekey.commit(&mut network));
+        let batch = of_lane(LIAR, OPEN, [&rekey.before[..]; 3].map(<[_]>::to_vec).concat());
+        network.node.tell(Task::PreVerify(batch));
+        std::iter::from_fn(|| network.node.step().unwrap().then_some(())).count()
+    };
+    assert!(steps(true) > 5 * steps(false));
+}
+
+#[test]
+fn a_node_accuses_nobody_until_it_has_seen_a_window_of_blocks() {
+    for (height, is_sure) in [(12, false), (13, true)] {
+        let mut network = Network::new();
+        network.grow_to(3);
+        network.node = Node::start(&network.genesis, network.node.disk.backup(), settings());
+        network.grow_to(height);
+        let forged = forged_transfers(&mut network, 20).transfers.clone();
+        let batch = of_lane(LIAR, Height(height), forged.clone());
+        for task in [Task::PreVerify(batch), forward(&forged)] {
+            assert_eq!(accuses(&work_off(&mut network.node, task)), is_sure, "at {height}");
+        }
+    }
+}
+
+#[test]
+fn copies_of_one_control_message_prove_nothing_against_a_lane() {
+    let mut network = Network::new();
+    let copies = forged_controls(&network, 1000);
+    assert!(!accuses(&work_off(&mut network.node, Task::PreVerify(copies))));
+}
+
+#[test]
+fn forgeries_that_a_leader_makes_up_for_a_lane_cost_that_lane_nothing() {
+    let mut network = Network::new();
+    let made_up = forged_transfers(&mut network, 2000);
+    let task = proposal(&mut network, &[made_up], false);
+    assert!(!accuses(&work_off(&mut network.node, task)));
+
+    let own = [of_lane(LIAR, OPEN, vec![network.transfer()])];
+    assert_eq!(network.build(&own).batches, BatchRef::list(&own));
+}
+
+#[test]
+fn a_lane_gets_little_more_into_a_block_than_is_of_use() {
+    let mut network = Network::new();
+    let valid = network.transfer();
+    let expired = |count: u128| {
+        let order = |number: u128| Order {
+            reference: Reference(number.to_be_bytes()),
+            last_valid: Height::GENESIS,
+            ..valid.order.clone()
+        };
+        let each = (0..count).map(|number| Transfer { order: order(number), ..valid.clone() });
+        of_lane(LIAR, OPEN, each.collect())
+    };
+    let candidates = [expired(8000), expired(8001)];
+    assert_eq!(network.build(&candidates).batches, BatchRef::list(&candidates[..1]));
 }

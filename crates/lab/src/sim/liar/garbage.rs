@@ -72,7 +72,7 @@ impl Garbage {
     pub fn sneaking_bytes(self) -> usize {
         match self {
             Self::ForgedTransfers => 80_000,
-            Self::ExpiredTransfers => 1_000_000,
+            Self::ExpiredTransfers => 1_500_000,
             Self::ForgedControls | Self::IdleControls => 400_000,
         }
     }
@@ -86,13 +86,22 @@ pub fn draft_of(batch: &Batch, round: Round, times: usize) -> Consensus {
 }
 
 impl Spammer<'_> {
-    pub fn flood(&self, garbage: Garbage, limits: Limits, rng: &mut SimRng) -> Flood {
+    /// It has `most_bytes` in all, unless peers take no more.
+    pub fn flood(
+        &self,
+        garbage: Garbage,
+        limits: Limits,
+        most_bytes: usize,
+        rng: &mut SimRng,
+    ) -> Flood {
         let mut bundle = |bytes| self.bundle(garbage, bytes, rng);
+        let sneaking_bytes = garbage.sneaking_bytes().min(limits.share).min(most_bytes);
+        let share = limits.share.min((most_bytes - sneaking_bytes) / 3);
         Flood {
             lane: self.author.validator,
-            sneaking: bundle(garbage.sneaking_bytes().min(limits.share)),
-            longest: bundle(2 * limits.share),
-            forwarded: bundle(limits.share),
+            sneaking: bundle(sneaking_bytes),
+            longest: bundle(2 * share),
+            forwarded: bundle(share),
         }
     }
 

@@ -23,9 +23,8 @@ impl Node<'_> {
         })
     }
 
-    /// For the height after `state`: the longest batch and forward that peers take, a batch that
-    /// is short enough to go into a block, and a draft of the long one. Once it is throttled it
-    /// sends only the short one, which its peers still read in time.
+    /// Floods the height after `state` with as much as peers read, all at once. When it is throttled
+    /// it sends only the batch that is short enough to go into a block.
     pub(super) fn spam(&mut self, state: &State) {
         let Some(garbage) = self.garbage() else { return };
         let (stage, validator, committee) =
@@ -44,7 +43,11 @@ impl Node<'_> {
             let bundle = spammer.bundle(garbage, bytes, &mut self.rng);
             vec![Consensus::Batch(Arc::new(Batch::new(validator, height, bundle)))]
         } else {
-            spammer.flood(garbage, limits, &mut self.rng).at(height).into()
+            // Its peers have the same last block, and so the same ration.
+            let block_time = state.governance().block_settings().block_time().as_secs_f64();
+            let ration = self.live().replica.ration();
+            let most_bytes = ration.map_or(usize::MAX, |rate| (rate as f64 * block_time) as usize);
+            spammer.flood(garbage, limits, most_bytes, &mut self.rng).at(height).into()
         };
         costs::take_charges();
         let to = To::Validators { first: None };
