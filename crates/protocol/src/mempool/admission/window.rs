@@ -19,9 +19,12 @@ const MAX_BYTES: usize = 16 << 20;
 /// A smaller block is not late because of its size, so saying "busy" would not help.
 const LARGE_BLOCK_TRANSFERS: usize = 2048;
 const LARGE_BLOCK_SIGNATURE_BYTES: usize = 2 << 20;
-/// The share of the block time after which a commit is late. Up to here the pace holds, so an
-/// earlier "busy" would turn away what the network can carry.
-const LATE: f64 = 1.0;
+/// The share of the block time after which a commit is late. A longer block spreads its votes and
+/// round trips over more transfers, so a network carries most somewhat below its pace. And "busy"
+/// only lengthens the waits of a load that can be carried (journal/admission.md).
+const LATE: f64 = 1.5;
+/// A transfer waits for its block while the one before is decided, so two blocks' worth is outstanding.
+const BLOCKS_UNDER_WAY: usize = 2;
 /// A node with this many outstanding may trail its peers for serving its own clients.
 const HEAVY: usize = 1024;
 /// For how many blocks the window of such a node then grows by the least.
@@ -118,7 +121,8 @@ impl Window {
                 // What came in before the last cut is still in the peak, so that a backlog which
                 // takes several blocks does not cut the window several times over. An idle node
                 // is cut from a lane's share, or it would have no room when its clients come.
-                let used = self.peak.max(block.transfers / block.lanes.max(1)) as f64;
+                let lanes_share = BLOCKS_UNDER_WAY * block.transfers / block.lanes.max(1);
+                let used = self.peak.max(lanes_share) as f64;
                 let cut = (used * (LATE / share).clamp(0.25, 0.9)) as usize;
                 self.size = cut.clamp(SMALLEST, self.size);
             }
@@ -148,14 +152,15 @@ mod tests {
 
     const BLOCK_TIME: Duration = Duration::from_millis(500);
     const NODES: usize = 150;
-    /// The transfers of a block that takes exactly one block time to commit.
+    /// The transfers of a block that commits just before it would be late.
     const CAPACITY: usize = 30_000;
 
     fn client() -> Client {
         Client::at([192, 0, 2, 1].into())
     }
 
-    /// Runs a block in which each of many like nodes is offered `offered`. Returns its transfers.
+    /// Runs a block for which the clients of each of many like nodes would have `offered`
+    /// outstanding. Returns its transfers.
     fn block(window: &mut Window, offered: usize) -> usize {
         let mut taken = 0;
         while taken < offered && window.has_room(client()) {
@@ -163,8 +168,8 @@ mod tests {
             taken += 1;
         }
         (0..taken).for_each(|_| window.release(client(), Places::one(100)));
-        let transfers = taken * NODES;
-        let delay = BLOCK_TIME.mul_f64(0.3 + 0.7 * transfers as f64 / CAPACITY as f64);
+        let transfers = taken * NODES / BLOCKS_UNDER_WAY;
+        let delay = BLOCK_TIME.mul_f64(0.3 + (LATE - 0.3) * transfers as f64 / CAPACITY as f64);
         window.adapt(Load { transfers, signature_bytes: 0, lanes: NODES }, Some(delay));
         transfers
     }
@@ -172,7 +177,7 @@ mod tests {
     #[test]
     fn under_overload_blocks_settle_near_what_the_network_can_commit() {
         let mut window = Window::new(BLOCK_TIME);
-        let blocks: Vec<_> = (0..100).map(|_| block(&mut window, 4 * CAPACITY / NODES)).collect();
+        let blocks: Vec<_> = (0..100).map(|_| block(&mut window, 8 * CAPACITY / NODES)).collect();
         let settled = &blocks[10..];
         assert!(settled.iter().all(|&transfers| transfers <= CAPACITY * 6 / 5), "{blocks:?}");
         assert!(settled.iter().sum::<usize>() / settled.len() > CAPACITY * 8 / 10, "{blocks:?}");
@@ -204,15 +209,23 @@ mod tests {
             block(&mut window, RESTING);
             (0..3).for_each(|_| _ = block(&mut window, 0));
         }
-        assert!(window.size() * NODES < 2 * CAPACITY, "{window:?}");
+        assert!(window.size() * NODES / BLOCKS_UNDER_WAY < 2 * CAPACITY, "{window:?}");
     }
 
     #[test]
     fn an_idle_node_keeps_about_a_lanes_share_through_an_overload() {
         let mut window = Window::new(BLOCK_TIME);
         let load = Load { transfers: CAPACITY, signature_bytes: 0, lanes: NODES };
-        (0..20).for_each(|_| window.adapt(load, Some(2 * BLOCK_TIME)));
-        assert_eq!(window.size(), CAPACITY / NODES / 2);
+        (0..20).for_each(|_| window.adapt(load, Some(3 * BLOCK_TIME)));
+        assert_eq!(window.size(), CAPACITY / NODES);
+    }
+
+    #[test]
+    fn large_blocks_a_little_behind_the_pace_do_not_shrink_it() {
+        let mut window = Window::new(BLOCK_TIME);
+        let load = Load { transfers: CAPACITY, signature_bytes: 0, lanes: NODES };
+        (0..20).for_each(|_| window.adapt(load, Some(BLOCK_TIME * 7 / 5)));
+        assert_eq!(window.size(), RESTING);
     }
 
     #[test]
