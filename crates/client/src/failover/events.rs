@@ -171,6 +171,7 @@ impl<T: Clone> Failover<T> {
             return;
         };
         self.resent += ticket.size.payments as u64;
+        self.copied += if setback == Setback::Busy { 0 } else { ticket.size.payments as u64 };
         self.disown(id);
         self.retry(now, id, Some(self.requests[&request].node), setback, least_pause);
     }

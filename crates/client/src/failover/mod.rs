@@ -95,6 +95,7 @@ pub struct Failover<T> {
     /// When a queue is next sent, or a pause ends.
     next_send: Duration,
     resent: u64,
+    copied: u64,
     outputs: Vec<Output<T>>,
 }
 
@@ -177,6 +178,7 @@ impl<T: Clone> Failover<T> {
             next_check: Duration::ZERO,
             next_send: Duration::MAX,
             resent: 0,
+            copied: 0,
             outputs: Vec::new(),
         }
     }
@@ -241,6 +243,11 @@ impl<T: Clone> Failover<T> {
     /// Payments that were sent again, counted each time.
     pub fn resent(&self) -> u64 {
         self.resent
+    }
+
+    /// Those of [`Self::resent`] that followed anything but "busy", so that the network may carry both.
+    pub fn copied(&self) -> u64 {
+        self.copied
     }
 
     fn fresh_id(&mut self) -> u64 {

@@ -220,6 +220,7 @@ fn a_busy_node_gets_no_more_than_it_has_room_for() {
     let (request, tickets) = sent(&mut failover, 0).unwrap();
     failover.admitted(Duration::ZERO, request);
     failover.returned(Duration::ZERO, request, &tickets[100..], ErrorCode::Busy);
+    assert_eq!((failover.resent(), failover.copied()), (900, 0));
     assert_eq!(sent(&mut failover, 400), None);
     failover.receipts(Duration::from_millis(500), request, Height(1), &tickets[..100]);
     assert_eq!(sent(&mut failover, 510).unwrap().1, tickets[100..250]);
@@ -237,4 +238,5 @@ fn a_node_that_is_known_to_be_down_costs_no_budget() {
     assert!(!sends(failover.poll(Duration::from_millis(1500))));
     failover.probed(Duration::from_secs(2), 0, Err(Failure::Silent));
     assert!(sends(failover.poll(Duration::from_secs(2))));
+    assert_eq!((failover.resent(), failover.copied()), (1, 1));
 }

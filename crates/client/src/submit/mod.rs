@@ -42,6 +42,8 @@ pub struct Client {
 pub struct Statistics {
     /// Payments that were sent again, counted each time.
     pub resent: u64,
+    /// Those of them that did not follow a "busy", so that the network may have carried both.
+    pub copied: u64,
     /// Receipts and certificates that failed verification, and why the first did.
     pub lies: u64,
     pub first_lie: Option<Error>,
@@ -150,7 +152,8 @@ impl Client {
 
     pub fn statistics(&self) -> Statistics {
         let (lies, first_lie) = self.driver.lies.lock().clone();
-        Statistics { resent: self.driver.failover.lock().resent(), lies, first_lie }
+        let failover = self.driver.failover.lock();
+        Statistics { resent: failover.resent(), copied: failover.copied(), lies, first_lie }
     }
 }
 

@@ -48,6 +48,9 @@ pub struct Summary {
     pub max_commit_gap_ms: Option<f64>,
     /// How often failover sent a transfer again.
     pub resent: u64,
+    /// Those of them that did not follow a "busy". The records of release 0.1 lack it.
+    #[serde(default)]
+    pub copied: u64,
     /// Receipts and certificates that failed verification.
     pub bad_receipts: u64,
     /// The longest that a transfer left after it was due: this tool's own share of the waits.

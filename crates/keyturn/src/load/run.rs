@@ -193,6 +193,7 @@ impl Run {
         let summary = Summary {
             max_commit_gap_ms: gaps.reduce(f64::max),
             resent: statistics.resent,
+            copied: statistics.copied,
             bad_receipts: log.tally.summary.bad_receipts + statistics.lies,
             ..log.tally.summarize()
         };

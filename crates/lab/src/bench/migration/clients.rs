@@ -127,6 +127,7 @@ impl Record {
             max_commit_gap_ms: runs.iter().filter_map(|run| run.max_commit_gap_ms).reduce(f64::max),
             max_send_lag_ms: runs.iter().map(|run| run.max_send_lag_ms).fold(0.0, f64::max),
             resent: runs.iter().map(|run| run.resent).sum(),
+            copied: runs.iter().map(|run| run.copied).sum(),
             bad_receipts: runs.iter().map(|run| run.bad_receipts).sum(),
             started_ms,
             ..Summary::of(&rows)
