@@ -1,7 +1,9 @@
 //! The dense array of accounts.
 
+use std::io::{self, Read};
 use std::sync::Arc;
 
+use borsh::BorshDeserialize;
 use hashbrown::HashMap;
 
 use super::Record;
@@ -99,11 +101,32 @@ impl Pages {
         }
     }
 
+    pub fn is_whole_pages(&self) -> bool {
+        (self.len as usize).is_multiple_of(PAGE_ACCOUNTS)
+    }
+
     pub fn append(&mut self, mut other: Self) {
         other.put_back();
-        assert!((self.len as usize).is_multiple_of(PAGE_ACCOUNTS), "only whole pages come first");
+        assert!(self.is_whole_pages(), "only whole pages come first");
         self.pages.extend(other.pages);
         self.len += other.len;
+    }
+
+    /// Takes away the first `len` records, which are whole pages, or all if there are no more.
+    pub fn take_front(&mut self, len: u32) -> Self {
+        if len >= self.len {
+            return std::mem::take(self);
+        }
+        self.put_back();
+        let pages = self.pages.drain(..(len as usize).div_ceil(PAGE_ACCOUNTS)).collect();
+        self.len = self.len.saturating_sub(len.next_multiple_of(PAGE_ACCOUNTS as u32));
+        Self { pages, len, ..Self::default() }
+    }
+
+    /// Gives the long keys of decoded records their lasting place.
+    pub fn store_keys(&mut self) {
+        let records = self.pages.iter_mut().flat_map(|page| Arc::make_mut(page));
+        records.for_each(|record| record.keys.store());
     }
 
     /// Cuts the array into parts of these lengths, all but the last of them whole pages. Each part
@@ -115,6 +138,22 @@ impl Pages {
             let pages = pages.by_ref().take((len as usize).div_ceil(PAGE_ACCOUNTS)).collect();
             Self { pages, len, aside: HashMap::new(), clones: clones.clone() }
         })
+    }
+}
+
+/// As a list of records, each of which is decoded straight into its page. [`Pages::store_keys`] is
+/// left to the caller, who may first hash them.
+impl BorshDeserialize for Pages {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let mut all = Self { len: u32::deserialize_reader(reader)?, ..Self::default() };
+        for first in (0..all.len as usize).step_by(PAGE_ACCOUNTS) {
+            let mut page = Arc::new(std::array::from_fn(|_| Record::vacant()));
+            for record in Arc::make_mut(&mut page).iter_mut().take(all.len as usize - first) {
+                *record = Record::deserialize_reader(reader)?;
+            }
+            all.pages.push(page);
+        }
+        Ok(all)
     }
 }
 

@@ -12,7 +12,7 @@ use keyturn_chain::{Genesis, Header, Height, Posting, decode, encode};
 
 use super::{Frozen, Manifest, Restore, SnapshotError, encode_sized};
 use crate::State;
-use crate::accounts::{AccountKeys, Record, Written};
+use crate::accounts::{AccountKeys, Pages, Record, Written};
 use crate::references::Held;
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -58,7 +58,7 @@ pub struct Rebuild {
     account_chunks: VecDeque<u32>,
     run_chunks: VecDeque<(u32, usize)>,
     /// What has been read of the base, and not used yet.
-    records: VecDeque<Record>,
+    records: Pages,
     runs: VecDeque<Vec<Held>>,
     written: Written,
 }
@@ -81,7 +81,7 @@ impl Rebuild {
             run_chunks: run_chunks
                 .map(|(at, runs)| (at, released.saturating_sub(runs.start)))
                 .collect(),
-            records: VecDeque::new(),
+            records: Pages::default(),
             runs: VecDeque::new(),
             written: Written::default(),
             base,
@@ -104,12 +104,16 @@ impl Rebuild {
         let accounts = manifest.account_chunks().nth(at).map(|chunk| chunk.accounts);
         let run_chunk = at.saturating_sub(manifest.subtrees.len());
         let is_right = if let Some(numbers) = accounts {
-            while self.records.len() < numbers.len()
+            let count = numbers.len() as u32;
+            while self.records.len() < count
                 && let Some(chunk) = self.account_chunks.pop_front()
             {
-                self.records.extend(decoded::<Vec<Record>>(&read_base(chunk)?)?);
+                if !self.records.is_whole_pages() {
+                    return Err(SnapshotError::Chunk(index).into());
+                }
+                self.records.append(decoded(&read_base(chunk)?)?);
             }
-            let old = self.records.drain(..numbers.len().min(self.records.len())).collect();
+            let old = self.records.take_front(count);
             let records = overlay(old, numbers.start, decoded(part)?, &mut self.written);
             records.is_some_and(|records| self.restore.add_accounts(at, records))
         } else if let Some(runs) = manifest.run_chunks().get(run_chunk) {
@@ -143,19 +147,16 @@ fn decoded<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, SnapshotError> {
 
 /// The base's `records` from the number `first` on, with the logged ones in their places.
 fn overlay(
-    mut records: Vec<Record>,
+    mut records: Pages,
     first: u32,
     log: Vec<Logged>,
     written: &mut Written,
-) -> Option<Vec<Record>> {
+) -> Option<Pages> {
     for Logged { number, posting, keys } in log {
-        let (at, has_new_keys) = (number.checked_sub(first)? as usize, keys.is_some());
-        match (at == records.len(), keys) {
-            (true, keys) => records.push(Record { posting, keys: keys? }),
-            (false, Some(keys)) => *records.get_mut(at)? = Record { posting, keys },
-            (false, None) => records.get_mut(at)?.posting = posting,
-        }
-        written.note(number, has_new_keys);
+        let at = number.checked_sub(first).filter(|at| *at <= records.len())?;
+        written.note(number, keys.is_some());
+        let keys = keys.or_else(|| Some(records.get(at)?.keys.clone()))?;
+        records.set(at, Record { posting, keys });
     }
     Some(records)
 }

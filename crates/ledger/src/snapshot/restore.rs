@@ -7,7 +7,7 @@ use keyturn_chain::{Genesis, Header, decode};
 use keyturn_crypto::Hash;
 
 use super::{Manifest, SnapshotError};
-use crate::accounts::{Accounts, GROUP_ACCOUNTS, Pages, Record, Subtree, group_roots};
+use crate::accounts::{Accounts, GROUP_ACCOUNTS, Pages, Subtree, group_roots};
 use crate::governance::{KeyChunk, UsedKeys};
 use crate::references::{Held, References, Run};
 use crate::{AllocationError, State};
@@ -91,17 +91,21 @@ impl Restore {
     }
 
     /// Like the two after it, it says whether the chunk is right. `at` counts chunks of its kind.
-    pub(super) fn add_accounts(&mut self, at: usize, records: Vec<Record>) -> bool {
+    pub(super) fn add_accounts(&mut self, at: usize, mut records: Pages) -> bool {
         let (subtree, kept @ None) = &mut self.accounts[at] else { return true };
-        if records.len() != subtree.accounts.len() {
+        if records.len() as usize != subtree.accounts.len() {
             return false;
         }
         // A bad chunk leaves wrong nodes only where the right one will write.
-        let roots = group_roots(self.manifest.key_widths.leaves(subtree.accounts.start, &records));
+        let leaves = self.manifest.key_widths.leaves(subtree.accounts.start, records.iter());
+        let roots = group_roots(leaves);
         self.tree.level_mut(0)[subtree.groups()].copy_from_slice(&roots);
         self.tree.rehash(subtree.groups(), 0..subtree.level());
         let is_right = subtree.root_in(&self.tree) == self.manifest.subtrees[at];
-        *kept = is_right.then(|| records.into_iter().collect());
+        if is_right {
+            records.store_keys();
+            *kept = Some(records);
+        }
         is_right
     }
 
