@@ -30,8 +30,8 @@ pub const MAX_REDIAL_TICKS: u32 = 20;
 /// A node that starts spreads its first dials over a tick for each this many peers, and at most
 /// [`FIRST_DIAL_TICKS`]. When many return together, their handshakes would otherwise all fall on one
 /// moment of the nodes that stayed up.
-pub const PEERS_A_FIRST_TICK: u32 = 40;
-pub const FIRST_DIAL_TICKS: u32 = 4;
+pub const PEERS_A_FIRST_TICK: u32 = 16;
+pub const FIRST_DIAL_TICKS: u32 = 9;
 /// An announced address waits this long, since a configured one may lead to the same validator.
 pub const LEARNED_DIAL_TICKS: u32 = 8;
 /// While a validator is missing: how often one peer is asked for its address, and how often one
