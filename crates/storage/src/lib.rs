@@ -193,6 +193,10 @@ pub trait ChainWriter: ChainReader {
         self.snapshot_part(height, index)
     }
 
+    /// A hint that a load has no more use for the bodies up to `height`, so that their copies in
+    /// memory can make room for the state.
+    fn release_bodies(&self, _height: Height) {}
+
     /// Forgets a snapshot that proved unusable, so that it is served no more.
     fn remove_snapshot(&mut self, height: Height) -> io::Result<()>;
 

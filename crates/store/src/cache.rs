@@ -5,6 +5,12 @@
 
 pub(crate) use system::{evict, read_ahead};
 
+pub(crate) fn evict_file(path: &std::path::Path) {
+    if let Ok(file) = fs_err::File::open(path) {
+        evict(&file, 0..file.metadata().map_or(0, |it| it.len()));
+    }
+}
+
 #[cfg(target_os = "linux")]
 mod system {
     use std::num::NonZeroU64;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -24,11 +25,6 @@ const KEPT_WHILE_SERVED: usize = 2;
 const SERVED_FOR: Duration = Duration::from_secs(60);
 /// How far the disk works ahead of a load.
 const PARTS_AHEAD: u32 = 8;
-
-/// The nodes of a test network share one file of genesis accounts.
-fn is_own(height: Height) -> bool {
-    height > Height::GENESIS
-}
 
 #[derive(Debug)]
 pub(crate) struct Snapshots {
@@ -70,16 +66,18 @@ impl Snapshots {
     pub fn load_part(&self, height: Height, index: u32) -> io::Result<Option<Vec<u8>>> {
         let place = |index: u32| self.files.place(height.0, index.into());
         if index == 0 {
-            let older = self.heights().into_iter().filter(|&it| is_own(it) && it < height);
-            let files = older.filter_map(|it| File::open(self.files.folder.path(it.0)).ok());
-            for file in files {
-                cache::evict(&file, 0..file.metadata()?.len());
-            }
+            let older = self.heights().into_iter().filter(|&it| self.is_own(it) && it < height);
+            older.for_each(|it| cache::evict_file(&self.files.folder.path(it.0)));
         }
         place(index.saturating_add(PARTS_AHEAD))?.inspect(Place::read_ahead);
         let part = self.part(height, index)?;
-        place(index)?.filter(|_| is_own(height)).inspect(Place::evict_up_to_here);
+        place(index)?.filter(|_| self.is_own(height)).inspect(Place::evict_up_to_here);
         Ok(part)
+    }
+
+    /// The nodes of a test network share one file of genesis accounts, by hard links.
+    fn is_own(&self, height: Height) -> bool {
+        self.files.folder.path(height.0).metadata().is_ok_and(|file| file.nlink() == 1)
     }
 
     /// With `evicts` it is cheaper to write, and a restart must read it from the disk.

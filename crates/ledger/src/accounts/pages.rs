@@ -125,7 +125,7 @@ impl Pages {
 
     /// Gives the long keys of decoded records their lasting place.
     pub fn store_keys(&mut self) {
-        let records = self.pages.iter_mut().flat_map(|page| Arc::make_mut(page));
+        let records = self.pages.iter_mut().flat_map(Arc::make_mut);
         records.for_each(|record| record.keys.store());
     }
 

@@ -74,6 +74,7 @@ impl Loading {
         let increment =
             chain.storage.increment().filter(|&at| at > full && chain.can_hold_state(at));
         let (from, is_increment) = (increment.unwrap_or(full), increment.is_some());
+        chain.storage.release_bodies(from);
         Some(Self { from, is_increment, reach, stage: Stage::Manifest })
     }
 
@@ -96,7 +97,8 @@ impl Loading {
             panic!("no body is awaited")
         };
         redo.add(header.round, body);
-        if snapshots.count(snapshots::work(body), redo.size()) {
+        let is_due = snapshots.count(snapshots::work(body), redo.size());
+        if is_due && !snapshots.skip_if_increment(redo.size()) {
             return self.take_snapshot(redo, chain, snapshots);
         }
         if redo.height() == last {
@@ -228,6 +230,7 @@ impl Loading {
             }
         }
         if self.has_missed(redo.height(), chain) {
+            chain.storage.release_bodies(redo.height());
             let stage = Stage::MissedBodies(redo, chain.height());
             return Ok(LoadStep::Going(Self { stage, ..self }));
         }

@@ -91,10 +91,23 @@ impl Snapshots {
         self.work >= due_at.max(self.least_work)
     }
 
+    fn is_full_due(&self, size: StateSize) -> bool {
+        self.since_full.work >= (size.bytes / FULL_BYTES_A_WORK).min(MAX_WORK_AFTER_FULL)
+    }
+
+    /// Leaves out the snapshot that [`Self::count`] found due if it is an increment, and says whether
+    /// it was. No peer relies on one, and a start that has to redo its block takes it then.
+    pub(super) fn skip_if_increment(&mut self, size: StateSize) -> bool {
+        let is_increment = !self.is_full_due(size);
+        if is_increment {
+            self.resume(self.since_full);
+        }
+        is_increment
+    }
+
     /// Takes the snapshot that [`Self::count`] found due.
     pub(super) fn take(&mut self, chain: &Chain, state: &mut State) {
-        let full_at = (state.size().bytes / FULL_BYTES_A_WORK).min(MAX_WORK_AFTER_FULL);
-        if self.since_full.work >= full_at {
+        if self.is_full_due(state.size()) {
             return self.take_full(chain, state);
         }
         self.resume(self.since_full);

@@ -25,7 +25,7 @@ const SLICE_WORK: u64 = 10_000;
 const BODIES_WITH_HEADERS: u8 = 4;
 /// Bodies are of no use before the state is loaded, so they come at leisure. A whole wave that asked
 /// for all of them at once would slow the blocks of those who serve it.
-const REQUESTS_WHILE_LOADING: usize = 2;
+const REQUESTS_WHILE_LOADING: usize = 4;
 /// A snapshot is quicker than replaying this many intervals between snapshots.
 const FAR_INTERVALS: u64 = 4;
 /// About what a transfer adds to a body.

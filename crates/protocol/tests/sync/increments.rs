@@ -9,6 +9,7 @@ use keyturn_storage::{ChainReader, ChainWriter, MemoryChain};
 
 use crate::network::{Network, secret, settings};
 use crate::node::Node;
+use crate::restarts::returning;
 
 /// Two chunks of them. A snapshot is due about every 60 blocks, and few of those are full.
 const IDLE_ACCOUNTS: u32 = 9000;
@@ -90,4 +91,28 @@ fn a_states_size_counts_its_lattice_keys() {
         size.bytes.abs_diff(real) < real / 20 && size.long_key_bytes == 30 * 1952,
         "{size:?} {real}"
     );
+}
+
+#[test]
+fn a_start_leaves_out_an_increment_that_it_missed_and_keeps_to_the_later_heights() {
+    let mut network = Network::with_idle_accounts(IDLE_ACCOUNTS);
+    let mut backups = Vec::new();
+    while network.node.disk.increment().is_none() {
+        backups.push(network.node.disk.backup());
+        network.commit(Vec::new(), 2);
+    }
+    let (missed, backup) = (network.height(), backups.pop().unwrap());
+    network.grow_to(missed.0 + 1);
+    let source = network.node.disk.clone();
+    let mut node = returning((&network.genesis, settings()), &backup, &source, Some);
+    node.catch_up_with(&source);
+    assert_eq!((node.tips.len(), node.disk.increment()), (1, None));
+    assert_eq!(restarted(&network, node.disk.backup()).disk.increment(), Some(missed));
+
+    while source.increment() == Some(missed) {
+        network.commit(Vec::new(), 2);
+    }
+    node.link(&source);
+    node.catch_up_with(&source);
+    assert_eq!(node.disk.increment(), Some(network.height()));
 }

@@ -56,7 +56,7 @@ fn the_missed_blocks_are_asked_for_before_the_disk_has_given_a_state() {
 }
 
 /// A node that has the headers up to `source`'s last before its disk has given a state.
-fn returning(
+pub fn returning(
     (genesis, settings): (&Genesis, Settings),
     disk: &MemoryChain,
     source: &MemoryChain,

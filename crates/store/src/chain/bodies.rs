@@ -10,12 +10,12 @@ use parking_lot::{Mutex, RwLock};
 use rangemap::RangeSet;
 
 use super::cached::Cached;
-use crate::durable;
 use crate::file_set::FileSet;
 use crate::frame::{Preamble, is_damage};
 use crate::frame_file::{FrameFile, Place};
 use crate::layout::{BODIES, Folder};
 use crate::small_files::ValueFile;
+use crate::{cache, durable};
 
 #[derive(Debug)]
 pub(crate) struct Bodies {
@@ -108,6 +108,17 @@ impl Bodies {
             place(height)?.inspect(Place::evict_up_to_here);
         }
         Ok(())
+    }
+
+    /// Has the system free its copies of the bodies up to `height`. Those of all but the last few
+    /// epochs have left its cache long ago.
+    pub fn evict_up_to(&self, height: Height) {
+        const EARLIER_EPOCHS: u64 = 4;
+        let epoch = self.epochs.of(height);
+        for earlier in epoch.saturating_sub(EARLIER_EPOCHS)..epoch {
+            cache::evict_file(&self.files.folder.path(earlier));
+        }
+        self.files.place(epoch, height.0).ok().flatten().inspect(Place::evict_up_to_here);
     }
 
     /// Whether the newest bodies are so large that the node has no time to spare.

@@ -282,6 +282,10 @@ impl ChainWriter for ChainStore {
         self.0.snapshots.load_part(height, index)
     }
 
+    fn release_bodies(&self, height: Height) {
+        self.0.bodies.evict_up_to(height);
+    }
+
     fn remove_snapshot(&mut self, height: Height) -> io::Result<()> {
         self.0.snapshots.remove(height)
     }
