@@ -81,3 +81,16 @@ took 3.0% of its core in place of 4.2%. A wiped node now has up to three times a
 
 **Left.** A start verifies each stored handover again, at 7 ms. Only a certificate or a checkpoint can add a committee to a
 `Schedule`, and trusting the disk would be a third way.
+
+## A copy beside a paused process
+
+A copy of a home began to sign once the first process had missed three heights, and both went on signing when that one woke. The copy cannot be
+at fault: a pause looks like a death, and a restart must work. So the process that wakes asks again (rule R10).
+
+| When it asks again | Outcome |
+|---|---|
+| After any height that took as long as a stall | Exact, but after each real halt every node would sign an answer for every other, just as the backlog drains |
+| When its own last vote is three heights old | It never is: a node that wakes replays the queued votes, and signs at each height on its way |
+| **When a third of the weight is four blocks ahead, or its timer was late by a stall** | Chosen. The first alone missed pauses over 5 s, since the claims went with the links that had timed out |
+
+It costs a node that was left behind one round trip, and nothing while it stays behind.

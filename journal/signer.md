@@ -39,10 +39,19 @@ with the standby voting:
 
 A silent fault costs the lease of 2 s, and a stalled chain the 2.2 s that any restarted node waits before it trusts its record.
 
+That wait protects a node from a record that was rolled back, which a guard already rules out. So a process that has merged its record with
+the guard's now signs as soon as a quorum has answered from its height (rule R9). Shortening the lease instead would have made a hiccup a takeover.
+
 **What went wrong.** A signature that failed left the core without keys until the next height, which in a stall never comes. The node now
 hands its keys in again after any failure. And a standby is not vouched for as caught up while the chain has no weight to spare, since
 its own validator's answer does not count for it. It still takes over.
 
 **A cost that remains.** The signer syncs a vote before the node does. A node that dies between the two finds a vote in the guard that its
-record lacks, and counts as having a lost record, though only for that height's certificates. If a third of the weight loses power in those
-milliseconds together, their operators must run `resume`.
+record lacks, and counts as having a lost record, though only for that height's certificates. It is not held back for that, unless its peers lack a quorum of voters too: if a third of
+the weight loses power in those milliseconds together, their operators must run `resume`.
+
+## In the simulator
+
+The guard, the lease and the node's side of it now have no socket or clock, and the seeds run them. They found that a standby which had once
+resumed in a stall adopted the active node's votes and cleared its mark at once, so it took over with a record that looked whole. The mark now
+outlasts the height of any adopted vote.

@@ -19,6 +19,8 @@ pub struct Start {
     pub signed: Vec<Vote>,
     /// Whether that record is marked as lost.
     pub record_lost: bool,
+    /// Whether a signer's guard stands behind `signed`, which then holds every recent vote.
+    pub is_guarded: bool,
 }
 
 /// A block that is put forward in a round of the open height.
@@ -55,6 +57,8 @@ pub enum Input {
     Stalled,
     /// The chain seems to have moved on without this node, so it has not stalled after all.
     Moving,
+    /// The chain may have gone on for several heights without this process, which was paused or cut off.
+    LeftBehind,
     /// The operator's decision to resume a node that is [`Standing::HeldBack`].
     Resume,
     /// The private keys have changed.

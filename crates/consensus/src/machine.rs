@@ -27,12 +27,13 @@ pub struct Core {
 }
 
 impl Core {
-    pub fn new(Start { validator, signer, nonce, signed, record_lost }: Start) -> Self {
+    pub fn new(start: Start) -> Self {
+        let Start { validator, signer, nonce, signed, record_lost, is_guarded } = start;
         Self {
             validator,
             signer,
             own: OwnVotes::new(signed, record_lost),
-            recovery: Recovery::new(validator, nonce),
+            recovery: Recovery::new(validator, nonce, is_guarded),
             open: None,
             keys: Err(Standing::CatchingUp),
             holds_registered_keys: false,
@@ -80,6 +81,7 @@ impl Core {
                 self.recovery.on_stalled(open, &mut self.own, &mut actions);
             }
             (Input::Moving, Some(_)) => self.recovery.on_moving(),
+            (Input::LeftBehind, Some(open)) => self.recovery.on_left_behind(open),
             (Input::Resume, Some(open)) => self.recovery.on_resume(open),
         }
         if let Some(open) = &self.open {

@@ -2,7 +2,8 @@
 //!
 //! A restored backup looks like an intact disk, so every start takes this same path. If the chain
 //! moves, the node signs from a height that no earlier process can have reached. If the chain
-//! stalls, it resumes from its record, merged with the votes that its peers show.
+//! stalls, it resumes from its record, merged with the votes that its peers show. Only a process that
+//! knows all its votes, by a signer's guard or since it has run all along, waits for neither.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,14 +20,20 @@ const SILENT_HEIGHTS: u64 = 3;
 #[derive(Debug, Clone)]
 pub struct Recovery {
     pub inquiry: Inquiry,
+    /// Answers to earlier attempts are from before this process was left behind.
+    first_attempt: u64,
     /// Each peer's latest report under the open height's committee.
     reports: BTreeMap<ValidatorId, Report>,
     /// No earlier process of this validator can have signed at this height or above.
     fresh_from: Option<Height>,
     /// The highest height at which a peer has shown a vote of this validator.
     last_shown: Option<Height>,
+    /// The highest height of such a vote that the record lacked.
+    last_adopted: Option<Height>,
     /// Whether a quorum has gone on beyond that vote, and heard no later one.
     key_is_silent: bool,
+    /// Whether its record is known to lack none of this validator's recent votes.
+    knows_its_votes: bool,
     /// Whether the chain has stalled since the inquiry's current attempt began.
     stalled: bool,
     resumed: bool,
@@ -43,13 +50,16 @@ pub struct Recovery {
 }
 
 impl Recovery {
-    pub fn new(about: Option<ValidatorId>, nonce: [u8; 16]) -> Self {
+    pub fn new(about: Option<ValidatorId>, nonce: [u8; 16], is_guarded: bool) -> Self {
         Self {
             inquiry: Inquiry { nonce, attempt: 0, about },
+            first_attempt: 0,
             reports: BTreeMap::new(),
             fresh_from: None,
             last_shown: None,
+            last_adopted: None,
             key_is_silent: false,
+            knows_its_votes: is_guarded,
             stalled: false,
             resumed: false,
             resumed_for_handover: false,
@@ -136,6 +146,17 @@ impl Recovery {
         (self.stalled, self.held_back) = (false, false);
     }
 
+    /// Rule R10: a copy may have begun to sign meanwhile, so it passes rule R4 again.
+    pub fn on_left_behind(&mut self, open: &OpenHeight) {
+        if self.resumed || self.is_settled(open.height) {
+            self.knows_its_votes |= self.is_settled(open.height);
+            (self.key_is_silent, self.resumed) = (false, false);
+            self.inquiry.attempt += 1;
+            self.first_attempt = self.inquiry.attempt;
+            self.reports.clear();
+        }
+    }
+
     pub fn on_resume(&mut self, open: &OpenHeight) {
         if self.held_back {
             self.resume(open);
@@ -157,6 +178,7 @@ impl Recovery {
         let (report, shown) = answer.into_parts();
         // Rule R1. The keys of an earlier committee may be retired, and its schemes broken.
         let counts = self.inquiry.is_answered_by(&report)
+            && report.inquiry.attempt >= self.first_attempt
             && report.open_height <= open.height
             && report.committee == open.committee().hash();
         // Rule R8. The block that hands over may have to be decided again, by its own committee.
@@ -205,6 +227,8 @@ impl Recovery {
         if self.fresh_from.is_some_and(|from| height >= from) {
             self.twin = true;
         } else {
+            (self.knows_its_votes, self.last_adopted) =
+                (false, self.last_adopted.max(Some(height)));
             own.mark_lost(true, actions);
             own.adopt(vote, actions);
         }
@@ -223,11 +247,12 @@ impl Recovery {
             let beyond = self.voters().filter(|(_, at)| *at >= self.silent_from());
             let weight = open.committee().weight_of(beyond.map(|(id, _)| id));
             self.key_is_silent = open.committee().is_quorum(weight);
+            self.resume_with_known_votes(open, own);
             self.resume_in_stall(open, own.is_lost());
         }
         // Rule R7. The others may never be a quorum without this node. Once it has resumed with a
         // lost record it counts as faulty anyway, so its own weight can stand in that quorum.
-        let is_past = |from: Height| open.height >= from;
+        let is_past = |from: Height| open.height >= from && Some(open.height) > self.last_adopted;
         let has_passed = || self.unreached_height(open, self.inquiry.about).is_some_and(is_past);
         if own.is_lost() && (self.is_settled(open.height) || (self.resumed && has_passed())) {
             own.mark_lost(false, actions);
@@ -249,18 +274,35 @@ impl Recovery {
         stays.then_some(highest + 2)
     }
 
+    /// The weight of this node, and of the peers at its height whose reports `count`.
+    fn weigh(&self, open: &OpenHeight, count: impl Fn(&Report) -> bool) -> Weight {
+        let here = self.reports.values().filter(|report| report.open_height == open.height);
+        let others = here.filter(|report| count(report)).map(|report| report.signer);
+        open.committee().weight_of(others.chain(self.inquiry.about))
+    }
+
+    /// Rule R9. It cannot equivocate, so it only has to be at the chain's height. Restored peers do
+    /// not vouch for that. Rule R3 of other nodes needs every voter at or above its own last vote.
+    fn resume_with_known_votes(&mut self, open: &OpenHeight, own: &OwnVotes) {
+        let counts = |report: &Report| {
+            report.inquiry.attempt == self.inquiry.attempt && (report.voting || self.caught_up)
+        };
+        if self.knows_its_votes
+            && open.height >= own.newest()
+            && open.committee().is_quorum(self.weigh(open, counts))
+        {
+            self.caught_up = true;
+            self.resume(open);
+        }
+    }
+
     /// Rule R5.
     fn resume_in_stall(&mut self, open: &OpenHeight, is_lost: bool) {
-        let committee = open.committee();
-        let weigh = |counts: &dyn Fn(&Report) -> bool| -> Weight {
-            let here = self.reports.values().filter(|report| report.open_height == open.height);
-            let others = here.filter(|report| counts(report)).map(|report| report.signer);
-            committee.weight_of(others.chain(self.inquiry.about))
-        };
-        let attempt = self.inquiry.attempt;
-        if self.stalled && committee.is_quorum(weigh(&|report| report.inquiry.attempt == attempt)) {
+        let (committee, attempt) = (open.committee(), self.inquiry.attempt);
+        let answered = self.weigh(open, |report| report.inquiry.attempt == attempt);
+        if self.stalled && committee.is_quorum(answered) {
             // Answers from before the stall count too: the first quorum may leave out the lost.
-            let lost = weigh(&|report| report.record_lost);
+            let lost = self.weigh(open, |report| report.record_lost);
             self.held_back = is_lost && !lost.is_under_a_third_of(committee.total_weight());
             self.caught_up |= !self.is_superseded(open.height);
             if !self.held_back {

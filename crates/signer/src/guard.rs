@@ -11,8 +11,8 @@ use keyturn_storage::{Log, Record};
 use keyturn_store::SigningRecord;
 
 /// The votes of the two newest heights, under any keys.
-pub struct Guard {
-    record: SigningRecord,
+pub struct Guard<L = SigningRecord> {
+    record: L,
     /// Their `signer` means nothing, since a signer is not told whose keys it holds.
     votes: Vec<Vote>,
     /// After a failed write, what the file holds is unknown.
@@ -31,7 +31,14 @@ impl Guard {
             "the guard in {} was missing or damaged; see \"A lost guard\" in docs/signer.md",
             dir.display()
         );
-        let votes = recovered.records.into_iter().filter_map(|record| match record {
+        Ok(Self::new(record, recovered.records)?)
+    }
+}
+
+impl<L: Log> Guard<L> {
+    /// `records` are all that `record` holds.
+    pub fn new(record: L, records: Vec<Record>) -> io::Result<Self> {
+        let votes = records.into_iter().filter_map(|record| match record {
             Record::Signed(vote) => Some(vote),
             _ => None,
         });

@@ -4,6 +4,7 @@
 //! for one node at a time, and a durable guard keeps it from signing two votes that conflict. A node
 //! reaches it through a [`Lease`], and an operator's commands through [`store_of_home`].
 
+mod arbiter;
 mod client;
 mod credential;
 mod guard;
@@ -12,12 +13,16 @@ mod link;
 mod policy;
 mod server;
 mod store;
+mod tenure;
 #[cfg(test)]
 mod tests;
 mod token;
 
+pub use arbiter::{Arbiter, Served, Verdict};
 pub use credential::{Credential, OPERATOR_CREDENTIAL_VARIABLE, Role};
+pub use guard::Guard;
 pub use lease::{Lease, Renewal};
 pub use server::Server;
 pub use store::{KeyStore, local_store, store_of_home};
+pub use tenure::{Restart, Tenure};
 pub use token::TokenSettings;

@@ -8,19 +8,18 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use keyturn_chain::encode;
 use keyturn_crypto::{Hash, SecretKey, Signer};
 use keyturn_files::{KeyFile, files};
+use keyturn_store::SigningRecord;
 use parking_lot::{Mutex, RwLock};
-use serde::{Deserialize, Serialize};
 
+use crate::arbiter::{Arbiter, ConnectionId, LEASE, Served, Verdict};
 use crate::guard::Guard;
-use crate::link::{self, Link, Listed, ProcessId, Reply, Request};
+use crate::link::{self, Link, Listed, Reply, Request};
 use crate::{Credential, KeyStore, Role, TokenSettings, local_store, policy};
 
-/// A node asks five times a second. One that is silent for this long gives way to a standby.
-const LEASE: Duration = Duration::from_secs(2);
 /// Frees the thread of a connection whose far end has vanished.
 const IDLE: Duration = Duration::from_secs(600);
 /// A further stranger takes the place of the oldest, so strangers cannot keep a node out.
@@ -33,28 +32,11 @@ pub struct Server {
     store: Mutex<Arc<dyn KeyStore>>,
     keys: RwLock<Vec<KeyFile>>,
     /// Locked while anything is signed for a node, so that no two are ever served at once.
-    voting: Mutex<Voting>,
+    arbiter: Mutex<Arbiter<SigningRecord>>,
+    started: Instant,
     /// The connections that have proved nothing yet.
     strangers: Mutex<VecDeque<(ConnectionId, TcpStream)>>,
     _lock: File,
-}
-
-type ConnectionId = u64;
-
-struct Voting {
-    guard: Guard,
-    last_served: Option<Served>,
-    /// The connection of the node that is served now.
-    holder: Option<ConnectionId>,
-    /// Until when no other process may take its place.
-    reserved_until: Instant,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-struct Served {
-    network: Hash,
-    #[serde(with = "hex")]
-    process: ProcessId,
 }
 
 impl Server {
@@ -79,14 +61,14 @@ impl Server {
         let (store, served) = (local_store(dir)?, served_path(dir));
         let last_served =
             served.exists().then(|| files::read_json(&served, "a signer's note")).transpose()?;
-        // The node that was served before a restart gets the first chance.
-        let (guard, reserved_until) = (Guard::open(dir)?, Instant::now() + LEASE);
+        let arbiter = Arbiter::new(Duration::ZERO, Guard::open(dir)?, last_served);
         Ok(Self {
             dir: dir.to_owned(),
             credentials,
             keys: store.list()?.into(),
             store: store.into(),
-            voting: Voting { guard, last_served, holder: None, reserved_until }.into(),
+            arbiter: arbiter.into(),
+            started: Instant::now(),
             strangers: Mutex::default(),
             _lock: lock,
         })
@@ -97,7 +79,7 @@ impl Server {
         Credential::read(&Role::Operator.file_in(dir))?;
         let lock = File::open(dir)?;
         lock.try_lock().context("stop the signer first")?;
-        for path in [keyturn_store::SigningRecord::path(dir), served_path(dir)] {
+        for path in [SigningRecord::path(dir), served_path(dir)] {
             path.exists().then(|| std::fs::remove_file(&path)).transpose()?;
         }
         Ok(Guard::init(dir)?)
@@ -156,10 +138,8 @@ impl Server {
                 break;
             }
         }
-        let mut voting = self.voting.lock();
-        if voting.holder.take_if(|holder| *holder == id).is_some() {
+        if self.arbiter.lock().on_closed(self.started.elapsed(), id) {
             tracing::warn!("the node's connection has closed");
-            voting.reserved_until = Instant::now();
         }
     }
 
@@ -185,41 +165,30 @@ impl Server {
         }
     }
 
-    /// Gives or renews the lease.
     fn acquire(&self, id: ConnectionId, asker: Served) -> Result<Reply> {
-        let mut voting = self.voting.lock();
-        let (last, now) = (voting.last_served, Instant::now());
-        let continues = last == Some(asker);
-        if last.is_some_and(|last| last.network != asker.network) {
-            bail!("this signer serves a validator of another network");
-        }
-        if !continues {
-            if last.is_some() && now < voting.reserved_until {
-                return Ok(Reply::Busy);
-            }
+        let store = || {
             files::write_json(&served_path(&self.dir), &asker)?;
             tracing::info!(process = hex::encode(asker.process), "serving another node");
-        }
-        (voting.last_served, voting.holder) = (Some(asker), Some(id));
-        voting.reserved_until = Instant::now() + LEASE;
-        let guarded = if continues { Vec::new() } else { voting.guard.votes().to_vec() };
+            Ok(())
+        };
+        let verdict = self.arbiter.lock().acquire(self.started.elapsed(), (id, asker), store)?;
+        let (continues, guarded) = match verdict {
+            Verdict::Kept => (true, Vec::new()),
+            Verdict::Taken(guarded) => (false, guarded),
+            Verdict::Busy => return Ok(Reply::Busy),
+        };
         Ok(Reply::Acquired { continues, guarded, keys: Hash::raw(&encode(&self.list())) })
     }
 
     fn sign(&self, id: ConnectionId, role: Role, keys: &[Hash], message: &[u8]) -> Result<Reply> {
         let secrets = keys.iter().map(|&key| Ok(self.find(key)?.secret));
         let keys = Signer::new(secrets.collect::<Result<Vec<_>>>()?)?;
-        let allowed = policy::check(role, keys.suite(), message)?;
-        if role == Role::Operator {
-            return Ok(Reply::Signed(keys.sign_encoded(message)?.0));
-        }
-        let mut voting = self.voting.lock();
-        ensure!(voting.holder == Some(id), "this is not the node that is served");
-        let is_own_network = voting.last_served.is_some_and(|last| last.network == allowed.network);
-        ensure!(is_own_network, "the statement is for another network");
-        let signatures = match allowed.vote {
-            Some(statement) => voting.guard.sign(statement, message, &keys)?,
-            None => keys.sign_encoded(message)?,
+        let signatures = match role {
+            Role::Node => self.arbiter.lock().sign(id, &keys, message)?,
+            Role::Operator => {
+                policy::check(role, keys.suite(), message)?;
+                keys.sign_encoded(message)?
+            }
         };
         Ok(Reply::Signed(signatures.0))
     }

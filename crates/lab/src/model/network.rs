@@ -161,8 +161,9 @@ impl Network {
         self.voting_events(state[place], self.certificates(state), events);
         let locals = self.locals(state);
         if self.lost_disks(state) < self.scenario.lost_disks {
-            use RecordFate::{Kept, Missing, RolledBack};
-            let fates = |at| [Kept, Missing, RolledBack].map(|it| Event::LoseDisk(Height(at), it));
+            use RecordFate::{Guarded, Kept, Missing, RolledBack};
+            let fates =
+                |at| [Kept, Missing, RolledBack, Guarded].map(|it| Event::LoseDisk(Height(at), it));
             match self.scenario.is_plain() {
                 true => events.push(Event::LoseDisk(Height(1), Missing)),
                 false => events.extend((1..=locals[place].height.0).flat_map(fates)),

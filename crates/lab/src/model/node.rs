@@ -1,7 +1,7 @@
 //! One honest validator: its core, its disk, and the checks on all that it signs.
 
 use keyturn_chain::{Ballot, Height, Round, Statement};
-use keyturn_consensus::{Action, Core, Input, Proposal, Standing};
+use keyturn_consensus::{Action, Core, Input, Proposal, Standing, Start};
 
 use super::statements::{Id, Statements, block};
 use super::world::{LIAR, Reply, Shown, World};
@@ -35,6 +35,8 @@ pub enum RecordFate {
     Missing,
     /// It is as old as the chain, and looks intact.
     RolledBack,
+    /// It has only the votes that a signer's guard holds, as a standby does.
+    Guarded,
 }
 
 #[derive(Debug, Clone, Copy, Default)]
@@ -138,8 +140,8 @@ impl Node {
         }
     }
 
-    fn start(&mut self, open: Height, world: &World) -> Verdict {
-        self.core = Core::new(world.start(self.disk.votes, self.disk.lost));
+    fn start(&mut self, open: Height, is_guarded: bool, world: &World) -> Verdict {
+        self.core = Core::new(Start { is_guarded, ..world.start(self.disk.votes, self.disk.lost) });
         (self.held, self.has_stalled) = (Statements::default(), false);
         self.step(Input::Open(open, world.schedule.clone()))?;
         self.restore_certificates(world)
@@ -154,7 +156,7 @@ impl Node {
 
     /// An intact record holds all that peers could show, so it does not matter which of them answer.
     fn reboot(&mut self, height: Height, world: &World) -> Verdict {
-        self.start(height, world)?;
+        self.start(height, false, world)?;
         self.step(Input::Stalled)?;
         [1, LIAR].into_iter().try_for_each(|from| {
             let reply =
@@ -168,6 +170,7 @@ impl Node {
         self.disk = match fate {
             RecordFate::Kept => self.disk,
             RecordFate::Missing => Disk { lost: true, ..Disk::default() },
+            RecordFate::Guarded => Disk { votes: before, lost: true, ..Disk::default() },
             RecordFate::RolledBack => {
                 let votes = self.sent.since(open.back(2)) - self.sent.since(open);
                 Disk { votes, ..Disk::default() }
@@ -176,7 +179,7 @@ impl Node {
         let forgotten = (before - self.disk.votes).iter().last().map(|id| id.statement().height);
         self.forgotten = self.forgotten.max(forgotten.unwrap_or_default());
         self.lost_disks += 1;
-        self.start(open, world)
+        self.start(open, fate == RecordFate::Guarded, world)
     }
 
     fn step(&mut self, input: Input) -> Verdict {

@@ -66,6 +66,7 @@ impl World {
             nonce: [0; 16],
             signed: signed.iter().map(|id| self.vote(0, id.statement())).collect(),
             record_lost,
+            is_guarded: false,
         }
     }
 

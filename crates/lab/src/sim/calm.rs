@@ -17,6 +17,8 @@ use super::{Group, Simulation};
 const PATIENCE: Duration = Duration::from_secs(180);
 /// A goal that takes this long may need the keys that were lost.
 const SEARCH_AFTER: Duration = Duration::from_secs(40);
+/// A standby votes this soon after the active node has failed.
+const TAKEOVER: Duration = Duration::from_secs(5);
 const STEP: Duration = Duration::from_millis(500);
 
 impl Simulation {
@@ -36,6 +38,7 @@ impl Simulation {
             self.settle("the next goal", |world| world.agenda.goals != goals)?;
         }
         self.settle("every node back", |world| world.all_are_back(world.judge.height().back(1)))?;
+        self.check_takeover()?;
         let steady_from = self.judge.height();
         self.settle("a few more blocks", |world| world.judge.height() > steady_from + 2)?;
         self.clients.percent = 0;
@@ -44,6 +47,18 @@ impl Simulation {
         require!(lost.is_none(), Progress, "a payment of height {lost:?} expired in the calm")?;
         let tip = self.judge.height();
         self.settle("every block to every disk", |world| world.all_are_back(tip))
+    }
+
+    fn check_takeover(&mut self) -> Verdict {
+        let (standby, active) = (self.unserved(), self.guarded() & self.voters());
+        if active.is_empty() || self.needs_liars() {
+            return Ok(());
+        }
+        self.unseat_active(TAKEOVER);
+        let votes = self.advance(TAKEOVER, |world| world.voters().meets(standby))?;
+        require!(votes, Progress, "{standby:?} does not take over: {}", self.standings())?;
+        self.advance(TAKEOVER, |world| world.pending_calls == 0)?;
+        self.settle("both nodes back", |world| world.all_are_back(world.judge.height().back(1)))
     }
 
     fn settle(&mut self, what: &str, is_done: impl Fn(&Self) -> bool) -> Verdict {
@@ -128,8 +143,10 @@ impl Simulation {
             // Only a quorum of other voters can clear the mark of a lost record.
             let can_clear = voters.contains(index)
                 && is_quorum(self.weight_of(voters - index.into(), committee), committee);
-            matches!(process.status.standing, Standing::Voting | Standing::NotAMember)
-                && process.status.caught_up
+            let takes_part = process.status.caught_up
+                && matches!(process.status.standing, Standing::Voting | Standing::NotAMember);
+            let stands_by = self.unserved().contains(index) && self.unserved() != self.guarded();
+            (takes_part || stands_by)
                 && !(process.status.record_lost && can_clear)
                 && process.height >= height
                 && machine.disk.chain.gap().is_none()

@@ -15,12 +15,14 @@ use super::admission::AdmissionShell;
 use super::disk::Disk;
 use super::liar::Liar;
 use super::operators::Operator;
+use super::world::{Remote, SharedSigner};
 
 /// All that outlives a process.
 pub struct Machine {
     pub validator: ValidatorId,
-    /// The key files.
+    /// The key files, which are its signer's if it has one.
     pub keyring: Keyring,
+    pub signer: Option<SharedSigner>,
     /// The newest protocol version that the installed binary knows.
     pub binary: ProtocolVersion,
     /// The operator's choice of how many bodies to keep.
@@ -64,6 +66,7 @@ pub struct Process {
     pub paused: bool,
     pub replica: Replica,
     pub executor: Executor,
+    pub remote: Option<Remote>,
     /// A request is named by its one transfer.
     pub admission: AdmissionShell<Rc<Transfer>>,
     pub queues: Queues,
@@ -105,6 +108,12 @@ impl Machine {
     /// Its process, unless that is paused.
     pub fn running(&self) -> Option<&Process> {
         self.process.as_ref().filter(|process| !process.paused)
+    }
+
+    /// The keys that its process can use.
+    pub fn usable_keys(&self) -> &Keyring {
+        let remote = self.process.as_ref().and_then(|process| process.remote.as_ref());
+        remote.map_or(&self.keyring, |remote| remote.tenure.keyring())
     }
 
     /// Whether its disk holds the body of every block up to `height`.

@@ -48,6 +48,9 @@ impl Simulation {
         };
         let mut world = Self::found(seed, setup);
         trace!(world, Story, "{:?}", world.setup);
+        if world.rng.percent(25) {
+            world.draw_standby();
+        }
         if world.rng.percent(65) {
             world.draw_liars();
         }
@@ -56,10 +59,18 @@ impl Simulation {
         world
     }
 
-    /// As much weight as stays under a third.
+    /// A standby that takes over lacks certificates, and so counts as faulty for progress.
+    fn draw_standby(&mut self) {
+        let (committee, machine) = (self.judge.committee(), self.rng.index(self.machines.len()));
+        if is_under_a_third(self.weight_of(machine.into(), committee), committee) {
+            self.add_standby(machine);
+        }
+    }
+
+    /// As much weight as stays under a third, with that of a standby.
     fn draw_liars(&mut self) {
-        let (committee, mut liars) = (self.judge.committee().clone(), Group::default());
-        for machine in self.rng.shuffled(self.everyone()) {
+        let (committee, mut liars) = (self.judge.committee().clone(), self.guarded());
+        for machine in self.rng.shuffled(self.everyone() - self.guarded()) {
             if is_under_a_third(self.weight_of(liars | machine.into(), &committee), &committee) {
                 liars = liars | machine.into();
                 let mut tactics = Tactic::ALL.to_vec();
@@ -172,6 +183,7 @@ impl Simulation {
     fn storm(&mut self) -> Verdict {
         let mut faults = self.rng.shuffled(Fault::ALL);
         faults.truncate(self.rng.one_of([2, 3, 5, 8, Fault::ALL.len()]));
+        faults.extend((!self.guarded().is_empty()).then_some(Fault::Takeover));
         let longest_gap = Duration::from_secs(self.rng.one_of([1, 3, 6, 12]));
         let end = self.rng.up_to(LONGEST_STORM / 2) + LONGEST_STORM / 2;
         let mut loses_keys = self.rng.percent(15);

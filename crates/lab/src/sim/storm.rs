@@ -27,6 +27,8 @@ pub enum Fault {
     LostDisk,
     MissingKey,
     Rotation,
+    /// Only where there is a standby, and there in every run.
+    Takeover,
 }
 
 impl Fault {
@@ -134,7 +136,24 @@ impl Simulation {
                 let scheme = *self.rng.choose(schemes.schemes()).expect("a suite has a scheme");
                 self.register_keys(group, scheme);
             }
+            Fault::Takeover => self.unseat_active(lasts),
         }
+    }
+
+    /// Kills, pauses or cuts off the node that a signer serves.
+    pub(super) fn unseat_active(&mut self, lasts: Duration) {
+        let Some(active) = (self.guarded() - self.unserved()).next() else { return };
+        match self.rng.index(5) {
+            0 => self.kill(active),
+            1 => self.cut_power(active),
+            2 => self.pause(active),
+            kind => self.cut_from_signer(active, kind == 3),
+        }
+        self.after(lasts, move |world| {
+            world.reconnect_to_signer(active);
+            world.resume(active);
+            world.start(active);
+        });
     }
 
     fn impose_for(&mut self, lasts: Duration, rule: Rule) {
@@ -164,7 +183,7 @@ impl Simulation {
         let doubtful = self.machines_that(|it| {
             !it.is_honest() || it.disk.log.held.lost || self.judge.has_forgotten(it.validator)
         });
-        let doubtful = doubtful | machine.into();
+        let doubtful = doubtful | self.guarded() | machine.into();
         let (now, next) = (self.judge.committee(), self.judge.state.governance().upcoming());
         let is_safe =
             [now, next].iter().all(|it| is_under_a_third(self.weight_of(doubtful, it), it));

@@ -96,3 +96,37 @@ fn a_wiped_validator_beside_one_restored_peer_is_not_caught_up() {
     network.wait_for(|network| network.status(0).caught_up);
     assert!(network.status(0).open_height > Height(30));
 }
+
+#[test]
+fn a_process_that_wakes_beside_its_copy_stops_before_it_signs_where_the_copy_does() {
+    for seed in 0..40 {
+        let mut network = running(seed, 4);
+        network.run_for(Duration::from_millis(seed * 27));
+        let copy = network.add_twin(3);
+        network.impose(Rule::lose(3, copy).both_ways());
+        network.pause(3);
+        network.start(copy);
+        network.wait_until_voting(copy);
+        let copy_from = network.status(copy).open_height;
+        network.run_until(copy_from + 2 + seed % 10);
+
+        network.resume(3);
+        network.run_while(seconds(10), |network| {
+            network.status(copy).standing == Standing::Voting
+                && network.record_of(3).iter().all(|statement| statement.height < copy_from)
+        });
+        assert_eq!(network.status(3).standing, Standing::Twin);
+    }
+}
+
+#[test]
+fn nodes_that_were_left_behind_vote_without_a_stall_once_the_chain_needs_them() {
+    let mut network = running(1, 7);
+    network.pause(5..7);
+    network.run_until(network.height() + 20);
+    network.kill(0..2);
+    network.resume(5..7);
+    let tip = network.height().next();
+    network.wait_for(|network| (5..7).all(|node| network.status(node).open_height >= tip));
+    assert!(network.wait_until_voting(5..7) < Duration::from_millis(1500));
+}

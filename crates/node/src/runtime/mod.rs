@@ -66,7 +66,8 @@ pub fn run(home: &Home) -> Result<()> {
         ..executor::Settings::default()
     };
     let executor = Executor::new(&genesis, settings, store.clone())?;
-    let settings = Settings { validator, keyring: keyring.clone(), nonce: rand::random() };
+    let (nonce, is_guarded) = (rand::random(), watch.is_guarded());
+    let settings = Settings { validator, keyring: keyring.clone(), nonce, is_guarded };
     let replica = Replica::new(&genesis, settings, recovered);
 
     let (counters, origin) = (Arc::<Counters>::default(), Instant::now());

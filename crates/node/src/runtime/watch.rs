@@ -101,6 +101,11 @@ impl Watch {
         Ok(())
     }
 
+    /// Whether the signing record holds all that a signer's guard does.
+    pub fn is_guarded(&self) -> bool {
+        self.remote.as_ref().is_some_and(|remote| remote.tenure.is_guarded())
+    }
+
     fn publish_usable(&self) {
         *self.usable.write() =
             self.keyring().0.iter().map(|it| it.public().fingerprint()).collect();
@@ -108,7 +113,7 @@ impl Watch {
 
     pub fn keyring(&self) -> Keyring {
         if let Some(remote) = &self.remote {
-            return remote.keyring.clone();
+            return remote.tenure.keyring().clone();
         }
         Keyring(self.files.values().filter_map(|seen| seen.secret.clone()).collect())
     }

@@ -19,6 +19,8 @@ pub struct Settings {
     pub keyring: Keyring,
     /// Fresh random bytes for each start.
     pub nonce: [u8; 16],
+    /// Whether the signing record has just been merged with the votes of a signer's guard.
+    pub is_guarded: bool,
 }
 
 #[derive(Debug)]

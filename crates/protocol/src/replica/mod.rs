@@ -108,7 +108,7 @@ pub struct Replica {
 
 impl Replica {
     pub fn new(genesis: &Genesis, settings: Settings, record: Recovered) -> Self {
-        let Settings { validator: me, keyring, nonce } = settings;
+        let Settings { validator: me, keyring, nonce, is_guarded } = settings;
         let block = genesis.first_block_settings().block_time();
         let (mut signed, mut recorded) = (Vec::new(), Vec::new());
         for entry in record.records {
@@ -121,7 +121,14 @@ impl Replica {
         let cx = Context {
             me,
             fx: Effects::default(),
-            core: Core::new(Start { validator: me, signer, nonce, signed, record_lost }),
+            core: Core::new(Start {
+                validator: me,
+                signer,
+                nonce,
+                signed,
+                record_lost,
+                is_guarded,
+            }),
             pacemaker: Pacemaker::new(block),
             peers: Peers::default(),
             sources: Sources::default(),
@@ -194,7 +201,12 @@ impl Replica {
     /// Acts on all inputs so far. Call it after each group of inputs, and at [`Self::wake_at`].
     pub fn ready(&mut self, now: Duration) -> Ready {
         self.cx.fx.now = now;
-        self.cx.fx.wake_at = Duration::MAX;
+        let overslept =
+            now.saturating_sub(std::mem::replace(&mut self.cx.fx.wake_at, Duration::MAX));
+        let is_far_behind = self.is_far_behind();
+        if is_far_behind || overslept >= stall_after(self.cx.pacemaker.block) {
+            self.step(CoreInput::LeftBehind);
+        }
         let stalled = self.watch_for_stall();
         for answer in std::mem::take(&mut self.inquiries.verified) {
             self.step(CoreInput::Answer(answer));
@@ -203,7 +215,10 @@ impl Replica {
             if self.cx.follows_large_block() && self.most_have_committed(&rounds.vote_set) {
                 self.trails_until = rounds.vote_set.height + TRAILING_BLOCKS;
             }
-            self.inquiries.act(&rounds.vote_set, stalled, &mut self.cx);
+            // A node that stays behind would otherwise have all its peers sign answers for nothing.
+            if !(is_far_behind && self.cx.core.is_caught_up()) {
+                self.inquiries.act(&rounds.vote_set, stalled, &mut self.cx);
+            }
         }
         let voting = self.cx.core.is_voting();
         if std::mem::replace(&mut self.was_voting, voting) != voting {

@@ -20,6 +20,7 @@ use self::owners::Owner;
 use super::judge::{Verdict, require};
 use super::machine::Thread;
 use super::setup::Founding;
+use super::world::trace;
 use super::{Group, Simulation};
 
 /// How long a client waits at one node before it tries another, in time and in blocks.
@@ -200,6 +201,8 @@ impl Simulation {
             payment.order.last_valid == payment.first_signed + self.genesis.window_blocks;
         payment.had_fair_chance = is_honest && bulk.is_none() && has_time;
         let order = bulk.unwrap_or_else(|| payment.order.clone());
+        let (reference, first) = (payment.order.reference, payment.first_signed);
+        trace!(self, Messages, "m{machine} is given {reference} of height {first}: {order:?}");
         let transfer = self.sign_order(payment.owner, order);
         // A node that has the outcome would not offer a repeat, but a stale or lying one does.
         let is_old_kind = transfer.order.action.is_usable_in(ProtocolVersion::FIRST);
@@ -246,10 +249,17 @@ impl Simulation {
         if !self.machines[machine].is_honest() {
             return;
         }
+        if let Progress::Failed(errors) = &progress {
+            let gives_up = |code| matches!(code, ErrorCode::Stalled | ErrorCode::Undecided);
+            for (member, _) in errors.iter().filter(|(_, error)| gives_up(error.code)) {
+                self.retry_soon(transfer.order.member(*member as usize).reference);
+            }
+        }
         let verdict = match progress {
             Progress::Committed(receipts) => self.take_receipts(&transfer, *receipts),
             Progress::Failed(errors) => errors.into_iter().try_for_each(|(member, error)| {
                 let order = transfer.order.member(member as usize);
+                trace!(self, Messages, "m{machine} refuses {}: {:?}", order.reference, error.code);
                 let block = self.judge.books.outcome_of(&order.reference);
                 let block = block.and_then(|(height, _)| self.judge.block(height));
                 let holds = |(it, _): &(Transfer, _)| it.order.id() == order.id();
@@ -259,6 +269,14 @@ impl Simulation {
             }),
         };
         self.check(verdict);
+    }
+
+    /// A node has handed the payment back, so its attempt there was no fair chance.
+    fn retry_soon(&mut self, reference: Reference) {
+        for payment in self.clients.waiting.iter_mut().filter(|it| it.order.reference == reference)
+        {
+            (payment.had_fair_chance, payment.retry_height) = (false, self.judge.height().next());
+        }
     }
 
     fn take_receipts(&mut self, transfer: &Transfer, receipts: Receipts) -> Verdict {

@@ -16,6 +16,8 @@ use crate::sim::disk::MemoryLog;
 pub struct Conduct {
     signed: BTreeMap<Height, Vec<Vote>>,
     liars: BTreeSet<ValidatorId>,
+    /// All that each signer with a guard has signed. No loss of a node's disk excuses those votes.
+    guarded: BTreeMap<ValidatorId, Vec<Statement>>,
     /// The highest height at which a validator signed something that its disk has since lost.
     forgotten: BTreeMap<ValidatorId, Height>,
     /// Those that signed anew at a height where they had forgotten statements.
@@ -38,6 +40,23 @@ impl Judge {
 
     pub fn count_as_liar(&mut self, validator: ValidatorId) {
         self.conduct.liars.insert(validator);
+    }
+
+    pub fn count_as_guarded(&mut self, validator: ValidatorId) {
+        self.conduct.guarded.entry(validator).or_default();
+    }
+
+    /// A signer has signed `statement`. It may never have reached a node, so no liar sees it yet.
+    pub fn signed_by_guard(&mut self, validator: ValidatorId, statement: Statement) -> Verdict {
+        let signed = self.conduct.guarded.entry(validator).or_default();
+        if signed.iter().rev().any(|known| *known == statement) {
+            return Ok(());
+        }
+        let clashes = |it: &Statement| it.height == statement.height && contradicts(it, &statement);
+        let is_sound = !signed.iter().any(clashes);
+        signed.push(statement);
+        let words = describe_statement(&statement);
+        require!(is_sound, Voting, "the signer of {validator} contradicts itself with {words}")
     }
 
     /// Whether `validator` has forgotten statements that the chain has not yet passed.
@@ -75,7 +94,8 @@ impl Judge {
         }
         let words = || format!("validator {signer} signs {}", describe_statement(statement));
         require!(height <= self.height().next(), Voting, "{} before its parent commits", words())?;
-        if self.conduct.forgotten.get(signer).is_some_and(|&forgotten| height <= forgotten) {
+        let has_forgotten = self.conduct.forgotten.get(signer) >= Some(&height);
+        if has_forgotten && !self.conduct.guarded.contains_key(signer) {
             require!(
                 resumed_in_stall,
                 Restarts,
@@ -148,7 +168,9 @@ impl Judge {
         let words = || format!("validator {validator} sends {}", describe_statement(statement));
         require!(log.holds(statement), Voting, "{} before it is on disk", words())?;
         let has_forgotten = self.conduct.forgotten.get(&validator) >= Some(&statement.height);
-        let is_backed = has_forgotten || log.backs(statement);
+        let has_taken_over = self.conduct.guarded.contains_key(&validator)
+            && (log.held.lost || statement.height <= self.height());
+        let is_backed = has_forgotten || has_taken_over || log.backs(statement);
         require!(is_backed, Voting, "{} before what it rests on is on disk", words())
     }
 }

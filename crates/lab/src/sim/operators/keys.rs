@@ -82,8 +82,11 @@ impl Simulation {
         keyring.0.retain(|key| !operator.withheld.contains(&key.public().scheme));
         for twin in self.machines_that(|other| other.validator == validator) {
             self.machines[twin].keyring = keyring.clone();
-            self.tell_replica(twin, Input::Keys(keyring.clone()));
-            self.tell_executor(twin, executor::Input::Keys(keyring.clone()));
+            // A signer's nodes learn of it when they renew their lease.
+            if self.machines[twin].signer.is_none() {
+                self.tell_replica(twin, Input::Keys(keyring.clone()));
+                self.tell_executor(twin, executor::Input::Keys(keyring.clone()));
+            }
         }
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use keyturn_chain::Height;
 use keyturn_protocol::executor::{self, Executor};
 use keyturn_protocol::{Input, Replica, Settings};
+use keyturn_signer::Tenure;
 
 use super::{Simulation, trace};
 use crate::sim::admission::AdmissionShell;
@@ -28,8 +29,12 @@ impl Simulation {
     }
 
     fn start_process(&mut self, machine: usize) {
-        let host = &mut self.machines[machine];
-        let (validator, keyring) = (Some(host.validator), host.keyring.clone());
+        let life = self.timeline.planned;
+        let remote = self.connect_signer(machine, life);
+        let (host, tenure) = (&mut self.machines[machine], remote.as_ref().map(|it| &it.tenure));
+        let keyring = tenure.map_or(&host.keyring, Tenure::keyring).clone();
+        let (validator, is_guarded) =
+            (Some(host.validator), tenure.is_some_and(Tenure::is_guarded));
         let settings = executor::Settings {
             validator,
             keyring: keyring.clone(),
@@ -44,11 +49,11 @@ impl Simulation {
             Ok(executor) => executor,
             Err(stop) => return self.executor_stopped(machine, &stop),
         };
-        let settings = Settings { validator, keyring, nonce: self.rng.bytes() };
+        let settings = Settings { validator, keyring, nonce: self.rng.bytes(), is_guarded };
         let replica = Replica::new(&self.genesis, settings, host.disk.log.held.clone())
             .relaying_from(self.setup.relays_from);
         host.process = Some(Process {
-            life: self.timeline.planned,
+            life,
             started: self.now,
             paused: false,
             status: replica.status(),
@@ -60,6 +65,7 @@ impl Simulation {
             busy_until: Default::default(),
             replica,
             executor,
+            remote,
             queues: Queues::default(),
             due: Default::default(),
             height: Height::GENESIS,
@@ -112,6 +118,7 @@ impl Simulation {
             }
             trace!(self, Story, "m{machine} {}", if silently { "loses power" } else { "ends" });
         }
+        self.disconnect_signer(machine, silently);
         let host = &mut self.machines[machine];
         host.process = None;
         host.disk.log.tear_after = None;

@@ -75,7 +75,7 @@ impl Simulation {
     fn proof(&self, machine: usize) -> Option<Keys> {
         let (committees, machine) = (&self.process(machine)?.committees, &self.machines[machine]);
         let members = committees.iter().rev().filter_map(|each| each.member(machine.validator));
-        let is_held = |keys: &&Keys| machine.keyring.signer(keys).is_ok();
+        let is_held = |keys: &&Keys| machine.usable_keys().signer(keys).is_ok();
         members.map(|member| &member.keys).find(is_held).cloned()
     }
 

@@ -4,6 +4,7 @@ mod controls;
 mod links;
 mod observe;
 mod progress;
+mod signer;
 mod threads;
 
 use std::collections::BTreeMap;
@@ -17,6 +18,7 @@ use keyturn_protocol::{Message, Standing};
 pub(super) use self::controls::SNAPSHOT_WORK;
 use self::links::Mesh;
 use self::progress::Watch;
+pub(super) use self::signer::{Remote, SharedSigner};
 use super::clients::Clients;
 use super::disk::{Disk, MemoryLog};
 use super::judge::{Finding, Judge, weight_where};
@@ -139,6 +141,7 @@ impl Simulation {
             clock: Clock::TRUE,
             slow: None,
             liar: None,
+            signer: None,
             process: None,
         });
         self.machines.len() - 1
@@ -182,6 +185,7 @@ impl Simulation {
                 action(self);
             }
             Event::Tick => {
+                self.tend_signers();
                 self.tend_links();
                 self.tend_clients();
                 self.tend_operators();

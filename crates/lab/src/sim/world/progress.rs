@@ -34,7 +34,7 @@ impl Simulation {
                 && machine.binary >= committee.version
                 && machine.signer_in(committee).is_some()
         };
-        self.rules.iter().fold(self.machines_that(is_fit), |fit, rule| {
+        self.rules.iter().fold(self.machines_that(is_fit) - self.unserved(), |fit, rule| {
             let sides = [fit - rule.from, fit - rule.to].into_iter();
             sides.max_by_key(|&side| self.weight_of(side, committee)).unwrap_or_default()
         })

@@ -138,6 +138,7 @@ impl Simulation {
         self.check(require!(rests, Soundness, "m{machine}'s replica spins without waiting"));
         self.set_timer(machine, Thread::Net, wake_at);
         self.note_status(machine);
+        self.note_guarded_votes(machine);
         if let Some(gated) = gated {
             self.queue(machine, Thread::Log, |queues| {
                 queues.log.get_or_insert_default().merge(gated)

@@ -167,7 +167,7 @@ impl<'a> Node<'a> {
         let settings = executor::Settings { validator, keyring: keyring.clone(), ..<_>::default() };
         let executor = Executor::new(genesis, settings, self.chain.clone());
         let executor = executor.unwrap_or_else(|stop| panic!("m{} stops: {stop}", self.me));
-        let settings = Settings { validator, keyring, nonce: self.rng.bytes() };
+        let settings = Settings { validator, keyring, nonce: self.rng.bytes(), is_guarded: false };
         let replica = Replica::new(genesis, settings, self.log.held.clone())
             .relaying_from(self.stage.scenario.relays_from);
         self.has_power = true;

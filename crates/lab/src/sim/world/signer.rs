@@ -1,0 +1,211 @@
+//! A validator whose keys are in a signer, with an active node and a standby.
+//!
+//! The signer's guard and lease, and what a node does with their answers, are the product's. A
+//! request takes no time: it is answered, or it fails.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use keyturn_chain::Vote;
+use keyturn_crypto::{Custodian, Keyring, PublicKey, SecretKey, Signer, Unsigned};
+use keyturn_protocol::{Input, executor};
+use keyturn_signer::{Arbiter, Guard, Renewal, Served, Tenure, Verdict};
+use parking_lot::Mutex;
+
+use super::{Simulation, trace};
+use crate::sim::Group;
+use crate::sim::disk::MemoryLog;
+
+/// The signer of one validator, which never fails itself.
+pub struct RemoteSigner {
+    arbiter: Arbiter<MemoryLog>,
+    keys: Keyring,
+    /// The life of the process that it last took on.
+    served: u64,
+    /// The machines that cannot reach it.
+    cut_off: Group,
+    /// Those that are cut off as soon as it has signed their next vote, so that its reply is lost.
+    loses_reply: Group,
+}
+
+pub type SharedSigner = Arc<Mutex<RemoteSigner>>;
+
+/// What one process has of its signer.
+pub struct Remote {
+    connection: Arc<Connection>,
+    pub tenure: Tenure,
+}
+
+struct Connection {
+    signer: SharedSigner,
+    machine: usize,
+    life: u64,
+    has_failed: AtomicBool,
+}
+
+impl Custodian for Connection {
+    fn sign(&self, keys: &[&PublicKey], message: &[u8]) -> Result<Vec<u8>, Unsigned> {
+        let signer = &mut *self.signer.lock();
+        let mut sign = || {
+            anyhow::ensure!(!signer.cut_off.contains(self.machine), "it is cut off");
+            let last_vote = signer.arbiter.votes().last().cloned();
+            let held = signer.keys.0.iter().filter(|secret| keys.contains(&secret.public()));
+            let secrets = Signer::new(held.cloned())?;
+            let signatures = signer.arbiter.sign(self.life, &secrets, message)?;
+            if signer.loses_reply.contains(self.machine)
+                && signer.arbiter.votes().last() != last_vote.as_ref()
+            {
+                signer.cut_off = signer.cut_off | self.machine.into();
+                anyhow::bail!("the reply is lost");
+            }
+            Ok(signatures.0)
+        };
+        sign().map_err(|error| {
+            self.has_failed.store(true, Relaxed);
+            Unsigned(error.to_string())
+        })
+    }
+}
+
+impl Simulation {
+    /// Moves the keys of `machine`, which must be down, into a signer, and adds a standby for it.
+    pub fn add_standby(&mut self, machine: usize) -> usize {
+        assert!(self.process(machine).is_none(), "a node takes its keys at its start");
+        let first = &self.machines[machine];
+        let (validator, keys, disk) = (first.validator, first.keyring.clone(), first.disk.backup());
+        let standby = self.add_machine(validator, keys.clone());
+        trace!(self, Story, "m{standby} stands by for m{machine}");
+        self.machines[standby].disk = disk;
+        let guard = Guard::new(MemoryLog::default(), Vec::new()).expect("memory can be written");
+        let (arbiter, none) = (Arbiter::new(self.now, guard, None), Group::default());
+        let signer = RemoteSigner { arbiter, keys, served: 0, cut_off: none, loses_reply: none };
+        let signer = Arc::new(Mutex::new(signer));
+        [machine, standby]
+            .into_iter()
+            .for_each(|it| self.machines[it].signer = Some(signer.clone()));
+        self.judge.count_as_guarded(validator);
+        standby
+    }
+
+    /// Cuts `machine` off from its signer, at once or, if it `loses_reply`, during its next vote.
+    pub fn cut_from_signer(&mut self, machine: usize, loses_reply: bool) {
+        let Some(signer) = &self.machines[machine].signer else { return };
+        trace!(self, Story, "m{machine} loses its signer");
+        let signer = &mut *signer.lock();
+        let group = if loses_reply { &mut signer.loses_reply } else { &mut signer.cut_off };
+        *group = *group | machine.into();
+    }
+
+    pub fn reconnect_to_signer(&mut self, machine: usize) {
+        let Some(signer) = &self.machines[machine].signer else { return };
+        trace!(self, Story, "m{machine} reaches its signer");
+        let signer = &mut *signer.lock();
+        (signer.cut_off, signer.loses_reply) =
+            (signer.cut_off - machine.into(), signer.loses_reply - machine.into());
+    }
+
+    /// The machines whose keys are in a signer.
+    pub(in crate::sim) fn guarded(&self) -> Group {
+        self.machines_that(|machine| machine.signer.is_some())
+    }
+
+    /// Those of them that it does not serve now.
+    pub(in crate::sim) fn unserved(&self) -> Group {
+        let is_unserved = |machine: &usize| {
+            let remote = self.process(*machine).and_then(|process| process.remote.as_ref());
+            remote.is_none_or(|remote| remote.tenure.keyring().0.is_empty())
+        };
+        self.guarded().filter(is_unserved).collect()
+    }
+
+    /// Whether the signer of `machine` has turned to the other node. Until this one learns of it, it
+    /// rightly takes that for a twin.
+    pub(super) fn is_displaced(&self, machine: usize) -> bool {
+        let remote = self.process(machine).and_then(|process| process.remote.as_ref());
+        remote.is_some_and(|Remote { connection, .. }| {
+            connection.signer.lock().served != connection.life
+        })
+    }
+
+    /// Has a starting process ask to be served, if its machine has a signer.
+    pub(super) fn connect_signer(&mut self, machine: usize, life: u64) -> Option<Remote> {
+        let signer = self.machines[machine].signer.clone()?;
+        let connection = Arc::new(Connection { signer, machine, life, has_failed: false.into() });
+        let (renewal, host) = (self.ask_signer(&connection), &mut self.machines[machine]);
+        let mut recovered = host.disk.log.held.clone();
+        let tear_after = host.disk.log.tear_after.take();
+        let tenure = Tenure::start(renewal, &mut host.disk.log, &mut recovered);
+        host.disk.log.tear_after = tear_after;
+        Some(Remote { connection, tenure: tenure.expect("this write does not fail") })
+    }
+
+    fn ask_signer(&self, connection: &Arc<Connection>) -> Option<Renewal> {
+        let Connection { machine, life, .. } = **connection;
+        let (host, signer) = (&self.machines[machine], &mut *connection.signer.lock());
+        if signer.cut_off.contains(machine) {
+            return None;
+        }
+        signer.keys = host.keyring.clone();
+        let in_custody =
+            |key: &SecretKey| SecretKey::in_custody(key.public().clone(), connection.clone());
+        let keyring = Keyring(host.keyring.0.iter().map(in_custody).collect());
+        let asker =
+            Served { network: *self.judge.network(), process: u128::from(life).to_le_bytes() };
+        Some(match signer.arbiter.acquire(self.now, (life, asker), || Ok(())).ok()? {
+            Verdict::Kept => Renewal::Kept(keyring),
+            Verdict::Taken(votes) => {
+                signer.served = life;
+                let own = votes.into_iter().map(|vote| Vote { signer: host.validator, ..vote });
+                Renewal::Taken(keyring, own.collect())
+            }
+            Verdict::Busy => Renewal::Busy,
+        })
+    }
+
+    /// Renews the leases, as often as a node does.
+    pub(super) fn tend_signers(&mut self) {
+        const RENEW_EVERY: Duration = Duration::from_millis(200);
+        if !self.now.as_millis().is_multiple_of(RENEW_EVERY.as_millis()) {
+            return;
+        }
+        for machine in self.guarded() {
+            let remote = self.machines[machine].running().and_then(|it| it.remote.as_ref());
+            let Some(connection) = remote.map(|remote| remote.connection.clone()) else { continue };
+            let (has_failed, renewal) =
+                (connection.has_failed.swap(false, Relaxed), self.ask_signer(&connection));
+            let tenure = &mut self.live(machine).remote.as_mut().expect("it had one above").tenure;
+            match tenure.renew(renewal) {
+                Ok(has_changed) if has_changed || has_failed => {
+                    let keyring = tenure.keyring().clone();
+                    self.tell_replica(machine, Input::Keys(keyring.clone()));
+                    self.tell_executor(machine, executor::Input::Keys(keyring));
+                }
+                Ok(_) => {}
+                Err(restart) => {
+                    self.stop_for(machine, restart.why);
+                    self.start(machine);
+                }
+            }
+        }
+    }
+
+    /// A process ends. Unless it goes `silently`, its signer sees the connection close.
+    pub(super) fn disconnect_signer(&mut self, machine: usize, silently: bool) {
+        let Some(remote) = self.process(machine).and_then(|it| it.remote.as_ref()) else { return };
+        let signer = &mut *remote.connection.signer.lock();
+        if !silently && !signer.cut_off.contains(machine) {
+            signer.arbiter.on_closed(self.now, remote.connection.life);
+        }
+    }
+
+    /// Shows the judge all that the signer of `machine` has signed, whether or not a node got it.
+    pub(super) fn note_guarded_votes(&mut self, machine: usize) {
+        let host = &self.machines[machine];
+        let (validator, Some(signer)) = (host.validator, host.signer.clone()) else { return };
+        for vote in signer.lock().arbiter.votes() {
+            let verdict = self.judge.signed_by_guard(validator, vote.statement);
+            self.check(verdict);
+        }
+    }
+}

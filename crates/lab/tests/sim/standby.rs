@@ -1,0 +1,94 @@
+//! A validator with a signer, an active node and a standby. The judge sees every vote that the
+//! signer signs, and excuses none that conflicts.
+
+use std::time::Duration;
+
+use keyturn_chain::{Height, Round};
+use keyturn_lab::sim::{Kind, Rule, Seed, Setup, Simulation};
+use keyturn_protocol::Standing;
+
+use crate::{ALL, seconds};
+
+/// Four validators, of which the last runs on machines 3 and 4. The first of those is active.
+fn with_standby(seed: u64) -> Simulation {
+    let mut network = Simulation::found(Seed(seed), Setup::new(4));
+    network.add_standby(3);
+    network.start(0..5);
+    network.run_until(Height(5));
+    network.wait_until_voting(0..4);
+    network
+}
+
+fn is_voting(network: &Simulation, node: usize) -> bool {
+    network.is_up(node) && network.status(node).standing == Standing::Voting
+}
+
+/// Fails the active node in each way in turn, at moments all over a height.
+fn take_turns(network: &mut Simulation) {
+    network.set_load(30);
+    let (mut active, mut standby) = (3, 4);
+    for turn in 0..40 {
+        network.run_for(Duration::from_millis(turn * 37 % 500));
+        let failed_at = network.now();
+        match turn % 5 {
+            0 => network.kill(active),
+            1 => network.cut_power(active),
+            2 => network.pause(active),
+            kind => network.cut_from_signer(active, kind == 3),
+        }
+        network.wait_for(|network| is_voting(network, standby));
+        let adopted = network.record_of(standby);
+        network.wait_for(|network| network.record_of(standby).first() != adopted.first());
+        let took = network.now() - failed_at;
+        assert!(took < seconds(5), "turn {turn} took {took:?}");
+
+        network.reconnect_to_signer(active);
+        network.resume(active);
+        network.start(active);
+        network.run_for(seconds(1));
+        network.run_while(seconds(5), |network| {
+            is_voting(network, standby) && !is_voting(network, active)
+        });
+        (active, standby) = (standby, active);
+    }
+    assert_eq!(network.counts().equivocations, 0);
+    network.audit();
+}
+
+#[test]
+fn a_standby_votes_within_five_seconds_while_the_chain_moves() {
+    take_turns(&mut with_standby(1));
+}
+
+#[test]
+fn a_standby_votes_within_five_seconds_where_every_quorum_needs_it() {
+    let mut network = with_standby(2);
+    network.kill(0);
+    take_turns(&mut network);
+}
+
+#[test]
+fn a_vote_whose_signature_was_lost_on_its_way_from_the_signer_is_asked_for_again() {
+    let mut network = with_standby(3);
+    network.kill([0, 4]);
+    network.wait_for(|network| {
+        network.leader(Round(0)) != 0 && network.signed_by(3, network.height().next()).is_empty()
+    });
+    let open = network.height().next();
+
+    // The signer signs its skip of a round, in which it later gets a prepare certificate.
+    network.impose(Rule::lose(ALL, ALL).of_kinds([Kind::Prepare, Kind::Certificate]));
+    network.wait_for(|network| {
+        network
+            .record_of(3)
+            .iter()
+            .any(|it| it.height == open && Kind::of_ballot(*it) == Kind::Prepare)
+    });
+    network.cut_from_signer(3, true);
+    network.wait_for(|network| !is_voting(network, 3));
+    assert_eq!(network.status(3).round, Round(0));
+    network.heal();
+    network.wait_for(|network| network.status(3).round > Round(0));
+    network.reconnect_to_signer(3);
+    network.run_until(open + 2);
+}
