@@ -33,8 +33,9 @@ pub const WRITE: Cost = Cost(micros(16), 2_200);
 /// One read from a link, with its decryption and decoding.
 pub const READ: Cost = Cost(micros(9), 3_000);
 /// What the machine spends outside the node's process on each write and read. The measured machines
-/// reached each other through tunnels that used their one core.
-pub const TUNNEL: Cost = Cost(micros(45), 7_000);
+/// reached each other through tunnels that used their one core. A lone message cost about twice
+/// this, and one in a burst less.
+pub const TUNNEL: Cost = Cost(micros(80), 3_300);
 /// One end's part in a TLS handshake, without the proof of its keys.
 pub const HANDSHAKE: Duration = micros(500);
 /// The replica takes one input.

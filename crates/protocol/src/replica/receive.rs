@@ -121,7 +121,11 @@ impl Replica {
 
     fn receive_vote(&mut self, id: ValidatorId, vote: Vote) {
         if self.is_its_own(id, &vote, None) {
-            self.cx.subscribers.offer_vote(&vote, self.cx.fx.now);
+            let is_spare = self.rounds.as_ref().is_some_and(|rounds| {
+                vote.statement.height <= rounds.vote_set.height
+                    && !rounds.lacks_votes(&vote.statement)
+            });
+            self.cx.subscribers.offer_vote(&vote, is_spare, self.cx.fx.now);
             self.note_voter(&vote, None);
             self.consider(vote, None);
         }

@@ -111,9 +111,9 @@ pub const MAX_STATEMENTS: usize = 4096;
 
 // Relaying votes
 
-/// At 150, relays save 7% of a node's work, but lengthen the waits after a power cut by a third. At
-/// 300 they are what holds the pace (journal/relay.md).
-pub const LEAST_TO_RELAY: usize = 200;
+/// From here on relays at least halve the messages of a phase. At 150 validators they shorten a block
+/// by 16 ms, and under load by far more (journal/relay.md).
+pub const LEAST_TO_RELAY: usize = 64;
 /// A node exchanges a message a vote with its own column, and about three with a relay of each
 /// other one. Their sum is least with this many columns. The number is odd, since ids are often dealt
 /// to two or four regions in turn.
@@ -127,6 +127,9 @@ pub const BUNDLES_A_PHASE: usize = 3;
 pub fn relay_wait(to_prepared: Duration) -> Duration {
     (to_prepared / 12).clamp(ms(4), ms(50))
 }
+/// Votes that come after a quorum's are gathered for this many times as long. They are hardly ever
+/// needed, so those of the prepare phase can share a message with the first commits.
+pub const SPARE_WAITS: u32 = 4;
 /// How long a relay may stay silent once a third of the weight's votes have come through others.
 pub fn relay_silence(to_prepared: Duration) -> Duration {
     (to_prepared / 5).max(ms(10))

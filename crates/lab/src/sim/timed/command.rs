@@ -43,7 +43,7 @@ pub struct Args {
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     mbit_s: u32,
     /// The mean time that a host withholds a machine's core, in percent of the time that it is used
-    #[arg(long, value_name = "PERCENT", default_value_t = 50)]
+    #[arg(long, value_name = "PERCENT", default_value_t = 20)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=400))]
     steal: u64,
     /// Relay votes in committees of at least this many, and send them directly in smaller ones

@@ -158,7 +158,7 @@ impl Scenario {
             },
             faults,
             mbit_s: 1000,
-            steal_percent: 50,
+            steal_percent: 20,
             relays_from: None,
             traced: None,
         })

@@ -11,7 +11,7 @@ use super::{Columns, is_relayed};
 use crate::mempool::Limits;
 use crate::replica::effects::{Effects, to};
 use crate::replica::peers::Peers;
-use crate::replica::tuning::{BUNDLES_A_PHASE, MAX_RELAYED_A_SIGNER, max_subscribers};
+use crate::replica::tuning::{BUNDLES_A_PHASE, MAX_RELAYED_A_SIGNER, SPARE_WAITS, max_subscribers};
 use crate::{Consensus, Draft, Feed, Proposal};
 
 /// A height, a round, and whether it is the proposal that follows the draft.
@@ -35,7 +35,9 @@ pub struct Subscribers {
     /// as a leader. They are for a peer that subscribes late.
     held: BTreeMap<ValidatorId, Vec<Vote>>,
     led: BTreeMap<ValidatorId, Vec<(Step, Consensus)>>,
+    /// The votes for the next message, and how many of them were not spare when they came.
     waiting: Vec<Vote>,
+    needed: usize,
     due: Option<Duration>,
 }
 
@@ -114,8 +116,9 @@ impl Subscribers {
             && (self.open.back(1)..=self.open.next()).contains(&height)
     }
 
-    /// Takes a vote that has come from its signer, or from this node's own disk.
-    pub fn offer_vote(&mut self, vote: &Vote, now: Duration) {
+    /// Takes a vote that has come from its signer, or from this node's own disk. It `is_spare` if
+    /// this node has enough others.
+    pub fn offer_vote(&mut self, vote: &Vote, is_spare: bool, now: Duration) {
         let Statement { height, round, ballot } = vote.statement;
         if matches!(ballot, Ballot::Propose { .. }) || !self.carries(vote.signer, height, round) {
             return;
@@ -125,10 +128,20 @@ impl Subscribers {
         {
             held.push(vote.clone());
             self.waiting.push(vote.clone());
-            let due = self.due.get_or_insert(now + self.wait);
-            if self.waiting.len() * BUNDLES_A_PHASE >= self.columns.length() {
-                *due = now;
-            }
+            self.needed += usize::from(!is_spare);
+            let wait = match is_spare {
+                true => self.wait * SPARE_WAITS,
+                false if self.needed * BUNDLES_A_PHASE >= self.columns.length() => Duration::ZERO,
+                false => self.wait,
+            };
+            self.due = Some(self.due.unwrap_or(Duration::MAX).min(now + wait));
+        }
+    }
+
+    /// This node has just got enough votes for a certificate, so its subscribers nearly have.
+    pub fn hurry(&mut self, now: Duration) {
+        if self.needed > 0 {
+            self.due = Some(now);
         }
     }
 
@@ -171,6 +184,7 @@ impl Subscribers {
     pub fn act(&mut self, fx: &mut Effects) {
         if self.due.take_if(|due| fx.reached(*due)).is_some() {
             let votes = Arc::new(std::mem::take(&mut self.waiting));
+            self.needed = 0;
             for &peer in &self.of_column {
                 fx.send(to(peer), Consensus::Relayed(votes.clone()));
             }

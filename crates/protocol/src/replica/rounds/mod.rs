@@ -218,7 +218,11 @@ impl Rounds {
         let is_few = |it: &VoteBatcher| it.weight_on(&statement).is_under_a_third_of(total);
         let silence = |cx: &Context| relay_silence(cx.pacemaker.to_prepared.typical());
         let was_few = is_few(&self.vote_batcher);
+        let lacked = self.lacks_votes(&statement);
         self.vote_batcher.add(vote, &self.vote_set, cx.fx.now);
+        if lacked && !self.lacks_votes(&statement) {
+            cx.subscribers.hurry(cx.fx.now);
+        }
         if was_few && !is_few(&self.vote_batcher) {
             cx.sources.expect(statement, silence(cx), cx.fx.now);
         }
