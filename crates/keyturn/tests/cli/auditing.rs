@@ -7,7 +7,7 @@ use keyturn::localnet::Init;
 use keyturn::operator::Terms;
 use keyturn_api::{ErrorCode, paths};
 use keyturn_chain::control::Change;
-use keyturn_crypto::ProtocolVersion;
+use keyturn_crypto::{ProtocolVersion, Suite};
 use serde_json::{Value, json};
 
 use crate::relay::{Fault, Relay};
@@ -94,6 +94,30 @@ fn one_audit_passes_the_transfers_of_every_protocol_version() {
     let report = sandbox.ok(&format!("{AUDIT} --archive files --depth all"));
     assert_eq!(report["transfers_checked"], paid);
     assert_eq!(report["changes"][1]["height"], activation.0, "{report}");
+}
+
+#[test]
+fn an_export_fetches_only_the_handovers_that_its_archive_lacks() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    let first_asked = |options: &str| {
+        let relay = Relay::new(net.node(0).unwrap().url(), "no route", Fault::Hang);
+        sandbox.ok(&format!("export --node {} {options}", relay.url));
+        relay.requests(paths::HANDOVERS)[0].rsplit_once('=').unwrap().1.to_owned()
+    };
+    block_on(net.migrate(Suite::HYBRID, Terms::default())).unwrap();
+    assert_eq!(first_asked("--archive files"), "0");
+    let lattice = block_on(net.migrate(Suite::LATTICE, Terms::default())).unwrap();
+    let before: u32 = first_asked(&format!("--archive late --from {lattice}")).parse().unwrap();
+    assert_ne!(before, 0);
+    assert_ne!(first_asked("--archive files"), "0");
+    assert_eq!(
+        sandbox.ok(&format!("{AUDIT} --archive files"))["eras"][2]["from_height"],
+        lattice.0
+    );
+    // This archive has a gap below its first handover, which a whole export fills.
+    assert_eq!(first_asked("--archive late"), "0");
+    sandbox.ok(&format!("{AUDIT} --archive late"));
 }
 
 #[test]

@@ -7,8 +7,10 @@ use keyturn::commands::block_on;
 use keyturn::localnet::Localnet;
 use keyturn::test_accounts::TestAccounts;
 use keyturn::timeout::Timeout;
-use keyturn_api::{AccountRecord, ErrorCode, JointProgress, StatementRecord, paths};
-use keyturn_chain::{Action, Amount, Header, Height, Order, Outcome, Reason, Reference, Transfer};
+use keyturn_api::{AccountRecord, ErrorCode, JointProgress, paths};
+use keyturn_chain::{
+    Action, Amount, Header, Height, Order, Outcome, Reason, Reference, StatementPage, Transfer,
+};
 use keyturn_client::{Answer, Client, Light, Options, Pending};
 
 use crate::relay::{Fault, Relay};
@@ -212,16 +214,18 @@ fn a_false_balance_or_a_shortened_statement_is_caught() {
     sandbox.ok("transfer --from test:0 --to test:1 --amount 5");
     sandbox.ok("transfer --from test:0 --to test:1 --amount 6");
     let enrich = |record: &mut AccountRecord| record.proof.0.account.posting.balance.0 += 1;
-    let shorten = |record: &mut StatementRecord| record.page.0.entries.truncate(1);
+    let shorten = |page: &mut StatementPage| page.entries.truncate(1);
     for (command, field, fault) in [
         ("account show test:0", "balance", Fault::json(enrich)),
-        ("account statement test:0", "entries", Fault::json(shorten)),
+        ("account statement test:0", "entries", Fault::binary(shorten)),
     ] {
         let liar = Relay::new(honest, "/accounts/", fault);
         sandbox.fails("bad_answer", &format!("{command} --node {}", liar.url));
         let beside_honest = sandbox.ok(&format!("{command} --node {},{honest}", liar.url));
         assert_eq!(beside_honest[field], sandbox.ok(command)[field]);
     }
+    let older = Relay::new(honest, "/statement", Fault::OnlyJson);
+    assert_eq!(sandbox.ok(&format!("account statement test:0 --node {}", older.url))["count"], 2);
 }
 
 #[test]

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use axum::body::{Body, Bytes};
 use axum::extract::Request;
-use axum::http::StatusCode;
+use axum::http::header::{ACCEPT, CONTENT_TYPE};
+use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_api::frames::{FrameReader, frame};
@@ -22,6 +23,8 @@ pub enum Fault {
     /// It takes the request, and then says nothing.
     Swallow,
     Refuse(ErrorCode),
+    /// It answers in JSON whatever is asked for, as release 0.1 does on some routes.
+    OnlyJson,
     /// It drops the query, as a node ignores one that it does not know.
     NoQuery,
     /// The fault strikes only the first this many requests.
@@ -35,6 +38,14 @@ impl Fault {
             let mut value = serde_json::from_slice(&bytes).unwrap();
             edit(&mut value);
             serde_json::to_vec(&value).unwrap()
+        }))
+    }
+
+    pub fn binary<T: BorshSerialize + BorshDeserialize + 'static>(edit: fn(&mut T)) -> Self {
+        Self::Edit(Arc::new(move |bytes| {
+            let mut value = borsh::from_slice(&bytes).unwrap();
+            edit(&mut value);
+            borsh::to_vec(&value).unwrap()
         }))
     }
 
@@ -114,6 +125,12 @@ async fn relay(onward: reqwest::RequestBuilder, fault: Option<Fault>) -> reqwest
         Some(Fault::Refuse(code)) => {
             let body = axum::Json(ErrorBody { error: code.because("the relay says so") });
             (StatusCode::from_u16(code.status()).unwrap(), body).into_response()
+        }
+        Some(Fault::OnlyJson) => {
+            let json = HeaderValue::from_static("application/json");
+            let answer =
+                onward.headers(HeaderMap::from_iter([(ACCEPT, json.clone())])).send().await?;
+            (answer.status(), [(CONTENT_TYPE, json)], answer.bytes().await?).into_response()
         }
         Some(Fault::Edit(edit)) => {
             let answer = onward.send().await?;
