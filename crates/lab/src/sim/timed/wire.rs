@@ -116,6 +116,9 @@ struct Connection {
     piece_leaves: Duration,
     last_arrival: Duration,
     resumes_at: Duration,
+    /// While the way is cut: the time between two tries, and when the next is.
+    backoff: Duration,
+    retries_at: Duration,
 }
 
 pub struct Wire<'a> {
@@ -210,7 +213,15 @@ impl<'a> Wire<'a> {
             let Some(queue) = connection.queues.iter().position(|it| !it.is_empty()) else {
                 return;
             };
+            // What a cut holds up stays here, so that it is gone once its connection is closed.
+            if now >= connection.retries_at {
+                let is_cut = self.stage.cut_until(self.me, to, now).is_some();
+                let backoff = (2 * connection.backoff).max(round_trip + LEAST_TIMEOUT);
+                connection.backoff = if is_cut { backoff } else { Duration::ZERO };
+                connection.retries_at = now + connection.backoff;
+            }
             let free_at = match queue {
+                _ if connection.retries_at > now => connection.retries_at,
                 _ if connection.flight_bytes >= connection.window_bytes => connection.flight_ends,
                 0 if !connection.is_throttled => now,
                 _ => connection.piece_leaves,
@@ -258,7 +269,7 @@ impl<'a> Wire<'a> {
             connection.window_bytes = LEAST_WINDOW_BYTES.max(connection.window_bytes / 2);
             connection.has_lost = true;
         }
-        while is_lost || self.stage.cut_until(self.me, to, leaves).is_some() {
+        while is_lost {
             (leaves, timeout) = (leaves + recovery, 2 * timeout);
             (recovery, is_lost) = (timeout, self.rng.percent(loss_percent));
         }
