@@ -2,7 +2,8 @@
 //!
 //! Each node would take thousands at once. Together that is one block so large that its rounds time
 //! out, so the backlog goes through a window that follows how timely blocks are
-//! (journal/failover.md).
+//! (journal/failover.md). Once blocks commit again, new transfers pass it by: they are few beside it,
+//! and would all be late behind it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -26,6 +27,9 @@ pub(super) struct Backlog {
     waiting: BTreeMap<TicketId, usize>,
     /// The weight of all other open transfers.
     under_way: usize,
+    /// The first transfer that is submitted after the last outage, and the part of `under_way` that
+    /// is from it on. That part is not held to the window.
+    fresh: Option<(TicketId, usize)>,
     /// The most that may be under way, from the start of a halt or an outage until the backlog is gone.
     window: Option<f64>,
 }
@@ -41,39 +45,48 @@ impl Backlog {
 
     /// Whether a new transfer must queue behind those that wait.
     pub fn is_paced(&self) -> bool {
-        self.window.is_some()
+        self.window.is_some() && self.fresh.is_none()
     }
 
-    pub fn open(&mut self, size: Size) {
-        self.under_way += weight(size);
+    pub fn open(&mut self, id: TicketId, size: Size) {
+        self.count(id, |under_way| *under_way += weight(size));
     }
 
     pub fn close(&mut self, id: TicketId, size: Size) {
         if self.waiting.remove(&id).is_none() {
-            self.under_way -= weight(size);
+            self.count(id, |under_way| *under_way -= weight(size));
         }
     }
 
     pub fn park(&mut self, id: TicketId, size: Size) {
-        self.under_way -= weight(size);
+        self.count(id, |under_way| *under_way -= weight(size));
         self.waiting.insert(id, weight(size));
     }
 
     pub fn has_next(&self) -> bool {
-        !self.is_empty() && self.window.is_none_or(|window| (self.under_way as f64) < window)
+        let paced = self.under_way - self.fresh.map_or(0, |(_, fresh)| fresh);
+        !self.is_empty() && self.window.is_none_or(|window| (paced as f64) < window)
     }
 
     pub fn take_next(&mut self) -> TicketId {
         let (id, weight) = self.waiting.pop_first().expect("one waits");
-        self.under_way += weight;
+        self.count(id, |under_way| *under_way += weight);
         id
+    }
+
+    fn count(&mut self, id: TicketId, change: impl Fn(&mut usize)) {
+        change(&mut self.under_way);
+        self.fresh.iter_mut().filter(|(first, _)| *first <= id).for_each(|(_, it)| change(it));
     }
 
     pub fn note_outage(&mut self) {
         self.window.get_or_insert(FIRST_WINDOW);
+        self.fresh = None;
     }
 
-    pub fn note_commit(&mut self, gap: Duration, block_time: Duration) {
+    /// No transfer so far has an id as high as `next`.
+    pub fn note_commit(&mut self, gap: Duration, block_time: Duration, next: TicketId) {
+        self.fresh.get_or_insert((next, 0));
         let change = match gap.div_duration_f64(block_time) {
             ..=TIMELY => GROWTH,
             ..=LATE => 1.0,

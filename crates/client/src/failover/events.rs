@@ -84,7 +84,8 @@ impl<T: Clone> Failover<T> {
         if height <= self.frontier.height() {
             return;
         }
-        self.backlog.note_commit(self.frontier.since_commit(now), self.block_time);
+        let next = TicketId(self.fresh_id());
+        self.backlog.note_commit(self.frontier.since_commit(now), self.block_time, next);
         if self.is_halted(now) {
             (self.resumed, self.next_check) = (Some(now), now);
             for health in self.nodes.iter_mut().map(|entry| &mut entry.health) {

@@ -195,7 +195,7 @@ impl<T: Clone> Failover<T> {
         let id = TicketId(self.fresh_id());
         self.tickets.insert(id, Ticket::new(cargo, size));
         self.budget.earn(size.payments, now);
-        self.backlog.open(size);
+        self.backlog.open(id, size);
         match entry.filter(|&node| self.nodes.get(node).is_some_and(|it| it.takes_more(now))) {
             _ if self.backlog.is_paced() => self.park(now, id),
             Some(node) => self.enqueue(id, node),

@@ -187,6 +187,14 @@ fn after_a_halt_the_backlog_goes_to_all_nodes_at_once_but_not_into_one_block() {
 }
 
 #[test]
+fn transfers_that_are_due_after_a_halt_do_not_wait_for_its_backlog() {
+    let halted = |_, ms| if (5000..65_000).contains(&ms) { Mode::Stalled } else { Mode::Healthy };
+    let run = run(1, 70, 0, halted);
+    assert!(run.waits.iter().any(|&(due, wait)| due < 65_000 && due + wait > 67_000));
+    assert!(run.waits.iter().all(|&(due, wait)| due < 65_300 || wait < 1000));
+}
+
+#[test]
 fn a_client_with_much_under_way_makes_fewer_and_larger_requests() {
     let requests_in_a_second = |under_way: usize| {
         let mut failover = Failover::new(2, Duration::from_millis(BLOCK_MS), 7);
