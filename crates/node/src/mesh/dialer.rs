@@ -47,13 +47,17 @@ pub struct Dialer {
     allows_loopback: bool,
     last_checked: TargetId,
     ticks_to_check: u32,
+    ticks: u64,
 }
 
 struct Target {
     address: PeerAddress,
     origin: Origin,
     resolved: Vec<SocketAddr>,
+    is_name: bool,
     is_resolving: bool,
+    /// The tick at which its name was last looked up.
+    looked_up_at: u64,
     found: Found,
     failures: u32,
     /// For how long the process that was found there has been linked.
@@ -90,6 +94,7 @@ impl Dialer {
             allows_loopback,
             last_checked: FIRST_TARGET,
             ticks_to_check: CHECK_TICKS,
+            ticks: 0,
         }
     }
 
@@ -101,11 +106,14 @@ impl Dialer {
         let spread = (wanted.len() as u32 / PEERS_A_FIRST_TICK).min(FIRST_DIAL_TICKS);
         for (address, origin) in wanted {
             let delay = if origin == Origin::Configured { 0 } else { LEARNED_DIAL_TICKS };
+            let numeric = address.as_str().parse().ok();
             let target = Target {
-                resolved: address.as_str().parse().into_iter().collect(),
+                resolved: Vec::from_iter(numeric),
                 address,
                 origin,
+                is_name: numeric.is_none(),
                 is_resolving: false,
+                looked_up_at: 0,
                 found: Found::Nobody,
                 failures: 0,
                 linked_ticks: 0,
@@ -125,7 +133,9 @@ impl Dialer {
     }
 
     pub fn tick(&mut self, registry: &Registry, linked: &Linked) {
+        self.ticks += 1;
         self.take_answers();
+        self.refresh_a_name(linked);
         let checked = self.next_check(linked);
         for (&id, target) in &mut self.targets {
             let is_covered = target.is_covered(linked);
@@ -140,7 +150,9 @@ impl Dialer {
                     }
                 }
                 State::Waiting { ticks_left } if *ticks_left == 0 || is_covered => {
-                    target.look_up(id, &mut self.resolver);
+                    if target.resolved.is_empty() {
+                        target.look_up(id, &mut self.resolver, self.ticks);
+                    }
                     target.dial(registry, id, self.allows_loopback);
                 }
                 State::Connecting { ticks_left: 0, .. } => target.fail(&"timed out"),
@@ -166,9 +178,28 @@ impl Dialer {
         }
     }
 
-    /// A name or an address can come to stand for another peer while the link to the old one lives
-    /// on. So while a validator is missing, names are looked up again, and the addresses that seem
-    /// to need no link are dialled in turn to see who answers.
+    /// Looks one name up again: in turn one that has no link and, while a validator is missing, one
+    /// that has. Looking up 149 in one tick held a small machine's votes back (journal/restarts.md).
+    fn refresh_a_name(&mut self, linked: &Linked) {
+        let (now, of_linked) = (self.ticks, self.ticks.is_multiple_of(2));
+        if of_linked && !linked.lacks_a_validator {
+            return;
+        }
+        let is_due = |target: &Target| {
+            target.is_name
+                && !target.is_resolving
+                && target.looked_up_at + u64::from(CHECK_TICKS) <= now
+                && target.is_covered(linked) == of_linked
+        };
+        let due = self.targets.iter_mut().filter(|(_, target)| is_due(target));
+        if let Some((&id, target)) = due.min_by_key(|(_, target)| target.looked_up_at) {
+            target.look_up(id, &mut self.resolver, now);
+        }
+    }
+
+    /// An address can come to stand for another peer while the link to the old one lives on. So while
+    /// a validator is missing, the addresses that seem to need no link are dialled in turn to see who
+    /// answers.
     fn next_check(&mut self, linked: &Linked) -> Option<TargetId> {
         self.ticks_to_check =
             if linked.lacks_a_validator { self.ticks_to_check - 1 } else { CHECK_TICKS };
@@ -176,7 +207,6 @@ impl Dialer {
             return None;
         }
         self.ticks_to_check = CHECK_TICKS;
-        self.targets.iter_mut().for_each(|(&id, target)| target.look_up(id, &mut self.resolver));
         let mut in_turn = self.targets.range(self.last_checked + 1..).chain(&self.targets);
         (self.last_checked, _) = in_turn
             .find(|(_, target)| target.origin == Origin::Configured && target.is_covered(linked))
@@ -262,10 +292,9 @@ impl Target {
         }
     }
 
-    fn look_up(&mut self, id: TargetId, resolver: &mut Resolver) {
-        let is_name = self.address.as_str().parse::<SocketAddr>().is_err();
-        if is_name && !self.is_resolving {
-            self.is_resolving = resolver.ask(id, &self.address);
+    fn look_up(&mut self, id: TargetId, resolver: &mut Resolver, now: u64) {
+        if !self.is_resolving {
+            (self.is_resolving, self.looked_up_at) = (resolver.ask(id, &self.address), now);
         }
     }
 
@@ -315,7 +344,37 @@ fn may_be_announced(ip: IpAddr, allows_loopback: bool) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use super::*;
+
+    #[test]
+    fn while_a_validator_is_missing_every_name_is_looked_up_again_and_no_two_in_one_tick() {
+        let (mut dialer, poll) = (Dialer::new(true), mio::Poll::new().unwrap());
+        // No look-up ends before the test does.
+        let gate = Arc::new(parking_lot::Mutex::new(()));
+        let (waited_for, _closed) = (gate.clone(), gate.lock());
+        dialer.resolver = Resolver::new(move |_| {
+            drop(waited_for.lock());
+            Vec::new()
+        });
+        let name = |number| (format!("v{number}.test:1").parse().unwrap(), Origin::Configured);
+        dialer.set_addresses((0..20).map(name).collect());
+        for (id, target) in &mut dialer.targets {
+            target.resolved = vec![SocketAddr::from(([127, 0, 0, 1], 0))];
+            target.found = if id % 2 == 0 { Found::ThisNode } else { Found::Nobody };
+            // So that none is dialled.
+            target.state = State::Greeting;
+        }
+        let linked = Linked { lacks_a_validator: true, ..Linked::default() };
+        let mut asked = vec![0];
+        for _ in 0..CHECK_TICKS + 20 {
+            dialer.tick(poll.registry(), &linked);
+            asked.push(dialer.targets.values().filter(|target| target.is_resolving).count());
+        }
+        assert!(asked.windows(2).all(|pair| pair[1] <= pair[0] + 1), "{asked:?}");
+        assert_eq!(asked.last(), Some(&20));
+    }
 
     #[test]
     fn an_announced_address_must_be_one_that_another_machine_can_have() {
