@@ -35,7 +35,7 @@ pub const FIRST_DIAL_TICKS: u32 = 9;
 /// An announced address waits this long, since a configured one may lead to the same validator.
 pub const LEARNED_DIAL_TICKS: u32 = 8;
 /// While a validator is missing: how often one peer is asked for its address, and how often one
-/// address that seems to need no link is dialled to see who answers.
+/// address that seems to need no link is dialled to see who answers. No name is looked up more often.
 pub const ASK_TICKS: u32 = 10;
 pub const CHECK_TICKS: u32 = 30;
 /// How often a validator repeats its address and condition. A peer that was an epoch behind, or took
@@ -54,6 +54,11 @@ pub const ACCEPTS_A_TICK: usize = 20;
 pub const ACCEPT_BURST: usize = 512;
 /// Handshakes and proofs are dear, so votes are handled between every few.
 pub const DEAR_STEPS_A_TURN: usize = 4;
+
+/// After a change of keys, validators' links that are older than this are proved anew over once or
+/// twice this many ticks, far within [`GRACE_TICKS`]. All at once, they made the first
+/// block of an era late.
+pub const REPROOF_TICKS: u32 = 50;
 
 /// How fast, and for how long, a validator is read whose transfers have proved to be garbage. Its
 /// votes still fit.

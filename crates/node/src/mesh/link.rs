@@ -176,7 +176,9 @@ impl Link {
         if self.told_condition.replace(condition) != Some(condition) {
             self.signal(&Signal::Condition(condition));
         }
-        if let Some(address) = address
+        // Under new keys it follows this link's proof, and so is spread out as those are.
+        let proved_keys = self.session.as_ref().and_then(|session| session.own_keys);
+        if let Some(address) = address.filter(|address| Some(address.keys) == proved_keys)
             && self.told_address.replace(address.keys) != Some(address.keys)
         {
             self.signal(&Signal::Address(address.clone()));

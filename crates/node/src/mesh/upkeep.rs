@@ -3,12 +3,17 @@
 use std::io::ErrorKind;
 use std::time::Instant;
 
+use keyturn_protocol::Peer;
+use rand::seq::IteratorRandom;
+
 use super::Mesh;
 use super::board::Condition;
 use super::fault::Fault;
 use super::frame::Signal;
 use super::identity::{Credentials, Prover};
-use super::limits::{ACCEPT_BURST, ACCEPTS_A_TICK, Allowance, DEAR_STEPS_A_TURN, TICK};
+use super::limits::{
+    ACCEPT_BURST, ACCEPTS_A_TICK, Allowance, DEAR_STEPS_A_TURN, REPROOF_TICKS, TICK,
+};
 use super::link::{Link, LinkId};
 
 impl Mesh {
@@ -38,7 +43,6 @@ impl Mesh {
         // With hundreds of links each visit misses the cache, so one visit does all that is usual.
         let (mut failed, mut unrouted, mut has_changed, mut held_bytes) =
             (vec![], vec![], false, 0);
-        self.to_prove.clear();
         for (&id, link) in &mut self.links {
             let (peer, could_write) = (link.peer(), link.channel.can_write());
             if !self.is_loading {
@@ -52,8 +56,6 @@ impl Mesh {
             unrouted.extend((!link.is_routed).then_some(id));
             self.to_read.extend(link.can_read().then_some(id));
             self.to_write.extend((link.channel.can_write() && !could_write).then_some(id));
-            self.to_prove
-                .extend(link.has_proof_work(&self.credentials, self.prover.as_ref()).then_some(id));
         }
         for (id, fault) in failed {
             has_changed |= self.remove(id, fault);
@@ -66,16 +68,23 @@ impl Mesh {
         if has_changed {
             self.reroute();
         }
+        self.queue_proofs();
         unrouted.into_iter().for_each(|id| self.step(id, Self::retire));
         self.shed_memory(held_bytes);
         self.dialer.tick(self.poll.registry(), &self.linked);
     }
 
-    /// Otherwise a proof waits for the next tick, so that a peer's cost one verification a tick at most.
+    /// Runs once a tick and at a new committee, so that a peer's proofs cost one verification a tick
+    /// at most. Links that keep their standing meanwhile take turns.
     pub(super) fn queue_proofs(&mut self) {
         let (credentials, prover) = (&self.credentials, self.prover.as_ref());
         let due = self.links.iter().filter(|(_, link)| link.has_proof_work(credentials, prover));
-        self.to_prove = due.map(|(id, _)| *id).collect();
+        let (settled, pressing): (Vec<_>, Vec<_>) = due.partition(|(_, link)| {
+            link.age_ticks > REPROOF_TICKS && matches!(link.peer(), Some(Peer::Validator(_)))
+        });
+        let turns = self.links.len().div_ceil(REPROOF_TICKS as usize);
+        let settled = settled.into_iter().sample(&mut rand::rng(), turns);
+        self.to_prove = settled.into_iter().chain(pressing).map(|(id, _)| *id).collect();
     }
 
     pub(super) fn prove(&mut self) {
