@@ -10,8 +10,8 @@ use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 
 use super::limits::{
-    CHECK_TICKS, CONNECT_TICKS, DEAD_TICKS, FIRST_DIAL_TICKS, LEARNED_DIAL_TICKS, MAX_REDIAL_TICKS,
-    PEERS_A_FIRST_TICK,
+    CHECK_TICKS, CONNECT_TICKS, DEAD_TICKS, FIRST_DIAL_TICKS, HEALED_DIAL_TICKS,
+    LEARNED_DIAL_TICKS, MAX_REDIAL_TICKS, PEERS_A_FIRST_TICK,
 };
 use super::process::Instance;
 use super::resolver::Resolver;
@@ -60,6 +60,8 @@ struct Target {
     looked_up_at: u64,
     found: Found,
     failures: u32,
+    /// Whether the last call failed to connect.
+    is_out_of_reach: bool,
     /// For how long the process that was found there has been linked.
     linked_ticks: u32,
     state: State,
@@ -116,6 +118,7 @@ impl Dialer {
                 looked_up_at: 0,
                 found: Found::Nobody,
                 failures: 0,
+                is_out_of_reach: false,
                 linked_ticks: 0,
                 state: State::Waiting { ticks_left: delay + rand::random_range(0..=spread) },
             };
@@ -178,6 +181,19 @@ impl Dialer {
         }
     }
 
+    /// A peer that comes back with no restart shows that the network has healed. The others then
+    /// need not wait out their pauses, or calls whose packets were lost.
+    fn redial_the_unreached(&mut self) {
+        for target in self.targets.values_mut() {
+            if std::mem::take(&mut target.is_out_of_reach)
+                && !matches!(target.state, State::Greeting)
+            {
+                target.state =
+                    State::Waiting { ticks_left: rand::random_range(0..=HEALED_DIAL_TICKS) };
+            }
+        }
+    }
+
     /// Looks one name up again: in turn one that has no link and, while a validator is missing, one
     /// that has. Looking up 149 in one tick held a small machine's votes back (journal/restarts.md).
     fn refresh_a_name(&mut self, linked: &Linked) {
@@ -199,14 +215,20 @@ impl Dialer {
 
     /// An address can come to stand for another peer while the link to the old one lives on. So while
     /// a validator is missing, the addresses that seem to need no link are dialled in turn to see who
-    /// answers.
+    /// answers. All nodes miss it at once, so each starts at a random time and a random address.
     fn next_check(&mut self, linked: &Linked) -> Option<TargetId> {
-        self.ticks_to_check =
-            if linked.lacks_a_validator { self.ticks_to_check - 1 } else { CHECK_TICKS };
+        if !linked.lacks_a_validator {
+            self.ticks_to_check = rand::random_range(1..=CHECK_TICKS);
+            return None;
+        }
+        self.ticks_to_check -= 1;
         if self.ticks_to_check > 0 {
             return None;
         }
-        self.ticks_to_check = CHECK_TICKS;
+        self.ticks_to_check = rand::random_range(CHECK_TICKS / 2..=CHECK_TICKS * 3 / 2);
+        if self.last_checked == FIRST_TARGET {
+            self.last_checked = rand::random_range(FIRST_TARGET..=self.last_target);
+        }
         let mut in_turn = self.targets.range(self.last_checked + 1..).chain(&self.targets);
         (self.last_checked, _) = in_turn
             .find(|(_, target)| target.origin == Origin::Configured && target.is_covered(linked))
@@ -253,8 +275,10 @@ impl Dialer {
 
     fn finish(&mut self, id: TargetId, found: Option<Found>) {
         if let Some(target) = self.targets.get_mut(&id) {
-            target.found = found.unwrap_or(target.found);
             target.back_off();
+            if found.is_some_and(|found| target.note(found)) {
+                self.redial_the_unreached();
+            }
         }
     }
 
@@ -267,15 +291,18 @@ impl Dialer {
         instance: Instance,
         is_linked: impl Fn(Instance) -> bool,
     ) -> Vec<TargetId> {
-        let mut covered = Vec::new();
+        let (mut covered, mut has_healed) = (Vec::new(), false);
         for (&id, target) in self.targets.iter_mut().filter(|it| it.1.resolved.contains(&address)) {
             if !matches!(target.found, Found::Process(found) if is_linked(found)) {
                 covered.push(id);
-                target.found = Found::Process(instance);
+                has_healed |= target.note(Found::Process(instance));
                 if matches!(target.state, State::Connecting { .. }) {
                     target.state = State::Waiting { ticks_left: 0 };
                 }
             }
+        }
+        if has_healed {
+            self.redial_the_unreached();
         }
         covered
     }
@@ -321,7 +348,14 @@ impl Target {
         if self.failures == WORTH_A_WARNING {
             tracing::warn!(address = %self.address, %cause, "cannot reach a peer; still trying");
         }
+        self.is_out_of_reach = true;
         self.back_off();
+    }
+
+    /// Notes who is there, and says whether that is the very process that was out of reach.
+    fn note(&mut self, found: Found) -> bool {
+        let is_same = std::mem::replace(&mut self.found, found) == found;
+        std::mem::take(&mut self.is_out_of_reach) && is_same
     }
 
     fn back_off(&mut self) {
@@ -374,6 +408,29 @@ mod tests {
         }
         assert!(asked.windows(2).all(|pair| pair[1] <= pair[0] + 1), "{asked:?}");
         assert_eq!(asked.last(), Some(&20));
+    }
+
+    #[test]
+    fn a_peer_that_comes_back_with_no_restart_has_the_others_dialled_at_once() {
+        let process = |number| Instance { tls: Hash([number; 32]), lattice: None };
+        let pause_after = |back: Instance| {
+            let mut dialer = Dialer::new(true);
+            let address =
+                |port| (SocketAddr::from(([127, 0, 0, 1], port)).into(), Origin::Configured);
+            dialer.set_addresses([1, 2].map(address).into());
+            for (number, target) in (1..).zip(dialer.targets.values_mut()) {
+                target.found = Found::Process(process(number));
+                target.fail(&"timed out");
+                target.state = State::Waiting { ticks_left: MAX_REDIAL_TICKS };
+            }
+            dialer.found(FIRST_TARGET + 1, back);
+            let State::Waiting { ticks_left } = dialer.targets[&(FIRST_TARGET + 2)].state else {
+                panic!("nothing is dialled")
+            };
+            ticks_left
+        };
+        assert!(pause_after(process(1)) <= HEALED_DIAL_TICKS);
+        assert_eq!(pause_after(process(3)), MAX_REDIAL_TICKS);
     }
 
     #[test]

@@ -32,6 +32,8 @@ pub const MAX_REDIAL_TICKS: u32 = 20;
 /// moment of the nodes that stayed up.
 pub const PEERS_A_FIRST_TICK: u32 = 16;
 pub const FIRST_DIAL_TICKS: u32 = 9;
+/// Once the network has healed, the peers that were out of reach are dialled within this many.
+pub const HEALED_DIAL_TICKS: u32 = 2;
 /// An announced address waits this long, since a configured one may lead to the same validator.
 pub const LEARNED_DIAL_TICKS: u32 = 8;
 /// While a validator is missing: how often one peer is asked for its address, and how often one
