@@ -173,6 +173,17 @@ tests:
           - {labels: '{alertname="KeyturnKeyNotRegistered"}', value: 1}
           - {labels: '{alertname="KeyturnActivationPostponed"}', value: 1}
           - {labels: '{alertname="KeyturnUpgradeNeeded"}', value: 1}
+  - name: a chain that fills with accounts
+    interval: 5s
+    input_series:
+      - {series: 'keyturn_accounts{job="keyturn", suite="ed25519"}', values: 50+0x240}
+      - {series: 'keyturn_accounts{job="keyturn", suite="ml-dsa-65"}', values: 40+0x240}
+      - {series: 'keyturn_common_accounts{job="keyturn"}', values: 100+0x240}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="KeyturnAccountsRunningOut"}', value: 1}
   - name: an overloaded node
     interval: 5s
     input_series:

@@ -152,6 +152,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} runs a build that lacks a proposed protocol version"
           description: Upgrade it, or it stops at the activation.
+      - alert: KeyturnAccountsRunningOut
+        expr: sum without (suite) (keyturn_accounts) > 0.8 * keyturn_common_accounts
+        labels: {severity: ticket}
+        annotations:
+          summary: The common room for new accounts is nearly used up
+          description: Propose a higher `--max-accounts`, or a list of `--openers`.
       - alert: KeyturnActivationPostponed
         expr: keyturn_pending_postponed == 1
         labels: {severity: ticket}

@@ -35,7 +35,12 @@ OUTCOMES = {
             Order(SENDER, bytes(16), 25, Open(LATTICE, 1)),
             reason,
         )
-        for reason in (Reason.NOT_AN_OPENER, Reason.CLASSICAL_CLOSED, Reason.TOO_MANY_ACCOUNTS)
+        for reason in (
+            Reason.NOT_AN_OPENER,
+            Reason.CLASSICAL_CLOSED,
+            Reason.TOO_MANY_ACCOUNTS,
+            Reason.NO_QUOTA,
+        )
     },
 }
 

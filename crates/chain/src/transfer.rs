@@ -230,4 +230,6 @@ pub enum Reason {
     ClassicalClosed,
     #[error("the network has as many accounts as it allows")]
     TooManyAccounts,
+    #[error("the common room for new accounts is used up, and the sender has no quota left")]
+    NoQuota,
 }

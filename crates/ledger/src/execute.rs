@@ -176,15 +176,16 @@ impl State {
         round: Round,
         clock_ms: u64,
         controls: Vec<&Control>,
-        Settled { outcomes, used, postings, records }: Settled,
+        Settled { outcomes, used, postings, records, quotas }: Settled,
     ) -> Results {
         if let Some(hooks) = simulation::hooks() {
-            (hooks.count_payments)(outcomes.len());
+            (hooks.count_payments)(used.len());
         }
         let height = self.height().next();
         let accounts = self.accounts.change(records, Rules::of(&self.governance).has_version_3());
         let references = self.references.change(height, self.window_blocks, &used);
         let mut governance = self.governance.clone();
+        governance.keep_quotas(quotas);
         let controls = governance.run(round, controls);
         let clock = self.clock.after(clock_ms);
         let summary = StateSummary {

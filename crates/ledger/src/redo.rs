@@ -86,12 +86,13 @@ impl Redo {
     }
 
     fn change_keys(&mut self, body: &Body, senders: &[Option<u32>]) {
-        let mut changed = Vec::new();
+        let (mut changed, mut quotas) = (Vec::new(), self.state.governance.quotas());
         for ((transfer, outcome), sender) in body.transfers.iter().zip(senders) {
             let accounts = &self.state.accounts;
             let new = match (&transfer.order.action, outcome) {
                 (Action::Pay { .. } | Action::Bulk { .. }, _) | (_, Outcome::Rejected(_)) => None,
                 (Action::Open { keys, .. }, Outcome::Settled) => {
+                    sender.iter().for_each(|&opener| quotas.charge(opener, accounts.records.len()));
                     AccountKeys::new(keys).map(|new| {
                         (accounts.records.len(), Record::new(AccountId::of(keys), new, Amount(0)))
                     })
@@ -108,6 +109,7 @@ impl Redo {
                 changed.push(number);
             }
         }
+        self.state.governance.keep_quotas(quotas);
         // Only the keys that a block leaves count, and not those that it replaces again.
         let accounts = &mut self.state.accounts;
         for number in changed {

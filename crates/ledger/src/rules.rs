@@ -6,7 +6,7 @@ use keyturn_crypto::{ProtocolVersion, Suite};
 
 use crate::Governance;
 
-/// The most `Open` orders in a block. It is below the accounts that a block converts to short
+/// The most accounts that a block opens. It is below the accounts that a block converts to short
 /// leaves, so the conversion catches up with them.
 const MAX_OPENINGS: usize = 1024;
 /// A block has one outcome at most for each this many of its `max_block_bytes`. A member of a bulk

@@ -13,6 +13,7 @@ use crate::State;
 use crate::accounts::{AccountKeys, Accounts, Record};
 use crate::clear::Cleared;
 use crate::entries::Entries;
+use crate::governance::Quotas;
 use crate::references::Held;
 use crate::rules::Rules;
 use crate::touched::Touched;
@@ -30,6 +31,7 @@ pub struct Settled {
     pub postings: Vec<Posting>,
     /// The same accounts whole, in order of number.
     pub records: Vec<(u32, Record)>,
+    pub quotas: Quotas,
 }
 
 impl State {
@@ -56,10 +58,10 @@ impl State {
                 }));
             }
         }
-        let Settlement { mut touched, entries, used, .. } = settlement;
+        let Settlement { mut touched, entries, used, quotas, .. } = settlement;
         entries.finish(&mut touched.records);
         let postings = touched.records.iter().map(|record| record.posting).collect();
-        Settled { outcomes, used, postings, records: touched.by_number() }
+        Settled { outcomes, used, postings, records: touched.by_number(), quotas }
     }
 }
 
@@ -95,8 +97,7 @@ struct Settlement<'a> {
     rules: Rules<'a>,
     touched: Touched<'a>,
     opened: HashMap<AccountId, u32>,
-    /// The `Open` orders so far of senders that may open accounts.
-    openings: usize,
+    quotas: Quotas,
     /// The numbers of the accounts that have claimed new keys.
     claimed: HashSet<u32>,
     used: Vec<Held>,
@@ -114,7 +115,7 @@ impl<'a> Settlement<'a> {
             rules: Rules::of(&state.governance),
             touched: Touched::new(&state.accounts, cleared.iter().copied().flat_map(accounts_of)),
             opened: HashMap::new(),
-            openings: 0,
+            quotas: state.governance.quotas(),
             claimed: HashSet::new(),
             used: Vec::with_capacity(members),
             is_used: vec![false; members],
@@ -144,7 +145,7 @@ impl<'a> Settlement<'a> {
 
     fn has_room_for(&self, order: &Order, sender: u32) -> bool {
         let is_within_its_kind = match order.action {
-            Action::Open { .. } => self.openings < self.rules.max_openings,
+            Action::Open { .. } => self.opened.len() < self.rules.max_openings,
             Action::Claim { .. } => !self.claimed.contains(&sender),
             _ => true,
         };
@@ -166,13 +167,15 @@ impl<'a> Settlement<'a> {
             }
             Action::Open { keys, amount } => {
                 require(self.rules.lets_open(&order.sender), Reason::NotAnOpener)?;
-                self.openings += 1;
                 let (id, keys) = (AccountId::of(keys), self.usable(keys)?);
                 require(self.rules.is_open_to(keys.suite()), Reason::ClassicalClosed)?;
                 let exists = self.before.number(&id).is_some() || self.opened.contains_key(&id);
                 require(!exists, Reason::AccountExists)?;
-                require(self.rules.has_room_after(self.count()), Reason::TooManyAccounts)?;
+                let (opener, accounts) = (member.held.sender, self.count());
+                require(self.rules.has_room_after(accounts), Reason::TooManyAccounts)?;
+                require(self.quotas.allows(opener, accounts), Reason::NoQuota)?;
                 require(*amount <= balance, Reason::InsufficientFunds)?;
+                self.quotas.charge(opener, accounts);
                 Ok(self.open(id, keys))
             }
             Action::Rekey { keys, .. } => {

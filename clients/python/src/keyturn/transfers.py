@@ -137,6 +137,7 @@ class Reason(IntEnum):
     NOT_AN_OPENER = 7
     CLASSICAL_CLOSED = 8
     TOO_MANY_ACCOUNTS = 9
+    NO_QUOTA = 10
 
 
 @dataclass(frozen=True)

@@ -47,6 +47,8 @@ pub struct GovernanceView {
 pub struct ParametersView {
     pub blocks: BlockSettings,
     pub accounts: AccountRules,
+    /// None while there is a list of openers.
+    pub quotas: Option<QuotasView>,
     /// While a late-key window is open: the height from which members that have not registered
     /// have no keys. They must register by the cut-off before it.
     pub late_keys_until: Option<Height>,
@@ -54,6 +56,18 @@ pub struct ParametersView {
     pub grants: u32,
     #[schema(value_type = String)]
     pub grants_root: Hash,
+}
+
+/// How the room for new accounts is divided.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct QuotasView {
+    /// Any account may open others until there are this many.
+    pub common_until: u32,
+    /// The accounts of genesis then have this many quotas between them, of `each` openings.
+    pub count: u32,
+    pub each: u32,
+    /// How many of the quotas have nothing left.
+    pub used_up: u32,
 }
 
 impl GovernanceView {

@@ -32,7 +32,7 @@ impl BorshDeserialize for Governance {
         Ok(Self {
             network,
             epochs,
-            first_settings: None,
+            origin: None,
             policy,
             height: read(reader)?,
             committee: read(reader)?,

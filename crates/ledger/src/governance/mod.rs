@@ -7,6 +7,7 @@ mod encoding;
 mod late_keys;
 mod parameters;
 mod proposals;
+mod quotas;
 mod readiness;
 mod registration;
 mod turnover;
@@ -20,6 +21,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::control::{BlockSettings, Change, Control, Dropped, Refusal, Request, Ruling};
 use keyturn_chain::{Committee, Epochs, Genesis, Height, Round, ValidatorId};
 use keyturn_crypto::{Domain, Hash, Keys, ProtocolVersion, PublicKey, Scheme};
+pub(crate) use quotas::Quotas;
 pub use readiness::Reporter;
 pub(crate) use used_keys::{KeyChunk, UsedKeys};
 
@@ -33,8 +35,8 @@ use crate::leaders::{Bench, Leaders};
 pub struct Governance {
     network: Hash,
     epochs: Epochs,
-    /// From genesis. No snapshot holds them, so they are absent until [`Self::on`].
-    first_settings: Option<BlockSettings>,
+    /// No snapshot holds it, so it is absent until [`Self::on`].
+    origin: Option<Origin>,
     height: Height,
     /// The committee of the next height.
     committee: Arc<Committee>,
@@ -46,6 +48,20 @@ pub struct Governance {
     pub(crate) used_keys: UsedKeys,
     bench: Cached<Bench>,
     policy: Option<Cached<Policy>>,
+}
+
+/// What the rules take from genesis.
+#[derive(Debug, Clone, Copy)]
+struct Origin {
+    settings: BlockSettings,
+    accounts: u32,
+}
+
+impl Origin {
+    fn of(genesis: &Genesis) -> Self {
+        let accounts = genesis.accounts.count.try_into().unwrap_or(u32::MAX);
+        Self { settings: genesis.first_block_settings(), accounts }
+    }
 }
 
 /// What the chain knows of a validator, beyond its place in the committee.
@@ -70,7 +86,7 @@ impl Governance {
         Self {
             network: genesis.hash(),
             epochs: genesis.epochs(),
-            first_settings: Some(genesis.first_block_settings()),
+            origin: Some(Origin::of(genesis)),
             height: Height::GENESIS,
             successor: None,
             records: Cached::default(),
@@ -84,12 +100,16 @@ impl Governance {
 
     /// Completes a decoded state with what it takes from `genesis`.
     pub fn on(self, genesis: &Genesis) -> Self {
-        Self { first_settings: Some(genesis.first_block_settings()), ..self }
+        Self { origin: Some(Origin::of(genesis)), ..self }
     }
 
     /// As [`State::transplanted`](crate::State::transplanted).
     pub(crate) fn transplanted(self, height: Height, committee: Arc<Committee>) -> Self {
         Self { height, committee, ..self }
+    }
+
+    fn origin(&self) -> Origin {
+        self.origin.expect("a restored state is given genesis")
     }
 
     fn has_version_3(&self) -> bool {
@@ -141,7 +161,7 @@ impl Governance {
         let Self {
             network,
             epochs,
-            first_settings: _,
+            origin: _,
             height,
             committee,
             successor,

@@ -8,13 +8,16 @@ use keyturn_chain::control::{AccountRules, BlockSettings, Change, Parameter, Ref
 use keyturn_chain::{Committee, Tree, merkle};
 
 use super::cached::Cached;
+use super::quotas::Used;
 use super::{Governance, require};
 
-/// What proposals have set outside the committee. The state has none until one does.
+/// What proposals have set outside the committee, and what openers have used of their quotas. The
+/// state has none until there is either.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct Policy {
     accounts: AccountRules,
     grants: Tree,
+    quotas_used: Used,
 }
 
 impl Governance {
@@ -29,13 +32,22 @@ impl Governance {
     }
 
     fn settings_of(&self, committee: &Committee) -> BlockSettings {
-        committee.block_settings(self.first_settings.expect("a restored state is given genesis"))
+        committee.block_settings(self.origin().settings)
     }
 
     /// The tree of the grants that are in force.
     pub(super) fn grants(&self) -> Tree {
         let none = || Tree { size: 0, root: merkle::empty_root() };
         self.policy.as_ref().map_or_else(none, |policy| policy.grants)
+    }
+
+    pub(super) fn quotas_used(&self) -> Option<&Used> {
+        self.policy.as_ref().map(|policy| &policy.quotas_used)
+    }
+
+    pub(super) fn set_quotas_used(&mut self, quotas_used: Used) {
+        let (accounts, grants) = (self.account_rules().clone(), self.grants());
+        self.policy = Some(Cached::new(Policy { accounts, grants, quotas_used }));
     }
 
     /// The parameters after `change`, or with none those of the upcoming committee.
@@ -74,6 +86,8 @@ impl Governance {
             Change::Parameters(_) => self.grants(),
             _ => return self.policy.clone(),
         };
-        Some(Cached::new(Policy { accounts: self.parameters_after(Some(change)).0, grants }))
+        let (accounts, _) = self.parameters_after(Some(change));
+        let quotas_used = self.quotas_used().cloned().unwrap_or_default();
+        Some(Cached::new(Policy { accounts, grants, quotas_used }))
     }
 }

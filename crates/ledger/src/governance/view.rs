@@ -50,6 +50,7 @@ impl Governance {
             parameters: self.has_version_3().then(|| ParametersView {
                 blocks: self.block_settings(),
                 accounts: self.account_rules().clone(),
+                quotas: self.quotas_view(),
                 late_keys_until: self.committee.late_keys_until(self.epochs),
                 grants: self.grants().size,
                 grants_root: self.grants().root,

@@ -7,6 +7,7 @@ mod conversion;
 mod genesis;
 mod model;
 mod preparation;
+mod quotas;
 mod redo;
 mod replay;
 mod snapshots;

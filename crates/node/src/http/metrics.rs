@@ -223,6 +223,12 @@ impl Scrape {
             "The limit on accounts, from protocol version 3",
             rules.max_accounts,
         );
+        let common_until = governance.quotas_view().map(|quotas| quotas.common_until);
+        self.gauge(
+            "common_accounts",
+            "The number of accounts at which the common room for new ones is used up",
+            common_until.unwrap_or(rules.max_accounts),
+        );
         let proposed = governance.proposed_version();
         let is_too_old = proposed.is_some_and(|(version, _)| version > ProtocolVersion::newest());
         self.gauge(

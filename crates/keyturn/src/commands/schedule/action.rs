@@ -41,10 +41,10 @@ pub struct Action {
     /// What accounts with no post-quantum key may do
     #[arg(long, value_name = "open|closed|frozen")]
     classical_accounts: Option<ClassicalAccounts>,
-    /// Limit the number of accounts
+    /// Limit the number of accounts. The common room and the quotas for new ones follow it
     #[arg(long, value_name = "N")]
     max_accounts: Option<u32>,
-    /// Let only these accounts, separated by commas, open others
+    /// Let only these accounts, separated by commas, open others, with no quotas
     #[arg(long, value_name = "ACCOUNT", value_delimiter = ',', conflicts_with = "any_opener")]
     openers: Option<Vec<AccountId>>,
     /// Let any account open others

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Write};
 
 use keyturn_chain::control::view::{
-    GovernanceView, NotReady, ParametersView, PendingView, ProposalView,
+    GovernanceView, NotReady, ParametersView, PendingView, ProposalView, QuotasView,
 };
 use keyturn_chain::control::{AccountRules, ClassicalAccounts, ProposalId};
 use keyturn_chain::{Amount, Epochs, Era, Height, Weight};
@@ -131,7 +131,7 @@ impl Shown<'_> {
     }
 
     fn write_parameters(&self, out: &mut String, set: &ParametersView) -> fmt::Result {
-        let ParametersView { blocks, accounts, grants, grants_root, .. } = set;
+        let ParametersView { blocks, accounts, quotas, grants, grants_root, .. } = set;
         let AccountRules { classical, max_accounts, openers } = accounts;
         let (block_ms, bytes) = (blocks.block_ms, blocks.max_block_bytes);
         writeln!(out, "  blocks      every {block_ms} ms, of at most {bytes} bytes")?;
@@ -139,6 +139,13 @@ impl Shown<'_> {
             .as_ref()
             .map_or("any account".to_owned(), |ids| format!("{} listed accounts", ids.len()));
         writeln!(out, "  accounts    at most {max_accounts}, opened by {openers}")?;
+        if let Some(QuotasView { common_until, count, each, used_up }) = quotas {
+            writeln!(
+                out,
+                "  quotas      beyond {common_until} accounts only those of genesis open others, \
+                 by {count} quotas of {each}, of which {used_up} are used up"
+            )?;
+        }
         writeln!(out, "  classical   {classical}: {}", self.classical)?;
         if *grants > 0 {
             writeln!(out, "  grants      {grants}, with the root {grants_root}")?;

@@ -14,6 +14,8 @@ use super::{Verdict, require};
 pub struct Books {
     accounts: BTreeMap<AccountId, Account>,
     supply: u64,
+    /// For each account of genesis: what it has opened once the common room was used up.
+    quotas_used: BTreeMap<AccountId, usize>,
     /// What the accounts' owners have really signed.
     authorized: BTreeSet<TransferId>,
     outcomes: BTreeMap<Reference, (Height, Outcome)>,
@@ -38,7 +40,14 @@ impl Books {
         let account = |(keys, Amount(balance))| (AccountId::of(&keys), Account { balance, keys });
         let accounts: BTreeMap<_, _> = funds.map(account).collect();
         let supply = accounts.values().map(|account| account.balance).sum();
-        Self { accounts, supply, authorized: BTreeSet::new(), outcomes: BTreeMap::new() }
+        let quotas_used = accounts.keys().map(|id| (*id, 0)).collect();
+        Self {
+            accounts,
+            supply,
+            quotas_used,
+            authorized: BTreeSet::new(),
+            outcomes: BTreeMap::new(),
+        }
     }
 
     pub fn authorize(&mut self, order: &Order) {
@@ -107,6 +116,9 @@ impl Books {
                 if !is_allowed || self.accounts.contains_key(&id) || amount.0 > sender.balance {
                     return false;
                 }
+                if rules.is_some_and(|rules| !self.take_room(&order.sender, rules)) {
+                    return false;
+                }
                 self.accounts.insert(id, Account { balance: 0, keys: keys.clone() });
                 self.pay(order.sender, id, *amount)
             }
@@ -119,6 +131,19 @@ impl Books {
             }
             Action::Bulk { .. } => false,
         }
+    }
+
+    /// Whether the common room or its quota lets `opener` open an account. A simulated genesis is so
+    /// small that each of its accounts has a quota of its own.
+    fn take_room(&mut self, opener: &AccountId, rules: &AccountRules) -> bool {
+        let (first, most) = (self.quotas_used.len(), rules.max_accounts as usize);
+        let quota = most.saturating_sub(first) / 4 * 3 / first;
+        let in_common = self.accounts.len() - self.quotas_used.values().sum::<usize>();
+        if rules.openers.is_some() || in_common < most - quota * first {
+            return true;
+        }
+        let own = self.quotas_used.get_mut(opener).filter(|used| **used < quota);
+        own.map(|used| *used += 1).is_some()
     }
 
     fn pay(&mut self, from: AccountId, to: AccountId, Amount(amount): Amount) -> bool {

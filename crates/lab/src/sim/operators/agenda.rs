@@ -203,7 +203,7 @@ impl Simulation {
         let block_ms = if now.blocks.block_ms == 500 { self.rng.one_of([250, 1000]) } else { 500 };
         let bytes = if now.blocks.max_block_bytes == 1 << 20 { 2 << 20 } else { 1 << 20 };
         let openers = self.clients.accounts().filter(|_| self.rng.percent(50)).collect();
-        let most = self.clients.accounts().count() as u32 + self.rng.index(3) as u32;
+        let most = self.clients.accounts().count() as u32 + self.rng.one_of([0, 1, 2, 8]);
         let mut more = vec![
             Parameter::MaxBlockBytes(bytes),
             Parameter::Openers(Some(openers)),
