@@ -11,7 +11,7 @@ mod record;
 
 use std::io;
 use std::ops::RangeInclusive;
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use epoch_tree::EpochTree;
@@ -154,6 +154,12 @@ pub trait ChainWriter: ChainReader {
 
     /// Adds the body of a held header, in any order of heights. A repeat is harmless.
     fn put_body(&mut self, height: Height, body: &Body) -> io::Result<()>;
+
+    /// Tells of a body that is being voted on. The store may write it meanwhile, so that little is
+    /// left if [`Self::put_body`] then gets that very one. Until then it is not held, also after a crash.
+    fn stage_body(&mut self, _height: Height, _body: Arc<Body>) -> io::Result<()> {
+        Ok(())
+    }
 
     /// Adds the own certificate of a held header, in any order of heights. A repeat is harmless.
     fn put_certificate(&mut self, certificate: &Certificate) -> io::Result<()>;

@@ -11,6 +11,7 @@ use crate::durable;
 use crate::frame::damaged;
 use crate::frame_file::{FrameFile, Place};
 use crate::layout::Folder;
+use crate::staging::{Stage, Staging};
 
 /// Idle files beyond this many are closed, and this many unsynced ones cause a sync.
 const MAX_OPEN_FILES: usize = 8;
@@ -134,9 +135,39 @@ impl FileSet {
         key: u64,
         value: &(impl BorshSerialize + ?Sized),
     ) -> io::Result<()> {
+        self.change(slot, |file| file.append(key, value))
+    }
+
+    /// As [`FrameFile::stage`].
+    pub fn stage(&self, number: u64) -> io::Result<Stage> {
+        self.change(&self.slot(number), FrameFile::stage)
+    }
+
+    /// Waits for a staged frame, and adds it if it `is_wanted` and still can be. Says whether it did.
+    pub fn end_staging<T>(
+        &self,
+        number: u64,
+        staging: Staging<T>,
+        is_wanted: bool,
+    ) -> io::Result<bool> {
+        let ((stage, head), slot) = (staging.finish()?, self.slot(number));
+        self.mark_unsynced(&slot)?;
         match &mut *slot.file.lock() {
-            Some(file) => file.append(key, value),
-            closed => closed.insert(self.open_file(slot.number, true)?).append(key, value),
+            Some(open) if open.owns(&stage) && is_wanted => open.keep(stage, head).map(|()| true),
+            Some(open) if open.owns(&stage) => Ok(false),
+            // One that was opened in the middle of the write does not know the file's tail.
+            other => other.take().map_or(Ok(()), |mut open| open.sync()).map(|()| false),
+        }
+    }
+
+    fn change<T>(
+        &self,
+        slot: &Slot,
+        change: impl FnOnce(&mut FrameFile) -> io::Result<T>,
+    ) -> io::Result<T> {
+        match &mut *slot.file.lock() {
+            Some(file) => change(file),
+            closed => change(closed.insert(self.open_file(slot.number, true)?)),
         }
     }
 

@@ -121,6 +121,11 @@ impl Head {
 pub(crate) struct Framing(u32);
 
 impl Framing {
+    /// That of a [staged](crate::staging) frame, whose head is not valid in this framing.
+    pub fn provisional(self) -> Self {
+        Self(!self.0)
+    }
+
     /// Appends a frame to `buffer`.
     pub fn push(
         self,

@@ -8,6 +8,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -18,6 +19,7 @@ use fs_err::{File, OpenOptions};
 use crate::cache;
 use crate::durable::{self, MAX_UNSYNCED_BYTES};
 use crate::frame::{Head, Preamble, damaged, is_damage};
+use crate::staging::Stage;
 
 /// Where a frame is. Reading it takes no lock.
 #[derive(Debug, Clone)]
@@ -64,6 +66,15 @@ impl Place {
     }
 }
 
+/// What follows the intact frames of a file.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Tail {
+    None,
+    Torn,
+    /// A frame that was [staged](crate::staging), and not kept so far.
+    Staged,
+}
+
 #[derive(Debug)]
 pub(crate) struct FrameFile {
     file: Arc<File>,
@@ -74,7 +85,7 @@ pub(crate) struct FrameFile {
     end: u64,
     /// `None` until the file is first synced: what it held when it was opened may be unsynced.
     unsynced: Option<u64>,
-    has_torn_tail: bool,
+    tail: Tail,
     /// The last frames that it was opened with, until the first sync has written them again.
     doubtful: Vec<Place>,
     /// About the length of recent appends, which spares the next from growing its buffer over and over.
@@ -93,20 +104,22 @@ impl FrameFile {
             places = Self::intact_frames(&file, preamble, len)?;
             end = places.last().map_or(Preamble::BYTES as u64, Place::end);
         }
-        if end < len {
+        let tail = Self::tail(&file, preamble, end..len)?;
+        if tail == Tail::Torn {
             tracing::warn!(path = %path.display(), bytes = len - end, "ignoring a torn tail");
         }
         let doubtful = places[first_doubtful(&places)..].to_vec();
         let places = places.into_iter().map(|place| (place.head.key, place)).collect();
-        Ok(Self {
-            file,
-            preamble,
-            places,
-            end,
-            unsynced: None,
-            has_torn_tail: end < len,
-            doubtful,
-            last_bytes: 0,
+        Ok(Self { file, preamble, places, end, unsynced: None, tail, doubtful, last_bytes: 0 })
+    }
+
+    fn tail(file: &File, preamble: Preamble, bytes: Range<u64>) -> io::Result<Tail> {
+        let mut head = vec![0; (bytes.end - bytes.start).min(Head::BYTES as u64) as usize];
+        file.read_exact_at(&mut head, bytes.start)?;
+        Ok(match preamble.framing().provisional().head(&head) {
+            Some(_) => Tail::Staged,
+            None if bytes.is_empty() => Tail::None,
+            None => Tail::Torn,
         })
     }
 
@@ -157,12 +170,13 @@ impl FrameFile {
     }
 
     pub fn drop_torn_tail(&mut self) -> io::Result<()> {
-        if std::mem::take(&mut self.has_torn_tail) {
-            self.keep_long_tail()?;
-            self.file.set_len(self.end)?;
-            self.sync()?;
+        match std::mem::replace(&mut self.tail, Tail::None) {
+            Tail::None => return Ok(()),
+            Tail::Torn => self.keep_long_tail()?,
+            Tail::Staged => {}
         }
-        Ok(())
+        self.file.set_len(self.end)?;
+        self.sync()
     }
 
     /// A crash tears little. Much more follows a damaged head, and may be the only copy.
@@ -178,11 +192,8 @@ impl FrameFile {
 
     /// Adds a frame, unless the file has just that one, intact.
     pub fn append(&mut self, key: u64, value: &(impl BorshSerialize + ?Sized)) -> io::Result<()> {
-        self.drop_torn_tail()?;
-        if self.unsynced.unwrap_or(self.end) >= MAX_UNSYNCED_BYTES {
-            self.sync()?;
-        }
-        let mut bytes = Vec::with_capacity(self.last_bytes + self.last_bytes / 4);
+        self.prepare_end()?;
+        let mut bytes = Vec::with_capacity(self.likely_bytes());
         if self.end == 0 {
             bytes.extend(self.preamble.to_bytes());
         }
@@ -193,11 +204,55 @@ impl FrameFile {
             return Ok(());
         }
         self.file.write_all_at(&bytes, self.end)?;
-        (self.end, self.last_bytes) =
-            (self.end + bytes.len() as u64, bytes.len().max(self.last_bytes / 2));
-        self.unsynced = self.unsynced.map(|unsynced| unsynced + bytes.len() as u64);
-        self.places.insert(key, Place { file: Arc::clone(&self.file), start, head });
+        self.add(Place { file: Arc::clone(&self.file), start, head }, bytes.len() as u64);
         Ok(())
+    }
+
+    /// Reserves the file's end for a frame that [`Self::keep`] may add. Its writer must have finished
+    /// before any other change to the file.
+    pub fn stage(&mut self) -> io::Result<Stage> {
+        self.prepare_end()?;
+        if self.end == 0 {
+            self.file.write_all_at(&self.preamble.to_bytes(), 0)?;
+            self.end = Preamble::BYTES as u64;
+        }
+        self.tail = Tail::Staged;
+        let (file, framing) = (Arc::clone(&self.file), self.preamble.framing());
+        Ok(Stage { file, start: self.end, framing, likely_bytes: self.likely_bytes() })
+    }
+
+    /// Whether `stage` is its own, and not from before the file was opened afresh.
+    pub fn owns(&self, stage: &Stage) -> bool {
+        Arc::ptr_eq(&stage.file, &self.file)
+    }
+
+    /// Adds the frame that was last staged.
+    pub fn keep(
+        &mut self,
+        Stage { file, start, framing, .. }: Stage,
+        head: Head,
+    ) -> io::Result<()> {
+        assert_eq!((self.tail, self.end), (Tail::Staged, start), "nothing came between");
+        file.write_all_at(&framing.head_bytes(head), start)?;
+        self.tail = Tail::None;
+        self.add(Place { file, start, head }, head.frame_bytes());
+        Ok(())
+    }
+
+    fn prepare_end(&mut self) -> io::Result<()> {
+        self.drop_torn_tail()?;
+        if self.unsynced.unwrap_or(self.end) >= MAX_UNSYNCED_BYTES { self.sync() } else { Ok(()) }
+    }
+
+    fn likely_bytes(&self) -> usize {
+        self.last_bytes + self.last_bytes / 4
+    }
+
+    /// Takes note of a frame for which the file has grown by `bytes`.
+    fn add(&mut self, place: Place, bytes: u64) {
+        (self.end, self.last_bytes) = (place.end(), (bytes as usize).max(self.last_bytes / 2));
+        self.unsynced = self.unsynced.map(|unsynced| unsynced + bytes);
+        self.places.insert(place.head.key, place);
     }
 
     pub fn sync(&mut self) -> io::Result<()> {

@@ -17,6 +17,7 @@ mod record;
 mod room;
 mod small_files;
 mod snapshots;
+mod staging;
 
 pub use archive::{Archive, ArchiveWriter, EpochWriter, Items};
 pub use chain::{ChainStore, Retention};

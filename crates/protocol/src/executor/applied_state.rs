@@ -228,6 +228,8 @@ impl AppliedState {
         execution: Execution,
         certificate: Option<Arc<Verified<Certificate>>>,
     ) -> Result<u64, Stop> {
+        // Also for a block that this node has not voted on, that is the cheaper way to write.
+        chain.storage.stage_body(header.height, execution.body.clone())?;
         chain.put_body(&header, &execution.body)?;
         chain.storage.note_body_in_memory(header.height, Arc::downgrade(&execution.body));
         self.unsettled.push(Arc::new(Committed {

@@ -7,7 +7,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyturn_chain::{EpochCursor, Genesis, Height, Round};
+use keyturn_chain::{Body, EpochCursor, Genesis, Height, Round};
+use keyturn_crypto::Hash;
 use keyturn_ledger::{Batch, Execution, State};
 
 use super::Now;
@@ -49,6 +50,8 @@ pub(super) struct Executions {
     work: Vec<Work>,
     /// Of the open height, newest first.
     executions: VecDeque<Execution>,
+    /// The body of a proposal that was just found valid, for the store to write during the votes.
+    pub valid_body: Option<(Height, Arc<Body>)>,
 }
 
 impl Executions {
@@ -59,6 +62,7 @@ impl Executions {
             height: Height::GENESIS,
             work: Vec::new(),
             executions: VecDeque::new(),
+            valid_body: None,
         }
     }
 
@@ -110,16 +114,20 @@ impl Executions {
                 out(Done::Built(Arc::new(Block { header, contents, batches: named })));
             }
             (Work::Speculate { round, batches }, Readiness::Verified) => {
-                // The proposal then only brings the proposer's clock.
-                let execution = self.run(state, round, 0, &batches);
-                self.keep(execution);
+                // The proposal then only brings the proposer's clock, unless it has come first.
+                if self.find(round, names(&batches)).is_none() {
+                    let execution = self.run(state, round, 0, &batches);
+                    self.keep(execution);
+                }
                 out(Done::Speculated { height, round });
             }
             (Work::Speculate { round, .. }, Readiness::Wasteful) => {
                 out(Done::Speculated { height, round })
             }
             (Work::Execute { block, batches, .. }, Readiness::Verified) => {
-                let is_valid = self.take(open, &block, &batches).map(|it| self.keep(it)).is_some();
+                let execution = self.take(open, &block, &batches);
+                self.valid_body = execution.as_ref().map(|it| (height, it.body.clone()));
+                let is_valid = execution.map(|it| self.keep(it)).is_some();
                 out(executed(&block, if is_valid { Verdict::Valid } else { Verdict::Invalid }));
             }
             (Work::Execute { block, .. }, Readiness::Wasteful) => {
@@ -140,12 +148,15 @@ impl Executions {
     }
 
     fn run(&mut self, state: &State, round: Round, clock_ms: u64, all: &[Arc<Batch>]) -> Execution {
-        let named = BatchRef::hash_all(&BatchRef::list(all));
-        let is_alike = |kept: &Execution| (kept.round(), kept.contents.batches) == (round, named);
-        match self.executions.iter().position(is_alike).and_then(|at| self.executions.remove(at)) {
+        let named = names(all);
+        match self.find(round, named).and_then(|at| self.executions.remove(at)) {
             Some(kept) => state.retime(kept, clock_ms),
             None => state.execute(round, clock_ms, named, &self.pre_verifier.verdicts(all)),
         }
+    }
+
+    fn find(&self, round: Round, named: Hash) -> Option<usize> {
+        self.executions.iter().position(|it| (it.round(), it.contents.batches) == (round, named))
     }
 
     fn keep(&mut self, execution: Execution) {
@@ -164,6 +175,10 @@ impl Executions {
         self.abandon();
         self.pre_verifier.advance(height, named, max_block_bytes);
     }
+}
+
+fn names(batches: &[Arc<Batch>]) -> Hash {
+    BatchRef::hash_all(&BatchRef::list(batches))
 }
 
 fn executed(block: &Block, verdict: Verdict) -> Done {

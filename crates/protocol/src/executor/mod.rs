@@ -124,6 +124,9 @@ impl Executor {
         self.client.step(&mut self.chain, &mut self.applied_state, out)?;
         self.announce(&[], out)?;
         self.work_a_slice(now, &mut |done| out(Output::Done(done)));
+        if let Some((height, body)) = self.executions.valid_body.take() {
+            self.chain.storage.stage_body(height, body)?;
+        }
         Ok(())
     }
 

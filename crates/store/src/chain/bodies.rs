@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use keyturn_chain::{Body, Epochs, Height};
 use keyturn_crypto::Hash;
@@ -15,6 +16,13 @@ use crate::frame::{Preamble, is_damage};
 use crate::frame_file::{FrameFile, Place};
 use crate::layout::{BODIES, Folder};
 use crate::small_files::ValueFile;
+use crate::staging::Staging;
+
+/// A smaller body takes less to write at its commit than staging it would, and stays in the cache
+/// for peers that catch up.
+const MIN_STAGED_BYTES: usize = 1 << 20;
+/// About what a body holds of a payment beside its signature.
+const PAYMENT_BYTES: usize = 150;
 use crate::{cache, durable};
 
 #[derive(Debug)]
@@ -26,6 +34,7 @@ pub(crate) struct Bodies {
     synced: Mutex<RangeSet<u64>>,
     whole: Mutex<WholeEpochs>,
     cached: Mutex<Cached>,
+    staging: Mutex<Option<Staging<Body>>>,
 }
 
 impl Bodies {
@@ -45,7 +54,8 @@ impl Bodies {
         // A crash may have kept a body and lost its header.
         held.remove(tip.next().0..u64::MAX);
         let (synced, whole) = (Mutex::new(held.clone()), Mutex::new(whole));
-        Ok(Self { epochs, files, held: RwLock::new(held), synced, whole, cached: Mutex::default() })
+        let (cached, staging) = Default::default();
+        Ok(Self { epochs, files, held: RwLock::new(held), synced, whole, cached, staging })
     }
 
     pub fn held(&self) -> RangeSet<u64> {
@@ -91,9 +101,38 @@ impl Bodies {
         Ok(())
     }
 
+    /// Starts to write a large body that may soon be [put](Self::put), in place of any earlier one.
+    pub fn stage(&self, height: Height, body: Arc<Body>) -> io::Result<()> {
+        let mut staging = self.staging.lock();
+        let is_small =
+            body.transfers.len() * PAYMENT_BYTES + body.signature_bytes() < MIN_STAGED_BYTES;
+        if is_small
+            || self.holds(height)
+            || staging.as_ref().is_some_and(|it| is_of(it, height, &body))
+        {
+            return Ok(());
+        }
+        if let Some(earlier) = staging.take() {
+            self.files.end_staging(self.epochs.of(Height(earlier.key)), earlier, false)?;
+        }
+        *staging = Some(self.files.stage(self.epochs.of(height))?.begin(height.0, body)?);
+        Ok(())
+    }
+
+    /// Waits for any body that is being staged in the file of `height`, and keeps it if it is `body`.
+    fn keep_staged(&self, height: Height, body: &Body) -> io::Result<bool> {
+        let epoch = self.epochs.of(height);
+        let staging = self.staging.lock().take_if(|it| self.epochs.of(Height(it.key)) == epoch);
+        let Some(staging) = staging else { return Ok(false) };
+        let is_it = is_of(&staging, height, body);
+        self.files.end_staging(epoch, staging, is_it)
+    }
+
     pub fn put(&self, height: Height, body: &Body) -> io::Result<()> {
         if !self.holds(height) {
-            self.files.append(self.epochs.of(height), height.0, body)?;
+            if !self.keep_staged(height, body)? {
+                self.files.append(self.epochs.of(height), height.0, body)?;
+            }
             self.held.write().insert(height.0..height.next().0);
             self.evict_older(height)?;
         }
@@ -179,6 +218,11 @@ impl Bodies {
         }
         Ok(())
     }
+}
+
+/// The staging shares its body, so a body at the same address has the same content.
+fn is_of(staging: &Staging<Body>, height: Height, body: &Body) -> bool {
+    staging.key == height.0 && std::ptr::eq(&*staging.value, body)
 }
 
 /// The epochs whose files durably hold every body, so that a start need not look into them.

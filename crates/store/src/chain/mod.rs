@@ -231,6 +231,10 @@ impl ChainWriter for ChainStore {
         self.0.bodies.put(height, body)
     }
 
+    fn stage_body(&mut self, height: Height, body: Arc<Body>) -> io::Result<()> {
+        self.0.bodies.stage(height, body)
+    }
+
     fn put_certificate(&mut self, certificate: &Certificate) -> io::Result<()> {
         self.0.headers.put_certificate(certificate)
     }

@@ -8,5 +8,6 @@ mod index;
 mod record;
 mod retention;
 mod signatures;
+mod staging;
 mod support;
 mod versions;

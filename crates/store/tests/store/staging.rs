@@ -1,0 +1,75 @@
+//! Large bodies that are written while they are voted on.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use keyturn_chain::{Body, Height};
+use keyturn_storage::{ChainReader, ChainWriter, Proofs};
+use keyturn_store::ChainStore;
+
+use crate::support::{Chain, body, files};
+
+/// Longer than any tail that a crash can tear, and of another length for each `kind`.
+fn large(height: u64, kind: u8) -> Arc<Body> {
+    let mut body = body(height);
+    let bytes = (0..5_000_000 + 1234 * u32::from(kind)).map(|at| (at % 251) as u8 ^ kind);
+    body.transfers[0].0.signatures.0 = bytes.collect();
+    Arc::new(body)
+}
+
+fn commit(chain: &Chain, store: &mut ChainStore, height: u64, body: &Body) {
+    chain.append(store, height);
+    store.put_body(Height(height), body).and_then(|()| store.sync()).unwrap();
+}
+
+/// The temporary directory may be in memory, where no write goes around the cache.
+fn on_disk() -> tempfile::TempDir {
+    tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap()
+}
+
+fn stored(data: &Path) -> Vec<Vec<u8>> {
+    files(&data.join("bodies")).into_values().collect()
+}
+
+#[test]
+fn staging_changes_no_stored_byte_whichever_body_commits() {
+    let (chain, plain, staged) = (Chain::new(12), on_disk(), on_disk());
+    let mut stores = [plain.path(), staged.path()].map(|data| chain.open(data));
+    stores.iter_mut().for_each(|store| chain.commit(store, 7));
+    // The kinds that are staged in turn, and the one that commits. Height 10 starts a file.
+    let heights =
+        [(8, &[0][..], 0), (9, &[2], 1), (10, &[0], 0), (11, &[2, 1, 1], 1), (12, &[0, 2], 0)];
+    for (height, proposed, committed) in heights {
+        let bodies = [0, 1, 2].map(|kind| large(height, kind));
+        for &kind in proposed {
+            stores[1].stage_body(Height(height), bodies[kind].clone()).unwrap();
+            assert_eq!(stores[1].body(Height(height)).unwrap(), None);
+        }
+        stores.iter_mut().for_each(|store| commit(&chain, store, height, &bodies[committed]));
+        assert!(stores[1].body(Height(height)).unwrap().as_ref() == Some(&bodies[committed]));
+    }
+    assert!(stored(plain.path()) == stored(staged.path()));
+}
+
+#[test]
+fn a_body_that_was_only_staged_is_neither_held_nor_taken_for_damage_after_a_restart() {
+    for height in [5, 10] {
+        let (chain, data) = (Chain::new(12), on_disk());
+        let mut store = chain.open(data.path());
+        chain.commit(&mut store, height - 1);
+        store.stage_body(Height(height), large(height, 0)).unwrap();
+        // Sync brings the header of the block that committed in its place.
+        chain.append(&mut store, height);
+        store.sync().unwrap();
+        drop(store);
+        let count = stored(data.path()).len();
+        assert!(stored(data.path()).concat().len() > 5_000_000, "it was written");
+
+        let mut store = chain.open(data.path());
+        assert_eq!(store.extent().bodies_end, Height(height));
+        store.put_body(Height(height), &body(height)).unwrap();
+        assert_eq!(store.body(Height(height)).unwrap(), Some(body(height)));
+        assert_eq!(stored(data.path()).len(), count, "no copy of a damaged file is kept");
+        assert!(stored(data.path()).concat().len() < 10_000);
+    }
+}
