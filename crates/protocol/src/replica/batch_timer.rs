@@ -90,6 +90,11 @@ impl BatchTimer {
         (one_way + margin(BATCH_MARGIN, self.plan.len())).min(block / 2)
     }
 
+    /// How long before the cut the last earlier flush is, if there is one.
+    pub fn cut_span(&self) -> Option<Duration> {
+        self.plan.iter().nth_back(1).map(|flush| flush.before_cut)
+    }
+
     /// Takes what has had no outcome for some blocks, and remembers who lost it.
     pub fn offer_again(&mut self, bundle: Bundle, cx: &mut Context) {
         self.loans

@@ -71,6 +71,8 @@ struct Context {
     limits: Limits,
     /// How long before the open height's due time batches are sent.
     lead: Duration,
+    /// How long before the cut the lanes last sent any.
+    cut_span: Duration,
 }
 
 impl Context {
@@ -140,6 +142,7 @@ impl Replica {
             pre_verifying: PreVerifying::default(),
             limits: Limits::new(genesis.max_block_bytes, &genesis.committee()),
             lead: Duration::ZERO,
+            cut_span: block,
         };
         let batch_timer = BatchTimer::new(block, cx.limits);
         Self {

@@ -46,6 +46,7 @@ impl Replica {
         cx.health.advance(open, committee);
         self.batch_timer.advance(open, took, cx);
         cx.lead = self.batch_timer.lead(cx.peers.one_way(), cx.pacemaker.block);
+        cx.cut_span = self.batch_timer.cut_span().unwrap_or(cx.pacemaker.block);
         cx.pacemaker.advance(cx.fx.now, open, blocks, cx.lead);
         let columns = Columns::of(tip.schedule.committee_at(open), self.relays_from);
         let opened = CoreInput::Open(open, tip.schedule.clone());

@@ -75,8 +75,14 @@ pub const NEWCOMER_BLOCKS: u32 = 3;
 
 // Leading
 
-/// How long a leader waits past the due time for the batches of busy lanes.
+/// The longest that a leader waits past the due time for the batches of busy lanes.
 pub const LANE_PATIENCE: Duration = ms(50);
+/// How long it waits if this `part` of the lanes is late with the transfers of the last `span`.
+/// Waiting makes the longest waits of all lanes longer, and going on makes those of the late lanes
+/// longer by up to `span`. Both add as much to the tail when the wait is this long.
+pub fn lane_patience(part: f64, span: Duration) -> Duration {
+    span.mul_f64(part.sqrt()).min(LANE_PATIENCE)
+}
 /// A round that starts this long after the block was due follows a timeout.
 pub const AFTER_TIMEOUT: Duration = ms(100);
 

@@ -7,7 +7,7 @@ use keyturn_consensus::{Input as CoreInput, Proposal};
 
 use super::Rounds;
 use crate::mempool::short;
-use crate::replica::tuning::{AFTER_TIMEOUT, LANE_PATIENCE};
+use crate::replica::tuning::{AFTER_TIMEOUT, lane_patience};
 use crate::replica::{Context, effects};
 use crate::{BatchRef, Block, Consensus, Draft, Record, Task};
 
@@ -30,23 +30,17 @@ impl Rounds {
         let again = held.prepared().rev().filter(justifies).find_map(at_hand);
         if let Some((earlier, block)) = again {
             self.sign_proposal(block, Some(earlier), cx);
-        } else if held.skips_between(None, round) {
-            let awaits = cx
-                .batch_store
-                .awaited()
-                .any(|lane| cx.peers.validator(lane).is_some() && cx.health.is_sound(lane));
-            if !awaits || cx.fx.reached(cx.pacemaker.due + LANE_PATIENCE) {
-                let careful = round > Round(0) && self.entered > cx.pacemaker.due + AFTER_TIMEOUT;
-                let candidates = cx.batch_store.choose(
-                    leader,
-                    &self.vote_set.committee,
-                    cx.limits,
-                    careful,
-                    |lane| cx.health.is_distrusted(lane),
-                );
-                self.building = Some(round);
-                cx.fx.task(Task::Build { height, round, candidates });
-            }
+        } else if held.skips_between(None, round) && has_waited_for_lanes(cx) {
+            let careful = round > Round(0) && self.entered > cx.pacemaker.due + AFTER_TIMEOUT;
+            let candidates = cx.batch_store.choose(
+                leader,
+                &self.vote_set.committee,
+                cx.limits,
+                careful,
+                |lane| cx.health.is_distrusted(lane),
+            );
+            self.building = Some(round);
+            cx.fx.task(Task::Build { height, round, candidates });
         }
     }
 
@@ -80,4 +74,12 @@ impl Rounds {
         cx.fx.record(Record::Block(block));
         self.step(CoreInput::Propose(Proposal { round: self.round, block: hash, prepared }), cx);
     }
+}
+
+/// Whether each busy lane has sent its last batch, or has had its time.
+fn has_waited_for_lanes(cx: &mut Context) -> bool {
+    let is_worth_it = |lane: &_| cx.peers.validator(*lane).is_some() && cx.health.is_sound(*lane);
+    let late = cx.batch_store.awaited().filter(is_worth_it).count();
+    let part = || late as f64 / (late + cx.batch_store.heard().count()) as f64;
+    late == 0 || cx.fx.reached(cx.pacemaker.due + lane_patience(part(), cx.cut_span))
 }
