@@ -1,8 +1,9 @@
 //! A validator's keys in a remote signer, which serves one node at a time.
 
+use std::convert::Infallible;
 use std::env;
-use std::os::unix::process::CommandExt;
-use std::process::Command;
+use std::ffi::CString;
+use std::os::unix::ffi::OsStringExt;
 
 use anyhow::Result;
 use keyturn_signer::{Lease, Renewal, Restart, Tenure};
@@ -50,8 +51,14 @@ impl RemoteKeys {
 /// Runs this program anew in this process, which to its files is a kill. It returns only on failure.
 fn restart(Restart { why }: Restart) -> anyhow::Error {
     tracing::warn!("restarting: {why}");
-    let program = env::current_exe();
-    let error = program
-        .map_or_else(|error| error, |it| Command::new(it).args(env::args_os().skip(1)).exec());
-    anyhow::Error::new(error).context("cannot restart by itself; start the node again")
+    let Err(error) = run_anew();
+    error.context("cannot restart by itself; start the node again")
+}
+
+/// Not by `Command::exec`, which first makes SIGPIPE deadly again. Other threads are still writing
+/// then, perhaps to a peer that has gone.
+fn run_anew() -> Result<Infallible> {
+    let words = [env::current_exe()?.into()].into_iter().chain(env::args_os().skip(1));
+    let words = words.map(|word| CString::new(word.into_vec())).collect::<Result<Vec<_>, _>>()?;
+    Ok(nix::unistd::execv(&words[0], &words)?)
 }
