@@ -53,8 +53,9 @@ has each node audited at depth `transfers`, which does that. And it recomputed r
 The simulator still does so for the same ledger code, and the check holds each lock against the keys of the committee that
 followed.
 
-The check's namespaces and the benchmarks' emulated regions stay apart. The first needs disks that lose power and no delay, and
-the second delays and rates at packet rates that Python cannot relay.
+The check first had machines of its own, on a bridge, since Python cannot relay packets at the benchmarks' rates. It need not
+relay them: `keyturn-lab bench machines` runs the check on the benchmarks' machines and takes its orders over a socket. The check
+keeps only its disks that lose power, and so gains links with a delay, which the bridge could not give.
 
 **Three faults that the check had missed** were tried against release 0.1, which has the bugs:
 

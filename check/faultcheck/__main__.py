@@ -80,6 +80,7 @@ def _parser() -> argparse.ArgumentParser:
     run = commands.add_parser("run", help="start a network here, inject faults, record and judge")
     run.add_argument("--validators", type=int, default=4)
     run.add_argument("--machines", action="store_true", help="own disks and networks; needs root")
+    run.add_argument("--round-trip-ms", type=int, default=0, help="between regions of --machines")
     run.add_argument("--prune", action="store_true", help="every fourth node prunes")
     run.add_argument("--rounds", type=int, default=1, help="how often each episode is played")
     run.add_argument("--background-rate", type=int, default=0, help="of `keyturn load`")
@@ -109,11 +110,15 @@ def main(argv: list[str] | None = None) -> int:
         most = (machines if args.machines else loopback).MAX_VALIDATORS
         if not 4 <= args.validators <= most:
             parser.error(f"--validators must be from 4 to {most} on these hosts")
+        if args.round_trip_ms and not args.machines:
+            parser.error("--round-trip-ms needs --machines")
     try:
         if args.command == "judge":
             return 0 if _judge(args.out, args.timeline, args.partial, args.timed) else 1
         if args.command == "run" and args.machines and not machines.is_enclosed():
-            return machines.enclose(sys.argv[1:] if argv is None else argv)
+            # The last host is for a twin.
+            words, hosts = sys.argv[1:] if argv is None else argv, args.validators + 1
+            return machines.enclose(words, hosts, args.round_trip_ms)
         args.out.mkdir(parents=True)
         # The clients' anchors of a test network do not belong in the user's home.
         os.environ["XDG_STATE_HOME"] = str(args.out.resolve() / "state")

@@ -35,6 +35,8 @@ pub enum Command {
     Sync(sync::Args),
     /// Compares the waits in the calm with those while one validator sends garbage.
     Spam(spam::Args),
+    /// Runs a program among emulated machines that it controls, as the fault check does.
+    Machines(regions::lending::Args),
 }
 
 impl Command {
@@ -48,6 +50,7 @@ impl Command {
             Self::Aged(args) => args.run(),
             Self::Sync(args) => args.run(),
             Self::Spam(args) => args.run(),
+            Self::Machines(args) => args.run(),
         }
     }
 }

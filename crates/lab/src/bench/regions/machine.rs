@@ -5,7 +5,9 @@
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::net::Ipv4Addr;
-use std::thread;
+use std::os::fd::AsRawFd;
+use std::path::PathBuf;
+use std::{process, thread};
 
 use anyhow::Context;
 use keyturn::failure::{Result, failure};
@@ -56,6 +58,10 @@ impl Machine {
     /// Moves this thread here, with the threads and processes that it starts from now on.
     pub fn enter(&self) -> Result<()> {
         setns(&self.namespace, CloneFlags::CLONE_NEWNET).context("cannot enter a namespace")
+    }
+
+    pub fn namespace_file(&self) -> PathBuf {
+        format!("/proc/{}/fd/{}", process::id(), self.namespace.as_raw_fd()).into()
     }
 
     /// The next IPv4 packet that it has sent, and the index of the machine that it is for.

@@ -1,11 +1,13 @@
 //! Machines in several regions, emulated on this one: a network namespace each, and a relay that
 //! delays their packets and holds their links to a rate.
 
+pub mod lending;
 mod machine;
 mod relay;
 mod wire;
 
 use std::num::NonZeroU32;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -76,6 +78,11 @@ impl Regions {
     /// Moves this thread to a machine, with the threads and processes that it starts from now on.
     pub fn enter(&self, index: usize) -> Result<()> {
         self.relay.machine(index).read().as_ref().context("its power is off")?.enter()
+    }
+
+    /// The file by which another process enters a machine.
+    fn namespace_file(&self, index: usize) -> Result<PathBuf> {
+        Ok(self.relay.machine(index).read().as_ref().context("its power is off")?.namespace_file())
     }
 
     /// No packet leaves or reaches the machine any more, not even its kernel's.

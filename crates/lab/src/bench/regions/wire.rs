@@ -1,10 +1,10 @@
 //! When each packet reaches its machine. This owns no device and no clock.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 /// Where a machine stands.
 #[derive(Debug, Clone, Copy)]
@@ -52,6 +52,8 @@ pub struct Packet {
 pub struct Wire {
     conditions: Conditions,
     ports: Vec<Port>,
+    /// Each is a sender and a receiver.
+    blocked: RwLock<HashSet<(usize, usize)>>,
     dropped: AtomicU64,
 }
 
@@ -112,15 +114,24 @@ impl Wire {
                 inbox: inbox.into(),
             }
         };
-        Self { conditions, ports: places.iter().map(port).collect(), dropped: 0.into() }
+        let ports = places.iter().map(port).collect();
+        Self { conditions, ports, blocked: RwLock::default(), dropped: 0.into() }
     }
 
     pub fn set_health(&self, node: usize, health: Health) {
         *self.ports[node].health.lock() = health;
     }
 
+    /// From now on, exactly these senders do not reach these receivers.
+    pub fn block(&self, pairs: HashSet<(usize, usize)>) {
+        *self.blocked.write() = pairs;
+    }
+
     /// A packet for a machine that does not exist vanishes.
     pub fn send(&self, from: usize, to: usize, packet: Packet, now: Instant) {
+        if self.blocked.read().contains(&(from, to)) {
+            return;
+        }
         let (from, Some(to)) = (&self.ports[from], self.ports.get(to)) else { return };
         let Some(left) = self.board(from, &mut from.uplink_free.lock(), &packet, now) else {
             return;
@@ -232,6 +243,21 @@ mod tests {
         };
         assert_eq!(counts(&[Health::Unheard]), [1, 0, 0, 1]);
         assert_eq!(counts(&[Health::SplitOff; 2]), [0, 1, 0, 1]);
+    }
+
+    #[test]
+    fn a_block_holds_one_way_and_until_the_next() {
+        let now = Instant::now();
+        let conditions = Conditions { delay: Duration::ZERO, mbit: 8, queue: Duration::MAX };
+        let wire = Wire::new(conditions, &[Node(0); 2], now);
+        let reaches = |from, to| {
+            wire.send(from, to, Packet { bytes: Vec::new(), link_bytes: 0 }, now);
+            wire.receive(to, now).is_some()
+        };
+        wire.block([(0, 1)].into());
+        assert_eq!([reaches(0, 1), reaches(1, 0)], [false, true]);
+        wire.block([(1, 0)].into());
+        assert_eq!([reaches(0, 1), reaches(1, 0)], [true, false]);
     }
 
     #[test]
