@@ -12,7 +12,7 @@ use anyhow::{Context, anyhow};
 use keyturn::commands::block_on;
 use keyturn::failure::Result;
 use keyturn::load::{Load, Monitor, Plan, Step, Summary};
-use keyturn::localnet::{Init, Localnet, Owned};
+use keyturn::localnet::{Builds, Init, Localnet, Owned};
 use keyturn::output::Report;
 use keyturn::test_accounts::TestAccounts;
 use keyturn_chain::control::Author;
@@ -22,7 +22,6 @@ use keyturn_node::mesh::{Credentials, Encoded, Mesh, News};
 use keyturn_protocol::{Consensus, Limits, Message, To};
 use serde::Serialize;
 
-use super::migration::builds::Builds;
 use crate::sim::liar::garbage::{Flood, Garbage, Spammer};
 use crate::sim::rng::SimRng;
 

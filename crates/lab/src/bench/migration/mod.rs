@@ -1,7 +1,6 @@
 //! The migration run: load through both migrations, while waves of operators restart.
 
 pub mod apart;
-pub(super) mod builds;
 pub(super) mod clients;
 pub(super) mod disk;
 mod laggards;
@@ -21,7 +20,7 @@ use std::time::Duration;
 use keyturn::commands::{block_on, interruptible};
 use keyturn::failure::Result;
 use keyturn::load::Plan;
-use keyturn::localnet::{Init, Localnet, Owned};
+use keyturn::localnet::{Builds, Init, Localnet, Owned};
 use keyturn::output::{Report, progress};
 use keyturn::timeout::{Timeout, seconds};
 use keyturn_audit::Depth;
@@ -30,7 +29,6 @@ use keyturn_node::home::Retention;
 use serde::Serialize;
 use tokio::task::spawn_blocking;
 
-use self::builds::Builds;
 use self::clients::{Clients, Record, Traffic};
 use self::disk::{Appetite, PRUNED_WINDOW_BLOCKS};
 use self::laggards::Laggards;

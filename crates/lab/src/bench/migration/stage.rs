@@ -6,11 +6,10 @@ use std::thread;
 use anyhow::Context;
 use keyturn::failure::Result;
 use keyturn::files;
-use keyturn::localnet::Localnet;
+use keyturn::localnet::{Builds, Localnet};
 use keyturn_node::{Config, Home};
 use parking_lot::Mutex;
 
-use super::builds::Builds;
 use super::slow_disk::SlowDisk;
 use super::topology::{REGIONS, Topology};
 use crate::bench::regions::{Carried, Health, Links, Place, Regions, address};

@@ -1,3 +1,0 @@
-//! Which build of `keyturn` each validator runs.
-
-pub use keyturn::localnet::Builds;
