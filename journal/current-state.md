@@ -20,15 +20,28 @@ no old key. It is also what makes a verified time for each entry of a statement 
 
 ## What a run downloads
 
-Measured through a counting relay, on real nodes that continue a generated chain of 150 validators and 300 changes of
-committee. Five validators held the quorum at its end, so recent certificates were far smaller than 341 KB.
+`keyturn-lab bench aged` counts each client's bytes through a relay, and [the figures](../docs/performance.md#a-chain-that-is-five-years-old) are from it.
 
-| `account show` | MB |
+**From genesis,** 3,000 changes of committee take 689 MB. That was also run on links that `tc` held to 10 Mbit/s, on a busy machine. The bytes
+there include the packets' headers.
+
+| A first balance | Nodes named | MB | Seconds |
+|---|---|---|---|
+| Command line | 1 | 721 | 635 |
+| Command line, killed after 200 s and run again | 4 | 727 | 638 |
+| Python | 1 | 721 | 793 |
+| Python, killed after 200 s and run again | 4 | 726 | 813 |
+
+A kill loses the page of 16 handovers that was on its way. Of the 689 MB, 668 are ML-DSA signatures, 101 for each of 2,000 seals,
+and those do not compress. So only checking fewer seals could make it much smaller.
+
+| Option, weighed on paper | Against it |
 |---|---|
-| From genesis, naming one node; four nodes | 69.2; 69.2 |
-| The same at 10 Mbit/s, killed after 16 s; then run again | 16.8; 53.4 |
-| From a recent checkpoint | 0.31 |
-| From the remembered anchor | 0.02 |
+| Skip to a later seal whose signers are still a quorum of the trusted committee | A seal has only just a quorum, so one rotated key among its signers ends the skip |
+| Skip while they are over a third of it, as Tendermint's light client does | About 25 times fewer bytes. But a third of some old committee's keys would then deceive a client, where it takes two thirds now, and retired keys are the least guarded |
 
-A payment from a new wallet took 61 KB. That holds two certificates: one for the height up to which the reference is
-unused, and one for the receipt.
+Neither was taken. A checkpoint makes the same start in under a megabyte, and is also the only defence against broken keys.
+
+**A thin link made reads worse for naming more nodes.** A read goes to a second node after 0.4 s. At 10 Mbit/s a page of a statement can take longer, so each
+was fetched from several nodes, which made all copies later still. A statement of 150,000 entries took 17 MB and 15 s from one node, and 42 MB and
+34 s from four. Each page now gets twice the time of the one before, and four nodes take 22 MB and 19 s. The first page still has nothing to go by.

@@ -17,6 +17,8 @@ use crate::{Error, Node, Result};
 const MAX_DENIALS: usize = 4;
 /// A read may be far larger than a probe: a hybrid certificate takes 0.3 s at 10 Mbit/s.
 const LEAST_PATIENCE: Duration = Duration::from_millis(400);
+/// The most that a node gains by having made the last read slow.
+const MOST_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 pub(crate) struct Pool {
@@ -76,6 +78,17 @@ impl Pool {
         &self,
         read: impl Fn(Node) -> F,
     ) -> Result<T> {
+        self.ask_expecting(Duration::ZERO, read).await
+    }
+
+    /// As [`Self::ask`], for a read that is known to take about `usual`. On a thin link, asking a
+    /// second node sooner would only fetch the answer twice and make both copies late.
+    pub async fn ask_expecting<T, F: Future<Output = Result<T>>>(
+        &self,
+        usual: Duration,
+        read: impl Fn(Node) -> F,
+    ) -> Result<T> {
+        let least_patience = (2 * usual).clamp(LEAST_PATIENCE, MOST_PATIENCE);
         let mut untried = self.by_nearness().into_iter();
         let mut asked = FuturesUnordered::new();
         let (mut failure, mut denials) = (Error::NoNodes, 0);
@@ -85,7 +98,7 @@ impl Pool {
                 let sent = Instant::now();
                 read(self.nodes[node].clone()).inspect_ok(move |_| self.note_read(node, sent))
             }));
-            let patience = next.map(|node| self.health(node).delay.patience().max(LEAST_PATIENCE));
+            let patience = next.map(|node| self.health(node).delay.patience().max(least_patience));
             let patience = patience.unwrap_or_default() * asked.len() as u32;
             tokio::select! {
                 answer = asked.next() => match answer {
@@ -100,5 +113,31 @@ impl Pool {
                 () = self.wait_out(patience), if next.is_some() => {}
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    /// How many of four nodes are asked, if each takes `took` seconds and `usual` were expected.
+    async fn asked(usual: u64, took: u64) -> usize {
+        let nodes = (1..=4).map(|port| Node::new(&format!("http://127.0.0.1:{port}")).unwrap());
+        let (pool, count) = (Pool::new(nodes.collect()).unwrap(), Cell::new(0));
+        let read = |_| {
+            count.set(count.get() + 1);
+            sleep(Duration::from_secs(took)).map(Ok)
+        };
+        pool.ask_expecting(Duration::from_secs(usual), read).await.unwrap();
+        count.get()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_read_that_is_as_slow_as_usual_goes_to_one_node_and_a_slower_one_to_more() {
+        assert_eq!([asked(4, 4).await, asked(0, 4).await, asked(60, 15).await], [1, 3, 2]);
     }
 }

@@ -61,6 +61,8 @@ struct Shared {
     handovers: Mutex<BTreeMap<u32, Handover>>,
     /// The certificate that was verified last and its block's hash, for the same reason.
     last_support: Mutex<Option<(Hash, Support)>>,
+    /// How long the last page of a statement took to arrive.
+    page_time: Mutex<Duration>,
     /// The newest trusted height. It signals each newly trusted header, older ones too.
     tip: watch::Sender<Height>,
     /// The first sign of two certified histories. From then on nothing is believed.
@@ -104,6 +106,7 @@ impl Light {
             anchoring,
             handovers: Mutex::default(),
             last_support: Mutex::default(),
+            page_time: Mutex::default(),
             tip: watch::Sender::default(),
             conflict: Mutex::default(),
             verifying: Turn::default(),

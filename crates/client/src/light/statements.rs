@@ -6,6 +6,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use keyturn_api::StatementQuery;
 use keyturn_chain::{AccountId, Amount, Entry, Height};
 use keyturn_crypto::Hash;
+use tokio::time::Instant;
 
 use super::{Light, Notice};
 use crate::Result;
@@ -55,7 +56,9 @@ impl Light {
             let query =
                 |stale| StatementQuery { from: Some(from), to: Some(to), limit: None, stale };
             let ask = async |stale| node.statement_page(account, &query(stale)).await;
+            let asked_at = Instant::now();
             let page = self.stale_if_allowed(ask).await?;
+            *self.0.page_time.lock() = asked_at.elapsed();
             let proved = page.check(&account, from, to).map_err(|error| node.bad_answer(error))?;
             self.confirm(&node, &page.header, Duration::ZERO).await?;
             let hash_after = |hash, entry: &Entry| entry.hash_after(&hash);
@@ -71,7 +74,8 @@ impl Light {
                 closing_hash: proved.entries.iter().fold(opening_hash, hash_after),
             })
         };
-        let page = self.read(read).await?;
+        let usual = *self.0.page_time.lock();
+        let page = self.persist(|| self.pool().ask_expecting(usual, &read)).await?;
         self.notify(Notice::Statement { through: page.through, to });
         Ok(page)
     }
