@@ -130,9 +130,10 @@ def test_a_new_client_takes_the_newest_state_that_any_node_proves(network, clien
     def fresh(urls=network.urls[:2]):
         return Client(network.genesis, urls, timeout_s=300, transport=Meddler(cut_off))
 
-    with fresh(network.urls[:1]) as early:
-        assert early.account(bank.account).balance == 1000
-        early.tip(), early.statement(bank.account)
+    # A client each, since one that has seen a later block would refuse a repeated answer.
+    with fresh(network.urls[:1]) as a, fresh(network.urls[:1]) as b, fresh(network.urls[:1]) as c:
+        assert a.account(bank.account).balance == 1000
+        b.statement(bank.account), c.tip()
     receipt = client.pay(bank, shop, 10, "INV-1")
     with Client(network.genesis, network.urls[1:2], timeout_s=300) as second:
         second.header(receipt.height)
