@@ -16,6 +16,7 @@ use super::frame::Signal;
 use super::limits::{ASK_TICKS, SIGNATURE_COST_BYTES};
 use super::link::LinkId;
 use super::process::Dialect;
+use super::routes::guest_numbers;
 use crate::home::PeerAddress;
 
 /// Present on a validator that announces its address and dials those that others announce.
@@ -62,7 +63,7 @@ impl Mesh {
         let validators: HashSet<_> = self.linked_validators().collect();
         let lacks_a_validator = self.others().any(|id| !validators.contains(&id));
         Linked {
-            instances: self.guest_numbers().into_keys().collect(),
+            instances: guest_numbers(&self.links).map(|(instance, _)| instance).collect(),
             validators,
             lacks_a_validator,
         }

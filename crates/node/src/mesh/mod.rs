@@ -103,6 +103,8 @@ pub struct Mesh {
     routes: BTreeMap<Peer, Vec<LinkId>>,
     /// Follows from the routes.
     linked: Linked,
+    /// Whether a route has changed since the last [`Self::reroute`], which the next tick then runs.
+    must_reroute: bool,
     /// The validators that are read slowly, each with the ticks for which that lasts.
     throttled: BTreeMap<ValidatorId, u32>,
     /// The bytes a second that each link is read for unasked, if that is limited.
@@ -161,6 +163,7 @@ impl Mesh {
             hellos: 0,
             routes: BTreeMap::new(),
             linked: Linked::default(),
+            must_reroute: false,
             throttled: BTreeMap::new(),
             ration: None,
             to_read: BTreeSet::new(),
@@ -337,15 +340,15 @@ impl Mesh {
     }
 
     fn close(&mut self, id: LinkId, fault: Fault) {
-        if self.remove(id, fault) {
-            self.reroute();
+        if let Some(peer) = self.remove(id, fault) {
+            self.reroute_peer(peer);
         }
     }
 
-    /// Drops a link, and says whether routes may have used it.
-    fn remove(&mut self, id: LinkId, fault: Fault) -> bool {
+    /// Drops a link, and gives the peer whose route may have used it.
+    fn remove(&mut self, id: LinkId, fault: Fault) -> Option<Peer> {
         const WARNING_GAP: Duration = Duration::from_secs(5);
-        let Some(mut link) = self.links.remove(&id) else { return false };
+        let mut link = self.links.remove(&id)?;
         // A peer with another genesis or format learns the cause from this node's hello.
         let _ = link.channel.write(WRITE_BYTES);
         let (remote, peer) = (link.remote, link.peer());
@@ -357,6 +360,6 @@ impl Mesh {
         } else {
             tracing::debug!(%remote, ?peer, cause = %fault, "a link closed");
         }
-        peer.is_some()
+        peer
     }
 }

@@ -12,6 +12,17 @@ use super::link::{Link, LinkId, Session};
 use super::process::Instance;
 use super::{Mesh, News};
 
+/// The processes that can be written to, each with its number as a guest.
+pub fn guest_numbers(links: &BTreeMap<LinkId, Box<Link>>) -> impl Iterator<Item = (Instance, u64)> {
+    let sessions = links.values().filter_map(|link| link.session.as_ref());
+    let open = sessions.filter(|session| !session.done_sent);
+    open.filter_map(|session| Some((session.instance, session.greeting?.guest)))
+}
+
+pub fn guest_number(links: &BTreeMap<LinkId, Box<Link>>, of: Instance) -> Option<u64> {
+    guest_numbers(links).find(|(instance, _)| *instance == of).map(|(_, number)| number)
+}
+
 impl Mesh {
     /// The links whose peers have said hello, in order of hello.
     fn greeted(&self) -> Vec<(LinkId, &Link, &Session, Peer)> {
@@ -23,15 +34,37 @@ impl Mesh {
         greeted
     }
 
-    /// The processes that can be written to, each with its number as a guest.
-    pub(super) fn guest_numbers(&self) -> HashMap<Instance, u64> {
-        let sessions = self.links.values().filter_map(|link| link.session.as_ref());
-        let open = sessions.filter(|session| !session.done_sent);
-        open.filter_map(|session| Some((session.instance, session.greeting?.guest))).collect()
+    /// [`Self::reroute`], after a link of `peer` has said hello or closed.
+    ///
+    /// A validator's only link decides its route alone, and the rest can wait for the next tick. So
+    /// hundreds that come or go together do not each cost a pass over all the others.
+    pub(super) fn reroute_peer(&mut self, peer: Peer) {
+        let mut its_links = self.links.iter_mut().filter(|(_, link)| link.peer() == Some(peer));
+        match (peer, its_links.next(), its_links.next()) {
+            (Peer::Validator(_), None, _) => {
+                self.news.extend(self.routes.remove(&peer).map(|_| News::Unlinked(peer)));
+            }
+            (Peer::Validator(validator), Some((&id, link)), None)
+                if !self.routes.contains_key(&peer)
+                    && !self.throttled.contains_key(&validator)
+                    && link.session.as_ref().is_some_and(|session| !session.done_sent) =>
+            {
+                link.allow(Allowance::known(&self.genesis, &self.credentials));
+                link.is_routed = true;
+                self.routes.insert(peer, vec![id]);
+                self.news.extend(
+                    link.session.as_ref().map(|it| News::Linked(peer, it.pulse.round_trip())),
+                );
+            }
+            _ => return self.reroute(),
+        }
+        self.must_reroute = true;
+        self.publish_links();
     }
 
     /// Works everything out anew after any change of a link or an identity.
     pub(super) fn reroute(&mut self) {
+        self.must_reroute = false;
         let configured: HashSet<_> = self.dialer.instances().collect();
         for (id, fault) in self.surplus(&configured) {
             self.remove(id, fault);
@@ -61,13 +94,18 @@ impl Mesh {
             let session = ids.iter().find(is_new).and_then(|id| self.links[id].session.as_ref());
             self.news.extend(session.map(|it| News::Linked(*peer, it.pulse.round_trip())));
         }
-        let validators = routes.range(..Peer::Guest(0)).count();
-        self.counters.linked_validators.store(validators as u64, Relaxed);
-        self.counters.linked_guests.store((routes.len() - validators) as u64, Relaxed);
         let routed: HashSet<_> = routes.values().flatten().collect();
         self.links.iter_mut().for_each(|(id, link)| link.is_routed = routed.contains(id));
         self.routes = routes;
         self.linked = self.survey();
+        self.publish_links();
+    }
+
+    /// For the API and the metrics.
+    fn publish_links(&self) {
+        let validators = self.linked_validators().count();
+        self.counters.linked_validators.store(validators as u64, Relaxed);
+        self.counters.linked_guests.store((self.routes.len() - validators) as u64, Relaxed);
         let mut contacts = self.board.contacts.lock();
         contacts.values_mut().for_each(|contact| contact.is_linked = false);
         self.linked_validators().for_each(|id| contacts.entry(id).or_default().is_linked = true);

@@ -16,6 +16,7 @@ use super::link::{Greeting, Link, LinkId, Session};
 use super::loading::Loaders;
 use super::process::{Dialect, Instance};
 use super::pulse::Pulse;
+use super::routes::guest_number;
 use super::{Mesh, News, tls};
 
 impl Mesh {
@@ -55,7 +56,7 @@ impl Mesh {
         }
         // The dialer only wanted to see who answers, and the link that exists is not disturbed.
         let expected = dialed.and_then(|target| self.dialer.expected(target, key));
-        if expected.is_some_and(|instance| self.guest_numbers().contains_key(&instance)) {
+        if expected.is_some_and(|instance| guest_number(&self.links, instance).is_some()) {
             return Err(Fault::Redundant);
         }
         let link = self.links.get_mut(&id).ok_or(Fault::Closed)?;
@@ -148,7 +149,6 @@ impl Mesh {
         if hello.network != network {
             return Err(Fault::OtherGenesis(hello.network));
         }
-        let known = self.guest_numbers();
         let session = self.link(id)?.session.as_ref().ok_or(Fault::OutOfTurn)?;
         let far_end = session.own_end.opposite();
         let is_loading = introduction.as_ref().is_some_and(|it| it.is_loading);
@@ -163,22 +163,31 @@ impl Mesh {
                 identity.inherit(&same_process.identity);
             }
         }
+        let known_as = guest_number(&self.links, instance);
         let link = self.links.get_mut(&id).ok_or(Fault::Closed)?;
         let mut called_there = Vec::new();
         if let Some(target) = link.dialed.take() {
             self.dialer.found(target, instance);
         } else if identity.validator().is_some() {
             let address = SocketAddr::new(link.remote.ip().to_canonical(), hello.port);
-            called_there = self.dialer.claimed(address, instance, |it| known.contains_key(&it));
+            let is_linked = |it| guest_number(&self.links, it).is_some();
+            called_there = self.dialer.claimed(address, instance, is_linked);
         }
         self.hellos += 1;
-        let guest = known.get(&instance).copied().unwrap_or(self.hellos);
-        let session = link.session.as_mut().ok_or(Fault::OutOfTurn)?;
+        let guest = known_as.unwrap_or(self.hellos);
+        let session = self
+            .links
+            .get_mut(&id)
+            .ok_or(Fault::Closed)?
+            .session
+            .as_mut()
+            .ok_or(Fault::OutOfTurn)?;
         (session.instance, session.identity) = (instance, identity);
         session.greeting = Some(Greeting { order: self.hellos, guest });
         session.loaders.note_peer(is_loading);
+        let peer = session.identity.validator().map_or(Peer::Guest(guest), Peer::Validator);
         self.give_up_calls(&called_there);
-        self.reroute();
+        self.reroute_peer(peer);
         Ok(())
     }
 

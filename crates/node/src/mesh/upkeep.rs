@@ -37,6 +37,9 @@ impl Mesh {
     pub(super) fn tick(&mut self) {
         self.next_tick = Instant::now() + TICK;
         self.accepts_left = (self.accepts_left + ACCEPTS_A_TICK).min(ACCEPT_BURST);
+        if self.must_reroute {
+            self.reroute();
+        }
         self.gossip();
         let condition = Condition::of_this_build(*self.board.trouble.lock());
         let address = self.discovery.as_ref().and_then(|discovery| discovery.own.as_ref());
@@ -58,7 +61,7 @@ impl Mesh {
             self.to_write.extend((link.channel.can_write() && !could_write).then_some(id));
         }
         for (id, fault) in failed {
-            has_changed |= self.remove(id, fault);
+            has_changed |= self.remove(id, fault).is_some();
         }
         self.throttled.retain(|_, ticks_left| {
             *ticks_left -= 1;
