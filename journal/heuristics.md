@@ -32,12 +32,16 @@ These had tests that failed without them already: skipping a leader that is gone
 contested round; the longer one of a large block; taking loans back; fetching a certificate that dying voters left; pooling lanes; a
 newcomer's due time; and following late leaders.
 
-**No story was found** for three:
+Four more showed in no scenario, and got their stories only once their case was scripted to the millisecond:
 
-| Heuristic | What was tried |
-|---|---|
-| Taking the due time from an unverified proposal while catching up | Waves on 10 validators: a p99 of 808 ms with it, and 806 without |
-| Saying "busy" while trailing large blocks | Its gain was measured on 150 machines at 30,000 transfers a second ([late blocks](late-blocks.md)), which is too dear for a test. Admission's side of it has one |
+| Heuristic | The story's case | With it | Without |
+|---|---|---|---|
+| Take the due time from an unverified proposal | A node has just caught up, and is paid at once | 0 of 3 payments miss their block | 3 of 3 |
+| Wait a quarter of a round for a leader's last vote | Rounds take 350 ms, and that vote is 60 ms late | It keeps its turn | It is skipped |
+| Allow a draft half as long again as usual | It takes 250 ms in place of 200, as four lanes fall silent | It keeps its turn | It is skipped |
+| Say "busy" while trailing large blocks | Its commit votes are up to 1.5 s late | It trails after large blocks only | It never does |
+
+The last story holds only the mechanism. Its gain was measured on 150 machines ([late blocks](late-blocks.md)), which is too dear for a test.
 
 ## Wrong guess
 

@@ -86,3 +86,12 @@ skip to a handover, the belief that more handovers follow, and the wait for a wh
 
 A certificate proves that a quorum holds the block *before* the one that it commits, and the header names that block's hash. So a
 node now depends only on the tip's parent. That needs no timer, and the two of the first fix are gone.
+
+## Bugs that only stories caught
+
+Undoing the fix for a far-off vote passed 480 seeds, and so did lifting every limit on garbage.
+
+- The forger never reached a node in the broken era: its liars proved their newest keys, and so were guests there. They now prove whichever keys
+  the node knows, and answer an inquiry at once. Seed 268 was then the first to catch it, so that case is still rare.
+- No promise covered wasted time short of a 30 s halt. The judge now counts the forged control messages that an honest leader names.
+- The limit on a peer's bytes stays with its story, since the seeds' links have no bandwidth.

@@ -179,6 +179,50 @@ fn a_node_does_not_take_a_slow_network_for_a_lossy_one_while_votes_still_trickle
 }
 
 #[test]
+fn a_node_that_is_a_block_behind_trails_only_while_blocks_are_large() {
+    let mut network = steady(1, 4);
+    let late = network.impose(delay(ALL, 0, 1500).of_kinds([Kind::Commit]));
+    let blocks_trailed = |network: &mut Simulation, payments| {
+        let trails = |_: &usize| {
+            pay_each_block(network, 1, payments, 1);
+            network.status(0).trails
+        };
+        (0..20).filter(trails).count()
+    };
+    assert_eq!(blocks_trailed(&mut network, 10), 0);
+    assert!(blocks_trailed(&mut network, 600) > 0);
+    network.lift(late);
+    network.run_until(network.height() + 5);
+    assert_eq!(blocks_trailed(&mut network, 600), 0);
+}
+
+#[test]
+fn a_node_that_has_just_caught_up_sends_its_first_batch_in_time() {
+    let (mut chances, mut late) = (0, 0);
+    for seed in 0..40 {
+        let mut network = steady(seed, 7);
+        let deaf = Rule::lose(ALL, 0).of_kinds([Kind::Commit, Kind::Certificate, Kind::Sync]);
+        let deaf = network.impose(deaf);
+        network.run_until(network.height() + 3);
+        network.run_for(Duration::from_millis(seed * 12));
+        network.lift(deaf);
+        let (mut tip, mut committed_at) = (network.height(), Duration::ZERO);
+        network.wait_for(|network| {
+            if std::mem::replace(&mut tip, network.height()) < network.height() {
+                committed_at = network.now();
+            }
+            network.status(0).open_height > tip
+        });
+        // Any later, and the next block is too near for any node to reach.
+        if network.now() < committed_at + Duration::from_millis(250) {
+            chances += 1;
+            late += pay_each_block(&mut network, 0, 1, 1);
+        }
+    }
+    assert!(chances > 0 && late == 0, "{late} of {chances} payments missed their block");
+}
+
+#[test]
 fn a_dear_block_is_verified_while_it_fills_and_executed_beside_its_leader() {
     let mut dear = scenario(Name::Calm, 7, 4);
     dear.rate = 12_000;

@@ -1,11 +1,13 @@
 //! Leaders that are skipped before their time is up.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use keyturn_chain::Round;
-use keyturn_lab::sim::Simulation;
+use keyturn_lab::sim::{Group, Kind, Rule, Setup, Simulation};
 
-use crate::steady;
+use crate::{ALL, running_with, steady, vote_in};
 
 fn pay_everywhere(network: &mut Simulation, validators: usize, each: usize) {
     (0..validators * each).for_each(|turn| _ = network.pay_at(turn % validators));
@@ -29,5 +31,73 @@ fn a_leader_that_falls_silent_with_many_lanes_costs_no_timeout_but_alone_it_gets
         network.run_until(open);
         assert_eq!(network.header_at(open).round, Round(1), "seed {seed}");
         assert_eq!(network.counts().timeouts > before, fallen == 1, "seed {seed}");
+    }
+}
+
+/// A network whose links take next to no time, just after a commit.
+fn in_one_room(validators: usize) -> Simulation {
+    let setup = Setup { latency: ms(2), outliers: false, ..Setup::new(validators) };
+    let mut network = running_with(1, setup);
+    network.run_until(network.height() + 10);
+    network
+}
+
+fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+#[test]
+fn where_rounds_are_slow_a_leader_whose_last_vote_trails_a_little_keeps_its_turn() {
+    let (mut network, mut turns) = (in_one_room(4), 0);
+    for block in 0..60 {
+        let (open, leader) = (network.height().next(), network.leader(Round(0)));
+        // Each round takes 350 ms. Once that is usual, one node's votes come 60 ms after every third.
+        let late = (block >= 9 && block % 3 == 0).then_some((leader + 1 + block / 3 % 3) % 4);
+        let held = Rc::new(RefCell::new(Vec::new()));
+        let holding = held.clone();
+        let rule = network.impose(Rule::lose(Group::from_iter(late), ALL).only(move |sent| {
+            holding.borrow_mut().extend(vote_in(sent).map(|_| sent.clone()));
+            vote_in(sent).is_some()
+        }));
+        network.wait_for(|network| {
+            let mut signed = (0..4).flat_map(|node| network.signed_by(node, open));
+            signed.any(|statement| Kind::of_ballot(statement) != Kind::Proposal)
+        });
+        network.pause(0..4);
+        network.run_for(ms(350));
+        network.resume(0..4);
+        network.run_until(open);
+        assert_eq!(network.header_at(open).round, Round(0), "block {block}");
+
+        network.run_for(ms(60));
+        network.lift(rule);
+        for (late, vote) in late.into_iter().cycle().zip(held.take()) {
+            network.transmit(late, 0..4, &vote);
+        }
+        turns += usize::from(late == Some(network.leader(Round(0))));
+    }
+    assert!(turns > 0);
+}
+
+#[test]
+fn a_leader_that_is_a_little_slower_than_usual_keeps_its_turn_as_many_lanes_fall_silent() {
+    let mut network = in_one_room(10);
+    let mut usual_commit = network.now();
+    for block in 0..=24 {
+        let (open, leader) = (network.height().next(), network.leader(Round(0)));
+        // Leaders come to be 200 ms late as a rule. The last is later still, and misses four lanes.
+        let delay = ms([90, 200, 250][block / 12]);
+        if block == 24 {
+            let silent: Group = (0..10).filter(|&node| node != leader).take(4).collect();
+            network.impose(Rule::lose(silent, ALL).of_kinds([Kind::Batch]));
+        }
+        pay_everywhere(&mut network, 10, 8);
+        network.run_for(ms(50));
+        network.pause(leader);
+        usual_commit += ms(500);
+        network.run_for(usual_commit + delay - network.now());
+        network.resume(leader);
+        network.run_until(open);
+        assert_eq!(network.header_at(open).round, Round(0), "block {block}");
     }
 }

@@ -8,6 +8,7 @@ mod conduct;
 mod findings;
 mod handover;
 mod money;
+mod waste;
 mod weights;
 
 use std::collections::BTreeSet;
@@ -52,6 +53,7 @@ pub struct Judge {
     pub checks: usize,
     mandates: Mandates,
     conduct: Conduct,
+    waste: waste::Waste,
     forged_controls: BTreeSet<Hash>,
 }
 
@@ -85,6 +87,7 @@ impl Judge {
             checks: 0,
             mandates: Mandates::new(genesis),
             conduct: Conduct::default(),
+            waste: waste::Waste::default(),
             forged_controls: BTreeSet::new(),
         }
     }

@@ -110,13 +110,14 @@ impl Simulation {
         let spammer = Spammer { network, state, author, accounts: &accounts, last_valid };
         // Its own true messages would keep its operator's from ever having the right number.
         let garbage = self.rng.one_of([Garbage::ForgedTransfers, Garbage::ForgedControls]);
-        let bytes = self.rng.one_of([1_000, 10_000, 10_000, 100_000]);
+        let bytes = self.rng.one_of([1_000, 10_000, 10_000, 200_000]);
         let (bundle, height) =
             (spammer.bundle(garbage, bytes, &mut self.rng), state.height().next());
         let lies = if self.rng.percent(30) {
             vec![Consensus::Forward(bundle)]
         } else {
             let batch = Arc::new(Batch::new(validator, height, bundle));
+            self.judge.note_garbage(&batch);
             let round = Round(self.rng.index(2) as u32);
             let draft = draft_of(&batch, round, self.rng.one_of([1, 10]));
             vec![Consensus::Batch(batch), draft]

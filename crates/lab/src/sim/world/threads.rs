@@ -204,8 +204,12 @@ impl Simulation {
             ));
             match output {
                 Output::Done(done) => {
-                    if let Done::Advanced(tip) = &done {
-                        self.note_tip(machine, tip);
+                    match &done {
+                        Done::Advanced(tip) => self.note_tip(machine, tip),
+                        Done::Built(block) if self.machines[machine].is_honest() => {
+                            self.check(self.judge.built(block));
+                        }
+                        _ => {}
                     }
                     self.tell_replica(machine, Input::Done(done));
                 }
