@@ -29,7 +29,7 @@ impl Simulation {
         let mut rng = SimRng::new(seed).fork();
         let validators = rng.one_of([4, 4, 4, 5, 6, 7, 7, 10]);
         let heaviest = rng.one_of([1, 1, 3, 7]);
-        let setup = Setup {
+        let mut setup = Setup {
             weights: (0..validators).map(|_| rng.number(1..=heaviest)).collect(),
             operators: rng.one_of([validators, validators, validators.div_ceil(2)]),
             epoch_blocks: rng.one_of([10, 10, 10, 11, 14]),
@@ -46,6 +46,8 @@ impl Simulation {
             relays_from: None,
             trace,
         };
+        // Only near peers serve as relays.
+        setup.relays_from = (setup.latency < Duration::from_millis(5)).then_some(0);
         let mut world = Self::found(seed, setup);
         trace!(world, Story, "{:?}", world.setup);
         if world.rng.percent(25) {

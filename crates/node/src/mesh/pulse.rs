@@ -2,6 +2,10 @@
 
 use std::time::{Duration, Instant};
 
+use keyturn_chain::ValidatorId;
+use keyturn_protocol::Peer;
+
+use super::Mesh;
 use super::fault::Fault;
 use super::limits::{DEAD_TICKS, MAX_PING_GAP_TICKS, PING_GAP_FACTOR, PONG_PATIENCE, QUIET_TICKS};
 
@@ -34,6 +38,13 @@ impl Pulse {
         self.quiet_ticks = 0;
     }
 
+    /// The peer has given a sign of life by another way. That spares a ping, but answers none.
+    pub fn heard_of(&mut self) {
+        if self.pinged_at.is_none() {
+            self.heard();
+        }
+    }
+
     /// Takes a pong, and says whether the round trip changed.
     pub fn ponged(&mut self) -> bool {
         let Some(pinged_at) = self.pinged_at.take() else { return false };
@@ -62,5 +73,38 @@ impl Pulse {
             self.ticks_to_ping = rand::random_range(self.ping_gap_ticks / 2..=self.ping_gap_ticks);
         }
         Ok(true)
+    }
+}
+
+impl Mesh {
+    /// A relay has brought a vote of `signer`. Most links are then silent, and pinging them all would
+    /// take half as many messages as the votes do. A link that has died is still found by the pings
+    /// that measure it.
+    pub fn hear_of(&mut self, signer: ValidatorId) {
+        for id in self.routes.get(&Peer::Validator(signer)).into_iter().flatten() {
+            if let Some(session) = self.links.get_mut(id).and_then(|link| link.session.as_mut()) {
+                session.pulse.heard_of();
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_that_is_heard_of_is_only_measured_and_its_link_still_dies_if_that_goes_unanswered() {
+        let mut pulse = Pulse::new(Duration::ZERO);
+        for _ in 0..2 * DEAD_TICKS {
+            pulse.heard_of();
+            assert!(!pulse.tick(false).unwrap());
+        }
+        assert!(pulse.tick(true).unwrap());
+        let mut fails = || {
+            pulse.heard_of();
+            pulse.tick(true).is_err()
+        };
+        assert!((0..DEAD_TICKS).any(|_| fails()));
     }
 }

@@ -6,7 +6,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use keyturn_protocol::{Event, Input, Message, Ready, Replica, Standing, executor};
+use keyturn_protocol::{
+    Consensus, Event, Input, Message, Peer, Ready, Replica, Standing, executor,
+};
 use tokio::sync::{broadcast, watch};
 
 use super::inbox::{Command, Inbox};
@@ -64,7 +66,12 @@ impl Net {
         let input = match news {
             News::Linked(peer, round_trip) => Input::Linked(peer, round_trip),
             News::Unlinked(peer) => Input::Unlinked(peer),
-            News::Message(peer, Message::Consensus(message), _) => Input::Message(peer, message),
+            News::Message(peer, Message::Consensus(message), _) => {
+                if let (Peer::Validator(_), Consensus::Relayed(votes)) = (peer, &message) {
+                    votes.iter().for_each(|vote| self.mesh.hear_of(vote.signer));
+                }
+                Input::Message(peer, message)
+            }
             News::Message(peer, Message::Request(request), _) => {
                 return self.workers.serve(peer, request);
             }

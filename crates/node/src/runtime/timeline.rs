@@ -31,9 +31,9 @@ impl Timeline {
                 }
             }
             Input::Message(_, Consensus::Batch(_)) => "last_batch",
-            Input::Message(_, Consensus::Draft(_)) => "draft",
+            Input::Message(_, Consensus::Draft(_) | Consensus::RelayedDraft(..)) => "draft",
             Input::Message(_, Consensus::Proposal(_)) if own => "sent_proposal",
-            Input::Message(_, Consensus::Proposal(_)) => "proposal",
+            Input::Message(_, Consensus::Proposal(_) | Consensus::RelayedProposal(_)) => "proposal",
             Input::Done(Done::Drafted { .. }) => "sent_draft",
             Input::Done(Done::Speculated { .. }) => "speculated",
             Input::Done(Done::Executed { .. }) => "executed",

@@ -112,7 +112,8 @@ impl RollCall {
         let ping =
             Want::Certificates { height: Height::GENESIS, prepared: vec![], skipped: vec![] };
         for (id, _) in cx.peers.validators() {
-            if self.seen.get(&id).is_none_or(|seen| cx.fx.now >= seen.message + quiet_for) {
+            let last = self.seen.get(&id).map(|seen| seen.message.max(seen.voted_at));
+            if last.is_none_or(|last| cx.fx.now >= last + quiet_for) {
                 cx.fx.send(to(id), Consensus::Want(ping.clone()));
             }
         }

@@ -77,7 +77,8 @@ impl Conductor {
         {
             let count = self.waves.len();
             // Shifting by one each time round gives each wave every kind of failure.
-            let cue = [Cue::Stop, Cue::Kill, Cue::CutPower][(count + count / WAVES) % 3];
+            let turn = count + count / WAVES + 2 * usize::from(scenario.begins_with_power_cut);
+            let cue = [Cue::Stop, Cue::Kill, Cue::CutPower][turn % 3];
             let absent = scenario.topology.wave(count % WAVES).into_iter().collect();
             tell(&absent, cue);
             let (down_at, returns) = (now + FAR, Vec::new());

@@ -19,6 +19,8 @@ pub enum Name {
     Migration,
     /// A hybrid era in which waves of operators restart
     Waves,
+    /// 29% of the weight loses power, and stays down
+    PowerCut,
     /// Every account has a lattice key
     LatticeAccounts,
     /// 29% of the weight has links of 50 Mbit/s, with 2% loss and 40 ms more delay
@@ -55,6 +57,8 @@ pub struct Scenario {
     pub migrations: Vec<(Duration, Suite)>,
     /// For how long each wave of the rolling restart is down, if there is one.
     pub wave_down: Option<Duration>,
+    /// Otherwise the first wave stops cleanly.
+    pub begins_with_power_cut: bool,
     pub faults: Vec<Fault>,
     pub mbit_s: u32,
     /// The time that a host withholds the core, in percent of the time that it is used.
@@ -98,7 +102,7 @@ pub enum Trouble {
 impl Scenario {
     pub fn new(name: Name, validators: usize, length: Option<Duration>, seed: u64) -> Result<Self> {
         let length = length.unwrap_or(Duration::from_secs(match name {
-            Name::Calm | Name::LatticeAccounts | Name::Capacity | Name::Spam => 20,
+            Name::Calm | Name::PowerCut | Name::LatticeAccounts | Name::Capacity | Name::Spam => 20,
             Name::ThinLinks | Name::SlowDisks | Name::StarvedCores | Name::UnheardEntries => 40,
             Name::Waves | Name::Halt => 80,
             Name::Migration => 600,
@@ -154,8 +158,10 @@ impl Scenario {
             wave_down: match name {
                 Name::Migration => Some(length / 15),
                 Name::Waves => Some(length / 8),
+                Name::PowerCut => Some(2 * length),
                 _ => None,
             },
+            begins_with_power_cut: name == Name::PowerCut,
             faults,
             mbit_s: 1000,
             steal_percent: 20,

@@ -5,6 +5,7 @@
 //! neighbour, which costs one near message. If the certificate is overdue even so, the node asks the
 //! signers themselves, which costs hundreds of far ones.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::discriminant;
 use std::time::Duration;
@@ -21,6 +22,9 @@ use crate::replica::tuning::{
 };
 use crate::{Consensus, Feed};
 
+/// How often the relays are looked at for one statement. By then the signers have been asked.
+const RELAY_LOOKS: u32 = 8;
+
 /// A height, a round, and the step within it.
 type Phase = (Height, Round, u8);
 
@@ -36,8 +40,8 @@ fn phase(statement: &Statement) -> Phase {
 #[derive(Debug)]
 struct Relay {
     id: ValidatorId,
-    /// The latest phase of which it has brought a vote.
-    brought: Phase,
+    /// The latest phase of which it has brought votes, and how many.
+    brought: (Phase, usize),
     /// Who takes its place if it fails at this height, the last one first.
     stand_ins: Vec<ValidatorId>,
 }
@@ -56,6 +60,7 @@ struct Expected {
     statement: Statement,
     patience: Duration,
     by: Duration,
+    looks: u32,
 }
 
 #[derive(Debug, Default)]
@@ -108,7 +113,7 @@ impl Sources {
         self.former.insert(peer);
         relay.stand_ins.retain(|id| self.asked.contains_key(id));
         match relay.stand_ins.pop() {
-            Some(id) => (relay.id, relay.brought) = (id, Phase::default()),
+            Some(id) => (relay.id, relay.brought) = (id, Default::default()),
             None => drop(self.relays.remove(&column)),
         }
         self.ask_for_plan(|id| id == column, fx);
@@ -218,7 +223,9 @@ impl Sources {
             *last = (last.0.max(vote.height), relay);
             let current = self.relays.get_mut(&self.columns.column(signer));
             if let Some(current) = current.filter(|current| current.id == relay) {
-                current.brought = current.brought.max(phase(vote));
+                let (last, count) = current.brought;
+                let count = if last == phase(vote) { count + 1 } else { 1 };
+                current.brought = current.brought.max((phase(vote), count));
             }
             if is_overdue {
                 self.overdue.remove(&signer);
@@ -243,7 +250,7 @@ impl Sources {
     /// A third of the weight has just sent `statement`. Each relay has `patience` to bring some too.
     pub fn expect(&mut self, statement: Statement, patience: Duration, now: Duration) {
         if !self.relays.is_empty() && is_relayed(statement.round) {
-            self.expected.push(Expected { statement, patience, by: now + patience });
+            self.expected.push(Expected { statement, patience, by: now + patience, looks: 0 });
         }
     }
 
@@ -266,11 +273,13 @@ impl Sources {
             self.ask_signer(rounds.leader(round), (self.open, round, 0), fx);
         }
         for mut expected in std::mem::take(&mut self.expected) {
-            let statement = expected.statement;
-            let is_live = rounds.lacks_votes(&statement)
-                && (!fx.every(&mut expected.by, expected.patience)
-                    || self.replace_the_silent(&statement, fx));
-            self.expected.extend(is_live.then_some(expected));
+            if expected.looks < RELAY_LOOKS && rounds.lacks_votes(&expected.statement) {
+                if fx.every(&mut expected.by, expected.patience) {
+                    expected.looks += 1;
+                    self.replace_the_silent(phase(&expected.statement), fx);
+                }
+                self.expected.push(expected);
+            }
         }
         self.awaited.take_if(|(vote, _)| !rounds.lacks_votes(vote));
         if let Some((vote, _)) = self.awaited.take_if(|(_, deadline)| fx.reached(*deadline)) {
@@ -281,15 +290,30 @@ impl Sources {
         }
     }
 
-    /// Returns whether any relay had brought no vote on `statement`.
-    fn replace_the_silent(&mut self, statement: &Statement, fx: &mut Effects) -> bool {
-        let silent = self.relays.values().filter(|relay| relay.brought < phase(statement));
-        let silent: Vec<_> = silent.map(|relay| relay.id).collect();
-        for &relay in &silent {
+    /// Replaces the relays that have brought less than half as much of `phase` as the middle one. A
+    /// relay may die after its first message, and a liar cannot move the median.
+    fn replace_the_silent(&mut self, phase: Phase, fx: &mut Effects) {
+        let count = |relay: &Relay| match relay.brought.0.cmp(&phase) {
+            Ordering::Less => 0,
+            Ordering::Equal => relay.brought.1,
+            Ordering::Greater => self.columns.length(),
+        };
+        let mut counts: Vec<_> = self.relays.values().map(|it| (count(it), it.id)).collect();
+        counts.sort_unstable();
+        let middle = counts.get(counts.len() / 2).map_or(0, |(count, _)| *count);
+        for (_, relay) in counts.into_iter().filter(|(count, _)| 2 * count < middle.max(1)) {
             self.shun(relay, SILENT_BLOCKS);
             self.drop_relay(relay, fx);
         }
-        !silent.is_empty()
+    }
+
+    /// Whether a vote of `signer` in the phase before `round` of the open height would have come by
+    /// now. If not, its silence may be only its relay's.
+    pub fn would_have_heard(&self, signer: ValidatorId, round: Round) -> bool {
+        self.relays.get(&self.columns.column(signer)).is_none_or(|relay| {
+            let ((height, _, step), _) = relay.brought;
+            height >= self.open || (round == Round(0) && height.next() == self.open && step == 2)
+        })
     }
 
     /// Asks `signer` for its own votes until the next height, since that of `phase` has not come.

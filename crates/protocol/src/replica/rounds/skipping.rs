@@ -59,7 +59,9 @@ impl Rounds {
         let may_trail = link.heard.next() == expected;
         let silence = SILENCE.max(cx.pacemaker.to_prepared.typical() / 4);
         let patience = (link.round_trip / 2 + silence) * u32::from(may_trail);
-        (link.heard < expected && cx.fx.reached(self.entered + patience))
+        // With 30% down, a few that skip a live leader cost the round.
+        let is_silent = link.heard < expected && cx.sources.would_have_heard(leader, self.round);
+        (is_silent && cx.fx.reached(self.entered + patience))
             || (self.round == Round(0) && self.fell_with_many(leader, cx))
     }
 

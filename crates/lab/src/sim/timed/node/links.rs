@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keyturn_chain::ValidatorId;
 use keyturn_crypto::Keys;
-use keyturn_protocol::{Input, Message, Outgoing, Peer, To, executor};
+use keyturn_protocol::{Consensus, Input, Message, Outgoing, Peer, To, executor};
 use keyturn_storage::Proofs;
 
 use super::{Effect, Node};
@@ -191,12 +191,25 @@ impl Node<'_> {
         }
     }
 
+    /// A relayed vote spares its signer's link a ping.
+    fn hear_of(&mut self, far: usize) {
+        let now = self.now;
+        if let Some(Link::Open(link)) = self.live().links.get_mut(far)
+            && link.pinged_at <= link.heard_at
+        {
+            link.heard_at = now;
+        }
+    }
+
     fn route(&mut self, peer: Peer, message: Message) {
         if self.stage.scenario.traced == Some(self.me) {
             self.trace(format_args!("from {peer:?}: {}", describe(&message)));
         }
         match message {
             Message::Consensus(message) => {
+                if let Consensus::Relayed(votes) = &message {
+                    votes.iter().for_each(|vote| self.hear_of(vote.signer.0 as usize));
+                }
                 self.live().queues.inputs.push(Input::Message(peer, message))
             }
             Message::Request(request) => {
