@@ -60,7 +60,7 @@ Two things are then taken on a node's word: that the account has sent nothing si
 lie costs one refused attempt. The file is removed when it is read, so the run after a failure proves everything again.
 
 After a longer pause, two certificates are the least that is safe: absence must be proved within a window before the payment,
-and the receipt after it.
+and the receipt after it. It takes three if a block commits between the reads of the account and of the statement.
 
 **What went wrong.** The first test for "this page of the statement reaches the tip" was that it ended in a proof of state. A page
 whose last entry is in the newest block ends in that block instead, so a quick second payment took the slow way.

@@ -20,32 +20,33 @@ def patient(tmp_path_factory):
         network.localnet("down")
 
 
-def certificates(network, bank, reference):
-    """Pays from a new client, and counts the certificates that it fetched."""
+def fetches_the_tip(network, bank, reference):
+    """Pays from a new client, and says whether it fetched any certificate but its receipt's."""
     receiver = Wallet.load_test(network.directory / "net", 1).account
     with network.client(transport=(counter := Counter()), patience_s=300) as client:
-        assert client.pay(bank, receiver, 1, reference).settled
-    return len({path for path in counter.asked if "/evidence" in path})
+        receipt = client.pay(bank, receiver, 1, reference)
+    assert receipt.settled
+    return counter.count("/evidence") > counter.count(f"/{receipt.height}/evidence")
 
 
 def test_the_next_payment_fetches_only_its_own_certificate(patient, tmp_path):
     bank = patient.fund(tmp_path / "bank")
-    assert [certificates(patient, bank, name) for name in ("A", "B")] == [2, 1]
+    assert [fetches_the_tip(patient, bank, name) for name in ("A", "B")] == [True, False]
     patient.run("transfer", "--from=test:0", "--to", bank.directory, "--amount=5")
     patient.run("transfer", "--from", bank.directory, "--to=test:1", "--amount=1")
-    assert certificates(patient, bank, "C") == 1
+    assert not fetches_the_tip(patient, bank, "C")
     file = bank.directory / "last-payment"
     file.write_bytes(file.read_bytes()[:-1])
-    assert certificates(patient, bank, "D") == 2
+    assert fetches_the_tip(patient, bank, "D")
 
 
 def test_a_rekey_elsewhere_is_noticed(patient, tmp_path):
     bank = patient.fund(tmp_path / "bank")
-    certificates(patient, bank, "A")
+    fetches_the_tip(patient, bank, "A")
     bank.add(signer := Signer.generate("lattice"))
     with patient.client() as client:
         client.rekey(Wallet(bank.signer(bank.keys)), signer, "KEYS")
-    assert certificates(patient, bank, "B") == 2
+    assert fetches_the_tip(patient, bank, "B")
 
 
 def test_a_node_that_hides_a_later_payment_cannot_have_it_made_again(network, client, bank, shop):

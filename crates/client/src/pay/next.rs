@@ -89,7 +89,7 @@ impl NextPayment {
         let client = Client::start_briefly(light.clone());
         let paid = client.pay_at(height, &payer, payments, |_, _| ()).await?.remove(0);
         if let (Paid::Now(record), Some(wallet), true) = (&paid, wallet, keeps_keys)
-            && let Some(header) = light.newest().filter(|header| header.height == record.height)
+            && let Ok(header) = light.header(record.height).await
         {
             let (network, account, keys) = (light.network(), payer.account, payer.signer.keys());
             let last = LastPayment { format: Format, network, account, header, keys };

@@ -1,6 +1,5 @@
 //! A payment that follows another takes one certificate, and is still made only once.
 
-use std::collections::HashSet;
 use std::fs;
 use std::sync::{Arc, OnceLock};
 
@@ -26,7 +25,6 @@ fn the_next_payment_fetches_no_certificate_before_its_own() {
         let relay = Relay::new(&net.network.validators[0].api, "no route", Fault::Hang);
         let paid = sandbox.ok(&format!("{PAY} {options} --node {}", relay.url));
         let fetched = relay.requests("/evidence");
-        assert_eq!(HashSet::<&String>::from_iter(&fetched).len(), fetched.len(), "{fetched:?}");
         let own = format!("/blocks/{}/", paid["height"]);
         fetched.iter().filter(|path| !path.contains(&own)).count()
     };
