@@ -1,5 +1,6 @@
 //! Stories on machines that take time.
 
+use clap::ValueEnum;
 use keyturn_crypto::Suite;
 use keyturn_lab::sim::timed::{Garbage, Name, Prediction, Scenario};
 
@@ -51,10 +52,9 @@ fn a_validator_that_sends_garbage_slows_the_others_little() {
         Scenario { rate: 1000, ..scenario(name, 4, 20) }.spamming(garbage).predict(1)
     };
     let calm = run(Name::Calm, Garbage::ForgedTransfers).wait.p99;
-    for garbage in [Garbage::ForgedTransfers, Garbage::ForgedControls, Garbage::IdleControls] {
+    for &garbage in Garbage::value_variants() {
         let spam = run(Name::Spam, garbage);
-        // The first ten seconds hold the one flood that comes before the throttle.
-        assert!(spam.windows[0] < 2000.0 && spam.windows[1] < 1.25 * calm, "{garbage:?}: {spam}");
+        assert!(spam.windows.iter().all(|p99| *p99 < 1.25 * calm), "{garbage:?}: {spam}");
         assert!(spam.blocks_a_second >= 1.9, "{garbage:?}: {spam}");
     }
 }

@@ -12,8 +12,11 @@ use super::pre_verifier::MANY_FORGERIES;
 use crate::admission::{Census, OpeningRation};
 use crate::{Done, Peer};
 
-/// How long a proposal may have to wait behind these checks, if the transfers are genuine.
-const SLICE: Duration = Duration::from_millis(2);
+/// How long a proposal may have to wait behind these checks, if the transfers are genuine. All of a
+/// slice is verified together, which halves the cost of each signature.
+const SLICE: Duration = Duration::from_millis(8);
+/// One peer's part of a slice. Its forgeries take seven times as long.
+const PEER_SLICE: Duration = Duration::from_millis(2);
 /// A peer's forged transfers may cost this much a height, and so may its control messages. No more
 /// of that kind is checked then. An honest node forwards only what it has checked itself.
 const PEER_WASTE: Duration = Duration::from_millis(10);
@@ -103,35 +106,20 @@ impl Forwarded {
             (self.waiting, self.waiting_bytes) = Default::default();
             return;
         };
-        let (mut budget, mut fit) = (SLICE, Bundle::default());
-        while !budget.is_zero()
-            && let Some(mut parcel) = self.waiting.pop_front()
-        {
-            let (from, rest) = (parcel.from, &mut parcel.rest);
-            let spent = self.spent.entry((from, parcel.is_last_try)).or_default();
+        let (turns, mut fit) = (self.take_turns(), Bundle::default());
+        let transfers = || turns.iter().flat_map(|turn| &turn.rest.transfers);
+        let mut answers = state.admit_many(transfers()).verify(transfers()).into_iter();
+        for Parcel { from, rest, is_last_try, .. } in turns {
+            let spent = self.spent.entry((from, is_last_try)).or_default();
             let was_suspect = spent.suspicion(from, key_changes).is_some();
-            let mut early = Vec::new();
-            if spent.controls >= PEER_WASTE {
-                rest.controls.clear();
+            fit.controls.extend(spent.check_controls(state, rest.controls));
+            let judged = rest.transfers.into_iter().zip(&mut answers);
+            let early = spent.sort(judged, key_changes, &mut fit.transfers);
+            if let Some(suspicion) = spent.suspicion(from, key_changes).filter(|_| !was_suspect) {
+                out(suspicion);
             }
-            if spent.forgeries >= PEER_WASTE {
-                early = std::mem::take(&mut rest.transfers);
-            }
-            let Bundle { controls, transfers } = take(rest, &mut budget);
-            fit.controls.extend(spent.check_controls(state, controls));
-            spent.check_transfers((state, key_changes), transfers, &mut fit.transfers, &mut early);
-            spent
-                .suspicion(from, key_changes)
-                .filter(|_| !was_suspect)
-                .into_iter()
-                .for_each(&mut *out);
-            if !parcel.is_last_try {
+            if !is_last_try {
                 self.keep_for_next_height(from, early);
-            }
-            if parcel.rest == Bundle::default() {
-                self.waiting_bytes -= parcel.bytes;
-            } else {
-                self.waiting.push_back(parcel);
             }
         }
         self.openings.observe(Census::of(state));
@@ -139,6 +127,33 @@ impl Forwarded {
         if fit != Bundle::default() {
             out(Done::Carry(fit));
         }
+    }
+
+    /// The first items of the oldest parcels, as many as make a slice.
+    fn take_turns(&mut self) -> Vec<Parcel> {
+        let (mut turns, mut left, mut peers_left) = (Vec::new(), SLICE, BTreeMap::new());
+        for _ in 0..self.waiting.len() {
+            let Some(mut parcel) = self.waiting.pop_front_if(|_| !left.is_zero()) else { break };
+            let Parcel { from, is_last_try, .. } = parcel;
+            let spent = self.spent.entry((from, is_last_try)).or_default();
+            if spent.controls >= PEER_WASTE {
+                parcel.rest.controls.clear();
+            }
+            if spent.forgeries >= PEER_WASTE {
+                let unchecked = std::mem::take(&mut parcel.rest.transfers);
+                (!is_last_try).then(|| self.keep_for_next_height(from, unchecked));
+            }
+            let budget = peers_left.entry((from, is_last_try)).or_insert(PEER_SLICE);
+            let (before, rest) = (*budget, take(&mut parcel.rest, budget));
+            left = left.saturating_sub(before - *budget);
+            turns.push(Parcel { rest, ..parcel });
+            if parcel.rest == Bundle::default() {
+                self.waiting_bytes -= parcel.bytes;
+            } else {
+                self.waiting.push_back(parcel);
+            }
+        }
+        turns
     }
 
     fn keep_for_next_height(&mut self, from: Peer, transfers: Vec<Transfer>) {
@@ -162,16 +177,15 @@ impl Spent {
         controls
     }
 
-    /// Sorts out the `transfers` that are `fit`, and those that the next block may make so.
-    fn check_transfers(
+    /// Moves the transfers that are fit to `fit`, and returns those that the next block may make so.
+    fn sort(
         &mut self,
-        (state, key_changes): (&State, &KeyChanges),
-        transfers: Vec<Transfer>,
+        judged: impl Iterator<Item = (Transfer, Admissibility)>,
+        key_changes: &KeyChanges,
         fit: &mut Vec<Transfer>,
-        early: &mut Vec<Transfer>,
-    ) {
-        let answers = state.admit_many(&transfers).verify(&transfers);
-        for (transfer, answer) in transfers.into_iter().zip(answers) {
+    ) -> Vec<Transfer> {
+        let mut early = Vec::new();
+        for (transfer, answer) in judged {
             match answer {
                 Admissibility::Fit => fit.push(transfer),
                 Admissibility::Refused(Refusal::Signature(_)) => {
@@ -191,6 +205,7 @@ impl Spent {
                 Admissibility::Refused(_) | Admissibility::Repeat(_) => {}
             }
         }
+        early
     }
 
     fn suspicion(&self, from: Peer, key_changes: &KeyChanges) -> Option<Done> {
