@@ -1,6 +1,6 @@
 //! The clients' machine in a timed run. It lies in the first region, and runs the real failover.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -20,6 +20,7 @@ const CERTIFICATE_GRACE: Duration = Duration::from_millis(100);
 const STREAMS: usize = 2;
 /// The check of one signer of a certificate, on a machine with several cores.
 const SIGNER_CHECK: Duration = Duration::from_micros(40);
+const BUSY_PATIENCE: Duration = Duration::from_secs(2);
 const CALL_BYTES: usize = 100;
 
 #[derive(Debug)]
@@ -86,6 +87,8 @@ pub struct Client<'a> {
     connections: Vec<Connection>,
     /// The payments that have no last word yet.
     open: usize,
+    /// When each transfer is given up if it has heard only "busy", and the row of its first payment.
+    impatient: VecDeque<(Duration, TicketId, usize)>,
     /// When each height's certificate is verified.
     verified: BTreeMap<Height, Duration>,
     height: Height,
@@ -106,6 +109,7 @@ impl<'a> Client<'a> {
             failover: Failover::new(stage.client(), stage.block_time(), stage.scenario.seed),
             connections: (0..stage.client()).map(|_| Connection::default()).collect(),
             open: 0,
+            impatient: VecDeque::new(),
             verified: BTreeMap::new(),
             height: Height::GENESIS,
             held: BTreeMap::new(),
@@ -143,13 +147,35 @@ impl<'a> Client<'a> {
         while let Some((row, transfer, entry)) = self.load.next(self.now, self.height) {
             let size = Size { bytes: length(&transfer), payments: transfer.order.member_count() };
             self.open += size.payments;
-            self.failover.submit(self.now, Rc::new((row, transfer)), size, Some(entry));
+            let ticket =
+                self.failover.submit(self.now, Rc::new((row, transfer)), size, Some(entry));
+            if self.stage.scenario.overload_ends.is_some() {
+                self.impatient.push_back((self.now + BUSY_PATIENCE, ticket, row));
+            }
         }
+        self.give_up();
         if self.now >= self.next_tick {
             self.next_tick = self.now + TICK;
             self.tick();
         }
         self.failover.poll(self.now).into_iter().for_each(|output| self.obey(output));
+    }
+
+    fn give_up(&mut self) {
+        while let Some((_, ticket, row)) = self.impatient.pop_front_if(|(at, ..)| *at <= self.now) {
+            if self.failover.only_busy(ticket) {
+                self.failover.close(ticket);
+                self.end_rows(row);
+            } else if self.load.rows[row].done.is_none() {
+                self.impatient.push_back((self.now + BUSY_PATIENCE, ticket, row));
+            }
+        }
+    }
+
+    /// Waits no longer for the payments of the transfer whose first is in `row`.
+    fn end_rows(&mut self, row: usize) {
+        let rows = &self.load.rows[row..][..self.stage.scenario.bulk];
+        self.open = self.open.saturating_sub(rows.iter().filter(|it| it.done.is_none()).count());
     }
 
     fn call(&mut self, node: usize, call: Call, bytes: usize) {
@@ -172,11 +198,7 @@ impl<'a> Client<'a> {
                 self.call(node, Call::Probe, 0);
             }
             Output::Reconnect(node) => self.wire.close(node),
-            Output::Refused(cargo) => {
-                let rows = &self.load.rows[cargo.0..][..self.stage.scenario.bulk];
-                self.open =
-                    self.open.saturating_sub(rows.iter().filter(|it| it.done.is_none()).count());
-            }
+            Output::Refused(cargo) => self.end_rows(cargo.0),
         }
     }
 

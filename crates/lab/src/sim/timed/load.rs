@@ -44,7 +44,7 @@ impl<'a> Load<'a> {
     /// The next transfer that is due by `now`, with its first payment's row and its entry node.
     pub fn next(&mut self, now: Duration, height: Height) -> Option<(usize, Transfer, usize)> {
         let (stage, first) = (self.stage, self.rows.len());
-        let offset = Duration::from_secs(first as u64) / stage.scenario.rate;
+        let offset = stage.scenario.due(first);
         if stage.scenario.warm_up() + offset > now || offset >= stage.scenario.length {
             return None;
         }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 use std::time::Duration;
 
 use keyturn_chain::Height;
@@ -16,6 +17,8 @@ use super::node::{Diary, Moment, Usage};
 use super::stage::Stage;
 
 const WINDOW: Duration = Duration::from_secs(10);
+/// Waits are normal while each second's p99 is under this, as in `bench capacity`.
+const NORMAL_MS: f64 = 1500.0;
 const STAGES: [&str; 5] =
     ["to the node", "until its block is due", "to the decision", "to the disk", "to the receipt"];
 
@@ -34,6 +37,7 @@ pub struct Prediction {
     pub blocks_a_second: f64,
     /// The mean time of each stage, for all transfers and for the slowest 2%.
     pub stages: Vec<(&'static str, f64, f64)>,
+    pub recovery: Option<Recovery>,
     pub eras: Vec<Era>,
     pub waves: Vec<WaveFigures>,
     pub blocks: Vec<BlockFigures>,
@@ -44,6 +48,17 @@ pub struct Spread {
     pub p50: f64,
     pub p99: f64,
     pub max: f64,
+}
+
+/// How the network came through a halt or an overload.
+#[derive(Debug, Clone, PartialEq, Serialize)]
+pub struct Recovery {
+    /// While it lasted, but for its first quarter.
+    pub receipts_a_second: f64,
+    /// The p99 of the transfers that were due in each second after its end.
+    pub seconds: Vec<f64>,
+    /// From this second on, all of those were normal.
+    pub normal_from: usize,
 }
 
 /// Usage is the mean of one validator for one block.
@@ -135,7 +150,27 @@ impl Prediction {
             returns: Spread::of(wave.returns.into_iter().map(millis)),
         };
         let in_time = commits.iter().filter(|&&at| at < length.as_secs_f64()).count();
+        let recovery = stage.scenario.ordeal().map(|Range { start, end }| {
+            let steady = warm_up + start + (end - start) / 4..warm_up + end;
+            let receipts =
+                rows.iter().filter(|it| it.done.is_some_and(|it| steady.contains(&it.0)));
+            let after = &rows[rows.partition_point(|row| row.due < steady.end)..];
+            let second = |row: &Row| (row.due - steady.end).as_secs();
+            let seconds = after.chunk_by(|a, b| second(a) == second(b));
+            let seconds: Vec<_> =
+                seconds.map(|rows| Spread::of(rows.iter().map(wait)).p99).collect();
+            Recovery {
+                receipts_a_second: receipts.count() as f64
+                    / (steady.end - steady.start).as_secs_f64(),
+                normal_from: seconds
+                    .iter()
+                    .rposition(|p99| *p99 >= NORMAL_MS)
+                    .map_or(0, |at| at + 1),
+                seconds,
+            }
+        });
         Self {
+            recovery,
             transfers: rows.len(),
             unanswered: rows.iter().filter(|row| row.done.is_none()).count(),
             resent,
@@ -294,6 +329,11 @@ impl fmt::Display for Prediction {
         )?;
         let stage = |(name, all, slowest): &(_, f64, f64)| format!("{name} {all:.0}/{slowest:.0}");
         writeln!(f, "Mean ms, all/slowest 2%: {}", listed(&self.stages, stage))?;
+        if let Some(Recovery { receipts_a_second, seconds, normal_from }) = &self.recovery {
+            let seconds = listed(seconds, |p99| format!("{p99:.0}"));
+            write!(f, "{receipts_a_second:.0} receipts a second in the trouble, ")?;
+            writeln!(f, "and normal waits {normal_from} s after it. p99 by second: {seconds}")?;
+        }
         self.eras.iter().try_for_each(|era| era.fmt(f))?;
         for WaveFigures { cue, down_at, started_at, returns } in &self.waves {
             let started = started_at.map_or("never".to_owned(), |at| format!("at {at:.0} s"));

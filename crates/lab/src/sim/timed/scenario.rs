@@ -35,6 +35,8 @@ pub enum Name {
     Halt,
     /// 40,000 transfers a second
     Capacity,
+    /// 60,000 transfers a second for 20 s, and then a quarter of that. Senders give up on "busy"
+    Overload,
     /// One validator sends the costliest batches, drafts and forwards that its peers take
     Spam,
 }
@@ -48,6 +50,9 @@ pub struct Scenario {
     /// For how long clients send. All other times count from when they begin.
     pub length: Duration,
     pub rate: u32,
+    /// When the load falls to a quarter of `rate`, if it does. Senders then also give up on a
+    /// transfer that has heard only "busy" for two seconds, as in `bench capacity`.
+    pub overload_ends: Option<Duration>,
     /// The payments that share one signature.
     pub bulk: usize,
     pub version: ProtocolVersion,
@@ -104,6 +109,7 @@ impl Scenario {
         let length = length.unwrap_or(Duration::from_secs(match name {
             Name::Calm | Name::PowerCut | Name::LatticeAccounts | Name::Capacity | Name::Spam => 20,
             Name::ThinLinks | Name::SlowDisks | Name::StarvedCores | Name::UnheardEntries => 40,
+            Name::Overload => 35,
             Name::Waves | Name::Halt => 80,
             Name::Migration => 600,
         }));
@@ -146,7 +152,12 @@ impl Scenario {
             topology,
             entry_weights,
             length,
-            rate: if name == Name::Capacity { 40_000 } else { 3_000 },
+            rate: match name {
+                Name::Capacity => 40_000,
+                Name::Overload => 60_000,
+                _ => 3_000,
+            },
+            overload_ends: (name == Name::Overload).then_some(length * 4 / 7),
             bulk: 1,
             version: ProtocolVersion::newest(),
             suite: if migrations.is_empty() { Suite::HYBRID } else { Suite::CLASSICAL },
@@ -181,6 +192,19 @@ impl Scenario {
     pub fn warm_up(&self) -> Duration {
         Duration::from_secs(8)
             + Duration::from_millis(15) * self.validators().saturating_sub(50) as u32
+    }
+
+    /// When the payment of the row `row` is due.
+    pub fn due(&self, row: usize) -> Duration {
+        let steady = Duration::from_secs(row as u64) / self.rate;
+        steady + 3 * self.overload_ends.map_or(Duration::ZERO, |end| steady.saturating_sub(end))
+    }
+
+    /// The overload or the fault from which the network must recover before the run ends.
+    pub fn ordeal(&self) -> Option<Range<Duration>> {
+        let spans = self.faults.iter().map(|fault| fault.span.clone());
+        let mut spans = spans.chain(self.overload_ends.map(|end| Duration::ZERO..end));
+        spans.find(|span| span.end < self.length)
     }
 
     pub fn validators(&self) -> usize {
