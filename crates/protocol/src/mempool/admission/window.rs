@@ -25,7 +25,8 @@ const LARGE_BLOCK_SIGNATURE_BYTES: usize = 2 << 20;
 const LATE: f64 = 1.5;
 /// A transfer waits for its block while the one before is decided, so two blocks' worth is outstanding.
 const BLOCKS_UNDER_WAY: usize = 2;
-/// A node with this many outstanding may trail its peers for serving its own clients.
+/// A node with this many outstanding, and twice a lane's share, may trail its peers for serving its
+/// own clients. Any other trails for the size of the blocks, and that is not its window's doing.
 const HEAVY: usize = 1024;
 /// For how many blocks the window of such a node then grows by the least.
 const SPARING_BLOCKS: u32 = 60;
@@ -60,6 +61,8 @@ pub struct Window {
     shares: Shares,
     /// The most that was outstanding since the last block.
     peak: usize,
+    /// What each lane would have outstanding, if blocks like the last were spread evenly.
+    lanes_share: usize,
     /// The share of the block time that the last block took, if the load had to do with that.
     last_strain: f64,
     wary_blocks: u32,
@@ -70,8 +73,19 @@ pub struct Window {
 impl Window {
     pub fn new(block_time: Duration) -> Self {
         let (size, shares) = (RESTING, Shares::default());
-        let (peak, last_strain, wary_blocks, sparing_blocks, trails) = Default::default();
-        Self { block_time, size, shares, peak, last_strain, wary_blocks, sparing_blocks, trails }
+        let (peak, lanes_share, last_strain, wary_blocks, sparing_blocks, trails) =
+            Default::default();
+        Self {
+            block_time,
+            size,
+            shares,
+            peak,
+            lanes_share,
+            last_strain,
+            wary_blocks,
+            sparing_blocks,
+            trails,
+        }
     }
 
     pub fn size(&self) -> usize {
@@ -98,7 +112,7 @@ impl Window {
 
     /// A node that trails its peers takes nothing, since any of them would answer sooner.
     pub fn trail(&mut self, trails: bool) {
-        if trails && !self.trails && self.peak >= HEAVY {
+        if trails && !self.trails && self.peak >= HEAVY.max(2 * self.lanes_share) {
             self.size = self.size.min(self.peak / 2);
             self.sparing_blocks = SPARING_BLOCKS;
         }
@@ -110,6 +124,7 @@ impl Window {
         let share = delay.unwrap_or_default().div_duration_f64(self.block_time);
         let is_large = block.transfers >= LARGE_BLOCK_TRANSFERS
             || block.signature_bytes >= LARGE_BLOCK_SIGNATURE_BYTES;
+        self.lanes_share = BLOCKS_UNDER_WAY * block.transfers / block.lanes.max(1);
         let is_full = self.peak >= self.size;
         let is_wary = self.wary_blocks > 0;
         // Full windows make large and small blocks take turns, so two are judged together.
@@ -121,8 +136,7 @@ impl Window {
                 // What came in before the last cut is still in the peak, so that a backlog which
                 // takes several blocks does not cut the window several times over. An idle node
                 // is cut from a lane's share, or it would have no room when its clients come.
-                let lanes_share = BLOCKS_UNDER_WAY * block.transfers / block.lanes.max(1);
-                let used = self.peak.max(lanes_share) as f64;
+                let used = self.peak.max(self.lanes_share) as f64;
                 let cut = (used * (LATE / share).clamp(0.25, 0.9)) as usize;
                 self.size = cut.clamp(SMALLEST, self.size);
             }
@@ -230,14 +244,18 @@ mod tests {
 
     #[test]
     fn a_node_that_trails_takes_nothing_and_then_less_only_if_it_had_many_clients() {
-        for (outstanding, sizes) in [(400, RESTING..=RESTING), (8000, 4000..=6000)] {
+        let rests = RESTING..=RESTING;
+        for (outstanding, lanes, sizes) in
+            [(400, NODES, &rests), (4000, 16, &rests), (8000, NODES, &(4000..=6000))]
+        {
             let mut window = Window::new(BLOCK_TIME);
+            let load = Load { transfers: CAPACITY, signature_bytes: 0, lanes };
+            window.adapt(load, Some(BLOCK_TIME / 2));
             (0..outstanding).for_each(|_| window.take(client(), Places::one(100)));
             window.trail(true);
             (0..outstanding).for_each(|_| window.release(client(), Places::one(100)));
             assert!(!window.has_room(client()));
             window.trail(false);
-            let load = Load { transfers: CAPACITY, signature_bytes: 0, lanes: NODES };
             (0..10).for_each(|_| window.adapt(load, Some(BLOCK_TIME / 2)));
             assert!(window.has_room(client()) && sizes.contains(&window.size()), "{window:?}");
         }
