@@ -45,7 +45,7 @@ impl<T: Clone> Failover<T> {
         answered.iter().for_each(|&ticket| self.close(ticket));
         let Some(request) = self.requests.get(&id) else { return };
         let entry = &mut self.nodes[request.node];
-        entry.health.note_receipts(now, request.sent, height);
+        entry.health.note_receipts(now, request.sent, height, payments);
         // A node's own window grows by at most half with each block.
         entry.room = entry.room.saturating_add(payments.div_ceil(2));
         // A transfer that was committed already is answered at once, which says nothing of blocks.
@@ -142,7 +142,9 @@ impl<T: Clone> Failover<T> {
         };
         tickets.iter().for_each(|&ticket| self.hand_on(now, id, ticket, setback, Duration::ZERO));
         if setback == Setback::Busy {
-            self.nodes[node].room = self.nodes[node].owned.max(LEAST_ROOM);
+            // A node that has fallen behind for a moment is busy whatever it holds.
+            let entry = &mut self.nodes[node];
+            entry.room = entry.owned.max(entry.health.answers_a_block()).max(LEAST_ROOM);
         }
     }
 

@@ -15,6 +15,8 @@ const FIRST_REST: Duration = Duration::from_secs(1);
 const MAX_STRIKES: u32 = 4;
 /// A strike is forgotten once the node has been on time in this many blocks.
 const BLOCKS_TO_FORGET: u32 = 32;
+/// A node that sent a receipt of one of the last this many blocks may be slow, but works.
+const WORKING_BLOCKS: u64 = 2;
 
 /// What the node's last answer, or the lack of one, said.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -61,6 +63,8 @@ pub struct Health {
     pub(super) heard: Duration,
     /// The height of the newest receipt that it sent.
     pub(super) delivered: Height,
+    /// The payments that it answered from the block before that, or its last such, and from that one.
+    answered: [usize; 2],
     pub(super) struck: Option<Duration>,
     strikes: u32,
     /// Blocks in which it was on time since it was last given or forgiven a strike.
@@ -76,6 +80,7 @@ impl Health {
             delay: Delay::default(),
             heard: Duration::ZERO,
             delivered: Height::GENESIS,
+            answered: [0; 2],
             struck: None,
             strikes: 0,
             timely_blocks: 0,
@@ -92,6 +97,16 @@ impl Health {
         self.reach == Reach::Up && self.shunned.is_some_and(|rest_ends| rest_ends <= now)
     }
 
+    /// Whether it has sent receipts lately, if the chain is at `tip`.
+    pub(super) fn works(&self, tip: Height) -> bool {
+        tip < self.delivered + WORKING_BLOCKS
+    }
+
+    /// How many payments it has lately answered from one block.
+    pub(super) fn answers_a_block(&self) -> usize {
+        self.answered.iter().sum::<usize>() / self.answered.len()
+    }
+
     /// Whether something that was sent at `sent` is covered by its last strike. One fault lets
     /// down many requests, and counts once.
     pub(super) fn was_struck_since(&self, sent: Duration) -> bool {
@@ -105,8 +120,18 @@ impl Health {
     }
 
     /// Notes receipts of the block at `height`, for a request that left at `sent`.
-    pub(super) fn note_receipts(&mut self, now: Duration, sent: Duration, height: Height) {
+    pub(super) fn note_receipts(
+        &mut self,
+        now: Duration,
+        sent: Duration,
+        height: Height,
+        payments: usize,
+    ) {
         self.heard = now;
+        if height > self.delivered {
+            self.answered = [self.answered[1], 0];
+        }
+        self.answered[1] += payments;
         if height > self.delivered && !self.was_struck_since(sent) {
             self.timely_blocks += 1;
             self.shunned.take_if(|_| self.timely_blocks >= 1 << self.strikes);

@@ -105,7 +105,7 @@ impl<T: Clone> Failover<T> {
             if self.backlog.is_empty() { self.route(now, id, avoid) } else { self.park(now, id) }
         }
         while self.backlog.has_next() {
-            let Some(node) = self.choose(now, None) else { return };
+            let Some(node) = self.choose(now, None) else { return self.recall_working() };
             let id = self.backlog.take_next();
             self.enqueue(id, node);
         }

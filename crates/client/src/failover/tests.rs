@@ -213,25 +213,60 @@ fn a_client_with_much_under_way_makes_fewer_and_larger_requests() {
 #[test]
 fn a_busy_node_gets_no_more_than_it_has_room_for() {
     let mut failover = Failover::new(1, Duration::from_millis(BLOCK_MS), 7);
-    let sent = |failover: &mut Failover<()>, ms| {
-        let send = |output| match output {
-            Output::Send { request, tickets, .. } => Some((request, tickets)),
-            _ => None,
-        };
-        let (request, tickets) =
-            failover.poll(Duration::from_millis(ms)).into_iter().find_map(send)?;
-        Some((request, tickets.into_iter().map(|(id, ())| id).collect::<Vec<_>>()))
-    };
-    for _ in 0..1000 {
-        failover.submit(Duration::ZERO, (), Size { bytes: 140, payments: 1 }, None);
-    }
-    let (request, tickets) = sent(&mut failover, 0).unwrap();
+    let (_, request, tickets) = offer(&mut failover, 0, 0, 1000).unwrap();
     failover.admitted(Duration::ZERO, request);
     failover.returned(Duration::ZERO, request, &tickets[100..], ErrorCode::Busy);
     assert_eq!((failover.resent(), failover.copied()), (900, 0));
-    assert_eq!(sent(&mut failover, 400), None);
+    assert_eq!(offer(&mut failover, 400, 0, 0), None);
     failover.receipts(Duration::from_millis(500), request, Height(1), &tickets[..100]);
-    assert_eq!(sent(&mut failover, 510).unwrap().1, tickets[100..250]);
+    assert_eq!(offer(&mut failover, 510, 0, 0).unwrap().2, tickets[100..250]);
+}
+
+/// Submits `count` transfers for `node`, and gives the first request that leaves then.
+fn offer(
+    failover: &mut Failover<()>,
+    ms: u64,
+    node: usize,
+    count: usize,
+) -> Option<(usize, RequestId, Vec<TicketId>)> {
+    let now = Duration::from_millis(ms);
+    (0..count)
+        .for_each(|_| _ = failover.submit(now, (), Size { bytes: 140, payments: 1 }, Some(node)));
+    failover.poll(now).into_iter().find_map(|output| match output {
+        Output::Send { request, node, tickets } => {
+            Some((node, request, tickets.into_iter().map(|(id, ())| id).collect()))
+        }
+        _ => None,
+    })
+}
+
+#[test]
+fn a_node_that_was_busy_for_a_moment_keeps_room_for_what_it_used_to_answer() {
+    let mut failover = Failover::new(1, Duration::from_millis(BLOCK_MS), 7);
+    for height in 1..=2 {
+        let (_, request, tickets) = offer(&mut failover, 100 * height, 0, 500).unwrap();
+        failover.receipts(Duration::from_millis(100 * height), request, Height(height), &tickets);
+    }
+    let (_, request, _) = offer(&mut failover, 300, 0, 1000).unwrap();
+    failover.ended(Duration::from_millis(300), request, Some(Failure::Code(ErrorCode::Busy)));
+    assert_eq!(offer(&mut failover, 600, 0, 0).unwrap().2.len(), 500);
+}
+
+#[test]
+fn a_slow_node_is_used_while_all_others_are_full_but_not_one_that_sends_no_receipts() {
+    for (tip, wanted) in [(1, Some(0)), (3, None)] {
+        let (mut failover, now) =
+            (Failover::new(2, Duration::from_millis(BLOCK_MS), 7), Duration::ZERO);
+        let (_, request, tickets) = offer(&mut failover, 0, 0, 1).unwrap();
+        failover.receipts(now, request, Height(1), &tickets);
+        failover.committed(now, Height(tip));
+        failover.strike(now, 0);
+        let (other, request, _) = offer(&mut failover, 10, 0, 1).unwrap();
+        assert_eq!(other, 1);
+        failover.ended(Duration::from_millis(10), request, Some(Failure::Code(ErrorCode::Busy)));
+        let sent = [20, 30].into_iter().find_map(|ms| offer(&mut failover, ms, 0, 0));
+        assert_eq!(sent.map(|(node, ..)| node), wanted);
+    }
 }
 
 #[test]

@@ -17,8 +17,6 @@ const MAX_ADMISSION: Duration = Duration::from_secs(3);
 /// A request is lost once this many blocks have committed without it, or its node should have given
 /// up. Each earlier try doubles that, up to three times.
 const MAX_BLOCKS: u64 = 8;
-/// A node that sent a receipt of one of the last this many blocks is slow, but works.
-const WORKING_BLOCKS: u64 = 2;
 const PROBE_PAUSE: Duration = Duration::from_millis(250);
 const PROBE_PATIENCE: Duration = Duration::from_secs(2);
 /// Keeps an idle connection open, well inside the node's idle timeout.
@@ -94,6 +92,13 @@ impl<T: Clone> Failover<T> {
         shunned.into_iter().skip(most).for_each(|health| health.recall());
     }
 
+    /// A slow node is better than none, and the others' windows do not grow to make up for it.
+    pub(super) fn recall_working(&mut self) {
+        let (all, tip) = (self.nodes.iter_mut().map(|it| &mut it.health), self.frontier.height());
+        all.filter(|health| health.reach == Reach::Up && health.works(tip))
+            .for_each(Health::recall);
+    }
+
     fn check_requests(&mut self, now: Duration, node: usize) {
         let entry = &self.nodes[node];
         let (health, patience) = (&entry.health, entry.health.delay.patience());
@@ -131,7 +136,7 @@ impl<T: Clone> Failover<T> {
         if !health.was_struck_since(request.sent) {
             return false;
         }
-        let works = !is_silent && self.frontier.height() < health.delivered + WORKING_BLOCKS;
+        let works = !is_silent && health.works(self.frontier.height());
         let is_other = |(node, other): (_, &Health)| node != request.node && other.is_trusted();
         if !self.is_lost(now, request) && (works || !self.health().enumerate().any(is_other)) {
             return false;
