@@ -46,6 +46,14 @@ pub(crate) struct Sender {
     pub keys: AccountKeys,
 }
 
+impl Sender {
+    /// The reference of the first member of its `transfer`.
+    #[inline]
+    pub fn first_held(&self, transfer: &Transfer) -> Held {
+        Held { sender: self.number, reference: transfer.order.reference }
+    }
+}
+
 /// What the gate makes of one transfer.
 #[derive(Debug, Clone)]
 pub(crate) struct Gated {

@@ -22,6 +22,7 @@ mod parallel;
 mod pre_verify;
 mod redo;
 mod references;
+mod remembered;
 mod replay;
 mod rules;
 mod settle;

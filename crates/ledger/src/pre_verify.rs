@@ -4,12 +4,11 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyturn_chain::{Transfer, Witness, merkle};
+use keyturn_chain::Transfer;
 use keyturn_crypto::Hash;
 
 use crate::clear::{Cleared, Judged};
 use crate::gate::Sender;
-use crate::rules::Rules;
 use crate::verify::Verdict;
 use crate::{Batch, State, cost};
 
@@ -170,6 +169,9 @@ impl State {
     ) {
         let parts = batches.into_iter().map(|batch| (batch.take(&mut budget), batch));
         let mut parts: Vec<_> = parts.filter(|(positions, _)| !positions.is_empty()).collect();
+        if parts.is_empty() {
+            return;
+        }
         let taken: Vec<_> = parts.iter().map(|(all, it)| (all.clone(), it.batch.clone())).collect();
         let transfers =
             taken.iter().flat_map(|(positions, batch)| &batch.transfers[positions.clone()]);
@@ -179,10 +181,7 @@ impl State {
         let unknown = places(&parts)
             .zip(senders.clone())
             .map(|((batch, at), sender)| sender.filter(|sender| !batch.knows(at, sender)));
-        let mut verdicts = self.verifier.verify(transfers.iter().copied().zip(unknown));
-        if Rules::of(&self.governance).has_version_3() {
-            hash_witnesses(&transfers, &mut verdicts);
-        }
+        let verdicts = self.verifier.verify(transfers.iter().copied().zip(unknown));
         let mut found = senders.map(|sender| sender.is_some()).zip(verdicts);
         parts.iter_mut().for_each(|(positions, batch)| batch.note(positions.clone(), &mut found));
         let proved =
@@ -201,11 +200,4 @@ fn places<'a>(
     parts: &'a [(Range<usize>, &mut PreVerified)],
 ) -> impl Iterator<Item = (&'a PreVerified, usize)> {
     parts.iter().flat_map(|(positions, batch)| positions.clone().map(move |at| (&**batch, at)))
-}
-
-/// A lattice signature takes as long to hash as half of its transfer's execution.
-fn hash_witnesses(transfers: &[&Transfer], verdicts: &mut [Option<Verdict>]) {
-    let judged = transfers.iter().zip(&*verdicts).filter(|(_, verdict)| verdict.is_some());
-    let leaves = merkle::leaves(judged.map(|(transfer, _)| Witness::of(transfer, Vec::new())));
-    verdicts.iter_mut().flatten().zip(leaves).for_each(|(it, leaf)| it.witness = Some(leaf));
 }

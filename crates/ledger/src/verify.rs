@@ -1,21 +1,16 @@
 //! Verifies transfers' signatures, each once a node.
 
-use std::sync::{Mutex, MutexGuard, PoisonError};
-
 use hashbrown::HashMap;
-use keyturn_chain::{Action, Rekeying, Transfer};
-use keyturn_crypto::{Checks, Domain, Hash, SignatureError};
+use keyturn_chain::{Action, Rekeying, Transfer, Witness, merkle};
+use keyturn_crypto::{Checks, Hash, SignatureError};
 
 use crate::accounts::AccountKeys;
 use crate::gate::Sender;
 use crate::parallel;
-use crate::references::Held;
+use crate::remembered::{Remembered, Signed};
 
 /// Larger runs are hardly faster, and one bad signature makes its whole run be checked twice.
 const TRANSFERS_A_RUN: usize = 8192;
-/// A node remembers the last this many transfers that it admitted, or up to twice as many. They
-/// return in a batch within a few blocks.
-const REMEMBERED: usize = 32_768;
 
 /// What a transfer's signatures are worth under `keys`. It says nothing of the state, so it stands
 /// wherever those are the keys that must have signed.
@@ -25,9 +20,7 @@ pub(crate) struct Verdict {
     pub signed: Result<(), SignatureError>,
     /// Whether the new keys' proof is valid, if the transfer has one.
     pub proved: bool,
-    /// The leaf of its witness, for the usual case that no member is dropped. Only
-    /// [pre-verifying](crate::State::pre_verify) sets it, where the time is not on a block's
-    /// critical path.
+    /// The leaf of its witness, for the usual case that no member is dropped. An audit has none.
     pub witness: Option<Hash>,
 }
 
@@ -48,110 +41,95 @@ impl Verdict {
 /// A transfer to verify, or with no sender one to pass over.
 pub(crate) type Job<'a, 's> = (&'a Transfer, Option<&'s Sender>);
 
-/// Admission, forwarded bundles, batches and execution share one, which remembers what the first
-/// two have found valid.
+/// Admission, forwarded bundles, batches and execution share one.
 #[derive(Debug)]
 pub(crate) struct Verifier {
     network: Hash,
-    new_checks: for<'a> fn(&'a ()) -> Checks<'a>,
-    admitted: Mutex<Admitted>,
-}
-
-/// The [`seal`] of each valid transfer, by its sender and first reference. That key makes a miss
-/// cheap, as most look-ups are: other nodes have admitted most of a block.
-#[derive(Debug, Default)]
-struct Admitted {
-    newer: HashMap<Held, Hash>,
-    older: HashMap<Held, Hash>,
-}
-
-impl Admitted {
-    fn get(&self, held: &Held) -> Option<Hash> {
-        self.newer.get(held).or_else(|| self.older.get(held)).copied()
-    }
-
-    fn insert(&mut self, held: Held, seal: Hash) {
-        if self.newer.len() == REMEMBERED {
-            std::mem::swap(&mut self.newer, &mut self.older);
-            self.newer.clear();
-        }
-        self.newer.insert(held, seal);
-    }
-}
-
-fn held(transfer: &Transfer, sender: &Sender) -> Held {
-    Held { sender: sender.number, reference: transfer.order.reference }
-}
-
-/// A hash of all that a verdict rests on.
-fn seals<'a, 's>(each: impl Iterator<Item = (&'a Transfer, &'s Sender)>) -> Vec<Hash> {
-    let each = each.map(|(transfer, sender)| (sender.keys.identity(), transfer));
-    Hash::of_each(Domain::new("keyturn/1/verified"), each)
+    /// An audit has none, and uses only the stable libraries.
+    remembered: Option<Remembered>,
 }
 
 impl Verifier {
     /// It uses the process's accelerator, if there is one.
     pub fn for_node(network: Hash) -> Self {
-        Self { network, new_checks: |()| Checks::accelerated(), admitted: Mutex::default() }
+        Self { network, remembered: Some(Remembered::default()) }
     }
 
-    /// It uses only the stable libraries.
     pub fn for_audit(network: Hash) -> Self {
-        Self { new_checks: |()| Checks::default(), ..Self::for_node(network) }
+        Self { network, remembered: None }
     }
 
-    /// A verdict for each transfer that comes with a sender.
+    /// A verdict for each transfer that comes with a sender. A node remembers those of post-quantum
+    /// senders: a resend may bring a copy in another lane, and to verify that costs a hundred times
+    /// what remembering does. An Ed25519 signature is too cheap for it to pay.
     pub fn verify<'a, 's>(&self, jobs: impl Iterator<Item = Job<'a, 's>>) -> Vec<Option<Verdict>> {
-        let mut jobs: Vec<_> = jobs.collect();
-        let copies = take_copies(&mut jobs);
-        let run_len = parallel::even_chunks(jobs.len(), TRANSFERS_A_RUN);
-        let mut verdicts = parallel::flat_map(&jobs, run_len, |run| self.verify_run(run));
-        copies.into_iter().for_each(|(copy, first)| verdicts[copy] = verdicts[first].clone());
-        verdicts
+        self.verify_all(jobs.collect(), |sender| matches!(sender.keys, AccountKeys::Long(..)))
     }
 
     /// As [`Self::verify`], for transfers that this node will soon see again in a batch.
     pub fn verify_and_remember<'a, 's>(
         &self,
-        jobs: impl Iterator<Item = Job<'a, 's>> + Clone,
+        jobs: impl Iterator<Item = Job<'a, 's>>,
     ) -> Vec<Option<Verdict>> {
-        let verdicts = self.verify(jobs.clone());
-        let valid = jobs.zip(&verdicts).filter_map(|((transfer, sender), verdict)| {
-            verdict.as_ref().filter(|verdict| verdict.signed.is_ok() && verdict.proved)?;
-            Some((transfer, sender?))
+        self.verify_all(jobs.collect(), |_| true)
+    }
+
+    fn verify_all(
+        &self,
+        mut jobs: Vec<Job<'_, '_>>,
+        remembers: fn(&Sender) -> bool,
+    ) -> Vec<Option<Verdict>> {
+        let copies = take_copies(&mut jobs);
+        let run_len = parallel::even_chunks(jobs.len(), TRANSFERS_A_RUN);
+        let mut verdicts = parallel::flat_map(&jobs, run_len, |run| {
+            let each = run.iter().filter_map(|&(transfer, sender)| Some((transfer, sender?)));
+            let mut verdicts = match &self.remembered {
+                Some(remembered) => self.recall_or_check(each, remembered, remembers),
+                None => self.check(each),
+            }
+            .into_iter();
+            run.iter().map(|(_, sender)| sender.and_then(|_| verdicts.next())).collect()
         });
-        let (seals, mut admitted) = (seals(valid.clone()), self.admitted());
-        for ((transfer, sender), seal) in valid.zip(seals) {
-            admitted.insert(held(transfer, sender), seal);
-        }
-        drop(admitted);
+        copies.into_iter().for_each(|(copy, first)| verdicts[copy] = verdicts[first].clone());
         verdicts
     }
 
-    fn admitted(&self) -> MutexGuard<'_, Admitted> {
-        self.admitted.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    /// Whether each was admitted with these very bytes and keys.
-    fn recall(&self, each: &[(&Transfer, &Sender)]) -> Vec<bool> {
-        let admitted = self.admitted();
-        let found = each.iter().map(|(transfer, sender)| admitted.get(&held(transfer, sender)));
-        let found: Vec<_> = found.collect();
-        drop(admitted);
-        let candidates = each.iter().zip(&found).filter_map(|(one, seal)| seal.map(|_| *one));
-        let mut actual = seals(candidates).into_iter();
-        found.into_iter().map(|seal| seal.is_some() && seal == actual.next()).collect()
-    }
-
-    fn verify_run(&self, jobs: &[Job<'_, '_>]) -> Vec<Option<Verdict>> {
-        let each = jobs.iter().filter_map(|&(transfer, sender)| Some((transfer, sender?)));
-        let each: Vec<_> = each.collect();
-        let known = self.recall(&each);
+    fn recall_or_check<'a>(
+        &self,
+        each: impl Iterator<Item = (&'a Transfer, &'a Sender)> + Clone,
+        remembered: &Remembered,
+        remembers: fn(&Sender) -> bool,
+    ) -> Vec<Verdict> {
+        let witnesses = merkle::leaves(each.clone().map(|(sent, _)| Witness::of(sent, Vec::new())));
+        let signed = |((transfer, sender), witness)| Signed { transfer, sender, witness };
+        let each: Vec<_> = each.zip(witnesses).map(signed).collect();
+        let known = remembered.has_each(&each);
         let unknown = each.iter().zip(&known).filter(|(_, is_known)| !**is_known);
-        let unknown: Vec<_> =
-            unknown.map(|((sent, sender), _)| (*sent, sender.keys.load())).collect();
-        let mut checks = (self.new_checks)(&());
-        for (Transfer { order, signatures }, keys) in &unknown {
+        let fresh = self.check(unknown.clone().map(|(it, _)| (it.transfer, it.sender)));
+        remembered.add(unknown.zip(&fresh).filter_map(|((signed, _), verdict)| {
+            (remembers(signed.sender) && verdict.proved_if_signed() == Some(true)).then_some(signed)
+        }));
+        let mut fresh = fresh.into_iter();
+        let verdict = |(&Signed { sender, witness, .. }, is_known): (&Signed<'_>, bool)| {
+            let witness = Some(witness);
+            if is_known {
+                return Verdict {
+                    keys: sender.keys.clone(),
+                    signed: Ok(()),
+                    proved: true,
+                    witness,
+                };
+            }
+            Verdict { witness, ..fresh.next().expect("a verdict for each that was not known") }
+        };
+        each.iter().zip(known).map(verdict).collect()
+    }
+
+    fn check<'a>(&self, each: impl Iterator<Item = (&'a Transfer, &'a Sender)>) -> Vec<Verdict> {
+        let each: Vec<_> = each.map(|(sent, sender)| (sent, sender, sender.keys.load())).collect();
+        let mut checks =
+            if self.remembered.is_some() { Checks::accelerated() } else { Checks::default() };
+        for (Transfer { order, signatures }, _, keys) in &each {
             checks.push(keys.parts(), &self.network, order, signatures);
             if let Action::Rekey { keys, proof } = &order.action {
                 let rekeying = Rekeying { account: order.sender, reference: order.reference, keys };
@@ -160,13 +138,12 @@ impl Verifier {
         }
         let mut results = checks.run().into_iter();
         let mut next = || results.next().expect("one result for each queued check");
-        let mut verdicts = each.iter().zip(known).map(|((sent, sender), is_known)| {
+        let verdict = |(sent, sender, _): &(&Transfer, &Sender, _)| {
             let has_proof = matches!(sent.order.action, Action::Rekey { .. });
-            let signed = if is_known { Ok(()) } else { next() };
-            let proved = is_known || !has_proof || next().is_ok();
+            let (signed, proved) = (next(), !has_proof || next().is_ok());
             Verdict { keys: sender.keys.clone(), signed, proved, witness: None }
-        });
-        jobs.iter().map(|(_, sender)| sender.and_then(|_| verdicts.next())).collect()
+        };
+        each.iter().map(verdict).collect()
     }
 }
 
@@ -175,7 +152,7 @@ impl Verifier {
 fn take_copies(jobs: &mut [Job<'_, '_>]) -> Vec<(usize, usize)> {
     let (mut firsts, mut copies) = (HashMap::with_capacity(jobs.len()), Vec::new());
     for (at, (transfer, sender)) in jobs.iter_mut().enumerate() {
-        let Some(key) = sender.map(|sender| held(transfer, sender)) else { continue };
+        let Some(key) = sender.map(|sender| sender.first_held(transfer)) else { continue };
         // Some bytes of the signature tell most attempts at one payment apart.
         let start = transfer.signatures.0.first_chunk().map(|start| u64::from_le_bytes(*start));
         let &mut (first, original) = firsts.entry((key, start)).or_insert((at, *transfer));

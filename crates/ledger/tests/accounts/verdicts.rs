@@ -2,46 +2,51 @@
 
 use std::cell::Cell;
 
-use keyturn_chain::{Order, Outcome, Transfer};
+use keyturn_chain::{AccountId, Amount, Order, Outcome, Transfer};
 use keyturn_crypto::registry::{Algorithm, Claim, Sign, simulate_on_this_thread};
-use keyturn_crypto::{Scheme, Seed};
+use keyturn_crypto::{Scheme, Seed, Suite};
 use keyturn_ledger::Admissibility::Fit;
 
-use crate::bank::{Bank, batch, funded, pay, payment, signer};
+use crate::bank::{Bank, batch, funded, pay, payment, signer, signer_of};
 
 thread_local! {
     static CHECKS: Cell<usize> = const { Cell::new(0) };
 }
 
-/// The real Ed25519, with its checks counted.
-struct Counting;
+/// A real scheme, with its checks counted.
+struct Counting(Scheme);
 
-fn real() -> &'static dyn Algorithm {
-    Scheme::ED25519.entry().unwrap().algorithm
+impl Counting {
+    fn real(&self) -> &'static dyn Algorithm {
+        self.0.entry().unwrap().algorithm
+    }
 }
 
 impl Algorithm for Counting {
     fn signature_len(&self) -> usize {
-        real().signature_len()
+        self.real().signature_len()
     }
 
     fn accepts_key(&self, key: &[u8]) -> bool {
-        real().accepts_key(key)
+        self.real().accepts_key(key)
     }
 
     fn expand(&self, seed: &Seed) -> (Vec<u8>, Box<dyn Sign>) {
-        real().expand(seed)
+        self.real().expand(seed)
     }
 
     fn verify(&self, claim: Claim<'_>) -> bool {
         CHECKS.set(CHECKS.get() + 1);
-        real().verify(claim)
+        self.real().verify(claim)
     }
 }
 
 /// How many signatures `work` verifies.
 fn checks<T>(work: impl FnOnce() -> T) -> usize {
-    simulate_on_this_thread(Some(|_| &Counting));
+    simulate_on_this_thread(Some(|scheme| match scheme {
+        Scheme::ED25519 => &Counting(Scheme::ED25519),
+        _ => &Counting(Scheme::ML_DSA_65),
+    }));
     work();
     simulate_on_this_thread(None);
     CHECKS.take()
@@ -60,6 +65,22 @@ fn admission_batches_and_execution_verify_each_signature_once_and_an_audit_again
     assert_eq!(checks(|| bank.execute(&verified)), 0);
     let body = bank.execute(&verified).1.body;
     assert_eq!(checks(|| bank.state.prepare_audit(body).verify()), 3);
+}
+
+#[test]
+fn a_lattice_transfer_that_a_second_lane_brings_later_is_not_verified_again_unless_it_differs() {
+    let owner = signer_of(Suite::LATTICE, 7);
+    let mut bank = Bank::of_version_3([funded(1), vec![(owner.keys(), Amount(9))]].concat());
+    let order = Order { sender: AccountId::of(&owner.keys()), ..bank.order(0, 1, pay(0, 1)) };
+    let valid = bank.sign(order.clone(), &owner);
+    let larger = Transfer { order: Order { action: pay(0, 9), ..order }, ..valid.clone() };
+    let mut spoiled = valid.clone();
+    spoiled.signatures.0[3000] ^= 1;
+    let in_a_lane =
+        |sent: &Transfer| checks(|| bank.state.pre_verify(&[batch(std::slice::from_ref(sent))]));
+    assert_eq!([&valid, &valid, &larger, &spoiled, &spoiled].map(in_a_lane), [1, 0, 1, 1, 1]);
+    assert_eq!(bank.commit(&[larger, spoiled]), []);
+    assert_eq!(bank.commit(&[valid]), [Outcome::Settled]);
 }
 
 #[test]

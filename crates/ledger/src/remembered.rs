@@ -1,0 +1,68 @@
+//! The transfers whose signatures this node has lately found valid.
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use hashbrown::HashMap;
+use keyturn_chain::Transfer;
+use keyturn_crypto::{Domain, Hash};
+
+use crate::gate::Sender;
+use crate::references::Held;
+
+/// A node remembers the last this many, or up to twice as many. A copy comes within a few blocks.
+const REMEMBERED: usize = 32_768;
+
+/// A transfer, with all else that a verdict on it rests on.
+#[derive(Clone, Copy)]
+pub(crate) struct Signed<'a> {
+    pub transfer: &'a Transfer,
+    pub sender: &'a Sender,
+    /// The leaf of its witness, which stands for its signatures.
+    pub witness: Hash,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Remembered(Mutex<Seals>);
+
+/// The [seal](seals) of each, by its sender and first reference. That key makes a miss cheap, as most
+/// look-ups are.
+#[derive(Debug, Default)]
+struct Seals {
+    newer: HashMap<Held, Hash>,
+    older: HashMap<Held, Hash>,
+}
+
+fn seals<'a>(each: impl Iterator<Item = &'a Signed<'a>>) -> Vec<Hash> {
+    let each = each.map(|it| (it.sender.keys.identity(), &it.transfer.order, it.witness));
+    Hash::of_each(Domain::new("keyturn/1/verified"), each)
+}
+
+impl Remembered {
+    fn lock(&self) -> MutexGuard<'_, Seals> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn add<'a>(&self, valid: impl Iterator<Item = &'a Signed<'a>> + Clone) {
+        let seals = seals(valid.clone());
+        let Seals { newer, older } = &mut *self.lock();
+        for (signed, seal) in valid.zip(seals) {
+            if newer.len() == REMEMBERED {
+                std::mem::swap(newer, older);
+                newer.clear();
+            }
+            newer.insert(signed.sender.first_held(signed.transfer), seal);
+        }
+    }
+
+    /// Whether each was added with these very bytes and keys.
+    pub fn has_each(&self, each: &[Signed<'_>]) -> Vec<bool> {
+        let found: Vec<_> = {
+            let Seals { newer, older } = &*self.lock();
+            let seal = |held| newer.get(&held).or_else(|| older.get(&held)).copied();
+            each.iter().map(|it| seal(it.sender.first_held(it.transfer))).collect()
+        };
+        let candidates = each.iter().zip(&found).filter_map(|(one, seal)| seal.map(|_| one));
+        let mut actual = seals(candidates).into_iter();
+        found.into_iter().map(|seal| seal.is_some() && seal == actual.next()).collect()
+    }
+}
