@@ -1,36 +1,30 @@
 //! A hash index whose keys live elsewhere.
 
 use std::hash::{BuildHasher, Hash};
+use std::num::NonZeroU32;
 
-use hashbrown::hash_table::Entry;
-use hashbrown::{DefaultHashBuilder, HashTable};
+use hashbrown::DefaultHashBuilder;
+
+use crate::table::Table;
 
 /// Growing one table of millions of slots would stall a block, and briefly triple its memory.
 const SHARDS: usize = 64;
 /// So few that their slots stay in the cache between being fetched and being changed.
 const LOOK_AHEAD: usize = 128;
 
-/// Maps keys to the numbers under which their owner keeps them, in nine bytes a slot.
+/// Maps keys to the numbers under which their owner keeps them, in 12 to 18 bytes a key.
 ///
 /// Its hasher has a random seed, so nobody can choose colliding keys. Nothing iterates over it, so
 /// no result depends on that seed.
 #[derive(Debug, Clone)]
 pub struct Index {
     hasher: DefaultHashBuilder,
-    shards: Vec<HashTable<Slot>>,
+    shards: Vec<Table>,
 }
 
-/// The fingerprint lets a table grow, and most misses end, without a visit to the key.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-struct Slot {
-    fingerprint: u32,
-    number: u32,
-}
-
-/// A table takes its bucket from a hash's low bits and its tag from the high ones.
-fn spread(fingerprint: u32) -> u64 {
-    u64::from(fingerprint) << 32 | u64::from(fingerprint)
-}
+/// A key's shard, and its fingerprint there. That lets a table grow, and most misses end, without a
+/// visit to the key.
+type Place = (usize, NonZeroU32);
 
 /// Shards of one size would all grow in the same block. So the last gets twice the keys of the first:
 /// with `bits` as a fraction `u`, the slope of `u(4 - u) / 3` falls by half from 0 to 1.
@@ -55,17 +49,15 @@ impl Index {
         let mut sorted: Vec<_> = (0..SHARDS).map(|_| Vec::with_capacity(room)).collect();
         for (key, number) in entries {
             let (shard, fingerprint) = index.locate(&key);
-            sorted[shard].push(Slot { fingerprint, number });
+            sorted[shard].push((fingerprint, number));
         }
-        for slots in sorted {
-            // With no room to spare, the next few blocks would make every shard grow.
-            let mut shard = HashTable::with_capacity(slots.len() + slots.len() / 8);
-            for slot @ Slot { fingerprint, number } in slots {
-                let is_it = |old: &Slot| old.fingerprint == fingerprint && same(old.number, number);
-                match shard.entry(spread(fingerprint), is_it, |slot| spread(slot.fingerprint)) {
-                    Entry::Occupied(_) => return Err(number),
-                    Entry::Vacant(vacant) => drop(vacant.insert(slot)),
+        for keys in sorted {
+            let mut shard = Table::with_capacity(keys.len());
+            for (fingerprint, number) in keys {
+                if shard.find(fingerprint, |old| same(old, number)).is_some() {
+                    return Err(number);
                 }
+                shard.insert(fingerprint, number);
             }
             index.shards.push(shard);
         }
@@ -102,16 +94,14 @@ impl Index {
 
     pub fn remove_all(&mut self, entries: impl Iterator<Item = (impl Hash, u32)>) {
         self.change_all(entries, |index, (shard, fingerprint), number| {
-            let is_it = |slot: &Slot| *slot == Slot { fingerprint, number };
-            let found = index.shards[shard].find_entry(spread(fingerprint), is_it);
-            found.expect("only indexed keys are removed").remove();
+            index.shards[shard].remove(fingerprint, number);
         });
     }
 
     fn change_all(
         &mut self,
         entries: impl Iterator<Item = (impl Hash, u32)>,
-        change: impl Fn(&mut Self, (usize, u32), u32),
+        change: impl Fn(&mut Self, Place, u32),
     ) {
         let places: Vec<_> = entries.map(|(key, number)| (self.locate(&key), number)).collect();
         for some in places.chunks(LOOK_AHEAD) {
@@ -120,33 +110,25 @@ impl Index {
         }
     }
 
-    /// Brings into the cache where a search starts. In a loop that does only this, with no branch
-    /// to mispredict, the processor overlaps the misses.
     #[inline]
-    fn warm(&self, (shard, fingerprint): (usize, u32)) {
-        let table = &self.shards[shard];
-        let bucket = fingerprint as usize & table.num_buckets().wrapping_sub(1);
-        let slot = table.get_bucket(bucket).unwrap_or(&Slot { fingerprint: 0, number: 0 });
-        std::hint::black_box(std::hint::black_box(slot).number);
+    fn warm(&self, (shard, fingerprint): Place) {
+        self.shards[shard].warm(fingerprint);
     }
 
     #[inline]
-    fn find_at(&self, place: (usize, u32), holds_key: impl Fn(u32) -> bool) -> Option<u32> {
-        let (shard, fingerprint) = place;
-        let is_it = |slot: &Slot| slot.fingerprint == fingerprint && holds_key(slot.number);
-        self.shards[shard].find(spread(fingerprint), is_it).map(|slot| slot.number)
+    fn find_at(&self, (shard, fingerprint): Place, holds_key: impl Fn(u32) -> bool) -> Option<u32> {
+        self.shards[shard].find(fingerprint, holds_key)
     }
 
     #[inline]
-    fn insert_at(&mut self, (shard, fingerprint): (usize, u32), number: u32) {
-        let (slot, rehash) = (Slot { fingerprint, number }, |slot: &Slot| spread(slot.fingerprint));
-        self.shards[shard].insert_unique(spread(fingerprint), slot, rehash);
+    fn insert_at(&mut self, (shard, fingerprint): Place, number: u32) {
+        self.shards[shard].insert(fingerprint, number);
     }
 
     #[inline]
-    fn locate(&self, key: &impl Hash) -> (usize, u32) {
+    fn locate(&self, key: &impl Hash) -> Place {
         let hash = self.hasher.hash_one(key);
-        (shard((hash >> 48) as u16), hash as u32)
+        (shard((hash >> 48) as u16), NonZeroU32::new(hash as u32).unwrap_or(NonZeroU32::MIN))
     }
 }
 
@@ -157,7 +139,7 @@ mod tests {
     #[test]
     fn no_batch_of_new_keys_makes_many_shards_grow() {
         let mut index = Index::new(std::iter::empty::<(u32, u32)>(), 0, |_, _| false).unwrap();
-        let sizes = |index: &Index| Vec::from_iter(index.shards.iter().map(HashTable::num_buckets));
+        let sizes = |index: &Index| Vec::from_iter(index.shards.iter().map(Table::bytes));
         index.insert_all((0..400_000).map(|key| (key, key)));
         for first in (400_000..1_000_000).step_by(20_000) {
             let before = sizes(&index);

@@ -30,6 +30,7 @@ mod settle;
 pub mod simulation;
 mod snapshot;
 mod state;
+mod table;
 mod touched;
 mod verify;
 
