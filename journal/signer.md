@@ -40,7 +40,7 @@ with the standby voting:
 A silent fault costs the lease of 2 s, and a stalled chain the 2.2 s that any restarted node waits before it trusts its record.
 
 That wait protects a node from a record that was rolled back, which a guard already rules out. So a process that has merged its record with
-the guard's now signs as soon as a quorum has answered from its height (rule R9). Shortening the lease instead would have made a hiccup a takeover.
+the guard's now signs as soon as a quorum has answered (rule R9). Shortening the lease instead would have made a hiccup a takeover.
 
 **What went wrong.** A signature that failed left the core without keys until the next height, which in a stall never comes. The node now
 hands its keys in again after any failure. And a standby is not vouched for as caught up while the chain has no weight to spare, since
@@ -55,3 +55,6 @@ the weight loses power in those milliseconds together, their operators must run 
 The guard, the lease and the node's side of it now have no socket or clock, and the seeds run them. They found that a standby which had once
 resumed in a stall adopted the active node's votes and cleared its mark at once, so it took over with a record that looked whole. The mark now
 outlasts the height of any adopted vote.
+
+At first rule R9 wanted all its answers from one height, as the rule for a stall does. In 6 of 7,500 seeds they straddled two, nobody was asked
+again, and the takeover took over 5 s. Any height that the node has reached will do.

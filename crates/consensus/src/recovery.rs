@@ -274,22 +274,14 @@ impl Recovery {
         stays.then_some(highest + 2)
     }
 
-    /// The weight of this node, and of the peers at its height whose reports `count`.
-    fn weigh(&self, open: &OpenHeight, count: impl Fn(&Report) -> bool) -> Weight {
-        let here = self.reports.values().filter(|report| report.open_height == open.height);
-        let others = here.filter(|report| count(report)).map(|report| report.signer);
-        open.committee().weight_of(others.chain(self.inquiry.about))
-    }
-
     /// Rule R9. It cannot equivocate, so it only has to be at the chain's height. Restored peers do
     /// not vouch for that. Rule R3 of other nodes needs every voter at or above its own last vote.
     fn resume_with_known_votes(&mut self, open: &OpenHeight, own: &OwnVotes) {
-        let counts = |report: &Report| {
-            report.inquiry.attempt == self.inquiry.attempt && (report.voting || self.caught_up)
-        };
+        let vouching = self.reports.values().filter(|report| report.voting || self.caught_up);
+        let ids = vouching.map(|report| report.signer).chain(self.inquiry.about);
         if self.knows_its_votes
             && open.height >= own.newest()
-            && open.committee().is_quorum(self.weigh(open, counts))
+            && open.committee().is_quorum(open.committee().weight_of(ids))
         {
             self.caught_up = true;
             self.resume(open);
@@ -298,11 +290,16 @@ impl Recovery {
 
     /// Rule R5.
     fn resume_in_stall(&mut self, open: &OpenHeight, is_lost: bool) {
-        let (committee, attempt) = (open.committee(), self.inquiry.attempt);
-        let answered = self.weigh(open, |report| report.inquiry.attempt == attempt);
-        if self.stalled && committee.is_quorum(answered) {
+        let committee = open.committee();
+        let weigh = |counts: &dyn Fn(&Report) -> bool| -> Weight {
+            let here = self.reports.values().filter(|report| report.open_height == open.height);
+            let others = here.filter(|report| counts(report)).map(|report| report.signer);
+            committee.weight_of(others.chain(self.inquiry.about))
+        };
+        let attempt = self.inquiry.attempt;
+        if self.stalled && committee.is_quorum(weigh(&|report| report.inquiry.attempt == attempt)) {
             // Answers from before the stall count too: the first quorum may leave out the lost.
-            let lost = self.weigh(open, |report| report.record_lost);
+            let lost = weigh(&|report| report.record_lost);
             self.held_back = is_lost && !lost.is_under_a_third_of(committee.total_weight());
             self.caught_up |= !self.is_superseded(open.height);
             if !self.held_back {
