@@ -256,9 +256,7 @@ impl Sources {
 
     /// A peer has prepared a proposal of `round` that has not come here.
     pub fn expect_proposal(&mut self, round: Round, by: Duration) {
-        if !self.relays.is_empty() && self.expected_proposal.is_none_or(|(last, _)| last < round) {
-            self.expected_proposal = Some((round, by));
-        }
+        self.expected_proposal = Some((round, by)).filter(|_| !self.relays.is_empty());
     }
 
     /// This node has cast `vote`, and expects its certificate by `deadline`.
@@ -270,7 +268,12 @@ impl Sources {
     pub fn act(&mut self, rounds: &Rounds, fx: &mut Effects) {
         self.expected_proposal.take_if(|(round, _)| rounds.has_proposal(*round));
         if let Some((round, _)) = self.expected_proposal.take_if(|(_, by)| fx.reached(*by)) {
-            self.ask_signer(rounds.leader(round), (self.open, round, 0), fx);
+            // A stand-in is quicker to answer, but may be dead too.
+            let leader = rounds.leader(round);
+            if let Some(&Relay { id, .. }) = self.relays.get(&self.columns.column(leader)) {
+                self.drop_relay(id, fx);
+            }
+            self.ask_signer(leader, (self.open, round, 0), fx);
         }
         for mut expected in std::mem::take(&mut self.expected) {
             if expected.looks < RELAY_LOOKS && rounds.lacks_votes(&expected.statement) {

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use keyturn_chain::Round;
+use keyturn_chain::{Round, ValidatorId};
 use keyturn_consensus::{Input as CoreInput, Proposal};
 
 use super::Rounds;
+use super::skipping::silent_lanes;
 use crate::mempool::short;
 use crate::replica::tuning::{AFTER_TIMEOUT, lane_patience};
 use crate::replica::{Context, effects};
@@ -40,8 +41,16 @@ impl Rounds {
                 |lane| cx.health.is_distrusted(lane),
             );
             self.building = Some(round);
+            self.leads_directly = silent_lanes(cx) > 1;
             cx.fx.task(Task::Build { height, round, candidates });
         }
+    }
+
+    /// The peers to which this node writes its draft and proposal itself, unless that is all. When
+    /// lanes have fallen silent, relays have died with them, and their subscribers would take this
+    /// leader for dead too.
+    pub(super) fn hearers_of_lead(&self, round: Round, cx: &Context) -> Option<Vec<ValidatorId>> {
+        cx.subscribers.direct(round, &cx.peers).filter(|_| !self.leads_directly)
     }
 
     /// Tells the peers which batches the block will name, so that they execute it while this node does.
@@ -50,7 +59,7 @@ impl Rounds {
             let (height, late_us) = (self.vote_set.height, cx.pacemaker.late_us(cx.fx.now));
             let batches = batches.iter().map(|named| short(named.hash)).collect();
             let draft = Draft { height, round, batches, late_us };
-            for to in effects::each(cx.subscribers.direct(round, &cx.peers)) {
+            for to in effects::each(self.hearers_of_lead(round, cx)) {
                 cx.fx.send(to, Consensus::Draft(draft.clone()));
             }
             cx.subscribers.offer_draft(self.leader(round), &draft, &mut cx.fx);

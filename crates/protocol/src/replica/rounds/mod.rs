@@ -54,6 +54,10 @@ pub struct Rounds {
     /// The first valid proposal of each round.
     proposals: BTreeMap<Round, Offered>,
     building: Option<Round>,
+    /// Whether it bypasses the relays with what it builds.
+    leads_directly: bool,
+    /// The last round in which a peer's prepare vote came before the proposal.
+    prepared_elsewhere: Option<Round>,
     gave_up: Option<Round>,
 }
 
@@ -71,6 +75,8 @@ impl Rounds {
             expects_commit: false,
             proposals: BTreeMap::new(),
             building: None,
+            leads_directly: false,
+            prepared_elsewhere: None,
             gave_up: None,
         }
     }
@@ -227,7 +233,11 @@ impl Rounds {
             cx.sources.expect(statement, silence(cx), cx.fx.now);
         }
         let is_prepare = matches!(statement.ballot, Ballot::Prepare(_));
-        if is_prepare && statement.round == self.round && !self.has_proposal(self.round) {
+        let lacks_proposal = statement.round == self.round && !self.has_proposal(self.round);
+        if is_prepare
+            && lacks_proposal
+            && self.prepared_elsewhere.replace(self.round) != Some(self.round)
+        {
             // A liar can send that vote at any time, and would have everyone fall on the leader.
             let usual = self.starts + cx.pacemaker.to_proposal.typical();
             cx.sources.expect_proposal(self.round, usual.max(cx.fx.now) + silence(cx));
@@ -287,8 +297,12 @@ impl Rounds {
     fn cast(&self, vote: Vote, cx: &mut Context) {
         cx.fx.record(Record::Signed(vote.clone()));
         let (me, ballot) = (vote.signer, vote.statement.ballot);
-        let direct = cx.subscribers.direct(vote.statement.round, &cx.peers);
-        if !matches!(ballot, Ballot::Propose { .. }) {
+        let (round, is_proposal) = (vote.statement.round, matches!(ballot, Ballot::Propose { .. }));
+        let direct = match is_proposal {
+            true => self.hearers_of_lead(round, cx),
+            false => cx.subscribers.direct(round, &cx.peers),
+        };
+        if !is_proposal {
             // An early skip may be this node's alone, and the round has yet to take its course.
             let patience = relay_patience(cx.pacemaker.to_prepared.typical());
             let from = if ballot == Ballot::Skip { self.starts } else { Duration::ZERO };

@@ -72,11 +72,9 @@ impl Rounds {
         if !is_overdue(self.starts + usual.max(LANE_PATIENCE + cx.lead + SILENCE), cx) {
             return false;
         }
-        let (silent, heard) = (
-            cx.batch_store.awaited().filter(|lane| cx.health.is_sound(*lane)).count(),
-            cx.batch_store.heard().count(),
-        );
+        let (silent, heard) = (silent_lanes(cx), cx.batch_store.heard().count());
         cx.drafts.due(leader, (self.vote_set.height, self.round)).is_none()
+            && self.prepared_elsewhere != Some(self.round)
             && silent > ((silent + heard) / 10).max(1)
             && 2 * heard >= silent
     }
@@ -102,6 +100,11 @@ impl Rounds {
             cx.fx.send(to(self.leader(round)), holding);
         }
     }
+}
+
+/// How many sound lanes were busy a block ago, and have sent nothing for this one.
+pub(super) fn silent_lanes(cx: &Context) -> usize {
+    cx.batch_store.awaited().filter(|lane| cx.health.is_sound(*lane)).count()
 }
 
 /// Whether `time` has passed, and also the time that the waiting batches take. A backlog would
