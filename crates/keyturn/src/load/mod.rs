@@ -2,6 +2,7 @@
 
 mod monitor;
 mod opening;
+mod pile;
 mod plan;
 mod record;
 mod run;

@@ -8,6 +8,7 @@ use keyturn_chain::Height;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use super::pile::Pile;
 use super::record::{Resends, Row, Summary, Tally};
 
 /// Shared between a run and whoever watches it. Each run takes a new one.
@@ -24,7 +25,7 @@ pub(super) struct Shared {
 #[derive(Debug, Default)]
 pub(super) struct Log {
     pub tally: Tally,
-    pub rows: Vec<Row>,
+    pub rows: Pile<Row>,
     pub resends: Resends,
     pub commits: Vec<(Height, f64)>,
     /// The block of each transfer that several rows send, by original row.
@@ -52,7 +53,8 @@ impl Monitor {
 
     /// The waits, in milliseconds, that ended since the last call.
     pub fn take_waits(&self) -> Vec<f64> {
-        std::mem::take(&mut self.0.log.lock().tally.recent)
+        let recent = std::mem::take(&mut self.0.log.lock().tally.recent);
+        recent.into_vec()
     }
 
     /// Offers no more rows. The run still waits for those that it has sent.

@@ -6,6 +6,8 @@ use std::fmt;
 use keyturn_chain::{AccountId, Amount, Height, TransferId};
 use serde::{Deserialize, Serialize};
 
+use super::pile::Pile;
+
 const WINDOW_MS: f64 = 10_000.0;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,7 +91,7 @@ pub(super) struct Tally {
     /// The waits by window of due time. An endless one is infinite.
     windows: BTreeMap<u64, Vec<f64>>,
     /// The waits that ended since they were last taken.
-    pub recent: Vec<f64>,
+    pub recent: Pile<f64>,
 }
 
 impl Tally {

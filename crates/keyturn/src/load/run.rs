@@ -169,7 +169,9 @@ impl Run {
             let (row, from) = (planned.row, order.sender);
             let row = Row { row, id, from, to, amount, due_ms, done_ms, outcome, height };
             log.tally.add(&row);
-            log.rows.extend(self.keep_rows.then_some(row));
+            if self.keep_rows {
+                log.rows.push(row);
+            }
         } else {
             log.resends.sent += 1;
             log.resends.answered += u64::from(height.is_some());
@@ -197,11 +199,12 @@ impl Run {
             bad_receipts: log.tally.summary.bad_receipts + statistics.lies,
             ..log.tally.summarize()
         };
-        log.rows.sort_unstable_by_key(|row| row.row);
+        let mut rows = std::mem::take(&mut log.rows).into_vec();
+        rows.sort_unstable_by_key(|row| row.row);
         let outage = client.outage().filter(|_| summary.unanswered > 0);
         Outcome {
             summary,
-            rows: std::mem::take(&mut log.rows),
+            rows,
             resends: log.resends,
             commits: log.commits.clone(),
             first_bad: log.first_bad.take().or(statistics.first_lie.map(|lie| lie.to_string())),
