@@ -60,7 +60,7 @@ pub const SNAPSHOT_WRITE: Cost = Cost(Duration::ZERO, 4_000);
 /// A client's request is parsed and answered.
 pub const REQUEST: Duration = micros(70);
 /// A client's transfer is registered and gets its receipt, without the check of its signature.
-pub const ADMISSION: Duration = micros(12);
+pub const ADMISSION: Duration = micros(3);
 
 /// A failed batch of Ed25519 signatures is checked again in groups of this many.
 const SUSPECTS: usize = 64;

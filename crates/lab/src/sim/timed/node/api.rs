@@ -14,9 +14,9 @@ use crate::sim::timed::client::{Call, Passage, Reply};
 use crate::sim::timed::cpu::Thread;
 use crate::sim::timed::wire::{Payload, length};
 
-/// A receipt, where those of one frame share their paths.
-const RECEIPT_BYTES: usize = 120;
-const FRAME_BYTES: usize = 300;
+/// A receipt, and the header, contents and joint proof of its frame.
+const RECEIPT_BYTES: usize = 10;
+const FRAME_BYTES: usize = 900;
 
 impl Node<'_> {
     /// All of `replies` share one write.
