@@ -27,6 +27,19 @@ One real node, with its files in memory and no link-time optimisation, opened a 
 ones. It had 236 MB before and at most 908 MB, and 787 MB after a restart, which took 12 s on a busy machine. In `bench ledger`, a
 million lattice accounts alone took 597 MB. While their leaves were being converted, a block of 1,500 payments took 28 ms to execute.
 
+**A start writes no keys.** Filling the scratch file was half of that start. The keys are on the disk already, in the snapshot, so those for which
+the memory has no room now point there, and the file stays open even after it is pruned. That takes the disk that the scratch file took.
+Only keys that come later go to the scratch file. One start each, until the state was loaded, on one core of a very busy machine:
+
+| A million lattice accounts and a million classical ones | Scratch file | Left in the snapshot |
+|---|---|---|
+| The files are in the system's cache | 7.1 s | 3.8 s |
+| They are not | 7.6 s | 6.9 s |
+| Written | 1,704 MB | none |
+
+What is left is reading 2 GB and hashing it, to learn each fingerprint. A start of a second would need the fingerprints stored apart, in a
+second form of snapshot. That was not built.
+
 ## Wrong guesses
 
 The fingerprint first stood inline in each record, to save a cache miss. Eight more bytes looked free, but they took a page of 32

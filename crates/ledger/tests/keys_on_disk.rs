@@ -5,13 +5,15 @@
 mod bank;
 
 use std::io;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 use bank::{Bank, open, signer_of};
 use keyturn_chain::control::Change;
 use keyturn_chain::{AccountId, Action, Amount, Order, Outcome, Rekeying};
 use keyturn_crypto::{ProtocolVersion, Signer, Suite};
-use keyturn_ledger::{Restore, Scratch, spill_keys_to};
+use keyturn_ledger::{
+    Part, PartFile, Rebuild, Restore, Scratch, SnapshotError, State, spill_keys_to,
+};
 
 static DISK: Mutex<Vec<u8>> = Mutex::new(Vec::new());
 
@@ -30,6 +32,20 @@ impl Scratch for Disk {
         bytes.copy_from_slice(&DISK.lock().unwrap()[offset as usize..][..bytes.len()]);
         Ok(())
     }
+}
+
+#[derive(Debug)]
+struct File(Vec<u8>);
+
+impl PartFile for File {
+    fn read_at(&self, bytes: &mut [u8], offset: u32) -> io::Result<()> {
+        bytes.copy_from_slice(&self.0[offset as usize..][..bytes.len()]);
+        Ok(())
+    }
+}
+
+fn stored(bytes: Vec<u8>) -> Part {
+    Part { file: Some(Arc::new(File(bytes.clone()))), bytes }
 }
 
 /// How many accounts' keys the disk has room for.
@@ -53,6 +69,8 @@ fn accounts_pay_and_rekey_in_both_forms_of_leaf_and_a_snapshot_keeps_the_keys_of
     };
     settle(&mut bank, 100, &lattice(0), open(&lattice(3), 1));
     assert_eq!(places(), 4);
+    bank.state.begin_increment();
+    let base: Vec<_> = bank.state.freeze().into_parts().map(stored).collect();
     let (frozen, header) = (bank.state.freeze(), bank.tip().cloned());
 
     let mut present = lattice(0);
@@ -72,6 +90,25 @@ fn accounts_pay_and_rekey_in_both_forms_of_leaf_and_a_snapshot_keeps_the_keys_of
     assert_eq!(proof.account.keys, present.keys());
     // One for the keys that only the snapshot has, and one for new keys while the old are still there.
     assert_eq!(places(), 6);
+
+    // A start leaves the keys in the files that it loads.
+    let manifest = |part: &Part| keyturn_chain::decode(&part.bytes).unwrap();
+    let mut loaded = Restore::new(&bank.genesis, manifest(&base[0]), header.as_ref()).unwrap();
+    (0..).zip(&base[1..]).for_each(|(at, part)| loaded.add_part(at, part).unwrap());
+    let loaded = loaded.finish().unwrap();
+    let increment: Vec<_> =
+        bank.state.freeze().into_increment(loaded.height()).map(stored).collect();
+    let manifests = (manifest(&base[0]), manifest(&increment[0]));
+    let mut rebuild =
+        Rebuild::new(&bank.genesis, manifests.0, manifests.1, bank.tip().unwrap()).unwrap();
+    for part in &increment[1..] {
+        rebuild
+            .add(part, |chunk| Ok::<_, SnapshotError>(base[chunk as usize + 1].clone()))
+            .unwrap();
+    }
+    let chunks = |state: &State| state.freeze().into_chunks().collect::<Vec<_>>();
+    assert_eq!(chunks(&rebuild.finish().unwrap()), chunks(&bank.state));
+    assert_eq!((loaded.account(&sender).unwrap().keys, places()), (lattice(0).keys(), 6));
 
     let mut restore = Restore::new(&bank.genesis, frozen.manifest(), header.as_ref()).unwrap();
     (0..).zip(frozen.into_chunks()).for_each(|(at, chunk)| restore.add(at, &chunk).unwrap());

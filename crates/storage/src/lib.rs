@@ -21,6 +21,7 @@ use keyturn_chain::{
     TrustAnchor,
 };
 use keyturn_crypto::Hash;
+pub use keyturn_ledger::{Part, PartFile};
 pub use memory::{MemoryChain, Pool, Traffic};
 pub use proofs::{Proofs, receipt_at};
 pub use record::{Log, Record, Recovered};
@@ -195,8 +196,8 @@ pub trait ChainWriter: ChainReader {
     fn draft_snapshot(&mut self, height: Height) -> io::Result<Box<dyn SnapshotDraft>>;
 
     /// [`ChainReader::snapshot_part`], for a load that reads each part once and in order.
-    fn load_snapshot_part(&self, height: Height, index: u32) -> io::Result<Option<Vec<u8>>> {
-        self.snapshot_part(height, index)
+    fn load_snapshot_part(&self, height: Height, index: u32) -> io::Result<Option<Part>> {
+        Ok(self.snapshot_part(height, index)?.map(Part::from))
     }
 
     /// A hint that a load has no more use for the bodies up to `height`, so that their copies in
@@ -214,7 +215,7 @@ pub trait ChainWriter: ChainReader {
     fn draft_increment(&mut self, height: Height) -> io::Result<Box<dyn SnapshotDraft>>;
 
     /// As [`Self::load_snapshot_part`].
-    fn load_increment_part(&self, height: Height, index: u32) -> io::Result<Option<Vec<u8>>>;
+    fn load_increment_part(&self, height: Height, index: u32) -> io::Result<Option<Part>>;
 
     fn remove_increment(&mut self, height: Height) -> io::Result<()>;
 

@@ -43,6 +43,11 @@ impl Place {
         borsh::from_slice(&self.bytes()?).map_err(|error| damaged(self.file.path(), error))
     }
 
+    /// Reads some of the payload, unchecked.
+    pub fn read_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
+        self.file.read_exact_at(bytes, self.start + Head::BYTES as u64 + offset)
+    }
+
     /// Has the system read this frame in the background.
     pub fn read_ahead(&self) {
         cache::read_ahead(&self.file, self.start..self.end());

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use fs_err::File;
 use keyturn_chain::{Genesis, Height};
 use keyturn_crypto::Hash;
-use keyturn_storage::SnapshotDraft;
+use keyturn_storage::{Part, PartFile, SnapshotDraft};
 use parking_lot::Mutex;
 
 use crate::file_set::FileSet;
@@ -31,6 +31,22 @@ pub(crate) struct Snapshots {
     files: FileSet,
     /// With the time of the last read.
     finished: Mutex<BTreeMap<Height, Option<Instant>>>,
+    /// Every loaded part that is still in use holds a clone.
+    in_use: Arc<()>,
+}
+
+/// It keeps its file open, and so on the disk.
+#[derive(Debug)]
+struct LoadedPart {
+    place: Place,
+    _in_use: Arc<()>,
+}
+
+impl PartFile for LoadedPart {
+    fn read_at(&self, bytes: &mut [u8], offset: u32) -> io::Result<()> {
+        // A part is stored as a list of bytes, after its length.
+        self.place.read_at(bytes, size_of::<u32>() as u64 + u64::from(offset))
+    }
 }
 
 impl Snapshots {
@@ -39,7 +55,7 @@ impl Snapshots {
         let files = FileSet::open(folder)?;
         let heights = files.folder.numbers()?.into_iter().map(Height);
         let finished = heights.filter(|&height| height <= tip).map(|height| (height, None));
-        Ok(Self { finished: Mutex::new(finished.collect()), files })
+        Ok(Self { finished: Mutex::new(finished.collect()), files, in_use: Arc::default() })
     }
 
     pub fn heights(&self) -> Vec<Height> {
@@ -63,16 +79,22 @@ impl Snapshots {
     ///
     /// It frees the system's copies of this snapshot and the older ones as it goes, and the state
     /// then grows into that memory. On a virtual machine, any other can cost ten times as much.
-    pub fn load_part(&self, height: Height, index: u32) -> io::Result<Option<Vec<u8>>> {
+    /// That ends once the state keeps keys in a part, since it will read them from there.
+    pub fn load_part(&self, height: Height, index: u32) -> io::Result<Option<Part>> {
         let place = |index: u32| self.files.place(height.0, index.into());
         if index == 0 {
             let older = self.heights().into_iter().filter(|&it| self.is_own(it) && it < height);
             older.for_each(|it| cache::evict_file(&self.files.folder.path(it.0)));
         }
         place(index.saturating_add(PARTS_AHEAD))?.inspect(Place::read_ahead);
-        let part = self.part(height, index)?;
-        place(index)?.filter(|_| self.is_own(height)).inspect(Place::evict_up_to_here);
-        Ok(part)
+        let Some((bytes, place)) = self.part(height, index)?.zip(place(index)?) else {
+            return Ok(None);
+        };
+        if Arc::strong_count(&self.in_use) == 1 && self.is_own(height) {
+            place.evict_up_to_here();
+        }
+        let file = Arc::new(LoadedPart { place, _in_use: self.in_use.clone() });
+        Ok(Some(Part { bytes, file: Some(file) }))
     }
 
     /// The nodes of a test network share one file of genesis accounts, by hard links.
@@ -138,7 +160,7 @@ impl SnapshotDraft for SnapshotWriter {
 
     fn finish(mut self: Box<Self>) -> io::Result<()> {
         self.file.sync()?;
-        let (Snapshots { files, finished }, number) = (&*self.snapshots, self.height.0);
+        let (Snapshots { files, finished, .. }, number) = (&*self.snapshots, self.height.0);
         files.replace(number, || durable::publish(&self.path, &files.folder.path(number)))?;
         finished.lock().insert(self.height, None);
         Ok(())

@@ -1,15 +1,17 @@
 //! Where the long keys of accounts are kept: in memory up to an allowance, and the rest on disk.
 //!
-//! The disk is used as swap space is. Snapshots hold every key, so a start fills a new, empty
-//! [`Scratch`], and nothing in it has to survive a crash. Like the allocator, the store belongs to
+//! Snapshots hold every key, so those that a start has no room for stay in the file that it loaded.
+//! Later ones go to a [`Scratch`], which is used as swap space is and survives no crash. Like the allocator, the store belongs to
 //! the process: states, executions and snapshots share keys, and the last owner frees their place.
 
 use std::collections::BTreeMap;
-use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::{fmt, io};
 
 use keyturn_chain::{decode, encode};
 use keyturn_crypto::{Hash, Keys};
+
+use crate::snapshot::PartFile;
 
 /// Room on disk that only this process uses.
 pub trait Scratch: Send + Sync {
@@ -49,6 +51,12 @@ pub enum Stored {
         len: u32,
         width: u32,
     },
+    InSnapshot {
+        file: Arc<dyn PartFile>,
+        offset: u32,
+        len: u32,
+        width: u32,
+    },
 }
 
 impl KeyStore {
@@ -61,15 +69,19 @@ impl KeyStore {
         self.room.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    fn put_in_memory(&'static self, keys: &Keys) -> Option<Stored> {
+        let mut room = self.room();
+        room.memory_bytes = room.memory_bytes.checked_sub(width(keys).into())?;
+        Some(Stored::InMemory(keys.clone(), self))
+    }
+
     /// # Panics
     /// If the disk fails, since the memory would otherwise grow with no bound.
     fn put(&'static self, keys: &Keys) -> Stored {
-        let (width, mut room) = (width(keys), self.room());
-        if let Some(left) = room.memory_bytes.checked_sub(width.into()) {
-            room.memory_bytes = left;
-            return Stored::InMemory(keys.clone(), self);
+        if let Some(stored) = self.put_in_memory(keys) {
+            return stored;
         }
-        let bytes = encode(keys);
+        let (bytes, width, mut room) = (encode(keys), width(keys), self.room());
         let len = bytes.len() as u32;
         let offset = room.freed.get_mut(&len).and_then(Vec::pop).unwrap_or(room.disk_end);
         room.disk_end = room.disk_end.max(offset + u64::from(len));
@@ -88,10 +100,24 @@ impl Stored {
         Some(STORE.get()?.put(keys))
     }
 
+    /// [`Self::lasting`], for keys whose encoding ends at the byte `end` of `file`.
+    pub fn lasting_in(&self, file: &Arc<dyn PartFile>, end: u32) -> Option<Self> {
+        let Self::Passing(keys) = self else { return None };
+        STORE.get()?.put_in_memory(keys).or_else(|| {
+            let len = borsh::object_length(keys).expect("it has a length") as u32;
+            Some(Self::InSnapshot {
+                file: file.clone(),
+                offset: end - len,
+                len,
+                width: width(keys),
+            })
+        })
+    }
+
     pub fn width(&self) -> u32 {
         match self {
             Self::Passing(keys) | Self::InMemory(keys, _) => width(keys),
-            Self::OnDisk { width, .. } => *width,
+            Self::OnDisk { width, .. } | Self::InSnapshot { width, .. } => *width,
         }
     }
 
@@ -102,22 +128,27 @@ impl Stored {
         match *self {
             Self::Passing(ref keys) | Self::InMemory(ref keys, _) => keys.clone(),
             Self::OnDisk { store, offset, len, .. } => {
-                let mut bytes = vec![0; len as usize];
-                let read = store.scratch.read_at(&mut bytes, offset);
-                read.unwrap_or_else(|error| {
-                    panic!("the disk fails to give accounts' keys: {error}")
-                });
-                let keys = decode(&bytes).ok().filter(|it: &Keys| it.fingerprint() == *fingerprint);
-                keys.expect("the disk has damaged an account's keys; a restart writes them anew")
+                read(len, fingerprint, |bytes| store.scratch.read_at(bytes, offset))
+            }
+            Self::InSnapshot { ref file, offset, len, .. } => {
+                read(len, fingerprint, |bytes| file.read_at(bytes, offset))
             }
         }
     }
 }
 
+fn read(len: u32, fingerprint: &Hash, fill: impl FnOnce(&mut [u8]) -> io::Result<()>) -> Keys {
+    let mut bytes = vec![0; len as usize];
+    fill(&mut bytes)
+        .unwrap_or_else(|error| panic!("the disk fails to give accounts' keys: {error}"));
+    let keys = decode(&bytes).ok().filter(|it: &Keys| it.fingerprint() == *fingerprint);
+    keys.expect("the disk has damaged an account's keys; a restart loads them anew")
+}
+
 impl Drop for Stored {
     fn drop(&mut self) {
         match *self {
-            Self::Passing(_) => {}
+            Self::Passing(_) | Self::InSnapshot { .. } => {}
             Self::InMemory(ref keys, store) => store.room().memory_bytes += u64::from(width(keys)),
             Self::OnDisk { store, offset, len, .. } => {
                 store.room().freed.entry(len).or_default().push(offset);
@@ -138,8 +169,6 @@ impl fmt::Debug for KeyStore {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use keyturn_crypto::{PublicKey, Scheme};
 
     use super::*;

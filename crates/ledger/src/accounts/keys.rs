@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_crypto::{Hash, Keys, PublicKey, Scheme, Suite};
 
 use super::key_store::Stored;
+use crate::snapshot::PartFile;
 
 /// They are never empty, and encode as [`Keys`] do.
 #[derive(Debug, Clone)]
@@ -94,8 +95,19 @@ impl AccountKeys {
     /// Is called as they enter the table, and gives long keys their lasting place.
     #[inline]
     pub(super) fn store(&mut self) {
+        self.move_to(Stored::lasting);
+    }
+
+    /// [`Self::store`], for keys that were decoded from `file`, where they end at the byte `end`.
+    #[inline]
+    pub(crate) fn store_or_leave_in(&mut self, file: &Arc<dyn PartFile>, end: u32) {
+        self.move_to(|stored| stored.lasting_in(file, end));
+    }
+
+    #[inline]
+    fn move_to(&mut self, place: impl FnOnce(&Stored) -> Option<Stored>) {
         if let Self::Long(_, long) = self
-            && let Some(stored) = long.stored.lasting()
+            && let Some(stored) = place(&long.stored)
         {
             *long = Arc::new(LongKeys { fingerprint: long.fingerprint, stored });
         }

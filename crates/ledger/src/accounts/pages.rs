@@ -1,12 +1,12 @@
 //! The dense array of accounts.
 
-use std::io::{self, Read};
 use std::sync::Arc;
 
-use borsh::BorshDeserialize;
 use hashbrown::HashMap;
+use keyturn_chain::Rejection;
 
-use super::Record;
+use super::{AccountKeys, Record};
+use crate::snapshot::{EndsWithKeys, ListReader};
 
 pub const PAGE_ACCOUNTS: usize = 32;
 /// At most one record in this many is set aside. Beyond that, shared pages are copied.
@@ -35,6 +35,20 @@ fn place(number: u32) -> (usize, usize) {
 }
 
 impl Pages {
+    /// Decodes each record straight into its page. [`Self::store_keys`] is left to the caller, who
+    /// may first hash them.
+    pub fn decode(mut list: ListReader<'_>) -> Result<Self, Rejection> {
+        let mut all = Self { len: list.len, ..Self::default() };
+        for first in (0..all.len as usize).step_by(PAGE_ACCOUNTS) {
+            let mut page = Arc::new(std::array::from_fn(|_| Record::vacant()));
+            for record in Arc::make_mut(&mut page).iter_mut().take(all.len as usize - first) {
+                *record = list.next()?;
+            }
+            all.pages.push(page);
+        }
+        list.finish().map(|()| all)
+    }
+
     pub fn len(&self) -> u32 {
         self.len
     }
@@ -141,19 +155,10 @@ impl Pages {
     }
 }
 
-/// As a list of records, each of which is decoded straight into its page. [`Pages::store_keys`] is
-/// left to the caller, who may first hash them.
-impl BorshDeserialize for Pages {
-    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let mut all = Self { len: u32::deserialize_reader(reader)?, ..Self::default() };
-        for first in (0..all.len as usize).step_by(PAGE_ACCOUNTS) {
-            let mut page = Arc::new(std::array::from_fn(|_| Record::vacant()));
-            for record in Arc::make_mut(&mut page).iter_mut().take(all.len as usize - first) {
-                *record = Record::deserialize_reader(reader)?;
-            }
-            all.pages.push(page);
-        }
-        Ok(all)
+impl EndsWithKeys for Record {
+    #[inline]
+    fn keys(&mut self) -> Option<&mut AccountKeys> {
+        Some(&mut self.keys)
     }
 }
 

@@ -10,7 +10,9 @@ use std::iter;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{Genesis, Header, Height, Posting, decode, encode};
 
-use super::{Frozen, Manifest, Restore, SnapshotError, encode_sized};
+use super::{
+    EndsWithKeys, Frozen, ListReader, Manifest, Part, Restore, SnapshotError, encode_sized,
+};
 use crate::State;
 use crate::accounts::{AccountKeys, Pages, Record, Written};
 use crate::references::Held;
@@ -21,6 +23,12 @@ struct Logged {
     posting: Posting,
     /// `None` if they are the base's.
     keys: Option<AccountKeys>,
+}
+
+impl EndsWithKeys for Logged {
+    fn keys(&mut self) -> Option<&mut AccountKeys> {
+        self.keys.as_mut()
+    }
 }
 
 impl Frozen {
@@ -96,8 +104,8 @@ impl Rebuild {
     /// Takes the increment's part for the next chunk. `read_base` gives a chunk of the base.
     pub fn add<E: From<SnapshotError>>(
         &mut self,
-        part: &[u8],
-        read_base: impl Fn(u32) -> Result<Vec<u8>, E>,
+        part: &Part,
+        read_base: impl Fn(u32) -> Result<Part, E>,
     ) -> Result<(), E> {
         let index = self.next_chunk().ok_or(SnapshotError::Manifest)?;
         let (manifest, at) = (self.restore.manifest(), index as usize);
@@ -111,10 +119,10 @@ impl Rebuild {
                 if !self.records.is_whole_pages() {
                     return Err(SnapshotError::Chunk(index).into());
                 }
-                self.records.append(decoded(&read_base(chunk)?)?);
+                self.records.append(records_in(&read_base(chunk)?)?);
             }
             let old = self.records.take_front(count);
-            let records = overlay(old, numbers.start, decoded(part)?, &mut self.written);
+            let records = overlay(old, numbers.start, log_in(part)?, &mut self.written);
             records.is_some_and(|records| self.restore.add_accounts(at, records))
         } else if let Some(runs) = manifest.run_chunks().get(run_chunk) {
             let digests = manifest.runs[runs.clone()].iter();
@@ -128,7 +136,7 @@ impl Rebuild {
             let lists = old.chain(decoded::<Vec<_>>(part)?).collect();
             self.restore.add_references(run_chunk, lists)
         } else {
-            return Ok(self.restore.add(index, part)?);
+            return Ok(self.restore.add_part(index, part)?);
         };
         if is_right { Ok(()) } else { Err(SnapshotError::Chunk(index).into()) }
     }
@@ -141,8 +149,19 @@ impl Rebuild {
     }
 }
 
-fn decoded<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, SnapshotError> {
-    Ok(decode(bytes)?)
+fn decoded<T: BorshDeserialize>(part: &Part) -> Result<T, SnapshotError> {
+    Ok(decode(&part.bytes)?)
+}
+
+fn records_in(Part { bytes, file }: &Part) -> Result<Pages, SnapshotError> {
+    Ok(Pages::decode(ListReader::new(bytes, file.as_ref())?)?)
+}
+
+fn log_in(Part { bytes, file }: &Part) -> Result<Vec<Logged>, SnapshotError> {
+    let mut list = ListReader::new(bytes, file.as_ref())?;
+    let log = (0..list.len).map(|_| list.next()).collect::<Result<_, _>>()?;
+    list.finish()?;
+    Ok(log)
 }
 
 /// The base's `records` from the number `first` on, with the logged ones in their places.

@@ -3,6 +3,7 @@
 mod freeze;
 mod increment;
 mod manifest;
+mod part;
 mod restore;
 mod transplant;
 
@@ -11,6 +12,8 @@ pub use freeze::{Frozen, StateSize};
 pub use increment::Rebuild;
 use keyturn_chain::Rejection;
 pub use manifest::Manifest;
+pub(crate) use part::{EndsWithKeys, ListReader};
+pub use part::{Part, PartFile};
 pub use restore::Restore;
 
 use crate::AllocationError;

@@ -1,12 +1,13 @@
 //! Building a state from a snapshot.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use keyturn_chain::merkle::Levels;
 use keyturn_chain::{Genesis, Header, decode};
 use keyturn_crypto::Hash;
 
-use super::{Manifest, SnapshotError};
+use super::{ListReader, Manifest, Part, PartFile, SnapshotError};
 use crate::accounts::{Accounts, GROUP_ACCOUNTS, Pages, Subtree, group_roots};
 use crate::governance::{KeyChunk, UsedKeys};
 use crate::references::{Held, References, Run};
@@ -58,10 +59,26 @@ impl Restore {
 
     /// Checks a chunk and keeps it. One that is already there is ignored.
     pub fn add(&mut self, index: u32, chunk: &[u8]) -> Result<(), SnapshotError> {
+        self.add_from(index, chunk, None)
+    }
+
+    /// [`Self::add`], for a chunk on this node's own disk.
+    pub fn add_part(&mut self, index: u32, part: &Part) -> Result<(), SnapshotError> {
+        self.add_from(index, &part.bytes, part.file.as_ref())
+    }
+
+    fn add_from(
+        &mut self,
+        index: u32,
+        chunk: &[u8],
+        file: Option<&Arc<dyn PartFile>>,
+    ) -> Result<(), SnapshotError> {
         let first_references = self.accounts.len();
         let first_keys = first_references + self.references.len();
         let is_right = match index as usize {
-            at if at < first_references => self.add_accounts(at, decode(chunk)?),
+            at if at < first_references => {
+                self.add_accounts(at, Pages::decode(ListReader::new(chunk, file)?)?)
+            }
             at if at < first_keys => self.add_references(at - first_references, decode(chunk)?),
             at if at < first_keys + self.keys.len() => self.add_keys(at - first_keys, chunk)?,
             _ => return Err(SnapshotError::NoSuchChunk(index)),

@@ -7,7 +7,7 @@
 use std::io;
 
 use keyturn_chain::{Body, Genesis, Header, Height, decode};
-use keyturn_ledger::{Rebuild, Redo, Restore, SnapshotError, State, StateSize};
+use keyturn_ledger::{Part, Rebuild, Redo, Restore, SnapshotError, State, StateSize};
 
 use super::snapshots::{self, SinceFull, Snapshots};
 use super::{Chain, Executor, Failure, Stop};
@@ -142,8 +142,9 @@ impl Loading {
         let own_part = |index| required(chain.storage.load_increment_part(from, index), index);
         self.stage = match std::mem::replace(&mut self.stage, Stage::Manifest) {
             Stage::Manifest if self.is_increment => {
-                let since_full: SinceFull = decode(&own_part(0)?)?;
-                let (base, own) = (decode(&part(since_full.base, 0)?)?, decode(&own_part(1)?)?);
+                let since_full: SinceFull = decode(&own_part(0)?.bytes)?;
+                let base = decode(&part(since_full.base, 0)?.bytes)?;
+                let own = decode(&own_part(1)?.bytes)?;
                 Stage::Increment(
                     Rebuild::new(genesis, base, own, &chain.header(from)?)?.into(),
                     since_full,
@@ -152,7 +153,7 @@ impl Loading {
             Stage::Manifest => {
                 let header = chain.header_of_state(from)?;
                 Stage::Chunks(
-                    Restore::new(genesis, decode(&part(from, 0)?)?, header.as_ref())?.into(),
+                    Restore::new(genesis, decode(&part(from, 0)?.bytes)?, header.as_ref())?.into(),
                 )
             }
             Stage::Chunks(restore) if restore.is_complete() => {
@@ -163,7 +164,7 @@ impl Loading {
             }
             Stage::Chunks(mut restore) => {
                 for chunk in restore.missing().take(CHUNKS_A_SLICE).collect::<Vec<_>>() {
-                    restore.add(chunk, &part(from, chunk + 1)?)?;
+                    restore.add_part(chunk, &part(from, chunk + 1)?)?;
                 }
                 Stage::Chunks(restore)
             }
@@ -268,7 +269,7 @@ fn proved(redo: Redo, chain: &Chain) -> Result<Option<State>, Stop> {
     Ok(state.ok())
 }
 
-fn required(part: io::Result<Option<Vec<u8>>>, index: u32) -> Result<Vec<u8>, Failure> {
+fn required(part: io::Result<Option<Part>>, index: u32) -> Result<Part, Failure> {
     Ok(part.map_err(damage_or_stop)?.ok_or(SnapshotError::Missing(index))?)
 }
 

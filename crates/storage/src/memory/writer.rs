@@ -7,7 +7,7 @@ use keyturn_chain::{Body, Certificate, EpochCursor, Handover, HeaderRun, Height,
 use keyturn_crypto::Hash;
 
 use super::{MemoryChain, Write};
-use crate::{Append, ChainReader, ChainWriter, Gap, GapWriter, PastEpochs, SnapshotDraft};
+use crate::{Append, ChainReader, ChainWriter, Gap, GapWriter, Part, PastEpochs, SnapshotDraft};
 
 impl ChainWriter for MemoryChain {
     fn append_handover(&mut self, handover: &Handover) -> io::Result<()> {
@@ -122,12 +122,12 @@ impl ChainWriter for MemoryChain {
         }))
     }
 
-    fn load_increment_part(&self, height: Height, index: u32) -> io::Result<Option<Vec<u8>>> {
+    fn load_increment_part(&self, height: Height, index: u32) -> io::Result<Option<Part>> {
         let mut disk = self.0.lock();
         let held = disk.increment.as_ref().filter(|(held, _)| *held == height);
         let part = held.and_then(|(_, parts)| parts.get(index as usize)).cloned();
         disk.traffic.snapshot_bytes_read += part.as_ref().map_or(0, Vec::len);
-        Ok(part)
+        Ok(part.map(Part::from))
     }
 
     fn remove_increment(&mut self, height: Height) -> io::Result<()> {

@@ -22,7 +22,7 @@ use keyturn_chain::{
 use keyturn_crypto::Hash;
 use keyturn_files::AnchorFile;
 use keyturn_storage::{
-    Append, ChainReader, ChainWriter, Damage, EpochStart, EpochTree, Extent, Gap, GapWriter,
+    Append, ChainReader, ChainWriter, Damage, EpochStart, EpochTree, Extent, Gap, GapWriter, Part,
     SnapshotDraft,
 };
 pub use upkeep::Retention;
@@ -282,7 +282,7 @@ impl ChainWriter for ChainStore {
         Ok(Box::new(self.0.snapshots.draft(height, self.0.bodies.is_busy())?))
     }
 
-    fn load_snapshot_part(&self, height: Height, index: u32) -> io::Result<Option<Vec<u8>>> {
+    fn load_snapshot_part(&self, height: Height, index: u32) -> io::Result<Option<Part>> {
         self.0.snapshots.load_part(height, index)
     }
 
@@ -302,7 +302,7 @@ impl ChainWriter for ChainStore {
         Ok(Box::new(self.0.increments.draft(height, self.0.bodies.is_busy())?))
     }
 
-    fn load_increment_part(&self, height: Height, index: u32) -> io::Result<Option<Vec<u8>>> {
+    fn load_increment_part(&self, height: Height, index: u32) -> io::Result<Option<Part>> {
         self.0.increments.load_part(height, index)
     }
 

@@ -75,9 +75,25 @@ fn a_load_leaves_every_snapshot_readable() {
     chain.commit(&mut store, 2);
     (0..=2).for_each(|height| snapshot(&mut store, height));
     for height in [2_u64, 1, 0, 2] {
-        let part = |index| store.load_snapshot_part(Height(height), index).unwrap();
+        let part =
+            |index| store.load_snapshot_part(Height(height), index).unwrap().map(|it| it.bytes);
         assert_eq!((part(0), part(u32::MAX)), (Some(height.to_le_bytes().to_vec()), None));
     }
+}
+
+#[test]
+fn a_loaded_part_can_be_read_again_after_its_snapshot_is_removed() {
+    let (data, chain) = (tempdir().unwrap(), Chain::new(2));
+    let mut store = chain.open(data.path());
+    chain.commit(&mut store, 2);
+    let mut draft = store.draft_snapshot(Height(2)).unwrap();
+    [&b"first"[..], b"second"].iter().for_each(|part| draft.append(part).unwrap());
+    draft.finish().unwrap();
+    let file = store.load_snapshot_part(Height(2), 1).unwrap().unwrap().file.unwrap();
+    store.remove_snapshot(Height(2)).unwrap();
+    let mut bytes = [0; 4];
+    file.read_at(&mut bytes, 2).unwrap();
+    assert_eq!(&bytes, b"cond");
 }
 
 #[test]
