@@ -94,3 +94,61 @@ at fault: a pause looks like a death, and a restart must work. So the process th
 | **When a third of the weight is four blocks ahead, or its timer was late by a stall** | Chosen. The first alone missed pauses over 5 s, since the claims went with the links that had timed out |
 
 It costs a node that was left behind one round trip, and nothing while it stays behind.
+
+## A wave's return
+
+**Problem.** In the migration run 44 of 150 one-core validators come back at once, after 40 s. They voted after a median of 7 to 10 s,
+against a target of 3, and for five seconds the blocks of the others were late. That set the whole run's p99.
+
+**Method.** One wave in the hybrid era on 150 machines, at `ca0a1be`, with each machine's counters read every 2 s and the whole machine
+profiled on four returning nodes and four live ones. A node can now log such counters itself (`--log info,usage=debug`).
+
+| A returning node, until it votes | Milliseconds of its core | Floor |
+|---|---|---|
+| Executor: the load, and executing 85 missed blocks | 1,270 | About 350: hashing the state once, and the missed bodies |
+| Executor, in the kernel: mostly fresh pages | 840 | 150: 60,000 pages at 2.4 µs, if the machine has used them before |
+| The thread that owns the sockets | 1,170 | About 250: 106 handshakes, and decrypting 35 MB |
+| The machine's tunnel | 1,450 | About 400: those bytes, and a dozen packets a link |
+| Taken by the host, for other machines | A fifth of the time | |
+
+The executor had a quarter of the core. Every earlier measurement had a handful of peers, where it has nine tenths.
+
+| A live node, in each 2 s | Before the return | 0 to 2 s | 2 to 4 s | 4 to 6 s |
+|---|---|---|---|---|
+| The thread that owns the sockets, ms | 88 | 248 | 166 | 121 |
+| The tunnel, ms | 268 | 400 | 406 | 359 |
+| TCP segments sent, the tunnel's own too | 12,100 | 19,000 | 22,400 | 21,300 |
+| Sent, MB | 3.3 | 7.6 | 10.1 | 11.7 |
+| Taken by the host: median and most, ms | 20, 230 | 70, 390 | 85, 390 | 40, 360 |
+| Idle: median, ms | 1,090 | 700 | 670 | 900 |
+
+So each returning peer cost a live node about 6 ms in its process and 8 ms in the tunnel. The median node had room for that. The three slowest,
+on hosts that they shared with returning ones, had none, and with 30% down a quorum needs nearly every vote.
+
+| Change | What it saves |
+|---|---|
+| **Redo the missed blocks**, as the node's own are | A start on one busy core, with six peers: 3.0 s to 1.7 s. It also ends a sync and an announcement for every six blocks |
+| **No votes or batches for a node that loads** | About 280 messages a block for it, and 30% of each live node's broadcast |
+| **A node that loads takes no calls** | Links made from both ends, and those between returning nodes, which now wait until the load is over |
+| **Pings at gaps that grow fourfold**, and none during a load | In a link's first 5 s, about 10 messages in place of 24 |
+| **Leave out an increment** that falls due in the missed blocks; **decode into the pages**; **evict** the genesis accounts and old bodies | Together, 1.8 s to 1.25 s in one pair of starts. They were not measured apart |
+| **Route a validator's only link by itself** | Making 149 links: 146 to 135 ms. Making 499: 740 to 510 ms |
+| **First calls spread over 0.9 s**, not 0.3 | No work. It halves the peak on the live nodes, and the answers are still in before the load ends |
+
+Redoing the missed blocks was turned down above, since the node then does not notice a certified block that it would execute differently. But a
+wiped node takes a snapshot on the same evidence, the supply is still checked, and every later block is executed. The saving was also three times
+the guess, because hashing the tree after each block is far dearer on a busy host.
+
+**Two bursts that had nothing to do with a return.** While any validator was missing, each node looked up all 149 names in one tick, on a thread
+each, and all called the same peer, every 3 s. Every sixth block was 60 to 130 ms late. And at a change of suite every link was proved and announced anew at once,
+which made that block 70 to 100 ms late. Both are now spread over seconds.
+
+| Tried or weighed, and not taken | Why |
+|---|---|
+| Threads of idle priority, for serving and upkeep | Eight steps of 0.5 ms beside a busy thread took 0.57 ms extra with that thread at nice 10, 0.57 ms with `SCHED_IDLE`, and 3.4 ms at equal priority (medians, Linux 7.3). Nice 10 is as good, and cannot starve while it holds a lock. Serving took 5 ms in 2 s anyway |
+| Huge pages against fresh memory | A page that the host must find cost 11.5 µs in huge pages, and one that the guest still held 2.0 µs in small ones. Huge blocks are the very ones that the guest has given back |
+| Mapping the snapshot | The missed blocks write to nearly every page, so each would be copied anyway |
+| Handshakes and serving only between a block's votes | Flushes and votes leave about 170 ms of each 500, and all nodes have that gap at once |
+
+**Wrong guesses.** The suspects were the second lattice signature of each link, the announced addresses, and the increments. ML-DSA was about
+4% of a returning node, and an increment costs nothing that shows. It was the count of messages, on both sides.
