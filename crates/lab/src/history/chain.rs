@@ -38,6 +38,7 @@ pub struct Continuation {
     pub accounts: Vec<(Keys, Amount)>,
     /// The time of the last block.
     pub head_time_ms: u64,
+    pub block_ms: u32,
 }
 
 /// The network and its committees.
@@ -56,19 +57,22 @@ impl Plan {
         let Shape { head, validators, epoch_blocks, seed, .. } = shape;
         let mut signers = Signers::new(validators, seed);
         let founders = signers.founders(NETWORK_NAME);
+        let block_ms = continuation.as_ref().map(|continuation| continuation.block_ms);
         let (running, head_time_ms, accounts) = match continuation {
-            Some(Continuation { running, accounts, head_time_ms }) => {
+            Some(Continuation { running, accounts, head_time_ms, .. }) => {
                 (running, Some(head_time_ms), accounts)
             }
             None => (0, None, vec![(founders[0].keys.clone(), Amount(1))]),
         };
         let allocation = keyturn_ledger::allocation(accounts.iter().cloned())?;
         let usual = Genesis::new(NETWORK_NAME.to_owned(), GENESIS_TIME_MS, founders, allocation);
-        let age_ms = head.0 * u64::from(usual.block_ms);
+        let block_ms = block_ms.unwrap_or(usual.block_ms);
+        let age_ms = head.0 * u64::from(block_ms);
         let time_ms = head_time_ms.map_or(usual.time_ms, |time_ms| time_ms.saturating_sub(age_ms));
         // Clients of a chain that is continued pay in bulks. Release 0.1 can audit any other.
         let version = if running > 0 { ProtocolVersion::V3 } else { ProtocolVersion::FIRST };
-        let genesis = Genesis { epoch_blocks, time_ms, version, ..usual };
+        let genesis = Genesis { epoch_blocks, block_ms, time_ms, version, ..usual };
+        genesis.check()?;
 
         let committees = committees(&genesis, shape, &mut signers, running);
         let mut states = vec![State::genesis(&genesis, accounts)?];

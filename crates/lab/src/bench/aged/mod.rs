@@ -39,6 +39,9 @@ pub struct Args {
     /// The validators that run. Unless that is all, they outweigh the rest, so certificates are small
     #[arg(long, value_name = "N", default_value_t = RETURNING + 1)]
     running: usize,
+    /// The time between blocks. Slower ones let one machine run more validators
+    #[arg(long, value_name = "MS", default_value_t = 500)]
+    block_ms: u32,
     /// The number of funded accounts
     #[arg(long, value_name = "A", default_value_t = 10_000)]
     #[arg(value_parser = clap::value_parser!(u64).range(2..=100_000_000))]
@@ -134,7 +137,10 @@ impl Args {
         let accounts = (0..self.accounts).into_par_iter().map(account).collect();
         let head_time_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
         let running = self.running;
-        let plan = Plan::new(shape, Some(Continuation { running, accounts, head_time_ms }))?;
+        let plan = Plan::new(
+            shape,
+            Some(Continuation { running, accounts, head_time_ms, block_ms: self.block_ms }),
+        )?;
         let history = dir.join("history");
         let hash =
             history::generate(&plan, Sink::store(&history, &plan.genesis)?, shape.seed, None)?;
