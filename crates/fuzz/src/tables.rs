@@ -1,23 +1,23 @@
 //! A table gives a clear error, or rows that stand on their own lines whatever those end with.
 
-use std::fs;
-
 use keyturn::failure::{BAD_INPUT, code_of};
 use keyturn::table::{self, Columns};
 
 /// Each row's line and amount.
-fn read(bytes: &[u8]) -> Option<Vec<(u64, u64)>> {
-    let file = tempfile::NamedTempFile::new().unwrap();
-    fs::write(&file, bytes).unwrap();
+fn read(text: &str) -> Option<Vec<(u64, u64)>> {
     let columns = Columns { required: &["to", "amount"], quantity: Some("amount") };
-    let rows = table::read(file.path(), columns, |row| Ok((row.line, row.get("amount")?)));
+    let rows = table::from_text(text, columns, |row| Ok((row.line, row.get("amount")?)));
     rows.inspect_err(|error| assert_eq!(code_of(error), BAD_INPUT, "{error:#}")).ok()
 }
 
 pub fn check(input: &[u8]) {
-    let rows = read(input);
-    let Some(text) = str::from_utf8(input).ok().filter(|text| !text.contains('\r')) else { return };
-    assert_eq!(read(text.replace('\n', "\r\n").as_bytes()), rows, "line ends matter");
+    // A file that is not UTF-8 is refused as it is read, so the bytes are mended and not wasted.
+    let text = String::from_utf8_lossy(input);
+    let rows = read(&text);
+    if text.contains('\r') {
+        return;
+    }
+    assert_eq!(read(&text.replace('\n', "\r\n")), rows, "line ends matter");
     let (rows, lines) = (rows.unwrap_or_default(), Vec::from_iter(text.lines()));
     assert!(rows.is_sorted_by(|a, b| a.0 < b.0), "two rows share a line");
     for (line, amount) in rows {
@@ -29,7 +29,7 @@ pub fn check(input: &[u8]) {
 pub fn seeds() -> Vec<Vec<u8>> {
     let tables = [
         "to,amount,reference\ntest:1,10,a\ntest:2,200,\"b, \"\"c\"\"\"\n",
-        "\u{feff}Payroll\n\nTo;Amount\ntest:1;10\n;\ntest:2; 7 \n",
+        "Payroll\n\nTo;Amount\ntest:1;10\n;\ntest:2; 7 \n",
         "amount\tto\r\n5\ttest:1\r\n",
     ];
     tables.map(Vec::from).into()

@@ -55,7 +55,8 @@ pub fn read<T>(
     from_text(&files::read_text(path)?, columns, parse).with_context(|| path.display().to_string())
 }
 
-fn from_text<T>(
+/// As [`read`], for the text of a file.
+pub fn from_text<T>(
     text: &str,
     columns: Columns,
     mut parse: impl FnMut(&Row) -> Result<T>,
