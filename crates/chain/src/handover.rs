@@ -1,8 +1,10 @@
 //! Changes of committee, whole and as differences.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Certificate, Committee, Header, Member, Roster, ValidatorId};
+use crate::{Certificate, Committee, Header, Roster, ValidatorId};
 
 /// A change of committee: the old committee's last header and seal, and the committee they name.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -42,11 +44,10 @@ impl HandoverDiff {
     pub fn apply(self, old: &Committee) -> Handover {
         let Self { header, seal, changed, removed } = self;
         let mut roster = Roster::clone(&changed);
-        let stays = |member: &&Member| {
-            !removed.contains(&member.id) && roster.members.iter().all(|new| new.id != member.id)
-        };
-        let kept: Vec<_> = old.members.iter().filter(stays).cloned().collect();
-        roster.members.extend(kept);
+        // Both lists come from a stranger, and may be long.
+        let replaced = changed.members.iter().map(|member| member.id);
+        let gone: BTreeSet<_> = removed.into_iter().chain(replaced).collect();
+        roster.members.extend(old.members.iter().filter(|old| !gone.contains(&old.id)).cloned());
         roster.members.sort_by_key(|member| member.id);
         Handover { header, seal, committee: Committee::with_terms(roster, changed.terms()) }
     }

@@ -1,6 +1,6 @@
 //! The file in which a node or a client remembers its [`TrustAnchor`].
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -91,7 +91,7 @@ impl AnchorFile {
 
     /// The anchor itself is replaced by each write, so the lock is on a file beside it.
     fn lock(&self) -> io::Result<File> {
-        fs::create_dir_all(files::directory_of(&self.path))?;
+        files::create_directory(files::directory_of(&self.path), 0o777)?;
         let file =
             File::options().append(true).create(true).open(self.path.with_extension("lock"))?;
         file.lock().map(|()| file)
@@ -146,7 +146,7 @@ mod tests {
         }
         assert_eq!(file.read().unwrap(), Some(anchor(2, 0)));
 
-        fs::write(file.path(), b"KTANCHOR").unwrap();
+        std::fs::write(file.path(), b"KTANCHOR").unwrap();
         let error = file.advance(&anchor(3, 0), |_| true).unwrap_err();
         assert!(matches!(error, AnchorError::Unusable { .. }), "{error}");
     }

@@ -70,6 +70,13 @@ pub fn create_private(path: &Path, bytes: &[u8]) -> io::Result<()> {
     replacement.publish_by(NamedTempFile::persist_noclobber)
 }
 
+/// As [`replace`], for a file that only its owner can read.
+pub fn replace_private(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut replacement = Replacement::with_mode(path, 0o600)?;
+    replacement.write_all(bytes)?;
+    replacement.publish()
+}
+
 /// A file that is written in parts and then takes a path's place at once. If it is dropped first,
 /// the path stays as it was.
 #[derive(Debug)]

@@ -1,6 +1,6 @@
 //! Private key files: `keys/SCHEME.N.key`.
 
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
@@ -8,7 +8,7 @@ use keyturn_crypto::{Keyring, Scheme, SecretKey};
 use zeroize::Zeroizing;
 
 use super::FileError;
-use super::files::{create_directory, create_private, read, read_text};
+use super::files::{create_directory, create_private, read, read_text, replace_private};
 
 pub const PASSPHRASE_VARIABLE: &str = "KEYTURN_PASSPHRASE";
 pub const PASSPHRASE_FILE_VARIABLE: &str = "KEYTURN_PASSPHRASE_FILE";
@@ -97,31 +97,30 @@ impl KeyDir {
     /// Puts `file` under the passphrase, and says whether it was not yet. A crash leaves the old
     /// file or the new one.
     pub fn encrypt(&self, file: &KeyFile) -> Result<bool, FileError> {
-        let (path, draft) = (&file.path, file.path.with_extension("draft"));
+        let path = &file.path;
         if SecretKey::from_pem(&*read_private(path)?, None).is_err() {
             return Ok(false);
         }
         let none =
             || FileError::at(path)(format!("give a passphrase in {PASSPHRASE_FILE_VARIABLE}"));
         let text = file.secret.to_pem(Some(self.passphrase().ok_or_else(none)?));
-        let replace = || {
-            draft.exists().then(|| fs::remove_file(&draft)).transpose()?;
-            create_private(&draft, text.as_bytes())?;
-            fs::rename(&draft, path)?;
-            fs::File::open(&self.dir)?.sync_all()
-        };
-        replace().map(|()| true).map_err(FileError::at(path))
+        replace_private(path, text.as_bytes()).map(|()| true).map_err(FileError::at(path))
     }
 
-    /// Overwrites a key file and removes it. A file system may still hold old copies of its blocks.
+    /// Removes a key file and overwrites it. A file system may still hold old copies of its blocks.
     pub fn erase(&self, file: &KeyFile) -> Result<(), FileError> {
         let erase = || {
+            // A key may be kept read-only.
+            if fs::metadata(&file.path)?.permissions().readonly() {
+                fs::set_permissions(&file.path, fs::Permissions::from_mode(0o600))?;
+            }
             let mut open = fs::OpenOptions::new().write(true).open(&file.path)?;
+            // The name goes first: a crash that left a file of zeros would keep the node from starting.
+            fs::remove_file(&file.path)?;
+            fs::File::open(&self.dir)?.sync_all()?;
             let zeros = vec![0; open.metadata()?.len() as usize];
             io::Write::write_all(&mut open, &zeros)?;
-            open.sync_all()?;
-            fs::remove_file(&file.path)?;
-            fs::File::open(&self.dir)?.sync_all()
+            open.sync_all()
         };
         erase().map_err(FileError::at(&file.path))
     }
@@ -169,16 +168,35 @@ fn is_private(owner: u32, mode: u32) -> bool {
 }
 
 fn parse_name(path: &Path) -> Option<(Scheme, u32)> {
-    let (scheme, number) = path.file_stem()?.to_str()?.rsplit_once('.')?;
+    parse_key_name(path.file_stem()?.to_str()?)
+}
+
+/// Reads `SCHEME.N`, by which files and tokens name a key.
+pub fn parse_key_name(name: &str) -> Option<(Scheme, u32)> {
+    let (scheme, number) = name.rsplit_once('.')?;
     Some((scheme.parse().ok()?, number.parse().ok()?))
 }
 
 #[cfg(test)]
 mod tests {
+    use super::*;
+
+    #[test]
+    fn a_read_only_key_is_erased_and_so_are_its_bytes() {
+        let dir = tempfile::tempdir().unwrap();
+        let (keys, link) = (KeyDir::new(dir.path().join("keys"), None), dir.path().join("link"));
+        let file = keys.add(SecretKey::generate(Scheme::ED25519)).unwrap();
+        fs::hard_link(&file.path, &link).unwrap();
+        fs::set_permissions(&file.path, fs::Permissions::from_mode(0o400)).unwrap();
+        keys.erase(&file).unwrap();
+        assert!(keys.paths().unwrap().is_empty());
+        assert!(fs::read(link).unwrap().iter().all(|byte| *byte == 0));
+    }
+
     #[test]
     fn only_root_may_let_a_group_read_a_key() {
         let modes = [0o400, 0o600, 0o440, 0o640, 0o660, 0o604, 0o444];
-        let allowed = |owner| modes.map(|mode| super::is_private(owner, mode));
+        let allowed = |owner| modes.map(|mode| is_private(owner, mode));
         assert_eq!(allowed(0), [true, true, true, true, false, false, false]);
         assert_eq!(allowed(1000), [true, true, false, false, false, false, false]);
     }

@@ -10,8 +10,8 @@ use std::path::{Path, PathBuf};
 
 pub use anchor::{AnchorError, AnchorFile};
 pub use keys::{
-    KeyDir, KeyFile, PASSPHRASE_FILE_VARIABLE, PASSPHRASE_VARIABLE, passphrase_from_environment,
-    read_private,
+    KeyDir, KeyFile, PASSPHRASE_FILE_VARIABLE, PASSPHRASE_VARIABLE, parse_key_name,
+    passphrase_from_environment, read_private,
 };
 
 /// A file that cannot be used, and why.

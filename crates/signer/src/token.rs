@@ -245,7 +245,5 @@ fn label(scheme: Scheme, number: u32) -> String {
 }
 
 fn parse_label(label: &[u8]) -> Option<(Scheme, u32)> {
-    let (scheme, number) =
-        str::from_utf8(label).ok()?.strip_prefix(LABEL_PREFIX)?.rsplit_once('.')?;
-    Some((scheme.parse().ok()?, number.parse().ok()?))
+    keyturn_files::parse_key_name(str::from_utf8(label).ok()?.strip_prefix(LABEL_PREFIX)?)
 }

@@ -1,12 +1,13 @@
 //! The options of commands that act for one or more validators.
 
-use std::path::PathBuf;
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use futures_util::future::join_all;
 
 use super::block_on;
-use crate::failure::Result;
+use crate::failure::{Result, USAGE, failure};
 use crate::operator::OperatorClient;
 use crate::output::progress;
 use crate::timeout::Timeout;
@@ -30,16 +31,35 @@ pub struct Via {
 }
 
 impl Homes {
-    /// Takes `step` for every home at once. One that fails does not stop the others.
+    /// For a step that changes a home, and so cannot be taken once for two of one validator.
+    pub fn require_one_each(&self) -> Result<()> {
+        let mut seen = BTreeMap::new();
+        for home in &self.homes {
+            let (identity, place) = (self.open(home)?.identity(), home.canonicalize()?);
+            if let Some(other) = seen.insert(identity, place.clone()).filter(|it| *it != place) {
+                let (one, other, (id, _)) = (place.display(), other.display(), identity);
+                let cause =
+                    format!("{other} and {one} are both of validator {id}: take one at a time");
+                return Err(failure(USAGE, cause));
+            }
+        }
+        Ok(())
+    }
+
+    fn open(&self, home: &Path) -> Result<OperatorClient> {
+        OperatorClient::open(home, self.via.node.as_deref())
+    }
+
+    /// Takes `step` for every validator at once. One that fails does not stop the others.
     pub fn each<T>(
         &self,
         awaited: &str,
         step: impl AsyncFn(&OperatorClient) -> Result<T>,
     ) -> Result<Vec<T>> {
-        let open = |home: &PathBuf| OperatorClient::open(home, self.via.node.as_deref());
-        let mut operator_clients = self.homes.iter().map(open).collect::<Result<Vec<_>>>()?;
-        operator_clients.sort_by_key(OperatorClient::validator);
-        operator_clients.dedup_by_key(|operator_client| operator_client.validator());
+        let opened = self.homes.iter().map(|home| self.open(home));
+        let mut operator_clients = opened.collect::<Result<Vec<_>>>()?;
+        operator_clients.sort_by_key(OperatorClient::identity);
+        operator_clients.dedup_by_key(|operator_client| operator_client.identity());
         let results = block_on(async {
             let steps = operator_clients.iter().map(async |operator_client| {
                 let result = self.via.timeout.wait_for(awaited, step(operator_client)).await;

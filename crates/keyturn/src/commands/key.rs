@@ -138,6 +138,7 @@ impl Command {
             Self::Import { home, files } => import(&home, &files).code(BAD_INPUT),
             Self::Encrypt { dir } => encrypt(&dir).code(BAD_INPUT),
             Self::Retire { homes, scheme, number } => {
+                homes.require_one_each()?;
                 let erased = homes.each("the node", async |s| s.retire(scheme, number).await)?;
                 let erased: Vec<_> = erased.iter().flatten().map(Listed::new).collect();
                 let lines = erased.iter().map(|key| format!("erased {}\n", key.file));
@@ -207,7 +208,10 @@ fn list(home: &Home, via: &Via) -> Result<Report> {
     let files = store_of_home(home.dir()).and_then(|keys| keys.list()).code(BAD_INPUT)?;
     let link = Link::new(via.node.as_deref().unwrap_or(&config.api_url()))?;
     // The files are worth listing most of all when the node is down.
-    let view = async { Ok(link.node().schedule().await?.governance) };
+    let view = async {
+        let view = link.node().schedule().await?.governance;
+        link.require_network(&view, home.genesis()?.hash()).map(|()| view)
+    };
     let view = block_on(via.timeout.wait_for("the node", view))
         .inspect_err(|error| progress(format_args!("the keys' states are unknown: {error:#}")))
         .ok();

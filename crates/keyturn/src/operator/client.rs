@@ -76,6 +76,11 @@ impl OperatorClient {
         self.validator
     }
 
+    /// Tells it from the validators of all networks.
+    pub fn identity(&self) -> (ValidatorId, Hash) {
+        (self.validator, self.network)
+    }
+
     pub fn link(&self) -> &Link {
         &self.link
     }

@@ -43,6 +43,25 @@ fn a_key_is_erased_only_once_the_chain_has_no_use_for_it() {
 }
 
 #[test]
+fn no_home_is_passed_over_and_no_other_network_calls_a_key_unused() {
+    let (sandbox, elsewhere) = (Sandbox::new(), Sandbox::new());
+    let (_net, other) = (sandbox.network(&quick(1)), elsewhere.network(&quick(1)));
+    let listed = sandbox.ok(&format!("key list --home net/node0 --node {}", api(&other, 0)));
+    assert_eq!(listed["keys"][0]["state"], "unknown");
+
+    let both = format!("--home net/node0 --home {}", other.home(0).dir().display());
+    let registered = sandbox.ok(&format!("key register {both} --scheme ml-dsa-65"));
+    assert_eq!(registered["keys"].as_array().unwrap().len(), 2);
+
+    fs::create_dir(sandbox.path("copy")).unwrap();
+    for file in ["config.toml", "genesis.json"] {
+        fs::copy(sandbox.path("net/node0").join(file), sandbox.path("copy").join(file)).unwrap();
+    }
+    let retire = "key retire --home net/node0 --home copy --scheme ed25519";
+    assert!(sandbox.fails("usage", retire).contains("both of validator 0"));
+}
+
+#[test]
 fn a_refused_rotation_leaves_no_key_behind() {
     let sandbox = Sandbox::new();
     sandbox.network(&Init { epoch_blocks: Some(100_000), ..quick(1) });
