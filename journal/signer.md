@@ -16,10 +16,24 @@ calls, nearly all with keys in memory. `try_signing` wraps the dozen that can me
 
 ## What it costs
 
-Two networks of four hybrid validators ran side by side on one busy machine, at 300 transfers/s for 60 s, in a development build. In one,
-every validator had a signer behind a relay that added at least 2 ms to a round trip. The median wait was 341 ms against 320, and the p99
-594 against 568, or 4.5% more. The aim was 3%. A block waits for three signatures in a row, each with a round trip and a sync of the guard,
-and the consensus thread waits meanwhile. Signing off that thread, and a prepare vote in the proposal's round trip, have not been tried.
+`keyturn-lab bench signer` has two networks of four hybrid validators take 1,000 transfers/s in turns of 20 s. In one, every validator has a
+signer 2 ms away. The aim was to add under 3% to the p99, which on loopback is 16 ms. The machine was busy, and all shared one disk.
+
+| p99 in ms, three turns each | Key files | Signers | Added |
+|---|---|---|---|
+| All files in memory | 550, 541, 540 | 564, 545, 545 | 2.6, 0.8, 0.9% |
+| On a disk whose sync took 3.9 ms, and one time in ten 7.8 | 553, 560, 557 | 584, 781, 573 | 5.7, 39, 2.9% |
+
+A block waits for three signatures in a row: the proposal, a prepare and a commit. Their round trips add 6 ms, and the rest is the guard's three
+syncs. So the aim holds while a sync of the signer's disk takes under about 3 ms. The first guess, that the consensus thread's wait for the
+signer was to blame, does not fit the first row.
+
+Two ways to hide a sync were weighed, and neither was built:
+
+| Option | Why not |
+|---|---|
+| The guard replies first, and syncs afterwards | After a loss of power it could not tell what it had signed. It would have to risk a conflict, or refuse the height, which halts a chain that needs it |
+| The node writes what a vote rests on while the signer works, and sends the vote with no sync of its own | It would save as much as the guard's syncs cost. But the core would have to sign in two steps, and a vote would no longer leave only through the node's record |
 
 ## The guard and the standby
 

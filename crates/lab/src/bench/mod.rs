@@ -8,6 +8,7 @@ mod ledger;
 pub(crate) mod migration;
 mod regions;
 mod rejoin;
+mod signer;
 mod spam;
 mod sync;
 
@@ -35,6 +36,8 @@ pub enum Command {
     Sync(sync::Args),
     /// Compares the waits in the calm with those while one validator sends garbage.
     Spam(spam::Args),
+    /// Compares the waits of validators with key files and with remote signers.
+    Signer(signer::Args),
     /// Runs a program among emulated machines that it controls, as the fault check does.
     Machines(regions::lending::Args),
 }
@@ -50,6 +53,7 @@ impl Command {
             Self::Aged(args) => args.run(),
             Self::Sync(args) => args.run(),
             Self::Spam(args) => args.run(),
+            Self::Signer(args) => args.run(),
             Self::Machines(args) => args.run(),
         }
     }
