@@ -13,7 +13,8 @@ from .hosts import Direction
 from .relays import HOST, Relays
 
 MAX_VALIDATORS = 12
-PORT_BLOCKS = range(28000, 29000, 200)
+# Above the ports that `keyturn localnet` chooses, and those that Linux gives to outgoing calls.
+PORT_BLOCKS = range(61000, 62000, 200)
 PORT_WAIT_S = 600
 
 
