@@ -77,8 +77,8 @@ impl Recovery {
             _ if self.twin || self.rival_in.is_some() => Standing::Twin,
             _ if self.resumed || self.is_settled(open) => Standing::Voting,
             _ if self.held_back => Standing::HeldBack,
-            Some(from) => Standing::Waiting(from.max(self.silent_from())),
-            None => Standing::CatchingUp,
+            Some(from) if !self.knows_its_votes => Standing::Waiting(from.max(self.silent_from())),
+            _ => Standing::CatchingUp,
         }
     }
 

@@ -89,7 +89,16 @@ pub const AFTER_TIMEOUT: Duration = ms(100);
 // Skipping
 
 /// How long a live leader's last vote may trail those of the quorum, beyond the way from there.
-pub const SILENCE: Duration = ms(30);
+/// Votes spread more where rounds are slow.
+pub fn silence(to_prepared: Duration) -> Duration {
+    LEAST_SILENCE.max(to_prepared / 4)
+}
+const LEAST_SILENCE: Duration = ms(30);
+/// How long a draft may take while many lanes are silent. It is more than the usual time, which half
+/// of all leaders exceed, and covers the leader's own wait for those lanes.
+pub fn draft_patience(to_proposal: Duration, lead: Duration) -> Duration {
+    (to_proposal * 3 / 2).max(LANE_PATIENCE + lead + LEAST_SILENCE)
+}
 
 // Taking in votes
 

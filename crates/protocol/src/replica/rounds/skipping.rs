@@ -10,7 +10,7 @@ use super::{Outlook, Rounds};
 use crate::mempool::short;
 use crate::replica::Context;
 use crate::replica::effects::to;
-use crate::replica::tuning::{LANE_PATIENCE, SILENCE};
+use crate::replica::tuning::{draft_patience, silence};
 use crate::{Consensus, Event};
 
 impl Rounds {
@@ -57,7 +57,7 @@ impl Rounds {
         // A live validator voted at the last height, and in any round of this one that is over.
         let expected = if self.round == Round(0) { self.tip.height } else { self.vote_set.height };
         let may_trail = link.heard.next() == expected;
-        let silence = SILENCE.max(cx.pacemaker.to_prepared.typical() / 4);
+        let silence = silence(cx.pacemaker.to_prepared.typical());
         let patience = (link.round_trip / 2 + silence) * u32::from(may_trail);
         // With 30% down, a few that skip a live leader cost the round.
         let is_silent = link.heard < expected && cx.sources.would_have_heard(leader, self.round);
@@ -68,8 +68,8 @@ impl Rounds {
     /// Whether the leader's draft is overdue just as many lanes have fallen silent, while others have
     /// not. A late draft alone is more likely a hiccup, and a skip that only some send costs a round.
     fn fell_with_many(&self, leader: ValidatorId, cx: &mut Context) -> bool {
-        let usual = cx.pacemaker.to_proposal.typical() * 3 / 2;
-        if !is_overdue(self.starts + usual.max(LANE_PATIENCE + cx.lead + SILENCE), cx) {
+        let patience = draft_patience(cx.pacemaker.to_proposal.typical(), cx.lead);
+        if !is_overdue(self.starts + patience, cx) {
             return false;
         }
         let (silent, heard) = (silent_lanes(cx), cx.batch_store.heard().count());
