@@ -169,11 +169,6 @@ impl FrameFile {
         self.places.keys().copied().collect()
     }
 
-    /// Has the system free its copy of all that is synced.
-    pub fn evict_synced(&self) {
-        cache::evict(&self.file, 0..self.end - self.unsynced.unwrap_or(self.end));
-    }
-
     pub fn drop_torn_tail(&mut self) -> io::Result<()> {
         match std::mem::replace(&mut self.tail, Tail::None) {
             Tail::None => return Ok(()),
@@ -197,6 +192,20 @@ impl FrameFile {
 
     /// Adds a frame, unless the file has just that one, intact.
     pub fn append(&mut self, key: u64, value: &(impl BorshSerialize + ?Sized)) -> io::Result<()> {
+        self.append_by(key, value, |file, bytes, offset| file.write_all_at(&bytes, offset))
+    }
+
+    /// [`Self::append`], for a large frame that is to stay [out of the cache](cache::write_around).
+    pub fn append_uncached(&mut self, key: u64, value: &[u8]) -> io::Result<()> {
+        self.append_by(key, value, cache::write_around)
+    }
+
+    fn append_by(
+        &mut self,
+        key: u64,
+        value: &(impl BorshSerialize + ?Sized),
+        write: impl FnOnce(&File, Vec<u8>, u64) -> io::Result<()>,
+    ) -> io::Result<()> {
         self.prepare_end()?;
         let mut bytes = Vec::with_capacity(self.likely_bytes());
         if self.end == 0 {
@@ -208,8 +217,9 @@ impl FrameFile {
         if same.is_some_and(|held| held.bytes().is_ok_and(|held| held == bytes[Head::BYTES..])) {
             return Ok(());
         }
-        self.file.write_all_at(&bytes, self.end)?;
-        self.add(Place { file: Arc::clone(&self.file), start, head }, bytes.len() as u64);
+        let len = bytes.len() as u64;
+        write(&self.file, bytes, self.end)?;
+        self.add(Place { file: Arc::clone(&self.file), start, head }, len);
         Ok(())
     }
 

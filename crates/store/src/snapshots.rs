@@ -25,6 +25,8 @@ const KEPT_WHILE_SERVED: usize = 2;
 const SERVED_FOR: Duration = Duration::from_secs(60);
 /// How far the disk works ahead of a load.
 const PARTS_AHEAD: u32 = 8;
+/// A part that goes around the cache costs a sync of its own, which a shorter one is not worth.
+const MIN_UNCACHED_BYTES: usize = 256 << 10;
 
 #[derive(Debug)]
 pub(crate) struct Snapshots {
@@ -102,12 +104,23 @@ impl Snapshots {
         self.files.folder.path(height.0).metadata().is_ok_and(|file| file.nlink() == 1)
     }
 
-    /// With `evicts` it is cheaper to write, and a restart must read it from the disk.
-    pub fn draft(self: &Arc<Self>, height: Height, evicts: bool) -> io::Result<SnapshotWriter> {
+    /// If it `is_uncached` it is cheaper to write, and a restart must read it from the disk.
+    pub fn draft(
+        self: &Arc<Self>,
+        height: Height,
+        is_uncached: bool,
+    ) -> io::Result<SnapshotWriter> {
         // Two drafts of one height may exist at once: one taken, and one fetched.
         let path = self.files.folder.draft_path(height.0);
         let file = FrameFile::open(&path, self.files.folder.preamble, true)?;
-        Ok(SnapshotWriter { snapshots: Arc::clone(self), height, path, file, parts: 0, evicts })
+        Ok(SnapshotWriter {
+            snapshots: Arc::clone(self),
+            height,
+            path,
+            file,
+            parts: 0,
+            is_uncached,
+        })
     }
 
     pub fn remove(&self, height: Height) -> io::Result<()> {
@@ -145,16 +158,17 @@ pub(crate) struct SnapshotWriter {
     path: PathBuf,
     file: FrameFile,
     parts: u64,
-    evicts: bool,
+    is_uncached: bool,
 }
 
 impl SnapshotDraft for SnapshotWriter {
     fn append(&mut self, part: &[u8]) -> io::Result<()> {
-        self.file.append(self.parts, part)?;
-        self.parts += 1;
-        if self.evicts {
-            self.file.evict_synced();
+        if self.is_uncached && part.len() >= MIN_UNCACHED_BYTES {
+            self.file.append_uncached(self.parts, part)?;
+        } else {
+            self.file.append(self.parts, part)?;
         }
+        self.parts += 1;
         Ok(())
     }
 
@@ -203,4 +217,23 @@ pub fn link_genesis_accounts(from: &Path, to: &Path) -> io::Result<()> {
         File::open(&draft)?.sync_data()?;
     }
     durable::publish(&draft, &to)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parts_of_any_length_read_back_from_a_snapshot_that_went_around_the_cache() {
+        let data = tempfile::tempdir().unwrap();
+        let folder = || Folder::new(data.path(), Hash([7; 32]), SNAPSHOTS);
+        let open = || Arc::new(Snapshots::open(folder(), Height(1)).unwrap());
+        let lengths = [MIN_UNCACHED_BYTES + 1, 10, 1 << 20, 3_000_001, 0, MIN_UNCACHED_BYTES];
+        let parts = lengths.map(|len| Vec::from_iter((0..len).map(|at| (at % 251) as u8)));
+        let mut draft = Box::new(open().draft(Height(1), true).unwrap());
+        parts.iter().for_each(|part| draft.append(part).unwrap());
+        draft.finish().unwrap();
+        let snapshots = open();
+        assert!((0..).map_while(|index| snapshots.part(Height(1), index).unwrap()).eq(parts));
+    }
 }
