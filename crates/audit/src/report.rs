@@ -128,7 +128,10 @@ impl fmt::Display for Report {
                 Depth::Certificates => "blocks' own certificates",
                 _ => "transfers, approvals and their execution",
             };
-            writeln!(f, "NOT checked: the {what}, which the source holds. --depth all does.")?;
+            writeln!(
+                f,
+                "NOT checked: the {what}. --depth {left_out} does, if the source has kept them all."
+            )?;
         }
         if self.may_be_behind {
             writeln!(

@@ -56,7 +56,7 @@ pub enum Command {
     /// Look up receipts, and check them offline
     #[command(subcommand)]
     Receipt(receipt::Command),
-    /// Verify the newest block from genesis by committee changes alone, and compare nodes
+    /// Verify the newest block of every node, and check that all hold one history
     Light(light::Args),
     /// Take checkpoints, and prove old blocks and transfers against them
     #[command(subcommand)]
