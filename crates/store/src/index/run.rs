@@ -72,6 +72,8 @@ pub(super) struct RunWriter {
     pages: u64,
     first_keys: Vec<u64>,
     page: Vec<Entry>,
+    /// The last pages, which are written together.
+    unwritten: Vec<u8>,
 }
 
 impl RunWriter {
@@ -79,32 +81,36 @@ impl RunWriter {
         let path = folder.draft_path(heights.start);
         let (file, pages) = (File::create(&path)?, entries.div_ceil(PAGE_ENTRIES as u64));
         let (folder, first_keys, page) = (folder.clone(), Vec::new(), Vec::new());
-        Ok(Self { folder, heights, path, file, pages, first_keys, page })
+        Ok(Self { folder, heights, path, file, pages, first_keys, page, unwritten: Vec::new() })
     }
 
     pub fn push(&mut self, entry: Entry) -> io::Result<()> {
         self.page.push(entry);
-        if self.page.len() == PAGE_ENTRIES { self.write_page() } else { Ok(()) }
+        if self.page.len() == PAGE_ENTRIES { self.end_page() } else { Ok(()) }
     }
 
-    fn write_page(&mut self) -> io::Result<()> {
+    fn end_page(&mut self) -> io::Result<()> {
+        const PAGES_A_WRITE: u64 = MAX_UNSYNCED_BYTES / PAGE_BYTES;
         let Some(first) = self.page.first() else { return Ok(()) };
-        let (number, mut bytes) = (self.first_keys.len() as u64, Vec::new());
+        let number = self.first_keys.len() as u64;
         self.first_keys.push(first.key);
-        self.folder.preamble.framing().push(&mut bytes, number, &self.page)?;
+        if self.unwritten.is_empty() {
+            self.unwritten.reserve(
+                ((self.pages - number).min(PAGES_A_WRITE) + 1) as usize * PAGE_BYTES as usize,
+            );
+        }
+        self.folder.preamble.framing().push(&mut self.unwritten, number, &self.page)?;
         self.page.clear();
-        let start = listed_at(self.pages) + number * PAGE_BYTES;
-        self.file.write_all_at(&bytes, start)?;
-        if (number + 1).is_multiple_of(MAX_UNSYNCED_BYTES / PAGE_BYTES) {
-            self.file.sync_data()?;
-            cache::evict(&self.file, 0..start);
+        if (number + 1).is_multiple_of(PAGES_A_WRITE) || number + 1 == self.pages {
+            let start = listed_at(self.pages) + (number - number % PAGES_A_WRITE) * PAGE_BYTES;
+            cache::write_around(&self.file, std::mem::take(&mut self.unwritten), start)?;
         }
         Ok(())
     }
 
     /// Takes the place of any run with the same first height.
     pub fn finish(&mut self) -> io::Result<()> {
-        self.write_page()?;
+        self.end_page()?;
         assert_eq!(self.first_keys.len() as u64, self.pages, "the list fills its room");
         let mut bytes = self.folder.preamble.to_bytes();
         self.folder.preamble.framing().push(&mut bytes, self.heights.end, &self.first_keys)?;
