@@ -6,7 +6,7 @@ use keyturn_chain::control::{Control, Ruling};
 use keyturn_chain::merkle::{self, Levels};
 use keyturn_chain::{
     Body, Committee, Contents, EpochCursor, Header, Outcome, Posting, Round, StateSummary,
-    StoredHeader, Tree,
+    StoredHeader, TransferId, Tree,
 };
 use keyturn_crypto::Hash;
 
@@ -24,6 +24,8 @@ pub struct Execution {
     pub contents: Contents,
     /// The tree over the body's transfers, from which receipts take their paths.
     pub paths: Arc<Levels>,
+    /// The id of each of the body's transfers.
+    pub ids: Arc<Vec<TransferId>>,
     pub(crate) transition: Transition,
 }
 
@@ -44,6 +46,7 @@ pub(crate) struct Results {
     pub controls: Vec<(Control, Ruling)>,
     /// One for each member that came in: `None` if it was dropped.
     pub outcomes: Vec<Option<Outcome>>,
+    pub ids: Vec<TransferId>,
     pub postings: Vec<Posting>,
     pub transition: Transition,
 }
@@ -125,7 +128,7 @@ impl State {
         let cleared: Vec<_> = batches.iter().map(PreVerified::cleared).collect();
         let settled = self.settle(offered().map(|(transfer, _)| &transfer.order), &cleared);
         let controls = batches.iter().flat_map(|pre_verified| &pre_verified.batch().controls);
-        let Results { controls, outcomes, postings, transition } =
+        let Results { controls, outcomes, ids, postings, transition } =
             self.conclude(round, clock_ms, controls.collect(), settled);
         let listing = Listing::new(self.committee().version, offered(), &outcomes);
         let witness_tree = listing.witness_tree();
@@ -134,7 +137,13 @@ impl State {
         let body =
             Body { clock_ms, batches: batches_hash, witnesses, controls, transfers, postings };
         let contents = body.contents_with(Tree::over(&paths), witness_tree);
-        Execution { body: Arc::new(body), contents, paths: Arc::new(paths), transition }
+        Execution {
+            body: Arc::new(body),
+            contents,
+            paths: Arc::new(paths),
+            ids: Arc::new(ids),
+            transition,
+        }
     }
 
     /// What [`Self::execute`] gives for the same batches with another clock. No outcome depends on
@@ -176,7 +185,7 @@ impl State {
         round: Round,
         clock_ms: u64,
         controls: Vec<&Control>,
-        Settled { outcomes, used, postings, records, quotas }: Settled,
+        Settled { outcomes, used, ids, postings, records, quotas }: Settled,
     ) -> Results {
         if let Some(hooks) = simulation::hooks() {
             (hooks.count_payments)(used.len());
@@ -199,6 +208,6 @@ impl State {
         let (from, committee) = (self.root(), self.committee().hash());
         let transition =
             Transition { from, round, committee, summary, accounts, references, governance, clock };
-        Results { controls, outcomes, postings, transition }
+        Results { controls, outcomes, ids, postings, transition }
     }
 }

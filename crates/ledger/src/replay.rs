@@ -187,7 +187,12 @@ fn compare(header: &Header, hashed: Hashed, results: Results) -> Result<Executio
     if results.postings != body.postings {
         return Err(Mismatch::Postings);
     }
-    let execution =
-        Execution { body, contents, paths: Arc::new(paths), transition: results.transition };
+    let execution = Execution {
+        body,
+        contents,
+        paths: Arc::new(paths),
+        ids: Arc::new(results.ids),
+        transition: results.transition,
+    };
     execution.check(header).map(|()| execution)
 }

@@ -5,7 +5,7 @@ use std::hash::BuildHasher;
 use hashbrown::hash_table::{self, HashTable};
 use hashbrown::{DefaultHashBuilder, HashMap, HashSet};
 use keyturn_chain::{
-    AccountId, Action, Amount, Entry, Height, Order, Outcome, Posting, Reason, Role,
+    AccountId, Action, Amount, Entry, Height, Order, Outcome, Posting, Reason, Role, TransferId,
 };
 use keyturn_crypto::Keys;
 
@@ -27,6 +27,7 @@ pub struct Settled {
     pub outcomes: Vec<Option<Outcome>>,
     /// One for each member with an outcome.
     pub used: Vec<Held>,
+    pub ids: Vec<TransferId>,
     /// In order of first entry.
     pub postings: Vec<Posting>,
     /// The same accounts whole, in order of number.
@@ -58,10 +59,10 @@ impl State {
                 }));
             }
         }
-        let Settlement { mut touched, entries, used, quotas, .. } = settlement;
+        let Settlement { mut touched, entries, used, ids, quotas, .. } = settlement;
         entries.finish(&mut touched.records);
         let postings = touched.records.iter().map(|record| record.posting).collect();
-        Settled { outcomes, used, postings, records: touched.by_number(), quotas }
+        Settled { outcomes, used, ids, postings, records: touched.by_number(), quotas }
     }
 }
 
@@ -101,6 +102,7 @@ struct Settlement<'a> {
     /// The numbers of the accounts that have claimed new keys.
     claimed: HashSet<u32>,
     used: Vec<Held>,
+    ids: Vec<TransferId>,
     /// Whether each reference is in `used`, by its [first claimant](first_claimants).
     is_used: Vec<bool>,
     entries: Entries,
@@ -118,6 +120,7 @@ impl<'a> Settlement<'a> {
             quotas: state.governance.quotas(),
             claimed: HashSet::new(),
             used: Vec::with_capacity(members),
+            ids: Vec::with_capacity(members),
             is_used: vec![false; members],
             entries: Entries::new(),
         }
@@ -140,6 +143,7 @@ impl<'a> Settlement<'a> {
             self.post(receiver.unwrap_or(sender), entry);
         });
         self.used.push(member.held);
+        self.ids.push(member.id);
         Some(outcome)
     }
 

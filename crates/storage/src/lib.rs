@@ -18,7 +18,7 @@ pub use epoch_tree::EpochTree;
 pub use gap::{Gap, GapWriter, PastEpochs};
 use keyturn_chain::{
     Body, Certificate, Committee, Epochs, Era, Handover, Header, HeaderRun, Height, StoredHeader,
-    TrustAnchor,
+    TransferId, TrustAnchor,
 };
 use keyturn_crypto::Hash;
 pub use keyturn_ledger::{Part, PartFile};
@@ -219,8 +219,15 @@ pub trait ChainWriter: ChainReader {
 
     fn remove_increment(&mut self, height: Height) -> io::Result<()>;
 
-    /// Tells where a body that was just put is in memory, which spares reading it back.
-    fn note_body_in_memory(&mut self, _height: Height, _body: Weak<Body>) {}
+    /// Tells where a body that was just put is in memory, and its transfers' ids. That spares reading
+    /// it back and hashing those again.
+    fn note_body_in_memory(
+        &mut self,
+        _height: Height,
+        _body: Weak<Body>,
+        _ids: Arc<Vec<TransferId>>,
+    ) {
+    }
 }
 
 /// A snapshot that is being written, on any thread. Dropped unfinished, it leaves nothing.

@@ -135,7 +135,7 @@ impl Accounts {
 
     /// Brings records into the cache, all at once, ahead of slower work on one after the other.
     pub fn warm(&self, numbers: impl Iterator<Item = u32>) {
-        numbers.for_each(|number| self.records.warm(number));
+        numbers.filter_map(|number| self.records.get(number)).for_each(Record::warm);
     }
 
     pub fn summary(&self) -> Tree {
@@ -199,7 +199,10 @@ impl Accounts {
         let replace = || {
             let mut new = new.into_iter();
             while new.len() > 0 {
-                new.as_slice().iter().take(WRITTEN_AT_A_TIME).for_each(|(at, _)| records.warm(*at));
+                new.as_slice()
+                    .iter()
+                    .take(WRITTEN_AT_A_TIME)
+                    .for_each(|(at, _)| records.warm_for_writing(*at));
                 for (at, record) in new.by_ref().take(WRITTEN_AT_A_TIME) {
                     write(records, numbers, (holdings, written), at, record);
                 }

@@ -70,14 +70,13 @@ impl Pages {
         self.aside.get(&number)
     }
 
-    /// Brings into the cache all that reading and then writing a record touches.
+    /// Brings into the cache all that replacing a record touches.
     #[inline]
-    pub fn warm(&self, number: u32) {
+    pub fn warm_for_writing(&self, number: u32) {
         let (page, slot) = place(number);
         if let Some(page) = self.pages.get(page) {
-            let Record { posting, keys } = &page[slot];
-            let ends = (posting.account.0[0], posting.entries, keys.suite());
-            std::hint::black_box((ends, Arc::strong_count(page)));
+            page[slot].warm();
+            std::hint::black_box(Arc::strong_count(page));
         }
     }
 

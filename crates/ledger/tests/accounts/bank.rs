@@ -132,7 +132,9 @@ impl Bank {
         let unverified: Vec<_> = batches.iter().map(|seen| seen.batch().clone().into()).collect();
         assert_eq!(self.execute(&unverified).0, header, "pre-verifying changes no result");
         assert_eq!(decode::<Body>(&encode(&body)).unwrap(), *body);
-        self.state.replay(&header, body.clone()).unwrap();
+        let ids = Vec::from_iter(body.transfers.iter().map(|(transfer, _)| transfer.order.id()));
+        assert_eq!(*execution.ids, ids);
+        assert_eq!(*self.state.replay(&header, body.clone()).unwrap().ids, ids);
         self.state.audit(&header, self.state.prepare_audit(body.clone()).verify()).unwrap();
         self.apply(header, execution);
         body.transfers.iter().map(|(_, outcome)| *outcome).collect()

@@ -231,7 +231,11 @@ impl AppliedState {
         // Also for a block that this node has not voted on, that is the cheaper way to write.
         chain.storage.stage_body(header.height, execution.body.clone())?;
         chain.put_body(&header, &execution.body)?;
-        chain.storage.note_body_in_memory(header.height, Arc::downgrade(&execution.body));
+        chain.storage.note_body_in_memory(
+            header.height,
+            Arc::downgrade(&execution.body),
+            execution.ids.clone(),
+        );
         self.unsettled.push(Arc::new(Committed {
             header: header.clone(),
             body: execution.body.clone(),

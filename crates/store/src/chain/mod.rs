@@ -17,7 +17,7 @@ use std::sync::{Arc, Weak};
 use self::gap::GapRecord;
 use keyturn_chain::{
     Body, Certificate, Committee, Epochs, Era, Genesis, Handover, Header, HeaderRun, Height,
-    StoredHeader, TrustAnchor,
+    StoredHeader, TransferId, TrustAnchor,
 };
 use keyturn_crypto::Hash;
 use keyturn_files::AnchorFile;
@@ -310,7 +310,7 @@ impl ChainWriter for ChainStore {
         self.0.increments.remove(height)
     }
 
-    fn note_body_in_memory(&mut self, height: Height, body: Weak<Body>) {
-        self.0.index.note_body_in_memory(height, body);
+    fn note_body_in_memory(&mut self, height: Height, body: Weak<Body>, ids: Arc<Vec<TransferId>>) {
+        self.0.index.note_body_in_memory(height, body, ids);
     }
 }

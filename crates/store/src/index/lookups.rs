@@ -28,12 +28,12 @@ fn reference_key(sender: &AccountId, reference: &Reference) -> u64 {
     key(&Hash::of(REFERENCE_KEY, &(sender, reference)).0)
 }
 
-pub(super) fn keys(body: &Body) -> Vec<u64> {
+pub(super) fn keys(body: &Body, ids: &[TransferId]) -> Vec<u64> {
     let orders = body.transfers.iter().map(|(transfer, _)| &transfer.order);
-    let references = orders.clone().map(|order| (&order.sender, &order.reference));
+    let references = orders.map(|order| (&order.sender, &order.reference));
     let references = Hash::of_each(REFERENCE_KEY, references).into_iter().map(|hash| hash.0);
     let accounts = body.postings.iter().map(|posting| posting.account.0);
-    Order::ids(orders).map(|id| id.0).chain(references).chain(accounts).map(|id| key(&id)).collect()
+    ids.iter().map(|id| id.0).chain(references).chain(accounts).map(|id| key(&id)).collect()
 }
 
 fn still_building() -> io::Error {

@@ -17,7 +17,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, Weak};
 
-use keyturn_chain::{Body, Height, decode};
+use keyturn_chain::{Body, Height, Order, TransferId, decode};
 use keyturn_crypto::Hash;
 use keyturn_storage::damaged;
 use parking_lot::{Mutex, RwLock};
@@ -65,8 +65,16 @@ pub(crate) struct Index {
     folder: Folder,
     state: RwLock<State>,
     merge: Mutex<Option<Merge>>,
-    /// The newest bodies, oldest first, for as long as the node holds them in memory anyway.
-    in_memory: Mutex<VecDeque<(Height, Weak<Body>)>>,
+    /// The newest bodies that are not indexed yet, oldest first.
+    in_memory: Mutex<VecDeque<InMemory>>,
+}
+
+#[derive(Debug, Clone)]
+struct InMemory {
+    height: u64,
+    /// For as long as the node holds it anyway.
+    body: Weak<Body>,
+    ids: Arc<Vec<TransferId>>,
 }
 
 /// Where the keys of a height are.
@@ -77,8 +85,8 @@ enum Source {
     Unindexed,
 }
 
-fn sorted_keys(body: &Body) -> Arc<[u64]> {
-    let mut keys = lookups::keys(body);
+fn sorted_keys(body: &Body, ids: &[TransferId]) -> Arc<[u64]> {
+    let mut keys = lookups::keys(body, ids);
     keys.sort_unstable();
     keys.dedup();
     keys.into()
@@ -97,22 +105,24 @@ impl Index {
         })
     }
 
-    pub fn note_body_in_memory(&self, height: Height, body: Weak<Body>) {
+    pub fn note_body_in_memory(&self, height: Height, body: Weak<Body>, ids: Arc<Vec<TransferId>>) {
         let mut in_memory = self.in_memory.lock();
         if in_memory.len() == BODIES_IN_MEMORY {
             in_memory.pop_front();
         }
-        in_memory.push_back((height, body));
+        in_memory.push_back(InMemory { height: height.0, body, ids });
     }
 
     /// The sorted keys of a body that is held, and how many bytes were read for them.
     fn block_keys(&self, bodies: &Bodies, height: u64) -> io::Result<Option<(Arc<[u64]>, usize)>> {
-        let noted = self.in_memory.lock().iter().find(|(at, _)| at.0 == height).cloned();
-        if let Some(body) = noted.and_then(|(_, body)| body.upgrade()) {
-            return Ok(Some((sorted_keys(&body), 0)));
+        let noted = self.in_memory.lock().iter().find(|it| it.height == height).cloned();
+        if let Some((body, ids)) = noted.and_then(|it| Some((it.body.upgrade()?, it.ids))) {
+            return Ok(Some((sorted_keys(&body, &ids), 0)));
         }
         let Some(bytes) = bodies.bytes(Height(height))? else { return Ok(None) };
-        Ok(Some((sorted_keys(&decode(&bytes).map_err(damaged)?), bytes.len())))
+        let body: Body = decode(&bytes).map_err(damaged)?;
+        let ids = Order::ids(body.transfers.iter().map(|(transfer, _)| &transfer.order));
+        Ok(Some((sorted_keys(&body, &Vec::from_iter(ids)), bytes.len())))
     }
 
     /// Takes in some files of an earlier start, so that the start itself does not wait for them.
@@ -203,6 +213,7 @@ impl Index {
                 Ok(Some(found)) => found,
                 Err(error) => return Err(error),
             };
+            self.in_memory.lock().retain(|it| it.height != height);
             read_bytes += bytes;
             pending_keys += keys.len();
             let mut state = self.state.write();
