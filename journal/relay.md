@@ -1,69 +1,77 @@
 # Relaying votes
 
-**Problem.** Each validator sent each vote to every peer. On 150 machines a phase took 40 ms of network and 29 ms of
-processor, and a message cost the machine more than the signatures in it. 300 validators made 1.7 blocks a second.
+**Problem.** Each validator sent each vote to every peer. On 150 machines, sending one message and receiving one cost about
+340 µs outside the node's process, half of it for acknowledgements. That is five times an ML-DSA verification. In a calm hybrid
+era 45% of the core was busy, and the node itself took 14%. 300 validators made 1.7 blocks a second, and 500 made 0.9.
 
-All figures below are from `keyturn-lab predict`, one run each: hybrid votes, one core a machine, four regions, 3,000
-transfers/s. Two designs were not compared on separate machines. With relays, 500 one-core machines whose hosts withheld a median of
-18% of the core made 0.9 classical blocks a second at 3,000 transfers/s, and even nearly empty blocks took 330 to 600 ms.
+Unless a figure says otherwise it is from `keyturn-lab predict`, one run each: hybrid votes, one core a machine, four regions,
+3,000 transfers/s.
 
-## Options
+## The design
 
 | Option | Result |
 |---|---|
 | A grid that all agree on | Not built. Rows must lie within a region, and regions are not on the chain. Nodes with different views would lose votes |
 | **Each node asks its own relays**, one near member of each column | Built. Direct is the default of a link, so nobody has to agree, and it needs no protocol version |
 | Relays verify before they pass on | Not built. It adds a queue behind the relay's other checks. So a relay is never blamed for a forgery, only replaced |
-| Relay skips too | Not built. A lone skip never gets a certificate, so each would set off the fallback |
+| Relay batches too | Not built. A batch is unsigned, so a relay could get an honest lane throttled or distrusted |
 
-| Calm | Vote messages sent a block | Decided, ms after due | Blocks/s | p99 wait, ms | Node's CPU, ms a block |
-|---|---|---|---|---|---|
-| 150, direct | 298 | 231 | 1.88 | 937 | 76 |
-| 150, relayed | 108 | 227 | 1.88 | 918 | 71 |
-| 300, direct | 593 | 465 | 1.62 | 1,864 | 131 |
-| 300, relayed | 216 | 363 | 1.88 | 1,464 | 114 |
-| 500, direct | 1,036 | 837 | 0.5 | 7,143 | 248 |
-| 500, relayed | 389 | 606 | 0.5 | 5,764 | 204 |
+The first version (`ca0a1be`) relayed only prepare and commit votes, and only from 200 validators on, since the simulator showed
+little gain at 150. On 150 real machines it then won clearly:
 
-The runs lasted 6 to 8 s, in which 1.88 blocks a second is the full pace. The relayed counts include a few other small
-messages. The CPU leaves out the machines' tunnels. At 500 the load began before the network had settled, so those rows
-show little but that neither way holds the pace: even nearly empty blocks were decided 440 to 490 ms after they were due.
-
-| How long a relay gathers, at 150 | 8 ms | 16 ms | 25 ms |
-|---|---|---|---|
-| Its messages a block | 66 | 45 | 35 |
-| Decided, ms after due | 227 | 233 | 253 |
-
-| 150, with waves of 30% down, the last by a power cut | Worst ten-second p99, ms | Longest gap, ms |
+| p99 of a typical second, ms, on real machines | Direct | Relayed |
 |---|---|---|
-| Direct, two runs | 1,276 and 1,436 | 818 and 695 |
-| Relayed, at first | 2,714 | 1,983 |
-| Relayed, with both changes below, two runs | 1,905 and 1,882 | 799 and 1,103 |
+| Calm | 882 | 855 |
+| 15,000 Ed25519 transfers/s | 2,681 | 1,063 |
+| 2,000 lattice transfers/s | 2,304 | 1,370 |
 
-With 30% gone a quorum needs nearly every live vote, and 30% of the relays die unnoticed. Two changes, measured only together:
+So relays are used from 64 validators on. That line is calculated, as the size at which they halve the messages.
 
-- A peer that is asked for its own votes also sends its last commit. Most had opened the next height by then, and the
-  askers stayed behind for 700 ms.
-- A column whose relay fell silent goes without one for a height. The dead relay had still voted, and was chosen again.
+## What made 500 validators late
 
-In the first run a live leader was also skipped, probably since its votes had been with dead relays. Why the tail is still
-longer than with direct votes was not found.
+With the first version, 500 made 1.1 blocks a second at a p99 of 3.1 s. A trace of one node showed six causes.
 
-**Choice.** Relays from 200 validators on. At 150 they save little and lengthen the tail of a power cut. The line between
-150 and 300 is a guess, and waves were not run at 300 or 500.
+| Cause | Change | Its effect |
+|---|---|---|
+| A relay sent every 8 ms, however long a phase took. So the slower the network, the more messages | It sends at a third of its column, or after a twelfth of the time to prepare. Votes beyond a quorum wait four times as long | 260 bundles and requests a block became 151, and then 119 |
+| The leader wrote a draft and a proposal to 499 peers in turn | Both go through relays, and so do skips | From the proposal's signature to prepare, 71 ms became about 60 |
+| Every vote up to a quorum was verified in order of arrival | One group at a time, the heaviest first; commits before prepares once they are a quorum | 68.5 ms of checks a block became 58.2, with fewer answers to verify too |
+| A lender took its loan back after 55 ms, when a carrier needs 90 to write to all. It then sent a batch of its own, which made everyone later | The margins and the patience follow the number of lanes, and there is one flush | 256 batches a block became 75 |
+| A link that was silent for 2 s was pinged, and with relays most are silent | A relayed vote counts as a sign of life | 115 messages a block (calculated); 30 at 150 |
+| After a start all asked all for an answer twice a second, and each answer is signed and verified | The period grows by 4 ms for each peer that is asked | Not measured by itself |
 
-**Wrong guess.** That a third of the messages would be about half the cost. A hybrid vote is 3.4 KB, and every node still reads
-every vote and sends as many bytes as before. At 500, a phase has about 32 ms of bytes and 23 ms of verifying (calculated),
-whatever the messages. What is left is to send or verify fewer votes: only the heaviest signers, or prepare votes that the link authenticates.
+The first three were measured together, and gave 1.5 blocks a second at a p99 of 2.3 s. The fourth was measured together with new
+costs, so its gain in time is not known by itself.
 
-**Left.** When all start at once, each asks all the others again every 500 ms until they vote, and each answer is signed
-and verified. At 500 that is probably why the network settles so slowly.
+## A power cut
 
-## What a vote costs a node
+With 30% gone a quorum needs nearly every live vote, and 30% of the relays die unnoticed. The first version waited until the
+certificate was overdue, and then asked the signers. Its worst ten seconds were 1.9 s, against 1.3 to 1.4 with direct votes.
 
-Counting a vote takes no pass over the committee. Each wake-up used to scan all votes for one that rests on a missing
-certificate; the vote set now keeps the highest round and the rounds with commits. Finding a member by its id is one
-look-up. In a profile of the simulator at 300, that search had been the largest item of the product's own code, at 4%.
+Waiting for votes was not the main cause. A node behind a dead relay took a live leader for dead, and skipped it. With 30% down, a
+handful of such skips leave a round with no commit certificate. That came about in three ways, and each has its rule now:
+
+- The leader's last vote had not come. Silence now counts only if the relay of its column has brought that phase.
+- The draft had not come, while many lanes were silent. The leader sees those lanes too, and then writes to every peer itself.
+- The column had just lost its last relay, and the leader's own votes were still a round trip away.
+
+A relay that brings under half as many votes as the median one is also replaced in mid-phase, by a neighbour that sends all it holds.
+
+| `predict power-cut --seconds 6`, 150 validators: p99, ms | Seed 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+|---|---|---|---|---|---|---|---|
+| Direct | 1,113 | 1,208 | 1,066 | 1,272 | 1,237 | 1,026 | 1,614 |
+| Relayed, with stand-ins and the first rule | 1,656 | 1,057 | 1,586 | | | | |
+| With the second | 1,455 | 1,028 | 968 | 1,129 | 1,107 | | |
+| With the third | 1,111 | | | | | 1,050 | 1,585 |
+
+## Wrong guesses
+
+- That a message costs 45 µs at each end outside the node. It was fitted to totals, with hosts that withheld the core standing in for
+  the rest. So the simulator hid the gain of relays at 150. With the measured mean, 125 µs, it then made direct votes far too slow:
+  decided at 277 ms, against 199 measured. A burst shares its wake-ups and acknowledgements. It now charges 80.
+- That a third of the weight's prepare votes would show a node that it lacks the proposal. In a power cut 70% are alive, 70% of those have
+  the proposal, and 70% of their votes get through, which is 34%. One prepare vote now suffices, once the proposal is overdue.
+- That waking less often would help. A nap of 2 ms before each poll made the real machines slower.
 
 ## What each write before a commit is for
 
@@ -75,5 +83,5 @@ look-up. In a profile of the simulator at 300, that search had been the largest 
 | The prepare certificate, with the commit vote | A validator that has voted commit cannot skip that round. If all crash, and a signer stays away, only this copy lets the height go on. The model check finds that dead end without it |
 | The block, with its commit certificate | A receipt must outlast a power cut |
 
-None could go. The certificate shares the commit vote's sync. By the simulator's disk it adds about 2 ms at 150 validators
-and 6 ms at 500 (calculated). It is copied twice in memory on the way, which was left as it is.
+None could go. On real machines the thread that writes the first four takes 0.9 ms of processor time a block at 150 validators, the
+two copies of the certificate included.

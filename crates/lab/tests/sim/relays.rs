@@ -3,10 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyturn_chain::{Height, Round};
+use keyturn_chain::{Ballot, Height, Round};
+use keyturn_lab::sim::timed::Name;
 use keyturn_lab::sim::{Group, Kind, Rule, Setup, Simulation};
-use keyturn_protocol::{Attendance, Consensus, Message};
+use keyturn_protocol::{Attendance, Consensus, Feed, Message};
 
+use crate::predictions::scenario;
 use crate::{ALL, is_commit, running_with, tap, vote_in};
 
 const VALIDATORS: usize = 49;
@@ -69,6 +71,63 @@ fn relays_that_lose_power_cost_no_round() {
     network.run_until(network.height() + 3);
     assert!(count_a_block(&mut network, is_bundle) > 0);
     assert_eq!(count_a_block(&mut network, is_request), 0);
+}
+
+#[test]
+fn a_neighbour_stands_in_for_a_silent_relay_and_no_signer_is_asked() {
+    let mut network = relaying(8);
+    network.kill(FAULTY);
+    network.run_until(network.height() + 4);
+    network.impose(Rule::lose(FAULTY.end, ALL).only(is_bundle));
+    let sent = tap(&mut network);
+    network.run_until(network.height() + 2);
+    let feed = |message| match message {
+        Message::Consensus(Consensus::Feed(feed)) => Some(feed),
+        _ => None,
+    };
+    let feeds: Vec<_> = sent.take().into_iter().filter_map(feed).collect();
+    assert!(!feeds.is_empty() && !feeds.contains(&Feed::Own), "{feeds:?}");
+}
+
+#[test]
+fn a_leader_writes_to_its_own_column_alone() {
+    let is_lead = |it: &Message| {
+        matches!(it, Message::Consensus(Consensus::Draft(_) | Consensus::Proposal(_)))
+    };
+    let messages = count_a_block(&mut relaying(9), is_lead);
+    assert!((2..VALIDATORS / 2).contains(&messages), "{messages}");
+}
+
+#[test]
+fn a_proposal_that_no_relay_passes_on_is_asked_of_its_leader() {
+    let mut network = relaying(10);
+    network.impose(Rule::lose(ALL, ALL).only(|message| {
+        matches!(
+            message,
+            Message::Consensus(Consensus::RelayedDraft(..) | Consensus::RelayedProposal(_))
+        )
+    }));
+    for _ in 0..6 {
+        assert!(longest_gap(&mut network, 1) < Duration::from_millis(700));
+        assert_eq!(network.header_at(network.height()).round, Round(0));
+    }
+}
+
+#[test]
+fn a_leader_is_not_skipped_for_the_silence_of_its_columns_relay() {
+    let mut network = relaying(11);
+    let column: Group = (1..VALIDATORS).step_by(5).collect();
+    network.impose(Rule::lose(column, 0).only(is_bundle));
+    let sent = tap(&mut network);
+    network.run_until(network.height() + 40);
+    let sent = sent.take();
+    assert!(sent.iter().filter_map(vote_in).all(|vote| vote.statement.ballot != Ballot::Skip));
+}
+
+#[test]
+fn on_machines_that_take_time_a_power_cut_of_relays_leaves_no_long_gap() {
+    let prediction = scenario(Name::PowerCut, 64, 4).predict(1);
+    assert!(prediction.longest_gap < 750.0 && prediction.unanswered == 0, "{prediction}");
 }
 
 #[test]

@@ -313,10 +313,11 @@ impl Sources {
     /// Whether a vote of `signer` in the phase before `round` of the open height would have come by
     /// now. If not, its silence may be only its relay's.
     pub fn would_have_heard(&self, signer: ValidatorId, round: Round) -> bool {
-        self.relays.get(&self.columns.column(signer)).is_none_or(|relay| {
-            let ((height, _, step), _) = relay.brought;
-            height >= self.open || (round == Round(0) && height.next() == self.open && step == 2)
-        })
+        let Some(relay) = self.relays.get(&self.columns.column(signer)) else {
+            return !self.former.iter().any(|former| self.columns.is_shared(*former, signer));
+        };
+        let ((height, _, step), _) = relay.brought;
+        height >= self.open || (round == Round(0) && height.next() == self.open && step == 2)
     }
 
     /// Asks `signer` for its own votes until the next height, since that of `phase` has not come.
