@@ -7,7 +7,7 @@ use keyturn_chain::{Body, Certificate, EpochCursor, Genesis, Header, Height, Ver
 use keyturn_ledger::{Execution, Mismatch, State, StateSize};
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 
-use super::loading::{LoadStep, Loading, damage_or_stop};
+use super::loading::{LoadStep, Loading, Reach, damage_or_stop};
 use super::snapshots::{self, Snapshots};
 use super::{Applied, Chain, Committed, Failure, Output, Reached, Shared, Stop};
 use keyturn_storage::Proofs;
@@ -67,7 +67,10 @@ impl AppliedState {
     pub fn load(&mut self, chain: &Chain) {
         let extent = chain.storage.extent();
         (self.stored, self.not_stored) = (extent.bodies_from..extent.bodies_end, Height::GENESIS);
-        self.loading = Loading::start(chain, self.stored.end);
+        // A node that has shown a state may have clients who wait for the blocks after it.
+        let is_start = self.reached.read().height == Height::GENESIS;
+        let reach = if is_start { Reach::Missed } else { Reach::Stored };
+        self.loading = Loading::start(chain, reach(self.stored.end));
     }
 
     /// Whether a load has work that needs no answer of a peer.

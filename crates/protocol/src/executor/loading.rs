@@ -26,7 +26,7 @@ pub(super) struct Loading {
 
 /// Which bodies are redone.
 #[derive(Clone, Copy)]
-enum Reach {
+pub(super) enum Reach {
     /// The stored ones, which end before this height, and then those that peers give.
     Missed(Height),
     /// The stored ones before this height. After a wrong one the load starts again with none, and
@@ -64,12 +64,8 @@ impl Executor {
 }
 
 impl Loading {
-    /// Starts on the newest usable snapshot, if there is one. No body from `end` on is stored.
-    pub fn start(chain: &Chain, end: Height) -> Option<Self> {
-        Self::reaching(chain, Reach::Missed(end))
-    }
-
-    fn reaching(chain: &Chain, reach: Reach) -> Option<Self> {
+    /// Starts on the newest usable snapshot, if there is one.
+    pub fn start(chain: &Chain, reach: Reach) -> Option<Self> {
         let full = chain.storage.snapshots().into_iter().rfind(|&at| chain.can_hold_state(at))?;
         let increment =
             chain.storage.increment().filter(|&at| at > full && chain.can_hold_state(at));
@@ -126,7 +122,7 @@ impl Loading {
                 } else {
                     chain.storage.remove_snapshot(height)?;
                 }
-                Ok(Self::reaching(chain, reach).map_or(LoadStep::NoSnapshot, LoadStep::Going))
+                Ok(Self::start(chain, reach).map_or(LoadStep::NoSnapshot, LoadStep::Going))
             }
         }
     }

@@ -11,7 +11,7 @@ use super::bodies::{Bodies, Fetched};
 use super::headers::Headers;
 use super::past::Past;
 use super::peers::{Flight, Peers, Worth};
-use super::snapshot::Snapshot;
+use super::snapshot::{self, Snapshot};
 use super::trail::Trail;
 use super::{Ask, Piece, Reply, Response, fork, mend};
 use crate::Peer;
@@ -336,7 +336,7 @@ impl Client {
     }
 
     /// Gives the load a slice of the missed bodies, and says whether more can be done at once. It
-    /// ends the load where a snapshot may be the better way.
+    /// ends the load where a snapshot may be the better way, or no peer gives the next body.
     fn load_missed(
         &mut self,
         chain: &mut Chain,
@@ -344,7 +344,8 @@ impl Client {
     ) -> Result<bool, Stop> {
         let mut work = 0;
         while let Some((height, _)) = applied_state.awaits_after()
-            && !self.is_far(chain, applied_state)
+            && !(self.is_far(chain, applied_state)
+                && snapshot::choose(&self.peers, height.next()).is_some())
         {
             match self.bodies.take(height.next()) {
                 Some(fetched) => {
@@ -352,6 +353,7 @@ impl Client {
                         applied_state.load_fetched(chain, height.next(), body, certificate)
                     })?;
                 }
+                None if self.peers.sources().all(|(_, source)| source.claim <= height) => break,
                 None if self.is_stuck(chain, applied_state) => break,
                 None => return Ok(false),
             }

@@ -157,7 +157,7 @@ impl Fetching {
 
 /// The newest snapshot from `lowest` on that is about as widely held as any. So a few peers cannot
 /// lead the node to one that only they offer.
-fn choose(peers: &Peers, lowest: Height) -> Option<Height> {
+pub(super) fn choose(peers: &Peers, lowest: Height) -> Option<Height> {
     let among = |only_trusted: bool| {
         let mut holders = BTreeMap::<Height, usize>::new();
         let sources = peers.sources().filter(|(peer, _)| !only_trusted || peers.is_trusted(*peer));

@@ -93,6 +93,20 @@ fn a_start_redoes_the_missed_blocks_and_announces_only_the_end() {
 }
 
 #[test]
+fn a_start_that_is_far_behind_takes_a_newer_snapshot_and_otherwise_redoes_all() {
+    let (disk, network) = outage();
+    let (source, mut bare) = (&network.node.disk, network.node.disk.backup());
+    source.snapshots()[1..].iter().for_each(|&height| bare.remove_snapshot(height).unwrap());
+    let asks_for_parts = |node: &Node| node.asked.iter().any(|it| matches!(it.1, Ask::Part { .. }));
+    let mut node = returning((&network.genesis, settings()), &disk, &bare, Some);
+    node.catch_up_with(source);
+    assert_eq!((node.tips.len(), asks_for_parts(&node)), (1, false));
+    let mut node = returning((&network.genesis, settings()), &disk, source, Some);
+    node.catch_up_with(source);
+    assert_eq!(node.tips[0].height, Height(3));
+}
+
+#[test]
 fn a_start_takes_the_snapshot_that_fell_due_while_it_was_down() {
     let mut network = Network::new();
     network.grow_to(18);
@@ -116,6 +130,18 @@ fn a_start_whose_peer_stops_giving_bodies_goes_on_with_what_it_has() {
     assert_eq!(node.height(), Some(Height(3)));
     node.link(source);
     node.catch_up_with(source);
+}
+
+#[test]
+fn a_start_with_no_peer_does_not_wait_for_the_bodies_of_its_last_headers() {
+    let (disk, network) = outage();
+    let mut with_headers = Node::start(&network.genesis, disk, Settings::default());
+    let no_bodies = |it: Response| (!matches!(it.reply, Reply::Bodies(_))).then_some(it);
+    with_headers.link_with(&network.node.disk, Height(50), no_bodies);
+    with_headers.run_until(|node| node.disk.extent().headers == Height(50));
+    with_headers.disk.sync().unwrap();
+    let node = Node::start(&network.genesis, with_headers.disk.backup(), Settings::default());
+    assert_eq!((node.disk.extent().headers, node.height()), (Height(50), Some(Height(3))));
 }
 
 #[test]
