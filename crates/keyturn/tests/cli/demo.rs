@@ -1,7 +1,7 @@
 use serde_json::{Value, json};
 
 use crate::support::Sandbox;
-use crate::upgrade::build_version_1;
+use crate::upgrade::VERSION_1;
 
 #[test]
 fn the_demo_settles_through_three_eras_and_cleans_up() {
@@ -10,8 +10,7 @@ fn the_demo_settles_through_three_eras_and_cleans_up() {
 
 #[test]
 fn the_demo_runs_with_half_of_the_validators_on_an_older_build() {
-    let older = build_version_1();
-    let story = demo(&["--mixed", "--keyturn", older.to_str().unwrap()]);
+    let story = demo(&["--mixed", "--keyturn", VERSION_1.to_str().unwrap()]);
     assert_eq!(story["upgraded"], json!([0, 2]));
     let changes = story["audit"]["changes"].as_array().unwrap();
     assert!(changes[2]["action"].as_str().unwrap().contains("protocol version"), "{changes:?}");

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
+use std::sync::LazyLock;
 
 use keyturn::commands::block_on;
 use keyturn::localnet::{Init, Localnet};
@@ -12,8 +13,10 @@ use serde_json::Value;
 use crate::operators::{Traffic, activation, api, homes, pass, postponed};
 use crate::support::{BINARY, Sandbox, height, quick, until};
 
-/// Builds the command line without protocol version 2.
-pub fn build_version_1() -> PathBuf {
+/// The command line without protocol version 2, built once for all tests.
+pub static VERSION_1: LazyLock<PathBuf> = LazyLock::new(build_version_1);
+
+fn build_version_1() -> PathBuf {
     let mut cargo = Command::new(env!("CARGO"));
     cargo.current_dir(env!("CARGO_MANIFEST_DIR")).stderr(Stdio::inherit());
     cargo.args(["build", "--locked", "--no-default-features", "--example", "version_1"]);
@@ -37,7 +40,7 @@ fn log(net: &Localnet, index: usize) -> String {
 fn a_rolling_upgrade_leads_through_five_eras_to_ml_dsa_87() {
     let sandbox = Sandbox::new();
     let old_build = sandbox.path("keyturn-version-1");
-    fs::copy(build_version_1(), &old_build).unwrap();
+    fs::copy(&*VERSION_1, &old_build).unwrap();
     let init = Init { protocol_version: Some(ProtocolVersion::FIRST), ..quick(10) };
     let old = Localnet::init(&sandbox.path("net"), &init).unwrap().with_binary(&old_build);
     block_on(old.up()).unwrap();
