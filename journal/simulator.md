@@ -92,6 +92,7 @@ node now depends only on the tip's parent. That needs no timer, and the two of t
 Undoing the fix for a far-off vote passed 480 seeds, and so did lifting every limit on garbage.
 
 - The forger never reached a node in the broken era: its liars proved their newest keys, and so were guests there. They now prove whichever keys
-  the node knows, and answer an inquiry at once. Seed 268 was then the first to catch it, so that case is still rare.
+  the node knows, and answer an inquiry at once. That caught it in one seed of about 300. With liars at nearly a third, the
+  storm seldom dares to lose a disk. So the calm now ends with a node that returns from its first day's backup, and 3 of the first 100 seeds catch it.
 - No promise covered wasted time short of a 30 s halt. The judge now counts the forged control messages that an honest leader names.
 - The limit on a peer's bytes stays with its story, since the seeds' links have no bandwidth.

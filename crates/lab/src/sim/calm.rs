@@ -11,7 +11,7 @@ use super::judge::{Finding, Verdict, is_quorum, require};
 use super::machine::Machine;
 use super::storm::LONGEST_FAULT_MS;
 use super::world::trace;
-use super::{Group, Simulation};
+use super::{Group, Kind, Rule, Simulation};
 
 /// Each of the operators' goals, and then the last stragglers, get this long.
 const PATIENCE: Duration = Duration::from_secs(180);
@@ -45,6 +45,7 @@ impl Simulation {
         self.settle("every payment", |world| world.clients.are_done())?;
         let lost = self.clients.expired.iter().find(|&&first_signed| first_signed >= steady_from);
         require!(lost.is_none(), Progress, "a payment of height {lost:?} expired in the calm")?;
+        self.return_to_broken_era()?;
         let tip = self.judge.height();
         self.settle("every block to every disk", |world| world.all_are_back(tip))
     }
@@ -59,6 +60,34 @@ impl Simulation {
         require!(votes, Progress, "{standby:?} does not take over: {}", self.standings())?;
         self.advance(TAKEOVER, |world| world.pending_calls == 0)?;
         self.settle("both nodes back", |world| world.all_are_back(world.judge.height().back(1)))
+    }
+
+    /// Restores the backup of a node's first day, if the others can spare it. The forger then has a
+    /// while with a node that trusts broken keys, and one whose headers have gone beyond those.
+    fn return_to_broken_era(&mut self) -> Verdict {
+        let (committee, tip) = (self.judge.committee().clone(), self.judge.height());
+        let (voters, keepers) =
+            (self.honest() & self.voters(), self.machines_that(|it| it.keeps_history(tip.back(2))));
+        let is_old = |it: &Machine| {
+            it.backup.as_ref().is_some_and(|disk| disk.chain.extent().headers == Height::GENESIS)
+        };
+        let can_be_spared = |&machine: &usize| {
+            is_quorum(self.weight_of(voters - machine.into(), &committee), &committee)
+                && !(keepers - machine.into()).is_empty()
+        };
+        let mut old = (self.machines_that(is_old) & voters) - self.guarded();
+        let Some(machine) = old.find(can_be_spared).filter(|_| self.is_forger_at_work()) else {
+            return Ok(());
+        };
+        self.restore(machine);
+        self.start(machine);
+        let slow = Rule::lose(Group::ALL, machine);
+        for rule in [slow.clone().of_kinds([Kind::Sync]), slow.of_state()] {
+            let rule = self.impose(rule);
+            self.advance(4 * STEP, |_| false)?;
+            self.lift(rule);
+        }
+        Ok(())
     }
 
     fn settle(&mut self, what: &str, is_done: impl Fn(&Self) -> bool) -> Verdict {

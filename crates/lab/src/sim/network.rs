@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use keyturn_chain::{Ballot, Statement};
+use keyturn_protocol::sync::{Reply, Response};
 use keyturn_protocol::{Consensus, Message};
 
 use super::Group;
@@ -110,6 +111,17 @@ impl Rule {
 
     pub fn of_kinds(self, kinds: impl Into<Vec<Kind>>) -> Self {
         Self { only: Some(Filter::Kinds(kinds.into())), ..self }
+    }
+
+    /// Only the replies of sync that carry bodies or a snapshot, so that headers run ahead of them.
+    pub fn of_state(self) -> Self {
+        self.only(|message| match message {
+            Message::Response(Response { reply, .. }) => match reply {
+                Reply::Next { pieces, .. } | Reply::Bodies(pieces) => !pieces.is_empty(),
+                other => matches!(other, Reply::Part(_)),
+            },
+            _ => false,
+        })
     }
 
     pub fn only(self, matches: impl Fn(&Message) -> bool + 'static) -> Self {

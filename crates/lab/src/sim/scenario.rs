@@ -189,11 +189,16 @@ impl Simulation {
         let longest_gap = Duration::from_secs(self.rng.one_of([1, 3, 6, 12]));
         let end = self.rng.up_to(LONGEST_STORM / 2) + LONGEST_STORM / 2;
         let mut loses_keys = self.rng.percent(15);
+        // These keep the backup of their first day, so they may return to an era that is broken by then.
+        let careless = self.rng.some_of(self.everyone(), 30);
+        careless.for_each(|machine| self.back_up(machine));
         while self.now < end && !self.agenda.is_done() {
             self.take_aim(longest_gap)?;
             let (fault, machine) =
                 (self.rng.index(faults.len()), self.rng.index(self.machines.len()));
-            self.back_up(machine);
+            if !careless.contains(machine) {
+                self.back_up(machine);
+            }
             self.strike(faults[fault]);
             if loses_keys && self.rng.percent(10) && self.machines[machine].is_honest() {
                 self.lose_keys(machine);

@@ -195,6 +195,13 @@ impl Simulation {
             );
             self.settle_trust(machine, &before);
             self.after(down / 4, move |world| world.start(machine));
+            // A node that catches up slowly stays where an old committee's keys can fool it.
+            let slow = Rule::lose(Group::ALL, machine);
+            match self.rng.index(4) {
+                0 => self.impose_for(down, slow.of_kinds([Kind::Sync])),
+                1 => self.impose_for(down, slow.of_state()),
+                _ => {}
+            }
         }
     }
 

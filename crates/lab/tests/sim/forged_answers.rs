@@ -9,7 +9,6 @@ use curve25519_dalek::{EdwardsPoint, Scalar};
 use keyturn_chain::{Height, Statement, ValidatorId, Vote};
 use keyturn_crypto::{Domain, Hash, Scheme, SecretKey, Signable, Signer, Suite, signed_bytes};
 use keyturn_lab::sim::{Kind, Rule, Schemes, Setup, Simulation};
-use keyturn_protocol::sync::{Reply, Response};
 use keyturn_protocol::{Answer, Consensus, Inquiry, Message, Report, Standing};
 use keyturn_storage::ChainReader;
 use sha2::{Digest, Sha512};
@@ -169,15 +168,6 @@ fn a_far_off_vote_under_a_retired_key_does_not_silence_a_restored_validator() {
     network.audit();
 }
 
-/// Whether `message` carries a block's body or a snapshot beyond those of genesis.
-fn moves_state(message: &Message) -> bool {
-    let Message::Response(Response { reply, .. }) = message else { return false };
-    match reply {
-        Reply::Next { pieces, .. } | Reply::Bodies(pieces) => !pieces.is_empty(),
-        other => matches!(other, Reply::Part(_)),
-    }
-}
-
 #[test]
 fn a_node_that_knows_a_later_committee_takes_no_vote_that_is_shown_under_its_own() {
     let mut network = running(3, 7);
@@ -191,7 +181,7 @@ fn a_node_that_knows_a_later_committee_takes_no_vote_that_is_shown_under_its_own
     let forger = Forger::new(&mut network, 6, 6);
 
     // Its headers reach the hybrid era, while its open height stays in the classical one.
-    let starved = network.impose(Rule::lose(ALL, 3).only(moves_state));
+    let starved = network.impose(Rule::lose(ALL, 3).of_state());
     let sent = tap(&mut network);
     network.start(3);
     network.wait_for(|network| network.chain_of(3).extent().headers > Height(20));
@@ -221,7 +211,7 @@ fn a_node_that_holds_only_the_header_of_a_handover_helps_to_decide_its_block_aga
     // Only node 0 commits it. Node 3 restarts and gets its header, and then node 0 is gone.
     network.impose(Rule::lose(ALL, 1..4).of_kinds([Kind::Commit, Kind::Certificate]));
     network.impose(Rule::lose(ALL, 1..3).of_kinds([Kind::Sync]));
-    network.impose(Rule::lose(ALL, 3).only(moves_state));
+    network.impose(Rule::lose(ALL, 3).of_state());
     network.run_until(handover);
     network.chain_of(0).prune_bodies(handover.next());
     network.kill(3);
