@@ -50,6 +50,8 @@ verdicts to the keeper was not built: it would help only that node, whose vote a
 Snapshots are, by calculation, three quarters of the 40 MB/s that a node writes at 30,000/s. They are part of a
 low-priority thread that takes 7% of the core, and fewer would lengthen a restart, so their spacing stayed.
 
+What each step costs a whole node, and what later made the steps cheaper after all, is in [ledger-cost.md](ledger-cost.md#the-whole-node).
+
 ## Wrong guesses
 
 - **A fixed multiple of recent delays is time enough for a leader.** The first block of an overload is several times
