@@ -177,6 +177,20 @@ fn an_unusable_snapshot_is_removed_and_an_older_one_used() {
 }
 
 #[test]
+fn a_snapshot_with_one_wrong_key_is_found_out_and_removed() {
+    let (genesis, source) = &*LONG;
+    let (disk, newest) = (source.backup(), *source.snapshots().last().unwrap());
+    let part = |index| source.snapshot_part(newest, index).unwrap();
+    let mut parts: Vec<_> = (0..).map_while(part).collect();
+    *parts[1].last_mut().unwrap() ^= 1;
+    disk.put_snapshot(newest, parts);
+
+    let node = Node::start(genesis, disk, settings());
+    assert_eq!(node.with_state(State::root), source.header(Height(205)).unwrap().unwrap().state);
+    assert_eq!(node.disk.snapshot_part(newest, 1).unwrap(), part(1));
+}
+
+#[test]
 fn without_any_snapshot_the_state_comes_from_peers() {
     let (genesis, source) = &*LONG;
     let mut disk = source.backup();
