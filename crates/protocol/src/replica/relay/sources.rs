@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::discriminant;
 use std::time::Duration;
 
-use keyturn_chain::{Ballot, Height, Round, Statement, ValidatorId, Weight};
+use keyturn_chain::{Ballot, Height, Round, Statement, ValidatorId};
 
 use super::{Columns, is_relayed};
 use crate::replica::effects::{Effects, to};
@@ -63,18 +63,6 @@ struct Expected {
     looks: u32,
 }
 
-/// This node's last vote, and when it goes to the signers if that has no certificate.
-#[derive(Debug)]
-struct Awaited {
-    vote: Statement,
-    by: Duration,
-    /// While votes keep coming the signers are only late, and asking them would make them later.
-    /// So each gain in weight puts that off by `grace`, up to `latest`.
-    weight: Weight,
-    grace: Duration,
-    latest: Duration,
-}
-
 #[derive(Debug, Default)]
 pub struct Sources {
     columns: Columns,
@@ -96,7 +84,8 @@ pub struct Sources {
     expected: Vec<Expected>,
     /// A round whose proposal a peer has prepared, and when its leader is asked for that.
     expected_proposal: Option<(Round, Duration)>,
-    awaited: Option<Awaited>,
+    /// This node's last vote, and when it goes to the signers if that has no certificate.
+    awaited: Option<(Statement, Duration)>,
 }
 
 impl Sources {
@@ -270,12 +259,10 @@ impl Sources {
         self.expected_proposal = Some((round, by)).filter(|_| !self.relays.is_empty());
     }
 
-    /// This node has cast `vote`, and expects its certificate within `patience` of the time `from`.
-    pub fn await_certificate(&mut self, vote: Statement, from: Duration, patience: Duration) {
+    /// This node has cast `vote`, and expects its certificate by `deadline`.
+    pub fn await_certificate(&mut self, vote: Statement, deadline: Duration) {
         let rests_on_relays = !self.relays.is_empty() && is_relayed(vote.round);
-        let (by, latest) = (from + patience, from + 2 * patience);
-        let awaited = Awaited { vote, by, weight: Weight(0), grace: patience / 4, latest };
-        self.awaited = Some(awaited).filter(|_| rests_on_relays);
+        self.awaited = Some((vote, deadline)).filter(|_| rests_on_relays);
     }
 
     pub fn act(&mut self, rounds: &Rounds, fx: &mut Effects) {
@@ -297,15 +284,8 @@ impl Sources {
                 self.expected.push(expected);
             }
         }
-        self.awaited.take_if(|awaited| !rounds.lacks_votes(&awaited.vote));
-        let is_overdue = |it: &mut Awaited| {
-            let weight = rounds.vote_batcher.weight_on(&it.vote);
-            if std::mem::replace(&mut it.weight, weight) != weight {
-                it.by = it.by.max(fx.now + it.grace).min(it.latest);
-            }
-            fx.reached(it.by)
-        };
-        if let Some(Awaited { vote, .. }) = self.awaited.take_if(is_overdue) {
+        self.awaited.take_if(|(vote, _)| !rounds.lacks_votes(vote));
+        if let Some((vote, _)) = self.awaited.take_if(|(_, deadline)| fx.reached(*deadline)) {
             let lacking = self.asked.keys().filter(|id| self.latest.get(id) != Some(&phase(&vote)));
             for signer in Vec::from_iter(lacking.copied()) {
                 self.ask_signer(signer, phase(&vote), fx);

@@ -306,7 +306,7 @@ impl Rounds {
             // An early skip may be this node's alone, and the round has yet to take its course.
             let patience = relay_patience(cx.pacemaker.to_prepared.typical());
             let from = if ballot == Ballot::Skip { self.starts } else { Duration::ZERO };
-            cx.sources.await_certificate(vote.statement, cx.fx.now.max(from), patience);
+            cx.sources.await_certificate(vote.statement, cx.fx.now.max(from) + patience);
         }
         let mut message = self.message(vote, cx);
         if let (Consensus::Proposal(drafted), Ballot::Propose { prepared: None, .. }) =
