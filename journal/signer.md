@@ -55,6 +55,13 @@ A silent fault costs the lease of 2 s, and a stalled chain the 2.2 s that any re
 
 That wait protects a node from a record that was rolled back, which a guard already rules out. So a process that has merged its record with
 the guard's now signs as soon as a quorum has answered (rule R9). Shortening the lease instead would have made a hiccup a takeover.
+The same test then gave, again in one run on a busy machine:
+
+| The active node is | The chain moves without it | The chain needs it |
+|---|---|---|
+| Killed | 0.4 s | 0.9 s |
+| Paused | 2.4 s | 2.3 s |
+| Cut off from the signer | 2.4 s | 2.4 s |
 
 **What went wrong.** A signature that failed left the core without keys until the next height, which in a stall never comes. The node now
 hands its keys in again after any failure. And a standby is not vouched for as caught up while the chain has no weight to spare, since
