@@ -77,6 +77,9 @@ of 70 to 130. Each cell is µs a payment for `ca0a1be`, and then for `947d9bd`. 
 
 The floor counts no cache miss, and those are most of what is left above it. No step but signatures now takes over a sixth.
 
+The same four validators, on loopback, then held 96,000 payments a second in bulks for two minutes, with a p99 of 837 ms. The one
+on a single core took 3.4 µs a payment and peaked at 871 MB. The three that had the clients were not held to one core.
+
 ### Each change
 
 Runs on so busy a machine differ by a third. So two builds of the ledger were linked into one program, which gave them each block's
@@ -91,6 +94,10 @@ steps in turns and counted its thread's CPU time. That tells gains of 5% apart.
 | **A table of references with no tombstones** (`9bd88e5`). 50,000 a block for two windows: memory; µs to look up, add and release | 2.6 GB, rising; 0.37 | 2.3 GB, level; 0.29 |
 | Write the index's pages together (`9adf6ea`), and give it execution's ids (`947d9bd`). Both together, in bulks | 0.40 | 0.21 |
 
+With all of them, `keyturn-lab bench ledger` did 168,000 to 182,000 single transfers a second, and release 0.1 beside it 123,000 to
+167,000, in three pairs of runs. The release's figure leaves out decoding and encoding. It had been 8% ahead on a machine without IFMA,
+where this was not repeated.
+
 **Gating once.** Pre-verifying had looked up each sender and reference, and execution did so again in the same state. A batch now keeps
 its members as they were cleared, with the root of the state that did it, and execution looks again only if that is another. A
 receiver's number is only a guess from the index, which settlement checks when it fetches the account, so no result rests on it.
@@ -102,9 +109,10 @@ account, in place of rounds that grew ever narrower as the quiet accounts ran ou
 **Staging the body.** Writing it as an ordinary frame before the decision would have been simplest. But the block may not commit, and
 once sync had brought that height's header, a restart would have taken the wrong body for its own. So the frame's head is provisional
 until the commit. The other option was to start the next height before the body is synced, but a vote there would then rest on a block
-that a power cut can take. On the one-core machines, fresh pages of the system's cache had cost 18 µs a lattice transfer, although old
-bodies were evicted, hence the direct writes. The first version wrote a body in one piece, and a prepare vote's sync then waited 6 ms in
-the median and 45 at the 90th percentile, against 3 and 8. In steps of 2 MiB it waited 4 and 6.
+that a power cut can take. On the one-core machines, the executor had spent 18 µs a lattice transfer in the kernel, most of it on fresh
+pages, although old bodies were evicted. Hence the direct writes. The first version wrote a body in one piece, and a prepare vote's sync then waited 6 ms in
+the median and 45 at the 90th percentile, against 3 and 8. In steps of 2 MiB, in a later run, it waited 4 and 6.
+Five kills under 40,000 payments a second, each aimed at a running staging and two of them of all four validators, lost nothing.
 
 **The table.** Its first version left a key where it was when an earlier bucket got room. In a simulation at full load, a search for an
 absent key then grew from 1.7 buckets to 10 within a few windows. Keys now move back.
