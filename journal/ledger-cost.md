@@ -130,5 +130,5 @@ absent key then grew from 1.7 buckets to 10 within a few windows. Keys now move 
 
 - A lattice transfer is two thirds ML-DSA, which took 68 µs on the one-core machines. At 8,000 a second that alone is 54% of the core.
 - A batch that waits for a later block is gated again at each height. That showed only in an overload, at about 1 µs a transfer.
-- A full snapshot is due every 3 million payments, and holds every reference. After ten minutes at 100,000 a second that is 1.3 GB every
-  30 s, by calculation. No node was run so long.
+- A full snapshot holds every reference. After ten minutes at 100,000 a second that is 1.3 GB about every 40 s, by calculation. No node
+  was run so long.

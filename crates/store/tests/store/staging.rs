@@ -73,3 +73,30 @@ fn a_body_that_was_only_staged_is_neither_held_nor_taken_for_damage_after_a_rest
         assert!(stored(data.path()).concat().len() < 10_000);
     }
 }
+
+#[test]
+fn a_power_cut_at_any_step_of_staging_keeps_the_earlier_bodies_and_not_that_one() {
+    let (chain, data) = (Chain::new(6), on_disk());
+    let path = data.path().join("bodies/000000000000.bodies");
+    let mut store = chain.open(data.path());
+    chain.commit(&mut store, 4);
+    let start = std::fs::read(&path).unwrap().len();
+    store.stage_body(Height(5), large(5, 0)).unwrap();
+    chain.append(&mut store, 5);
+    store.sync().unwrap();
+    drop(store);
+    let whole = std::fs::read(&path).unwrap();
+
+    // How much was written, and how much at its start was lost. That is synced after 2 MiB.
+    for (written, lost) in [(7, 0), (20, 0), (9000, 0), (4_500_000, 0), (9000, 10), (2 << 20, 4096)]
+    {
+        let mut bytes = whole[..start + written].to_vec();
+        bytes[start..][..lost].fill(0);
+        std::fs::write(&path, bytes).unwrap();
+        let mut store = chain.open(data.path());
+        assert_eq!(store.extent().bodies_end, Height(5));
+        store.put_body(Height(5), &body(5)).unwrap();
+        assert!((1..=5).all(|height| store.body(Height(height)).unwrap() == Some(body(height))));
+        assert_eq!(stored(data.path()).len(), 1, "no copy of a damaged file is kept");
+    }
+}
