@@ -132,12 +132,29 @@ on hosts that they shared with returning ones, had none, and with 30% down a quo
 | **A node that loads takes no calls** | Links made from both ends, and those between returning nodes, which now wait until the load is over |
 | **Pings at gaps that grow fourfold**, and none during a load | In a link's first 5 s, about 10 messages in place of 24 |
 | **Leave out an increment** that falls due in the missed blocks; **decode into the pages**; **evict** the genesis accounts and old bodies | Together, 1.8 s to 1.25 s in one pair of starts. They were not measured apart |
+| **Hash the tree once**, after all bodies, and take any later ones that are at hand | The executor's time in five pairs of starts from one disk: 1,430 to 1,260 ms, and less in four of the five. A wrong chunk now shows only at the end, and the load then starts again and checks each |
 | **Route a validator's only link by itself** | Making 149 links: 146 to 135 ms. Making 499: 740 to 510 ms |
 | **First calls spread over 0.9 s**, not 0.3 | No work. It halves the peak on the live nodes, and the answers are still in before the load ends |
 
 Redoing the missed blocks was turned down above, since the node then does not notice a certified block that it would execute differently. But a
 wiped node takes a snapshot on the same evidence, the supply is still checked, and every later block is executed. The saving was also three times
 the guess, because hashing the tree after each block is far dearer on a busy host.
+
+**Result.** Two hybrid waves of 40 among 135 validators, with all of these but hashing once. The hosts were others than before, and the build had
+other gains too, so the comparison is rough.
+
+| | Before | First wave | Second wave, after a power loss | Target |
+|---|---|---|---|---|
+| The snapshot is loaded: median | 3.9 s | 1.9 s | 2.0 s | |
+| It votes: median; slowest | 7.7 s; 13.4 s | 3.6 s; 6.5 s | 3.9 s; 7.3 s | 3 s; 5 s |
+| The others decide, in the next 5 s: the worst block's median | 1,064 ms | 252 ms | 270 ms | |
+| The worst second's p99 wait, in those 5 s | 2,237 ms | 917 ms | 923 ms | |
+
+So a return no longer shows in the waits, and the time until a vote still misses its target. In the first wave the executor took about 1.3 s of a
+returning node's core, the sockets 0.5 s, the tunnel and the rest of the kernel 0.8 s, and the host 0.45 s. Both waves came early in the run. Later
+ones also load up to 1.8 million references. Two things might still give about a tenth each: storing the missed bodies only after the first vote,
+which would leave a restarted node unable to answer for them for some seconds, and fetching them without signatures first. The second is what a
+wave needs when accounts have lattice keys, since a block is then 5 MB.
 
 **Two bursts that had nothing to do with a return.** While any validator was missing, each node looked up all 149 names in one tick, on a thread
 each, and all called the same peer, every 3 s. Every sixth block was 60 to 130 ms late. And at a change of suite every link was proved and announced anew at once,
@@ -152,3 +169,5 @@ which made that block 70 to 100 ms late. Both are now spread over seconds.
 
 **Wrong guesses.** The suspects were the second lattice signature of each link, the announced addresses, and the increments. ML-DSA was about
 4% of a returning node, and an increment costs nothing that shows. It was the count of messages, on both sides.
+
+Hashing once first seemed to gain nothing, and the messages of `221f196` and `eb25f5d` say so. That build did not hold the change.

@@ -2,7 +2,7 @@
 
 use keyturn_chain::{AccountId, Action, Amount, Body, Header, Height, Outcome, Round};
 
-use crate::accounts::{AccountKeys, Record};
+use crate::accounts::{AccountKeys, Accounts, GROUP_ACCOUNTS, Record, group_roots};
 use crate::references::Held;
 use crate::rules::Rules;
 use crate::state::summarize;
@@ -23,12 +23,25 @@ pub struct Redo {
     supply: Amount,
     /// The accounts that were written, by number.
     is_written: Vec<bool>,
+    /// Whether the tree was right before those writes, or has yet to be hashed at all.
+    has_tree: bool,
 }
 
 impl Redo {
     pub fn new(state: State) -> Self {
         let is_written = vec![false; state.accounts.records.len() as usize];
-        Self { height: state.height(), supply: state.accounts.supply(), state, is_written }
+        Self {
+            height: state.height(),
+            supply: state.accounts.supply(),
+            state,
+            is_written,
+            has_tree: true,
+        }
+    }
+
+    /// For a state whose summary is right, and whose accounts are neither hashed nor checked.
+    pub(crate) fn unhashed(state: State) -> Self {
+        Self { has_tree: false, ..Self::new(state) }
     }
 
     /// The height of the last body.
@@ -67,11 +80,15 @@ impl Redo {
 
     /// The state, if it is the one that the committed `header` names. Genesis has none.
     pub fn finish(self, header: Option<&Header>) -> Result<State, Mismatch> {
-        let Self { mut state, height, supply, is_written } = self;
+        let Self { mut state, height, supply, is_written, has_tree } = self;
         let root = header.map_or_else(|| state.root(), |header| header.state);
         let State { accounts, references, governance, clock, summary, .. } = &mut state;
-        let written = (0..).zip(is_written).filter_map(|(number, is)| is.then_some(number));
-        accounts.repair(&written.collect::<Vec<_>>());
+        if has_tree {
+            let written = (0..).zip(is_written).filter_map(|(number, is)| is.then_some(number));
+            accounts.repair(&written.collect::<Vec<_>>());
+        } else {
+            hash_whole_tree(accounts);
+        }
         *summary = summarize(height, accounts, references, governance, clock);
         if state.root() != root {
             return Err(Mismatch::Header("state root"));
@@ -135,4 +152,21 @@ impl Redo {
         self.is_written.resize(self.state.accounts.records.len() as usize, false);
         self.is_written[number as usize] = true;
     }
+}
+
+/// A subtree at a time, which stays in the cache.
+fn hash_whole_tree(Accounts { records, tree, widths, .. }: &mut Accounts) {
+    const LEVELS: usize = 10;
+    let groups = records.len().div_ceil(GROUP_ACCOUNTS) as usize;
+    tree.resize(groups);
+    for first in (0..groups).step_by(1 << LEVELS) {
+        let (some, number) =
+            (first..groups.min(first + (1 << LEVELS)), first as u32 * GROUP_ACCOUNTS);
+        let end = records.len().min(number.saturating_add(GROUP_ACCOUNTS << LEVELS));
+        let leaves =
+            (number..end).map(|at| widths.leaf(at, records.get(at).expect("it is below the end")));
+        tree.level_mut(0)[some.clone()].copy_from_slice(&group_roots(leaves));
+        tree.rehash(some, 0..LEVELS);
+    }
+    tree.rehash(0..groups, LEVELS..usize::MAX);
 }

@@ -107,7 +107,10 @@ fn accounts_pay_and_rekey_in_both_forms_of_leaf_and_a_snapshot_keeps_the_keys_of
             .unwrap();
     }
     let chunks = |state: &State| state.freeze().into_chunks().collect::<Vec<_>>();
-    assert_eq!(chunks(&rebuild.finish().unwrap()), chunks(&bank.state));
+    assert_eq!(
+        chunks(&rebuild.into_redo().unwrap().finish(bank.tip()).unwrap()),
+        chunks(&bank.state)
+    );
     assert_eq!((loaded.account(&sender).unwrap().keys, places()), (lattice(0).keys(), 6));
 
     let mut restore = Restore::new(&bank.genesis, frozen.manifest(), header.as_ref()).unwrap();

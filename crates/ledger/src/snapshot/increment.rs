@@ -13,7 +13,7 @@ use keyturn_chain::{Genesis, Header, Height, Posting, decode, encode};
 use super::{
     EndsWithKeys, Frozen, ListReader, Manifest, Part, Restore, SnapshotError, encode_sized,
 };
-use crate::State;
+use crate::Redo;
 use crate::accounts::{AccountKeys, Pages, Record, Written};
 use crate::references::Held;
 
@@ -33,7 +33,7 @@ impl EndsWithKeys for Logged {
 
 impl Frozen {
     /// The increment over the snapshot of height `base`: the manifest, and a part for each chunk.
-    /// The state must have [begun its increment](State::begin_increment) there.
+    /// The state must have [begun its increment](crate::State::begin_increment) there.
     pub fn into_increment(self, base: Height) -> impl Iterator<Item = Vec<u8>> + Send {
         let Self { manifest, records, runs, written } = self;
         let chunks: Vec<_> = manifest.account_chunks().map(|chunk| chunk.accounts).collect();
@@ -96,6 +96,11 @@ impl Rebuild {
         })
     }
 
+    /// As [`Restore::deferring_checks`].
+    pub fn deferring_checks(self) -> Self {
+        Self { restore: self.restore.deferring_checks(), ..self }
+    }
+
     /// The chunk that [`Self::add`] takes next, unless it is complete.
     pub fn next_chunk(&self) -> Option<u32> {
         self.restore.missing().next()
@@ -142,10 +147,8 @@ impl Rebuild {
     }
 
     /// The state, whose next increment has the same base.
-    pub fn finish(self) -> Result<State, SnapshotError> {
-        let mut state = self.restore.finish()?;
-        state.accounts.written = self.written;
-        Ok(state)
+    pub fn into_redo(self) -> Result<Redo, SnapshotError> {
+        self.restore.into_redo_after(self.written)
     }
 }
 

@@ -102,7 +102,7 @@ impl Manifest {
         if is_right { Ok(()) } else { Err(SnapshotError::Chunk(index)) }
     }
 
-    fn summary(&self) -> Option<StateSummary> {
+    pub(super) fn summary(&self) -> Option<StateSummary> {
         let chunks: Vec<_> = self.account_chunks().take(self.subtrees.len() + 1).collect();
         if chunks.len() != self.subtrees.len() {
             return None;

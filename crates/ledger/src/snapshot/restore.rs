@@ -8,10 +8,10 @@ use keyturn_chain::{Genesis, Header, decode};
 use keyturn_crypto::Hash;
 
 use super::{ListReader, Manifest, Part, PartFile, SnapshotError};
-use crate::accounts::{Accounts, GROUP_ACCOUNTS, Pages, Subtree, group_roots};
+use crate::accounts::{Accounts, GROUP_ACCOUNTS, Pages, Subtree, Written, group_roots};
 use crate::governance::{KeyChunk, UsedKeys};
 use crate::references::{Held, References, Run};
-use crate::{AllocationError, State};
+use crate::{AllocationError, Redo, State};
 
 /// A manifest that was checked, and the chunks so far. A bad chunk costs nothing but itself.
 #[derive(Debug)]
@@ -22,6 +22,7 @@ pub struct Restore {
     accounts: Vec<(Subtree, Option<Pages>)>,
     references: Vec<(Range<usize>, Option<Vec<Run>>)>,
     keys: Vec<(KeyChunk, Option<UsedKeys>)>,
+    checks_accounts: bool,
 }
 
 impl Restore {
@@ -37,7 +38,21 @@ impl Restore {
         let accounts = manifest.account_chunks().map(|chunk| (chunk, None)).collect();
         let references = manifest.run_chunks().into_iter().map(|chunk| (chunk, None)).collect();
         let keys = manifest.key_chunks().into_iter().map(|chunk| (chunk, None)).collect();
-        Ok(Self { genesis: genesis.clone(), manifest, tree, accounts, references, keys })
+        Ok(Self {
+            genesis: genesis.clone(),
+            manifest,
+            tree,
+            accounts,
+            references,
+            keys,
+            checks_accounts: true,
+        })
+    }
+
+    /// Leaves the hashing of accounts to the end of [`Self::into_redo`]'s work, so that those which
+    /// later bodies change are hashed only once. A wrong chunk then fails there, and is not named.
+    pub fn deferring_checks(self) -> Self {
+        Self { checks_accounts: false, ..self }
     }
 
     pub fn manifest(&self) -> &Manifest {
@@ -86,11 +101,31 @@ impl Restore {
         if is_right { Ok(()) } else { Err(SnapshotError::Chunk(index)) }
     }
 
+    /// # Panics
+    /// If checks were [deferred](Self::deferring_checks).
     pub fn finish(self) -> Result<State, SnapshotError> {
+        assert!(self.checks_accounts, "only a redo can prove this state");
+        self.assemble(Written::default())
+    }
+
+    pub fn into_redo(self) -> Result<Redo, SnapshotError> {
+        self.into_redo_after(Written::default())
+    }
+
+    /// `written` is what has changed since the last full snapshot.
+    pub(super) fn into_redo_after(self, written: Written) -> Result<Redo, SnapshotError> {
+        if self.checks_accounts {
+            return self.assemble(written).map(Redo::new);
+        }
+        let summary = self.manifest.summary().ok_or(SnapshotError::Manifest)?;
+        Ok(Redo::unhashed(State { summary, ..self.assemble(written)? }))
+    }
+
+    fn assemble(self, written: Written) -> Result<State, SnapshotError> {
         if let Some(index) = self.missing().next() {
             return Err(SnapshotError::Missing(index));
         }
-        let Self { genesis, manifest, mut tree, accounts, references, keys } = self;
+        let Self { genesis, manifest, mut tree, accounts, references, keys, .. } = self;
         let Manifest { height, key_widths, released, clock, mut governance, .. } = manifest;
         let mut keys = keys.into_iter().filter_map(|(_, part)| part);
         governance.used_keys = governance.used_keys.filled(&mut keys);
@@ -98,7 +133,8 @@ impl Restore {
         tree.rehash(0..tree.size() as usize, lowest..usize::MAX);
         let mut records = Pages::default();
         accounts.into_iter().filter_map(|(_, part)| part).for_each(|part| records.append(part));
-        let accounts = Accounts::new(records, tree, key_widths)?;
+        let mut accounts = Accounts::new(records, tree, key_widths)?;
+        accounts.written = written;
         if accounts.supply() != genesis.accounts.supply {
             return Err(AllocationError::NotOfGenesis.into());
         }
@@ -113,12 +149,13 @@ impl Restore {
         if records.len() as usize != subtree.accounts.len() {
             return false;
         }
-        // A bad chunk leaves wrong nodes only where the right one will write.
-        let leaves = self.manifest.key_widths.leaves(subtree.accounts.start, records.iter());
-        let roots = group_roots(leaves);
-        self.tree.level_mut(0)[subtree.groups()].copy_from_slice(&roots);
-        self.tree.rehash(subtree.groups(), 0..subtree.level());
-        let is_right = subtree.root_in(&self.tree) == self.manifest.subtrees[at];
+        let is_right = !self.checks_accounts || {
+            // A bad chunk leaves wrong nodes only where the right one will write.
+            let leaves = self.manifest.key_widths.leaves(subtree.accounts.start, records.iter());
+            self.tree.level_mut(0)[subtree.groups()].copy_from_slice(&group_roots(leaves));
+            self.tree.rehash(subtree.groups(), 0..subtree.level());
+            subtree.root_in(&self.tree) == self.manifest.subtrees[at]
+        };
         if is_right {
             records.store_keys();
             *kept = Some(records);

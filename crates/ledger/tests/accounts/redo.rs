@@ -1,6 +1,6 @@
 use keyturn_chain::{Amount, Body, Outcome, Reason, encode};
 use keyturn_crypto::Suite;
-use keyturn_ledger::{Mismatch, Redo, State};
+use keyturn_ledger::{Mismatch, Redo, Restore, State};
 
 use crate::bank::{Bank, WINDOW, batch, id, open, pay, reference, signer, signer_of};
 
@@ -82,4 +82,31 @@ fn a_tree_that_grows_by_more_than_one_patch_holds_is_repaired() {
     let (header, execution) = bank.execute(&[openings.into()]);
     bank.apply(header, execution);
     assert_eq!(redo(&first, &bank, &bodies(&bank)).unwrap().root(), bank.state.root());
+}
+
+#[test]
+fn a_snapshot_whose_checks_are_deferred_gives_the_same_tree_or_fails_at_the_end() {
+    let mut bank = Bank::new(4099);
+    let first = bank.state.clone();
+    let redo = |spoils: bool| {
+        let restore = Restore::new(&bank.genesis, first.freeze().manifest(), None);
+        let mut restore = restore.unwrap().deferring_checks();
+        for (index, mut chunk) in (0..).zip(first.freeze().into_chunks()) {
+            // The last byte of the last account's key.
+            *chunk.last_mut().unwrap() ^= u8::from(spoils && index == 0);
+            restore.add(index, &chunk).unwrap();
+        }
+        restore.into_redo().unwrap()
+    };
+    assert_eq!(redo(false).finish(None).unwrap().root(), first.root());
+    assert_eq!(redo(true).finish(None).unwrap_err(), Mismatch::Header("state root"));
+
+    let mut redo = redo(false);
+    bank.commit(&[bank.transfer(0, 1, pay(4098, 10)), bank.transfer(1, 1, open(&signer(5000), 1))]);
+    bank.blocks.iter().for_each(|(header, body)| redo.add(header.round, body));
+    let redone = redo.finish(bank.tip()).unwrap();
+    for who in [0, 2047, 2048, 4098, 5000] {
+        let proof = |state: &State| encode(&state.prove_account(&id(who)).unwrap());
+        assert_eq!(proof(&redone), proof(&bank.state));
+    }
 }

@@ -84,6 +84,11 @@ impl AppliedState {
         self.loading.as_ref()?.awaits_after()
     }
 
+    /// Whether the load need wait for no further body.
+    pub fn has_loaded_enough(&self) -> bool {
+        self.loading.as_ref().is_some_and(Loading::has_reached_its_end)
+    }
+
     /// Whether a load is unfinished, or the disk may hold more than the state has taken from it.
     pub fn is_reading_disk(&self) -> bool {
         self.loading.is_some() || self.next_stored().is_some()

@@ -46,7 +46,7 @@ enum Stage {
     Chunks(Box<Restore>),
     Increment(Box<Rebuild>, SinceFull),
     StoredBodies(Box<Redo>),
-    /// With the last header that was known when this began. Blocks after it are executed.
+    /// With the last header that was known when this began. No body after it is waited for.
     MissedBodies(Box<Redo>, Height),
 }
 
@@ -80,6 +80,11 @@ impl Loading {
         Some((redo.height(), redo.size()))
     }
 
+    /// Whether it has every block that it set out to take.
+    pub fn has_reached_its_end(&self) -> bool {
+        matches!(&self.stage, Stage::MissedBodies(redo, last) if redo.height() >= *last)
+    }
+
     /// Takes the body that it [awaits](Self::awaits_after), which fits `header`.
     pub fn add_missed(
         mut self,
@@ -96,9 +101,6 @@ impl Loading {
         let is_due = snapshots.count(snapshots::work(body), redo.size());
         if is_due && !snapshots.skip_if_increment(redo.size()) {
             return self.take_snapshot(redo, chain, snapshots);
-        }
-        if redo.height() == last {
-            return self.finish(redo, chain);
         }
         Ok(LoadStep::Going(Self { stage: Stage::MissedBodies(redo, last), ..self }))
     }
@@ -134,6 +136,8 @@ impl Loading {
         snapshots: &mut Snapshots,
     ) -> Result<LoadStep, Failure> {
         let from = self.from;
+        // A load that starts again checks each chunk, and so finds a wrong one.
+        let defers_checks = matches!(self.reach, Reach::Missed(_));
         let part = |height, index| required(chain.storage.load_snapshot_part(height, index), index);
         let own_part = |index| required(chain.storage.load_increment_part(from, index), index);
         self.stage = match std::mem::replace(&mut self.stage, Stage::Manifest) {
@@ -141,22 +145,23 @@ impl Loading {
                 let since_full: SinceFull = decode(&own_part(0)?.bytes)?;
                 let base = decode(&part(since_full.base, 0)?.bytes)?;
                 let own = decode(&own_part(1)?.bytes)?;
-                Stage::Increment(
-                    Rebuild::new(genesis, base, own, &chain.header(from)?)?.into(),
-                    since_full,
-                )
+                let rebuild = Rebuild::new(genesis, base, own, &chain.header(from)?)?;
+                let rebuild = if defers_checks { rebuild.deferring_checks() } else { rebuild };
+                Stage::Increment(rebuild.into(), since_full)
             }
             Stage::Manifest => {
-                let header = chain.header_of_state(from)?;
+                let (manifest, header) =
+                    (decode(&part(from, 0)?.bytes)?, chain.header_of_state(from)?);
+                let restore = Restore::new(genesis, manifest, header.as_ref())?;
                 Stage::Chunks(
-                    Restore::new(genesis, decode(&part(from, 0)?.bytes)?, header.as_ref())?.into(),
+                    if defers_checks { restore.deferring_checks() } else { restore }.into(),
                 )
             }
             Stage::Chunks(restore) if restore.is_complete() => {
-                let mut state = restore.finish()?;
+                let redo = restore.into_redo()?;
                 tracing::info!(height = from.0, "loaded a snapshot");
-                snapshots.adopt(chain, &mut state);
-                return Ok(self.redo_from(state, chain));
+                snapshots.resume(SinceFull::at(from));
+                return Ok(self.go_on(redo.into(), chain)?);
             }
             Stage::Chunks(mut restore) => {
                 for chunk in restore.missing().take(CHUNKS_A_SLICE).collect::<Vec<_>>() {
@@ -165,10 +170,10 @@ impl Loading {
                 Stage::Chunks(restore)
             }
             Stage::Increment(rebuild, since_full) if rebuild.next_chunk().is_none() => {
-                let state = rebuild.finish()?;
+                let redo = rebuild.into_redo()?;
                 tracing::info!(height = from.0, base = since_full.base.0, "loaded a snapshot");
                 snapshots.resume(since_full);
-                return Ok(self.redo_from(state, chain));
+                return Ok(self.go_on(redo.into(), chain)?);
             }
             Stage::Increment(mut rebuild, since_full) => {
                 for _ in 0..CHUNKS_A_SLICE {
@@ -184,15 +189,16 @@ impl Loading {
         Ok(LoadStep::Going(self))
     }
 
-    fn redo_from(self, state: State, chain: &Chain) -> LoadStep {
-        let stage = if state.height().next() < self.reach.stored_end() {
-            Stage::StoredBodies(Redo::new(state).into())
-        } else if self.has_missed(state.height(), chain) {
-            Stage::MissedBodies(Redo::new(state).into(), chain.height())
+    fn go_on(self, redo: Box<Redo>, chain: &Chain) -> Result<LoadStep, Stop> {
+        let stage = if redo.height().next() < self.reach.stored_end() {
+            Stage::StoredBodies(redo)
+        } else if self.has_missed(redo.height(), chain) {
+            chain.storage.release_bodies(redo.height());
+            Stage::MissedBodies(redo, chain.height())
         } else {
-            return LoadStep::Loaded(state.into());
+            return self.finish(redo, chain);
         };
-        LoadStep::Going(Self { stage, ..self })
+        Ok(LoadStep::Going(Self { stage, ..self }))
     }
 
     /// Whether peers have shown blocks after `height`, and those are to be redone.
@@ -226,12 +232,7 @@ impl Loading {
                 Err(Failure::Stop(stop)) => return Err(stop),
             }
         }
-        if self.has_missed(redo.height(), chain) {
-            chain.storage.release_bodies(redo.height());
-            let stage = Stage::MissedBodies(redo, chain.height());
-            return Ok(LoadStep::Going(Self { stage, ..self }));
-        }
-        self.finish(redo, chain)
+        self.go_on(redo, chain)
     }
 
     fn take_snapshot(
@@ -242,7 +243,7 @@ impl Loading {
     ) -> Result<LoadStep, Stop> {
         let Some(mut state) = proved(*redo, chain)? else { return Ok(self.start_again()) };
         snapshots.take(chain, &mut state);
-        Ok(self.redo_from(state, chain))
+        self.go_on(Redo::new(state).into(), chain)
     }
 
     fn finish(self, redo: Box<Redo>, chain: &Chain) -> Result<LoadStep, Stop> {
@@ -260,7 +261,10 @@ fn proved(redo: Redo, chain: &Chain) -> Result<Option<State>, Stop> {
     let height = redo.height();
     let state = redo.finish(chain.header_of_state(height)?.as_ref());
     if state.is_err() {
-        tracing::warn!(height = height.0, "the bodies do not give the state, so each is executed");
+        tracing::warn!(
+            height = height.0,
+            "the disk does not give the state, so each part is checked and each body executed"
+        );
     }
     Ok(state.ok())
 }

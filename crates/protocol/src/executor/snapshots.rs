@@ -41,6 +41,12 @@ pub(super) struct SinceFull {
     work: u64,
 }
 
+impl SinceFull {
+    pub fn at(base: Height) -> Self {
+        Self { base, work: 0 }
+    }
+}
+
 type Parts = Box<dyn Iterator<Item = Vec<u8>> + Send>;
 
 enum Due {
@@ -65,7 +71,7 @@ pub(crate) struct Snapshots {
 
 impl Snapshots {
     pub fn new(least_work: u64) -> Self {
-        let since_full = SinceFull { base: Height::GENESIS, work: 0 };
+        let since_full = SinceFull::at(Height::GENESIS);
         Self { least_work, work: 0, blocks: 0, since_full, due: None, writing: Arc::default() }
     }
 
@@ -138,7 +144,7 @@ impl Snapshots {
         self.take_full(chain, state);
     }
 
-    /// Goes on counting from an increment.
+    /// Goes on counting from a snapshot or an increment that is held.
     pub(super) fn resume(&mut self, since_full: SinceFull) {
         (self.work, self.blocks, self.since_full) = (0, 0, since_full);
     }

@@ -353,6 +353,7 @@ impl Client {
                         applied_state.load_fetched(chain, height.next(), body, certificate)
                     })?;
                 }
+                None if applied_state.has_loaded_enough() => break,
                 None if self.peers.sources().all(|(_, source)| source.claim <= height) => break,
                 None if self.is_stuck(chain, applied_state) => break,
                 None => return Ok(false),
