@@ -57,7 +57,10 @@ impl Simulation {
         }
         self.unseat_active(TAKEOVER);
         let votes = self.advance(TAKEOVER, |world| world.voters().meets(standby))?;
-        require!(votes, Progress, "{standby:?} does not take over: {}", self.standings())?;
+        // A write that the storm set up to fail may end a process only now.
+        let exited = self.machines_that(|it| it.is_honest() && it.process.is_none()) - active;
+        let is_right = votes || !exited.is_empty();
+        require!(is_right, Progress, "{standby:?} does not take over: {}", self.standings())?;
         self.advance(TAKEOVER, |world| world.pending_calls == 0)?;
         self.settle("both nodes back", |world| world.all_are_back(world.judge.height().back(1)))
     }
