@@ -1,4 +1,4 @@
-use keyturn_chain::{Amount, Body, Outcome, Reason, encode};
+use keyturn_chain::{Amount, Body, Header, Outcome, Reason, StateSummary, encode};
 use keyturn_crypto::Suite;
 use keyturn_ledger::{Mismatch, Redo, Restore, State};
 
@@ -109,4 +109,20 @@ fn a_snapshot_whose_checks_are_deferred_gives_the_same_tree_or_fails_at_the_end(
         let proof = |state: &State| encode(&state.prove_account(&id(who)).unwrap());
         assert_eq!(proof(&redone), proof(&bank.state));
     }
+}
+
+#[test]
+fn bodies_that_make_money_are_refused_even_with_the_root_that_they_lead_to() {
+    let bank = |each| Bank::with((0..2).map(|who| (signer(who).keys(), Amount(each))).collect());
+    let (mut poor, mut rich) = (bank(100), bank(200));
+    let mut redo = Redo::new(poor.state.clone());
+    let [honest, minted] = [&mut poor, &mut rich].map(|bank| {
+        bank.commit(&[bank.transfer(0, 1, pay(1, 10))]);
+        bank.state.prove_account(&id(0)).unwrap().state
+    });
+    let (header, body) = &rich.blocks[0];
+    redo.add(header.round, body);
+    let state = StateSummary { accounts: minted.accounts, ..honest }.root();
+    let forged = Header { state, ..header.clone() };
+    assert_eq!(redo.finish(Some(&forged)).unwrap_err(), Mismatch::Postings);
 }
