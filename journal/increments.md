@@ -40,6 +40,13 @@ as much either way, and waits of seconds say nothing about the tail.
 A profile of a start shows no part that stands out: the kernel 26%, copying 18%, hashing 14%, the index
 of accounts 8%. Mapping the file would need unsafe code, and would save only the decoding.
 
+**Since then.** A start leaves out an increment that fell due while the node was down, and takes it at the next start if it still has to redo that
+block. On 135 one-core machines, a start from the genesis accounts alone had loaded them after a median of 1.9 s. One from those and an increment, after a power
+loss, took 2.0 s. So an increment costs a start next to nothing. The tail was not compared on those machines.
+
+One case is poor: keys that were set since the last full snapshot are in every increment until the next. Just after a million lattice accounts were opened,
+each increment had 2.2 GB.
+
 **The two syncs before a receipt stay.** A quorum's signing records already hold the block, so it could
 not be lost without them. But after a power cut of all, no node would know the transfer until that
 height was decided again, and a client would be told "not found" for what it holds a receipt of.

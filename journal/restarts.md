@@ -103,7 +103,7 @@ against a target of 3, and for five seconds the blocks of the others were late. 
 **Method.** One wave in the hybrid era on 150 machines, at `ca0a1be`, with each machine's counters read every 2 s and the whole machine
 profiled on four returning nodes and four live ones. A node can now log such counters itself (`--log info,usage=debug`).
 
-| A returning node, until it votes | Milliseconds of its core | Floor |
+| A returning node, until it votes | Milliseconds of its core | Floor, estimated |
 |---|---|---|
 | Executor: the load, and executing 85 missed blocks | 1,270 | About 350: hashing the state once, and the missed bodies |
 | Executor, in the kernel: mostly fresh pages | 840 | 150: 60,000 pages at 2.4 µs, if the machine has used them before |
@@ -128,13 +128,13 @@ on hosts that they shared with returning ones, had none, and with 30% down a quo
 | Change | What it saves |
 |---|---|
 | **Redo the missed blocks**, as the node's own are | A start on one busy core, with six peers: 3.0 s to 1.7 s. It also ends a sync and an announcement for every six blocks |
-| **No votes or batches for a node that loads** | About 280 messages a block for it, and 30% of each live node's broadcast |
+| **No votes or batches for a node that loads** | By calculation, about 280 messages a block for it, and 30% of each live node's broadcast |
 | **A node that loads takes no calls** | Links made from both ends, and those between returning nodes, which now wait until the load is over |
-| **Pings at gaps that grow fourfold**, and none during a load | In a link's first 5 s, about 10 messages in place of 24 |
+| **Pings at gaps that grow fourfold**, and none during a load | By calculation, in a link's first 5 s about 10 messages in place of 24 |
 | **Leave out an increment** that falls due in the missed blocks; **decode into the pages**; **evict** the genesis accounts and old bodies | Together, 1.8 s to 1.25 s in one pair of starts. They were not measured apart |
 | **Hash the tree once**, after all bodies, and take any later ones that are at hand | The executor's time in five pairs of starts from one disk: 1,430 to 1,260 ms, and less in four of the five. A wrong chunk now shows only at the end, and the load then starts again and checks each |
 | **Route a validator's only link by itself** | Making 149 links: 146 to 135 ms. Making 499: 740 to 510 ms |
-| **First calls spread over 0.9 s**, not 0.3 | No work. It halves the peak on the live nodes, and the answers are still in before the load ends |
+| **First calls spread over 0.9 s**, not 0.3 | No work, and its effect was not measured by itself. The answers are still in before the load ends |
 
 Redoing the missed blocks was turned down above, since the node then does not notice a certified block that it would execute differently. But a
 wiped node takes a snapshot on the same evidence, the supply is still checked, and every later block is executed. The saving was also three times

@@ -51,5 +51,4 @@ one seed. Most ten-second windows were at 860 to 960 ms. The worst, 1.4 to 2.7 s
 For about five seconds after 44 validators start, the others take 100 to 210 ms from their prepare to their commit, in place of 60, and some batches arrive
 400 ms late. A returning node needs 3 to 4 s to load its snapshot, and votes after a median of 7 to 10 s, against 5 to 7 before.
 
-The cause has not been found. The suspects are all new: a returning node dials every peer at once, each link proves one more lattice key and
-carries announced addresses, and a start applies increments. The mistake was to tune on calm and limping runs, and to leave the waves on real machines to the end.
+The cause was [the count of messages](restarts.md#a-waves-return), on both sides. The mistake was to tune on calm and limping runs, and to leave the waves on real machines to the end.
