@@ -110,9 +110,10 @@ impl Net {
     fn dispatch(&mut self, ready: Ready) {
         let Ready { gated, outbox, checks, tasks, events } = ready;
         let now = self.origin.elapsed();
-        for outgoing in outbox {
-            self.timeline.sent(now, &outgoing.message);
-            self.mesh.send(outgoing.to, &Encoded::new(&outgoing.message));
+        for alike in outbox.chunk_by(|a, b| is_same_bundle(&a.message, &b.message)) {
+            self.timeline.sent(now, &alike[0].message);
+            let encoded = Encoded::new(&alike[0].message);
+            alike.iter().for_each(|outgoing| self.mesh.send(outgoing.to, &encoded));
         }
         self.mesh.flush();
         self.workers.dispatch(gated, checks, tasks);
@@ -153,6 +154,12 @@ impl Net {
             true
         });
     }
+}
+
+/// A relay sends one bundle of votes to each of its subscribers in turn.
+fn is_same_bundle(a: &Message, b: &Message) -> bool {
+    use Consensus::Relayed;
+    matches!((a, b), (Message::Consensus(Relayed(a)), Message::Consensus(Relayed(b))) if Arc::ptr_eq(a, b))
 }
 
 fn log(event: &Event) {

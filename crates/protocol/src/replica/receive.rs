@@ -60,7 +60,9 @@ impl Replica {
         match (message, &mut self.rounds) {
             (Consensus::Vote(vote), _) => self.receive_vote(id, vote),
             (Consensus::Proposal(proposal), _) => self.receive_proposal(id, proposal),
-            (Consensus::Relayed(votes), _) => self.receive_relayed_votes(id, &votes),
+            (Consensus::Relayed(votes), _) => {
+                self.receive_relayed_votes(id, Arc::unwrap_or_clone(votes))
+            }
             (Consensus::RelayedDraft(leader, draft), _) => {
                 self.receive_relayed_draft(id, leader, draft);
             }

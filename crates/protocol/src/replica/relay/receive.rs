@@ -34,8 +34,12 @@ impl Replica {
         }
     }
 
-    pub(in crate::replica) fn receive_relayed_votes(&mut self, relay: ValidatorId, votes: &[Vote]) {
-        votes.iter().for_each(|vote| self.receive_relayed(relay, vote.clone(), None));
+    pub(in crate::replica) fn receive_relayed_votes(
+        &mut self,
+        relay: ValidatorId,
+        votes: Vec<Vote>,
+    ) {
+        votes.into_iter().for_each(|vote| self.receive_relayed(relay, vote, None));
     }
 
     pub(in crate::replica) fn receive_relayed_proposal(

@@ -41,7 +41,9 @@ impl Rounds {
                 |lane| cx.health.is_distrusted(lane),
             );
             self.building = Some(round);
-            self.leads_directly = silent_lanes(cx) > 1;
+            // In a large committee a few lanes are always late, and writing to all takes long.
+            self.leads_directly =
+                silent_lanes(cx) > (self.vote_set.committee.members.len() / 100).max(1);
             cx.fx.task(Task::Build { height, round, candidates });
         }
     }
