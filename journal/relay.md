@@ -27,6 +27,40 @@ little gain at 150. On 150 real machines it then won clearly:
 
 So relays are used from 64 validators on. That line is calculated, as the size at which they halve the messages.
 
+## Direct against relayed
+
+Six seconds of load each, on hosts that withhold a fifth of the time that is used. The processor time leaves out the tunnels.
+
+| Calm | Messages sent a block | Decided, ms after due | p99 wait, ms | Node's CPU, ms a block | p99 when 29% lose power, ms |
+|---|---|---|---|---|---|
+| 150, direct | 358 | 219 | 909 | 70 | [See below](#a-power-cut) |
+| 150, relayed | 152 | 183 | 856 | 64 | |
+| 300, direct | 696 | 370 | 1,714 | 99 | 3,104 |
+| 300, relayed | 222 | 219 | 895 | 90 | 3,326 |
+| 500, direct | 1,224 | 636 | 3,967 | 159 | 4,846 |
+| 500, relayed | 272 | 298 | 1,042 | 130 | 2,413 |
+
+All keep the pace of two blocks a second but 500 with direct votes, which make one. The last column is nearly all the first five
+seconds after the cut, and the chain went on in each run. On 150 real machines, relayed blocks were decided after 170 ms, with 146
+messages and a p99 of 825 to 855 ms.
+
+## Where a node's time goes
+
+Milliseconds of processor time a hybrid block, on one of 150 real machines, calm, from its threads' counters.
+
+| Step | Floor (calculated) | Direct, `ca0a1be` | Relayed |
+|---|---|---|---|
+| Sockets, TLS and the replica | 4 | 21 | 17 |
+| Verifying votes | 16 | 19 | 18 |
+| Verifying, executing and storing 1,500 transfers | 9 | 22 | 20 |
+| Clients, indexes and the signing record | | 8 | 6 |
+| The machine outside the node, mostly its tunnel | | 140 | 70 |
+
+The bare exchange, with no TLS, disk or ledger, takes 39 ms in its own process. The node's goal was 49, and it takes 64 to 67.
+Of its 18 ms for votes, 12 are ML-DSA, three quarters of which is work on the key that no fast library keeps. Of the 17 ms for
+sockets and the replica, 13 remain with classical votes. No function stood out in that thread, so the likely cause is a cold cache at
+each wake-up.
+
 ## What made 500 validators late
 
 With the first version, 500 made 1.1 blocks a second at a p99 of 3.1 s. A trace of one node showed six causes.
@@ -42,6 +76,18 @@ With the first version, 500 made 1.1 blocks a second at a p99 of 3.1 s. A trace 
 
 The first three were measured together, and gave 1.5 blocks a second at a p99 of 2.3 s. The fourth was measured together with new
 costs, so its gain in time is not known by itself.
+
+On slower hosts (`--steal 60`) a seventh showed. Batches were still on their way when the draft was due, so nodes took the lanes and
+the leader for dead, and skipped. That patience now follows the number of lanes too. In the traced node such skips fell from three
+in eleven heights to none. The pace stayed at 1.4 blocks a second, since those cores are full. This may be why the real machines
+skipped in nine heights of ten.
+
+## What breaks first at 1,000
+
+Empty blocks keep the pace, and are decided after about 370 ms. That leaves no room, and at 3,000 transfers/s the chain made 0.75
+blocks a second. The lanes go first: a carrier needs over 100 ms to write one batch to every peer (calculated), lenders lose patience,
+and 350 lanes send a batch each. Then come the skips just described, which this run still had. The votes alone take 7 MB each way and
+about 110 ms of verifying (calculated), so 1,000 also need batches that go through relays, or a second core.
 
 ## A power cut
 
@@ -71,7 +117,11 @@ A relay that brings under half as many votes as the median one is also replaced 
   decided at 277 ms, against 199 measured. A burst shares its wake-ups and acknowledgements. It now charges 80.
 - That a third of the weight's prepare votes would show a node that it lacks the proposal. In a power cut 70% are alive, 70% of those have
   the proposal, and 70% of their votes get through, which is 34%. One prepare vote now suffices, once the proposal is overdue.
+- That the signers should not be asked while votes still trickle in. In three seeds of the power cut it changed the p99 by +21, -35
+  and 0 ms, so it was left out.
 - That waking less often would help. A nap of 2 ms before each poll made the real machines slower.
+
+**Left.** A relay must be within 10 ms, or within a quarter of the usual round trip. A validator with no such neighbours gets all votes directly.
 
 ## What each write before a commit is for
 

@@ -47,6 +47,12 @@ The migration run's p99 is 13% short. The model misses in these places:
 - **Slow disks and starved cores** come out worse than measured. How slow they were there was not recorded, so the severity is a guess.
 - **The halt** was not calibrated. The model of the old client resent without bound, and the run was stopped after 16 minutes.
 
+Since then the tunnel has been measured by itself ([relay](relay.md#wrong-guesses)). A message now costs 80 µs at each end, and hosts
+withhold a fifth. For 150 calm validators with relays it predicts a decision after 183 ms, a p99 of 856 ms and 64 ms of processor
+time. Real machines gave 170, 825 to 855, and 64 to 67.
+
+Votes' ML-DSA signatures are short in memory and counted whole. With that, 500 validators take 6 GB in place of 16.
+
 ## Wrong guesses
 
 - That the profile's unit costs would be enough. They gave the right bytes, and the right CPU for quiet hosts, but not the worst case:

@@ -21,7 +21,7 @@ the heights of one calm stretch. The floor counts only the 40 ms of each hop bet
 | Decided | 120 | 190 | 190 |
 | Stored, so receipts leave | 120 | 196 | 199 |
 
-`c458e5d` relayed votes at this size, which nodes no longer do ([relay](relay.md)). Under the same load, release 0.1 committed
+`c458e5d` [relayed](relay.md) its votes. Under the same load, release 0.1 committed
 262 to 265 ms after the due time, in a run with waves.
 
 The rest of a wait lies outside the table. The unluckiest transfer arrives just after a lane has collected for its cut, and

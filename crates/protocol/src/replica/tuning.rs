@@ -96,8 +96,9 @@ pub fn silence(to_prepared: Duration) -> Duration {
 const LEAST_SILENCE: Duration = ms(30);
 /// How long a draft may take while many lanes are silent. It is more than the usual time, which half
 /// of all leaders exceed, and covers the leader's own wait for those lanes.
-pub fn draft_patience(to_proposal: Duration, lead: Duration) -> Duration {
-    (to_proposal * 3 / 2).max(LANE_PATIENCE + lead + LEAST_SILENCE)
+pub fn draft_patience(to_proposal: Duration, lead: Duration, lanes: usize) -> Duration {
+    // With more lanes, batches that are merely on their way look like silence for longer.
+    (to_proposal * 3 / 2).max(for_lanes(LANE_PATIENCE + lead + LEAST_SILENCE, lanes))
 }
 
 // Taking in votes
@@ -217,7 +218,7 @@ pub fn margin(full: Duration, flushes: usize) -> Duration {
 pub const LIGHT_BLOCK_BYTES: usize = 500_000;
 /// A carrier that has sent no batch this long after a loan has probably died.
 pub const LOAN_PATIENCE: Duration = ms(55);
-/// The margins and the patience for loans suit up to this many lanes. With more, a carrier takes
+/// The margins, and the patience for loans and drafts, suit up to this many lanes. With more, a carrier takes
 /// longer to write to them all, and they are further out of step.
 const TUNED_LANES: u32 = 150;
 pub fn for_lanes(time: Duration, lanes: usize) -> Duration {

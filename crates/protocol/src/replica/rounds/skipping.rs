@@ -68,7 +68,8 @@ impl Rounds {
     /// Whether the leader's draft is overdue just as many lanes have fallen silent, while others have
     /// not. A late draft alone is more likely a hiccup, and a skip that only some send costs a round.
     fn fell_with_many(&self, leader: ValidatorId, cx: &mut Context) -> bool {
-        let patience = draft_patience(cx.pacemaker.to_proposal.typical(), cx.lead);
+        let lanes = self.vote_set.committee.members.len();
+        let patience = draft_patience(cx.pacemaker.to_proposal.typical(), cx.lead, lanes);
         if !is_overdue(self.starts + patience, cx) {
             return false;
         }
