@@ -24,8 +24,9 @@ pub const LEAST_CARRIERS: usize = 16;
 // What one batch costs its lane to send to all of its peers. A megabyte takes 8 ms at 1 Gbit/s.
 /// A lane never passes on less.
 const FAIR_EGRESS_BYTES: usize = 400_000;
-/// Lanes pool up to this.
+/// Lanes pool up to this, and to this much more for each millisecond that is left before the cut.
 const POOLED_EGRESS_BYTES: usize = 2_000_000;
+const EGRESS_BYTES_A_MS: usize = 30_000;
 /// A lane sends up to this whatever the last block held.
 const BEARABLE_EGRESS_BYTES: usize = 5_000_000;
 
@@ -62,14 +63,17 @@ pub fn plan(load: Load, lanes: usize, block: Duration, limits: Limits) -> Vec<Fl
     let flush = |before_cut: Duration, since: Duration| {
         let part = (since - before_cut).div_duration_f64(block);
         let lane_bytes = (load.bytes as f64 * part) as usize / (peers + 1);
-        let pool = (POOLED_EGRESS_BYTES / (lane_bytes * peers).max(1)).min(lanes / LEAST_CARRIERS);
+        let egress = POOLED_EGRESS_BYTES + EGRESS_BYTES_A_MS * before_cut.as_millis() as usize;
+        let pooled = (egress / peers).min(limits.share / 2);
+        let pool = (pooled / lane_bytes.max(1)).min(lanes / LEAST_CARRIERS);
         let usual = lane_bytes * pool.max(1);
         let at_least = |bytes: usize, egress: usize| bytes.max(egress / peers).min(limits.share);
         Flush {
             before_cut,
             pool: pool.max(1),
             fair_bytes: at_least(usual * 3 / 2, FAIR_EGRESS_BYTES),
-            most_bytes: (3 * load.bytes / (peers + 1)).max(BEARABLE_EGRESS_BYTES / peers),
+            most_bytes: (3 * (load.bytes / (peers + 1)).max(usual))
+                .max(BEARABLE_EGRESS_BYTES / peers),
         }
     };
     // Each flush leaves just the time that it needs before the cut.
@@ -89,6 +93,8 @@ pub fn plan(load: Load, lanes: usize, block: Duration, limits: Limits) -> Vec<Fl
         flushes.push(early);
     }
     flushes.push(flush(Duration::ZERO, since));
+    let most_bytes = flushes.iter().map(|flush| flush.most_bytes).max().expect("there is a cut");
+    flushes.iter_mut().for_each(|flush| flush.most_bytes = most_bytes);
     flushes
 }
 
@@ -110,7 +116,7 @@ mod tests {
         assert_eq!(of(0, 140, 7, 150), [(0, 9)]);
         assert_eq!(of(1500, 140, 7, 150), [(60, 9), (0, 9)]);
         assert_eq!(of(1500, 140, 7, 500), [(0, 9)]);
-        assert_eq!(of(1500, 3400, 72, 150), [(196, 1), (77, 1), (30, 4), (0, 6)]);
+        assert_eq!(of(1500, 3400, 72, 150), [(196, 2), (77, 3), (30, 6), (0, 6)]);
     }
 
     #[test]

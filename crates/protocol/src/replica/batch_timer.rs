@@ -26,10 +26,11 @@ pub struct BatchTimer {
     /// The height of the last cut. The flushes after it are for the next block, and carry this
     /// height, so that a leader can tell a lane's last batch from its earlier ones.
     cut: Height,
-    /// How long before the next cut the last flush was, if there has been one.
+    /// How long before the next cut the last flush is that it has lent for, and the last that it has sent.
+    lent: Option<Duration>,
     flushed: Option<Duration>,
-    /// Once it has lent for the next flush: how much of its clients' transfers it carries itself.
-    own_bytes: Option<usize>,
+    /// How much of its clients' transfers it carries itself in its next batch.
+    own_bytes: usize,
     /// What this lane has sent since the last cut.
     sent_bytes: usize,
     /// For a node that carries nothing itself: whose turn it is to get a portion.
@@ -55,8 +56,9 @@ impl BatchTimer {
             helpers: Helpers::default(),
             loans: Loans::default(),
             cut: Height::GENESIS,
+            lent: None,
             flushed: None,
-            own_bytes: None,
+            own_bytes: 0,
             sent_bytes: 0,
             turn: 0,
             next_loan: Duration::ZERO,
@@ -75,6 +77,10 @@ impl BatchTimer {
         fit.retain(|(id, _)| cx.batch_store.carried_bytes(*id) < self.plan[0].most_bytes * 3 / 4);
         self.helpers = Helpers::among(fit, cx.peers.one_way());
         self.cut = self.cut.max(open.back(1));
+        // A flush that went ahead does not stand for this height's cut.
+        for last in [&mut self.lent, &mut self.flushed].into_iter().flatten() {
+            *last = Duration::from_nanos(1).max(*last);
+        }
         self.loans.advance(open);
         // Under a heavy load a helper that votes is only late, and copies would make it later.
         let is_light = is_light(cx);
@@ -114,8 +120,6 @@ impl BatchTimer {
         cx.own_lane.offer_again(bundle, own_bytes, cx.limits);
     }
 
-    /// The flushes for the next block wait until this one is stored, so they delay neither votes nor
-    /// receipts. They go ahead only if it is decided, and this node is still pulling it.
     pub fn act(&mut self, lane: ValidatorId, rounds: &Rounds, cx: &mut Context) {
         // Its sense of time is no better than its link, so it lends without waiting for a flush.
         if cx.health.has_no_lane(lane)
@@ -124,45 +128,76 @@ impl BatchTimer {
         {
             self.lend(lane, 0, rounds, cx);
         }
-        let is_held_up =
-            rounds.vote_set.certificates.committed().is_some() && !rounds.blocks.is_committing();
         loop {
-            let (open, due) = (rounds.vote_set.height, cx.pacemaker.due);
-            let is_ahead = self.cut >= open;
-            let must_wait = is_ahead && !is_held_up;
-            let cut_at = (due + cx.pacemaker.block * is_ahead.into()).saturating_sub(cx.lead);
-            let Some(index) = self.next_flush(is_ahead) else { return };
-            let flush = self.plan[index];
-            let at = cut_at.saturating_sub(flush.before_cut);
-            if self.own_bytes.is_none() {
-                let margin = margin(for_lanes(LEND_MARGIN, self.lanes), self.plan.len());
-                self.collects_at = at.saturating_sub(self.helpers.way(flush) + margin);
-                if must_wait || !cx.fx.reached(self.collects_at) {
-                    return;
-                }
-                self.lend(lane, index, rounds, cx);
-            }
-            self.collects_at = at;
-            if must_wait || !cx.fx.reached(at) {
+            self.collects_at = cx.pacemaker.due + cx.pacemaker.block;
+            while self.lend_if_due(lane, rounds, cx) {}
+            if !self.flush_if_due(lane, rounds, cx) {
                 return;
-            }
-            self.flushed = Some(flush.before_cut);
-            let is_cut = flush.before_cut.is_zero() && !is_ahead;
-            if is_cut {
-                self.prepare_cut(rounds, cx);
-            }
-            self.send_batches(lane, flush, is_cut, rounds, cx);
-            if is_cut {
-                self.sent_bytes = 0;
             }
         }
     }
 
-    /// The plan may have changed since the last flush. The open height's cut is never left out.
-    fn next_flush(&self, is_ahead: bool) -> Option<usize> {
-        let is_later =
-            |flush: &Flush| self.flushed.is_none_or(|last| 4 * flush.before_cut < 3 * last);
-        self.plan.iter().position(is_later).or((!is_ahead).then_some(self.plan.len() - 1))
+    /// Loans are few messages, so they go on time even while the last block is open. A busy entry
+    /// node is the last to store that block, and its loans would otherwise miss their carriers.
+    fn lend_if_due(&mut self, lane: ValidatorId, rounds: &Rounds, cx: &mut Context) -> bool {
+        let Some((index, at)) = self.flush_after(self.lent, rounds, cx) else { return false };
+        let flush = self.plan[index];
+        let margin = margin(for_lanes(LEND_MARGIN, self.lanes), self.plan.len());
+        let at = at.saturating_sub(self.helpers.way(flush) + margin);
+        let must_wait = flush.before_cut.is_zero() && self.must_wait(rounds);
+        if must_wait || !cx.fx.reached(at) {
+            self.collects_at = self.collects_at.min(at);
+            return false;
+        }
+        self.lent = Some(flush.before_cut);
+        self.lend(lane, index, rounds, cx);
+        true
+    }
+
+    fn flush_if_due(&mut self, lane: ValidatorId, rounds: &Rounds, cx: &mut Context) -> bool {
+        let Some((index, at)) = self.flush_after(self.flushed, rounds, cx) else { return false };
+        if self.must_wait(rounds) || !cx.fx.reached(at) {
+            self.collects_at = self.collects_at.min(at);
+            return false;
+        }
+        let flush = self.plan[index];
+        let is_cut = flush.before_cut.is_zero() && !self.is_ahead(rounds);
+        self.flushed = Some(flush.before_cut);
+        if is_cut {
+            self.prepare_cut(rounds, cx);
+        }
+        self.send_batches(lane, flush, is_cut, rounds, cx);
+        if is_cut {
+            self.sent_bytes = 0;
+        }
+        true
+    }
+
+    /// The flushes for the next block wait until this one is stored, so they delay neither votes nor
+    /// receipts. They go ahead only if it is decided, and this node is still pulling it.
+    fn must_wait(&self, rounds: &Rounds) -> bool {
+        let is_held_up =
+            rounds.vote_set.certificates.committed().is_some() && !rounds.blocks.is_committing();
+        self.is_ahead(rounds) && !is_held_up
+    }
+
+    /// Whether the open height has had its cut, so that the next flushes are for the block after it.
+    fn is_ahead(&self, rounds: &Rounds) -> bool {
+        self.cut >= rounds.vote_set.height
+    }
+
+    /// The place in the plan, and the time, of the flush after the one that was `last` before the cut.
+    /// The plan may have changed since that one.
+    fn flush_after(
+        &self,
+        last: Option<Duration>,
+        rounds: &Rounds,
+        cx: &Context,
+    ) -> Option<(usize, Duration)> {
+        let is_later = |flush: &Flush| last.is_none_or(|last| 4 * flush.before_cut < 3 * last);
+        let index = self.plan.iter().position(is_later)?;
+        let due = cx.pacemaker.due + cx.pacemaker.block * self.is_ahead(rounds).into();
+        Some((index, due.saturating_sub(cx.lead + self.plan[index].before_cut)))
     }
 
     fn lend(&mut self, lane: ValidatorId, index: usize, rounds: &Rounds, cx: &mut Context) {
@@ -181,15 +216,15 @@ impl BatchTimer {
             self.loans.add(helper, cx.fx.now, due, transfers.clone());
             cx.fx.send(to(helper), Consensus::Forward(Bundle { controls: Vec::new(), transfers }));
         }
-        self.own_bytes = Some(match (carriers.includes_me, carriers.others.is_empty()) {
+        self.own_bytes = match (carriers.includes_me, carriers.others.is_empty()) {
             (false, _) => 0,
             (true, false) => flush.fair_bytes,
             (true, true) => flush.most_bytes,
-        });
+        };
     }
 
     fn prepare_cut(&mut self, rounds: &Rounds, cx: &mut Context) {
-        (self.cut, self.flushed) = (rounds.vote_set.height, None);
+        (self.cut, self.lent, self.flushed) = (rounds.vote_set.height, None, None);
         // A leader names a distrusted lane's batch only once enough nodes say that they hold it.
         if cx.batch_store.needs_word(|lane| cx.health.is_distrusted(lane)) {
             rounds.tell_holding(rounds.round, cx);
@@ -211,7 +246,7 @@ impl BatchTimer {
         rounds: &Rounds,
         cx: &mut Context,
     ) {
-        let own_bytes = self.own_bytes.take().expect("a lane lends before it flushes");
+        let own_bytes = std::mem::take(&mut self.own_bytes);
         let room = flush.most_bytes.saturating_sub(self.sent_bytes).min(cx.limits.share);
         if !cx.batch_store.has_room(lane, is_cut, cx.limits) {
             return;
