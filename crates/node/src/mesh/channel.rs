@@ -58,6 +58,7 @@ impl Channel {
         };
         // A short read has emptied the socket, so no second call is needed to learn that.
         self.readable = count == scratch.len() || (self.hung_up && count > 0);
+        self.delay_acknowledgements();
         let mut ciphertext = &scratch[..count];
         while !ciphertext.is_empty() {
             if self.tls.read_tls(&mut ciphertext)? == 0 {
@@ -116,6 +117,14 @@ impl Channel {
                 Err(error) => return Err(error),
             }
         }
+        self.delay_acknowledgements();
         Ok(total)
+    }
+
+    /// Lets the acknowledgement of a peer's vote ride on this node's next message, which saves a
+    /// tenth of all packets (journal/whole-machine.md). Linux forgets the wish whenever a link idles.
+    fn delay_acknowledgements(&self) {
+        #[cfg(target_os = "linux")]
+        let _ = socket2::SockRef::from(&self.socket).set_tcp_quickack(false);
     }
 }
