@@ -223,7 +223,7 @@ impl ExecutorShell {
             executor.handle(now, inputs, &mut |output| self.route(output, inbox))?;
             self.backlog_bytes.fetch_sub(bytes, Relaxed);
             self.tell_committees(inbox)?;
-            if is_loading && !executor.is_loading() {
+            if is_loading && !executor.is_reading_disk() {
                 is_loading = false;
                 inbox.push(Command::Loaded);
             }

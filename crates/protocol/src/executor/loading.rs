@@ -57,8 +57,8 @@ pub(super) enum LoadStep {
 }
 
 impl Executor {
-    /// Whether it is building its state from the disk, with or without the bodies that it missed.
-    pub fn is_loading(&self) -> bool {
+    /// Whether it has yet to finish with what its disk holds, and with the bodies that a start missed.
+    pub fn is_reading_disk(&self) -> bool {
         self.applied_state.is_reading_disk()
     }
 }
