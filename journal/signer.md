@@ -22,6 +22,7 @@ signer 2 ms away. The aim was to add under 3% to the p99, which on loopback is 1
 | p99 in ms, three turns each | Key files | Signers | Added |
 |---|---|---|---|
 | All files in memory | 550, 541, 540 | 564, 545, 545 | 2.6, 0.8, 0.9% |
+| On a disk whose sync took 0.8 ms, and one time in ten 3.6 | 536, 536, 533 | 544, 556, 542 | 1.5, 3.8, 1.6% |
 | On a disk whose sync took 3.9 ms, and one time in ten 7.8 | 553, 560, 557 | 584, 781, 573 | 5.7, 39, 2.9% |
 
 A block waits for three signatures in a row: the proposal, a prepare and a commit. Their round trips add 6 ms, and the rest is the guard's three

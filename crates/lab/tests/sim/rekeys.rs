@@ -88,4 +88,14 @@ fn a_lane_that_forges_is_found_out_by_all_although_a_client_rekeys() {
 
     network.run_until(open + 4);
     assert_eq!(network.counts().throttles, 6);
+
+    // A busy entry node now lends to others, and not to it.
+    let is_loan = |sent: &Message| matches!(sent, Message::Consensus(Consensus::Forward(_)));
+    network.impose(Rule::lose(ALL, liar).only(move |sent| {
+        assert!(!is_loan(sent), "the forger is lent transfers");
+        false
+    }));
+    (0..1500).for_each(|_| _ = network.pay_from(OWNER + 1, (liar + 1) % 7));
+    network.run_until(open + 7);
+    assert!(sent.borrow().iter().any(is_loan));
 }

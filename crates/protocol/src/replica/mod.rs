@@ -81,6 +81,12 @@ impl Context {
         self.me.filter(|_| self.core.holds_registered_keys())
     }
 
+    /// Leaders leave out the batches of a lane that sends garbage, so what it is lent would be lost.
+    fn convict(&mut self, lane: ValidatorId) {
+        self.health.on_lost_loan(lane);
+        self.fx.event(Event::Wasteful(lane));
+    }
+
     fn follows_large_block(&self) -> bool {
         self.batch_store.last_block.bytes >= self.limits.block / LARGE_BLOCK_PART
     }
@@ -392,7 +398,7 @@ impl Replica {
             (Done::Carry(bundle), _) => cx.own_lane.carry(bundle, cx.limits),
             (Done::Forgeries(peer, _) | Done::ControlFlood(peer), _) if Some(peer) == cx.me => {}
             (Done::Forgeries(peer, senders), _) => self.suspects.add(peer, senders),
-            (Done::ControlFlood(peer), _) => cx.fx.event(Event::Wasteful(peer)),
+            (Done::ControlFlood(peer), _) => cx.convict(peer),
             (Done::Offer(control), _) => {
                 let bundle = Bundle { controls: vec![control], transfers: Vec::new() };
                 cx.own_lane.carry(bundle, cx.limits);

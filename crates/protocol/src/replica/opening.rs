@@ -11,7 +11,7 @@ use super::repair::Repair;
 use super::rounds::Rounds;
 use super::tuning::{REMIND_BLOCKS, relay_wait};
 use crate::mempool::Limits;
-use crate::{Event, Peer, Record, Tip, To};
+use crate::{Peer, Record, Tip, To};
 
 impl Replica {
     /// Opens the height after `tip`.
@@ -41,7 +41,7 @@ impl Replica {
         // Until a third vote on the open height, nobody can have committed it.
         let ahead = committee.weight_of(cx.peers.claiming(tip.height));
         if ahead.is_under_a_third_of(committee.total_weight()) {
-            cx.fx.ready.events.extend(self.suspects.convict().map(Event::Wasteful));
+            self.suspects.convict().for_each(|lane| cx.convict(lane));
         }
         cx.health.advance(open, committee);
         self.batch_timer.advance(open, took, cx);
