@@ -25,6 +25,11 @@ These are predictions at 3,000 transfers a second. The first row is one run of 1
 | Forgers throttled | 551; 562 | 573; 642 | 564; 559 | |
 | All of the above | 557; 565 | 551; 569 | 561; 569 | 618; 626 |
 
+With 50 processes that shared an overloaded machine, at 1,000 transfers a second, the aim was missed. Forged control messages added nothing
+(690; 688), expired transfers 70% and 29% in two runs, and forged ones took the p99 from about 850 ms to 2.8 and 6.7 s. One cause, found by
+reading, was that the forger stayed a carrier, and leaders left out what it was lent. A convicted lane is now lent nothing. Two later runs, of a
+later build on a calmer machine, gave 598; 875 and 563; 660. That needs separate machines to settle.
+
 ## The throttle
 
 A validator whose own batch or forwards prove to be garbage is read at 1 MiB/s for ten minutes. It is not disconnected, since it would
