@@ -11,8 +11,14 @@ use super::{Columns, is_relayed};
 use crate::mempool::Limits;
 use crate::replica::effects::{Effects, to};
 use crate::replica::peers::Peers;
-use crate::replica::tuning::{BUNDLES_A_PHASE, MAX_RELAYED_A_SIGNER, SPARE_WAITS, max_subscribers};
+use crate::replica::tuning::{
+    BUNDLES_A_PHASE, MAX_RELAYED_A_SIGNER, MAX_SIGNATURE_BYTES, SPARE_WAITS, max_subscribers,
+};
 use crate::{Consensus, Draft, Feed, Proposal};
+
+/// With the longest signatures that liars can send, this many stay under 4 MiB, which every link
+/// takes. A longer message would get an honest relay's link closed.
+const MAX_BUNDLE_VOTES: usize = (3 << 20) / MAX_SIGNATURE_BYTES;
 
 /// A height, a round, and whether it is the proposal that follows the draft.
 type Step = (Height, Round, bool);
@@ -78,10 +84,7 @@ impl Subscribers {
             fx.send(to(peer), message.clone());
         }
         let votes = self.held.values().flatten().filter(|vote| vote.statement.height >= from);
-        let votes: Vec<_> = votes.cloned().collect();
-        if !votes.is_empty() {
-            fx.send(to(peer), Consensus::Relayed(Arc::new(votes)));
-        }
+        send_votes(votes.cloned().collect(), &BTreeSet::from([peer]), fx);
     }
 
     /// Whether a peer that asks for this node's `count` votes has not been sent just those before.
@@ -183,11 +186,45 @@ impl Subscribers {
 
     pub fn act(&mut self, fx: &mut Effects) {
         if self.due.take_if(|due| fx.reached(*due)).is_some() {
-            let votes = Arc::new(std::mem::take(&mut self.waiting));
             self.needed = 0;
-            for &peer in &self.of_column {
-                fx.send(to(peer), Consensus::Relayed(votes.clone()));
+            send_votes(std::mem::take(&mut self.waiting), &self.of_column, fx);
+        }
+    }
+}
+
+fn send_votes(mut votes: Vec<Vote>, peers: &BTreeSet<ValidatorId>, fx: &mut Effects) {
+    while !votes.is_empty() {
+        let rest = votes.split_off(votes.len().min(MAX_BUNDLE_VOTES));
+        let bundle = Arc::new(std::mem::replace(&mut votes, rest));
+        peers.iter().for_each(|&peer| fx.send(to(peer), Consensus::Relayed(bundle.clone())));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keyturn_crypto::Signatures;
+
+    use super::*;
+    use crate::Message;
+
+    #[test]
+    fn liars_cannot_make_a_relay_send_a_message_that_is_too_long_for_a_link() {
+        let (open, me, peer) = (Height(5), ValidatorId(0), ValidatorId(1));
+        let columns = Columns { count: 19, members: 1024, are_in_use: true };
+        let (mut subscribers, mut fx) = (Subscribers::default(), Effects::default());
+        subscribers.advance((open, columns), Some(me), Duration::ZERO);
+        for signer in (19..1024).step_by(19).map(ValidatorId) {
+            for block in 0..100 {
+                let ballot = Ballot::Prepare(keyturn_crypto::Hash([block; 32]));
+                let statement = Statement { height: open, round: Round(0), ballot };
+                let signatures = Signatures(vec![0; MAX_SIGNATURE_BYTES]);
+                subscribers.offer_vote(&Vote { signer, statement, signatures }, false, fx.now);
             }
         }
+        subscribers.set(peer, Feed::Column(open), &mut fx);
+        subscribers.act(&mut fx);
+        let length = |message: &Message| borsh::object_length(message).unwrap();
+        let lengths: Vec<_> = fx.ready.outbox.iter().map(|it| length(&it.message)).collect();
+        assert!(lengths.len() > 2 && lengths.iter().all(|it| *it < 4 << 20), "{lengths:?}");
     }
 }
