@@ -68,13 +68,13 @@ With the first version, 500 made 1.1 blocks a second at a p99 of 3.1 s. A trace 
 | Cause | Change | Its effect |
 |---|---|---|
 | A relay sent every 8 ms, however long a phase took. So the slower the network, the more messages | It sends at a third of its column, or after a twelfth of the time to prepare. Votes beyond a quorum wait four times as long | 260 bundles and requests a block became 151, and then 119 |
-| The leader wrote a draft and a proposal to 499 peers in turn | Both go through relays, and so do skips | From the proposal's signature to prepare, 71 ms became about 60 |
+| The leader wrote a draft and a proposal to 499 peers in turn | Both go through relays, and so do skips | From the proposal's signature to prepare, a median of 76 ms became 56 |
 | Every vote up to a quorum was verified in order of arrival | One group at a time, the heaviest first; commits before prepares once they are a quorum | 68.5 ms of checks a block became 58.2, with fewer answers to verify too |
 | A lender took its loan back after 55 ms, when a carrier needs 90 to write to all. It then sent a batch of its own, which made everyone later | The margins and the patience follow the number of lanes, and there is one flush | 256 batches a block became 75 |
 | A link that was silent for 2 s was pinged, and with relays most are silent | A relayed vote counts as a sign of life | 115 messages a block (calculated); 30 at 150 |
 | After a start all asked all for an answer twice a second, and each answer is signed and verified | The period grows by 4 ms for each peer that is asked | Not measured by itself |
 
-The first three were measured together, and gave 1.5 blocks a second at a p99 of 2.3 s. The fourth was measured together with new
+The first three were measured together, with more time to settle before the load, and gave 1.5 blocks a second at a p99 of 2.3 s. The fourth was measured together with new
 costs, so its gain in time is not known by itself.
 
 On slower hosts (`--steal 60`) a seventh showed. Batches were still on their way when the draft was due, so nodes took the lanes and
