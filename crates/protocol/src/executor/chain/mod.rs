@@ -241,15 +241,17 @@ impl Chain {
         Ok(Some(Arc::new(certificate)))
     }
 
-    /// Makes all writes durable, and then moves the anchor up to the newest handover among them.
+    /// Makes all writes durable, and then moves the anchor up to the newest handover, once a block
+    /// follows that. Until then this node may be alone in holding it. If it then lost its data, it
+    /// would wait for that block from peers that need its vote to decide the block again.
     pub fn sync(&mut self) -> io::Result<()> {
         if std::mem::replace(&mut self.is_synced, true) {
             return Ok(());
         }
         self.storage.sync()?;
         let is_new = self.anchored < Some(self.schedule.newest().number) && self.is_usable();
-        let is_stored = self.schedule.naming_header().is_some_and(|it| it.height <= self.height);
-        match (is_new && is_stored).then(|| self.schedule.anchor()).flatten() {
+        let is_passed = self.schedule.naming_header().is_some_and(|it| it.height < self.height);
+        match (is_new && is_passed).then(|| self.schedule.anchor()).flatten() {
             Some(anchor) => self.remember(anchor),
             None => Ok(()),
         }
