@@ -7,7 +7,7 @@ use keyturn_crypto::{Scheme, Suite};
 use keyturn_lab::sim::{Kind, Rule, Seed, Simulation, Tactic};
 use keyturn_protocol::sync::{Ask, Request};
 use keyturn_protocol::{Consensus, Message, Standing};
-use keyturn_storage::ChainReader;
+use keyturn_storage::{ChainReader, ChainWriter};
 
 use crate::{ALL, is_commit, running, seconds, skip, tap};
 
@@ -311,4 +311,24 @@ fn a_node_that_lost_the_only_prepare_certificate_helps_to_form_it_again() {
     network.start(victim);
     network.run_until(open + 2);
     assert_eq!(network.counts().equivocations, 0);
+}
+
+#[test]
+fn a_node_that_alone_committed_a_handover_and_lost_its_data_helps_to_decide_it_again() {
+    let (mut network, handover) = (running(4, 4), Height(19));
+    network.register_keys(0..4, Scheme::ML_DSA_65);
+    network.schedule(Suite::HYBRID, handover.next());
+    network.wait_for(|network| (0..4).all(|node| network.status(node).open_height == handover));
+    network.impose(Rule::lose(ALL, 1..4).of_kinds([Kind::Commit, Kind::Certificate, Kind::Sync]));
+    network.wait_for(|network| network.status(0).open_height > handover);
+    assert!(network.chain_of(0).anchor().unwrap().is_none(), "its peers may never get that block");
+
+    network.wipe(0);
+    network.kill(3);
+    network.heal();
+    network.start(0);
+    network.run_until(handover + 3);
+    let anchor = network.chain_of(0).anchor().unwrap().unwrap();
+    assert_eq!(anchor.header.height, handover);
+    network.audit();
 }
