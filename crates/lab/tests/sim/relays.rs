@@ -211,3 +211,14 @@ fn a_peer_of_the_first_release_gets_and_sends_every_vote_directly() {
     assert!(count_a_block(&mut network, is_bundle) > 0);
     assert_eq!(count_a_block(&mut network, is_request), 0);
 }
+
+#[test]
+fn a_stalled_node_repeats_its_requests_to_relays_since_one_may_have_been_lost() {
+    let mut network = relaying(10);
+    network.kill(0..FAULTY.end + 1);
+    network.run_for(Duration::from_secs(20));
+    let sent = tap(&mut network);
+    network.run_for(Duration::from_secs(6));
+    let live = VALIDATORS - FAULTY.len() - 1;
+    assert!(sent.take().iter().filter(|it| is_request(it)).count() >= live * (live - 1));
+}

@@ -339,6 +339,7 @@ impl Replica {
             self.announce(EVERYONE);
             // The validator that the chain waits for may be a guest that is an era behind.
             self.announce(To::Guests);
+            self.cx.sources.repeat(&mut self.cx.fx);
             self.repeat_votes();
         }
     }

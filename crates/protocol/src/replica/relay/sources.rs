@@ -205,6 +205,18 @@ impl Sources {
         }
     }
 
+    /// Tells each peer again what it was asked for. One that has missed a request would otherwise
+    /// go on with the feed before it, and this node would lack its votes at every height.
+    pub fn repeat(&self, fx: &mut Effects) {
+        for (&peer, asked) in self.asked.iter().filter(|_| self.columns.are_in_use) {
+            match asked {
+                Feed::Start => {}
+                Feed::Column(_) => fx.send(to(peer), Consensus::Feed(Feed::Column(self.open))),
+                Feed::Own | Feed::Nothing => fx.send(to(peer), Consensus::Feed(*asked)),
+            }
+        }
+    }
+
     /// Whether `relay` has been asked for the votes of `signer`.
     pub fn accepts(&self, relay: ValidatorId, signer: ValidatorId) -> bool {
         let current = self.relays.get(&self.columns.column(signer));
