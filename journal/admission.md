@@ -60,6 +60,25 @@ fell behind its peers, saw blocks commit before they were due and opened its win
 took that for lateness. In the step where it fell behind, the p99 went from 4.4 s to 2.1 s. On 150 machines
 small nodes fell behind too, so now [any node that trails](late-blocks.md) takes nothing.
 
+## Too soon busy
+
+On 150 machines, senders gave up on "busy" while the mean commit came 376 ms after its due time. The likely cause is that single nodes saw commits over
+500 ms late now and then. Each row below is one run of `keyturn-lab predict`, so these are predictions.
+
+| Change, by itself | Run | Without | With |
+|---|---|---|---|
+| Late is 1.5 block times, not 1 | 32 validators, 30,000/s offered | 18,400/s | 22,200/s |
+| The same at 2 | The same | 18,400/s | 21,800/s |
+| Late is 1.5, and a cut starts from a lane's share of two blocks (chosen) | 48 validators, 24,000/s | 19,500/s | 22,800/s |
+| The client uses slow nodes while all others are full (chosen) | 20 validators, 120,000/s in bulks | 55,900/s; normal after 9 s | 64,500/s; 6 s |
+| On top of that, a busy node keeps room for what it answered a block (chosen) | The same | 64,500/s; 6 s | 66,600/s; 5 s |
+| The client lowers a late node's room, and never shuns it while it works | 48 validators, 3,500 lattice/s | p99 8.0 s | 10.2 s |
+
+One fault remains. Lanes carry only so much, so an overload of singly signed transfers queues in them. Accepted transfers then wait up to 22 s, and are offered
+again meanwhile. Two rules were tried together on 9,000 lattice transfers/s and 20 validators, and are not built in: in a backlog, shrink the window to what
+the last two blocks delivered, and offer nothing again while transfers as old still commit. The p99 of the answered fell from 16.1 to 7.2 s, and receipts rose
+from 3,820 to 4,210 a second.
+
 ## Wrong guesses
 
 - **Take a request whole if there is any room.** It seemed fair to large requests. But a node with a

@@ -30,15 +30,35 @@ The entry node's executor takes 6 to 7 µs a transfer where the others' take 13 
 
 ## Receipts
 
-A receipt's path is 32 bytes for each level of the block's tree. One request's payments lie side by side, so each path can leave out what it
-shares with the one before. For 1,024 payments the answer falls to under a third. A proof for all of them at once would be smaller still, but
-each receipt must stand alone in the end, and this form decodes to exactly the old one.
+A receipt's path is 32 bytes for each level of the block's tree. One request's payments lie side by side, so the first attempt let each path
+leave out what it shares with the one before (`ca0a1be`). The node still copied every path, and the client still hashed it. Now a frame has one
+proof, from which the client rebuilds each receipt's own path. For 256 payments the whole answer is under 12 bytes a payment.
+
+## At high rates
+
+Five validators ran on loopback, and the client saw them as 150 entry nodes. One got the busiest node's fifth, and had a core of its own. Other work
+kept the load average at 80 to 380, so the builds settled different numbers of payments, and no wait from these runs is quoted.
+
+| Step | Before | After |
+|---|---|---|
+| An Ed25519 signature; a key, timed alone | 29; 28 µs | 11; 9 µs, with aws-lc |
+| Requests a second to one node, under heavy load | About 90, calculated | About 25, in the failover's test |
+| The client at 100,000 payments/s in bulks, ms of processor a second | 1,679, and 86% settled | 953, and all settled |
+| Bytes a second to the client in that run | 7.0 MB | 2.0 MB |
+
+The last two rows are one run each, and show the first two changes and the joint proof together. With 8,000 payments/s of its own in bulks, the
+busiest node then spent 26 ms a second on the API's thread and 29 on checks, against 193 in the executor. So neither it nor the client is the limit.
+[The window](admission.md#too-soon-busy) was.
+
+A load run kept its rows in one vector, which doubled under the lock that every receipt needs. That was found by reading, and its pause was not measured.
 
 ## What is left
 
-The API's thread costs about 300 µs a request at the low rate, whatever the request holds: HTTP/2, system calls and caches that are cold after
-each sleep. Only fewer, larger requests lower that. The bytes that a client sent are still decoded, and encoded again for the batch; in the
-profile, copying was about a twentieth of the entry node's time.
+The API's thread costs about 300 µs a request at a low rate, whatever the request holds. A request's head and body seem to leave in two packets:
+the busiest node got 220 a second for about 100 requests. The bytes that a client sent are still decoded, and encoded again for the batch.
+
+The client's pauses add about 2 ms to a calm wait, by calculation and in the timed simulator. Certificates come from two near nodes, 40 ms ahead of
+the receipts that make the tail. Neither was changed.
 
 ## Handing transfers back
 

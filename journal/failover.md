@@ -90,3 +90,11 @@ cannot help.
   while blocks are late or bring this client no receipts.
 - With little traffic, a resend met a second and a third unheard node, and waited 5.5 s. It now goes to the node that sent
   the newest receipt, if the one drawn has sent none lately.
+
+## New transfers after a halt
+
+After a halt of 40 s, new transfers queued behind 120,000 others. They now pass the backlog. In `predict halt` with 40 validators, their waits fell from up to 8 s to 3,
+and the backlog ended at the same time, 10 s after the split healed. A first window of 32,000 in place of 12,288 ended it a second later. About 6 s of the 10 are
+the network's capacity.
+
+The slow rounds after a halt, blamed above on the network, were mostly the simulator's fault: it delivered dials that had been given up, and each replaced a good link.

@@ -96,3 +96,14 @@ Undoing the fix for a far-off vote passed 480 seeds, and so did lifting every li
   storm seldom dares to lose a disk. So the calm now ends with a node that returns from its first day's backup, and 3 of the first 100 seeds catch it.
 - No promise covered wasted time short of a 30 s halt. The judge now counts the forged control messages that an honest leader names.
 - The limit on a peer's bytes stays with its story, since the seeds' links have no bandwidth.
+
+## Three halts in 112,000 seeds
+
+100,050 seeds on `59d25ee` had two failures, and 12,000 more after their fix had one.
+
+- **3005564 and 3016543: a node waited for its own anchor.** It alone had committed a handover, moved its anchor there, and lost its data. No peer had that
+  block, and they needed its vote to decide it again. The anchor now moves only once a block follows the handover. The price is that a node which is wiped in
+  just that moment starts from the committee before.
+- **4007207: blocks took 20 s in the calm.** A request to a relay had been lost, and such requests were sent only on a change. A stalled node now repeats them.
+  The first story for it lost all requests for ten seconds, and passed without the fix too, since later changes of relay mended the loss. The story now
+  checks the repeat itself.

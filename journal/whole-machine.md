@@ -33,6 +33,38 @@ Each row ran once on those machines, for 12 to 14 s a load, with a restart of al
 
 Relays were the gain. They had been left off at 150 validators because the simulator gave them 7% of the process's time.
 
+## Fewer batches
+
+With votes relayed, batches were two thirds of the messages under load: 250 a block at 20,000 transfers a second. Three changes
+followed. These figures are from `keyturn-lab predict` with 150 validators, one run of 7 s each, and are the p99 in ms.
+
+| Change | Ed25519, 25,000/s | Lattice, 2,500/s |
+|---|---|---|
+| The leader waits 50 ms for any late lane | 1,932 | |
+| It waits by the share of late lanes and the span of their last flush | 2,042 | 1,733 |
+| That, and early flushes pool more, since their batches have time to leave | 1,799 | 1,079 |
+| A later form of those two, with loans that wait for the last block as before | 1,965 | |
+| **The same, and loans go on time** | 1,528 | |
+
+So the leader's shorter wait gained nothing under load. It stays for the calm, where one late lane no longer costs every transfer 50 ms; that gain was not measured by itself.
+On the machines, with all three turned off, the median second's p99 was 3.3 s for Ed25519 and 2.6 s for lattice. Runs with them on gave 1.8 to 6.0 s and 2.0 to 2.7 s. Both loads
+are past saturation there and began at full rate, so that comparison says little.
+
+Later runs ramped up over four seconds, to 22,000 Ed25519 or 2,500 lattice transfers a second, one run each:
+
+| Setting | Ed25519 | Lattice |
+|---|---|---|
+| **As built** | 1,195 | 1,976 |
+| Under load, early flushes go ahead during the votes | 2,304 | 1,448 |
+| That, with the executor's thread at a lower priority | 1,277 | 1,809 |
+| Going ahead, with one set of carriers for the later flushes, later pulls, and no lane distrusted | 1,547 | 1,975 |
+
+No setting won both, so none was taken. A lower priority would also let a flood of clients starve the executor. The settings were
+patched in for the runs and are in no commit. Going ahead is one condition in `BatchTimer::must_wait`.
+
+**What is left.** At saturation a machine spends about 230 ms of each second executing, 100 on the node's other threads, and 300 outside the node. 40,000 Ed25519
+transfers a second would need about half of today's 10 µs a transfer (calculated), and the floor is 6.
+
 ## Wrong guesses
 
 - **That the node's own processor time was the measure.** Relays hardly change it. They had even run on these machines before, under a calm load, where
