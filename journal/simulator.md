@@ -107,3 +107,6 @@ Undoing the fix for a far-off vote passed 480 seeds, and so did lifting every li
 - **4007207: blocks took 20 s in the calm.** A request to a relay had been lost, and such requests were sent only on a change. A stalled node now repeats them.
   The first story for it lost all requests for ten seconds, and passed without the fix too, since later changes of relay mended the loss. The story now
   checks the repeat itself.
+
+100,050 further seeds on `b68cbe5` had two failures, and neither is explained yet. In 5079388 the chain goes on, but after many wipes and restores every node
+lacks some old body. In 5041944 a standby does not take over in time.
