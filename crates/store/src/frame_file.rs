@@ -16,10 +16,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use fs_err::os::unix::fs::FileExt;
 use fs_err::{File, OpenOptions};
 
-use crate::cache;
 use crate::durable::{self, MAX_UNSYNCED_BYTES};
 use crate::frame::{Head, Preamble, damaged, is_damage};
 use crate::staging::Stage;
+use crate::{cache, uncached};
 
 /// Where a frame is. Reading it takes no lock.
 #[derive(Debug, Clone)]
@@ -195,9 +195,9 @@ impl FrameFile {
         self.append_by(key, value, |file, bytes, offset| file.write_all_at(&bytes, offset))
     }
 
-    /// [`Self::append`], for a large frame that is to stay [out of the cache](cache::write_around).
+    /// [`Self::append`], for a large frame that is to stay [out of the cache](uncached::write).
     pub fn append_uncached(&mut self, key: u64, value: &[u8]) -> io::Result<()> {
-        self.append_by(key, value, cache::write_around)
+        self.append_by(key, value, uncached::write)
     }
 
     fn append_by(

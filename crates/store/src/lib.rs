@@ -18,6 +18,7 @@ mod room;
 mod small_files;
 mod snapshots;
 mod staging;
+mod uncached;
 
 pub use archive::{Archive, ArchiveWriter, EpochWriter, Items};
 pub use chain::{ChainStore, Retention};

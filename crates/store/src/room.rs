@@ -20,7 +20,7 @@ pub struct DiskRoom {
 
 /// Watches the file system itself, so that pruning and other users of the disk count too.
 #[derive(Debug)]
-pub(crate) struct DiskWatch {
+pub(crate) struct RoomWatch {
     data: PathBuf,
     samples: Mutex<Samples>,
 }
@@ -36,7 +36,7 @@ struct Sample {
     used_bytes: u64,
 }
 
-impl DiskWatch {
+impl RoomWatch {
     pub fn new(data: &Path) -> Self {
         Self { data: data.to_owned(), samples: Mutex::default() }
     }

@@ -9,7 +9,7 @@ use fs_err::os::unix::fs::FileExt;
 use fs_err::{File, OpenOptions};
 
 use crate::durable;
-use crate::frame::{Head, Preamble, damaged};
+use crate::frame::{Head, Preamble, damaged, is_damage};
 
 /// One value, which is replaced whole.
 #[derive(Debug)]
@@ -30,6 +30,17 @@ impl<T: BorshSerialize + BorshDeserialize> ValueFile<T> {
         let frame = frame.and_then(|frame| self.preamble.framing().split(frame));
         let value = frame.and_then(|(_, payload)| borsh::from_slice(payload).ok());
         value.map(Some).ok_or_else(|| damaged(&self.path, "its checksum fails"))
+    }
+
+    /// For a value that can be worked out again: a missing or damaged file gives the default.
+    pub fn read_or_default(&self) -> io::Result<T>
+    where
+        T: Default,
+    {
+        match self.read() {
+            Err(error) if is_damage(&error) => Ok(T::default()),
+            read => read.map(Option::unwrap_or_default),
+        }
     }
 
     pub fn write(&self, value: &T) -> io::Result<()> {

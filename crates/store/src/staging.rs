@@ -10,8 +10,8 @@ use std::thread::{self, JoinHandle};
 use borsh::BorshSerialize;
 use fs_err::File;
 
-use crate::cache;
 use crate::frame::{Framing, Head};
+use crate::uncached;
 
 /// The end of a file, to which nothing else is appended while a frame is staged there.
 #[derive(Debug, Clone)]
@@ -46,7 +46,7 @@ impl Stage {
     fn write(&self, key: u64, value: &impl BorshSerialize) -> io::Result<Head> {
         let mut bytes = Vec::with_capacity(self.likely_bytes);
         let head = self.framing.provisional().push(&mut bytes, key, value)?;
-        cache::write_around(&self.file, bytes, self.start).map(|()| head)
+        uncached::write(&self.file, bytes, self.start).map(|()| head)
     }
 }
 

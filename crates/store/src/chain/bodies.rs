@@ -17,13 +17,13 @@ use crate::frame_file::{FrameFile, Place};
 use crate::layout::{BODIES, Folder};
 use crate::small_files::ValueFile;
 use crate::staging::Staging;
+use crate::{cache, durable};
 
 /// A smaller body takes less to write at its commit than staging it would, and stays in the cache
 /// for peers that catch up.
 const MIN_STAGED_BYTES: usize = 1 << 20;
 /// About what a body holds of a payment beside its signature.
 const PAYMENT_BYTES: usize = 150;
-use crate::{cache, durable};
 
 #[derive(Debug)]
 pub(crate) struct Bodies {
@@ -235,11 +235,8 @@ struct WholeEpochs {
 impl WholeEpochs {
     fn open(data: &Path, network: Hash) -> io::Result<Self> {
         let file = ValueFile::new(data.join("bodies.cache"), Preamble::new(*b"whol", network));
-        let ranges: Option<Vec<_>> = match file.read() {
-            Err(error) if is_damage(&error) => None,
-            read => read?,
-        };
-        Ok(Self { file, epochs: ranges.into_iter().flatten().collect() })
+        let ranges: Vec<_> = file.read_or_default()?;
+        Ok(Self { file, epochs: ranges.into_iter().collect() })
     }
 
     fn set(&mut self, epochs: RangeSet<u64>) -> io::Result<()> {

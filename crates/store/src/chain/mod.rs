@@ -14,7 +14,6 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
-use self::gap::GapRecord;
 use keyturn_chain::{
     Body, Certificate, Committee, Epochs, Era, Genesis, Handover, Header, HeaderRun, Height,
     StoredHeader, TransferId, TrustAnchor,
@@ -28,13 +27,14 @@ use keyturn_storage::{
 pub use upkeep::Retention;
 
 pub(crate) use self::bodies::Bodies;
+use self::gap::GapRecord;
 use self::handovers::Handovers;
 use self::headers::Headers;
 use self::signatures::SignaturePruner;
 use crate::durable;
 use crate::index::Index;
 use crate::layout::{Folder, INCREMENTS, SNAPSHOTS};
-use crate::room::{DiskRoom, DiskWatch};
+use crate::room::{DiskRoom, RoomWatch};
 use crate::snapshots::Snapshots;
 
 /// A handle on a node's stored chain. Clones share it: one writes, and any may read.
@@ -55,7 +55,7 @@ pub(crate) struct Parts {
     signatures: SignaturePruner,
     snapshots: Arc<Snapshots>,
     increments: Arc<Snapshots>,
-    disk: DiskWatch,
+    disk: RoomWatch,
     pub index: Index,
     _lock: std::fs::File,
 }
@@ -89,7 +89,7 @@ impl ChainStore {
                 Folder::new(data, network, INCREMENTS),
                 headers.tip(),
             )?),
-            disk: DiskWatch::new(data),
+            disk: RoomWatch::new(data),
             index: Index::open(data, network)?,
             home: home.to_owned(),
             anchor: AnchorFile::new(home, network),
@@ -188,7 +188,8 @@ impl ChainReader for ChainStore {
         self.0.headers.certificate_gap()
     }
 
-    /// The lowest: an epoch is mended under its committee, and a handover from the epoch before it.
+    /// The earliest damage comes first: mending an epoch needs its committee, and mending a handover
+    /// needs the epoch before it.
     fn damage(&self) -> Option<Damage> {
         let epoch = self.0.headers.sealed.damaged_epoch();
         let comes_first = |handover: &Damage| match (handover, epoch) {

@@ -63,10 +63,7 @@ enum Step {
 impl SignaturePruner {
     pub fn open(data: &Path, network: Hash, epochs: Epochs) -> io::Result<Self> {
         let file = ValueFile::new(data.join("signatures.cache"), Preamble::new(*b"sigs", network));
-        let noted: Noted = match file.read() {
-            Err(error) if is_damage(&error) => Noted::default(),
-            read => read?.unwrap_or_default(),
-        };
+        let noted: Noted = file.read_or_default()?;
         let work = Work { done_epochs: noted.done_epochs.into_iter().collect(), begun: None };
         Ok(Self { epochs, file, kept_from: noted.kept_from.0.into(), work: Mutex::new(work) })
     }

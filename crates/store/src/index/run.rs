@@ -11,10 +11,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use fs_err::File;
 use fs_err::os::unix::fs::FileExt;
 
-use crate::cache;
 use crate::durable::{self, MAX_UNSYNCED_BYTES};
 use crate::frame::{Head, Preamble, damaged};
 use crate::layout::Folder;
+use crate::uncached;
 
 /// The most heights that an entry's offset can tell apart.
 pub(super) const MAX_BLOCKS: u64 = 1 << u16::BITS;
@@ -103,7 +103,7 @@ impl RunWriter {
         self.page.clear();
         if (number + 1).is_multiple_of(PAGES_A_WRITE) || number + 1 == self.pages {
             let start = listed_at(self.pages) + (number - number % PAGES_A_WRITE) * PAGE_BYTES;
-            cache::write_around(&self.file, std::mem::take(&mut self.unwritten), start)?;
+            uncached::write(&self.file, std::mem::take(&mut self.unwritten), start)?;
         }
         Ok(())
     }
