@@ -1,6 +1,7 @@
 //! A Keyturn node: the sockets, disks, timers and HTTP API around the protocol's state machines.
 
 mod admission;
+mod clock;
 mod descriptors;
 mod handle;
 pub mod home;
@@ -8,6 +9,7 @@ pub mod http;
 mod key_scratch;
 mod memory;
 pub mod mesh;
+mod priority;
 mod reader;
 mod runtime;
 

@@ -37,7 +37,9 @@ pub struct Config {
     pub workers: NonZeroUsize,
     /// The most that it sends to peers that are catching up, all together.
     pub sync_mbit_s: NonZeroU32,
-    /// The rate of a link that is too thin for bursts. All that it sends to peers is paced to it.
+    /// Paces all that it sends to peers to this rate, so that a thin link does not drop the end of
+    /// each broadcast. It is off because the node cannot know its link's rate, and too low a rate
+    /// delays votes. Set it where the link drops bursts (journal/thin-links.md).
     pub uplink_mbit_s: Option<NonZeroU32>,
     pub retention: Retention,
 }

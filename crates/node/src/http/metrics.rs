@@ -302,7 +302,6 @@ impl Scrape {
         let cpu = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
         let seconds = ConstCounter::new(cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9);
         self.0.register("cpu_seconds", "Processor time used by all threads", seconds);
-        // Only Linux has this file.
         if let Some(Memory { resident_bytes, peak_bytes }) = Memory::of_this_process() {
             self.gauge("resident_bytes", "Memory in use", resident_bytes);
             self.gauge("peak_resident_bytes", "The most memory in use since the start", peak_bytes);

@@ -8,6 +8,7 @@ mod milestones;
 mod network;
 mod routes;
 mod server;
+mod status;
 
 use std::net::TcpListener;
 use std::sync::Arc;

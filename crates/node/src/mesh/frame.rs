@@ -183,7 +183,7 @@ impl Deframer {
                 continue;
             }
             let length = parse_head(&self.partial)?.map_or(0, |(_, length)| length);
-            // A length is the peer's word, so it earns only so much room in advance.
+            // The peer may lie about the length, so at most one piece is reserved in advance.
             self.partial.reserve_exact(
                 (HEAD_BYTES + length.min(PIECE_BYTES)).saturating_sub(self.partial.len()),
             );

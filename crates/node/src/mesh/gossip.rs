@@ -1,22 +1,21 @@
 //! What validators tell each other about themselves: their addresses and their condition.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::time::SystemTime;
 
 use keyturn_chain::ValidatorId;
 use keyturn_protocol::Peer;
 use rand::seq::IteratorRandom;
 
 use super::Mesh;
-use super::dialer::{Linked, Origin};
+use super::dialer::Origin;
 use super::directory::{Announcement, Directory, Source, Whereabouts};
 use super::fault::Fault;
 use super::frame::Signal;
 use super::limits::{ASK_TICKS, SIGNATURE_COST_BYTES};
 use super::link::LinkId;
 use super::process::Dialect;
-use super::routes::guest_numbers;
+use crate::clock;
 use crate::home::PeerAddress;
 
 /// Present on a validator that announces its address and dials those that others announce.
@@ -59,28 +58,6 @@ impl Mesh {
         self.discovery.is_some() && member.is_some()
     }
 
-    pub(super) fn survey(&self) -> Linked {
-        let validators: HashSet<_> = self.linked_validators().collect();
-        let lacks_a_validator = self.others().any(|id| !validators.contains(&id));
-        Linked {
-            instances: guest_numbers(&self.links).map(|(instance, _)| instance).collect(),
-            validators,
-            lacks_a_validator,
-        }
-    }
-
-    pub(super) fn linked_validators(&self) -> impl Iterator<Item = ValidatorId> {
-        self.routes.keys().filter_map(|peer| match peer {
-            Peer::Validator(id) => Some(*id),
-            Peer::Guest(_) => None,
-        })
-    }
-
-    fn others(&self) -> impl Iterator<Item = ValidatorId> {
-        let members = self.credentials.newest().members.iter().map(|member| member.id);
-        members.filter(|id| Some(*id) != self.credentials.validator)
-    }
-
     /// The work of one tick.
     pub(super) fn gossip(&mut self) {
         let configured = self.board.configured.lock().take();
@@ -114,7 +91,7 @@ impl Mesh {
         if let Some(address) = &discovery.own_address
             && discovery.own.as_ref().is_none_or(|own| own.keys != prover.keys)
         {
-            let time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+            let time_ms = clock::wall_ms();
             let (validator, address) = (prover.validator, address.to_string());
             discovery.own = prover.announce(Whereabouts { validator, time_ms, address });
         }
@@ -126,7 +103,7 @@ impl Mesh {
         if discovery.ticks_to_ask > 0 || !self.linked.lacks_a_validator {
             return;
         }
-        let missing = self.others().filter(|id| !self.linked.validators.contains(id));
+        let missing = self.other_members().filter(|id| !self.linked.validators.contains(id));
         let wanted = missing.map(|id| (id, self.directory.time_of(id))).collect();
         if let Some(id) = self.listeners().choose(&mut rand::rng()) {
             let ask = Signal::WantAddresses(wanted);

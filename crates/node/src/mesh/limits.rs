@@ -49,13 +49,13 @@ pub const GRACE_TICKS: u32 = 300;
 pub const RECENT_COMMITTEES: usize = 16;
 
 pub const MAX_GUESTS_A_HOST: usize = 16;
-/// A validator's processes that may be linked at once: twins, and earlier lives that seem alive.
+/// A validator's processes that may be linked at once: twins, and earlier runs whose links still seem alive.
 pub const MAX_INSTANCES: usize = 3;
 /// A flood of connections can use these up, but not the links that this node dials.
 pub const ACCEPTS_A_TICK: usize = 20;
 pub const ACCEPT_BURST: usize = 512;
-/// Handshakes and proofs are dear, so votes are handled between every few.
-pub const DEAR_STEPS_A_TURN: usize = 4;
+/// Handshakes and proofs are costly, so votes are handled between every few.
+pub const COSTLY_STEPS_A_TURN: usize = 4;
 
 /// After a change of keys, validators' links that are older than this are proved anew over once or
 /// twice this many ticks, far within [`GRACE_TICKS`]. All at once, they made the first

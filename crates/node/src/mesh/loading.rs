@@ -2,8 +2,8 @@
 //!
 //! It has no use for votes and batches yet, and on a small machine receiving them takes a quarter
 //! of the core that the load needs. So it says in its hello that it loads, and is sent neither. It
-//! also takes no calls. Its own reach every peer that runs, and one that loads too has nothing to
-//! give it, so no link is made twice and none too early.
+//! also accepts no connections yet. It dials every peer itself, and a peer that is loading too has
+//! nothing to give it, so no link is made twice and none too early.
 
 use std::collections::VecDeque;
 use std::time::Instant;

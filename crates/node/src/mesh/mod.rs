@@ -3,6 +3,7 @@
 //! It runs on its caller's thread and never blocks outside [`Mesh::poll`]. A message costs one
 //! read on the way in, and all that is sent to a peer between two flushes shares one write.
 
+mod accepting;
 mod board;
 mod channel;
 mod dialer;
@@ -18,6 +19,7 @@ mod outbox;
 mod process;
 mod pulse;
 mod ration;
+mod reproving;
 mod resolver;
 mod routes;
 mod sending;
@@ -49,7 +51,7 @@ use keyturn_chain::{Committee, Genesis, ValidatorId};
 use keyturn_crypto::Keyring;
 use keyturn_protocol::{Message, Peer};
 pub use limits::{Allowance, RECENT_COMMITTEES};
-use limits::{DEAR_STEPS_A_TURN, READ_BYTES, WRITE_BYTES};
+use limits::{COSTLY_STEPS_A_TURN, READ_BYTES, WRITE_BYTES};
 use link::{Link, LinkId};
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token, Waker};
@@ -190,7 +192,8 @@ impl Mesh {
     }
 
     /// What every linked process of `peer` understands, if it has a link.
-    pub fn dialect(&self, peer: Peer) -> Option<Dialect> {
+    #[cfg(test)]
+    fn dialect(&self, peer: Peer) -> Option<Dialect> {
         self.routes.get(&peer)?.iter().map(|id| self.links[id].dialect()).min()
     }
 
@@ -297,7 +300,7 @@ impl Mesh {
             let Some(link) = self.links.get(&id) else { continue };
             let is_handshake = link.peer().is_none();
             handshake_steps += usize::from(is_handshake);
-            if is_handshake && handshake_steps > DEAR_STEPS_A_TURN {
+            if is_handshake && handshake_steps > COSTLY_STEPS_A_TURN {
                 self.to_read.insert(id);
             } else {
                 self.step(id, Self::receive);

@@ -6,7 +6,7 @@ use super::limits::TICKS_A_SECOND;
 
 /// After a request or a pull, its peer is read at the link's full rate for this long.
 const ASKED_TICKS: u32 = 20;
-/// What it has not used counts for this long, which is about one block.
+/// Unused credit is kept for at most this many ticks, which is about one block.
 const BURST_TICKS: isize = 5;
 
 #[derive(Default)]

@@ -4,8 +4,10 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::atomic::Ordering::Relaxed;
 
+use keyturn_chain::ValidatorId;
 use keyturn_protocol::Peer;
 
+use super::dialer::Linked;
 use super::fault::Fault;
 use super::limits::{Allowance, MAX_GUESTS_A_HOST, MAX_INSTANCES, THROTTLED_BYTES_A_SECOND};
 use super::link::{Link, LinkId, Session};
@@ -13,7 +15,7 @@ use super::process::Instance;
 use super::{Mesh, News};
 
 /// The processes that can be written to, each with its number as a guest.
-pub fn guest_numbers(links: &BTreeMap<LinkId, Box<Link>>) -> impl Iterator<Item = (Instance, u64)> {
+fn guest_numbers(links: &BTreeMap<LinkId, Box<Link>>) -> impl Iterator<Item = (Instance, u64)> {
     let sessions = links.values().filter_map(|link| link.session.as_ref());
     let open = sessions.filter(|session| !session.done_sent);
     open.filter_map(|session| Some((session.instance, session.greeting?.guest)))
@@ -99,6 +101,28 @@ impl Mesh {
         self.routes = routes;
         self.linked = self.survey();
         self.publish_links();
+    }
+
+    fn survey(&self) -> Linked {
+        let validators: HashSet<_> = self.linked_validators().collect();
+        let lacks_a_validator = self.other_members().any(|id| !validators.contains(&id));
+        Linked {
+            instances: guest_numbers(&self.links).map(|(instance, _)| instance).collect(),
+            validators,
+            lacks_a_validator,
+        }
+    }
+
+    fn linked_validators(&self) -> impl Iterator<Item = ValidatorId> {
+        self.routes.keys().filter_map(|peer| match peer {
+            Peer::Validator(id) => Some(*id),
+            Peer::Guest(_) => None,
+        })
+    }
+
+    pub(super) fn other_members(&self) -> impl Iterator<Item = ValidatorId> {
+        let members = self.credentials.newest().members.iter().map(|member| member.id);
+        members.filter(|id| Some(*id) != self.credentials.validator)
     }
 
     /// For the API and the metrics.

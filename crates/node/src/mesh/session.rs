@@ -22,7 +22,7 @@ use super::{Mesh, News, tls};
 impl Mesh {
     pub(super) fn receive(&mut self, id: LinkId) -> Result<(), Fault> {
         let link = self.links.get_mut(&id).ok_or(Fault::Closed)?;
-        // A call that waited while this node loaded may have been given up, and is dear to answer.
+        // A call that waited while this node loaded may have been given up, and is costly to answer.
         if link.side == Side::Acceptor && link.first_write.is_none() && link.channel.has_hung_up() {
             return Err(Fault::Closed);
         }

@@ -1,39 +1,15 @@
-//! The mesh's periodic work, and its door.
+//! The mesh's periodic work.
 
-use std::io::ErrorKind;
 use std::time::Instant;
-
-use keyturn_protocol::Peer;
-use rand::seq::IteratorRandom;
 
 use super::Mesh;
 use super::board::Condition;
 use super::fault::Fault;
 use super::frame::Signal;
-use super::identity::{Credentials, Prover};
-use super::limits::{
-    ACCEPT_BURST, ACCEPTS_A_TICK, Allowance, DEAR_STEPS_A_TURN, REPROOF_TICKS, TICK,
-};
-use super::link::{Link, LinkId};
+use super::limits::{ACCEPT_BURST, ACCEPTS_A_TICK, Allowance, TICK};
+use super::link::LinkId;
 
 impl Mesh {
-    pub(super) fn accept(&mut self) {
-        while self.has_callers && !self.is_loading && self.accepts_left > 0 {
-            match self.listener.accept() {
-                Ok((socket, remote)) => {
-                    self.accepts_left -= 1;
-                    self.open(socket, remote, None);
-                    self.shed_handshakes();
-                }
-                Err(error) if error.kind() == ErrorKind::WouldBlock => self.has_callers = false,
-                Err(error) => {
-                    tracing::debug!(%error, "cannot accept a connection");
-                    self.accepts_left = 0;
-                }
-            }
-        }
-    }
-
     pub(super) fn tick(&mut self) {
         self.next_tick = Instant::now() + TICK;
         self.accepts_left = (self.accepts_left + ACCEPTS_A_TICK).min(ACCEPT_BURST);
@@ -77,42 +53,6 @@ impl Mesh {
         self.dialer.tick(self.poll.registry(), &self.linked);
     }
 
-    /// Runs once a tick and at a new committee, so that a peer's proofs cost one verification a tick
-    /// at most. Links that keep their standing meanwhile take turns.
-    pub(super) fn queue_proofs(&mut self) {
-        let (credentials, prover) = (&self.credentials, self.prover.as_ref());
-        let due = self.links.iter().filter(|(_, link)| link.has_proof_work(credentials, prover));
-        let (settled, pressing): (Vec<_>, Vec<_>) = due.partition(|(_, link)| {
-            link.age_ticks > REPROOF_TICKS && matches!(link.peer(), Some(Peer::Validator(_)))
-        });
-        let turns = self.links.len().div_ceil(REPROOF_TICKS as usize);
-        let settled = settled.into_iter().sample(&mut rand::rng(), turns);
-        self.to_prove = settled.into_iter().chain(pressing).map(|(id, _)| *id).collect();
-    }
-
-    pub(super) fn prove(&mut self) {
-        for id in self.to_prove.split_off(self.to_prove.len().saturating_sub(DEAR_STEPS_A_TURN)) {
-            self.review(id, Link::refresh_proofs);
-        }
-    }
-
-    /// Takes a step that may change who the peer is.
-    fn review(
-        &mut self,
-        id: LinkId,
-        act: impl FnOnce(&mut Link, &Credentials, Option<&Prover>) -> Result<(), Fault>,
-    ) {
-        self.step(id, |mesh, id| {
-            let link = mesh.links.get_mut(&id).ok_or(Fault::Closed)?;
-            let before = link.peer();
-            act(link, &mesh.credentials, mesh.prover.as_ref())?;
-            if link.peer() != before {
-                mesh.reroute();
-            }
-            Ok(())
-        });
-    }
-
     /// Winds down a link that another link to the same process has replaced.
     ///
     /// The two ends may see two links come up in different orders, so the end with the lower
@@ -135,14 +75,6 @@ impl Mesh {
             link.session.iter_mut().for_each(|session| session.done_sent = true);
         }
         Ok(())
-    }
-
-    /// Callers that say nothing make room for newer ones.
-    fn shed_handshakes(&mut self) {
-        let callers = self.links.iter().rev();
-        let callers = callers.filter(|(_, link)| link.dialed.is_none() && link.peer().is_none());
-        let oldest: Vec<_> = callers.skip(self.descriptors.handshakes).map(|(id, _)| *id).collect();
-        oldest.into_iter().for_each(|id| self.close(id, Fault::Full("handshake")));
     }
 
     /// Closes the links that hold most, until all together hold no more than they may.

@@ -22,15 +22,14 @@ use tokio::sync::{Semaphore, watch};
 use self::loaded::{Loaded, LoadedBlock};
 use self::newest::{Newest, bytes_in_memory};
 use crate::Handle;
+use crate::priority::Priority;
 
 /// Resends come for a few seconds, and each old block that they need must be read and hashed again.
 const RECENT_BLOCKS: usize = 16;
 const RECENT_BYTES: usize = 96 << 20;
 const READ_THREADS: usize = 2;
-/// Against a thread of consensus, a read gets a quarter of a busy core.
-const READ_NICENESS: i32 = 5;
 
-/// One client's way in. Its clones share one turn at the read threads.
+/// One client's handle for reads. Its clones share one turn at the read threads.
 #[derive(Clone)]
 pub struct Reader {
     shared: Arc<Shared>,
@@ -57,17 +56,10 @@ struct Recent {
 
 /// The threads for [`Reader::new`].
 pub fn read_threads() -> io::Result<Runtime> {
-    let lower_priority = || {
-        // On Linux, niceness belongs to a thread. Elsewhere it would slow the whole node.
-        #[cfg(target_os = "linux")]
-        if let Err(error) = rustix::process::nice(READ_NICENESS) {
-            tracing::debug!(%error, "cannot lower the priority of a read thread");
-        }
-    };
     runtime::Builder::new_current_thread()
         .max_blocking_threads(READ_THREADS)
         .thread_name("api-read")
-        .on_thread_start(lower_priority)
+        .on_thread_start(|| Priority::Reduced.apply_to_this_thread())
         .build()
 }
 
@@ -84,6 +76,7 @@ impl Reader {
         Self { shared: Arc::new(shared), turn: Turn::default() }
     }
 
+    /// A reader for the client whose turn is `turn`.
     pub fn taking(&self, turn: Turn) -> Self {
         Self { shared: self.shared.clone(), turn }
     }

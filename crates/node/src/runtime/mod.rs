@@ -1,6 +1,7 @@
 //! Runs a node: the threads around the replica and the executor.
 
 mod disk;
+mod executor;
 mod inbox;
 mod net;
 mod process;
@@ -8,6 +9,7 @@ mod reload;
 mod remote_keys;
 mod serve;
 mod timeline;
+mod upkeep;
 mod usage;
 mod watch;
 mod workers;
@@ -18,18 +20,20 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 pub(crate) use disk::{DiskTrouble, DiskWatch};
 pub(crate) use inbox::{Command, Inbox};
-use keyturn_protocol::executor::{self, Executor};
+use keyturn_chain::{Genesis, ValidatorId};
+use keyturn_crypto::Keyring;
+use keyturn_protocol::executor::{Executor, Settings as ExecutorSettings};
 use keyturn_protocol::{Replica, Settings};
 use keyturn_storage::{ChainReader, ChainWriter, Proofs};
 use keyturn_store::{ChainStore, DiskProbe, SigningRecord};
 use net::Net;
-use process::Priority;
 use reload::Reload;
 use tokio::sync::broadcast;
 use watch::Watch;
 use workers::{Parts, Workers};
 
 use crate::mesh::{Credentials, Mesh, RECENT_COMMITTEES};
+use crate::priority::Priority;
 use crate::{Config, Counters, Handle, Home, View, descriptors, http};
 
 /// How far the API's thread may fall behind before it misses some.
@@ -57,13 +61,13 @@ pub fn run(home: &Home) -> Result<()> {
     crate::spill_keys_into(&home.data_dir()).context("cannot make a file for accounts' keys")?;
     watch.connect_signer((genesis.hash(), config.validator), &mut record, &mut recovered)?;
     let (validator, keyring) = (config.validator, watch.keyring());
-    let settings = executor::Settings {
+    let settings = ExecutorSettings {
         validator,
         keyring: keyring.clone(),
         archive: config.retention.keep_certificates,
         body_blocks: config.retention.body_blocks,
         checkpoint: config.checkpoint,
-        ..executor::Settings::default()
+        ..ExecutorSettings::default()
     };
     let executor = Executor::new(&genesis, settings, store.clone())?;
     let (nonce, is_guarded) = (rand::random(), watch.is_guarded());
@@ -71,17 +75,7 @@ pub fn run(home: &Home) -> Result<()> {
     let replica = Replica::new(&genesis, settings, recovered);
 
     let (counters, origin) = (Arc::<Counters>::default(), Instant::now());
-    let mut credentials = Credentials::new(&genesis, validator, keyring);
-    let first = store.newest_committee().saturating_sub(RECENT_COMMITTEES as u32);
-    for committee in store.link_committees(first).context("cannot read the schedule")? {
-        credentials.push(committee);
-    }
-    // A wiped node does not go back to knowing its peers by the keys of genesis.
-    if let Some(anchor) =
-        store.anchor()?.filter(|it| it.committee.number > store.newest_committee())
-    {
-        credentials.push(anchor.committee);
-    }
+    let credentials = credentials(&genesis, validator, keyring, &store)?;
     let (limit, needed) =
         (descriptors::limit(), descriptors::needed(credentials.newest().members.len()));
     ensure!(
@@ -160,4 +154,25 @@ pub fn run(home: &Home) -> Result<()> {
         stopping_since: None,
     }
     .run()
+}
+
+/// What the mesh starts with: this node's keys, and the recent committees that are on disk.
+fn credentials(
+    genesis: &Genesis,
+    validator: Option<ValidatorId>,
+    keyring: Keyring,
+    store: &ChainStore,
+) -> Result<Credentials> {
+    let mut credentials = Credentials::new(genesis, validator, keyring);
+    let first = store.newest_committee().saturating_sub(RECENT_COMMITTEES as u32);
+    for committee in store.link_committees(first).context("cannot read the schedule")? {
+        credentials.push(committee);
+    }
+    // A wiped node does not go back to knowing its peers by the keys of genesis.
+    if let Some(anchor) =
+        store.anchor()?.filter(|it| it.committee.number > store.newest_committee())
+    {
+        credentials.push(anchor.committee);
+    }
+    Ok(credentials)
 }

@@ -54,7 +54,7 @@ impl Net {
             let now = self.origin.elapsed();
             news.drain(..).for_each(|news| self.hear(now, news));
             self.inbox.take().into_iter().try_for_each(|command| self.obey(now, command))?;
-            // What the disk has released does not wait for the replica's next thought.
+            // Votes that the signing record has released leave before the replica does more work.
             self.mesh.flush();
             let ready = self.replica.ready(self.origin.elapsed());
             self.dispatch(ready);
@@ -76,7 +76,8 @@ impl Net {
                 return self.workers.serve(peer, request);
             }
             News::Message(peer, Message::Response(response), bytes) => {
-                let is_taken = self.workers.offer(executor::Input::Response(peer, response), bytes);
+                let is_taken =
+                    self.workers.offer_executor(executor::Input::Response(peer, response), bytes);
                 self.counters.dropped_messages.fetch_add((!is_taken).into(), Relaxed);
                 return;
             }
@@ -90,7 +91,7 @@ impl Net {
             Command::Input(input) => {
                 if let Input::Keys(keyring) = &input {
                     self.mesh.set_keyring(keyring.clone());
-                    self.workers.keep(executor::Input::Keys(keyring.clone()));
+                    self.workers.tell_executor(executor::Input::Keys(keyring.clone()));
                 }
                 self.timeline.input(now, &input, true);
                 self.replica.handle(now, input);

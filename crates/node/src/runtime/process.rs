@@ -9,13 +9,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, Socket, Type};
 
 use super::inbox::{Command, Inbox};
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Priority {
-    Normal,
-    /// Gets about a tenth of a busy core.
-    Low,
-}
+use crate::priority::Priority;
 
 /// Settings for the whole process.
 pub fn prepare(workers: usize) -> Result<()> {
@@ -47,10 +41,7 @@ pub fn spawn(
 ) -> Result<()> {
     let inbox = inbox.clone();
     let run = move || {
-        // Only on Linux is a priority a thread's own.
-        if priority == Priority::Low && cfg!(target_os = "linux") {
-            let _ = rustix::process::nice(10);
-        }
+        priority.apply_to_this_thread();
         if let Err(error) = work(&inbox) {
             inbox.push(Command::Fail(error));
         }

@@ -62,7 +62,7 @@ impl Watch {
         for signal in [SIGHUP, SIGUSR1, SIGUSR2] {
             signal_hook::flag::register(signal, Arc::default())?;
         }
-        // A request that an earlier life left behind was about another situation.
+        // A request that an earlier run left behind was about another situation.
         home.take_resume_request();
         let mut watch = Self {
             home: home.clone(),

@@ -5,30 +5,23 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use keyturn_protocol::executor::{self, Committed, Executor, Job, Now, Output};
-use keyturn_protocol::{Check, Gated, Input, Message, Peer, Task, To, sync};
-use keyturn_storage::Proofs;
+use keyturn_protocol::executor::{self, Committed, Executor};
+use keyturn_protocol::{Check, Gated, Peer, Task, sync};
 use keyturn_store::{ChainStore, DiskProbe, Retention, SigningRecord};
 use tokio::sync::broadcast;
 
+use super::executor::ExecutorShell;
 use super::inbox::{Command, Inbox};
-use super::process::{self, Priority};
-use super::serve;
+use super::{process, serve, upkeep};
 use crate::mesh::Encoded;
+use crate::priority::Priority;
 use crate::{Config, Counters};
 
-/// The most that waits for the executor of what peers can send at will.
+/// The most bytes of peers' responses that may wait for the executor.
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
-
-/// The longest that upkeep stands back for a node that is starting.
-const MAX_HEAD_START: Duration = Duration::from_secs(5);
-
-/// With no commits a node may have nothing to write, and so would not notice that its disk has
-/// failed. It then tests the disk this often.
-const PROBE_PAUSE: Duration = Duration::from_secs(2);
 
 /// What the threads work on.
 pub struct Parts {
@@ -64,9 +57,8 @@ impl Workers {
         };
         let (reader, tended, rate) = (store.clone(), store.clone(), config.sync_rate());
         let (head_start, ended) = mpsc::channel();
-        let upkeep = worker("upkeep", Priority::Low, inbox, move |jobs, _| {
-            let _ = ended.recv_timeout(MAX_HEAD_START);
-            run_upkeep(&tended, retention, &probe, &jobs)
+        let upkeep = worker("upkeep", Priority::Low, inbox, move |chores, _| {
+            upkeep::run(&tended, retention, &probe, &ended, &chores)
         })?;
         let backlog_bytes = Arc::<AtomicUsize>::default();
         let shell = ExecutorShell {
@@ -106,15 +98,15 @@ impl Workers {
         if !checks.is_empty() {
             let _ = self.checks.send(checks);
         }
-        tasks.into_iter().for_each(|task| self.keep(executor::Input::Task(task)));
+        tasks.into_iter().for_each(|task| self.tell_executor(executor::Input::Task(task)));
     }
 
-    pub fn keep(&self, input: executor::Input) {
+    pub fn tell_executor(&self, input: executor::Input) {
         let _ = self.executor.send((input, 0));
     }
 
     /// Queues an input of `bytes` for the executor, unless too many bytes wait for it.
-    pub fn offer(&self, input: executor::Input, bytes: usize) -> bool {
+    pub fn offer_executor(&self, input: executor::Input, bytes: usize) -> bool {
         let has_room = self.backlog_bytes.load(Relaxed) < MAX_BACKLOG_BYTES;
         if has_room {
             let bytes = bytes + size_of::<executor::Input>();
@@ -176,83 +168,4 @@ fn run_checks(requests: Receiver<Vec<Check>>, inbox: &Inbox) -> Result<()> {
         inbox.extend(inputs.into_iter().map(Command::Input));
     }
     Ok(())
-}
-
-/// Writes snapshots, and after each commit (`None`) indexes and prunes. When idle, tests the disk.
-fn run_upkeep(
-    store: &ChainStore,
-    retention: Retention,
-    probe: &DiskProbe,
-    jobs: &Receiver<Option<Job>>,
-) -> Result<()> {
-    let mut patience = Duration::ZERO;
-    while let Some(jobs) = take_all(jobs, patience) {
-        if jobs.is_empty() && patience == PROBE_PAUSE {
-            probe.test().context("cannot write to the disk")?;
-            continue;
-        }
-        jobs.into_iter().flatten().try_for_each(Job::run).context("cannot write a snapshot")?;
-        let has_more = store.maintain(retention).context("cannot index or prune the chain")?;
-        patience = if has_more { Duration::ZERO } else { PROBE_PAUSE };
-    }
-    Ok(())
-}
-
-struct ExecutorShell {
-    store: ChainStore,
-    committee: u32,
-    upkeep: Sender<Option<Job>>,
-    commits: broadcast::Sender<Arc<Committed>>,
-    backlog_bytes: Arc<AtomicUsize>,
-    origin: Instant,
-}
-
-impl ExecutorShell {
-    fn run(
-        mut self,
-        mut executor: Executor,
-        queue: &Receiver<(executor::Input, usize)>,
-        inbox: &Inbox,
-    ) -> Result<()> {
-        let (mut patience, mut is_loading) = (Duration::ZERO, true);
-        while let Some(queued) = take_all(queue, patience) {
-            let bytes = queued.iter().map(|(_, bytes)| bytes).sum();
-            let inputs = queued.into_iter().map(|(input, _)| input).collect();
-            let wall_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-            let now = Now { monotonic: self.origin.elapsed(), wall_ms };
-            executor.handle(now, inputs, &mut |output| self.route(output, inbox))?;
-            self.backlog_bytes.fetch_sub(bytes, Relaxed);
-            self.tell_committees(inbox)?;
-            if is_loading && !executor.is_reading_disk() {
-                is_loading = false;
-                inbox.push(Command::Loaded);
-            }
-            patience = executor.wake_at().saturating_sub(self.origin.elapsed());
-        }
-        Ok(())
-    }
-
-    fn tell_committees(&mut self, inbox: &Inbox) -> Result<()> {
-        let committees = self.store.link_committees(self.committee + 1);
-        let committees = committees.context("cannot read the schedule")?;
-        if let Some(newest) = committees.last() {
-            self.committee = newest.number;
-            inbox.push(Command::Committees(committees));
-        }
-        Ok(())
-    }
-
-    fn route(&self, output: Output, inbox: &Inbox) {
-        match output {
-            Output::Done(done) => inbox.push(Command::Input(Input::Done(done))),
-            Output::Send(peer, request) => {
-                inbox.push(Command::Send(To::One(peer), Encoded::new(&Message::Request(request))));
-            }
-            Output::Committed(committed) => {
-                let _ = self.commits.send(committed);
-                let _ = self.upkeep.send(None);
-            }
-            Output::Job(job) => drop(self.upkeep.send(Some(job))),
-        }
-    }
 }

@@ -91,7 +91,7 @@ pub fn for_clients(router: Router) -> Router {
     }))
 }
 
-/// What a node that is cut off has not got may well exist, and a client told otherwise might pay again.
+/// A node that is cut off never answers "not found": the thing may exist, and the client might pay again.
 async fn doubt_absence(State(app): State<Arc<App>>, response: Response) -> Response {
     match app.require_current(None) {
         Err(error) if response.status() == StatusCode::NOT_FOUND => Failure(error).into_response(),
