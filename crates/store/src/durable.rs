@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use fs_err::File;
+use keyturn_files::files;
 
 /// Writers sync after about this much, so that a vote's sync never waits behind more.
 pub(crate) const MAX_UNSYNCED_BYTES: u64 = 2 << 20;
@@ -20,22 +21,15 @@ pub(crate) fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
-fn parent(path: &Path) -> &Path {
-    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
-}
-
 /// Makes the name `path` durable.
 pub(crate) fn sync_name(path: &Path) -> io::Result<()> {
-    File::open(parent(path))?.sync_all()
+    File::open(files::directory_of(path))?.sync_all()
 }
 
 pub(crate) fn create_dir(path: &Path) -> io::Result<()> {
-    if path.is_dir() {
-        return Ok(());
-    }
-    create_dir(parent(path))?;
-    fs_err::create_dir_all(path)?;
-    sync_name(path)
+    files::create_directory(path, 0o777).map_err(|error| {
+        io::Error::new(error.kind(), format!("cannot create {}: {error}", path.display()))
+    })
 }
 
 /// Gives a synced file its lasting name.
