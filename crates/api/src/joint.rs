@@ -26,8 +26,8 @@ pub struct JointReceipts {
     pub header: Header,
     pub contents: Contents,
     pub listings: Vec<(u32, Listing)>,
-    /// The siblings of the listed leaves and of the nodes above them, but for those that are such
-    /// nodes themselves. They go level by level from the leaves up, and from the left.
+    /// The siblings of the listed leaves and of the nodes above them, except those that the client
+    /// can work out from the listed leaves. They go level by level from the leaves up, and from the left.
     pub siblings: Vec<Hash>,
 }
 

@@ -1,4 +1,4 @@
-//! Prepares for settlement those members of transfers that nothing before their block drops.
+//! Prepares payments for settlement, once the gate and the signature checks have passed them.
 
 use keyturn_chain::{AccountId, Action, Order, TransferId};
 
@@ -6,7 +6,7 @@ use crate::State;
 use crate::gate::Gated;
 use crate::references::Held;
 
-/// So few that their orders stay in the cache.
+/// Ids are hashed in groups of this many, whose orders still fit in the processor's cache.
 const CLEARED_AT_A_TIME: usize = 256;
 
 /// A member of a transfer that its sender authorized, inside its window and with a reference that
@@ -31,8 +31,8 @@ pub(crate) struct Judged<'a> {
 }
 
 impl State {
-    /// Sets each member's place in `cleared`, to `None` if it is dropped. What another state has
-    /// left there saves hashing it again.
+    /// Sets each member's place in `cleared`, to `None` if it is dropped. A place that was filled
+    /// under an earlier state keeps its id, which saves hashing the order again.
     pub(crate) fn clear<'a, 'c>(
         &self,
         transfers: impl Iterator<Item = Judged<'a>>,

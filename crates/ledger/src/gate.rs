@@ -1,4 +1,4 @@
-//! All that drops a transfer by the state before its block, but for its signatures.
+//! The gate: every check of a transfer against the state before its block, except of its signatures.
 
 use keyturn_chain::control::{Grant, GrantPath, Holder};
 use keyturn_chain::{Action, Height, Order, Transfer};

@@ -22,47 +22,47 @@ pub(crate) struct Signed<'a> {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Remembered(Mutex<Seals>);
+pub(crate) struct Remembered(Mutex<Digests>);
 
-/// The [seal](seals) of each, by its sender and first reference. That key makes a miss cheap, as most
+/// The [digest](digests) of each, by its sender and first reference. That key makes a miss cheap, as most
 /// look-ups are.
 #[derive(Debug, Default)]
-struct Seals {
+struct Digests {
     newer: HashMap<Held, Hash>,
     older: HashMap<Held, Hash>,
 }
 
-fn seals<'a>(each: impl Iterator<Item = &'a Signed<'a>>) -> Vec<Hash> {
+fn digests<'a>(each: impl Iterator<Item = &'a Signed<'a>>) -> Vec<Hash> {
     let each = each.map(|it| (it.sender.keys.identity(), &it.transfer.order, it.witness));
     Hash::of_each(Domain::new("keyturn/1/verified"), each)
 }
 
 impl Remembered {
-    fn lock(&self) -> MutexGuard<'_, Seals> {
+    fn lock(&self) -> MutexGuard<'_, Digests> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn add<'a>(&self, valid: impl Iterator<Item = &'a Signed<'a>> + Clone) {
-        let seals = seals(valid.clone());
-        let Seals { newer, older } = &mut *self.lock();
-        for (signed, seal) in valid.zip(seals) {
+        let digests = digests(valid.clone());
+        let Digests { newer, older } = &mut *self.lock();
+        for (signed, digest) in valid.zip(digests) {
             if newer.len() == REMEMBERED {
                 std::mem::swap(newer, older);
                 newer.clear();
             }
-            newer.insert(signed.sender.first_held(signed.transfer), seal);
+            newer.insert(signed.sender.first_held(signed.transfer), digest);
         }
     }
 
     /// Whether each was added with these very bytes and keys.
     pub fn has_each(&self, each: &[Signed<'_>]) -> Vec<bool> {
         let found: Vec<_> = {
-            let Seals { newer, older } = &*self.lock();
-            let seal = |held| newer.get(&held).or_else(|| older.get(&held)).copied();
-            each.iter().map(|it| seal(it.sender.first_held(it.transfer))).collect()
+            let Digests { newer, older } = &*self.lock();
+            let digest = |held| newer.get(&held).or_else(|| older.get(&held)).copied();
+            each.iter().map(|it| digest(it.sender.first_held(it.transfer))).collect()
         };
-        let candidates = each.iter().zip(&found).filter_map(|(one, seal)| seal.map(|_| one));
-        let mut actual = seals(candidates).into_iter();
-        found.into_iter().map(|seal| seal.is_some() && seal == actual.next()).collect()
+        let candidates = each.iter().zip(&found).filter_map(|(one, digest)| digest.map(|_| one));
+        let mut actual = digests(candidates).into_iter();
+        found.into_iter().map(|digest| digest.is_some() && digest == actual.next()).collect()
     }
 }
