@@ -110,3 +110,8 @@ Undoing the fix for a far-off vote passed 480 seeds, and so did lifting every li
 
 100,050 further seeds on `b68cbe5` had two failures, and neither is explained yet. In 5079388 the chain goes on, but after many wipes and restores every node
 lacks some old body. In 5041944 a standby does not take over in time.
+
+**5041944 and 6016142 were faults of the check.** One way to fail the active node is to lose the signer's reply to its next vote. The check counted its 5 s from when
+that was arranged. In both seeds the chain stood for 3 s more, during which the node was sound and kept its lease. The 5 s now run from the lost reply.
+The check is stricter in two ways. It wants a vote from the signer, where the standby's own word had been enough. And it had excused any
+late takeover if some honest process had exited, for the sake of failing writes that the storm had left behind. Those are now called off first, and nothing is excused.

@@ -51,17 +51,19 @@ impl Simulation {
     }
 
     fn check_takeover(&mut self) -> Verdict {
-        let (standby, active) = (self.unserved(), self.guarded() & self.voters());
-        if active.is_empty() || self.needs_liars() {
-            return Ok(());
-        }
-        self.unseat_active(TAKEOVER);
-        let votes = self.advance(TAKEOVER, |world| world.voters().meets(standby))?;
-        // A write that the storm set up to fail may end a process only now.
-        let exited = self.machines_that(|it| it.is_honest() && it.process.is_none()) - active;
-        let is_right = votes || !exited.is_empty();
-        require!(is_right, Progress, "{standby:?} does not take over: {}", self.standings())?;
-        self.advance(TAKEOVER, |world| world.pending_calls == 0)?;
+        let (standby, active) = (self.unserved(), (self.guarded() & self.voters()).next());
+        let Some(active) = active.filter(|_| !self.needs_liars()) else { return Ok(()) };
+        // A write that the storm set up to fail would be a second fault.
+        self.machines.iter_mut().for_each(|machine| machine.disk.call_off_failures());
+        self.unseat(active);
+        // A node that is to lose a reply is sound, and keeps its lease, until it next votes.
+        let has_failed = self.advance(PATIENCE, |world| !world.is_yet_to_lose_reply(active))?;
+        require!(has_failed, Progress, "m{active} signs no vote: {}", self.standings())?;
+        let deadline = self.now + TAKEOVER;
+        let votes = self.advance(TAKEOVER, |world| world.has_been_given_a_vote(standby))?;
+        require!(votes, Progress, "{standby:?} does not take over: {}", self.standings())?;
+        self.advance(deadline.saturating_sub(self.now), |_| false)?;
+        self.bring_back(active);
         self.settle("both nodes back", |world| world.all_are_back(world.judge.height().back(1)))
     }
 

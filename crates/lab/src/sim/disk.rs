@@ -28,6 +28,12 @@ impl Disk {
         Self { log: MemoryLog::lost(), chain: MemoryChain::new(genesis) }
     }
 
+    /// Lets the writes that were set up to fail succeed after all.
+    pub fn call_off_failures(&mut self) {
+        self.log.tear_after = None;
+        self.chain.fail_after(usize::MAX);
+    }
+
     pub fn backup(&self) -> Self {
         let log = MemoryLog { held: self.log.held.clone(), ..MemoryLog::default() };
         Self { log, chain: self.chain.backup() }

@@ -140,20 +140,27 @@ impl Simulation {
         }
     }
 
-    /// Kills, pauses or cuts off the node that a signer serves.
-    pub(super) fn unseat_active(&mut self, lasts: Duration) {
+    fn unseat_active(&mut self, lasts: Duration) {
         let Some(active) = (self.guarded() - self.unserved()).next() else { return };
+        self.unseat(active);
+        self.after(lasts, move |world| world.bring_back(active));
+    }
+
+    /// Kills, pauses or cuts off the node that a signer serves.
+    pub(super) fn unseat(&mut self, active: usize) {
         match self.rng.index(5) {
             0 => self.kill(active),
             1 => self.cut_power(active),
             2 => self.pause(active),
             kind => self.cut_from_signer(active, kind == 3),
         }
-        self.after(lasts, move |world| {
-            world.reconnect_to_signer(active);
-            world.resume(active);
-            world.start(active);
-        });
+    }
+
+    /// Undoes [`Self::unseat`].
+    pub(super) fn bring_back(&mut self, machine: usize) {
+        self.reconnect_to_signer(machine);
+        self.resume(machine);
+        self.start(machine);
     }
 
     fn impose_for(&mut self, lasts: Duration, rule: Rule) {

@@ -42,6 +42,8 @@ struct Connection {
     machine: usize,
     life: u64,
     has_failed: AtomicBool,
+    /// Whether the signer has signed a new vote for this process.
+    has_voted: AtomicBool,
 }
 
 impl Custodian for Connection {
@@ -53,9 +55,9 @@ impl Custodian for Connection {
             let held = signer.keys.0.iter().filter(|secret| keys.contains(&secret.public()));
             let secrets = Signer::new(held.cloned())?;
             let signatures = signer.arbiter.sign(self.life, &secrets, message)?;
-            if signer.loses_reply.contains(self.machine)
-                && signer.arbiter.votes().last() != last_vote.as_ref()
-            {
+            let is_new_vote = signer.arbiter.votes().last() != last_vote.as_ref();
+            self.has_voted.fetch_or(is_new_vote, Relaxed);
+            if is_new_vote && signer.loses_reply.contains(self.machine) {
                 signer.cut_off = signer.cut_off | self.machine.into();
                 anyhow::bail!("the reply is lost");
             }
@@ -105,6 +107,18 @@ impl Simulation {
             (signer.cut_off - machine.into(), signer.loses_reply - machine.into());
     }
 
+    /// Whether `machine` still reaches its signer, and will be cut off during its next vote.
+    pub(in crate::sim) fn is_yet_to_lose_reply(&self, machine: usize) -> bool {
+        let signer = self.machines[machine].signer.as_ref().map(|signer| signer.lock());
+        signer.is_some_and(|it| (it.loses_reply - it.cut_off).contains(machine))
+    }
+
+    /// Whether the signer has signed a new vote for a process that now runs in `group`.
+    pub(in crate::sim) fn has_been_given_a_vote(&self, group: Group) -> bool {
+        let mut remotes = group.filter_map(|machine| self.process(machine)?.remote.as_ref());
+        remotes.any(|remote| remote.connection.has_voted.load(Relaxed))
+    }
+
     /// The machines whose keys are in a signer.
     pub(in crate::sim) fn guarded(&self) -> Group {
         self.machines_that(|machine| machine.signer.is_some())
@@ -131,7 +145,8 @@ impl Simulation {
     /// Has a starting process ask to be served, if its machine has a signer.
     pub(super) fn connect_signer(&mut self, machine: usize, life: u64) -> Option<Remote> {
         let signer = self.machines[machine].signer.clone()?;
-        let connection = Arc::new(Connection { signer, machine, life, has_failed: false.into() });
+        let (has_failed, has_voted) = Default::default();
+        let connection = Arc::new(Connection { signer, machine, life, has_failed, has_voted });
         let (renewal, host) = (self.ask_signer(&connection), &mut self.machines[machine]);
         let mut recovered = host.disk.log.held.clone();
         let tear_after = host.disk.log.tear_after.take();
