@@ -79,6 +79,8 @@ pub fn start_home(sandbox: &Sandbox, net: &Localnet, name: &str) -> (Home, Node)
     let deadline = std::time::Instant::now() + net.timeout;
     process.await_start(process.spawn(Path::new(BINARY)).unwrap(), deadline).unwrap();
     let node = Node::new(&home.config().unwrap().api_url()).unwrap();
+    // A node locks its home before it listens.
+    until("it answers", || status(&node).is_some());
     (home, node)
 }
 
