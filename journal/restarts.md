@@ -95,6 +95,28 @@ at fault: a pause looks like a death, and a restart must work. So the process th
 
 It costs a node that was left behind one round trip, and nothing while it stays behind.
 
+## A copy beside a process that votes
+
+A copy of a running validator's home still voted now and then, on real processes under load. The test was first made easier, which was wrong.
+It is back as it was, and there were two causes. Each has a story that fails without its fix.
+
+- **Peers dropped votes that came after the commit**, so a slow validator that voted at every height looked dead. Each node now keeps every
+  validator's latest vote for three heights, and shows it. That also closes a gap: answers covered two heights, and rule R4 counts three.
+- **The first answers were taken as proof of silence**, though the first process may have begun to vote only at that height.
+
+The table is for the second. It gives the means over eight waves of `predict waves --validators 50 --seconds 100`, seeds 1 and 2, all with the first fix.
+These are predictions, and single waves vary by 0.3 s.
+
+| With no vote shown, it also needs answers | A wave's median until it votes | Its slowest |
+|---|---|---|
+| No others, as before | 3.72 s | 4.24 s |
+| From the height before the one at which it signs. That leaves the first process a single height to be heard | 3.77 s | 4.48 s |
+| From both of the next two heights | 3.80 s | 4.54 s |
+| **From the height at which it signs** | 3.77 s | 4.52 s |
+
+Not taken: peers could hold back their answers while the validator says that it votes and has sent no vote yet. That would cost a restart nothing,
+but it needs a timer against a halt, and peers on release 0.1 would not do it.
+
 ## A wave's return
 
 **Problem.** In the migration run 44 of 150 one-core validators come back at once, after 40 s. They voted after a median of 7 to 10 s,

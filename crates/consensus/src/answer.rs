@@ -24,7 +24,8 @@ pub struct Report {
     pub committee: Hash,
     pub voting: bool,
     pub record_lost: bool,
-    /// All that the signer holds of the asker's votes and proposals, from its last committed height.
+    /// All that the signer holds of the asker's votes and proposals, from its last committed height,
+    /// and the asker's latest vote if that is recent.
     pub shown: Vec<Vote>,
 }
 

@@ -22,5 +22,6 @@ pub use answer::{Answer, Inquiry, Report, VerifiedAnswer};
 pub use certificates::{Certificates, Certified};
 pub use interface::{Action, Input, Proposal, Standing, Start};
 pub use machine::Core;
+pub use recovery::SILENT_HEIGHTS;
 pub use signer::{Seat, Signer};
 pub use vote_set::{Counted, VoteSet};

@@ -15,7 +15,7 @@ use crate::voting::OpenHeight;
 use crate::{Action, Inquiry, Report, Standing, VerifiedAnswer};
 
 /// Rule R4. A live validator misses a height now and then, when a block commits before it has voted.
-const SILENT_HEIGHTS: u64 = 3;
+pub const SILENT_HEIGHTS: u64 = 3;
 
 #[derive(Debug, Clone)]
 pub struct Recovery {
@@ -30,7 +30,7 @@ pub struct Recovery {
     last_shown: Option<Height>,
     /// The highest height of such a vote that the record lacked.
     last_adopted: Option<Height>,
-    /// Whether a quorum has gone on beyond that vote, and heard no later one.
+    /// Whether a quorum has gone on beyond that vote and `fresh_from`, and heard no later one.
     key_is_silent: bool,
     /// Whether its record is known to lack none of this validator's recent votes.
     knows_its_votes: bool,
@@ -77,7 +77,7 @@ impl Recovery {
             _ if self.twin || self.rival_in.is_some() => Standing::Twin,
             _ if self.resumed || self.is_settled(open) => Standing::Voting,
             _ if self.held_back => Standing::HeldBack,
-            Some(from) if !self.knows_its_votes => Standing::Waiting(from.max(self.silent_from())),
+            Some(_) if !self.knows_its_votes => Standing::Waiting(self.silent_from()),
             _ => Standing::CatchingUp,
         }
     }
@@ -92,8 +92,11 @@ impl Recovery {
         height < self.newest_committee_from
     }
 
+    /// Rule R4: the height from which answers show that no copy runs. The first answers never do,
+    /// since a copy may have only just begun to vote.
     fn silent_from(&self) -> Height {
-        self.last_shown.map_or(Height::GENESIS, |height| height + SILENT_HEIGHTS + 1)
+        let after_shown = self.last_shown.map(|height| height + SILENT_HEIGHTS + 1);
+        after_shown.max(self.fresh_from).unwrap_or(Height::GENESIS)
     }
 
     /// Whether a new answer of `peer` could bring this node closer to being settled.
@@ -105,7 +108,8 @@ impl Recovery {
             _ if self.stalled => true,
             None => !votes_from(Height::GENESIS),
             Some(_) if self.key_is_silent || self.resumed => false,
-            // An answer shows only two heights, so it takes one from each to hear every vote.
+            Some(from) if self.last_shown.is_none() => open >= from && !votes_from(from),
+            // An answer of release 0.1 shows only two heights, so it takes one from each.
             Some(_) => !votes_from(open.min(self.silent_from())),
         }
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 use std::{fs, thread};
 
-use keyturn::localnet::{Init, free_ports};
+use keyturn::localnet::free_ports;
 use keyturn_node::Standing;
 
 use crate::history::{copy, new_home, start_home, status};
@@ -38,13 +38,10 @@ fn a_follower_of_one_restored_validator_is_caught_up_only_once_that_votes() {
 #[test]
 fn a_copy_of_a_running_validators_home_stops_itself_and_not_the_first() {
     let sandbox = Sandbox::new();
-    // A copy may take the place of a validator that misses heights, as a starved one does.
-    let net = sandbox.voting_network(&Init { block_ms: Some(1000), ..quick(4) });
+    let net = sandbox.voting_network(&quick(4));
     net.stop(&[3]).unwrap();
     copy(&sandbox, "net/node3", "copy");
     start_until_voting(&net);
-    // Its peers have yet to hear it vote.
-    wait_blocks(&net, 3, 2);
     let (port, path) = (free_ports(2).unwrap(), sandbox.path("copy/config.toml"));
     let moved = |line: &str| match line.split_once(" = ") {
         Some(("p2p", _)) => format!("p2p = \"127.0.0.1:{port}\"\n"),

@@ -36,7 +36,7 @@ pub fn end_of(text: &str) -> String {
 fn print_logs(directory: &Path) {
     let entries = fs::read_dir(directory).into_iter().flatten().flatten();
     for path in BTreeSet::from_iter(entries.map(|entry| entry.path())) {
-        if path.is_file() && path.to_string_lossy().ends_with("log") {
+        if path.is_file() && path.extension().is_some_and(|extension| extension == "log") {
             let log = fs::read_to_string(&path).unwrap_or_else(|error| error.to_string());
             eprintln!("--- the end of {}\n{}", path.display(), end_of(&without_repeats(&log)));
         } else {

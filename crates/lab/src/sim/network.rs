@@ -36,6 +36,8 @@ pub enum Effect {
     Lose(u64),
     /// Holds each message for up to this long, which reorders them.
     Delay(Duration),
+    /// Holds each message for exactly this long.
+    Lag(Duration),
     /// Delivers each message again, up to this much later.
     Repeat(Duration),
 }
@@ -191,6 +193,7 @@ impl Rules {
                 Effect::Lose(chance) if !rng.percent(chance) => {}
                 Effect::Sever | Effect::Lose(_) => return [None, None],
                 Effect::Delay(most) => delay += rng.up_to(most),
+                Effect::Lag(extra) => delay += extra,
                 Effect::Repeat(most) => repeat = Some(rng.up_to(most)),
             }
         }

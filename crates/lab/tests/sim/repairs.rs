@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keyturn_chain::Height;
 use keyturn_crypto::Scheme;
-use keyturn_lab::sim::{Kind, Rule, Setup};
+use keyturn_lab::sim::{Effect, Kind, Rule, Setup, Simulation};
 use keyturn_protocol::Standing;
 
 use crate::{ALL, running, running_with, seconds};
@@ -60,6 +60,41 @@ fn a_copy_of_a_running_validator_never_signs_and_the_first_goes_on() {
         });
         assert_eq!(network.status(copy).standing, Standing::Twin);
         assert_eq!(network.counts().equivocations, 0);
+    }
+}
+
+/// Starts a copy of validator 3 that has no link to the first, and so only what its peers show.
+fn assert_that_a_copy_stops(network: &mut Simulation, copy: usize) {
+    network.impose(Rule::lose(3, copy).both_ways());
+    network.start(copy);
+    network.run_while(seconds(15), |network| {
+        network.status(3).standing == Standing::Voting
+            && network.status(copy).standing != Standing::Voting
+    });
+    assert_eq!(network.status(copy).standing, Standing::Twin);
+}
+
+#[test]
+fn a_copy_of_a_validator_whose_votes_come_too_late_to_count_never_signs() {
+    for seed in 0..40 {
+        let mut network = running(seed, 4);
+        network.impose(Rule::new(3, ALL, Effect::Lag(Duration::from_millis(700))));
+        network.run_for(Duration::from_millis(3000 + seed * 27));
+        let copy = network.add_twin(3);
+        assert_that_a_copy_stops(&mut network, copy);
+    }
+}
+
+#[test]
+fn a_copy_of_a_validator_that_has_only_just_begun_to_vote_never_signs() {
+    for seed in 0..40 {
+        let mut network = running(seed, 4);
+        network.kill(3);
+        let copy = network.add_twin(3);
+        network.run_for(Duration::from_millis(3000 + seed * 27));
+        network.start(3);
+        network.wait_until_voting(3);
+        assert_that_a_copy_stops(&mut network, copy);
     }
 }
 

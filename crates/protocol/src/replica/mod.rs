@@ -12,6 +12,7 @@ pub(crate) mod effects;
 mod health;
 mod inquiries;
 mod interface;
+mod last_votes;
 mod opening;
 mod pacemaker;
 mod peers;
@@ -41,6 +42,7 @@ use self::early::Early;
 use self::effects::{EVERYONE, Effects};
 use self::health::Health;
 use self::inquiries::Inquiries;
+use self::last_votes::LastVotes;
 use self::pacemaker::Pacemaker;
 use self::peers::Peers;
 use self::relay::{Sources, Subscribers};
@@ -104,6 +106,7 @@ pub struct Replica {
     repair: Repair,
     batch_timer: BatchTimer,
     early: Early,
+    last_votes: LastVotes,
     roll_call: RollCall,
     suspects: Suspects,
     /// The part of the signing record that is for heights that are not open yet.
@@ -160,6 +163,7 @@ impl Replica {
             repair: Repair::default(),
             batch_timer,
             early: Early::default(),
+            last_votes: LastVotes::default(),
             roll_call: RollCall::default(),
             suspects: Suspects::default(),
             recorded,

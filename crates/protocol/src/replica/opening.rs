@@ -52,6 +52,7 @@ impl Replica {
         let opened = CoreInput::Open(open, tip.schedule.clone());
         self.rounds.insert(Rounds::new(tip, cx)).step(opened, cx);
         self.previous = closed;
+        self.last_votes.advance(open);
         let wait = relay_wait(cx.pacemaker.to_prepared.typical());
         cx.subscribers.advance((open, columns), cx.me, wait);
         let voter = cx.me.filter(|_| cx.core.is_voting());

@@ -185,6 +185,7 @@ impl Replica {
         else {
             return self.early.hold(vote, proposed);
         };
+        self.last_votes.note(&vote);
         if height < rounds.vote_set.height
             || rounds.blocks.is_committing()
             || !rounds.wants(&vote, proposed.is_some())
@@ -246,9 +247,9 @@ impl Replica {
         }
         let statements_of = |about| {
             let heights = self.previous.iter().chain([rounds]);
-            heights
-                .flat_map(move |height| height.statements_of(about))
-                .chain(self.early.statements_of(about))
+            let mut held: Vec<_> = heights.flat_map(|height| height.statements_of(about)).collect();
+            held.extend(self.last_votes.of(about).filter(|last| !held.contains(last)).cloned());
+            held.into_iter().chain(self.early.statements_of(about))
         };
         let shown = inquiry.about.into_iter().flat_map(statements_of).take(Report::MAX_SHOWN);
         if let Some(answer) = self.cx.core.answer(inquiry, shown.collect()) {
