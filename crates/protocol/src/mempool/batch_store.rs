@@ -178,7 +178,7 @@ impl BatchStore {
     }
 
     /// Whether a leader may be leaving a batch out until it hears who holds it.
-    pub fn needs_word(&self, is_distrusted: impl Fn(ValidatorId) -> bool) -> bool {
+    pub fn needs_holders(&self, is_distrusted: impl Fn(ValidatorId) -> bool) -> bool {
         self.waiting().any(|batch| batch.height().next() < self.open || is_distrusted(batch.lane()))
     }
 

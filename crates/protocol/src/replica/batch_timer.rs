@@ -204,7 +204,7 @@ impl BatchTimer {
         let (flush, due) = (self.plan[index], self.cut.next());
         // A leader's draft would wait behind its batch. In a small committee that is soon gone.
         let leader = Some(rounds.leader(rounds.round))
-            .filter(|_| cx.health.is_large() && due == rounds.vote_set.height);
+            .filter(|_| cx.health.lanes_pool() && due == rounds.vote_set.height);
         let is_lender = leader == Some(lane) || cx.health.has_no_lane(lane);
         self.turn += 1;
         let role = if is_lender { Role::Lender(lane.0 as usize + self.turn) } else { Role::Any };
@@ -226,7 +226,7 @@ impl BatchTimer {
     fn prepare_cut(&mut self, rounds: &Rounds, cx: &mut Context) {
         (self.cut, self.lent, self.flushed) = (rounds.vote_set.height, None, None);
         // A leader names a distrusted lane's batch only once enough nodes say that they hold it.
-        if cx.batch_store.needs_word(|lane| cx.health.is_distrusted(lane)) {
+        if cx.batch_store.needs_holders(|lane| cx.health.is_distrusted(lane)) {
             rounds.tell_holding(rounds.round, cx);
         }
         if !is_light(cx) || cx.me.is_some_and(|me| cx.health.has_no_lane(me)) {

@@ -17,7 +17,7 @@ use crate::mempool::Limits;
 use crate::{BatchRef, Block, Consensus, Event, Record, Task, Verdict, Want};
 
 #[derive(Debug, Default)]
-struct Progress {
+struct KnownBlock {
     block: Option<Arc<Block>>,
     /// The block but for its list of batches, which this leader's draft should give.
     outline: Option<(Arc<Block>, ValidatorId)>,
@@ -34,7 +34,7 @@ struct Progress {
 
 #[derive(Debug, Default)]
 pub struct Blocks {
-    known: BTreeMap<Hash, Progress>,
+    known: BTreeMap<Hash, KnownBlock>,
     recorded_batches: BTreeSet<Hash>,
     /// The lanes that this node pulled batches of.
     pulled_lanes: BTreeSet<ValidatorId>,
@@ -59,10 +59,10 @@ impl Blocks {
             && block.header.hash() == hash
             && block.is_whole();
         if fits {
-            let progress = self.known.entry(hash).or_default();
-            progress.outline = None;
-            if progress.block.replace(block).is_none() {
-                (progress.pull_at, progress.pulls) = (None, 0);
+            let known = self.known.entry(hash).or_default();
+            known.outline = None;
+            if known.block.replace(block).is_none() {
+                (known.pull_at, known.pulls) = (None, 0);
             }
         }
         fits
@@ -97,7 +97,9 @@ impl Blocks {
 
     /// Completes the outline of the block `hash`, once all the batches of its draft are here.
     fn fill_in(&mut self, hash: Hash, vote_set: &VoteSet, cx: &Context) {
-        let Some(Progress { block: None, outline, .. }) = self.known.get_mut(&hash) else { return };
+        let Some(KnownBlock { block: None, outline, .. }) = self.known.get_mut(&hash) else {
+            return;
+        };
         let Some((block, leader)) = outline else { return };
         let at = (vote_set.height, block.header.round);
         if let Some(batches) = cx.drafts.batches(*leader, at, &cx.batch_store, cx.limits) {
@@ -110,15 +112,15 @@ impl Blocks {
 
     /// Whether this node has asked for the block `hash`.
     pub fn is_wanted(&self, hash: &Hash) -> bool {
-        self.known.get(hash).is_some_and(|progress| progress.block.is_none())
+        self.known.get(hash).is_some_and(|known| known.block.is_none())
     }
 
     pub fn is_gathered(&self, hash: &Hash) -> bool {
-        self.known.get(hash).is_some_and(|progress| progress.executing)
+        self.known.get(hash).is_some_and(|known| known.executing)
     }
 
     pub fn on_executed(&mut self, hash: Hash, verdict: Verdict) {
-        self.known.entry(hash).and_modify(|progress| progress.verdict = Some(verdict));
+        self.known.entry(hash).and_modify(|known| known.verdict = Some(verdict));
     }
 
     pub fn is_committing(&self) -> bool {
@@ -141,40 +143,40 @@ impl Blocks {
         cx: &mut Context,
     ) -> Option<(Arc<Block>, Vec<Arc<Batch>>)> {
         self.fill_in(hash, vote_set, cx);
-        let progress = self.known.entry(hash).or_default();
-        if let Some(block) = &progress.block
+        let known = self.known.entry(hash).or_default();
+        if let Some(block) = &known.block
             && let Some(batches) = cx.batch_store.all_of(block)
         {
             return Some((block.clone(), batches));
         }
         let missing =
-            progress.block.as_ref().map_or(Vec::new(), |it| cx.batch_store.await_missing(it));
+            known.block.as_ref().map_or(Vec::new(), |it| cx.batch_store.await_missing(it));
         // A batch from a lane that is linked is probably on its way.
         let on_its_way = missing.iter().all(|named| cx.peers.validator(named.lane).is_some());
-        let lacking = progress.outline.as_ref().map_or(Vec::new(), |(block, leader)| {
+        let lacking = known.outline.as_ref().map_or(Vec::new(), |(block, leader)| {
             cx.drafts.lacking(*leader, (vote_set.height, block.header.round), &cx.batch_store)
         });
         // While batches keep coming the links are only busy, and pulls would swamp the leader.
         let count = missing.len() + lacking.len();
-        if count < std::mem::replace(&mut progress.lacking, count) && progress.pulls == 0 {
-            progress.pull_at = None;
+        if count < std::mem::replace(&mut known.lacking, count) && known.pulls == 0 {
+            known.pull_at = None;
         }
-        let grace = || match progress.outline {
+        let grace = || match known.outline {
             Some(_) => OUTLINE_GRACE.max(cx.batch_store.waiting_cost() / 2),
             None => PULL_GRACE.max(cx.pacemaker.to_proposal.typical()) * u32::from(on_its_way),
         };
-        let pull_at = *progress.pull_at.get_or_insert_with(|| cx.fx.now + grace());
+        let pull_at = *known.pull_at.get_or_insert_with(|| cx.fx.now + grace());
         if !cx.fx.reached(pull_at) {
             return None;
         }
         let mut holders = vote_set.preparers(hash);
         holders.extend(proposer.filter(|proposer| !holders.contains(proposer)));
-        let source = progress.next_source(holders, &missing, cx);
+        let source = known.next_source(holders, &missing, cx);
         let round_trip = source.and_then(|id| cx.peers.validator(id)).map(|link| link.round_trip);
-        progress.pulls += 1;
-        let retry = round_trip.unwrap_or_default() + PULL_RETRY * (progress.pulls / 2).clamp(1, 10);
-        cx.fx.reached(*progress.pull_at.insert(cx.fx.now + retry));
-        let want = match progress.block {
+        known.pulls += 1;
+        let retry = round_trip.unwrap_or_default() + PULL_RETRY * (known.pulls / 2).clamp(1, 10);
+        cx.fx.reached(*known.pull_at.insert(cx.fx.now + retry));
+        let want = match known.block {
             None => Want::Block(hash, lacking),
             Some(_) => Want::Batches(missing.iter().map(|named| named.hash).collect()),
         };
@@ -194,27 +196,27 @@ impl Blocks {
         vote_set: &VoteSet,
         cx: &mut Context,
     ) -> Option<bool> {
-        let progress = self.known.entry(hash).or_default();
+        let known = self.known.entry(hash).or_default();
         // With a lost record, this node's own commit vote may be all that is left of the certificate.
         let is_prepared = vote_set.certificates.prepared().any(|(_, block)| block == hash)
             || cx.core.signed().any(|own| own.statement.ballot == Ballot::Commit(hash));
-        if is_prepared && progress.verdict.take_if(|it| *it == Verdict::Declined).is_some() {
-            progress.executing = false;
+        if is_prepared && known.verdict.take_if(|it| *it == Verdict::Declined).is_some() {
+            known.executing = false;
         }
-        let is_valid = progress.verdict.map(|verdict| verdict == Verdict::Valid);
-        if progress.executing && (progress.recorded || !votes || is_valid == Some(false)) {
+        let is_valid = known.verdict.map(|verdict| verdict == Verdict::Valid);
+        if known.executing && (known.recorded || !votes || is_valid == Some(false)) {
             return is_valid;
         }
         let (block, batches) = self.gather(hash, Some(proposer), vote_set, cx)?;
         let is_writing = votes && self.record_batches(&batches, vote_set, cx);
-        let progress = self.known.entry(hash).or_default();
+        let known = self.known.entry(hash).or_default();
         // The write runs beside the execution, and the prepare vote queues behind it. If the
         // batches are on disk already, the block shares the vote's sync.
         let is_due = is_writing || (votes && is_valid == Some(true));
-        if is_due && !std::mem::replace(&mut progress.recorded, true) {
+        if is_due && !std::mem::replace(&mut known.recorded, true) {
             cx.fx.record(Record::Block(block.clone()));
         }
-        if !std::mem::replace(&mut progress.executing, true) {
+        if !std::mem::replace(&mut known.executing, true) {
             cx.fx.task(Task::Execute { block, batches, is_prepared });
         }
         is_valid
@@ -283,7 +285,7 @@ impl Blocks {
     }
 }
 
-impl Progress {
+impl KnownBlock {
     /// Whom to pull from. Every holder is asked once before any is asked again, and last those that
     /// are unsound or whose own batch is `missing`. Nodes start at different holders, so that they do
     /// not all fall on the leader. Each attempt jumps far, since neighbours tend to have one operator

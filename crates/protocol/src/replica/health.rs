@@ -14,13 +14,13 @@ use keyturn_chain::{Committee, Height, ValidatorId};
 use super::effects::{EVERYONE, Effects, to};
 use super::peers::Peers;
 use super::tuning::{
-    COMPLAINT_BLOCKS, DEFAULT_BLOCKS, LATE_OF_LAST, LIMPING_NOTICE_BLOCKS, WITHHOLDING_BLOCKS,
+    COMPLAINT_BLOCKS, LATE_OF_LAST, LIMPING_NOTICE_BLOCKS, LOST_LOAN_BLOCKS, WITHHOLDING_BLOCKS,
 };
 use crate::Consensus;
 use crate::mempool::LEAST_CARRIERS;
 
 #[derive(Debug, Default)]
-struct Record {
+struct PeerHealth {
     /// The last height at which it sent prepare or commit.
     voted: Height,
     /// A bit for each of the last heights at which it was late, the newest lowest.
@@ -36,7 +36,7 @@ struct Record {
     defaults_until: Height,
 }
 
-impl Record {
+impl PeerHealth {
     fn is_slow(&self) -> bool {
         let (late, of_last) = LATE_OF_LAST;
         (self.late & ((1 << of_last) - 1)).count_ones() >= late
@@ -47,19 +47,19 @@ impl Record {
 pub struct Health {
     open: Height,
     /// Whether the committee is large enough for lanes to pool.
-    is_large: bool,
-    records: BTreeMap<ValidatorId, Record>,
+    lanes_pool: bool,
+    records: BTreeMap<ValidatorId, PeerHealth>,
     /// The height whose votes are judged next, and when.
     deadline: Option<(Height, Duration)>,
     judged: Height,
 }
 
 impl Health {
-    fn record(&mut self, id: ValidatorId) -> &mut Record {
+    fn record(&mut self, id: ValidatorId) -> &mut PeerHealth {
         self.records.entry(id).or_default()
     }
 
-    fn holds(&self, id: ValidatorId, test: impl Fn(&Record) -> bool) -> bool {
+    fn holds(&self, id: ValidatorId, test: impl Fn(&PeerHealth) -> bool) -> bool {
         self.records.get(&id).is_some_and(test)
     }
 
@@ -68,24 +68,24 @@ impl Health {
         self.holds(id, |record| record.limping.contains(&self.open))
     }
 
-    pub fn is_large(&self) -> bool {
-        self.is_large
+    pub fn lanes_pool(&self) -> bool {
+        self.lanes_pool
     }
 
     /// Whether it leaves its transfers to other lanes. In a small committee a batch costs it little
     /// more than a loan, which takes a hop longer.
     pub fn has_no_lane(&self, id: ValidatorId) -> bool {
-        self.is_large && self.is_limping(id)
+        self.lanes_pool && self.is_limping(id)
     }
 
-    /// Whether its batches may be missing elsewhere, so that a leader needs word of them.
+    /// Whether its batches may be missing elsewhere, so that a leader must know who holds them.
     pub fn is_distrusted(&self, lane: ValidatorId) -> bool {
         self.has_no_lane(lane) || self.holds(lane, |record| record.withholds_until > self.open)
     }
 
     /// Whether it is worth waiting for, or pulling from.
     pub fn is_sound(&self, id: ValidatorId) -> bool {
-        !self.is_distrusted(id) && !self.holds(id, Record::is_slow)
+        !self.is_distrusted(id) && !self.holds(id, PeerHealth::is_slow)
     }
 
     /// The sound validators that voted a moment ago, with their round trips, but for any that have
@@ -100,7 +100,7 @@ impl Health {
     }
 
     pub fn advance(&mut self, open: Height, committee: &Committee) {
-        (self.open, self.is_large) = (open, committee.members.len() >= 2 * LEAST_CARRIERS);
+        (self.open, self.lanes_pool) = (open, committee.members.len() >= 2 * LEAST_CARRIERS);
         self.records.retain(|id, _| committee.member(*id).is_some());
     }
 
@@ -152,7 +152,7 @@ impl Health {
             return;
         }
         let stands =
-            |record: &Record| record.complained.is_some_and(|at| at + COMPLAINT_BLOCKS > open);
+            |record: &PeerHealth| record.complained.is_some_and(|at| at + COMPLAINT_BLOCKS > open);
         let complainers = self.records.iter().filter(|(_, it)| stands(it)).map(|(id, _)| *id);
         if !committee.weight_of(complainers).is_under_a_third_of(committee.total_weight()) {
             let from = open + LIMPING_NOTICE_BLOCKS;
@@ -182,6 +182,6 @@ impl Health {
     }
 
     pub fn on_lost_loan(&mut self, helper: ValidatorId) {
-        self.record(helper).defaults_until = self.open + DEFAULT_BLOCKS;
+        self.record(helper).defaults_until = self.open + LOST_LOAN_BLOCKS;
     }
 }

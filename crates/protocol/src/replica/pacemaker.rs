@@ -6,16 +6,18 @@ use std::time::Duration;
 use keyturn_chain::Height;
 
 use super::tuning::{
-    FIRST_GUESS, MAX_BACKOFF, MAX_CARRIED_BACKOFF, MAX_MEASURE, NEWCOMER_BLOCKS, PROPOSAL_SLACK,
-    ROUND_SLACK, UNSEEN_DELAY, ms,
+    COMMIT_SLACK, FIRST_GUESS, LATE_LEADERS, MAX_BACKOFF, MAX_CARRIED_BACKOFF, MAX_MEASURE,
+    NEWCOMER_BLOCKS, PROPOSAL_SLACK, RECENT_MEASURES, ROUND_SLACK, UNSEEN_DELAY,
+    max_pace_correction,
 };
 
 /// The last few measures of one delay.
 #[derive(Debug)]
 pub struct Recent(VecDeque<Duration>);
 
-/// The guess outvotes only the first measure, which a node takes before it is in step. Any longer,
-/// and a wave that has just returned would be slow to skip the leaders of the next.
+/// Until two delays have been measured, the estimate is [`FIRST_GUESS`], since a node takes its first
+/// measure before it is in step. Keeping the guess for longer makes a restarted node slow to skip a
+/// dead leader (journal/separate-machines.md).
 impl Default for Recent {
     fn default() -> Self {
         Self([FIRST_GUESS].into())
@@ -27,7 +29,7 @@ impl Recent {
     /// much more than the typical one.
     pub fn push(&mut self, delay: Duration) {
         let delay = delay.min(self.typical() * 2 + FIRST_GUESS).min(MAX_MEASURE);
-        if self.0.len() == 9 {
+        if self.0.len() == RECENT_MEASURES {
             self.0.pop_front();
         }
         self.0.push_back(delay);
@@ -129,9 +131,9 @@ impl Pacemaker {
             self.lags.clear();
             return;
         }
-        let most = self.block / 8;
+        let most = max_pace_correction(self.block);
         self.lags.push_back(leader_due.saturating_sub(self.due + UNSEEN_DELAY));
-        if self.lags.len() > 3 {
+        if self.lags.len() > LATE_LEADERS {
             self.lags.pop_front();
             let lag = self.lags.iter().min().map_or(Duration::ZERO, |&least| least.min(most));
             self.lags.iter_mut().for_each(|held| *held -= lag);
@@ -158,7 +160,7 @@ impl Pacemaker {
 
     /// How long after its start a round may take in all.
     pub fn round_timeout(&self) -> Duration {
-        self.backed_off(self.stall_after()).max(self.proposal_timeout())
+        self.backed_off(self.loss_timeout()).max(self.proposal_timeout())
     }
 
     /// The same once a peer has skipped the round. Its leader may have died with the proposal half
@@ -169,13 +171,13 @@ impl Pacemaker {
     }
 
     /// How long after it was due a block may stay undecided before messages count as lost.
-    pub fn stall_after(&self) -> Duration {
+    pub fn loss_timeout(&self) -> Duration {
         self.to_prepared.typical() * 3 + ROUND_SLACK
     }
 
     /// How long the round after a prepare certificate waits for the commit that usually follows.
     pub fn commit_wait(&self) -> Duration {
-        self.to_prepared.typical() + ms(100)
+        self.to_prepared.typical() + COMMIT_SLACK
     }
 
     fn backed_off(&self, timeout: Duration) -> Duration {
@@ -186,6 +188,7 @@ impl Pacemaker {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::replica::tuning::ms;
 
     /// Runs `blocks` heights whose leaders look `late` by that much, and gives the time that passed.
     fn run(pacemaker: &mut Pacemaker, blocks: u32, late: impl Fn(u32) -> Duration) -> Duration {

@@ -40,7 +40,7 @@ impl Repair {
         let behind = self.behind_since.is_some_and(|since| cx.fx.reached(since + BEHIND_GRACE));
         // While votes keep coming the network is slow, not lossy, and repeats would slow it more.
         let quiet_from = rounds.heard_at.clamp(cx.pacemaker.due, cx.pacemaker.due + MAX_TRICKLE);
-        let stalls_at = quiet_from + cx.pacemaker.stall_after();
+        let stalls_at = quiet_from + cx.pacemaker.loss_timeout();
         let stalled = cx.fx.reached(stalls_at);
         // Validators that die in mid-vote can complete a certificate for some of their peers only.
         let left_out = cx.fx.reached(quiet_from + cx.pacemaker.to_prepared.typical())

@@ -61,6 +61,15 @@ pub const UNSEEN_DELAY: Duration = ms(15);
 pub const PROPOSAL_SLACK: Duration = ms(170);
 /// The same for a whole round, which may include a pull.
 pub const ROUND_SLACK: Duration = ms(500);
+/// The same for the commit certificate that follows a prepare certificate.
+pub const COMMIT_SLACK: Duration = ms(100);
+/// What a timeout allows for batches whose estimated cost is `cost`. They share the core with
+/// messages and clients.
+pub fn work_allowance(cost: Duration) -> Duration {
+    3 * cost
+}
+/// A typical delay is the median of this many.
+pub const RECENT_MEASURES: usize = 9;
 /// Stands in for recent delays until some are measured.
 pub const FIRST_GUESS: Duration = ms(300);
 /// No measure counts for more than this. Beyond it, timeouts grow by themselves.
@@ -70,6 +79,12 @@ pub const MAX_MEASURE: Duration = ms(2000);
 pub const MAX_BACKOFF: u32 = 200;
 /// How much of that growth outlasts its height. It wears off by one step a height.
 pub const MAX_CARRIED_BACKOFF: u32 = 3;
+/// A node moves its due time later once this many leaders in a row were later than it.
+pub const LATE_LEADERS: usize = 3;
+/// The most that one leader moves a node's due time, so that a liar cannot upset the pace.
+pub fn max_pace_correction(block: Duration) -> Duration {
+    block / 8
+}
 /// For this many blocks after it has caught up, a node takes its due time from the leaders alone.
 pub const NEWCOMER_BLOCKS: u32 = 3;
 
@@ -77,9 +92,9 @@ pub const NEWCOMER_BLOCKS: u32 = 3;
 
 /// The longest that a leader waits past the due time for the batches of busy lanes.
 pub const LANE_PATIENCE: Duration = ms(50);
-/// How long it waits if this `part` of the lanes is late with the transfers of the last `span`.
-/// Waiting makes the longest waits of all lanes longer, and going on makes those of the late lanes
-/// longer by up to `span`. Both add as much to the tail when the wait is this long.
+/// How long it waits if this `part` of the lanes is late, and their last batches hold the transfers
+/// of `span`. Waiting delays every transfer a little. Going on delays those of the late batches by
+/// a block. At this wait, both lengthen the tail alike.
 pub fn lane_patience(part: f64, span: Duration) -> Duration {
     span.mul_f64(part.sqrt()).min(LANE_PATIENCE)
 }
@@ -150,6 +165,8 @@ pub const SPARE_WAITS: u32 = 4;
 pub fn relay_silence(to_prepared: Duration) -> Duration {
     (to_prepared / 5).max(ms(10))
 }
+/// How often silent relays are looked for in one phase. By then the signers have been asked.
+pub const RELAY_LOOKS: u32 = 8;
 /// How many neighbours are tried in a silent relay's place. With 30% down, all three are dead for one
 /// column in forty.
 pub const STAND_INS: usize = 2;
@@ -239,8 +256,8 @@ pub const COMPLAINT_BLOCKS: u64 = 16;
 pub const LIMPING_NOTICE_BLOCKS: u64 = 2;
 /// Two pulls within this many blocks make a lane distrusted for as many more.
 pub const WITHHOLDING_BLOCKS: u64 = 32;
-/// A carrier that drops what it is lent delays each lender once in this many blocks.
-pub const DEFAULT_BLOCKS: u64 = 256;
+/// A carrier that has lost a loan is lent nothing for this long.
+pub const LOST_LOAN_BLOCKS: u64 = 256;
 
 // Peers
 

@@ -18,21 +18,27 @@ use crate::replica::health::Health;
 use crate::replica::peers::Peers;
 use crate::replica::rounds::Rounds;
 use crate::replica::tuning::{
-    RELAY_TERM_BLOCKS, SHUN_BLOCKS, SILENT_BLOCKS, STAND_INS, max_subscribers, near_relay,
+    RELAY_LOOKS, RELAY_TERM_BLOCKS, SHUN_BLOCKS, SILENT_BLOCKS, STAND_INS, max_subscribers,
+    near_relay,
 };
 use crate::{Consensus, Feed};
 
-/// How often the relays are looked at for one statement. By then the signers have been asked.
-const RELAY_LOOKS: u32 = 8;
+/// The steps of a round, in order.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Step {
+    #[default]
+    Propose,
+    Prepare,
+    CommitOrSkip,
+}
 
-/// A height, a round, and the step within it.
-type Phase = (Height, Round, u8);
+type Phase = (Height, Round, Step);
 
 fn phase(statement: &Statement) -> Phase {
     let step = match statement.ballot {
-        Ballot::Propose { .. } => 0,
-        Ballot::Prepare(_) => 1,
-        Ballot::Commit(_) | Ballot::Skip => 2,
+        Ballot::Propose { .. } => Step::Propose,
+        Ballot::Prepare(_) => Step::Prepare,
+        Ballot::Commit(_) | Ballot::Skip => Step::CommitOrSkip,
     };
     (statement.height, statement.round, step)
 }
@@ -285,7 +291,7 @@ impl Sources {
             if let Some(&Relay { id, .. }) = self.relays.get(&self.columns.column(leader)) {
                 self.drop_relay(id, fx);
             }
-            self.ask_signer(leader, (self.open, round, 0), fx);
+            self.ask_signer(leader, (self.open, round, Step::Propose), fx);
         }
         for mut expected in std::mem::take(&mut self.expected) {
             if expected.looks < RELAY_LOOKS && rounds.lacks_votes(&expected.statement) {
@@ -329,7 +335,8 @@ impl Sources {
             return !self.former.iter().any(|former| self.columns.is_shared(*former, signer));
         };
         let ((height, _, step), _) = relay.brought;
-        height >= self.open || (round == Round(0) && height.next() == self.open && step == 2)
+        height >= self.open
+            || (round == Round(0) && height.next() == self.open && step == Step::CommitOrSkip)
     }
 
     /// Asks `signer` for its own votes until the next height, since that of `phase` has not come.

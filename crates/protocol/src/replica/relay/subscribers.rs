@@ -20,8 +20,14 @@ use crate::{Consensus, Draft, Feed, Proposal};
 /// takes. A longer message would get an honest relay's link closed.
 const MAX_BUNDLE_VOTES: usize = (3 << 20) / MAX_SIGNATURE_BYTES;
 
-/// A height, a round, and whether it is the proposal that follows the draft.
-type Step = (Height, Round, bool);
+/// What a leader sends in a round, in order.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Lead {
+    Draft,
+    Proposal,
+}
+
+type Step = (Height, Round, Lead);
 
 #[derive(Debug, Default)]
 pub struct Subscribers {
@@ -151,7 +157,7 @@ impl Subscribers {
     pub fn offer_draft(&mut self, leader: ValidatorId, draft: &Draft, fx: &mut Effects) {
         if draft.batches.len() <= Limits::BATCHES {
             let relayed = || Consensus::RelayedDraft(leader, draft.clone());
-            self.pass_on(leader, (draft.height, draft.round, false), relayed, fx);
+            self.pass_on(leader, (draft.height, draft.round, Lead::Draft), relayed, fx);
         }
     }
 
@@ -159,7 +165,7 @@ impl Subscribers {
         let Vote { signer, statement: Statement { height, round, ballot }, .. } = proposal.vote;
         if matches!(ballot, Ballot::Propose { .. }) {
             let relayed = || Consensus::RelayedProposal(proposal.clone());
-            self.pass_on(signer, (height, round, true), relayed, fx);
+            self.pass_on(signer, (height, round, Lead::Proposal), relayed, fx);
         }
     }
 

@@ -10,7 +10,7 @@ use super::{Outlook, Rounds};
 use crate::mempool::short;
 use crate::replica::Context;
 use crate::replica::effects::to;
-use crate::replica::tuning::{draft_patience, silence};
+use crate::replica::tuning::{draft_patience, silence, work_allowance};
 use crate::{Consensus, Event};
 
 impl Rounds {
@@ -111,5 +111,5 @@ pub(super) fn silent_lanes(cx: &Context) -> usize {
 /// Whether `time` has passed, and also the time that the waiting batches take. A backlog would
 /// otherwise time out by the measure of the last few blocks, and make the next block larger still.
 fn is_overdue(time: Duration, cx: &mut Context) -> bool {
-    cx.fx.reached(time) && cx.fx.reached(time + 3 * cx.batch_store.waiting_cost())
+    cx.fx.reached(time) && cx.fx.reached(time + work_allowance(cx.batch_store.waiting_cost()))
 }
