@@ -201,9 +201,13 @@ impl Admission {
         let classical = census.map_or(self.classical, |census| census.classical);
         let front = self.waiting.commit(block, classical != self.classical);
         self.classical = classical;
+        let mut is_backlog = false;
         if let Some(census) = census {
             self.waiting.window.block_time = census.block_time;
-            self.waiting.window.adapt(Load::of(&block.body, census.lanes), delay);
+            let load = Load::of(&block.body, census.lanes);
+            let waited = front.map_or(0, |front| block.header.height.since(front));
+            self.waiting.window.adapt(load, delay);
+            is_backlog = self.waiting.window.limit_backlog(load, waited);
             self.openings.observe(census);
         }
         self.delivery.note_block(Moment { time: now, height: block.header.height }, front);
@@ -213,7 +217,7 @@ impl Admission {
         if self.delivery.is_failing() {
             self.waiting.give_up(Duration::MAX, delivery::UNHEARD);
         }
-        self.waiting.offer_again();
+        self.waiting.offer_again(front.filter(|_| is_backlog));
     }
 
     /// Takes the replica's status whenever that changes. A node that cannot answer soon sends every

@@ -259,6 +259,31 @@ fn a_transfer_in_a_backlog_that_moves_is_offered_again_until_it_expires() {
 }
 
 #[test]
+fn a_long_backlog_behind_large_blocks_makes_the_node_busy_and_is_not_offered_again() {
+    let numbered = |number: u128| {
+        let mut transfer = pay(0, 5);
+        (transfer.order.reference, transfer.order.last_valid) =
+            (Reference(number.to_le_bytes()), Height(9999));
+        transfer
+    };
+    let (own, others): (Vec<_>, Vec<_>) =
+        ((0..5000).map(numbered).collect(), (5000..8000).map(numbered).collect());
+    let mut entry = Entry::new();
+    entry.census.lanes = 150;
+    entry.send(&own.iter().collect::<Vec<_>>());
+    entry.admit_all();
+    let mut parts = own.chunks(300);
+    let mut next_block = |entry: &mut Entry| {
+        entry.commit(&parts.next().unwrap().iter().chain(&others).collect::<Vec<_>>())
+    };
+
+    (0..4).for_each(|_| _ = next_block(&mut entry));
+    assert_eq!(entry.refusal(), None);
+    assert_eq!((next_block(&mut entry), next_block(&mut entry)), (0, 0));
+    assert_eq!((entry.refusal(), entry.admission.occupancy().1), (Some(ErrorCode::Busy), 900));
+}
+
+#[test]
 fn a_transfer_is_handed_back_although_later_ones_commit_through_other_nodes() {
     let mut entry = Entry::new();
     let call = entry.send(&[&pay(1, 5)]);

@@ -205,10 +205,13 @@ impl Waiting {
     }
 
     /// Offers again what has waited too long. One sender's payments keep the order in which they came.
-    pub fn offer_again(&mut self) {
+    /// If a backlog has only reached the offers of height `front`, later ones are queued and not
+    /// lost, and copies would take the room of other transfers.
+    pub fn offer_again(&mut self, front: Option<Height>) {
+        let is_lost = |at| self.height >= at + REOFFER_BLOCKS && front.is_none_or(|it| at < it);
         let mut lost = Vec::new();
         for attempt in self.attempts.values_mut() {
-            if attempt.offered_at.is_some_and(|at| self.height >= at + REOFFER_BLOCKS) {
+            if attempt.offered_at.is_some_and(is_lost) {
                 attempt.offered_at = Some(self.height);
                 lost.push(attempt.transfer.clone());
             }

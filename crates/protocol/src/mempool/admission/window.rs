@@ -8,6 +8,7 @@ use std::time::Duration;
 use keyturn_chain::Body;
 
 use super::shares::{Client, Places, Shares};
+use crate::REOFFER_BLOCKS;
 
 /// The window of an idle network: a burst of this size is taken whole.
 const RESTING: usize = 8192;
@@ -39,6 +40,12 @@ const WARY_GROWTH: (f64, f64) = (1.06, 1.25);
 /// so the next few are small and quick however bad the overload.
 const WARY_BLOCKS: u32 = 6;
 
+/// Lanes carry only so much, so an overload can also queue in them while blocks are on time. It shows
+/// when this node's transfers have waited this many blocks, which one lost offer does not explain.
+const BACKLOG_BLOCKS: u64 = REOFFER_BLOCKS + 2;
+/// The window then holds what this many blocks have answered.
+const QUEUED_BLOCKS: usize = 3;
+
 /// What a block carried.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Load {
@@ -52,6 +59,11 @@ impl Load {
     pub fn of(body: &Body, lanes: usize) -> Self {
         Self { transfers: body.transfers.len(), signature_bytes: body.signature_bytes(), lanes }
     }
+
+    fn is_large(self) -> bool {
+        self.transfers >= LARGE_BLOCK_TRANSFERS
+            || self.signature_bytes >= LARGE_BLOCK_SIGNATURE_BYTES
+    }
 }
 
 #[derive(Debug)]
@@ -63,6 +75,8 @@ pub struct Window {
     peak: usize,
     /// What each lane would have outstanding, if blocks like the last were spread evenly.
     lanes_share: usize,
+    /// The places that were given back with each of the last blocks, the newest first.
+    released: [usize; QUEUED_BLOCKS],
     /// The share of the block time that the last block took, if the load had to do with that.
     last_strain: f64,
     wary_blocks: u32,
@@ -81,6 +95,7 @@ impl Window {
             shares,
             peak,
             lanes_share,
+            released: [0; QUEUED_BLOCKS],
             last_strain,
             wary_blocks,
             sparing_blocks,
@@ -108,6 +123,7 @@ impl Window {
 
     pub fn release(&mut self, client: Client, places: Places) {
         self.shares.release(client, places);
+        self.released[0] += places.transfers;
     }
 
     /// A node that trails its peers takes nothing, since any of them would answer sooner.
@@ -122,8 +138,7 @@ impl Window {
     /// Adapts to a block that committed `delay` after it was due, or that came by sync.
     pub fn adapt(&mut self, block: Load, delay: Option<Duration>) {
         let share = delay.unwrap_or_default().div_duration_f64(self.block_time);
-        let is_large = block.transfers >= LARGE_BLOCK_TRANSFERS
-            || block.signature_bytes >= LARGE_BLOCK_SIGNATURE_BYTES;
+        let is_large = block.is_large();
         self.lanes_share = BLOCKS_UNDER_WAY * block.transfers / block.lanes.max(1);
         let is_full = self.peak >= self.size;
         let is_wary = self.wary_blocks > 0;
@@ -157,6 +172,20 @@ impl Window {
         }
         self.sparing_blocks = self.sparing_blocks.saturating_sub(1);
         self.peak = self.outstanding();
+    }
+
+    /// Follows each [`Self::adapt`], and says whether there is a backlog. The oldest of this node's
+    /// transfers in the block has `waited` so many blocks.
+    pub fn limit_backlog(&mut self, block: Load, waited: u64) -> bool {
+        let is_backlog =
+            block.is_large() && waited >= BACKLOG_BLOCKS && self.outstanding() > self.released[0];
+        if is_backlog {
+            let answered: usize = self.released.iter().sum();
+            self.size = answered.max(self.lanes_share).min(self.size).max(SMALLEST);
+        }
+        self.released.rotate_right(1);
+        self.released[0] = 0;
+        is_backlog
     }
 }
 
