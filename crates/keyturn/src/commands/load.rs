@@ -22,7 +22,7 @@ const DEFAULT_OPENED_ACCOUNTS: u64 = 10_000;
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// The test network's network.json
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", env = "KEYTURN_NETWORK")]
     network: PathBuf,
     /// Transfers a second. Several rates, separated by commas, follow one another
     #[arg(long, requires = "seconds", required_unless_present = "trace")]

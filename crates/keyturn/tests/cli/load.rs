@@ -13,7 +13,7 @@ use crate::failover::flip_outcomes;
 use crate::relay::{Fault, Relay};
 use crate::support::{Sandbox, quick, until};
 
-const LOAD: &str = "load --network net/network.json";
+const LOAD: &str = "load";
 
 fn counts(summary: &Value) -> [u64; 5] {
     ["offered", "settled", "rejected", "busy", "unanswered"]
