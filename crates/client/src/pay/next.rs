@@ -129,3 +129,16 @@ impl LastPayment {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_file_that_release_0_2_wrote_is_read_whole() {
+        let bytes = include_bytes!("../../../../golden/release-0.2/bank/last-payment");
+        let last: LastPayment = checksummed::decode(bytes).unwrap();
+        assert_eq!(last.header.height, Height(83));
+        assert_eq!(checksummed::encode(&last), bytes);
+    }
+}

@@ -170,6 +170,23 @@ mod tests {
     }
 
     #[test]
+    fn the_cache_that_release_0_2_wrote_is_read_whole() {
+        let golden = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../golden/release-0.2");
+        let network = files::read_genesis(&golden.join("genesis.json")).unwrap().hash();
+        let account = crate::Wallet::open(&golden.join("bank")).unwrap().id;
+        let cache = Cache::open(&golden.join("bank/sent"), network, account);
+        let names = ["BULK-1", "BULK-5", "short", "python", "never sent"];
+        let heights = names.map(|name| {
+            let reference = name.parse::<crate::ReferenceText>().unwrap().reference();
+            Vec::from_iter(
+                cache.find(&[(reference, 0)]).unwrap().iter().map(|it| it.record.height.0),
+            )
+        });
+        assert_eq!(heights, [&[21][..], &[21], &[81], &[82], &[]]);
+        assert_eq!(cache.range().map(|range| range.through), Some(Height(82)));
+    }
+
+    #[test]
     fn damage_never_hides_a_transfer() {
         let dir = tempfile::tempdir().unwrap();
         extend(&mut open(dir.path()), 1, 0..150);

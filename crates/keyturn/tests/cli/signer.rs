@@ -21,10 +21,10 @@ use crate::operators::{Traffic, api};
 use crate::support::{BINARY, DEADLINE, Sandbox, quick, reason, until, wait_blocks};
 
 /// A running `keyturn signer`, which is killed when this is dropped.
-struct Signer(Child);
+pub struct Signer(Child);
 
 impl Signer {
-    fn start(sandbox: &Sandbox, mut command: Command, port: u16) -> Self {
+    pub fn start(sandbox: &Sandbox, mut command: Command, port: u16) -> Self {
         let log = File::options().create(true).append(true).open(sandbox.path("signer.log"));
         let signer = Self(command.stderr(log.unwrap()).spawn().unwrap());
         until("the signer listens", || TcpStream::connect(("127.0.0.1", port)).is_ok());

@@ -1,14 +1,10 @@
 //! The files of format version 1, which every later build must read as the first one did.
 
-use std::collections::BTreeMap;
-use std::fs::{self, Permissions};
-use std::os::unix::fs::PermissionsExt;
-use std::path::{Path, PathBuf};
+use std::fs;
 
 use keyturn::localnet::{Localnet, free_ports};
 use keyturn::network::{Network, Validator};
-use keyturn_chain::{Weight, encode};
-use keyturn_crypto::Hash;
+use keyturn_chain::Weight;
 use keyturn_node::{Config, Home};
 use serde_json::{Value, json};
 
@@ -24,36 +20,8 @@ const RECEIPTS: [(&str, u64, &str, &str); 4] = [
     ("lattice", 43, "ml-dsa-65", "settled"),
 ];
 
-/// The bytes of every file under `dir`, by its path from there.
-fn files(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
-    let mut found = BTreeMap::new();
-    for entry in fs::read_dir(dir).unwrap().map(Result::unwrap) {
-        let (path, name) = (entry.path(), PathBuf::from(entry.file_name()));
-        if path.is_dir() {
-            found.extend(files(&path).into_iter().map(|(inner, bytes)| (name.join(inner), bytes)));
-        } else {
-            found.insert(name, fs::read(path).unwrap());
-        }
-    }
-    found
-}
-
-fn golden() -> BTreeMap<PathBuf, Vec<u8>> {
-    let mut files = files(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../golden/format-1"));
-    files.remove(Path::new("README.md"));
-    files
-}
-
-/// A copy in which keys have the mode that git does not keep.
 fn scratch_copy() -> Sandbox {
-    let sandbox = Sandbox::new();
-    for (name, bytes) in golden() {
-        let path = sandbox.path("").join(name);
-        fs::create_dir_all(path.parent().unwrap()).unwrap();
-        fs::write(&path, bytes).unwrap();
-        fs::set_permissions(path, Permissions::from_mode(0o600)).unwrap();
-    }
-    sandbox
+    super::scratch_copy("format-1")
 }
 
 /// Runs the home's node on free ports, as the sandbox's network.
@@ -100,10 +68,8 @@ fn verify(sandbox: &Sandbox, words: &str) -> Value {
 
 #[test]
 fn the_files_have_not_changed() {
-    let named = |(path, bytes): (PathBuf, _)| (path.to_str().unwrap().to_owned(), bytes);
-    let digest = Hash::raw(&encode(&Vec::from_iter(golden().into_iter().map(named))));
     assert_eq!(
-        digest.to_string(),
+        super::digest("format-1"),
         "ac04d7d74a571fb9c9008d11ee4c7f7b89676f8a09661784335ee9ee9d76d87f"
     );
 }

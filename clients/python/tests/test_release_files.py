@@ -1,0 +1,66 @@
+"""The files that release 0.2 wrote, which every later version must read as that one did."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from keyturn import Checkpoint, Genesis, ProofFile, Verifier, Wallet
+from keyturn.anchors import AnchorFile
+from keyturn.following import _parse
+from keyturn.grants import claim, read_grants
+from keyturn.last_payment import LastPayment
+from keyturn.references import make_reference
+from keyturn.sent_store import SentStore
+
+GOLDEN = Path(__file__).parents[3] / "golden" / "release-0.2"
+GENESIS = Genesis.load(GOLDEN / "genesis.json")
+CHECKPOINT = "61:1a37eda227fc797a6f7553593ca5236095cda987d3749fff243df576cfba8c81"
+PAYEE = "9cdd1fddb7beaa0d8575ebdc9540b3fffd752ddcfbfb4f1339778cf395710bfb"
+
+
+@pytest.fixture
+def bank(tmp_path: Path) -> Path:
+    """A copy, in which keys have the mode that git does not keep."""
+    copy = Path(shutil.copytree(GOLDEN / "bank", tmp_path / "bank"))
+    for key in copy.glob("keys/*"):
+        key.chmod(0o600)
+    return copy
+
+
+def receipt(name: str, checkpoint: Checkpoint | None = None):
+    file = ProofFile.from_bytes((GOLDEN / "receipts" / name).read_bytes())
+    Verifier(GENESIS, checkpoint).verify(file)
+    return file.subject
+
+
+def test_receipts_verify() -> None:
+    assert receipt("member").header.height == 21
+    assert receipt("short", Checkpoint.parse(CHECKPOINT)).header.height == 81
+
+
+@pytest.mark.parametrize("directory", ["home", "state/keyturn"])
+def test_anchors_open(directory: str) -> None:
+    anchor = AnchorFile(GOLDEN / directory, GENESIS.hash).read()
+    assert (anchor.committee.number, anchor.header.height) == (4, 79)
+
+
+def test_the_last_payment_and_the_grant_lead_to_the_claim_on_the_chain(bank: Path) -> None:
+    last = LastPayment.take(bank)
+    assert (last.account, last.header.height) == (Wallet.load(bank).account, 83)
+    action = claim(read_grants(GOLDEN / "grants.csv"), last.account, last.keys)
+    assert action == receipt("claim").transfer.order.action
+
+
+def test_the_cache_of_references_is_read_whole(bank: Path) -> None:
+    store = SentStore(bank / "sent.sqlite")
+    names = {make_reference(name): name for name in ("BULK-1", "BULK-5", "short", "never sent")}
+    found = store.find(store.coverage(), names)
+    store.close()
+    heights = {names[key]: [height for height, _ in sent] for key, sent in found.items()}
+    assert heights == {"BULK-1": [21], "BULK-5": [21], "short": [81]}
+
+
+def test_the_cursor_names_its_payment() -> None:
+    owner = f"{GENESIS.hash.hex()[:8]}-{PAYEE[:16]}"
+    assert _parse((GOLDEN / "python.cursor").read_text(), owner) == (21, 0)

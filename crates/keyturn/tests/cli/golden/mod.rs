@@ -1,0 +1,51 @@
+//! The files that each release wrote, which every later build must read as that one did.
+
+mod format_1;
+mod release_0_2;
+
+use std::collections::BTreeMap;
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use keyturn_chain::encode;
+use keyturn_crypto::Hash;
+
+use crate::support::Sandbox;
+
+/// The bytes of every file under `dir`, by its path from there.
+fn files(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let mut found = BTreeMap::new();
+    for entry in fs::read_dir(dir).unwrap().map(Result::unwrap) {
+        let (path, name) = (entry.path(), PathBuf::from(entry.file_name()));
+        if path.is_dir() {
+            found.extend(files(&path).into_iter().map(|(inner, bytes)| (name.join(inner), bytes)));
+        } else {
+            found.insert(name, fs::read(path).unwrap());
+        }
+    }
+    found
+}
+
+fn golden(folder: &str) -> BTreeMap<PathBuf, Vec<u8>> {
+    let mut files = files(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../golden").join(folder));
+    files.remove(Path::new("README.md"));
+    files
+}
+
+fn digest(folder: &str) -> String {
+    let named = |(path, bytes): (PathBuf, _)| (path.to_str().unwrap().to_owned(), bytes);
+    Hash::raw(&encode(&Vec::from_iter(golden(folder).into_iter().map(named)))).to_string()
+}
+
+/// A copy in which keys have the mode that git does not keep.
+fn scratch_copy(folder: &str) -> Sandbox {
+    let sandbox = Sandbox::new();
+    for (name, bytes) in golden(folder) {
+        let path = sandbox.path("").join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(&path, bytes).unwrap();
+        fs::set_permissions(path, Permissions::from_mode(0o600)).unwrap();
+    }
+    sandbox
+}
