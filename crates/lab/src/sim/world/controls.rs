@@ -31,6 +31,8 @@ impl Simulation {
     fn start_process(&mut self, machine: usize) {
         let life = self.timeline.planned;
         let remote = self.connect_signer(machine, life);
+        // A backup may keep the votes that the signer has just given, with no further write.
+        self.note_recorded_votes(machine);
         let (host, tenure) = (&mut self.machines[machine], remote.as_ref().map(|it| &it.tenure));
         let keyring = tenure.map_or(&host.keyring, Tenure::keyring).clone();
         let (validator, is_guarded) =

@@ -164,10 +164,15 @@ impl Simulation {
     /// Writes to the log, and shows the judge what is newly signed there.
     pub(super) fn persist(&mut self, machine: usize, gated: Gated) -> Option<Released> {
         let released = gated.persist(&mut self.machines[machine].disk.log).ok();
+        self.note_recorded_votes(machine);
+        released
+    }
+
+    pub(super) fn note_recorded_votes(&mut self, machine: usize) {
         for vote in take(&mut self.machines[machine].disk.log.fresh) {
             trace!(self, Votes, "m{machine} signs {}", describe_statement(&vote.statement));
             let verdict = if self.machines[machine].is_honest() {
-                let in_stall = self.live(machine).resumed_in_stall;
+                let in_stall = self.process(machine).is_some_and(|it| it.resumed_in_stall);
                 self.judge.signed(&vote, in_stall)
             } else {
                 self.judge.signed_by_liar(&vote);
@@ -175,7 +180,6 @@ impl Simulation {
             };
             self.check(verdict);
         }
-        released
     }
 
     fn run_executor(&mut self, machine: usize) {
