@@ -77,14 +77,17 @@ impl Bodies {
                 continue;
             }
             let (mut end, certificates) = (first.next(), self.certificates);
+            let ask = |first, count| Ask::Bodies { first, count, offset: 0, certificates };
+            // A reply begins with the lowest body, so one that every peer lacks would void it.
+            let is_offered = |lower| peers.anyone_suits(&ask(lower, 1), lower);
             while end.since(first) < most as u64
-                && let Some(next) =
-                    wanted.next_if(|&next| (next == end || next.next() == first) && !is_begun(next))
+                && let Some(next) = wanted.next_if(|&next| {
+                    (next == end || (next.next() == first && is_offered(next))) && !is_begun(next)
+                })
             {
                 (first, end) = (first.min(next), end.max(next.next()));
             }
-            let count = end.since(first) as u8;
-            if !peers.ask(Ask::Bodies { first, count, offset: 0, certificates }, first) {
+            if !peers.ask(ask(first, end.since(first) as u8), first) {
                 return;
             }
         }

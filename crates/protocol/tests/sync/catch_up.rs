@@ -231,3 +231,16 @@ fn a_node_that_has_just_taken_a_snapshot_claims_no_older_body() {
     node.fill_in_from(&network.node.disk);
     assert_eq!(node.disk.extent().earliest_body(Height(20)), Height(1));
 }
+
+#[test]
+fn old_bodies_come_down_to_the_last_that_any_peer_has_kept() {
+    let (genesis, source) = &*LONG;
+    for oldest in (100..104).map(Height) {
+        let pruned = source.backup();
+        pruned.prune_bodies(oldest);
+        let mut node = Node::start(genesis, MemoryChain::new(genesis), settings());
+        node.link(&pruned);
+        node.catch_up_with(source);
+        node.run_until(|node| node.disk.extent().bodies_from == oldest);
+    }
+}
