@@ -73,6 +73,8 @@ pub enum Done {
     Advanced(Arc<Tip>),
     /// Sync has stored a committee that begins at this height, beyond the one after the tip.
     LaterCommittee(Height),
+    /// Sync has stored the header of the open height with this certificate, and has no body for it.
+    Certified(Arc<Verified<Certificate>>),
     /// A control message that the node signed by itself, for its lane.
     Offer(Control),
     /// This validator has sent many transfers that their senders' keys have not signed, among them

@@ -332,3 +332,38 @@ fn a_node_that_alone_committed_a_handover_and_lost_its_data_helps_to_decide_it_a
     assert_eq!(anchor.header.height, handover);
     network.audit();
 }
+
+#[test]
+fn voters_commit_their_own_copy_of_a_block_whose_body_no_peer_can_give() {
+    let mut offered_snapshots = 0;
+    for (height, restarts) in
+        (7..14).flat_map(|height| [(Height(height), false), (Height(height), true)])
+    {
+        let mut network = running(4, 4);
+        network.wait_for(|network| (0..4).all(|node| network.status(node).open_height == height));
+        network.impose(Rule::lose(ALL, 1..4).of_kinds([
+            Kind::Commit,
+            Kind::Certificate,
+            Kind::Recovery,
+        ]));
+        let no_sync = network.impose(Rule::lose(ALL, 1..4).of_kinds([Kind::Sync]));
+        network.wait_for(|network| network.status(0).open_height > height);
+        network.run_for(seconds(1));
+        // The one node that has committed it now offers the header, and perhaps the state after it.
+        network.chain_of(0).prune_bodies(height.next());
+        offered_snapshots += usize::from(network.chain_of(0).snapshots().contains(&height));
+        if restarts {
+            network.kill(1..4);
+            network.start(1..4);
+        }
+
+        network.lift(no_sync);
+        network.run_for(seconds(10));
+        network.heal();
+        network.run_until(height + 5);
+        let holds_it = |node| network.chain_of(node).body_bytes(height).unwrap().is_some();
+        assert_eq!([0, 1, 2, 3].map(holds_it), [true; 4], "who holds body {height}");
+        network.audit();
+    }
+    assert!(offered_snapshots > 0);
+}

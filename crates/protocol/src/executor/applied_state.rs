@@ -108,10 +108,7 @@ impl AppliedState {
         body: Body,
         certificate: Option<Certificate>,
     ) -> Result<u64, Failure> {
-        let header = chain.header(height)?;
-        body.contents().check(&header)?;
-        chain.own_certificate(&header, certificate)?;
-        chain.put_body(&header, &body)?;
+        let header = chain.add_body(height, &body, certificate)?;
         let loading = self.loading.take().expect("a load awaits the body");
         let step = loading.add_missed(chain, &mut self.snapshots, (&header, &body))?;
         self.go_on(chain, step)?;

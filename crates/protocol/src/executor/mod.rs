@@ -50,6 +50,8 @@ pub struct Executor {
     announced: Option<Height>,
     /// The first height of the last committee ahead of the tip that the replica was told of.
     announced_committee: Height,
+    /// The last height whose certificate the replica was given.
+    announced_certificate: Height,
     /// The unknown version, and its height, that the operator was last warned of.
     warned: Option<(ProtocolVersion, Height)>,
 }
@@ -72,6 +74,7 @@ impl Executor {
             reporter: Reporter::default(),
             announced: None,
             announced_committee: Height::GENESIS,
+            announced_certificate: Height::GENESIS,
             warned: None,
             chain,
             settings,
@@ -123,6 +126,7 @@ impl Executor {
         }
         self.client.step(&mut self.chain, &mut self.applied_state, out)?;
         self.announce(&[], out)?;
+        self.announce_certificate(out)?;
         self.work_a_slice(now, &mut |done| out(Output::Done(done)));
         if let Some((height, body)) = self.executions.valid_body.take() {
             self.chain.storage.stage_body(height, body)?;
@@ -212,6 +216,20 @@ impl Executor {
             self.announced_committee = first;
             out(Output::Done(Done::LaterCommittee(first)));
         }
+    }
+
+    /// Gives the replica the certificate of the last header, if that is of its open height. A voter
+    /// then commits its own copy of the block, before a snapshot can lead past it and so lose it.
+    /// Earlier headers need none: a block follows only once an honest voter has done this.
+    fn announce_certificate(&mut self, out: &mut dyn FnMut(Output)) -> Result<(), Stop> {
+        let last = self.chain.height();
+        if self.announced.map(Height::next) == Some(last) && self.announced_certificate < last {
+            self.announced_certificate = last;
+            if let Some(certificate) = self.chain.last_certificate()? {
+                out(Output::Done(Done::Certified(certificate)));
+            }
+        }
+        Ok(())
     }
 
     /// Tells of a new tip, once it is durable. `named` are the batches that it has used up.

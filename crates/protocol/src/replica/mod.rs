@@ -413,6 +413,7 @@ impl Replica {
             {
                 rounds.on_drafted(round, &batches, cx);
             }
+            (Done::Certified(held), Some(rounds)) => rounds.on_synced_certificate(held, cx),
             (Done::Built(block), Some(rounds)) => rounds.on_built(block, cx),
             (Done::Executed { block, verdict, .. }, Some(rounds)) => {
                 rounds.blocks.on_executed(block, verdict);
@@ -424,6 +425,7 @@ impl Replica {
             }
             (
                 Done::Drafted { .. }
+                | Done::Certified(_)
                 | Done::Built(_)
                 | Done::Speculated { .. }
                 | Done::Executed { .. },

@@ -4,7 +4,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use keyturn_chain::{Body, Height, decode};
+use keyturn_chain::{Height, decode};
 use keyturn_ledger::Manifest;
 
 use super::Ask;
@@ -164,8 +164,5 @@ impl Backfill {
 }
 
 fn store(chain: &mut Chain, height: Height, fetched: Fetched) -> Result<(), Failure> {
-    let (header, body) = (chain.header(height)?, decode::<Body>(&fetched.bytes)?);
-    body.contents().check(&header)?;
-    chain.own_certificate(&header, fetched.certificate)?;
-    Ok(chain.put_body(&header, &body)?)
+    chain.add_body(height, &decode(&fetched.bytes)?, fetched.certificate).map(drop)
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use keyturn_chain::{Genesis, Height};
 use keyturn_ledger::{Redo, State};
+use keyturn_protocol::Done;
 use keyturn_protocol::executor::Settings;
 use keyturn_protocol::sync::{Ask, Reply, Response};
 use keyturn_storage::{ChainReader, ChainWriter, MemoryChain, Proofs};
@@ -142,6 +143,25 @@ fn a_start_with_no_peer_does_not_wait_for_the_bodies_of_its_last_headers() {
     with_headers.disk.sync().unwrap();
     let node = Node::start(&network.genesis, with_headers.disk.backup(), Settings::default());
     assert_eq!((node.disk.extent().headers, node.height()), (Height(50), Some(Height(3))));
+}
+
+#[test]
+fn a_start_gives_the_replica_the_certificate_of_a_last_header_that_lacks_its_body() {
+    let mut network = Network::new();
+    network.grow_to(4);
+    let disk = network.node.disk.backup();
+    network.grow_to(5);
+    let (mut first_life, bare) =
+        (Node::start(&network.genesis, disk, settings()), network.node.disk.backup());
+    bare.prune_bodies(Height(6));
+    first_life.link(&bare);
+    first_life.run_until(|node| node.disk.extent().headers == Height(5));
+    first_life.disk.sync().unwrap();
+
+    let mut node = Node::open(&network.genesis, first_life.disk.backup(), settings());
+    let dones: Vec<_> = (0..20).flat_map(|_| node.handle(Vec::new()).unwrap()).collect();
+    let [Done::Advanced(tip), Done::Certified(held)] = &dones[..] else { panic!("{dones:?}") };
+    assert_eq!((tip.height, held.statement.height), (Height(4), Height(5)));
 }
 
 #[test]

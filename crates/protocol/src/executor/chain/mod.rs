@@ -225,6 +225,31 @@ impl Chain {
         self.writer().put_body(header.height, body)
     }
 
+    /// Verifies and stores a peer's body of `height`, with its certificate if that came too.
+    pub fn add_body(
+        &mut self,
+        height: Height,
+        body: &Body,
+        certificate: Option<Certificate>,
+    ) -> Result<Header, Failure> {
+        let header = self.header(height)?;
+        body.contents().check(&header)?;
+        self.own_certificate(&header, certificate)?;
+        self.put_body(&header, body)?;
+        Ok(header)
+    }
+
+    /// The certificate of the last stored header. A chain that has just skipped has none.
+    pub fn last_certificate(&self) -> io::Result<Option<Arc<Verified<Certificate>>>> {
+        if let Some(held) =
+            self.certificate.as_ref().filter(|it| it.statement.height == self.height)
+        {
+            return Ok(Some(held.clone()));
+        }
+        let stored = self.storage.certificate(self.height)?;
+        stored.map(|it| self.schedule.verify(it).map(Arc::new).map_err(damaged)).transpose()
+    }
+
     /// The own certificate of a stored header: the one at hand, or else `offered`, which is
     /// verified and stored.
     pub fn own_certificate(

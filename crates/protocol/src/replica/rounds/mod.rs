@@ -167,6 +167,15 @@ impl Rounds {
         self.step(input(held), cx);
     }
 
+    /// Takes a commit certificate that sync has found, if this node holds the block. Whoever formed
+    /// it may withhold the body or have lost it, and then the voters have the only copies.
+    pub fn on_synced_certificate(&mut self, held: Certified, cx: &mut Context) {
+        if matches!(held.statement.ballot, Ballot::Commit(hash) if self.blocks.get(&hash).is_some())
+        {
+            self.on_certificate(held, false, cx);
+        }
+    }
+
     /// Gives the core an input, and carries out its actions.
     pub fn step(&mut self, input: CoreInput, cx: &mut Context) {
         for action in cx.core.step(input) {
