@@ -10,7 +10,7 @@ use keyturn_chain::{Body, Genesis, Header, Height, decode};
 use keyturn_ledger::{Part, Rebuild, Redo, Restore, SnapshotError, State, StateSize};
 
 use super::snapshots::{self, SinceFull, Snapshots};
-use super::{Chain, Executor, Failure, Stop};
+use super::{Chain, Failure, Stop};
 use keyturn_storage::Proofs;
 
 const CHUNKS_A_SLICE: usize = 8;
@@ -54,13 +54,6 @@ pub(super) enum LoadStep {
     Going(Loading),
     Loaded(Box<State>),
     NoSnapshot,
-}
-
-impl Executor {
-    /// Whether it has yet to finish with what its disk holds, and with the bodies that a start missed.
-    pub fn is_reading_disk(&self) -> bool {
-        self.applied_state.is_reading_disk()
-    }
 }
 
 impl Loading {

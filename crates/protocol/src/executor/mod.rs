@@ -96,6 +96,11 @@ impl Executor {
         self.executions.working_at().is_some()
     }
 
+    /// Whether it has yet to finish with what its disk holds, and with the bodies that a start missed.
+    pub fn is_reading_disk(&self) -> bool {
+        self.applied_state.is_reading_disk()
+    }
+
     /// When [`Self::handle`] is next due, if no input comes first. It may be in the past.
     pub fn wake_at(&self) -> Duration {
         let is_busy = self.applied_state.is_loading()

@@ -126,9 +126,7 @@ impl Backfill {
             return;
         }
         let ask = Ask::Part { height: Height::GENESIS, index: self.next_part() };
-        if !peers.is_pending(&ask) {
-            peers.ask(ask, Height::GENESIS);
-        }
+        peers.ask_once(ask, Height::GENESIS);
     }
 
     fn next_part(&self) -> u32 {

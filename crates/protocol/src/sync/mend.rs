@@ -16,8 +16,8 @@ pub(super) fn request(chain: &Chain) -> Option<Ask> {
 /// Any peer that has got past the damage will do. Few are known to be at this node's own height,
 /// since of those that keep in step it hears late.
 pub(super) fn plan(chain: &Chain, peers: &mut Peers) {
-    if let Some((ask, height)) = wanted(chain).filter(|(ask, _)| !peers.is_pending(ask)) {
-        peers.ask(ask, height);
+    if let Some((ask, height)) = wanted(chain) {
+        peers.ask_once(ask, height);
     }
 }
 

@@ -168,6 +168,11 @@ impl Peers {
         self.ask_among(ask, height, |_| true).is_some()
     }
 
+    /// As [`Self::ask`], unless that request is pending.
+    pub fn ask_once(&mut self, ask: Ask, height: Height) -> bool {
+        self.is_pending(&ask) || self.ask(ask, height)
+    }
+
     pub fn ask_among(
         &mut self,
         ask: Ask,

@@ -147,7 +147,7 @@ impl Fetching {
             None => Vec::new(),
         };
         for ask in parts.into_iter().map(|index| Ask::Part { height, index }) {
-            if !peers.is_pending(&ask) && !peers.ask(ask, height) {
+            if !peers.ask_once(ask, height) {
                 break;
             }
         }

@@ -118,7 +118,8 @@ impl Trail {
         let Some(schedule) = &self.schedule else {
             let height =
                 chain.trusted.checkpoint.expect("only a checkpoint lacks a committee").height;
-            return ask_once(peers, Ask::NextCommittee { height }, height);
+            peers.ask_once(Ask::NextCommittee { height }, height);
+            return;
         };
         let per_reply = Queue::<Handover>::per_reply(schedule.newest());
         let (next, window) = (self.next_number(), if self.has_more { WINDOW } else { 1 });
@@ -126,7 +127,7 @@ impl Trail {
         let wanted = Wanted { numbers, order: Order::Rising, per_reply, window: window as usize };
         self.handovers.ask(peers, self.claim_worth_asking(chain), &wanted);
         if let Some(Checkpoint { height, .. }) = self.target(chain) {
-            ask_once(peers, Ask::EpochStart { height }, height);
+            peers.ask_once(Ask::EpochStart { height }, height);
         }
     }
 
@@ -354,11 +355,5 @@ impl Trail {
         tracing::warn!("the handovers that peers sent miss the anchor {file}, so none is taken");
         *self = Self::new(chain, self.skip_blocks)?;
         Ok(())
-    }
-}
-
-fn ask_once(peers: &mut Peers, ask: Ask, height: Height) {
-    if !peers.is_pending(&ask) {
-        peers.ask(ask, height);
     }
 }

@@ -1,0 +1,190 @@
+//! Decides what to fetch next.
+
+mod replies;
+mod state;
+
+use std::io;
+use std::time::Duration;
+
+use keyturn_chain::{Genesis, Height};
+
+use super::backfill::Backfill;
+use super::bodies::Bodies;
+use super::headers::Headers;
+use super::mend;
+use super::past::Past;
+use super::peers::Peers;
+use super::snapshot::Snapshot;
+use super::trail::Trail;
+use crate::Peer;
+use crate::executor::{AppliedState, Chain, Now, Output, RequiredBlock, Settings, Stop};
+
+/// Up to this many bodies come with their headers. More are better fetched from several peers.
+const BODIES_WITH_HEADERS: u8 = 4;
+/// Bodies are of no use before the state is loaded, so they come at leisure. A whole wave that asked
+/// for all of them at once would slow the blocks of those who serve it.
+const REQUESTS_WHILE_LOADING: usize = 4;
+const LOG_EVERY: Duration = Duration::from_secs(5);
+
+pub(crate) struct Client {
+    archive: bool,
+    salt: u64,
+    peers: Peers,
+    trail: Trail,
+    headers: Headers,
+    past: Past,
+    bodies: Bodies,
+    snapshot: Snapshot,
+    backfill: Backfill,
+    /// The height whose body is needed next, and since when.
+    waiting: Option<(Height, Duration)>,
+    /// How far back the headers went when the disk last had no state to give.
+    load_tried_from: Option<Height>,
+    logged_at: Duration,
+}
+
+impl Client {
+    pub fn new(genesis: &Genesis, settings: &Settings, chain: &Chain) -> Result<Self, Stop> {
+        Ok(Self {
+            trail: Trail::new(chain, settings.skip_blocks)?,
+            past: Past::new(genesis.committee()),
+            archive: settings.archive,
+            salt: settings.validator.map_or(0, |id| u64::from(id.0) << 20),
+            peers: Peers::default(),
+            headers: Headers::default(),
+            bodies: Bodies::new(genesis, settings.archive),
+            snapshot: Snapshot::IDLE,
+            backfill: Backfill::new(settings.body_blocks),
+            waiting: None,
+            load_tried_from: None,
+            logged_at: Duration::ZERO,
+        })
+    }
+
+    pub fn begin(&mut self, now: Now) {
+        self.peers.begin(now.monotonic, now.wall_ms ^ self.salt);
+    }
+
+    pub fn peer_at(&mut self, peer: Peer, height: Height) {
+        self.peers.claim(peer, height);
+    }
+
+    pub fn peer_gone(&mut self, peer: Peer) {
+        self.peers.remove(peer);
+    }
+
+    pub fn wake_at(&self) -> Duration {
+        self.peers.wake_at()
+    }
+
+    /// Does one slice of work, and asks for what is lacking.
+    pub fn step(
+        &mut self,
+        chain: &mut Chain,
+        applied_state: &mut AppliedState,
+        out: &mut dyn FnMut(Output),
+    ) -> Result<(), Stop> {
+        self.peers.expire();
+        self.past.collect(chain, &mut self.peers)?;
+        self.trail.skip_by_handover(chain)?;
+        // Peers work on these while this thread does.
+        self.plan(chain, applied_state, out);
+        let before = (chain.height(), applied_state.base());
+        self.headers.work(chain, &self.trail, &mut self.peers)?;
+        self.exchange_state(chain, applied_state)?;
+        let is_unfinished = if applied_state.is_loading() {
+            applied_state.load_some(chain).map(|()| true)?
+        } else if applied_state.awaits_after().is_some() {
+            self.load_missed(chain, applied_state)?
+        } else {
+            self.replay(chain, applied_state)?
+        };
+        if is_unfinished || self.headers.has_work(chain) {
+            self.peers.wake_by(Duration::ZERO);
+        }
+        if applied_state.height() == Some(chain.height()) {
+            let filled =
+                self.backfill.step((chain, applied_state), &mut self.peers, &mut self.bodies, out);
+            unless_mendable(chain, filled)?;
+            if self.archive {
+                self.bodies.lacking.plan(chain, &mut self.peers);
+            }
+            self.past.step(chain, &mut self.peers, Some(out))?;
+        } else if applied_state.base().is_none() && !self.snapshot.is_restoring() {
+            // No state can be had until the past reaches back to a snapshot's header.
+            self.past.step(chain, &mut self.peers, None)?;
+        }
+        mend::plan(chain, &mut self.peers);
+        if before != (chain.height(), applied_state.base()) {
+            self.plan(chain, applied_state, out);
+        }
+        self.send(out);
+        self.log_progress(chain, applied_state);
+        Ok(())
+    }
+
+    fn log_progress(&mut self, chain: &Chain, applied_state: &AppliedState) {
+        let (now, headers, executed) = (self.peers.now(), chain.height(), applied_state.height());
+        if executed == Some(headers) {
+            self.logged_at = now;
+        } else if now >= self.logged_at + LOG_EVERY {
+            self.logged_at = now;
+            match chain.required() {
+                Some(RequiredBlock { block, source }) => {
+                    tracing::warn!(%headers, "waiting for a peer that holds block {block}, which {source} names");
+                }
+                None => {
+                    tracing::info!(%headers, executed = executed.map(|height| height.0), "catching up")
+                }
+            }
+        }
+    }
+
+    fn plan(&mut self, chain: &Chain, applied_state: &AppliedState, out: &mut dyn FnMut(Output)) {
+        let with_headers = match applied_state.height() == Some(chain.height()) {
+            true if self.archive => 1,
+            true => BODIES_WITH_HEADERS,
+            false => 0,
+        };
+        self.trail.plan(chain, &mut self.peers);
+        self.headers.plan(chain, &self.trail, &mut self.peers, with_headers);
+        self.bodies
+            .retain(|height| is_ahead(chain, applied_state, height) || self.backfill.wants(height));
+        if !applied_state.is_reading_disk() {
+            let is_wanted =
+                self.is_stuck(chain, applied_state) || self.is_far(chain, applied_state);
+            let is_wanted = is_wanted && chain.is_usable() && !self.trail.is_far(chain);
+            self.snapshot.plan(chain, applied_state, &mut self.peers, is_wanted);
+        }
+        if let Some(first) = applied_state.next_to_fetch() {
+            let heights = (first.0..=chain.height().0).map(Height);
+            let window =
+                if applied_state.is_loading() { REQUESTS_WHILE_LOADING } else { usize::MAX };
+            self.bodies.plan(&mut self.peers, heights, window);
+        }
+        self.send(out);
+    }
+
+    fn send(&mut self, out: &mut dyn FnMut(Output)) {
+        for (peer, request) in self.peers.take_requests() {
+            out(Output::Send(peer, request));
+        }
+    }
+}
+
+/// Whether `height` has a stored header, and lies ahead of the state.
+fn is_ahead(chain: &Chain, applied_state: &AppliedState, height: Height) -> bool {
+    applied_state.base().is_some_and(|state| state < height) && height <= chain.height()
+}
+
+/// Work on the past that meets damage is done again once peers have mended that.
+fn unless_mendable<T: Default>(chain: &Chain, result: Result<T, Stop>) -> Result<T, Stop> {
+    match result {
+        Err(Stop::Storage(error))
+            if error.kind() == io::ErrorKind::InvalidData && chain.storage.damage().is_some() =>
+        {
+            Ok(T::default())
+        }
+        result => result,
+    }
+}

@@ -1,0 +1,139 @@
+//! Brings the state up to the last header, by bodies or by a snapshot.
+
+use std::time::Duration;
+
+use keyturn_chain::{Body, Certificate, Height, decode};
+use keyturn_storage::Proofs;
+
+use super::Client;
+use crate::executor::{AppliedState, BLOCK_WORK, Chain, Failure, Stop};
+use crate::sync::bodies::Fetched;
+use crate::sync::snapshot;
+
+/// The work that is replayed between two looks at the executor's inputs.
+const SLICE_WORK: u64 = 10_000;
+/// A snapshot is quicker than replaying this many intervals between snapshots.
+const FAR_INTERVALS: u64 = 4;
+/// About what a transfer adds to a body.
+const BODY_BYTES_A_WORK: u64 = 256;
+/// When no peer has given the next body for this long, a snapshot may lead past it.
+const STUCK: Duration = Duration::from_secs(2);
+
+impl Client {
+    /// Takes the state of a finished snapshot. Two states might not fit in memory, so one that is
+    /// far behind is freed while the other comes, and loaded again if that fails.
+    pub(super) fn exchange_state(
+        &mut self,
+        chain: &mut Chain,
+        applied_state: &mut AppliedState,
+    ) -> Result<(), Stop> {
+        let restored = self.snapshot.finish(self.peers.now());
+        if let Some(state) = restored.filter(|state| chain.can_hold_state(state.height())) {
+            tracing::info!(height = state.height().0, "restored the state from a snapshot");
+            applied_state.install(chain, state)?;
+            self.backfill.reset();
+        } else if self.snapshot.is_restoring() {
+            if applied_state.height().is_some() && self.is_far(chain, applied_state) {
+                applied_state.unload();
+                self.load_tried_from = None;
+            }
+        } else if applied_state.base().is_none() && chain.is_usable() {
+            let headers_from = Some(chain.storage.headers_from());
+            if std::mem::replace(&mut self.load_tried_from, headers_from) != headers_from {
+                applied_state.load(chain);
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a snapshot would bring the state to the last header sooner than bodies.
+    pub(super) fn is_far(&self, chain: &Chain, applied_state: &AppliedState) -> bool {
+        let block_work = BLOCK_WORK + self.bodies.usual_bytes() as u64 / BODY_BYTES_A_WORK;
+        let shown = || applied_state.state().map(|state| (state.height(), state.size()));
+        applied_state.awaits_after().or_else(shown).is_none_or(|(height, size)| {
+            let work = chain.height().since(height).saturating_mul(block_work);
+            work / FAR_INTERVALS > applied_state.snapshots.interval(size)
+        })
+    }
+
+    pub(super) fn is_stuck(&mut self, chain: &Chain, applied_state: &AppliedState) -> bool {
+        let now = self.peers.now();
+        let needed = applied_state.base().map(Height::next).filter(|next| *next <= chain.height());
+        let same = self.waiting.filter(|(height, _)| Some(*height) == needed);
+        self.waiting = same.or(needed.map(|height| (height, now)));
+        let Some((_, since)) = self.waiting else { return false };
+        if now < since + STUCK {
+            self.peers.wake_by(since + STUCK);
+        }
+        now >= since + STUCK
+    }
+
+    /// Gives the load a slice of the missed bodies, and says whether more can be done at once. It
+    /// ends the load where a snapshot may be the better way, or no peer gives the next body.
+    pub(super) fn load_missed(
+        &mut self,
+        chain: &mut Chain,
+        applied_state: &mut AppliedState,
+    ) -> Result<bool, Stop> {
+        let mut work = 0;
+        while let Some((height, _)) = applied_state.awaits_after()
+            && !(self.is_far(chain, applied_state)
+                && snapshot::choose(&self.peers, height.next()).is_some())
+        {
+            match self.bodies.take(height.next()) {
+                Some(fetched) => {
+                    work += self.apply(fetched, |body, certificate| {
+                        applied_state.load_fetched(chain, height.next(), body, certificate)
+                    })?;
+                }
+                None if applied_state.has_loaded_enough() => break,
+                None if self.peers.sources().all(|(_, source)| source.claim <= height) => break,
+                None if self.is_stuck(chain, applied_state) => break,
+                None => return Ok(false),
+            }
+            if work >= SLICE_WORK {
+                return Ok(true);
+            }
+        }
+        applied_state.load_some(chain).map(|()| true)
+    }
+
+    /// Returns the work that `apply` did. A peer whose body it refuses is asked no more.
+    fn apply(
+        &mut self,
+        Fetched { peer, bytes, certificate }: Fetched,
+        apply: impl FnOnce(Body, Option<Certificate>) -> Result<u64, Failure>,
+    ) -> Result<u64, Stop> {
+        let mut work = 0;
+        let applied = decode(&bytes).map_err(Failure::from).and_then(|it| apply(it, certificate));
+        if let Some(lie) = Failure::lie(applied.map(|done| work = done))? {
+            self.bodies.disown(&mut self.peers, peer, lie);
+        }
+        Ok(work)
+    }
+
+    /// Applies the bodies that are at hand, and says whether it left some for the next slice.
+    pub(super) fn replay(
+        &mut self,
+        chain: &mut Chain,
+        applied_state: &mut AppliedState,
+    ) -> Result<bool, Stop> {
+        let mut work = 0;
+        while work < SLICE_WORK {
+            let Some(height) = applied_state.height().map(Height::next) else { return Ok(false) };
+            if let Some(fetched) = self.bodies.take(height) {
+                work += self.apply(fetched, |body, certificate| {
+                    applied_state.replay_fetched(chain, height, body, certificate)
+                })?;
+            } else if applied_state.next_stored().is_some() {
+                work += applied_state.replay_stored(chain, height)?;
+                if applied_state.next_stored().is_none() {
+                    return Ok(true);
+                }
+            } else {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}
