@@ -208,7 +208,9 @@ fn a_node_that_holds_only_the_header_of_a_handover_helps_to_decide_its_block_aga
     network.schedule(Suite::HYBRID, handover.next());
     network.wait_for(|network| (0..4).all(|node| network.status(node).open_height == handover));
 
-    // Only node 0 commits it. Node 3 restarts and gets its header, and then node 0 is gone.
+    // Only node 0 commits it. Node 3 misses the block, or it would commit its own copy. It restarts
+    // and gets the header, and then node 0 is gone.
+    network.impose(Rule::lose(ALL, 3).both_ways().of_kinds([Kind::Proposal]));
     network.impose(Rule::lose(ALL, 1..4).of_kinds([Kind::Commit, Kind::Certificate]));
     network.impose(Rule::lose(ALL, 1..3).of_kinds([Kind::Sync]));
     network.impose(Rule::lose(ALL, 3).of_state());
