@@ -5,7 +5,8 @@ import asyncio
 import os
 import signal
 import sys
-from contextlib import suppress
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 from random import Random
 
@@ -27,31 +28,36 @@ async def _run(args: argparse.Namespace) -> list[Stuck]:
         await storms.false_start(net, Random(args.seed))
 
         async def inject(tap: Tap) -> None:
-            over = asyncio.Event()
-            load = asyncio.create_task(_background(tap, net.directory, args.background_rate, over))
-            try:
+            async with _background(tap, net.directory, args.background_rate):
                 with (args.out / TIMELINE).open("w", encoding="utf-8") as timeline:
                     await scenario.play(Faults(net, tap, timeline, Random(args.seed)), args.rounds)
-            finally:
-                over.set()
-                await load
 
         return await record(net.directory, [], args.out, args.seed, args.rate, inject)
 
 
-async def _background(tap: Tap, directory: Path, rate: int, over: asyncio.Event) -> None:
+@asynccontextmanager
+async def _background(tap: Tap, directory: Path, rate: int) -> AsyncIterator[None]:
     """Load on other accounts, which fills blocks and brings about snapshots."""
+    over = asyncio.Event()
+    options = ("--network", directory / "network.json")
 
     async def load() -> None:
         began, pace = now(), ("--rate", rate, "--seconds", BACKGROUND_RUN_S)
-        report = await attempt("load", "--network", directory / "network.json", *pace)
-        tap.report(0, "load", {}, began, report)
+        tap.report(0, "load", {}, began, await attempt("load", *options, *pace))
 
-    # The next run does not wait for the last one's answers, so a stall does not lift the load.
-    async with asyncio.TaskGroup() as group:
-        while rate and not over.is_set():
-            group.create_task(load())
-            await _wait(over, BACKGROUND_RUN_S)
+    async def keep_loading() -> None:
+        # The next run does not wait for the last one's answers, so a stall does not lift the load.
+        async with asyncio.TaskGroup() as group:
+            while rate and not over.is_set():
+                group.create_task(load())
+                await _wait(over, BACKGROUND_RUN_S)
+
+    loading = asyncio.create_task(keep_loading())
+    try:
+        yield
+    finally:
+        over.set()
+        await loading
 
 
 async def _wait(event: asyncio.Event, most_s: float) -> None:
@@ -60,10 +66,11 @@ async def _wait(event: asyncio.Event, most_s: float) -> None:
 
 
 async def _record(args: argparse.Namespace) -> list[Stuck]:
-    async def wait(_: Tap) -> None:
+    async def wait(tap: Tap) -> None:
         over = asyncio.Event()
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, over.set)
-        await _wait(over, args.seconds)
+        async with _background(tap, args.network, args.background_rate):
+            await _wait(over, args.seconds)
 
     return await record(args.network, args.node, args.out, args.seed, args.rate, wait)
 
@@ -83,7 +90,6 @@ def _parser() -> argparse.ArgumentParser:
     run.add_argument("--round-trip-ms", type=int, default=0, help="between regions of --machines")
     run.add_argument("--prune", action="store_true", help="every fourth node prunes")
     run.add_argument("--rounds", type=int, default=1, help="how often each episode is played")
-    run.add_argument("--background-rate", type=int, default=0, help="of `keyturn load`")
     watch = commands.add_parser("record", help="record a running network")
     watch.add_argument("--network", type=Path, required=True, help="holds network.json")
     watch.add_argument("--node", action="append", default=[], help="each validator's URL, in order")
@@ -92,6 +98,7 @@ def _parser() -> argparse.ArgumentParser:
         command.add_argument("--out", type=Path, required=True, help="a new directory")
         command.add_argument("--seed", type=int, default=0)
         command.add_argument("--rate", type=float, default=20, help="payment stories a second")
+        command.add_argument("--background-rate", type=int, default=0, help="of `keyturn load`")
     verdict = commands.add_parser("judge", help="hold a record against the promises")
     verdict.add_argument("out", type=Path)
     verdict.add_argument("--timeline", type=Path, help=f"default: OUT/{TIMELINE}")
