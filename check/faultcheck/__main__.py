@@ -12,7 +12,7 @@ from random import Random
 
 from keyturn.errors import KeyturnError
 
-from .driver import loopback, machines, network, scenario, storms
+from .driver import forger, loopback, machines, network, scenario, storms
 from .driver.faults import Faults
 from .judge.verdicts import judge
 from .program import Stuck, attempt
@@ -25,14 +25,16 @@ BACKGROUND_RUN_S = 10
 
 async def _run(args: argparse.Namespace) -> list[Stuck]:
     async with network.running(args.out / "net", args.validators, args.machines, args.prune) as net:
-        await storms.false_start(net, Random(args.seed))
+        with forger.running(net) as rival:
+            await storms.false_start(net, Random(args.seed))
 
-        async def inject(tap: Tap) -> None:
-            async with _background(tap, net.directory, args.background_rate):
-                with (args.out / TIMELINE).open("w", encoding="utf-8") as timeline:
-                    await scenario.play(Faults(net, tap, timeline, Random(args.seed)), args.rounds)
+            async def inject(tap: Tap) -> None:
+                async with _background(tap, net.directory, args.background_rate):
+                    with (args.out / TIMELINE).open("w", encoding="utf-8") as timeline:
+                        faults = Faults(net, tap, timeline, Random(args.seed))
+                        await scenario.play(faults, rival, args.rounds)
 
-        return await record(net.directory, [], args.out, args.seed, args.rate, inject)
+            return await record(net.directory, [], args.out, args.seed, args.rate, inject)
 
 
 @asynccontextmanager

@@ -43,9 +43,10 @@ async def tool(*command: object, text: str = "") -> None:
         raise Stuck(f"{' '.join(map(str, command))}: {log.strip()}")
 
 
-async def attempt(*arguments: object) -> dict[str, Any]:
-    """The command's JSON, whether it succeeded or not."""
-    _, out, log = await _run(binary(), *arguments, "--json")
+async def attempt(*arguments: object, state: Path | None = None) -> dict[str, Any]:
+    """The command's JSON, whether it succeeded or not. `state` is another home for its anchors."""
+    environment = ("env", f"XDG_STATE_HOME={state.resolve()}") if state else ()
+    _, out, log = await _run(*environment, binary(), *arguments, "--json")
     try:
         return dict(json.loads(out))
     except ValueError:

@@ -15,8 +15,13 @@ EXCHANGES = "exchanges.jsonl"
 TIMELINE = "timeline.jsonl"
 ACCOUNTS = "accounts.json"
 GENESIS = "genesis.json"
+WALLETS = "wallets"
 # Empty, and written last: without its closing reads, a sound record fails most rules.
 FINISHED = "finished"
+
+# The layout of archives and of a node's files.
+PREAMBLE_BYTES = 50
+FRAME_HEAD_BYTES = 20
 
 # The docs bound neither time. These are far above what a busy machine needs.
 COMMIT_LIMIT_S = 30.0
@@ -31,7 +36,7 @@ STOP_LIMIT_S = 1.0
 # How long an outside tool may take to inject or undo a fault, unless its timeline says.
 DEFAULT_MARGIN_S = 2.0
 
-LOST_DISKS = frozenset({"old_disk", "empty_disk", "damaged_disk", "torn_disk"})
+LOST_DISKS = frozenset({"old_disk", "empty_disk", "wiped_data", "damaged_disk", "torn_disk"})
 FAILED_WRITES = frozenset({"full_disk", "failed_disk"})
 RESTARTS = LOST_DISKS | FAILED_WRITES | {"kill", "stop", "power_loss"}
 KEY_FAULTS = frozenset({"missing_key", "unkeyed", "unready", "rotation", "twin", "standby"})

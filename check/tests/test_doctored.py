@@ -6,7 +6,7 @@ from typing import Any
 
 import pytest
 
-from faultcheck.judge import chain, disks, isolation, money, nodes, progress, version_3
+from faultcheck.judge import anchors, chain, disks, isolation, money, nodes, progress, version_3
 from faultcheck.judge.facts import Facts, parse
 from faultcheck.judge.verdicts import RULES, Rule, apply
 from faultcheck.record import COMMIT_LIMIT_S, RESUME_LIMIT_S, STOP_LIMIT_S, Exchange, Fault, Record
@@ -439,6 +439,34 @@ def a_standby_never_signs(r: Record) -> Record:
     old = last(r, "takeover")
     signers = {s.signer for s in parse(Evidence, old.answer["evidence"]).certificate.signers}
     return changed(r, old, node=min({0, 1, 2, 3} - signers))
+
+
+@breaks(anchors.forger_misleads_nobody, "it followed the forger")
+def a_wiped_node_forgets_its_anchor(r: Record) -> Record:
+    return answering(r, last(r, "tempted", lambda e: e.args["who"] == "node"), height=7)
+
+
+@breaks(anchors.forger_misleads_nobody, "it believed the forger")
+def a_client_forgets_its_anchor(r: Record) -> Record:
+    old = last(r, "tempted", lambda e: e.args.get("anchor") == "none")
+    return changed(r, old, args=old.args | {"anchor": "remembered"})
+
+
+@breaks(anchors.forger_misleads_nobody, OTHER_HASH)
+def a_client_prefers_the_forger(r: Record) -> Record:
+    return answering(r, last(r, "tempted", lambda e: e.args.get("alone") is False), hash=OTHER_HASH)
+
+
+@breaks(version_3.owner_returns, "the thief's rekey")
+def a_thief_rekeys_a_frozen_account(r: Record) -> Record:
+    old = last(r, "grant")
+    return answering(r, old, **{"thief's rekey": old.answer["claim"]})
+
+
+@breaks(money.follows_once, "are not")
+def an_incoming_payment_is_written_twice(r: Record) -> Record:
+    old = last(r, "follow")
+    return answering(r, old, written=old.answer["written"] + old.answer["written"][-1:])
 
 
 @pytest.mark.parametrize(("rule", "words", "doctor"), CASES, ids=[c[2].__name__ for c in CASES])

@@ -2,6 +2,8 @@
 
 import asyncio
 import json
+import shutil
+from pathlib import Path
 
 from keyturn.keys import Keys
 
@@ -55,6 +57,11 @@ async def to_version_3(f: Faults) -> None:
 
 async def freeze_and_thaw(f: Faults) -> None:
     """The recorder holds the keys of the frozen accounts, as a forger would, and goes on paying."""
+    wallet, network = f.net.directory / "owner", ("--network", f.net.directory / "network.json")
+    await keyturn("account", "new", wallet, "--suite", "classical")
+    await keyturn(
+        "account", "open", wallet / "account.json", "--from", "test:993", "--amount", 100, *network
+    )
     for rule in ("frozen", "open"):
         began, proposal = now(), await propose(f, f.net.nodes, "--classical-accounts", rule)
         if rule == "frozen":
@@ -62,6 +69,28 @@ async def freeze_and_thaw(f: Faults) -> None:
         height = await activation(f, 0, proposal)
         f.tap.report(0, "classical", {"rule": rule}, began, {"height": height})
         await await_rejoin(f.tap)
+        if rule == "frozen":
+            await _win_back(f, wallet)
+
+
+async def _win_back(f: Faults, wallet: Path) -> None:
+    """A thief has a copy of the frozen wallet. Only the owner's new keys are granted."""
+    thief = shutil.copytree(wallet, wallet.with_name("thief"))
+    network, began = ("--network", f.net.directory / "network.json"), now()
+    row, grants = await keyturn("account", "replace", wallet, *network), wallet / "grants.csv"
+    grants.write_text("holder,old_keys,new_keys\n{holder},{old_keys},{new_keys}\n".format(**row))
+    await activation(f, 0, await propose(f, f.net.nodes, "--grant-keys", grants))
+    await await_rejoin(f.tap)
+    pay = ("transfer", "--to", "test:993", "--amount", 1, "--from")
+    steps = {
+        "thief's rekey": ("account", "rekey", thief, "--suite", "lattice"),
+        "claim": ("account", "claim", wallet, "--grant-keys", grants),
+        "thief's payment": (*pay, thief),
+        "payment": (*pay, wallet),
+        "step down": ("account", "rekey", wallet, "--suite", "classical"),
+    }
+    answers = {name: await attempt(*step, *network) for name, step in steps.items()}
+    f.tap.report(0, "grant", {}, began, answers)
 
 
 async def miss_the_window(f: Faults) -> None:

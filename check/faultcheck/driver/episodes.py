@@ -226,13 +226,13 @@ async def _use_the_client(f: Faults, sick: list[int]) -> None:
 
 
 async def damaged_old_body(f: Faults) -> None:
-    """An audit reads every body, so it passes only once the node has mended this one."""
+    """An audit reads every body and seal, so it passes only once the node has mended these."""
     node = f.random.choice([node for node in f.net.nodes if not f.net.prunes(node)])
     await f.blocks(max(0, 2 * EPOCH_BLOCKS - f.tap.height))
     await await_backfill(f.tap, {node: {}})
     async with f.noted("damaged_body", [node]):
         async with f.down("kill", [node]):
-            await f.net.damage_an_old_body(node, f.random)
+            await f.net.damage_the_past(node, f.random)
         await await_rejoin(f.tap)
         await audit(f.tap, node, f.net.directory / GENESIS, "transfers", "mending")
 

@@ -116,6 +116,8 @@ class Faults:
             match kind:
                 case "empty_disk":
                     await self.net.install(node, self.net.home(node), None)
+                case "wiped_data":
+                    await self.net.wipe(node)
                 case "old_disk":
                     await self.net.install(node, self.net.home(node), self.backup(node, newest))
                 case "damaged_disk":

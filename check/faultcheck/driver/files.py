@@ -4,6 +4,8 @@ import os
 from pathlib import Path
 from random import Random
 
+from ..record import FRAME_HEAD_BYTES, PREAMBLE_BYTES
+
 RECORD = "signing.record"
 
 
@@ -31,6 +33,14 @@ def damage_an_old_body(data: Path, random: Random) -> None:
         _change_a_byte(path, random)
     else:
         os.truncate(path, path.stat().st_size - 1)
+
+
+def damage_an_old_seal(data: Path, random: Random) -> None:
+    """Changes a byte of the first epoch's headers or seal."""
+    path = min(data.glob("sealed/*.sealed"))
+    content = bytearray(path.read_bytes())
+    content[PREAMBLE_BYTES + FRAME_HEAD_BYTES + random.randrange(256)] ^= 0xFF
+    path.write_bytes(content)
 
 
 def _change_a_byte(path: Path, random: Random) -> None:

@@ -7,7 +7,7 @@ import shutil
 import signal
 import subprocess
 import tempfile
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from http.client import HTTPException
 from pathlib import Path
@@ -141,14 +141,24 @@ class Network:
         self._configure(node, node if validator is None else validator)
         await self.hosts.flush(node)
 
+    async def wipe(self, node: int) -> None:
+        """Unlike a new home, this keeps the node's anchor."""
+        await asyncio.to_thread(shutil.rmtree, self.home(node) / "data")
+        await self.hosts.flush(node)
+
+    def introduce(self, nodes: list[int], strangers: list[str]) -> None:
+        for node in nodes:
+            self._configure(node, node, strangers)
+
     async def damage(self, node: int, random: Random) -> None:
         await self._harm(node, files.damage, random)
 
     async def tear(self, node: int, random: Random) -> None:
         await self._harm(node, files.tear, random)
 
-    async def damage_an_old_body(self, node: int, random: Random) -> None:
+    async def damage_the_past(self, node: int, random: Random) -> None:
         await self._harm(node, files.damage_an_old_body, random)
+        await self._harm(node, files.damage_an_old_seal, random)
 
     async def _harm(self, node: int, how: Callable[[Path, Random], None], random: Random) -> None:
         # How much it draws depends on the files, which must not change later faults.
@@ -172,8 +182,9 @@ class Network:
     def _log(self, node: int) -> Path:
         return self.directory / f"logs/{self.home(node).name}.log"
 
-    def _configure(self, node: int, validator: int) -> None:
+    def _configure(self, node: int, validator: int, strangers: Sequence[str] = ()) -> None:
         peers = [self.hosts.peer(node, other) for other in self.nodes if other != validator]
+        peers += strangers
         prunes = self.prunes(validator)
         retention = f"body_blocks = {EPOCH_BLOCKS}" if prunes else "keep_certificates = true"
         (self.home(node) / "config.toml").write_text(

@@ -6,6 +6,8 @@ from ..recorder.closing import await_rejoin
 from . import changes, episodes
 from .episodes import Episode
 from .faults import Faults
+from .follower import follow_payments
+from .forger import Forger
 from .standby import signer_failover
 from .storms import storm
 
@@ -17,9 +19,9 @@ CHANGES: list[list[Episode]] = [
 ]
 
 
-async def play(f: Faults, rounds: int) -> None:
+async def play(f: Faults, forger: Forger, rounds: int) -> None:
     """Plays each episode `rounds` times. With three rounds, each comes once in every era."""
-    playable = [*episodes.FAULTS, *episodes.TASKS, signer_failover]
+    playable = [*episodes.FAULTS, *episodes.TASKS, follow_payments, signer_failover]
     playable += episodes.NEED_DISKS if f.net.hosts.disks else []
     shuffled = f.random.sample(playable, len(playable))
     for era, endings in enumerate(CHANGES):
@@ -30,6 +32,7 @@ async def play(f: Faults, rounds: int) -> None:
                 await _play(f, episode)
         for ending in endings:
             await _play(f, ending)
+    await _play(f, forger.tempt)
 
 
 async def _play(f: Faults, episode: Episode) -> None:

@@ -107,7 +107,7 @@ def prunes(facts: Facts, tally: Tally) -> None:
 
 
 def mends_old_bodies(facts: Facts, tally: Tally) -> None:
-    """A damaged body of a finished epoch is mended from peers"""
+    """A damaged body and seal of finished epochs are mended from peers"""
     for audit in facts.asked("mending"):
         with tally.case(audit):
             require(audit.answer.get("ok") is True, f"the audit failed: {audit.answer}")

@@ -162,6 +162,23 @@ def pays_once(facts: Facts, tally: Tally) -> None:
     tally.note = f"{settled} background transfers"
 
 
+def follows_once(facts: Facts, tally: Tally) -> None:
+    """`account follow` writes each incoming payment once, across crashes"""
+    for run in facts.asked("follow"):
+        with tally.case(run):
+            entries = facts.ledger[from_hex(run.args["account"])]
+            due = [
+                e for e in entries if e.role is Role.RECEIVER and e.height <= run.answer["through"]
+            ]
+            written = run.answer["written"]
+            require(bool(due), "it ended before the first payment")
+            require(
+                written == [e.transfer.hex() for e in due], f"{len(written)} are not {len(due)}"
+            )
+            tally.note = f"{len(due)} payments"
+    tally.applies = tally.cases > 0
+
+
 def _proved_balance(facts: Facts, exchange: Exchange) -> int:
     answer = exchange.answer
     header, proof = parse(Header, answer["header"]), parse(AccountProof, answer["proof"])

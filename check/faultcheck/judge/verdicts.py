@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from ..record import Record
-from . import chain, disks, isolation, money, nodes, progress, version_3
+from . import anchors, chain, disks, isolation, money, nodes, progress, version_3
 from .facts import Facts
 from .tally import Tally
 
@@ -52,6 +52,9 @@ RULES: list[Rule] = [
     version_3.freeze_holds,
     version_3.window_closes,
     chain.standby_takes_over,
+    anchors.forger_misleads_nobody,
+    version_3.owner_returns,
+    money.follows_once,
 ]
 TIMED: set[Rule] = {progress.resumes_in_time, progress.stops_in_time, isolation.hands_back_in_time}
 

@@ -1,11 +1,18 @@
 """Rules that come with protocol version 3."""
 
 from keyturn.accounts import Role
+from keyturn.encoding import from_hex
 from keyturn.errors import require
 from keyturn.transfers import Bulk
 
 from .facts import Facts
 from .tally import Tally
+
+REFUSALS = {
+    "thief's rekey": {"frozen"},
+    "thief's payment": {"missing_key", "forged"},
+    "step down": {"weaker_keys"},
+}
 
 
 def bulks_start_with_it(facts: Facts, tally: Tally) -> None:
@@ -75,3 +82,18 @@ def window_closes(facts: Facts, tally: Tally) -> None:
                 members = {m.id: m for m in facts.schedule.committee(height).members}
                 require(not members[attempt.node].keys.keys, f"it has keys at height {height}")
     tally.applies = bool(attempts)
+
+
+def owner_returns(facts: Facts, tally: Tally) -> None:
+    """A grant gives a frozen account to its owner's new keys alone, and those never get weaker"""
+    for grant in facts.asked("grant"):
+        for step, answer in grant.answer.items():
+            with tally.case(f"the {step}"):
+                is_settled = answer.get("outcome") == "settled"
+                require(is_settled == (step in ("claim", "payment")), f"it ended in {answer}")
+                if is_settled:
+                    facts.require_on_chain(answer["height"], from_hex(answer["hash"]))
+                else:
+                    cause = answer.get("reason") or answer["error"]["code"]
+                    require(cause in REFUSALS[step], f"it failed for another cause: {answer}")
+    tally.applies = tally.cases > 0

@@ -13,11 +13,9 @@ from keyturn.encoding import decode, encode
 from keyturn.history import HeaderRun
 
 from ..program import attempt, keyturn
-from ..record import now
+from ..record import FRAME_HEAD_BYTES, PREAMBLE_BYTES, now
 from .tap import Tap
 
-PREAMBLE_BYTES = 50
-FRAME_HEAD_BYTES = 20
 ED25519_BYTES = 64
 
 

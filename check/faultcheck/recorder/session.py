@@ -16,7 +16,7 @@ from keyturn.genesis import Genesis
 from keyturn.signer import Signer
 
 from ..program import Stuck, keyturn, say, until
-from ..record import ACCOUNTS, EXCHANGES, FINISHED, GENESIS, REJOIN_LIMIT_S
+from ..record import ACCOUNTS, EXCHANGES, FINISHED, GENESIS, REJOIN_LIMIT_S, WALLETS
 from . import closing
 from .forgery import audit_forgeries
 from .payments import FUNDS, Payments
@@ -60,7 +60,7 @@ def _retention(home: Path) -> dict[str, Any]:
 
 async def _open(network: Path, urls: list[str], out: Path, index: int) -> Signer:
     """New accounts, so that the record holds every payment that they ever make."""
-    wallet = out / "wallets" / str(index)
+    wallet = out / WALLETS / str(index)
     await keyturn("account", "new", wallet, "--suite", SUITES[index])
     source = ("--network", network / "network.json", "--node", ",".join(urls), "--from", "test:0")
     await keyturn("account", "open", wallet / "account.json", "--amount", FUNDS, *source)

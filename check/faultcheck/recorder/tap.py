@@ -17,7 +17,9 @@ CLOSING_TIMEOUT_S = 30.0
 STATUS_EVERY_S = 0.1
 STREAM_LINES = 3
 METRICS_EVERY_POLLS = 5
-GAUGES = re.compile(r"^keyturn_(height|voting|record_lost) (\d+)", re.MULTILINE)
+GAUGES = re.compile(
+    r"^keyturn_(height|voting|record_lost|p2p_validators|p2p_guests) (\d+)", re.MULTILINE
+)
 
 # Arguments that a path does not name go into the query.
 PATHS = {
@@ -51,6 +53,8 @@ class Tap:
         """The highest that any node has reported."""
         self.statuses: list[dict[str, Any]] = [{} for _ in urls]
         """Each node's latest, or nothing if it gave no answer."""
+        self.links = [0 for _ in urls]
+        """How many links each node had at its latest answer."""
         self.suite = str(genesis.suite)
         self.version = genesis.version
         """The newest that any node has shown to be in force."""
@@ -79,6 +83,8 @@ class Tap:
             self.height = max(self.height, self.statuses[node].get("height", 0))
             if self.statuses[node].get("height") == self.height:
                 self.suite = self.statuses[node]["suite"]
+        elif route == "metrics" and exchange.ok:
+            self.links[node] = exchange.answer["p2p_validators"] + exchange.answer["p2p_guests"]
         elif route == "schedule" and exchange.ok:
             self.version = max(self.version, exchange.answer["version"])
         return exchange

@@ -1,0 +1,95 @@
+"""Whoever has broken Ed25519: a second network, from the same genesis and its validators' keys."""
+
+import asyncio
+import json
+import shutil
+import socket
+import subprocess
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from typing import Any
+
+from ..program import attempt, binary, keyturn, until
+from ..record import NOTICE_S, REJOIN_LIMIT_S, now
+from ..recorder.closing import await_rejoin
+from .episodes import BLOCKS
+from .faults import Faults
+from .network import Network
+
+CLIENT_PATIENCE_S = 5
+
+
+@dataclass(frozen=True)
+class Forger:
+    peers: list[str]
+    url: str
+
+    async def tempt(self, f: Faults) -> None:
+        """Offers its history to clients, to a wiped node that meets nobody else, and then to all."""
+        await self._tempt_clients(f)
+        [node] = f.pick(1)
+        async with f.split([[node], f.others([node])]):
+            async with f.down("wiped_data", [node]):
+                f.net.introduce([node], self.peers)
+                f.tap.links[node] = 0
+            await until(
+                lambda: f.tap.links[node], REJOIN_LIMIT_S, f"node {node} to meet the forger"
+            )
+            began = now()
+            await asyncio.gather(f.blocks(BLOCKS), asyncio.sleep(NOTICE_S))
+            status = await f.tap.ask(node, "status", closing=True)
+            f.tap.report(node, "tempted", {"who": "node"}, began, status.answer)
+        f.net.introduce(f.net.nodes, self.peers)
+        await await_rejoin(f.tap)
+        await f.blocks(2 * BLOCKS)
+
+    async def _tempt_clients(self, f: Faults) -> None:
+        network, true = ("--network", f.net.directory / "network.json"), f.tap.urls[0]
+        checkpoint = (await keyturn("checkpoint", "take", *network))["checkpoint"]
+
+        async def ask(anchor: str, urls: list[str], *command: object) -> None:
+            options: list[object] = [*network, "--node", ",".join(urls)]
+            options += ["--checkpoint", checkpoint] if anchor == "checkpoint" else []
+            options += [] if true in urls or anchor == "none" else ["--timeout", CLIENT_PATIENCE_S]
+            state = None if anchor == "remembered" else f.net.directory / f"state-{anchor}"
+            args: dict[str, Any] = {"who": "client", "anchor": anchor, "alone": true not in urls}
+            f.tap.report(0, "tempted", args, now(), await attempt(*command, *options, state=state))
+
+        # With no anchor a client believes the forger, which shows that the forgery is a good one.
+        await ask("none", [self.url], "light")
+        pay = ("transfer", "--from", "test:995", "--to", "test:994", "--amount", 1)
+        await asyncio.gather(
+            *(
+                ask(anchor, urls, *command)
+                for anchor in ("remembered", "checkpoint")
+                for urls in ([self.url], [self.url, true])
+                for command in (("light",), pay)
+            )
+        )
+
+
+@contextmanager
+def running(net: Network) -> Iterator[Forger]:
+    """Begins before the true network and never stalls, so that its history is the longer one."""
+    quorum = net.nodes[: 2 * len(net.nodes) // 3 + 1]
+    addresses = _free_addresses(net.hosts.signer().rpartition(":")[0], 2 * len(quorum))
+    peers, apis = addresses[::2], addresses[1::2]
+    with ExitStack() as stack:
+        for node in quorum:
+            home = shutil.copytree(net.home(node), net.directory / f"forger{node}")
+            (home / "config.toml").write_text(
+                f'validator = {node}\np2p = "{peers[node]}"\napi = "{apis[node]}"\n'
+                f"peers = {json.dumps(peers)}\nworkers = 1\n"
+            )
+            log = stack.enter_context((net.directory / f"logs/{home.name}.log").open("a"))
+            command = [f"{binary()}", "node", f"--home={home}"]
+            process = stack.enter_context(subprocess.Popen(command, stdout=log, stderr=log))
+            stack.callback(process.kill)
+        yield Forger(peers, f"http://{apis[0]}")
+
+
+def _free_addresses(host: str, count: int) -> list[str]:
+    with ExitStack() as stack:
+        sockets = [stack.enter_context(socket.create_server((host, 0))) for _ in range(count)]
+        return [f"{host}:{each.getsockname()[1]}" for each in sockets]
