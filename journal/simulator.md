@@ -108,8 +108,26 @@ Undoing the fix for a far-off vote passed 480 seeds, and so did lifting every li
   The first story for it lost all requests for ten seconds, and passed without the fix too, since later changes of relay mended the loss. The story now
   checks the repeat itself.
 
-100,050 further seeds on `b68cbe5` had two failures, and neither is explained yet. In 5079388 the chain goes on, but after many wipes and restores every node
-lacks some old body. In 5041944 a standby does not take over in time.
+## A lost body
+
+100,050 further seeds on `b68cbe5` had two failures, 5079388 and 5041944. Another 94,000 on `b3d7681` had two more, 6010597 and 6016142.
+
+**5079388 was a loss of data, within the fault bound.** One validator alone formed the commit certificate of block 10, where a snapshot fell due. Its disks
+were then wiped in turn, so that the header and the snapshot survived and the body did not. The other voters held the block and its batches in their
+signing records. They got the header by sync, found no body, took the snapshot, and discarded the block. Balances were right, but nobody could
+give a receipt for that block or audit across it. A liar could do the same on purpose.
+
+Sync kept the certificate to itself. The executor now gives it to the replica, which commits the block if it holds it. That is needed only at the
+last header: the next block takes a quorum with the state after this one, and that includes an honest voter of this one.
+
+- *Refusing a snapshot while a body is missing* would halt every node whose peers have pruned.
+- *Committing from the executor's own execution* is less code, but a restart loses that, and the signing record does not.
+- *Pulling the block whenever sync has a certificate* would fetch it twice at a node that is only behind.
+- I first suspected the start that writes in missed blocks, since it was new and unread. It had no part in this, and reading it found no wrong answer.
+- Reading the backfill did find that a request for old bodies got nothing if its lowest was one that every peer had pruned. It now ends at the oldest that one holds.
+
+**6010597 was a fault of the judge.** A standby took a skip from its signer at a start, and was backed up and restored before its next write. The judge
+looked at the record only after writes, so it missed that vote, and blamed a leader whose skip certificate was real. It now looks at each start too.
 
 **5041944 and 6016142 were faults of the check.** One way to fail the active node is to lose the signer's reply to its next vote. The check counted its 5 s from when
 that was arranged. In both seeds the chain stood for 3 s more, during which the node was sound and kept its lease. The 5 s now run from the lost reply.
