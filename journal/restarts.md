@@ -117,6 +117,10 @@ These are predictions, and single waves vary by 0.3 s.
 Not taken: peers could hold back their answers while the validator says that it votes and has sent no vote yet. That would cost a restart nothing,
 but it needs a timer against a halt, and peers on release 0.1 would not do it.
 
+**The model check and rule R10.** A pause of any validator did not finish in 50 million states. A pause of the one that lost its disk takes 1.6 million,
+and only that one can reach rule R9 from R10 there. As a trial, R10 was made to take every process for one that knows its votes. The new scenario
+caught that, and 300 seeds did not.
+
 ## A wave's return
 
 **Problem.** In the migration run 44 of 150 one-core validators come back at once, after 40 s. They voted after a median of 7 to 10 s,

@@ -169,7 +169,10 @@ impl Network {
                 false => events.extend((1..=locals[place].height.0).flat_map(fates)),
             }
         }
-        if locals[place].node.lost_disks > 0 {
+        let Node { lost_disks, was_left_behind, .. } = locals[place].node;
+        if lost_disks > 0 {
+            events
+                .extend((self.scenario.has_pause && !was_left_behind).then_some(Event::LeftBehind));
             self.recovery_events(state, place, events);
         }
     }

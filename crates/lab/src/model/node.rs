@@ -22,6 +22,8 @@ pub enum Event {
     /// It gets the open height's committed block.
     Commit,
     Stall,
+    /// It finds that the chain may have gone on without it.
+    LeftBehind,
     Answer(Reply),
     /// It crashes, starts again, and resumes in a stall.
     Reboot,
@@ -59,6 +61,8 @@ pub struct Node {
     pub lost_disks: u8,
     /// Whether this process has been told of a stall.
     pub has_stalled: bool,
+    /// Whether any process of this validator has been told that it was left behind.
+    pub was_left_behind: bool,
 }
 
 /// The model's own reading of the rule, apart from the product's.
@@ -79,6 +83,7 @@ impl Node {
             forgotten: Height::GENESIS,
             lost_disks: 0,
             has_stalled: false,
+            was_left_behind: false,
         };
         node.reboot(Height(1), world)?;
         Ok(node)
@@ -91,6 +96,7 @@ impl Node {
             Event::LoseDisk(open, fate) => next.lose_disk(open, fate, world)?,
             _ => {
                 next.has_stalled |= event == Event::Stall;
+                next.was_left_behind |= event == Event::LeftBehind;
                 match event {
                     Event::Certificate(id) => next.held.insert(id),
                     Event::Commit => next.held = Statements::default(),
@@ -133,6 +139,7 @@ impl Node {
             Event::GiveUp => vec![Input::GiveUp],
             Event::Commit => vec![Input::Open(self.core.height().next(), world.schedule.clone())],
             Event::Stall => vec![Input::Stalled],
+            Event::LeftBehind => vec![Input::LeftBehind],
             Event::Answer(reply) => {
                 vec![Input::Answer(world.answer(self.core.inquiry(), reply, self.sent))]
             }

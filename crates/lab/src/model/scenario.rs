@@ -31,6 +31,8 @@ pub struct Scenario {
     pub rounds: u32,
     pub blocks: u8,
     pub lost_disks: u8,
+    /// Whether the validator that lost its disk may later be left behind once, as by a pause (rule R10).
+    pub has_pause: bool,
     /// Whether it takes the coarser search, which looks for no dead ends.
     pub only_safety: bool,
 }
@@ -44,15 +46,17 @@ impl Scenario {
             rounds,
             blocks,
             lost_disks,
+            has_pause: false,
             only_safety: false,
         };
+        let paused = |scenario| Self { has_pause: true, ..scenario };
         let safety = |rounds| Self { only_safety: true, ..of(LiarAndCrashes, 1, rounds, 2, 0) };
         match size {
             Size::Small => vec![
                 safety(3),
                 of(LiarAndCrashes, 1, 2, 1, 0),
                 of(LiarAndLostDisks, 3, 1, 1, 1),
-                of(LostDiskInStall, 1, 1, 1, 1),
+                paused(of(LostDiskInStall, 1, 1, 1, 1)),
             ],
             Size::Full => vec![
                 safety(3),
@@ -61,6 +65,8 @@ impl Scenario {
                 of(LiarAndLostDisks, 3, 1, 1, 2),
                 of(LostDiskInStall, 2, 1, 1, 1),
                 of(LostDiskInStall, 1, 2, 1, 1),
+                paused(of(LiarAndLostDisks, 3, 1, 1, 1)),
+                paused(of(LostDiskInStall, 1, 1, 1, 1)),
             ],
         }
     }
@@ -77,13 +83,14 @@ impl Scenario {
 
 impl fmt::Display for Scenario {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { faults, heights, rounds, blocks, lost_disks, only_safety } = self;
+        let Self { faults, heights, rounds, blocks, lost_disks, has_pause, only_safety } = self;
         let faults = match faults {
             Faults::LiarAndCrashes => "a liar and crashes",
             Faults::LiarAndLostDisks => "a liar and lost disks",
             Faults::LostDiskInStall => "a lost disk in a stall",
         };
         write!(f, "{faults} (heights {heights}, rounds {rounds}, blocks {blocks}")?;
-        write!(f, ", lost disks {lost_disks}{})", if *only_safety { ", safety only" } else { "" })
+        write!(f, ", lost disks {lost_disks}{}", if *has_pause { ", a pause" } else { "" })?;
+        write!(f, "{})", if *only_safety { ", safety only" } else { "" })
     }
 }
