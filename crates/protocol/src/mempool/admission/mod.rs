@@ -207,6 +207,7 @@ impl Admission {
             let load = Load::of(&block.body, census.lanes);
             let waited = front.map_or(0, |front| block.header.height.since(front));
             self.waiting.window.adapt(load, delay);
+            self.waiting.window.limit_unused(load, now);
             is_backlog = self.waiting.window.limit_backlog(load, waited);
             self.openings.observe(census);
         }

@@ -46,6 +46,12 @@ const BACKLOG_BLOCKS: u64 = REOFFER_BLOCKS + 2;
 /// The window then holds what this many blocks have answered.
 const QUEUED_BLOCKS: usize = 3;
 
+/// A large block is slow if it commits this many block times after the one before. Unlike a block's
+/// delay, that gap is about the same at every node.
+const SLOW_GAP: f64 = 1.25;
+/// One slow block is what a dead leader leaves behind. This many in a row mean that the chain is full.
+const SLOW_BLOCKS: u32 = 2;
+
 /// What a block carried.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Load {
@@ -79,6 +85,11 @@ pub struct Window {
     released: [usize; QUEUED_BLOCKS],
     /// The share of the block time that the last block took, if the load had to do with that.
     last_strain: f64,
+    /// What it needed during the last block: its peak, or a lane's share if that is more. An idle
+    /// node would otherwise have no room when its clients come.
+    used: usize,
+    committed_at: Duration,
+    slow_blocks: u32,
     wary_blocks: u32,
     sparing_blocks: u32,
     trails: bool,
@@ -97,6 +108,9 @@ impl Window {
             lanes_share,
             released: [0; QUEUED_BLOCKS],
             last_strain,
+            used: 0,
+            committed_at: Duration::ZERO,
+            slow_blocks: 0,
             wary_blocks,
             sparing_blocks,
             trails,
@@ -140,6 +154,7 @@ impl Window {
         let share = delay.unwrap_or_default().div_duration_f64(self.block_time);
         let is_large = block.is_large();
         self.lanes_share = BLOCKS_UNDER_WAY * block.transfers / block.lanes.max(1);
+        self.used = self.peak.max(self.lanes_share);
         let is_full = self.peak >= self.size;
         let is_wary = self.wary_blocks > 0;
         // Full windows make large and small blocks take turns, so two are judged together.
@@ -149,10 +164,8 @@ impl Window {
             // One late block is what a dead leader leaves behind. Overload makes more.
             if is_wary {
                 // What came in before the last cut is still in the peak, so that a backlog which
-                // takes several blocks does not cut the window several times over. An idle node
-                // is cut from a lane's share, or it would have no room when its clients come.
-                let used = self.peak.max(self.lanes_share) as f64;
-                let cut = (used * (LATE / share).clamp(0.25, 0.9)) as usize;
+                // takes several blocks does not cut the window several times over.
+                let cut = (self.used as f64 * (LATE / share).clamp(0.25, 0.9)) as usize;
                 self.size = cut.clamp(SMALLEST, self.size);
             }
             self.wary_blocks = WARY_BLOCKS;
@@ -172,6 +185,18 @@ impl Window {
         }
         self.sparing_blocks = self.sparing_blocks.saturating_sub(1);
         self.peak = self.outstanding();
+    }
+
+    /// Follows each [`Self::adapt`]. While the chain is full, the window is at most twice what is used.
+    /// Clients go wherever there is room, so an unused window would fill with all that other nodes
+    /// turn away, and that would only wait in the lanes.
+    pub fn limit_unused(&mut self, block: Load, now: Duration) {
+        let gap = now.saturating_sub(std::mem::replace(&mut self.committed_at, now));
+        let is_slow = block.is_large() && gap > self.block_time.mul_f64(SLOW_GAP);
+        self.slow_blocks = if is_slow { self.slow_blocks.saturating_add(1) } else { 0 };
+        if self.slow_blocks >= SLOW_BLOCKS {
+            self.size = self.size.min(2 * self.used).max(SMALLEST);
+        }
     }
 
     /// Follows each [`Self::adapt`], and says whether there is a backlog. The oldest of this node's
@@ -269,6 +294,25 @@ mod tests {
         let load = Load { transfers: CAPACITY, signature_bytes: 0, lanes: NODES };
         (0..20).for_each(|_| window.adapt(load, Some(BLOCK_TIME * 7 / 5)));
         assert_eq!(window.size(), RESTING);
+    }
+
+    #[test]
+    fn only_slow_large_blocks_in_a_row_limit_it_to_twice_what_it_uses() {
+        let lanes_share = BLOCKS_UNDER_WAY * CAPACITY / NODES;
+        for (outstanding, limit) in [(0, 2 * lanes_share), (1000, 2000), (RESTING / 2, RESTING)] {
+            let (mut window, mut now) = (Window::new(BLOCK_TIME), Duration::ZERO);
+            (0..outstanding).for_each(|_| window.take(client(), Places::one(100)));
+            let size_after = |(transfers, block_times): (usize, u32)| {
+                let load = Load { transfers, signature_bytes: 0, lanes: NODES };
+                now += BLOCK_TIME * block_times;
+                window.adapt(load, Some(BLOCK_TIME / 2));
+                window.limit_unused(load, now);
+                window.size()
+            };
+            let (small, timely, slow) = ((1500, 2), (CAPACITY, 1), (CAPACITY, 2));
+            let sizes = [small, small, slow, timely, slow, slow].map(size_after);
+            assert_eq!(sizes, [RESTING, RESTING, RESTING, RESTING, RESTING, limit]);
+        }
     }
 
     #[test]
