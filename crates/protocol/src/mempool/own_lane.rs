@@ -13,7 +13,7 @@ use keyturn_ledger::{Bundle, cost};
 
 use super::queue::{Queue, size};
 use super::{Carriers, Flush, Limits};
-use crate::Peer;
+use crate::{Peer, REOFFER_BLOCKS};
 
 /// The least that is worth a message of its own to another lane.
 const MIN_PORTION_BYTES: usize = 4096;
@@ -54,10 +54,12 @@ impl OwnLane {
         }
     }
 
-    /// Takes what only this lane is to carry.
-    pub fn carry(&mut self, bundle: Bundle, limits: Limits) {
+    /// Takes what only this lane is to carry, which sends up to `block_bytes` a block. It drops what it
+    /// could not send before its sender offers it again, since that would only wait here.
+    pub fn carry(&mut self, bundle: Bundle, block_bytes: usize, limits: Limits) {
         self.queue_controls(bundle.controls, limits);
-        self.staying.extend(bundle.transfers, limits.block / 4);
+        let room = (REOFFER_BLOCKS as usize * block_bytes).max(limits.share);
+        self.staying.extend(bundle.transfers, room.min(limits.block / 4));
     }
 
     /// Of a validator's messages with one sequence number a block takes one, so copies cannot crowd
@@ -201,7 +203,7 @@ mod tests {
     #[test]
     fn what_peers_forward_is_never_lent_on_and_leaves_room_for_clients() {
         let mut lane = OwnLane::default();
-        lane.carry(payments(1, 5000), LIMITS);
+        lane.carry(payments(1, 5000), FLUSH.most_bytes, LIMITS);
         assert!(lent(&mut lane, false).is_empty());
         lane.offer(payments(2, 10), LIMITS);
         let batch = lane.take_transfers(FLUSH.most_bytes, usize::MAX);
@@ -209,10 +211,20 @@ mod tests {
     }
 
     #[test]
+    fn a_carrier_holds_only_what_it_can_send_before_that_is_offered_again() {
+        let (mut lane, block_bytes) = (OwnLane::default(), LIMITS.share);
+        lane.carry(payments(1, 5000), block_bytes, LIMITS);
+        for _ in 0..REOFFER_BLOCKS {
+            assert!(!lane.take_transfers(block_bytes, 0).is_empty());
+        }
+        assert!(lane.is_empty());
+    }
+
+    #[test]
     fn a_rekey_drops_what_its_account_signed_before() {
         let mut lane = OwnLane::default();
         lane.offer(payments(1, 3), LIMITS);
-        lane.carry(payments(1, 3), LIMITS);
+        lane.carry(payments(1, 3), FLUSH.most_bytes, LIMITS);
         lane.offer(payments(2, 4), LIMITS);
         lane.advance(&[AccountId([1; 32])].into());
         assert_eq!(lane.take_transfers(FLUSH.most_bytes, usize::MAX), payments(2, 4).transfers);

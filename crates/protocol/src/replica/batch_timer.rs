@@ -101,6 +101,11 @@ impl BatchTimer {
         self.plan.iter().nth_back(1).map(|flush| flush.before_cut)
     }
 
+    /// Takes what only this node's lane is to carry.
+    pub fn carry(&self, bundle: Bundle, cx: &mut Context) {
+        cx.own_lane.carry(bundle, self.plan[0].most_bytes, cx.limits);
+    }
+
     /// Takes what has had no outcome for some blocks, and remembers who lost it.
     pub fn offer_again(&mut self, bundle: Bundle, cx: &mut Context) {
         self.loans

@@ -400,13 +400,13 @@ impl Replica {
         match (done, &mut self.rounds) {
             (Done::Advanced(tip), _) => self.advance(tip),
             (Done::LaterCommittee(first), _) => self.step(CoreInput::LaterCommittee(first)),
-            (Done::Carry(bundle), _) => cx.own_lane.carry(bundle, cx.limits),
+            (Done::Carry(bundle), _) => self.batch_timer.carry(bundle, cx),
             (Done::Forgeries(peer, _) | Done::ControlFlood(peer), _) if Some(peer) == cx.me => {}
             (Done::Forgeries(peer, senders), _) => self.suspects.add(peer, senders),
             (Done::ControlFlood(peer), _) => cx.convict(peer),
             (Done::Offer(control), _) => {
                 let bundle = Bundle { controls: vec![control], transfers: Vec::new() };
-                cx.own_lane.carry(bundle, cx.limits);
+                self.batch_timer.carry(bundle, cx);
             }
             (Done::Drafted { height, round, batches }, Some(rounds))
                 if height == rounds.vote_set.height =>
