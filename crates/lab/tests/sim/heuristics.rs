@@ -130,16 +130,17 @@ fn a_carrier_that_drops_what_it_is_lent_is_lent_no_more() {
             counted.set(counted.get() + usize::from(is_forward));
             is_forward
         }));
-        let mut loans_in_six_blocks = || {
+        let mut loans_and_late_in_six_blocks = || {
+            let mut late = 0;
             for _ in 0..6 {
                 // Its own lane stays busy, so it does not look dead.
                 (0..8).for_each(|_| _ = network.pay_at(1));
-                pay_each_block(&mut network, 0, 600, 1);
+                late += pay_each_block(&mut network, 0, 600, 1);
             }
-            loans.take()
+            (loans.take(), late)
         };
-        assert!(loans_in_six_blocks() > 0, "seed {seed}");
-        assert_eq!(loans_in_six_blocks(), 0, "seed {seed}");
+        assert!(loans_and_late_in_six_blocks().0 > 0, "seed {seed}");
+        assert_eq!(loans_and_late_in_six_blocks(), (0, 0), "seed {seed}");
     }
 }
 

@@ -54,6 +54,7 @@ fn the_missed_blocks_are_asked_for_before_the_disk_has_given_a_state() {
     });
     assert_eq!(bodies.min(), Some(Height(16)));
     node.catch_up_with(&network.node.disk);
+    assert_eq!(node.committed_heights(), (16..=30).collect::<Vec<_>>());
 }
 
 /// A node that has the headers up to `source`'s last before its disk has given a state.
