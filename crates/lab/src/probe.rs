@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use keyturn::failure::{Result, TIMEOUT, failure};
 use keyturn::localnet::Localnet;
+use keyturn::output::progress;
 use keyturn_api::Status;
 
 const POLL: Duration = Duration::from_millis(20);
@@ -26,6 +27,42 @@ pub async fn await_status(
             }
             _ => tokio::time::sleep(POLL).await,
         }
+    }
+}
+
+/// A node whose process has just been started.
+pub struct Started<'a> {
+    nodes: &'a Localnet,
+    index: usize,
+    at: Instant,
+}
+
+impl<'a> Started<'a> {
+    pub fn now(nodes: &'a Localnet, index: usize) -> Result<Self> {
+        Self::by(nodes, index, || nodes.start(&[index]).map(drop))
+    }
+
+    /// As [`Self::now`], for a node that `start` starts in a way of its own.
+    pub fn by(
+        nodes: &'a Localnet,
+        index: usize,
+        start: impl FnOnce() -> Result<()>,
+    ) -> Result<Self> {
+        let at = Instant::now();
+        start().map(|()| Self { nodes, index, at })
+    }
+
+    /// The seconds from its start until its status `is_done`, and that status. `what`
+    /// completes "it never ...".
+    pub async fn until(
+        &self,
+        what: &str,
+        is_done: impl Fn(&Status) -> bool,
+    ) -> Result<(f64, Status)> {
+        let status = await_status(self.nodes, self.index, what, is_done).await?;
+        let seconds = self.at.elapsed().as_secs_f64();
+        progress(format_args!("node {} {what} after {seconds:.1} s", self.index));
+        Ok((seconds, status))
     }
 }
 

@@ -2,13 +2,14 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use std::{fs, io};
 
 use keyturn::failure::Result;
 use keyturn::files;
 use keyturn::localnet::{Localnet, free_ports};
 use keyturn::network::{GENESIS_FILE, Network, Validator};
-use keyturn_chain::{Genesis, Weight};
+use keyturn_chain::{Genesis, Height, Weight};
 use keyturn_node::Config;
 
 /// Writes `count` homes into `dir`. Each has its addresses, and what `configure` adds to them.
@@ -39,6 +40,12 @@ pub fn lay_out(
         nodes.home(index).write_genesis(genesis)?;
     }
     Ok(nodes)
+}
+
+/// Lets each wait last as long as it takes to check the headers up to `head`. A run that is slower
+/// than a thousand blocks a second has failed.
+pub fn with_time_for(nodes: Localnet, head: Height) -> Localnet {
+    Localnet { timeout: nodes.timeout + Duration::from_millis(head.0), ..nodes }
 }
 
 /// Gives `to` the data directory `from`. It shares every file that a node adds nothing to, as long

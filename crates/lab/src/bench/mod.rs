@@ -39,7 +39,7 @@ pub enum Command {
     /// Compares the waits of validators with key files and with remote signers.
     Signer(signer::Args),
     /// Runs a program among emulated machines that it controls, as the fault check does.
-    Machines(regions::lending::Args),
+    Machines(regions::hosting::Args),
 }
 
 impl Command {

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use keyturn::commands::block_on;
@@ -11,17 +11,16 @@ use keyturn::load::{Load, Summary};
 use keyturn::localnet::{Init, Localnet, Owned};
 use keyturn::operator::Terms;
 use keyturn::output::{Report, progress};
-use keyturn_api::Status;
 use keyturn_chain::Height;
 use keyturn_crypto::Suite;
 use serde::Serialize;
 use tokio::time::sleep;
 
-use super::migration::stage::Stage;
+use super::migration::testbed::Testbed;
 use super::migration::topology::Topology;
 use super::regions::Links;
 use super::{background, scratch, table};
-use crate::probe::{Reading, await_status, peak_rss_mb};
+use crate::probe::{Reading, Started, peak_rss_mb};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -86,23 +85,23 @@ impl Args {
     pub fn run(self) -> Result<Report> {
         let dir = scratch(self.dir.as_deref())?;
         progress("making the network");
-        let stage =
-            Stage::set(self.links, &Topology::draw(self.network.validators.unwrap_or(4), 0)?)?;
-        let hosts = stage.hosts(dir.path())?.or_else(|| self.network.hosts.clone());
+        let testbed =
+            Testbed::set(self.links, &Topology::draw(self.network.validators.unwrap_or(4), 0)?)?;
+        let hosts = testbed.hosts(dir.path())?.or_else(|| self.network.hosts.clone());
         let localnet = Localnet::init(dir.path(), &Init { hosts, ..self.network.clone() })?;
         let localnet = Owned(Localnet { timeout: Duration::from_secs(600), ..localnet });
         block_on(async {
-            stage.start(&localnet, &localnet.all())?;
+            testbed.start(&localnet, &localnet.all())?;
             localnet.wait_until_voting(&localnet.all()).await?;
             let plan = background::plan(self.rate, self.seed);
             let load = Load { keep_rows: false, ..Load::new(&localnet.network_file(), plan)? };
             let (rejoining, outcome) =
-                background::beside(load, self.rejoin(&stage, &localnet)).await?;
+                background::beside(load, self.rejoin(&testbed, &localnet)).await?;
             table(&Figures { rejoining, load: outcome.summary })
         })
     }
 
-    async fn rejoin(&self, stage: &Stage, localnet: &Localnet) -> Result<Rejoining> {
+    async fn rejoin(&self, testbed: &Testbed, localnet: &Localnet) -> Result<Rejoining> {
         for suite in [Suite::HYBRID].into_iter().chain((!self.hybrid).then_some(Suite::LATTICE)) {
             let height = localnet.migrate(suite, Terms::default()).await?;
             progress(format_args!("{suite} from height {height}"));
@@ -120,24 +119,23 @@ impl Args {
         sleep(Duration::from_secs(self.down_seconds)).await;
 
         let binary = self.keyturn.as_ref().unwrap_or(&localnet.binary);
-        let start = Instant::now();
-        stage.start(&localnet.clone().with_binary(binary), &[index])?;
-        let wait = async |what, is_done: fn(&Status) -> bool| {
-            let status = await_status(localnet, index, what, is_done).await?;
-            Result::<_>::Ok((status.height, start.elapsed().as_secs_f64()))
-        };
-        let (_, state_seconds) = wait("got a state", |now| now.height > Height::GENESIS).await?;
-        let (votes_at_height, voting_seconds) = wait("voted", |now| now.voting).await?;
+        let start = || testbed.start(&localnet.clone().with_binary(binary), &[index]);
+        let started = Started::by(localnet, index, start)?;
+        let (state_seconds, _) =
+            started.until("got a state", |now| now.height > Height::GENESIS).await?;
+        let (voting_seconds, voting) = started.until("voted", |now| now.voting).await?;
         let api = &localnet.network.validators[index].api;
         let cpu_seconds = Reading::take(&Reading::client()?, api).await?.get("cpu_seconds_total");
         let backfill_seconds = match self.backfill {
-            true => Some(wait("filled in", |now| now.earliest.bodies <= Height(1)).await?.1),
+            true => {
+                Some(started.until("filled in", |now| now.earliest.bodies <= Height(1)).await?.0)
+            }
             false => None,
         };
         let peaks = try_join_all(others.iter().map(|&other| peak_rss_mb(localnet, other))).await?;
         Ok(Rejoining {
             killed_at_height,
-            votes_at_height,
+            votes_at_height: voting.height,
             state_seconds,
             voting_seconds,
             cpu_seconds,

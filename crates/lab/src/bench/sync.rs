@@ -2,7 +2,7 @@
 
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use clap::Parser;
 use keyturn::commands::block_on;
@@ -87,8 +87,7 @@ impl Args {
         })?;
         (0..fresh)
             .try_for_each(|index| homes::share_data(&history, &nodes.home(index).data_dir()))?;
-        // A run that is slower than a thousand blocks a second has failed.
-        Ok(Localnet { timeout: nodes.timeout + Duration::from_millis(self.blocks), ..nodes })
+        Ok(homes::with_time_for(nodes, Height(self.blocks)))
     }
 
     fn generate(&self, data: &Path) -> Result<()> {

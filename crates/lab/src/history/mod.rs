@@ -3,6 +3,7 @@
 //! Its blocks have arbitrary roots in place of bodies, so it passes only depth `seals`.
 
 mod chain;
+mod plan;
 mod signers;
 mod sink;
 
@@ -22,7 +23,7 @@ use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use serde_json::json;
 
 use self::chain::{Chain, Unsealed};
-pub(crate) use self::chain::{Continuation, Plan, Shape};
+pub(crate) use self::plan::{Continuation, Plan, Shape};
 use self::signers::Corruption;
 pub(crate) use self::sink::Sink;
 

@@ -16,7 +16,7 @@ use keyturn_client::{AccountFile, Client, Light, Options, Paid, Payer, Payment, 
 use keyturn_crypto::Suite;
 use serde::Serialize;
 
-use super::meter::Meter;
+use super::byte_counter::ByteCounter;
 use super::program::{Program, Task};
 
 /// As many as a careful user names.
@@ -76,11 +76,11 @@ impl ClientArgs {
                 ("first_payment", &old, None, Some(&*first)),
                 ("next_payment", &old, None, Some(&*next)),
             ] {
-                let (meter, started) = (Meter::start(&addresses).await?, Instant::now());
-                let (genesis, nodes) = (&nodes.network.genesis, &meter.urls);
+                let (counter, started) = (ByteCounter::start(&addresses).await?, Instant::now());
+                let (genesis, nodes) = (&nodes.network.genesis, &counter.urls);
                 program.run(&Task { genesis, nodes, checkpoint, state, wallet, reference }).await?;
                 let cost = Cost {
-                    bytes_received: meter.bytes(),
+                    bytes_received: counter.bytes(),
                     seconds: started.elapsed().as_secs_f64(),
                 };
                 progress(format_args!("{} {name}: {cost:?}", program.name()));

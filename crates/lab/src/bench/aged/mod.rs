@@ -1,14 +1,14 @@
 //! `bench aged`: real nodes continue a generated chain under load, and restart and join on it.
 //! Then clients read and pay on it.
 
+mod byte_counter;
 mod clients;
-mod meter;
 mod program;
 
 use std::fs;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use keyturn::commands::block_on;
 use keyturn::failure::{Result, USAGE, failure};
@@ -17,7 +17,6 @@ use keyturn::localnet::{Localnet, Owned};
 use keyturn::network::Network;
 use keyturn::output::{Report, progress};
 use keyturn::test_accounts::TestAccounts;
-use keyturn_api::Status;
 use keyturn_chain::{Amount, Checkpoint, Height, ValidatorId};
 use keyturn_node::Config;
 use keyturn_store::SigningRecord;
@@ -27,7 +26,7 @@ use tokio::time::sleep;
 
 use super::{background, homes, scratch, table};
 use crate::history::{self, Continuation, Plan, Shape, Sink, Size};
-use crate::probe::{await_status, peak_rss_mb};
+use crate::probe::{Started, peak_rss_mb};
 
 /// The one that restarts, and is wiped. Those before it serve the load and the clients.
 const RETURNING: usize = 4;
@@ -163,9 +162,7 @@ impl Args {
                 home.keys()?.add(secret.clone())?;
             }
         }
-        // A run that is slower than a thousand blocks a second has failed.
-        let timeout = nodes.timeout + Duration::from_millis(shape.head.0);
-        Ok((Localnet { timeout, ..nodes }, Checkpoint { height: shape.head, hash }))
+        Ok((homes::with_time_for(nodes, shape.head), Checkpoint { height: shape.head, hash }))
     }
 
     async fn measure(&self, nodes: &Localnet) -> Result<(Times, Spans)> {
@@ -175,46 +172,25 @@ impl Args {
 
         nodes.kill(&[RETURNING])?;
         let restart = Started::now(nodes, RETURNING)?;
-        let loaded_s = restart.until("got a state", |now| now.height > Height::GENESIS).await?;
-        let restart_s = restart.until("voted", |now| now.voting).await?;
+        let (loaded_s, _) =
+            restart.until("got a state", |now| now.height > Height::GENESIS).await?;
+        let (restart_s, _) = restart.until("voted", |now| now.voting).await?;
 
         let follower = self.running;
-        let follow_s =
+        let (follow_s, _) =
             Started::now(nodes, follower)?.until("followed", |now| now.caught_up).await?;
         nodes.kill(&[follower, RETURNING])?;
         for index in [follower, RETURNING] {
             fs::remove_dir_all(nodes.home(index).data_dir())?;
         }
         let wiped = Started::now(nodes, RETURNING)?;
-        let vote_s = wiped.until("voted", |now| now.voting).await?;
+        let (vote_s, _) = wiped.until("voted", |now| now.voting).await?;
         let checking_from = SystemTime::now();
-        let verified_s =
+        let (verified_s, _) =
             wiped.until("checked the past", |now| now.earliest.headers == Height(1)).await?;
         let spans = [usual, [checking_from, SystemTime::now()]];
         let peak_rss_mb = peak_rss_mb(nodes, RETURNING).await?;
         Ok((Times { loaded_s, restart_s, follow_s, vote_s, verified_s, peak_rss_mb }, spans))
-    }
-}
-
-/// A node whose process has just been started.
-struct Started<'a> {
-    nodes: &'a Localnet,
-    index: usize,
-    at: Instant,
-}
-
-impl<'a> Started<'a> {
-    fn now(nodes: &'a Localnet, index: usize) -> Result<Self> {
-        let at = Instant::now();
-        nodes.start(&[index]).map(|_| Self { nodes, index, at })
-    }
-
-    /// The seconds from its start until its status `is_done`. `what` completes "it never ...".
-    async fn until(&self, what: &str, is_done: fn(&Status) -> bool) -> Result<f64> {
-        await_status(self.nodes, self.index, what, is_done).await?;
-        let seconds = self.at.elapsed().as_secs_f64();
-        progress(format_args!("node {} {what} after {seconds:.1} s", self.index));
-        Ok(seconds)
     }
 }
 

@@ -21,8 +21,8 @@ pub use self::cores::Cores;
 pub use self::figures::Stretch;
 use self::phases::{Climb, Hold, Overload, Phases, Storm};
 use super::migration::clients::{Record, Traffic};
-use super::migration::disk::Appetite;
-use super::migration::stage::Stage;
+use super::migration::disk::DiskNeed;
+use super::migration::testbed::Testbed;
 use super::migration::topology::Topology;
 use super::migration::verdict::Verdict;
 use super::regions::{Carried, Links};
@@ -106,12 +106,12 @@ impl Args {
         let cores = Cores::deal(self.validators.into(), self.cores.get())?;
         cores.make_way()?;
         let topology = Topology::draw(self.validators.into(), seed)?;
-        let stage = Stage::set(self.links, &topology)?.with_builds(&self.builds);
+        let testbed = Testbed::set(self.links, &topology)?.with_builds(&self.builds);
         let scratch = super::scratch(self.dir.as_deref())?;
-        let localnet = self.init(scratch.path(), &stage, &topology)?;
+        let localnet = self.init(scratch.path(), &testbed, &topology)?;
         progress(format_args!("Seed {seed}: starting {} validators", self.validators));
-        cores.start(|index| stage.start(&localnet, &[index]))?;
-        stage.enter_client(topology.0[0].region())?;
+        cores.start(|index| testbed.start(&localnet, &[index]))?;
+        testbed.enter_client(topology.0[0].region())?;
         let mut phases = Phases::new(&localnet, self.traffic, seed);
         let measured = block_on(interruptible(self.drive(&localnet, &mut phases)))?;
 
@@ -120,21 +120,21 @@ impl Args {
         let url = &localnet.network.validators[0].api;
         let verdict = Verdict::reach(&localnet.genesis()?, url, Depth::Transfers, &rows, summary)?;
         let is_ok = verdict.is_ok();
-        let figures = Figures { seed, measured, verdict, relay: stage.finish()? };
+        let figures = Figures { seed, measured, verdict, relay: testbed.finish()? };
         Ok(Report::new(&figures, serde_json::to_string_pretty(&figures)?).ok_if(is_ok))
     }
 
-    fn init(&self, scratch: &Path, stage: &Stage, topology: &Topology) -> Result<Owned> {
+    fn init(&self, scratch: &Path, testbed: &Testbed, topology: &Topology) -> Result<Owned> {
         let seconds = if self.phases.contains(&Phase::Hold) { self.seconds } else { 0 };
         let transfers = f64::from(self.rate.get()) * seconds as f64;
         let (validators, accounts) = (self.validators.into(), self.accounts);
-        Appetite { validators, accounts, transfers, traffic: self.traffic, is_pruned: false }
+        DiskNeed { validators, accounts, transfers, traffic: self.traffic, is_pruned: false }
             .require_room(scratch, "use --dir, or fewer validators, seconds or accounts")?;
         let weights = scratch.join("weights.csv");
         topology.write(&weights)?;
         let init = Init {
             weights: Some(weights),
-            hosts: stage.hosts(scratch)?,
+            hosts: testbed.hosts(scratch)?,
             accounts: Some(self.accounts),
             workers: Some(self.cores),
             epoch_blocks: Some(10),
@@ -142,7 +142,7 @@ impl Args {
         };
         let localnet = self.builds.init(scratch, &init)?;
         for home in localnet.all().into_iter().map(|index| localnet.home(index)) {
-            Stage::configure(&home, |config| config.uplink_mbit_s = self.links.uplink_mbit_s())?;
+            Testbed::configure(&home, |config| config.uplink_mbit_s = self.links.uplink_mbit_s())?;
         }
         Ok(Owned(localnet))
     }

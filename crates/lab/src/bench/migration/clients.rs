@@ -13,7 +13,7 @@ use tokio::runtime::Runtime;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
-use super::stage::Stage;
+use super::testbed::Testbed;
 use super::topology::{REGIONS, Topology};
 
 /// The same seed sends the same payments to the same entry nodes from either.
@@ -65,7 +65,7 @@ impl Clients {
         self,
         plan: Plan,
         traffic: Traffic,
-        stage: &Stage,
+        testbed: &Testbed,
         localnet: &Localnet,
         topology: &Topology,
     ) -> Result<Sending> {
@@ -81,7 +81,7 @@ impl Clients {
             outcomes.push(outcome);
             // A thread inherits its machine, so the load's own are started from one that is there.
             let launch = || {
-                stage.enter_client(region)?;
+                testbed.enter_client(region)?;
                 let runtime = Runtime::new()?;
                 thread::spawn(move || sender.send(runtime.block_on(load.run(&progress))).is_ok());
                 anyhow::Ok(())

@@ -19,7 +19,7 @@ const TRANSFERS_A_SNAPSHOT: f64 = 200_000.0;
 /// A node also keeps the bodies since the older one, and writes a third before it drops that.
 const KEPT_SNAPSHOTS: f64 = 2.0;
 
-pub struct Appetite {
+pub struct DiskNeed {
     pub validators: usize,
     pub accounts: u64,
     pub transfers: f64,
@@ -27,7 +27,7 @@ pub struct Appetite {
     pub is_pruned: bool,
 }
 
-impl Appetite {
+impl DiskNeed {
     /// Refuses a run that would fill the disk of `dir` before its end, and advises `remedy`.
     pub fn require_room(&self, dir: &Path, remedy: &str) -> Result<()> {
         let disk = rustix::fs::statvfs(dir)?;
@@ -59,7 +59,7 @@ mod tests {
     fn an_endless_run_fits_only_if_it_prunes() {
         let dir = std::env::temp_dir();
         let traffic = Traffic { suite: Suite::CLASSICAL, bulk: 1 };
-        let run = |is_pruned| Appetite {
+        let run = |is_pruned| DiskNeed {
             validators: 1,
             accounts: 2,
             transfers: 1e15,

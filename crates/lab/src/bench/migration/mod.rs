@@ -9,7 +9,7 @@ mod operators;
 mod plot;
 mod scenario;
 mod slow_disk;
-pub(super) mod stage;
+pub(super) mod testbed;
 pub(crate) mod topology;
 pub(super) mod verdict;
 mod waves;
@@ -30,12 +30,12 @@ use serde::Serialize;
 use tokio::task::spawn_blocking;
 
 use self::clients::{Clients, Record, Traffic};
-use self::disk::{Appetite, PRUNED_WINDOW_BLOCKS};
+use self::disk::{DiskNeed, PRUNED_WINDOW_BLOCKS};
 use self::laggards::Laggards;
 use self::meter::Usage;
 use self::operators::{Intent, Timetable};
 use self::scenario::{Harm, Phases, Scenario};
-use self::stage::Stage;
+use self::testbed::Testbed;
 use self::topology::Topology;
 use self::verdict::Verdict;
 use self::waves::Wave;
@@ -135,21 +135,21 @@ impl Args {
         let topology = Topology::draw(self.validators, seed)?;
         let needs_regions = self.scenario.is_some_and(Scenario::needs_regions);
         let links = if needs_regions { self.links.in_regions() } else { self.links };
-        let mut stage = Stage::set(links, &topology)?.with_builds(&self.builds);
+        let mut testbed = Testbed::set(links, &topology)?.with_builds(&self.builds);
         block_on(interruptible(async {
             let scratch = scratch(None)?;
-            let localnet = self.init(scratch.path(), &stage, &topology)?;
+            let localnet = self.init(scratch.path(), &testbed, &topology)?;
             if let Some(scenario @ Scenario::SlowDisks) = self.scenario {
-                stage.mount_slow_disk(
+                testbed.mount_slow_disk(
                     scratch.path(),
                     &localnet,
                     &scenario.victims(&topology, seed),
                 )?;
             }
             progress(format_args!("Seed {seed}: starting {} validators", self.validators));
-            stage.start(&localnet, &localnet.all())?;
+            testbed.start(&localnet, &localnet.all())?;
             localnet.wait_until_voting(&localnet.all()).await?;
-            let (mut record, course) = self.drive(&stage, &localnet, &topology, seed).await?;
+            let (mut record, course) = self.drive(&testbed, &localnet, &topology, seed).await?;
             record.rows.sort_by(|a, b| a.due_ms.total_cmp(&b.due_ms));
             let phases =
                 self.scenario.map(|_| Phases::of(&record.rows, Scenario::span(self.seconds)));
@@ -157,12 +157,12 @@ impl Args {
             progress("Auditing from genesis");
             let verdict = self.judge(&localnet, &topology, record, course.waves.clone()).await?;
             let is_ok = verdict.is_ok();
-            let figures = Figures { seed, verdict, course, phases, relay: stage.finish()? };
+            let figures = Figures { seed, verdict, course, phases, relay: testbed.finish()? };
             Ok(table(&figures)?.ok_if(is_ok))
         }))
     }
 
-    fn init(&self, scratch: &Path, stage: &Stage, topology: &Topology) -> Result<Owned> {
+    fn init(&self, scratch: &Path, testbed: &Testbed, topology: &Topology) -> Result<Owned> {
         let weights = scratch.join("weights.csv");
         topology.write(&weights)?;
         let blocks = self.seconds * 1000 / u64::from(self.block_ms);
@@ -175,7 +175,7 @@ impl Args {
             body_blocks: kept,
             accounts: Some(self.accounts),
             protocol_version: self.version_3_at.is_some().then_some(ProtocolVersion(1)),
-            hosts: stage.hosts(scratch)?,
+            hosts: testbed.hosts(scratch)?,
             ..Init::default()
         };
         let dir = self.dir.clone().unwrap_or_else(|| scratch.join("network"));
@@ -183,10 +183,10 @@ impl Args {
         let (validators, accounts, is_pruned) = (self.validators, self.accounts, self.prune);
         let transfers = self.rate * self.seconds as f64;
         let remedy = "use --prune, --dir, or fewer validators, seconds or accounts";
-        Appetite { validators, accounts, transfers, traffic: self.traffic, is_pruned }
+        DiskNeed { validators, accounts, transfers, traffic: self.traffic, is_pruned }
             .require_room(&dir, remedy)?;
         for index in 0..validators {
-            Stage::configure(&localnet.home(index), |config| {
+            Testbed::configure(&localnet.home(index), |config| {
                 config.uplink_mbit_s = self.links.uplink_mbit_s();
                 if index == topology.witness() {
                     config.retention = Retention::default();
@@ -198,14 +198,14 @@ impl Args {
 
     async fn drive(
         &self,
-        stage: &Stage,
+        testbed: &Testbed,
         localnet: &Localnet,
         topology: &Topology,
         seed: u64,
     ) -> Result<(Record, Course)> {
         let length = Duration::from_secs(self.seconds);
         let plan = Plan::Rate { rate: self.rate, seconds: length.as_secs_f64(), seed };
-        let sending = self.clients.send(plan, self.traffic, stage, localnet, topology).await?;
+        let sending = self.clients.send(plan, self.traffic, testbed, localnet, topology).await?;
         let span = (sending.start, length);
         let usual_times = match self.upgrade || self.scenario.is_some() {
             true => vec![Duration::ZERO],
@@ -231,7 +231,7 @@ impl Args {
             match self.no_waves || self.laggards || self.scenario.is_some() {
                 true => Ok(Vec::new()),
                 false => {
-                    waves::roll(stage, localnet, topology, &timetable, span, self.upgrade).await
+                    waves::roll(testbed, localnet, topology, &timetable, span, self.upgrade).await
                 }
             }
         };
@@ -241,7 +241,7 @@ impl Args {
                 (Scenario::span(self.seconds), scenario.victims(topology, seed));
             let at = |second| span.0 + Duration::from_secs(second);
             scenario
-                .strike(stage, localnet, victims, at(seconds.start)..at(seconds.end))
+                .strike(testbed, localnet, victims, at(seconds.start)..at(seconds.end))
                 .await
                 .map(Some)
         };

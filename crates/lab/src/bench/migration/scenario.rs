@@ -12,7 +12,7 @@ use serde::Serialize;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::meter::{self, Costs};
-use super::stage::Stage;
+use super::testbed::Testbed;
 use super::topology::Topology;
 use crate::bench::capacity::Stretch;
 use crate::bench::regions::Health;
@@ -76,7 +76,7 @@ impl Scenario {
 
     pub async fn strike(
         self,
-        stage: &Stage,
+        testbed: &Testbed,
         localnet: &Localnet,
         validators: Vec<usize>,
         span: Range<Instant>,
@@ -86,7 +86,7 @@ impl Scenario {
         sleep_until(span.start).await;
         progress(format_args!("{self:?} begins for {} validators", validators.len()));
         let fault = async {
-            self.set(stage, &validators, true)?;
+            self.set(testbed, &validators, true)?;
             while self == Self::StarvedCores && Instant::now() < span.end {
                 localnet.pause(&validators)?;
                 sleep(STARVED_TURN.1).await;
@@ -94,23 +94,23 @@ impl Scenario {
                 sleep(STARVED_TURN.0).await;
             }
             sleep_until(span.end).await;
-            self.set(stage, &validators, false)
+            self.set(testbed, &validators, false)
         };
         let (usage, ()) = tokio::try_join!(meter::measure(&apis, span.end - span.start), fault)?;
         progress(format_args!("{self:?} ends"));
         Ok(Harm { name: self, validators, costs: usage.overall })
     }
 
-    fn set(self, stage: &Stage, validators: &[usize], is_on: bool) -> Result<()> {
+    fn set(self, testbed: &Testbed, validators: &[usize], is_on: bool) -> Result<()> {
         let health = match self {
             Self::StarvedCores => return Ok(()),
-            Self::SlowDisks => return stage.slow_disk().context("no slow disk")?.set_slow(is_on),
+            Self::SlowDisks => return testbed.slow_disk().context("no slow disk")?.set_slow(is_on),
             _ if !is_on => Health::Sound,
             Self::ThinLinks => THIN_LINK,
             Self::Unheard => Health::Unheard,
             Self::Halt => Health::SplitOff,
         };
-        stage.set_health(validators, health)
+        testbed.set_health(validators, health)
     }
 }
 

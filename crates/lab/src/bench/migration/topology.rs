@@ -13,14 +13,14 @@ pub const WAVES: usize = 3;
 const WAVE_SHARE: (f64, f64) = (0.28, 0.30);
 
 #[derive(Debug, Clone)]
-pub struct Part {
+pub struct Member {
     pub operator: usize,
     pub weight: u64,
     /// The wave in which it goes down, if any.
     pub wave: Option<usize>,
 }
 
-impl Part {
+impl Member {
     pub fn region(&self) -> usize {
         self.operator % REGIONS
     }
@@ -28,7 +28,7 @@ impl Part {
 
 /// The validators, by index.
 #[derive(Debug, Clone)]
-pub struct Topology(pub Vec<Part>);
+pub struct Topology(pub Vec<Member>);
 
 impl Topology {
     /// Forty operators of unequal sizes to 150 validators. The seed draws only the weights, so one
@@ -39,36 +39,36 @@ impl Topology {
         }
         let wave_len = ((validators * 29 + 50) / 100).min((validators - 1) / WAVES);
         let operators_below = |index: usize| (index * 40 + 75) / 150;
-        let part = |index: usize| {
+        let member = |index: usize| {
             let wave = (index / wave_len).min(WAVES);
             let (first, end) =
                 (wave * wave_len, if wave < WAVES { (wave + 1) * wave_len } else { validators });
             let place = ((index - first) as f64 / (end - first) as f64).sqrt();
             let own = (place * (operators_below(end) - operators_below(first)) as f64) as usize;
             let operator = if validators < 40 { index } else { operators_below(first) + own };
-            Part { operator, weight: 0, wave: (wave < WAVES).then_some(wave) }
+            Member { operator, weight: 0, wave: (wave < WAVES).then_some(wave) }
         };
         let (mut topology, mut random) =
-            (Self((0..validators).map(part).collect()), StdRng::seed_from_u64(seed));
+            (Self((0..validators).map(member).collect()), StdRng::seed_from_u64(seed));
         let mut least = WAVE_SHARE.0;
         while !topology.shares().iter().all(|share| (least..=WAVE_SHARE.1).contains(share)) {
-            topology.0.iter_mut().for_each(|part| part.weight = random.random_range(50..=200));
+            topology.0.iter_mut().for_each(|member| member.weight = random.random_range(50..=200));
             // A handful of validators may not divide so finely.
             least -= if validators < 40 { 1e-5 } else { 0.0 };
         }
         Ok(topology)
     }
 
-    fn weight(&self, counts: impl Fn(&Part) -> bool) -> u64 {
-        self.0.iter().filter(|part| counts(part)).map(|part| part.weight).sum()
+    fn weight(&self, counts: impl Fn(&Member) -> bool) -> u64 {
+        self.0.iter().filter(|member| counts(member)).map(|member| member.weight).sum()
     }
 
-    fn members(&self, belongs: impl Fn(&Part) -> bool) -> Vec<usize> {
+    fn members(&self, belongs: impl Fn(&Member) -> bool) -> Vec<usize> {
         (0..self.0.len()).filter(|&index| belongs(&self.0[index])).collect()
     }
 
     pub fn wave(&self, wave: usize) -> Vec<usize> {
-        self.members(|part| part.wave == Some(wave))
+        self.members(|member| member.wave == Some(wave))
     }
 
     /// Those who lack the lattice key, in a run that has laggards in place of waves.
@@ -77,12 +77,12 @@ impl Topology {
     }
 
     pub fn region(&self, region: usize) -> Vec<usize> {
-        self.members(|part| part.region() == region)
+        self.members(|member| member.region() == region)
     }
 
     /// A validator that never goes down, and so holds every body.
     pub fn witness(&self) -> usize {
-        self.0.iter().position(|part| part.wave.is_none()).expect("the waves leave some out")
+        self.0.iter().position(|member| member.wave.is_none()).expect("the waves leave some out")
     }
 
     pub fn share(&self, members: &[usize]) -> f64 {
@@ -103,7 +103,7 @@ impl Topology {
 
     /// Those that no wave takes down.
     pub fn rest(&self) -> Vec<usize> {
-        self.members(|part| part.wave.is_none())
+        self.members(|member| member.wave.is_none())
     }
 
     /// Each wave's share of the weight.
@@ -114,8 +114,8 @@ impl Topology {
     /// Writes the file that `localnet init --weights` reads.
     pub fn write(&self, path: &Path) -> Result<()> {
         let mut text = "validator,operator,weight,region,wave\n".to_owned();
-        for (index, part @ Part { operator, weight, wave }) in self.0.iter().enumerate() {
-            let (region, wave) = (part.region(), wave.map(|n| n.to_string()).unwrap_or_default());
+        for (index, member @ Member { operator, weight, wave }) in self.0.iter().enumerate() {
+            let (region, wave) = (member.region(), wave.map(|n| n.to_string()).unwrap_or_default());
             text += &format!("{index},operator-{operator},{weight},region-{region},{wave}\n");
         }
         files::replace(path, text.as_bytes())
@@ -131,8 +131,9 @@ mod tests {
         for seed in 0..20 {
             let topology = Topology::draw(150, seed).unwrap();
             assert!(topology.shares().iter().all(|share| (0.28..=0.30).contains(share)), "{seed}");
-            let split =
-                |a: &Part| topology.0.iter().any(|b| a.operator == b.operator && a.wave != b.wave);
+            let split = |a: &Member| {
+                topology.0.iter().any(|b| a.operator == b.operator && a.wave != b.wave)
+            };
             assert!(!topology.0.iter().any(split), "{seed}");
             assert_eq!(topology.0.chunk_by(|a, b| a.operator == b.operator).count(), 40);
         }

@@ -24,8 +24,8 @@ pub struct Verdict {
     pub audit: keyturn_audit::Report,
 }
 
-/// The chain's side, as far as it has been read.
-struct Books<'a> {
+/// The clients' rows, matched against as much of the chain as has been read.
+struct Reconciliation<'a> {
     unmatched: HashMap<TransferId, &'a Row>,
     /// What the clients' payments moved, and what the chain says, since genesis.
     moved: HashMap<AccountId, (i128, i128)>,
@@ -46,7 +46,7 @@ impl Verdict {
         let source = NodeSource::connect(url, Duration::from_secs(120))?;
         let options = Options { depth, ..Options::default() };
         let audit = keyturn_audit::audit(genesis, &source, options, &|_| ());
-        let mut books = Books {
+        let mut reconciled = Reconciliation {
             unmatched: rows.iter().map(|row| (row.id, row)).collect(),
             moved: HashMap::new(),
             opening_balance: (genesis.accounts.supply.0 / genesis.accounts.count).into(),
@@ -57,17 +57,21 @@ impl Verdict {
         for epoch in 0..=epochs.of(audit.blocks) {
             let (first, last) = (epochs.first_header(epoch), epochs.last(epoch).min(audit.blocks));
             for (height, body) in (first.0..).zip(source.bodies(first..=last)) {
-                books.read(Height(height), &body?);
+                reconciled.read(Height(height), &body?);
             }
         }
-        let missing = books.unmatched.values().filter(|row| row.height.is_some()).count();
+        let missing = reconciled.unmatched.values().filter(|row| row.height.is_some()).count();
         Ok(Self {
             load,
             p99_ms_by_suite: p99_by_suite(rows, &audit.eras),
             blocks_per_s: blocks_per_s(rows),
-            lost: books.lost + missing,
-            unexpected: books.unexpected,
-            wrong_balances: books.moved.values().filter(|(paid, posted)| paid != posted).count(),
+            lost: reconciled.lost + missing,
+            unexpected: reconciled.unexpected,
+            wrong_balances: reconciled
+                .moved
+                .values()
+                .filter(|(paid, posted)| paid != posted)
+                .count(),
             audit,
         })
     }
@@ -79,7 +83,7 @@ impl Verdict {
     }
 }
 
-impl Books<'_> {
+impl Reconciliation<'_> {
     fn read(&mut self, height: Height, body: &Body) {
         for (transfer, outcome) in &body.transfers {
             if let Action::Open { keys, amount } = &transfer.order.action {

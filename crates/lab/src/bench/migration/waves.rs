@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 
 use super::operators::Timetable;
-use super::stage::Stage;
+use super::testbed::Testbed;
 use super::topology::{Topology, WAVES};
 use crate::probe::await_status;
 
@@ -32,7 +32,7 @@ pub struct Wave {
 ///
 /// In an upgrade each comes back on this build, and those in no wave follow the last one.
 pub async fn roll(
-    stage: &Stage,
+    testbed: &Testbed,
     localnet: &Localnet,
     topology: &Topology,
     timetable: &Timetable,
@@ -48,7 +48,7 @@ pub async fn roll(
         let kind = match (waves.len() + waves.len() / WAVES) % 3 {
             0 => localnet.stop(&members).map(|_| "clean stop"),
             1 => localnet.kill(&members).map(|_| "kill"),
-            _ => stage.cut_power(localnet, &members).map(|()| "silent power loss"),
+            _ => testbed.cut_power(localnet, &members).map(|()| "silent power loss"),
         }?;
         progress(format_args!("{down_s:4.0} s  {} validators go down by {kind}", members.len()));
         sleep_until(until).await;
@@ -61,17 +61,17 @@ pub async fn roll(
         localnet.kill(&members)?;
         let started_s = now();
         if is_upgrade {
-            stage.upgrade(&members);
+            testbed.upgrade(&members);
         }
-        stage.start(localnet, &members)?;
+        testbed.start(localnet, &members)?;
         localnet.wait_until_voting(&members).await?;
         waves.push(Wave { kind: kind.to_owned(), down_s, started_s, voting_s: now() });
         if is_upgrade && waves.len() == WAVES {
             let (rest, down_s) = (topology.rest(), now());
             localnet.stop(&rest)?;
-            stage.upgrade(&rest);
+            testbed.upgrade(&rest);
             let started_s = now();
-            stage.start(localnet, &rest)?;
+            testbed.start(localnet, &rest)?;
             localnet.wait_until_voting(&rest).await?;
             waves.push(Wave { kind: "upgrade".to_owned(), down_s, started_s, voting_s: now() });
             progress(format_args!("{:4.0} s  all run this build", now()));

@@ -1,7 +1,7 @@
 //! Machines in several regions, emulated on this one: a network namespace each, and a relay that
 //! delays their packets and holds their links to a rate.
 
-pub mod lending;
+pub mod hosting;
 mod machine;
 mod relay;
 mod wire;

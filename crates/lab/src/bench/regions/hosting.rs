@@ -1,4 +1,4 @@
-//! Lends emulated machines to another program, which starts its own processes on them.
+//! Hosts another program, which starts its own processes on emulated machines.
 //!
 //! The program runs on one more machine, next to all. Its standard input is a socket, on which it
 //! sends one [`Request`] a line in JSON, and gets one line of JSON for each.

@@ -10,13 +10,13 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 
 /// A TCP relay in front of each node, until it is dropped.
-pub struct Meter {
+pub struct ByteCounter {
     pub urls: Vec<String>,
     bytes: Arc<AtomicU64>,
     _relays: JoinSet<io::Result<()>>,
 }
 
-impl Meter {
+impl ByteCounter {
     pub async fn start(nodes: &[SocketAddr]) -> Result<Self> {
         let (mut urls, bytes, mut relays) =
             (Vec::new(), Arc::<AtomicU64>::default(), JoinSet::new());

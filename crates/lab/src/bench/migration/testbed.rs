@@ -1,4 +1,4 @@
-//! Where the processes of a migration run stand: on loopback, or on machines in regions.
+//! Where the processes of a benchmark run: on loopback, or on machines in regions.
 
 use std::path::{Path, PathBuf};
 use std::thread;
@@ -15,7 +15,7 @@ use super::topology::{REGIONS, Topology};
 use crate::bench::regions::{Carried, Health, Links, Place, Regions, address};
 
 /// Its machines are the validators', then one for each region's client, then the observer's.
-pub struct Stage {
+pub struct Testbed {
     regions: Option<Regions>,
     validators: usize,
     /// What each validator is started with, unless that is this build's `keyturn`.
@@ -23,17 +23,17 @@ pub struct Stage {
     slow_disk: Option<SlowDisk>,
 }
 
-impl Stage {
+impl Testbed {
     /// Makes this thread the observer. Threads that began earlier cannot reach the validators.
     pub fn set(links: Links, topology: &Topology) -> Result<Self> {
-        let nodes = topology.0.iter().map(|part| Place::Node(part.region()));
+        let nodes = topology.0.iter().map(|member| Place::Node(member.region()));
         let others = (0..REGIONS).map(Place::Client).chain([Place::Observer]);
         let places: Vec<_> = nodes.chain(others).collect();
         let validators = topology.0.len();
         let programs = Mutex::new(vec![None; validators]);
-        let stage =
+        let testbed =
             Self { regions: links.emulate(&places)?, validators, programs, slow_disk: None };
-        stage.enter(places.len() - 1).map(|()| stage)
+        testbed.enter(places.len() - 1).map(|()| testbed)
     }
 
     pub fn with_builds(self, builds: &Builds) -> Self {
