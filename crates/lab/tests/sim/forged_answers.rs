@@ -201,16 +201,16 @@ fn a_node_that_knows_a_later_committee_takes_no_vote_that_is_shown_under_its_own
     network.wait_for(|network| network.status(3).caught_up);
 }
 
-#[test]
-fn a_node_that_holds_only_the_header_of_a_handover_helps_to_decide_its_block_again() {
+/// Only node 0 commits the handover. Node 3 restarts and gets its header, and then node 0 is gone.
+fn with_a_handover_whose_body_no_peer_gives(has_voted: bool) -> (Simulation, Height) {
     let (mut network, handover) = (running(4, 4), Height(19));
     network.register_keys(0..4, Scheme::ML_DSA_65);
     network.schedule(Suite::HYBRID, handover.next());
     network.wait_for(|network| (0..4).all(|node| network.status(node).open_height == handover));
 
-    // Only node 0 commits it. Node 3 misses the block, or it would commit its own copy. It restarts
-    // and gets the header, and then node 0 is gone.
-    network.impose(Rule::lose(ALL, 3).both_ways().of_kinds([Kind::Proposal]));
+    if !has_voted {
+        network.impose(Rule::lose(ALL, 3).both_ways().of_kinds([Kind::Proposal]));
+    }
     network.impose(Rule::lose(ALL, 1..4).of_kinds([Kind::Commit, Kind::Certificate]));
     network.impose(Rule::lose(ALL, 1..3).of_kinds([Kind::Sync]));
     network.impose(Rule::lose(ALL, 3).of_state());
@@ -221,6 +221,25 @@ fn a_node_that_holds_only_the_header_of_a_handover_helps_to_decide_its_block_aga
     network.wait_for(|network| network.chain_of(3).extent().headers == handover);
     network.kill(0);
     network.heal();
+    (network, handover)
+}
+
+#[test]
+fn a_voter_that_gets_only_the_header_of_a_handover_commits_its_own_copy_and_all_go_on() {
+    let (mut network, handover) = with_a_handover_whose_body_no_peer_gives(true);
+    let no_sync = network.impose(Rule::lose(3, ALL).of_kinds([Kind::Sync]));
+    network.wait_for(|network| network.status(3).open_height > handover);
+    assert_eq!([1, 2].map(|node| network.status(node).open_height), [handover; 2]);
+
+    // Its peers can get the block only from it.
+    network.lift(no_sync);
+    network.run_until(handover + 5);
+    network.audit();
+}
+
+#[test]
+fn a_node_that_holds_only_the_header_of_a_handover_helps_to_decide_its_block_again() {
+    let (mut network, handover) = with_a_handover_whose_body_no_peer_gives(false);
     network.impose(Rule::lose(3, ALL).of_kinds([Kind::Sync]));
     network.wait_for(|network| network.status(3).standing == Standing::Voting);
     assert_eq!(network.status(3).open_height, handover);
