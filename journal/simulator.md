@@ -133,3 +133,6 @@ looked at the record only after writes, so it missed that vote, and blamed a lea
 that was arranged. In both seeds the chain stood for 3 s more, during which the node was sound and kept its lease. The 5 s now run from the lost reply.
 The check is stricter in two ways. It wants a vote from the signer, where the standby's own word had been enough. And it had excused any
 late takeover if some honest process had exited, for the sake of failing writes that the storm had left behind. Those are now called off first, and nothing is excused.
+
+**6209179, in 14,000 further seeds, was a liar that only half relented.** The honest validators with keys were no quorum, and the liar alone held the last block.
+It had dropped its tactics but still served the forger's chain, so its peers banned it again every minute. Nothing is promised there. A liar that relents now stops that too.

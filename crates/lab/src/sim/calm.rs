@@ -156,10 +156,8 @@ impl Simulation {
     fn mend(&mut self, is_slow: bool) {
         let needs_liars = self.needs_liars();
         for machine in self.everyone() {
-            let liar = &self.machines[machine].liar;
-            if needs_liars && liar.as_ref().is_some_and(|liar| !liar.tactics.is_empty()) {
-                self.corrupt(machine, []);
-                self.kill(machine);
+            if needs_liars {
+                self.relent(machine);
             }
             if needs_liars || is_slow {
                 self.find_lost_keys(machine);

@@ -66,6 +66,11 @@ impl Simulation {
         self.machines[machine].liar.as_ref().is_some_and(|liar| !liar.tactics.is_empty())
     }
 
+    /// Peers ban a node that offers the fork, and may need a block that only it holds.
+    fn offers_fork(&self, machine: usize) -> bool {
+        self.machines[machine].liar.as_ref().is_some_and(|liar| !liar.has_relented)
+    }
+
     fn is_safe(&self, committee: &Committee) -> bool {
         !committee.members.iter().any(|member| self.can_forge(&member.keys))
     }
@@ -146,6 +151,7 @@ impl Simulation {
             // Nothing is promised to a node that still trusts the broken keys.
             _ if !self.is_anchored(victim) => None,
             3 => self.forged_certificate(victim),
+            _ if !self.offers_fork(agent) => None,
             _ => self.fork_height().map(|height| Consensus::Presence { height, voting: true }),
         };
         lie.into_iter().for_each(|lie| self.transmit(agent, victim, &Message::Consensus(lie)));
@@ -178,7 +184,7 @@ impl Simulation {
         liar: usize,
         asker: Group,
     ) -> Option<MemoryChain> {
-        let is_fair = !self.machines[liar].is_honest()
+        let is_fair = self.offers_fork(liar)
             && self.is_forger_at_work()
             && asker.into_iter().all(|machine| self.is_anchored(machine));
         let fork = self.forger.as_ref()?.fork.as_ref()?;

@@ -53,6 +53,8 @@ pub enum Tactic {
 #[derive(Default)]
 pub struct Liar {
     pub tactics: Vec<Tactic>,
+    /// The chain needs it, so it no longer offers the forger's chain either.
+    has_relented: bool,
     memory: Vec<Message>,
 }
 
@@ -75,6 +77,16 @@ impl Tactic {
 }
 
 impl Simulation {
+    /// Ends the lies of `machine`, if it tells any, and its process.
+    pub(super) fn relent(&mut self, machine: usize) {
+        if let Some(liar) = self.machines[machine].liar.as_mut().filter(|it| !it.tactics.is_empty())
+        {
+            liar.has_relented = true;
+            self.corrupt(machine, []);
+            self.kill(machine);
+        }
+    }
+
     /// Makes `machine` Byzantine for the rest of the run, or changes its tactics.
     pub fn corrupt(&mut self, machine: usize, tactics: impl Into<Vec<Tactic>>) {
         let tactics = tactics.into();
