@@ -136,3 +136,6 @@ late takeover if some honest process had exited, for the sake of failing writes 
 
 **6209179, in 14,000 further seeds, was a liar that only half relented.** The honest validators with keys were no quorum, and the liar alone held the last block.
 It had dropped its tactics but still served the forger's chain, so its peers banned it again every minute. Nothing is promised there. A liar that relents now stops that too.
+
+With that change to the simulator and the node of `82a16e4`, seeds 6,300,000 to 6,315,999 gave no violation. On `82a16e4` the model check held in all
+22,671,134 states, and all 42 planted bugs were caught.
