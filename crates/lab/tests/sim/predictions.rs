@@ -58,3 +58,12 @@ fn a_validator_that_sends_garbage_slows_the_others_little() {
         assert!(spam.blocks_a_second >= 1.9, "{garbage:?}: {spam}");
     }
 }
+
+#[test]
+fn at_twice_its_saturation_a_network_says_busy_keeps_its_rate_and_recovers() {
+    let overload = scenario(Name::Overload, 7, 24);
+    let prediction = Scenario { rate: 9000, account_suite: Suite::LATTICE, ..overload }.predict(1);
+    let recovery = prediction.recovery.as_ref().unwrap();
+    assert!(prediction.unanswered > 0 && recovery.normal_from < 10, "{prediction}");
+    assert!(recovery.receipts_a_second > 4000.0, "{prediction}");
+}

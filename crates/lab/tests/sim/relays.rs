@@ -4,19 +4,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_chain::{Ballot, Height, Round};
-use keyturn_lab::sim::timed::Name;
+use keyturn_lab::sim::timed::{Moment, Name, Thread};
 use keyturn_lab::sim::{Group, Kind, Rule, Setup, Simulation};
 use keyturn_protocol::{Attendance, Consensus, Feed, Message};
 
 use crate::predictions::scenario;
 use crate::{ALL, is_commit, running_with, tap, vote_in};
 
-const VALIDATORS: usize = 49;
+pub const VALIDATORS: usize = 49;
 /// Just under a third, so that a quorum needs every other vote.
 const FAULTY: std::ops::Range<usize> = 0..16;
 
 /// All are near each other, and have had time to choose their relays.
-fn relaying(seed: u64) -> Simulation {
+pub fn relaying(seed: u64) -> Simulation {
     let latency = Duration::from_millis(4);
     let mut network = running_with(
         seed,
@@ -26,7 +26,7 @@ fn relaying(seed: u64) -> Simulation {
     network
 }
 
-fn is_bundle(message: &Message) -> bool {
+pub fn is_bundle(message: &Message) -> bool {
     matches!(message, Message::Consensus(Consensus::Relayed(_)))
 }
 
@@ -221,4 +221,14 @@ fn a_stalled_node_repeats_its_requests_to_relays_since_one_may_have_been_lost() 
     network.run_for(Duration::from_secs(6));
     let live = VALIDATORS - FAULTY.len() - 1;
     assert!(sent.take().iter().filter(|it| is_request(it)).count() >= live * (live - 1));
+}
+
+#[test]
+fn relays_are_near_and_send_at_once_what_is_needed_but_gather_spare_votes() {
+    let prediction = scenario(Name::Calm, 64, 3).predict(1);
+    let era = &prediction.eras[0];
+    let (decided, bundles) = (era.moments[&Moment::Decided].p50, era.sent_by_kind["other"].0);
+    assert!(decided < 168.0 && bundles < 36.0, "{prediction}");
+    // The heaviest votes are verified first, so that a quorum takes fewer.
+    assert!(era.cpu_by_thread[&Thread::Checks] < 8.7, "{prediction}");
 }
