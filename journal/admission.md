@@ -74,10 +74,56 @@ On 150 machines, senders gave up on "busy" while the mean commit came 376 ms aft
 | On top of that, a busy node keeps room for what it answered a block (chosen) | The same | 64,500/s; 6 s | 66,600/s; 5 s |
 | The client lowers a late node's room, and never shuns it while it works | 48 validators, 3,500 lattice/s | p99 8.0 s | 10.2 s |
 
-One fault remains. Lanes carry only so much, so an overload of singly signed transfers queues in them. Accepted transfers then wait up to 22 s, and are offered
-again meanwhile. Two rules were tried together on 9,000 lattice transfers/s and 20 validators, and are not built in: in a backlog, shrink the window to what
-the last two blocks delivered, and offer nothing again while transfers as old still commit. The p99 of the answered fell from 16.1 to 7.2 s, and receipts rose
-from 3,820 to 4,210 a second.
+## An overload that queues in the lanes
+
+**Problem.** Lanes carry only so much, so an overload queued in them while blocks were not late enough to cut the window. With 150 validators and
+5,000 lattice transfers/s, every transfer was taken in the end, some waited 20 s, and waits were not normal 12 s after the load had fallen.
+
+A trace of each lane's queues showed three causes. Each has its rule now.
+
+| Cause | Rule |
+|---|---|
+| Nothing tied a window to what blocks deliver, and queued transfers were offered again as if lost | **Backlog.** Once its transfers have waited five blocks, a node holds what three blocks answered, and does not offer again what is only queued |
+| Clients go wherever there is room. Single idle nodes took 8 MB of what the others had turned away | **Unused window.** After two slow, large blocks in a row, a window is at most twice what is used |
+| A few carriers queued 2.4 MB, which took them over ten blocks to send | **Carrier's bound.** A carrier drops what it cannot send in three blocks. By then it is offered again |
+
+These figures are from `keyturn-lab predict overload` with 150 validators, one run each, with 14 or 16 s of overload. The wait is that of the
+answered transfers. It includes the time that they heard "busy", which a sender bears for 2 s or more.
+
+| Rules | p99 wait, s | Longest, s | Receipts/s | Normal after, s |
+|---|---|---|---|---|
+| Lattice, 5,000/s: none | 15.4 | 19.8 | 3,540 | Over 12 |
+| Backlog | 14.1 | 15.6 | 3,720 | 7 |
+| Backlog, and a carrier's bound of a block and a half | 11.0 | 18.5 | 3,920 | 8 |
+| Backlog and unused window | 6.5 | 10.9 | 3,700 | 5 |
+| **All three**, two seeds | 7.6, 7.6 | 11.9, 14.7 | 3,790, 3,670 | 5, 5 |
+| Ed25519, 45,000/s: none | 8.5 | 16.8 | 31,900 | 5 |
+| Backlog | 7.7 | 15.0 | 32,000 | 4 |
+| **All three** | 6.9 | 17.4 | 31,300 | 5 |
+
+The carrier's bound gained nothing in the one run that has it on top of both others. It stays because earlier forms of the second rule gave 7 s in one run and
+15 s in the next without it, and 9 s in both runs with it.
+
+The last two rules changed no figure at 20,000 Ed25519 or 2,000 lattice transfers/s, or in a power cut. At 50,000/s in bulks the p99 went from 1,709 to 1,779 ms.
+
+On 16 real nodes with a core each, at twice their saturation, only the backlog rule was run, once:
+
+| | Receipts/s | p99 of the answered, s | Normal after, s |
+|---|---|---|---|
+| Ed25519, 52,900/s: without, with | 16,800; 23,500 | 56; 12.5 | Never; 8 |
+| Lattice, 13,800/s: without, with | 7,420; 7,710 | 12.8; 6.9 | Over 15; 12 |
+
+**What did not work.**
+
+- A backlog after three blocks, not five, gave 7.6 s by itself. But restarts then look like overload: in `predict waves` with 24 validators and lattice
+  accounts, the worst p99 of four seeds went from 2.1 to 4.0 s. With the three rules it is 2.0 s.
+- Asking for three such blocks in a row gave 12.5 s, and keeping the lower threshold once a backlog was seen gave 12.2 s.
+- Judging a block as slow by its delay after the due time gave 11 and 14 s. The likely cause is that a node which is late itself sets its due time later, and
+  sees no delay. The gap between commits is the same for all.
+
+**What is left.** A few accepted transfers still wait 12 to 17 s. In small committees the rules buy receipts and not waits: with 7 validators and
+9,000 lattice transfers/s, receipts rose from 3,570 to 4,180 a second, and the p99 from 8.2 to 11.3 s. On the 16 real nodes, an overload of bulks kept only
+0.68 of the peak, and was not over after 15 s; that host was noisy.
 
 ## Wrong guesses
 

@@ -5,8 +5,7 @@ unseen, and none had to earn its place.
 
 **Method.** A scratch build put each behind a switch. The simulator's stories and the replica's unit tests then ran with one switch off at
 a time. Where nothing failed, a story was written for the case that the heuristic exists for. The new ones are in
-`crates/lab/tests/sim/heuristics.rs`. Bounds on memory and rates are no heuristics, and were left out, as were the relay's rules, which came
-with their own stories.
+`crates/lab/tests/sim/heuristics.rs`. Bounds on memory and rates are no heuristics, and were left out.
 
 | Heuristic | The story's case | With it | Without |
 |---|---|---|---|
@@ -42,6 +41,60 @@ Four more showed in no scenario, and got their stories only once their case was 
 | Say "busy" while trailing large blocks | Its commit votes are up to 1.5 s late | It trails after large blocks only | It never does |
 
 The last story holds only the mechanism. Its gain was measured on 150 machines ([late blocks](late-blocks.md)), which is too dear for a test.
+
+## Relays, flushes and pulls
+
+A second pass put 42 more rules behind switches, and ran the stories of their own area with each one off. The new stories are in `relay_choice.rs`,
+`flushes.rs` and `relays.rs`.
+
+| Heuristic | The story's case | With it | Without |
+|---|---|---|---|
+| Keep a relay for a term | One of 49 validators dies | No new relay | 155 |
+| Deal relays anew after a term | Ten validators return | Nine of them relay | None |
+| Ask only sound relays | One's votes are 100 ms late | It is no relay | It is |
+| Do not crowd a relay | One member of a column is left | 8 nodes ask it | 38 |
+| A second stand-in | The first is silent too | No signer is asked | 7 |
+| Compare a relay with the median one | It falls silent after one vote | No signer is asked | 6 |
+| Shun a relay that holds back | It always leaves one vote out | Signers are asked at two heights | At all six |
+| A stand-in brings a lost proposal | The leader's own copy is lost too | The node prepares | It does not |
+| A leader bypasses the relays | 14 of 49 lose power | It writes to 48 | To 9 |
+| Ask only near relays | 64 validators in four regions | Decided after 161 ms | 179 |
+| Send at a third of a column | The same | 161 ms | 172 |
+| Gather spare votes for longer | The same | 34 bundles and requests a block | 37 |
+| Verify the heaviest votes first | The same | 8.5 ms of checks a block | 8.9 |
+| Wait less for few late lanes | One lane of ten is late | The block is 22 ms late | 50 |
+| Lend while the last block is open | A busy node's commits are 480 ms late | 4,259 of 9,000 payments miss their block | 7,027 |
+| Pool more in early flushes | 64 validators, 2,000 lattice transfers/s | 74 batch messages a block | 93 |
+| Take loans back at the cut | A quarter of the lanes lose power | 0 of 990 payments miss their block | 82 |
+| No pull while batches keep coming | They come 7 ms apart | No pull | A pull |
+| Blame no lane if many were pulled | A node misses six lanes of six | It distrusts none | It does |
+| Blame no lane on a new link | A node has just started | It distrusts none | It does |
+
+The story of the leader that bypasses its relays holds only the mechanism. [Its gain](relay.md#a-power-cut) shows at 150 validators.
+
+The three changes to the lanes, each switched off by itself in `keyturn-lab predict` with 150 validators, gave this p99 in ms. Each figure is one run of 6 s.
+
+| | Calm | Ed25519, 20,000/s | Lattice, 2,500/s |
+|---|---|---|---|
+| As built | 855 | 1,428; 1,086; 1,212 | 1,440 |
+| The leader waits 50 ms for any late lane | 870 | 1,447 | 1,384 |
+| Early flushes pool no more than the cut | 850 | 1,196; 1,117; 1,161 | 1,638 |
+| Loans wait for the last block | 855 | 1,606 | 1,372 |
+
+Each loses in one column when it is off, and so stays. But seeds differ by more than that, as the three in one cell show. None was run with 500 validators.
+
+### Still without a story
+
+No story of their area fails without these. None was deleted, since that takes runs with 150 and 500 validators that were not made. They are the first to try.
+
+| Area | Rules |
+|---|---|
+| Relays | Sending at once on a quorum (`hurry`); the farthest peer first; `SILENT_BLOCKS`; the growth of `relay_silence`; a relay's wait counting towards lateness; `would_have_heard` while the relay is kept; a relayed vote sparing a ping |
+| Lanes | Halved margins; `LEAST_FIRST_LEAD`; lending to far lanes in early flushes; passing over a lane that is near its allowance; `LIGHT_BLOCK_BYTES` |
+| Large committees and blocks | `INQUIRY_TIME`; commits before prepares; `work_allowance`; `for_lanes`, which was not switched off. [Relays](relay.md#what-made-500-validators-late) has the case of most |
+
+With 64 validators in the calm, `hurry` and `LEAST_FIRST_LEAD` showed no gain: the p99 was 827 ms with both, and 818 and 811 without the one or the other.
+The unused window and the carrier's bound have unit tests, and [their gain](admission.md#an-overload-that-queues-in-the-lanes) shows only at 150 validators.
 
 ## Wrong guess
 
