@@ -44,7 +44,7 @@ The last story holds only the mechanism. Its gain was measured on 150 machines (
 
 ## Relays, flushes and pulls
 
-A second pass put 42 more rules behind switches, and ran the stories of their own area with each one off. The new stories are in `relay_choice.rs`,
+A second pass put 43 more rules behind switches, and ran the stories of their own area with each one off. The new stories are in `relay_choice.rs`,
 `flushes.rs` and `relays.rs`.
 
 | Heuristic | The story's case | With it | Without |
