@@ -256,9 +256,14 @@ impl Recovery {
         }
         // Rule R7. The others may never be a quorum without this node. Once it has resumed with a
         // lost record it counts as faulty anyway, so its own weight can stand in that quorum.
-        let is_past = |from: Height| open.height >= from && Some(open.height) > self.last_adopted;
-        let has_passed = || self.unreached_height(open, self.inquiry.about).is_some_and(is_past);
-        if own.is_lost() && (self.is_settled(open.height) || (self.resumed && has_passed())) {
+        let has_passed =
+            || self.unreached_height(open, self.inquiry.about).is_some_and(|at| open.height >= at);
+        // A copy that ran beside this process may have signed at the height of R3, or above it.
+        let is_past_adopted = Some(open.height) > self.last_adopted;
+        if own.is_lost()
+            && is_past_adopted
+            && (self.is_settled(open.height) || (self.resumed && has_passed()))
+        {
             own.mark_lost(false, actions);
         }
     }
