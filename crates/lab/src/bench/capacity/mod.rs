@@ -102,6 +102,9 @@ impl Args {
         if first == Some(&Phase::Overload) && self.saturation.is_none() {
             return Err(failure(USAGE, "the overload needs --saturation, or a climb before it"));
         }
+        if self.traffic.bulk > 1 && self.phases.contains(&Phase::Storm) {
+            return Err(failure(USAGE, "a storm has no bulks: give --phases without it"));
+        }
         let seed = self.seed.unwrap_or_else(rand::random);
         let cores = Cores::deal(self.validators.into(), self.cores.get())?;
         cores.make_way()?;
