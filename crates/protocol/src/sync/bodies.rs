@@ -93,13 +93,17 @@ impl Bodies {
         }
     }
 
-    /// Asks for the next piece of a body, and says whether a trusted peer has begun it.
+    /// Asks for the next piece of a body, and says whether a trusted peer has begun it and still
+    /// holds it.
     fn resume(&self, peers: &mut Peers, first: Height) -> bool {
-        let mut begun = self.begun.iter();
-        let begun = begun.find(|((height, peer), _)| *height == first && peers.is_trusted(*peer));
-        let Some((&(_, sender), bytes)) = begun else { return false };
-        let (offset, certificates) = (bytes.len() as u32, self.certificates);
-        let ask = Ask::Bodies { first, count: 1, offset, certificates };
+        let certificates = self.certificates;
+        let rest = |(&(height, sender), bytes): (&(Height, Peer), &Vec<u8>)| {
+            let ask = Ask::Bodies { first, count: 1, offset: bytes.len() as u32, certificates };
+            let holds_it =
+                || peers.sources().any(|(peer, it)| peer == sender && it.suits(&ask, first));
+            (height == first && peers.is_trusted(sender) && holds_it()).then_some((sender, ask))
+        };
+        let Some((sender, ask)) = self.begun.iter().find_map(rest) else { return false };
         peers.ask_among(ask, first, |peer| peer == sender);
         true
     }

@@ -7,7 +7,7 @@ use keyturn_chain::{Height, Schedule};
 use keyturn_crypto::Suite;
 use keyturn_protocol::Task;
 use keyturn_protocol::executor::Settings;
-use keyturn_protocol::sync::Ask;
+use keyturn_protocol::sync::{Ask, Reply};
 use keyturn_storage::{ChainReader, MemoryChain, Proofs};
 
 use crate::network::{LONG, Network, settings};
@@ -185,6 +185,27 @@ fn an_old_body_that_is_longer_than_a_reply_is_filled_in_among_short_ones() {
         assert!(!node.committed_heights().contains(&6));
         node.fill_in_from(&network.node.disk);
     }
+}
+
+#[test]
+fn a_long_body_comes_from_another_peer_once_its_sender_has_pruned_it() {
+    let mut network = Network::new();
+    network.grow_to(5);
+    network.commit(Vec::new(), 13_000);
+    network.grow_to(60);
+    let mut node = Node::start(&network.genesis, MemoryChain::new(&network.genesis), settings());
+    let sender = network.node.disk.backup();
+    let disk = sender.clone();
+    node.link_with(&sender, Height(60), move |response| {
+        if matches!(&response.reply, Reply::Bodies(pieces) if pieces.iter().any(|it| !it.is_last)) {
+            disk.prune_bodies(Height(7));
+        }
+        Some(response)
+    });
+    node.run_until(|node| node.disk.extent().bodies_from == Height(7));
+
+    node.link(&network.node.disk);
+    node.fill_in_from(&network.node.disk);
 }
 
 #[test]
