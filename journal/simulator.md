@@ -139,3 +139,7 @@ It had dropped its tactics but still served the forger's chain, so its peers ban
 
 With that change to the simulator and the node of `82a16e4`, seeds 6,300,000 to 6,315,999 gave no violation. On `82a16e4` the model check held in all
 22,671,134 states, and all 42 planted bugs were caught.
+
+**8131816, the one failure in 100,050 seeds on `82a16e4`, was a fault of the core.** A standby adopted a vote that the active node had signed at the open height, and marked its record as lost. Late
+answers from peers that were behind then, by my reading, made that same height the one of rule R3. A resume in a stall counted as settled, and cleared the mark, against rule R7. Nothing conflicting was signed. The mark now outlasts every adopted
+vote on both paths. The model check had not found it.

@@ -47,3 +47,10 @@ rate at which eight guest links are read, so we suspected the limit. It was the 
 build gave 554,000 when the load fell from about 250 to about 110. A header costs about 18 SHA-256
 blocks, most of them for the root over its epoch's earlier headers, and hashing was 60% of the profile.
 So the default is now up to four threads.
+
+## A long body whose sender no longer holds it
+
+The fault check found a wiped node that stopped fetching old bodies and logged nothing. It had stopped at a block just after a restart of all nodes, while peers were being wiped and restored.
+A body of over 2 MiB comes in pieces from one peer, who can then be blamed. Once that peer says that it lacks the body, it is rightly neither asked nor doubted. But it still
+counted as the body's sender, so nobody else was asked. Release 0.1 has the same code. A test shows that stall, and a sender now counts only while it may hold the body.
+That the check met this very case is an inference, since the body's length was not recorded. The simulator's bodies are far too short to show it.

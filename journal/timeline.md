@@ -52,3 +52,23 @@ For about five seconds after 44 validators start, the others take 100 to 210 ms 
 400 ms late. A returning node needs 3 to 4 s to load its snapshot, and votes after a median of 7 to 10 s, against 5 to 7 before.
 
 The cause was [the count of messages](restarts.md#a-waves-return), on both sides. The mistake was to tune on calm and limping runs, and to leave the waves on real machines to the end.
+
+## Both releases on the same machines
+
+The migration run, in turn on one set of 150 machines, one run each. The new build is `82a16e4`.
+
+| Build, seed, accounts | p99 | Worst ten seconds | Longest gap | Decided, ms after due | Resends |
+|---|---|---|---|---|---|
+| `63908ba`, 9111, Ed25519 | 872 | 1,110 | 787 | 198 | 6,106 |
+| New, 9112, Ed25519 | 843 | 1,195 | 878 | 170 | 7,454 |
+| New, 9114, a million lattice accounts in bulks of four | 852 | 1,173 | 706 | 168 | 9,192 |
+
+**Wrong guess: that the gain was 300 ms.** Release 0.1 had given 1,055 and 1,165 ms on other days, and this build 852. Side by side on quiet hosts the
+gain is 29 ms, and the worst ten seconds are no better. What the new build may add is less dependence on the host, but no run has shown that side by side.
+Its two worst stretches were the onsets of a power cut and of a kill, and [one machine](baseline.md#release-02-on-a-quiet-machine) shows a worse tail too. That is not traced.
+
+The lattice accounts were in the genesis, which a patched `localnet init` and `load` allowed; opening them would have taken over eight minutes of 150 machines. Their restarts took so
+long that a wave could begin a few seconds before the last one's slowest node voted.
+
+With 3,000 lattice transfers a second on 8 local validators, about two thirds of a node's time was inside ML-DSA's verification (`perf`, one run). In
+`predict`, flushes that go ahead during the votes gave a p99 of 2,281 ms against 2,182, and 2,195 with a headroom of 8. So neither the schedule nor the node's own code has much left to give there.
