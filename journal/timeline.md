@@ -65,7 +65,7 @@ The migration run, in turn on one set of 150 machines, one run each. The new bui
 
 **Wrong guess: that the gain was 300 ms.** Release 0.1 had given 1,055 and 1,165 ms on other days, and this build 852. Side by side on quiet hosts the
 gain is 29 ms, and the worst ten seconds are no better. What the new build may add is less dependence on the host, but no run has shown that side by side.
-Its two worst stretches were the onsets of a power cut and of a kill, and [one machine](baseline.md#release-02-on-a-quiet-machine) shows a worse tail too. That is not traced.
+Its worst five seconds were the onset of a power cut, and the next worst came 14 s after a return, with all nodes up. [One machine](baseline.md#release-02-on-a-quiet-machine) shows a worse tail too. Neither is traced.
 
 The lattice accounts were in the genesis, which a patched `localnet init` and `load` allowed; opening them would have taken over eight minutes of 150 machines. Their restarts took so
 long that a wave could begin a few seconds before the last one's slowest node voted.
