@@ -110,12 +110,19 @@ async fn a_transfer_that_expires_while_it_waits_is_told_so_and_may_be_signed_aga
     let net = Net::up(&settings(4)).await;
     let mut settled = 0;
     // One that is valid only in the next block may also make it, or be too late to be taken.
-    let mut pauses_ms = (0..100).step_by(7).cycle();
     let expired = until("a transfer that just misses its block", async || {
-        // Each answer comes with a commit, so without this every try would meet the same moment.
-        tokio::time::sleep(std::time::Duration::from_millis(pauses_ms.next().unwrap())).await;
+        // With no quorum the next block stays open after node 0 has sent its last batch for it. So
+        // there is time to verify a transfer that can no longer get in.
+        let two_blocks = || tokio::time::sleep(std::time::Duration::from_millis(200));
+        net.localnet.pause(&[2, 3]).unwrap();
+        two_blocks().await;
         let order = Order { last_valid: net.height(0).await.next(), ..net.order(0, 1, 1, settled) };
-        let reply = net.submit(0, &net.sign(0, order.clone())).await;
+        let resume = async {
+            two_blocks().await;
+            net.localnet.resume(&[2, 3]).unwrap();
+        };
+        let transfer = net.sign(0, order.clone());
+        let (reply, ()) = tokio::join!(net.submit(0, &transfer), resume);
         if reply.status == 200 {
             settled += 1;
             return None;
