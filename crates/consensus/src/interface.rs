@@ -5,7 +5,7 @@ use std::sync::Arc;
 use keyturn_chain::{Height, Round, Schedule, ValidatorId, Vote};
 use keyturn_crypto::{Hash, Scheme};
 
-use crate::{Certified, Signer, VerifiedAnswer};
+use crate::{Certified, PartlyPrepared, Signer, VerifiedAnswer};
 
 /// What a process knows when it starts.
 #[derive(Debug)]
@@ -47,6 +47,8 @@ pub enum Input {
     /// The block is valid, and it and its batches will be on disk before any later vote leaves.
     /// The core acts on this and on `GiveUp` at once or not at all, so they may be repeated.
     Valid(Hash),
+    /// As `Valid`, for a block that others have prepared. It needs no proposal (rule 8).
+    Echo(PartlyPrepared),
     /// Sign this proposal. [`Core::may_propose`](crate::Core::may_propose) must allow it.
     Propose(Proposal),
     /// Wait no longer for the current round.

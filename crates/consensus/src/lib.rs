@@ -24,4 +24,4 @@ pub use interface::{Action, Input, Proposal, Standing, Start};
 pub use machine::Core;
 pub use recovery::SILENT_HEIGHTS;
 pub use signer::{Seat, Signer};
-pub use vote_set::{Counted, VoteSet};
+pub use vote_set::{Counted, PartlyPrepared, VoteSet};

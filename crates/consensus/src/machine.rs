@@ -69,6 +69,7 @@ impl Core {
             }
             (Input::Proposed(proposal), Some(open)) => open.on_proposal(proposal),
             (Input::Valid(block), Some(open)) => wanted = open.prepares(block, &self.own),
+            (Input::Echo(others), Some(open)) => wanted.extend(open.echo(others)),
             (Input::GiveUp, Some(open)) => wanted = open.skips(),
             (Input::Propose(proposal), Some(open)) => {
                 wanted.push(open.propose(proposal).expect("rule 1: a proposal is justified"));
@@ -125,16 +126,24 @@ impl Core {
         // A liar could pass this node's own inquiry back to it, and its answer would show a twin.
         let is_own = inquiry.nonce == self.inquiry().nonce;
         let seat = self.seat().filter(|_| self.keys.is_ok() && !is_own)?;
+        // The asker's rule R3 takes a voter to have signed nothing higher. A copy of this validator
+        // only wants to know whether this process signs (rule R4).
+        let is_copy = inquiry.about == self.validator;
         let report = Report {
             inquiry,
             signer: seat.member.id,
             open_height: self.height(),
             committee: seat.committee,
-            voting: self.is_voting(),
+            voting: self.is_voting() && (is_copy || !self.is_below_own_vote()),
             record_lost: self.own.is_lost(),
             shown,
         };
         self.signer.answer(seat, report).ok()
+    }
+
+    /// Whether this validator has signed above the open height, which so has committed already.
+    fn is_below_own_vote(&self) -> bool {
+        self.height() < self.own.newest()
     }
 
     fn seat(&self) -> Option<Seat<'_>> {
@@ -228,9 +237,10 @@ impl Core {
         self.own.is_lost()
     }
 
-    /// Whether more than two thirds of the weight has vouched for a height that this node holds.
+    /// Whether more than two thirds of the weight has vouched for a height that this node holds,
+    /// and its own votes show no later one.
     pub fn is_caught_up(&self) -> bool {
-        self.recovery.caught_up
+        self.recovery.caught_up && !self.is_below_own_vote()
     }
 
     /// Whether this process is past all that an earlier one can have signed.

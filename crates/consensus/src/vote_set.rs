@@ -30,6 +30,29 @@ pub struct Counted {
     pub certificate: Option<Certified>,
 }
 
+/// A block that a third of the weight or more has prepared in one round. One of those validators is
+/// honest, so the block was justified there. Only a [`VoteSet`] makes one, from verified votes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PartlyPrepared {
+    height: Height,
+    round: Round,
+    block: Hash,
+}
+
+impl PartlyPrepared {
+    pub fn round(self) -> Round {
+        self.round
+    }
+
+    pub fn block(self) -> Hash {
+        self.block
+    }
+
+    pub(crate) fn statement(self) -> Statement {
+        Statement { height: self.height, round: self.round, ballot: Ballot::Prepare(self.block) }
+    }
+}
+
 impl VoteSet {
     pub fn new(height: Height, schedule: Arc<Schedule>) -> Self {
         Self {
@@ -85,6 +108,26 @@ impl VoteSet {
     pub fn weight_on(&self, round: Round, ballot: Ballot) -> Weight {
         let statement = Statement { height: self.height, round, ballot };
         self.weights.get(&statement).copied().unwrap_or_default()
+    }
+
+    /// The partly prepared blocks of the rounds whose prepare certificate may be lost: some validator
+    /// has signed commit there, and so cannot skip, but this node has no certificate of the round.
+    pub fn partly_prepared(&self) -> BTreeSet<PartlyPrepared> {
+        let is_stuck = |round: &Round| {
+            self.rounds_with_commits.contains(round)
+                && !self.certificates.is_prepared(*round)
+                && self.certificates.skipped().all(|skipped| skipped != *round)
+        };
+        if !self.rounds_with_commits.iter().any(is_stuck) {
+            return BTreeSet::new();
+        }
+        let total = self.committee.total_weight();
+        let vouched = self.weights.iter().filter(|(_, weight)| !weight.is_under_a_third_of(total));
+        let blocks = vouched.filter_map(|(&Statement { height, round, ballot }, _)| match ballot {
+            Ballot::Prepare(block) => Some(PartlyPrepared { height, round, block }),
+            _ => None,
+        });
+        blocks.filter(|it| is_stuck(&it.round)).collect()
     }
 
     /// The validators that have said that they hold all of `block`.

@@ -10,7 +10,7 @@ use keyturn_chain::{Ballot, Committee, Height, Round, Schedule, Statement};
 use keyturn_crypto::Hash;
 
 use crate::own_votes::OwnVotes;
-use crate::{Action, Certificates, Certified, Proposal};
+use crate::{Action, Certificates, Certified, PartlyPrepared, Proposal};
 
 /// What the core knows of the height that is being decided.
 #[derive(Debug, Clone)]
@@ -95,6 +95,12 @@ impl OpenHeight {
         let again = self.uncertified_commits(own).filter(|(_, block)| *block == valid);
         let rounds = again.map(|(round, _)| round).chain(now);
         rounds.map(|round| self.statement(round, Ballot::Prepare(valid))).collect()
+    }
+
+    /// Rule 8: prepare what a third of the weight has prepared, in any round so far.
+    pub fn echo(&self, others: PartlyPrepared) -> Option<Statement> {
+        let statement = others.statement();
+        (statement.height == self.height && statement.round <= self.round).then_some(statement)
     }
 
     /// Rule 3: commit in each round that has a prepare certificate. That holds even once the height

@@ -1,31 +1,20 @@
 //! When the mark of a lost record is cleared (rule R7).
 
+mod common;
+
 use std::sync::Arc;
 
-use keyturn_chain::{
-    Allocation, Amount, Ballot, Founder, Genesis, Height, Round, Schedule, Statement, ValidatorId,
-    Vote, Weight,
-};
+use common::{key, schedule};
+use keyturn_chain::{Ballot, Height, Round, Statement, ValidatorId, Vote};
 use keyturn_consensus::{Core, Input, Report, Start};
-use keyturn_crypto::{Hash, Keyring, Scheme, SecretKey, Signer};
+use keyturn_crypto::{Keyring, Signer};
 
 const ME: ValidatorId = ValidatorId(6);
 const OPEN: Height = Height(5);
 
-fn key(id: u32) -> SecretKey {
-    SecretKey::from_seed(Scheme::ED25519, &[id as u8 + 1; 32])
-}
-
-fn schedule() -> Arc<Schedule> {
-    let founder = |id| Founder::sign("test", format!("operator-{id}"), Weight(1), &key(id).into());
-    let accounts = Allocation { count: 0, supply: Amount(0), root: Hash::default() };
-    let genesis = Genesis::new("test".to_owned(), 0, (0..7).map(founder).collect(), accounts);
-    Arc::new(Schedule::new(&genesis).unwrap())
-}
-
 #[test]
 fn the_mark_outlasts_a_vote_that_a_copy_signed_after_this_process_had_started() {
-    let schedule = schedule();
+    let schedule = schedule(7);
     let (network, committee) = (schedule.network(), schedule.newest().hash());
     let answer = |core: &mut Core, peer, open_height, shown: Vec<Vote>| {
         let (inquiry, signer) = (core.inquiry(), ValidatorId(peer));

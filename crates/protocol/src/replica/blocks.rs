@@ -197,9 +197,11 @@ impl Blocks {
         cx: &mut Context,
     ) -> Option<bool> {
         let known = self.known.entry(hash).or_default();
-        // With a lost record, this node's own commit vote may be all that is left of the certificate.
+        // After a lost record, a commit vote and some prepare votes may be all that is left of the
+        // certificate.
         let is_prepared = vote_set.certificates.prepared().any(|(_, block)| block == hash)
-            || cx.core.signed().any(|own| own.statement.ballot == Ballot::Commit(hash));
+            || cx.core.signed().any(|own| own.statement.ballot == Ballot::Commit(hash))
+            || vote_set.partly_prepared().iter().any(|others| others.block() == hash);
         if is_prepared && known.verdict.take_if(|it| *it == Verdict::Declined).is_some() {
             known.executing = false;
         }

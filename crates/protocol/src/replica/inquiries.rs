@@ -57,7 +57,7 @@ impl Inquiries {
 
     /// Notes that the chain has moved to `open`, and returns the answers that can be verified now.
     pub fn advance(&mut self, open: Height, cx: &mut Context) -> Vec<Answer> {
-        if cx.core.is_caught_up() && !cx.core.is_voting() {
+        if cx.core.is_caught_up() && is_urgent(cx) {
             // It may be waiting for answers from this very height.
             self.next = cx.fx.now;
         }
@@ -88,7 +88,7 @@ impl Inquiries {
         if std::mem::replace(&mut self.attempt, attempt) != attempt {
             self.next = cx.fx.now;
         }
-        let period = if cx.core.is_voting() { INQUIRE_WHILE_VOTING_EVERY } else { INQUIRE_EVERY };
+        let period = if is_urgent(cx) { INQUIRE_EVERY } else { INQUIRE_WHILE_VOTING_EVERY };
         if !cx.fx.every(&mut self.next, period) {
             return;
         }
@@ -102,6 +102,12 @@ impl Inquiries {
         self.next = self.next.max(cx.fx.now + INQUIRY_TIME * awaited.len() as u32);
         awaited.into_iter().for_each(|peer| self.ask(peer, cx));
     }
+}
+
+/// Whether the node waits for answers to vote, or to clear its mark of a lost record. The mark cannot
+/// clear in a stall, and there it counts toward holding other nodes back.
+fn is_urgent(cx: &Context) -> bool {
+    !cx.core.is_voting() || cx.core.is_record_lost()
 }
 
 /// A follower may be linked to too few voters for a quorum of answers. Then it goes by most of its

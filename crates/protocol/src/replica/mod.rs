@@ -355,8 +355,14 @@ impl Replica {
         self.cx.fx.send(to, presence);
     }
 
+    /// Repeating a recorded vote takes no keys, and a certificate may need the votes of a node that
+    /// has lost its keys since.
+    fn repeats_votes(&self) -> bool {
+        self.was_voting || matches!(self.cx.core.standing(), Standing::MissingKey(_))
+    }
+
     fn repeat_votes(&mut self) {
-        let Some(rounds) = self.rounds.as_ref().filter(|_| self.was_voting) else { return };
+        let Some(rounds) = self.rounds.as_ref().filter(|_| self.repeats_votes()) else { return };
         for vote in self.cx.core.signed() {
             let (me, message) = (vote.signer, rounds.message(vote.clone(), &self.cx));
             self.cx.fx.publish(me, None, message);
@@ -388,7 +394,7 @@ impl Replica {
     }
 
     fn repeat_votes_to(&mut self, peer: ValidatorId) {
-        let Some(rounds) = self.rounds.as_ref().filter(|_| self.was_voting) else { return };
+        let Some(rounds) = self.rounds.as_ref().filter(|_| self.repeats_votes()) else { return };
         for vote in self.cx.core.signed() {
             let message = rounds.message(vote.clone(), &self.cx);
             self.cx.fx.send_after_sync(effects::to(peer), message);

@@ -30,7 +30,7 @@ pub const INQUIRE_EVERY: Duration = ms(500);
 /// What each peer that is asked adds to the wait, if that is longer. An answer is signed, sent and
 /// verified, so 500 validators that start together would otherwise do little else.
 pub const INQUIRY_TIME: Duration = ms(4);
-/// A node that already votes asks more rarely: it only wants to clear its mark and watch for twins.
+/// A node that already votes with an intact record asks more rarely: it only watches for twins.
 pub const INQUIRE_WHILE_VOTING_EVERY: Duration = ms(3000);
 /// Answers are dear to verify, so a peer may send one for each inquiry, and save up only this many.
 pub const MAX_ANSWERS_OWED: u32 = 4;

@@ -16,7 +16,7 @@ use super::Context;
 use super::blocks::Blocks;
 use super::check::Proposed;
 use super::vote_batcher::VoteBatcher;
-use crate::replica::tuning::{ROUNDS_AHEAD, lateness, relay_patience, relay_silence};
+use crate::replica::tuning::{ROUNDS_AHEAD, lateness, relay_patience, relay_silence, stall_after};
 use crate::{Consensus, Event, Record, Tip};
 
 #[derive(Debug, Clone, Copy)]
@@ -263,6 +263,9 @@ impl Rounds {
             for (round, block) in cx.core.blocks_to_prepare_again() {
                 self.execute(round, block, cx);
             }
+            if cx.fx.reached(cx.pacemaker.due + stall_after(cx.pacemaker.block)) {
+                self.echo(cx);
+            }
         }
         let outlook = match self.justified() {
             Some(Offered { proposal, due }) => {
@@ -301,6 +304,16 @@ impl Rounds {
             Some(true) | None => {}
         }
         Outlook::MayCommit
+    }
+
+    /// Helps to form a lost prepare certificate again, even if the proposal never came here (rule 8).
+    fn echo(&mut self, cx: &mut Context) {
+        for others in self.vote_set.partly_prepared() {
+            let (block, leader) = (others.block(), self.leader(others.round()));
+            if self.blocks.execute(block, leader, true, &self.vote_set, cx) == Some(true) {
+                self.step(CoreInput::Echo(others), cx);
+            }
+        }
     }
 
     fn cast(&self, vote: Vote, cx: &mut Context) {
