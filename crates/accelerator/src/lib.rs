@@ -114,6 +114,42 @@ mod tests {
         }
     }
 
+    /// The verifier splits a batch over vectors' lanes, and picks its method by the batch's size.
+    #[test]
+    fn one_signature_decides_a_batch_of_any_size_wherever_it_stands() {
+        let (stable, points) = (Scheme::ED25519.algorithm().unwrap(), points());
+        let sign = |index: usize| {
+            // Keys repeat, as senders do, and lengths cross the hash's block boundaries.
+            let (key, private) = stable.expand(&[index as u8; 32]);
+            let message = [MESSAGE, &vec![index as u8; index * 7 % 300]].concat();
+            [key, private.sign(&message), message]
+        };
+        let honest = Vec::from_iter((0..4099).map(sign));
+        let mut verdicts = [0; 2];
+        for size in (MIN_BATCH..70).chain([127, 128, 129, 511, 700, 1024, 4099]) {
+            for (turn, place) in [0, size / 2, size - 1].into_iter().enumerate() {
+                let (secret, key) = points[(size + turn) % points.len()];
+                let (nonce, commitment) = points[size * turn % EIGHT_TORSION.len()];
+                let hashed = Sha512::digest([&commitment, &key, MESSAGE].concat());
+                let challenge = Scalar::from_bytes_mod_order_wide(&hashed.into());
+                let edges = responses(nonce + challenge * secret)
+                    .map(|s| [key.to_vec(), [commitment, s].concat(), MESSAGE.to_vec()]);
+                for odd_one in &edges {
+                    let mut batch = Vec::from_iter(honest[..size].iter().map(claim));
+                    batch[place] = claim(odd_one);
+                    let verdict = stable.verify(batch[place]);
+                    assert_eq!(all_valid(&batch), verdict, "{place} of {size}: {odd_one:x?}");
+                    verdicts[usize::from(verdict)] += 1;
+                }
+            }
+        }
+        assert!(verdicts.iter().all(|count| *count > 100), "{verdicts:?}");
+    }
+
+    fn claim([key, signature, message]: &[Vec<u8>; 3]) -> Claim<'_> {
+        Claim { key, message, signature }
+    }
+
     #[test]
     fn both_libraries_give_the_same_verdict_on_every_edge_case() {
         let stable = Scheme::ED25519.algorithm().unwrap();
