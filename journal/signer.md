@@ -40,6 +40,15 @@ Two ways to hide a sync were weighed, and neither was built:
 
 The guard is the node's own signing record, opened by the signer: it already keeps two heights, survives torn writes and notices damage.
 
+One such file was not enough. With a bit flipped in its newest vote, a cut, or an older copy in its place, it reads as a write that a crash
+tore, and the signer started without a vote that it had given.
+
+| Option | Outcome |
+|---|---|
+| Stop on any torn write | Every power cut during a vote would need an operator, and cuts and older copies still pass |
+| Each vote twice in the file | It mends a flipped bit, but not a cut or an older copy |
+| **Two files, synced at once** | Chosen. A start takes their union. Only a restore of both goes unnoticed |
+
 A standby that is given the lease restarts by `exec`. Joining in place would have needed a second way into the rules for a returning
 validator, which are the hardest ones. The node that loses the lease restarts too, so that its links stop counting as the validator's.
 
@@ -71,6 +80,21 @@ its own validator's answer does not count for it. It still takes over.
 **A cost that remains.** The signer syncs a vote before the node does. A node that dies between the two finds a vote in the guard that its
 record lacks, and counts as having a lost record, though only for that height's certificates. It is not held back for that, unless its peers lack a quorum of voters too: if a third of
 the weight loses power in those milliseconds together, their operators must run `resume`.
+
+## Tokens
+
+Release 0.2 took every key with its label's prefix for its own, so `key retire` erased a wallet's keys in a shared token. Labels now name an
+owner. Claiming the old keys at the first start was rejected: two directories would both claim them. So they sign, and are never erased.
+
+A token's flag for the last try of a PIN is optional, so a signer also leaves a note after one refusal. Keeping a hash of the refused PIN
+would have spared the operator deleting that note, but a mistyped PIN is close to the real one.
+
+A node asked again after each failed signature, and so said that it was voting while its token signed nothing. The signer now tries its keys
+after a failure, and hides from the node those that fail. That needs no new message, so it also works for nodes of release 0.2.
+
+An answer shows its asker's votes, up to megabytes, and some tokens sign 16,000 bytes. Showing fewer would hide votes from a node that has
+lost its record, so the answer is signed with their hash. The asker says in its nonce that it takes this form, since release 0.2 refuses
+a new field. Proposals are signed whole, because their bytes are part of the protocol's version.
 
 ## In the simulator
 

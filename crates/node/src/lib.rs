@@ -12,6 +12,7 @@ pub mod mesh;
 mod priority;
 mod reader;
 mod runtime;
+pub mod signals;
 
 pub use handle::{Counters, Handle, View};
 pub use home::{Config, Home, HomeError};

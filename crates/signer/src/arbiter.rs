@@ -60,6 +60,8 @@ impl<L: Log> Arbiter<L> {
             self.last_served.is_none_or(|last| last.network == asker.network),
             "this signer serves a validator of another network"
         );
+        // A node that is served says that it votes.
+        self.guard.require_working()?;
         let verdict = match self.last_served {
             Some(last) if last == asker => Verdict::Kept,
             Some(_) if now < self.reserved_until => return Ok(Verdict::Busy),

@@ -8,10 +8,11 @@ use keyturn_chain::{Height, Statement, ValidatorId, Vote};
 use keyturn_crypto::registry::Claim;
 use keyturn_crypto::{Signatures, Signer};
 use keyturn_storage::{Log, Record};
-use keyturn_store::SigningRecord;
+
+use crate::Mirrored;
 
 /// The votes of the two newest heights, under any keys.
-pub struct Guard<L = SigningRecord> {
+pub struct Guard<L = Mirrored> {
     record: L,
     /// Their `signer` means nothing, since a signer is not told whose keys it holds.
     votes: Vec<Vote>,
@@ -21,17 +22,12 @@ pub struct Guard<L = SigningRecord> {
 
 impl Guard {
     pub fn init(dir: &Path) -> io::Result<()> {
-        SigningRecord::init(dir)
+        Mirrored::init(dir)
     }
 
     pub fn open(dir: &Path) -> Result<Self> {
-        let (record, recovered) = SigningRecord::open(dir)?;
-        ensure!(
-            !recovered.lost,
-            "the guard in {} was missing or damaged; see \"A lost guard\" in docs/signer.md",
-            dir.display()
-        );
-        Ok(Self::new(record, recovered.records)?)
+        let (record, records) = Mirrored::open(dir)?;
+        Ok(Self::new(record, records)?)
     }
 }
 
@@ -51,6 +47,11 @@ impl<L: Log> Guard<L> {
         &self.votes
     }
 
+    pub fn require_working(&self) -> Result<()> {
+        ensure!(!self.is_broken, "the guard could not be written; restart the signer");
+        Ok(())
+    }
+
     /// Signs `message`, which is the vote on `statement`, once that is on disk.
     pub fn sign(
         &mut self,
@@ -58,7 +59,7 @@ impl<L: Log> Guard<L> {
         message: &[u8],
         keys: &Signer,
     ) -> Result<Signatures> {
-        ensure!(!self.is_broken, "the guard could not be written; restart the signer");
+        self.require_working()?;
         let (height, floor) = (statement.height, self.floor());
         ensure!(height >= floor, "the guard has forgotten height {height}: it starts at {floor}");
         let conflict = self.votes.iter().find(|held| held.statement.conflicts_with(&statement));

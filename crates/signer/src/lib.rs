@@ -7,9 +7,14 @@
 mod arbiter;
 mod client;
 mod credential;
+#[cfg(test)]
+mod damage_tests;
+mod faults;
+mod fingerprints;
 mod guard;
 mod lease;
 mod link;
+mod mirror;
 mod policy;
 mod server;
 mod store;
@@ -22,7 +27,8 @@ pub use arbiter::{Arbiter, Served, Verdict};
 pub use credential::{Credential, OPERATOR_CREDENTIAL_VARIABLE, Role};
 pub use guard::Guard;
 pub use lease::{Lease, Renewal};
+pub use mirror::Mirrored;
 pub use server::Server;
 pub use store::{KeyStore, local_store, store_of_home};
 pub use tenure::{Restart, Tenure};
-pub use token::TokenSettings;
+pub use token::{Ownership, TokenSettings, has_known_owner};

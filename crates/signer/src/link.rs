@@ -19,7 +19,7 @@ use zeroize::Zeroizing;
 use crate::{Credential, Role};
 
 const PROTOCOL: &[u8] = b"keyturn-signer/1";
-/// The longest statement is an answer that shows a peer all its votes of a long stall.
+/// The longest statement is an answer that shows a peer of release 0.2 all its votes of a long stall.
 const MAX_FRAME_BYTES: usize = 32 << 20;
 
 /// Drawn by a node's process at its start.

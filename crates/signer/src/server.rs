@@ -10,15 +10,19 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use keyturn_chain::encode;
-use keyturn_crypto::{Hash, SecretKey, Signer};
+use keyturn_crypto::{Hash, SecretKey, Signer, Unsigned};
 use keyturn_files::{KeyFile, files};
-use keyturn_store::SigningRecord;
 use parking_lot::{Mutex, RwLock};
 
 use crate::arbiter::{Arbiter, ConnectionId, LEASE, Served, Verdict};
+use crate::faults::Faults;
+use crate::fingerprints::{Fingerprints, RESTORE, last_served, served_path};
 use crate::guard::Guard;
 use crate::link::{self, Link, Listed, Reply, Request};
-use crate::{Credential, KeyStore, Role, TokenSettings, local_store, policy};
+use crate::mirror::Mirrored;
+use crate::store::store_of_signer;
+use crate::token::Token;
+use crate::{Credential, KeyStore, Role, TokenSettings, policy};
 
 /// Frees the thread of a connection whose far end has vanished.
 const IDLE: Duration = Duration::from_secs(600);
@@ -31,8 +35,9 @@ pub struct Server {
     /// Locked while its keys change.
     store: Mutex<Arc<dyn KeyStore>>,
     keys: RwLock<Vec<KeyFile>>,
+    faults: Mutex<Faults>,
     /// Locked while anything is signed for a node, so that no two are ever served at once.
-    arbiter: Mutex<Arbiter<SigningRecord>>,
+    arbiter: Mutex<Arbiter<Mirrored>>,
     started: Instant,
     /// The connections that have proved nothing yet.
     strangers: Mutex<VecDeque<(ConnectionId, TcpStream)>>,
@@ -44,28 +49,36 @@ impl Server {
     pub fn init(dir: &Path, address: &str, token: Option<&TokenSettings>) -> Result<()> {
         ensure!(!Role::Operator.file_in(dir).exists(), "{} is a signer's already", dir.display());
         // First, so that a wrong module, label or PIN leaves nothing behind.
-        token.map(TokenSettings::check).transpose()?;
+        token.map(|token| Token::open(token, dir, None)).transpose()?;
         files::create_directory(dir, 0o700)?;
         token.map(|token| token.write(dir)).transpose()?;
         Guard::init(dir)?;
         Credential::create(dir, Role::Node, address)?;
-        Credential::create(dir, Role::Operator, address)
+        Credential::create(dir, Role::Operator, address)?;
+        Fingerprints::of(dir, &[])?.write(dir)
     }
 
     pub fn open(dir: &Path) -> Result<Self> {
-        let [node, operator] =
-            [Role::Node, Role::Operator].map(|role| Credential::read(&role.file_in(dir)));
+        let [node, operator] = [Role::Node, Role::Operator]
+            .map(|role| Credential::read(&role.file_in(dir)).context(RESTORE));
         let credentials = [node?, operator?];
         let lock = File::open(dir)?;
         lock.try_lock().with_context(|| format!("a signer already runs in {}", dir.display()))?;
-        let (store, served) = (local_store(dir)?, served_path(dir));
-        let last_served =
-            served.exists().then(|| files::read_json(&served, "a signer's note")).transpose()?;
-        let arbiter = Arbiter::new(Duration::ZERO, Guard::open(dir)?, last_served);
+        // Before a PIN is tried on a token that damaged settings name, and again with the keys.
+        Fingerprints::of(dir, &[])?.check(dir)?;
+        let store = store_of_signer(dir, &credentials[1])?;
+        let keys = store.list().context(
+            "cannot read the keys; give their passphrase, or restore the file from a backup",
+        )?;
+        let fingerprints = Fingerprints::of(dir, &keys)?;
+        fingerprints.check(dir)?;
+        let arbiter = Arbiter::new(Duration::ZERO, Guard::open(dir)?, last_served(dir)?);
+        fingerprints.write(dir)?;
         Ok(Self {
             dir: dir.to_owned(),
             credentials,
-            keys: store.list()?.into(),
+            keys: keys.into(),
+            faults: Mutex::default(),
             store: store.into(),
             arbiter: arbiter.into(),
             started: Instant::now(),
@@ -79,7 +92,7 @@ impl Server {
         Credential::read(&Role::Operator.file_in(dir))?;
         let lock = File::open(dir)?;
         lock.try_lock().context("stop the signer first")?;
-        for path in [SigningRecord::path(dir), served_path(dir)] {
+        for path in Mirrored::paths(dir).into_iter().chain([served_path(dir)]) {
             path.exists().then(|| std::fs::remove_file(&path)).transpose()?;
         }
         Ok(Guard::init(dir)?)
@@ -149,7 +162,7 @@ impl Server {
                 policy::require(role, Role::Node)?;
                 self.acquire(id, Served { network, process })
             }
-            Request::List => Ok(Reply::Keys(self.list())),
+            Request::List => Ok(Reply::Keys(self.list(role))),
             Request::Sign { keys, message } => self.sign(id, role, &keys, &message),
             Request::Generate(scheme) => {
                 scheme.entry().context("this signer's build does not know the scheme")?;
@@ -166,8 +179,14 @@ impl Server {
     }
 
     fn acquire(&self, id: ConnectionId, asker: Served) -> Result<Reply> {
+        let keys = self.keys.read().clone();
+        self.faults.lock().check(&keys)?;
         let store = || {
+            let is_first = !served_path(&self.dir).exists();
             files::write_json(&served_path(&self.dir), &asker)?;
+            if is_first {
+                Fingerprints::of(&self.dir, &self.keys.read())?.write(&self.dir)?;
+            }
             tracing::info!(process = hex::encode(asker.process), "serving another node");
             Ok(())
         };
@@ -177,14 +196,20 @@ impl Server {
             Verdict::Taken(guarded) => (false, guarded),
             Verdict::Busy => return Ok(Reply::Busy),
         };
-        Ok(Reply::Acquired { continues, guarded, keys: Hash::raw(&encode(&self.list())) })
+        Ok(Reply::Acquired { continues, guarded, keys: Hash::raw(&encode(&self.list(Role::Node))) })
     }
 
     fn sign(&self, id: ConnectionId, role: Role, keys: &[Hash], message: &[u8]) -> Result<Reply> {
         let secrets = keys.iter().map(|&key| Ok(self.find(key)?.secret));
         let keys = Signer::new(secrets.collect::<Result<Vec<_>>>()?)?;
         let signatures = match role {
-            Role::Node => self.arbiter.lock().sign(id, &keys, message)?,
+            Role::Node => {
+                let signed = self.arbiter.lock().sign(id, &keys, message);
+                if signed.as_ref().is_err_and(anyhow::Error::is::<Unsigned>) {
+                    self.faults.lock().suspect();
+                }
+                signed?
+            }
             Role::Operator => {
                 policy::check(role, keys.suite(), message)?;
                 keys.sign_encoded(message)?
@@ -193,8 +218,11 @@ impl Server {
         Ok(Reply::Signed(signatures.0))
     }
 
-    fn list(&self) -> Vec<Listed> {
-        self.keys.read().iter().map(listed).collect()
+    /// A node is shown only the keys that sign, so that it knows when it cannot vote.
+    fn list(&self, role: Role) -> Vec<Listed> {
+        let (faults, keys) = (self.faults.lock(), self.keys.read());
+        let shown = keys.iter().filter(|key| role == Role::Operator || !faults.includes(key));
+        shown.map(listed).collect()
     }
 
     fn find(&self, fingerprint: Hash) -> Result<KeyFile> {
@@ -213,13 +241,12 @@ impl Server {
         let reply = change(store.as_ref())?;
         let keys = store.list()?;
         tracing::info!(keys = keys.len(), "the keys have changed");
-        *self.keys.write() = keys;
+        self.keys.write().clone_from(&keys);
+        // The arbiter's lock keeps out the other writer of this file.
+        let _arbiter = self.arbiter.lock();
+        Fingerprints::of(&self.dir, &keys)?.write(&self.dir)?;
         Ok(reply)
     }
-}
-
-fn served_path(dir: &Path) -> PathBuf {
-    dir.join("served.json")
 }
 
 fn listed(key: &KeyFile) -> Listed {

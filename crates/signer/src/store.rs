@@ -4,13 +4,13 @@ use std::env;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::Result;
-use keyturn_crypto::{Keyring, Scheme, SecretKey};
+use anyhow::{Context, Result};
+use keyturn_crypto::{Domain, Hash, Keyring, Scheme, SecretKey, Signer, Unsigned};
 use keyturn_files::{KeyDir, KeyFile};
 
 use crate::client::Client;
 use crate::token::Token;
-use crate::{Credential, OPERATOR_CREDENTIAL_VARIABLE, TokenSettings};
+use crate::{Credential, OPERATOR_CREDENTIAL_VARIABLE, Ownership, TokenSettings};
 
 /// Key files, a token or a signer. Sign with its keys through
 /// [`try_signing`](keyturn_crypto::try_signing).
@@ -48,10 +48,27 @@ impl KeyStore for KeyDir {
     }
 }
 
-/// The keys of a signer's directory or a wallet: in the token that it names, or else in its `keys/`.
+/// Checks that `key` signs now.
+pub(crate) fn probe(key: &KeyFile) -> Result<(), Unsigned> {
+    Signer::from(key.secret.clone()).sign_encoded(b"not a statement").map(drop)
+}
+
+/// The keys of a signer's directory, whose operator's credential is `operator`.
+pub(crate) fn store_of_signer(dir: &Path, operator: &Credential) -> Result<Arc<dyn KeyStore>> {
+    let Some(mut settings) = TokenSettings::read(dir)? else { return files_of(dir) };
+    // Derived, so that the keys are found again if settings of release 0.2 are put back.
+    let owner = Hash::of(Domain::new("keyturn/1/token-owner"), &operator.secret).0;
+    settings.keys.get_or_insert(Ownership::inherited(*owner.first_chunk().expect("it is longer")));
+    let token = Token::open(&settings, dir, Some(dir.join("pin-refused")));
+    let named =
+        || format!("cannot use the token that {} names", TokenSettings::path(dir).display());
+    Ok(Arc::new(token.with_context(named)?))
+}
+
+/// The keys of a wallet: in the token that it names, or else in its `keys/`.
 pub fn local_store(dir: &Path) -> Result<Arc<dyn KeyStore>> {
     match TokenSettings::read(dir)? {
-        Some(settings) => Ok(Arc::new(Token::open(&settings)?)),
+        Some(settings) => Ok(Arc::new(Token::open(&settings, dir, None)?)),
         None => files_of(dir),
     }
 }

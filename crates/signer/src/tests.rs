@@ -16,14 +16,14 @@ use crate::{Credential, KeyStore, Lease, Renewal, Role, Server};
 
 const NETWORK: Hash = Hash([1; 32]);
 const ME: ValidatorId = ValidatorId(7);
-const A: Hash = Hash([0xa; 32]);
-const B: Hash = Hash([0xb; 32]);
+pub const A: Hash = Hash([0xa; 32]);
+pub const B: Hash = Hash([0xb; 32]);
 
 /// A signer with a hybrid pair of keys, which runs until the tests end.
-struct Running(TempDir);
+pub struct Running(pub TempDir);
 
 impl Running {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let (dir, listener) = (TempDir::new().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
         Server::init(dir.path(), &listener.local_addr().unwrap().to_string(), None).unwrap();
         let server = Server::open(dir.path()).unwrap();
@@ -43,13 +43,13 @@ impl Running {
         Client::for_commands(self.credential(role))
     }
 
-    fn lease(&self) -> Lease {
+    pub fn lease(&self) -> Lease {
         Lease::new(self.credential(Role::Node), NETWORK, ME)
     }
 }
 
 /// Asks until `lease` is served, and gives the keys and the guard's votes.
-fn take(lease: &mut Lease) -> (Keyring, Vec<Vote>) {
+pub fn take(lease: &mut Lease) -> (Keyring, Vec<Vote>) {
     let started = Instant::now();
     loop {
         if let Renewal::Taken(keyring, votes) = lease.renew().unwrap() {
@@ -60,16 +60,16 @@ fn take(lease: &mut Lease) -> (Keyring, Vec<Vote>) {
     }
 }
 
-fn of_suite(keyring: &Keyring, suite: Suite) -> Signer {
+pub fn of_suite(keyring: &Keyring, suite: Suite) -> Signer {
     Signer::new(keyring.0.iter().filter(|key| suite.contains(key.public().scheme)).cloned())
         .unwrap()
 }
 
-fn at(height: u64, round: u32, ballot: Ballot) -> Statement {
+pub fn at(height: u64, round: u32, ballot: Ballot) -> Statement {
     Statement { height: Height(height), round: Round(round), ballot }
 }
 
-fn vote(keys: &Signer, statement: Statement) -> Result<Vote, Unsigned> {
+pub fn vote(keys: &Signer, statement: Statement) -> Result<Vote, Unsigned> {
     try_signing(|| Vote::sign(&NETWORK, Hash::default(), statement, ME, keys))
 }
 
@@ -112,7 +112,9 @@ fn the_guard_outlasts_its_process_and_is_missed_if_it_is_gone() {
     assert_eq!(sign(at(5, 0, Ballot::Commit(A)), b"commit").unwrap(), first);
     assert!(sign(at(5, 0, Ballot::Skip), b"skip").is_err());
 
-    std::fs::remove_file(keyturn_store::SigningRecord::path(dir.path())).unwrap();
+    for path in crate::Mirrored::paths(dir.path()) {
+        std::fs::remove_file(path).unwrap();
+    }
     for _ in 0..2 {
         assert!(sign(at(5, 0, Ballot::Skip), b"skip").unwrap_err().to_string().contains("missing"));
     }

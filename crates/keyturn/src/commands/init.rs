@@ -48,6 +48,9 @@ pub struct Init {
     /// On a running network: ask this node which validator has the home's keys
     #[arg(long, value_name = "URL")]
     node: Option<String>,
+    /// Which validator this is, if the home's signer holds the keys of several
+    #[arg(long, value_name = "ID")]
+    validator: Option<u32>,
     #[command(flatten)]
     trusted: Trusted,
     #[command(flatten)]
@@ -85,8 +88,13 @@ impl Trusted {
 }
 
 pub fn founder_id(genesis: &Genesis, keyring: &Keyring) -> Option<ValidatorId> {
-    let place = genesis.validators.iter().position(|each| keyring.signer(&each.keys).is_ok());
-    place.map(|place| ValidatorId(place as u32))
+    founder_ids(genesis, keyring).first().copied()
+}
+
+/// The founders whose keys are all in `keyring`.
+fn founder_ids(genesis: &Genesis, keyring: &Keyring) -> Vec<ValidatorId> {
+    let founders = (0..).map(ValidatorId).zip(&genesis.validators);
+    founders.filter(|(_, each)| keyring.signer(&each.keys).is_ok()).map(|(id, _)| id).collect()
 }
 
 impl Init {
@@ -121,20 +129,36 @@ impl Init {
     fn identify(&self, genesis: &Genesis, keyring: &Keyring) -> Result<(ValidatorId, bool)> {
         let Some(url) = &self.node else {
             let why = "the home's keys are no founder's; on a running network, give --node";
-            return founder_id(genesis, keyring)
-                .map(|id| (id, true))
-                .ok_or(failure(BAD_INPUT, why));
+            let founders = founder_ids(genesis, keyring).into_iter().map(|id| (id, true));
+            return self.choose(&Vec::from_iter(founders))?.ok_or(failure(BAD_INPUT, why));
         };
         let (link, network) = (Link::new(url)?, genesis.hash());
         let find = |view: &GovernanceView| {
             link.require_network(view, network)?;
-            Ok(view.validators.iter().find_map(|each| {
+            let holders = view.validators.iter().filter_map(|each| {
                 each.keys.iter().find_map(|key| key.secret(keyring))?;
                 Some((each.validator, each.weight == Weight(0)))
-            }))
+            });
+            self.choose(&Vec::from_iter(holders))
         };
         let awaited = "the approval of a proposal that names this home's keys";
         block_on(self.timeout.wait_for(awaited, link.watch(find)))
+    }
+
+    /// Picks among the validators whose keys the home has. In a token of release 0.2 they may be many.
+    fn choose(&self, holders: &[(ValidatorId, bool)]) -> Result<Option<(ValidatorId, bool)>> {
+        let is_named = |(id, _): &&(ValidatorId, bool)| self.validator.is_none_or(|it| it == id.0);
+        match holders.iter().filter(is_named).collect::<Vec<_>>()[..] {
+            [&holder] => Ok(Some(holder)),
+            _ if holders.is_empty() => Ok(None),
+            _ => {
+                let ids =
+                    Vec::from_iter(holders.iter().map(|(id, _)| id.to_string())).join(" and ");
+                let why =
+                    format!("the keys are those of validator {ids}; name one with --validator");
+                Err(failure(BAD_INPUT, why))
+            }
+        }
     }
 }
 

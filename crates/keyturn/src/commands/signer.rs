@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use keyturn_node::home::PeerAddress;
+use keyturn_node::signals;
 use keyturn_signer::{OPERATOR_CREDENTIAL_VARIABLE, Role, Server, TokenSettings};
 use serde_json::json;
 
@@ -61,7 +62,7 @@ pub struct Token {
 impl Token {
     pub fn settings(self) -> Result<Option<TokenSettings>> {
         let Some((module, label)) = self.pkcs11.zip(self.token) else { return Ok(None) };
-        Ok(Some(TokenSettings { module: std::path::absolute(module)?, label }))
+        Ok(Some(TokenSettings::new(std::path::absolute(module)?, label)))
     }
 }
 
@@ -87,6 +88,7 @@ impl Args {
             }
             None => {
                 self.logs.start()?;
+                signals::ignore_reloads().and_then(|()| signals::exit_when_stopped())?;
                 let server = Server::open(&self.dir.expect("it is required")).code(BAD_INPUT)?;
                 let address = self.listen.as_deref().unwrap_or(server.address());
                 let listener = TcpListener::bind(address)

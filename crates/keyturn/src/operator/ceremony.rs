@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use keyturn_chain::{Amount, Founder, Genesis, Member, Weight};
 use keyturn_crypto::{Keys, ProtocolVersion, Signer, Suite};
 use keyturn_node::Home;
-use keyturn_signer::store_of_home;
+use keyturn_signer::{has_known_owner, store_of_home};
 
 use super::Descriptor;
 use crate::failure::{BAD_INPUT, Result, WithCode, failure};
@@ -37,7 +37,8 @@ impl Candidate {
         let home = Home::new(&self.home);
         require_unused(&home)?;
         let keys = store_of_home(home.dir()).code(BAD_INPUT)?;
-        let files = keys.list().code(BAD_INPUT)?;
+        let mut files = keys.list().code(BAD_INPUT)?;
+        files.retain(has_known_owner);
         let secret = |&scheme| match files.iter().rfind(|f| f.secret.public().scheme == scheme) {
             Some(file) => Ok(file.secret.clone()),
             None => Ok(keys.generate(scheme)?.secret),

@@ -4,10 +4,12 @@ use keyturn_chain::control::view::{GovernanceView, KeyState};
 use keyturn_chain::control::{Refusal, Replacement};
 use keyturn_crypto::{Scheme, Signer};
 use keyturn_node::home::KeyFile;
+use keyturn_signer::has_known_owner;
 
 use super::link::PAUSE;
 use super::{OperatorClient, Outcome, REFUSED, signed};
 use crate::failure::{BAD_INPUT, Result, WithCode, code_of, failure};
+use crate::output::progress;
 
 /// More than a node that has its keys takes to vote, even just after a restart.
 const VOTES_WITHIN_BLOCKS: u64 = 20;
@@ -20,6 +22,7 @@ impl OperatorClient {
         if let Some(file) = files.iter().rfind(|file| self.state(&view, file).is_some()) {
             return Ok((file.clone(), self.unchanged(&view)));
         }
+        files.retain(has_known_owner);
         if let Some(file) = files.pop() {
             let registered = self.submit(view, |author| author.register(&file.secret)).await;
             // The key of a scheme that was once dropped never counts again.
@@ -39,6 +42,7 @@ impl OperatorClient {
         let file = self.keys.generate(scheme)?;
         let registered = self.submit(view, |author| author.register(&file.secret)).await;
         if registered.as_ref().is_err_and(|error| code_of(error) == REFUSED)
+            && has_known_owner(&file)
             && self.state(&self.view().await?, &file).is_none()
         {
             self.keys.erase(&file)?;
@@ -91,6 +95,11 @@ impl OperatorClient {
         let needed: Vec<_> = needed.map(|(file, state)| (file.number, state)).collect();
         let obstacle = |file: &KeyFile| match needed.iter().find(|(n, _)| *n == file.number) {
             Some((_, state)) => Some(format!("is still needed: it is {state}")),
+            None if !has_known_owner(file) => Some(
+                "names no owner, so it may be another signer's or a wallet's; if it is not, \
+                 erase it with the token's own tool"
+                    .to_owned(),
+            ),
             // It may be on its way into a registration or a proposal.
             None if number.is_none()
                 && view.suite.contains(scheme)
@@ -107,6 +116,13 @@ impl OperatorClient {
         if let (true, Some(file)) = (spent.is_empty(), kept.first()) {
             let why = obstacle(file).unwrap_or_default();
             return Err(failure(REFUSED, format_args!("{} {why}", file.path.display())));
+        }
+        for file in kept.iter().filter(|file| !has_known_owner(file)) {
+            progress(format_args!(
+                "{} {}",
+                file.path.display(),
+                obstacle(file).unwrap_or_default()
+            ));
         }
         spent.iter().try_for_each(|file| self.keys.erase(file))?;
         Ok(spent)

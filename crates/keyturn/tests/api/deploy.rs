@@ -51,15 +51,17 @@ async fn prometheus_reads_the_metrics_whatever_an_operator_is_called() {
 
 #[tokio::test]
 #[ignore = "needs systemd-analyze"]
-async fn systemd_finds_no_fault_in_the_unit() {
-    let (unit, dir) =
-        (fs::read_to_string(deployed("keyturn.service")).unwrap(), TempDir::new().unwrap());
-    let unit = unit.replace("/usr/local/bin/keyturn", env!("CARGO_BIN_EXE_keyturn"));
-    let unit =
-        unit.replace("#LoadCredential", "LoadCredential").replace("#Environment", "Environment");
-    fs::write(dir.path().join("keyturn.service"), unit).unwrap();
-    let printed = run(dir.path(), "systemd-analyze verify ./keyturn.service").await;
-    assert!(!printed.contains("keyturn.service"), "{printed}");
+async fn systemd_finds_no_fault_in_the_units() {
+    for name in ["keyturn.service", "keyturn-signer.service"] {
+        let (unit, dir) = (fs::read_to_string(deployed(name)).unwrap(), TempDir::new().unwrap());
+        let unit = unit.replace("/usr/local/bin/keyturn", env!("CARGO_BIN_EXE_keyturn"));
+        let unit = unit
+            .replace("#LoadCredential", "LoadCredential")
+            .replace("#Environment", "Environment");
+        fs::write(dir.path().join(name), unit).unwrap();
+        let printed = run(dir.path(), &format!("systemd-analyze verify ./{name}")).await;
+        assert!(!printed.contains(name), "{printed}");
+    }
 }
 
 #[tokio::test]

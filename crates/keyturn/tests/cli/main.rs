@@ -31,8 +31,10 @@ mod restarts;
 mod schedule;
 #[path = "../shared/scratch.rs"]
 mod scratch;
+mod services;
 mod signer;
 mod support;
 #[cfg(feature = "protocol-2")]
+mod token;
 mod upgrade;
 mod version_3;

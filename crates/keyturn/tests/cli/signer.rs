@@ -21,7 +21,7 @@ use crate::operators::{Traffic, api};
 use crate::support::{BINARY, DEADLINE, Sandbox, quick, reason, until, wait_blocks};
 
 /// A running `keyturn signer`, which is killed when this is dropped.
-pub struct Signer(Child);
+pub struct Signer(pub Child);
 
 impl Signer {
     pub fn start(sandbox: &Sandbox, mut command: Command, port: u16) -> Self {
@@ -39,7 +39,7 @@ impl Drop for Signer {
 }
 
 #[track_caller]
-fn succeed(mut command: Command) -> String {
+pub fn succeed(mut command: Command) -> String {
     let output = command.output().unwrap();
     let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     assert!(output.status.success(), "{said}");
@@ -47,14 +47,14 @@ fn succeed(mut command: Command) -> String {
 }
 
 /// `keyturn` as the signer's operator runs it.
-fn operating(sandbox: &Sandbox, words: &str) -> Command {
+pub fn operating(sandbox: &Sandbox, words: &str) -> Command {
     let mut command = sandbox.keyturn(words);
     command.env("KEYTURN_SIGNER_CREDENTIAL", "signer/operator.json");
     command
 }
 
 /// Moves validator 0's key into the running signer.
-fn move_key(sandbox: &Sandbox) {
+pub fn move_key(sandbox: &Sandbox) {
     fs::rename(sandbox.path("net/node0/keys"), sandbox.path("old")).unwrap();
     fs::copy(sandbox.path("signer/node.json"), sandbox.path("net/node0/signer.json")).unwrap();
     let import = "key import --home net/node0 old/ed25519.0.key";
@@ -240,9 +240,7 @@ fn a_validator_whose_keys_are_only_in_a_token_goes_through_both_migrations() {
     let _signer = Signer::start(&sandbox, with_token("signer --dir signer"), port);
     let keys = sandbox.ok("key list --home net/node0")["keys"].take();
     let [key] = &keys.as_array().unwrap()[..] else { panic!("{keys}") };
-    assert!(
-        key["state"] == "active" && key["file"].as_str().unwrap().ends_with("keyturn/ml-dsa-65.1")
-    );
+    assert!(key["state"] == "active" && key["file"].as_str().unwrap().ends_with("/ml-dsa-65.1"));
     assert!(!sandbox.path("signer/keys").exists() && !sandbox.path("net/node0/keys").exists());
     net.kill(&[3]).unwrap();
     wait_blocks(&net, 0, 5);

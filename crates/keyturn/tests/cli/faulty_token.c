@@ -1,0 +1,55 @@
+// A PKCS#11 module that passes calls on to $REAL_TOKEN, and fails as the file $TOKEN_FAULT says:
+//   close   closes the session once, as a network HSM does after a dropped link
+//   fail    signs nothing
+//   flip    gives signatures with a wrong bit
+//   limit   signs at most 16,000 bytes
+#include <dlfcn.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+typedef unsigned long ulong;
+typedef unsigned char byte;
+
+// Places in CK_FUNCTION_LIST, and return values.
+enum { CLOSE_SESSION = 13, SIGN_INIT = 42, SIGN = 43, FUNCTIONS = 68 };
+enum { DATA_LEN_RANGE = 0x21, DEVICE_ERROR = 0x30 };
+
+static struct { byte major, minor; void *functions[FUNCTIONS]; } own, *real;
+
+static int is_fault(const char *name) {
+  char fault[16] = "";
+  FILE *file = fopen(getenv("TOKEN_FAULT"), "r");
+  if (!file) return 0;
+  int is_named = fgets(fault, sizeof fault, file) && !strcmp(fault, name);
+  fclose(file);
+  return is_named;
+}
+
+static ulong sign_init(ulong session, void *mechanism, ulong key) {
+  if (is_fault("fail")) return DEVICE_ERROR;
+  if (is_fault("close")) {
+    ((ulong (*)(ulong))real->functions[CLOSE_SESSION])(session);
+    unlink(getenv("TOKEN_FAULT"));
+  }
+  return ((ulong (*)(ulong, void *, ulong))real->functions[SIGN_INIT])(session, mechanism, key);
+}
+
+static ulong sign(ulong session, byte *data, ulong length, byte *signature, ulong *room) {
+  ulong (*real_sign)(ulong, byte *, ulong, byte *, ulong *) = real->functions[SIGN];
+  ulong result = real_sign(session, data, length, signature, room);
+  if (result || !signature) return result;
+  if (is_fault("flip")) signature[40] ^= 1;
+  return is_fault("limit") && length > 16000 ? DATA_LEN_RANGE : 0;
+}
+
+ulong C_GetFunctionList(void **list) {
+  void *library = dlopen(getenv("REAL_TOKEN"), RTLD_NOW | RTLD_DEEPBIND);
+  ((ulong (*)(void *))dlsym(library, "C_GetFunctionList"))(&real);
+  own = *real;
+  own.functions[SIGN_INIT] = sign_init;
+  own.functions[SIGN] = sign;
+  *list = &own;
+  return 0;
+}

@@ -1,0 +1,183 @@
+//! Tokens that are shared, that fail, and that are given a wrong PIN.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use keyturn::commands::block_on;
+use keyturn::localnet::free_ports;
+use serde_json::{Value, json};
+
+use crate::signer::{PIN, Signer, move_key, new_token, operating, succeed};
+use crate::support::{Sandbox, quick, reason, until, wait_blocks};
+
+/// The test token, behind the module of `faulty_token.c`.
+struct Token<'a> {
+    sandbox: &'a Sandbox,
+    real: String,
+    environment: [(&'static str, PathBuf); 2],
+    port: u16,
+}
+
+impl<'a> Token<'a> {
+    fn new(sandbox: &'a Sandbox) -> Self {
+        let (real, environment) = new_token(sandbox);
+        fs::write(sandbox.path("faulty.c"), include_str!("faulty_token.c")).unwrap();
+        let mut compile = sandbox.command("cc");
+        compile.args(["-shared", "-fPIC", "-o", "faulty.so", "faulty.c", "-ldl"]);
+        succeed(compile);
+        Self { sandbox, real, environment, port: free_ports(1).unwrap() }
+    }
+
+    fn keyturn(&self, words: &str) -> Command {
+        let mut command = operating(self.sandbox, words);
+        command.envs(self.environment.clone()).env("REAL_TOKEN", &self.real);
+        command.env("TOKEN_FAULT", self.sandbox.path("fault"));
+        command
+    }
+
+    fn ok(&self, words: &str) -> String {
+        succeed(self.keyturn(words))
+    }
+
+    #[track_caller]
+    fn refusal(&self, words: &str) -> String {
+        let output = self.keyturn(words).output().unwrap();
+        assert!(!output.status.success(), "{output:?}");
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    }
+
+    /// Makes a signer's directory or a wallet.
+    fn make(&self, words: &str) {
+        self.ok(&format!("{words} --pkcs11 faulty.so --token test"));
+    }
+
+    fn init_signer(&self) {
+        self.make(&format!("signer init --dir signer --address 127.0.0.1:{}", self.port));
+    }
+
+    fn start_signer(&self) -> Signer {
+        Signer::start(self.sandbox, self.keyturn("signer --dir signer"), self.port)
+    }
+
+    fn set_fault(&self, fault: &str) {
+        fs::write(self.sandbox.path("fault"), fault).unwrap();
+    }
+}
+
+fn files_of_node0(sandbox: &Sandbox) -> Vec<Value> {
+    let listed = sandbox.ok("key list --home net/node0");
+    listed["keys"].as_array().unwrap().iter().map(|key| key["file"].clone()).collect()
+}
+
+#[test]
+#[ignore = "needs the token that scripts/build-token makes, in KEYTURN_PKCS11_MODULE"]
+fn a_signer_neither_takes_nor_erases_the_keys_of_a_wallet_in_its_token() {
+    let sandbox = Sandbox::new();
+    let (net, token) = (sandbox.stopped_network(&quick(1)), Token::new(&sandbox));
+    token.make("account new bank");
+    token.init_signer();
+    let _signer = token.start_signer();
+    move_key(&sandbox);
+    block_on(net.up()).unwrap();
+    assert_eq!(files_of_node0(&sandbox).len(), 1);
+    token.ok("key retire --home net/node0 --scheme ml-dsa-65");
+    token.ok("key register --home net/node0 --scheme ml-dsa-65");
+    token.ok("key rotate --home net/node0 --scheme ed25519 --wait");
+    token.ok("key retire --home net/node0 --scheme ed25519");
+    assert_eq!(files_of_node0(&sandbox).len(), 2);
+
+    sandbox.ok("account open bank --from test:0 --amount 100");
+    sandbox.ok("payment draft --from bank --to test:1 --amount 60 --reference a --out draft.json");
+    token.ok("payment sign draft.json --from bank --out signed.json");
+    sandbox.ok("payment submit signed.json");
+}
+
+#[test]
+#[ignore = "needs the token that scripts/build-token makes, in KEYTURN_PKCS11_MODULE"]
+fn keys_that_name_no_owner_are_neither_registered_nor_erased() {
+    let sandbox = Sandbox::new();
+    let (net, token) = (sandbox.stopped_network(&quick(1)), Token::new(&sandbox));
+    let golden = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../golden/release-0.2/token");
+    fs::write(sandbox.path("token.sql"), fs::read(golden.join("kryoptic.sqlite")).unwrap())
+        .unwrap();
+    fs::write(sandbox.path("pin"), "golden-pin").unwrap();
+    sandbox.ok(&format!("signer init --dir signer --address 127.0.0.1:{}", token.port));
+    let settings = json!({"module": token.real, "label": "golden"}).to_string();
+    let put_back = || fs::write(sandbox.path("signer/token.json"), &settings).unwrap();
+    put_back();
+    let signer = token.start_signer();
+    move_key(&sandbox);
+    block_on(net.up()).unwrap();
+
+    // Two are those of the wallet that release 0.2 made in this token.
+    assert_eq!(files_of_node0(&sandbox).len(), 3);
+    for key in ["ml-dsa-65", "ed25519", "ed25519 --number 0"] {
+        let refusal = token.refusal(&format!("key retire --home net/node0 --scheme {key}"));
+        assert!(refusal.contains("names no owner"), "{refusal}");
+    }
+    assert!(token.ok("key register --home net/node0 --scheme ml-dsa-65").contains("ml-dsa-65.1"));
+    let files = files_of_node0(&sandbox);
+    assert_eq!(files.len(), 4);
+
+    drop(signer);
+    put_back();
+    let _signer = token.start_signer();
+    assert_eq!(files_of_node0(&sandbox), files);
+}
+
+#[test]
+fn a_home_with_the_keys_of_two_validators_is_not_given_the_first_id() {
+    let sandbox = Sandbox::new();
+    sandbox.stopped_network(&quick(2));
+    sandbox.ok("key import --home both net/node0/keys/ed25519.0.key net/node1/keys/ed25519.0.key");
+    let init = "init --home both --genesis net/genesis.json";
+    assert!(sandbox.fails("bad_input", init).contains("validator 0 and 1"));
+    assert_eq!(sandbox.ok(&format!("{init} --validator 1"))["validator"], 1);
+}
+
+#[test]
+#[ignore = "needs the token that scripts/build-token makes, in KEYTURN_PKCS11_MODULE"]
+fn a_validator_outlasts_its_tokens_faults_and_does_not_claim_to_vote_during_them() {
+    let sandbox = Sandbox::new();
+    let (net, token) = (sandbox.stopped_network(&quick(1)), Token::new(&sandbox));
+    token.init_signer();
+    let _signer = token.start_signer();
+    move_key(&sandbox);
+    block_on(net.up()).unwrap();
+    token.set_fault("close");
+    until("the session is closed", || !sandbox.path("fault").exists());
+    wait_blocks(&net, 0, 5);
+    for (fault, cause) in [("fail", "DeviceError"), ("flip", "does not verify")] {
+        token.set_fault(fault);
+        until("it names the key", || reason(&net, 0).is_some_and(|why| why.contains("ed25519")));
+        until("it says why", || fs::read_to_string(net.process(0).log).unwrap().contains(cause));
+        token.set_fault("");
+        wait_blocks(&net, 0, 5);
+    }
+}
+
+#[test]
+#[ignore = "needs the token that scripts/build-token makes, in KEYTURN_PKCS11_MODULE"]
+fn a_stale_pin_never_locks_the_token() {
+    let sandbox = Sandbox::new();
+    let token = Token::new(&sandbox);
+    token.init_signer();
+    // Kryoptic locks at the tenth wrong PIN.
+    fs::write(sandbox.path("pin"), "a stale pin").unwrap();
+    for _ in 0..12 {
+        assert!(token.refusal("signer --dir signer").contains("delete signer/pin-refused"));
+    }
+    fs::write(sandbox.path("pin"), PIN).unwrap();
+    fs::remove_file(sandbox.path("signer/pin-refused")).unwrap();
+    drop(token.start_signer());
+
+    fs::write(sandbox.path("pin"), "a stale pin").unwrap();
+    let attempt = |_| token.refusal("account new bank --pkcs11 faulty.so --token test");
+    assert!((0..12).map(attempt).collect::<Vec<_>>()[11].contains("one more wrong PIN"));
+    let mut tool = sandbox.command("pkcs11-tool");
+    tool.args(["--module", &token.real, "--login", "--pin", PIN, "--list-objects"]);
+    tool.env("LD_LIBRARY_PATH", Path::new(&token.real).with_file_name("env/lib"));
+    tool.envs(token.environment.clone());
+    succeed(tool);
+}

@@ -1,0 +1,98 @@
+//! A signer's start, after damage to each of its files in turn.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use keyturn_chain::{Ballot, Statement};
+use keyturn_crypto::{Keys, Suite};
+use tempfile::TempDir;
+
+use crate::tests::{A, B, Running, at, of_suite, take, vote};
+use crate::{Guard, Mirrored, Server, local_store};
+
+type Files = Vec<(PathBuf, Vec<u8>)>;
+
+fn read_all(dir: &Path) -> Files {
+    let folders = ["", "keys", "mirror"].map(|folder| fs::read_dir(dir.join(folder)));
+    let paths = folders.into_iter().flatten().flatten().map(|entry| entry.unwrap().path());
+    let read = |path: PathBuf| (path.strip_prefix(dir).unwrap().into(), fs::read(&path).unwrap());
+    paths.filter(|path| path.is_file()).map(read).collect()
+}
+
+fn lay_out(files: &Files) -> TempDir {
+    let dir = TempDir::new().unwrap();
+    for (name, bytes) in files {
+        let path = dir.path().join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        keyturn_files::files::create_private(&path, bytes).unwrap();
+    }
+    dir
+}
+
+/// A signer's files at two times, its keys, and the votes that it must remember at the later time.
+fn history() -> (Files, Files, Keys, Vec<Statement>) {
+    let signer = Running::new();
+    let older = read_all(signer.0.path());
+    let keys = of_suite(&take(&mut signer.lease()).0, Suite::HYBRID);
+    let votes = (5..7)
+        .flat_map(|height| [Ballot::Prepare(A), Ballot::Commit(A)].map(|it| at(height, 0, it)));
+    let votes: Vec<_> = votes.map(|statement| vote(&keys, statement).unwrap().statement).collect();
+    (older, read_all(signer.0.path()), keys.keys(), votes)
+}
+
+/// A bit flipped at the start, middle and end, and in every page; cuts; and the older copy.
+fn damaged(bytes: &[u8], older: Option<&Vec<u8>>) -> Vec<Vec<u8>> {
+    let length = bytes.len();
+    let places = [0, length / 2, length * 3 / 4, length - 1].into_iter();
+    let flip = |at: usize| [&bytes[..at], &[bytes[at] ^ 1], &bytes[at + 1..]].concat();
+    let flips = places.chain((40..length).step_by(4096)).map(flip);
+    let cuts = [0, length / 2, length.saturating_sub(4096)].map(|length| bytes[..length].to_vec());
+    flips.chain(cuts).chain(older.cloned()).collect()
+}
+
+fn assert_whole(dir: &Path, keys: &Keys, votes: &[Statement]) {
+    let keys = local_store(dir).unwrap().keyring().unwrap().signer(keys).unwrap();
+    let mut guard = Guard::open(dir).unwrap();
+    for signed in votes {
+        assert!(guard.votes().iter().any(|held| held.statement == *signed), "{signed:?} is lost");
+        let other = Statement { ballot: Ballot::Prepare(B), ..*signed };
+        assert!(guard.sign(other, b"another block", &keys).is_err());
+    }
+}
+
+#[test]
+fn a_start_mends_any_one_damaged_file_or_names_it_and_the_remedy() {
+    let (older, files, keys, votes) = history();
+    assert_eq!(files.len(), 8);
+    for (place, (name, bytes)) in files.iter().enumerate() {
+        let older = older.iter().find(|(of, _)| of == name).map(|(_, bytes)| bytes);
+        for bad in damaged(bytes, older) {
+            let mut laid = files.clone();
+            laid[place].1 = bad;
+            let dir = lay_out(&laid);
+            if let Err(error) = Server::open(dir.path()) {
+                let said = format!("{error:#}");
+                assert!(!name.ends_with("signing.record"), "{said}");
+                assert!(said.contains(name.to_str().unwrap()), "{name:?}: {said}");
+                assert!(said.contains("restore") || said.contains("delete"), "{said}");
+                assert!(laid.iter().all(|file| read_all(dir.path()).contains(file)), "{said}");
+                fs::write(dir.path().join(name), bytes).unwrap();
+                Server::open(dir.path()).unwrap();
+            } else if name.ends_with("node.json") || name.ends_with("operator.json") {
+                let parse = |bytes| serde_json::from_slice::<serde_json::Value>(bytes).unwrap();
+                assert_eq!(parse(&laid[place].1), parse(bytes));
+            }
+            assert_whole(dir.path(), &keys, &votes);
+        }
+    }
+}
+
+#[test]
+fn a_mended_copy_of_the_guard_can_mend_the_other() {
+    let (_, files, keys, votes) = history();
+    let dir = lay_out(&files);
+    for path in Mirrored::paths(dir.path()) {
+        fs::remove_file(path).unwrap();
+        assert_whole(dir.path(), &keys, &votes);
+    }
+}

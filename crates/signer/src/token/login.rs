@@ -1,0 +1,135 @@
+//! A session with a token, which is opened again when the token has dropped it.
+
+use std::collections::HashMap;
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use cryptoki::context::{CInitializeArgs, CInitializeFlags, Pkcs11};
+use cryptoki::error::{Error, RvError};
+use cryptoki::mechanism::Mechanism;
+use cryptoki::object::{Attribute, ObjectClass, ObjectHandle};
+use cryptoki::session::{Session, SessionState, UserType};
+use cryptoki::types::AuthPin;
+use keyturn_files::PASSPHRASE_FILE_VARIABLE;
+
+use super::TokenSettings;
+
+pub struct Login {
+    library: Pkcs11,
+    settings: TokenSettings,
+    /// Written when the token refuses the PIN. No PIN is tried while it exists, since a service
+    /// that is restarted again and again would use up every try.
+    refusal_note: Option<PathBuf>,
+    session: Option<Session>,
+    /// Private objects by label. A handle may name another object in the next session.
+    handles: HashMap<String, ObjectHandle>,
+}
+
+impl Login {
+    /// Logs in, with the environment's passphrase as the user's PIN.
+    pub fn new(settings: &TokenSettings, refusal_note: Option<PathBuf>) -> Result<Self> {
+        let module = &settings.module;
+        let library =
+            Pkcs11::new(module).with_context(|| format!("cannot load {}", module.display()))?;
+        let (settings, handles) = (settings.clone(), HashMap::new());
+        let mut login = Self { library, settings, refusal_note, session: None, handles };
+        login.session()?;
+        Ok(login)
+    }
+
+    /// A session in which the user is logged in now. A token that has logged the user out reports
+    /// no error to a search: it only hides the private keys.
+    pub fn session(&mut self) -> Result<&Session> {
+        let state = self.session.as_ref().and_then(|session| session.get_session_info().ok());
+        if state.is_none_or(|info| info.session_state() != SessionState::RwUser) {
+            self.close();
+            self.session = Some(self.log_in()?);
+        }
+        Ok(self.session.as_ref().expect("it was opened above"))
+    }
+
+    /// Signs with the private object `label`, in a new session if the present one fails.
+    pub fn sign(&mut self, label: &str, mechanism: &Mechanism, message: &[u8]) -> Result<Vec<u8>> {
+        if let (Some(session), Some(&key)) = (&self.session, self.handles.get(label)) {
+            match session.sign(mechanism, key, message) {
+                Err(error) if !is_too_long(&error) => {
+                    tracing::warn!("opening a new session with the token: {}", brief(&error));
+                    self.close();
+                }
+                signed => return explain_length(signed, message),
+            }
+        }
+        let session = self.session()?;
+        let template = [Attribute::Class(ObjectClass::PRIVATE_KEY), Attribute::Label(label.into())];
+        let found = session.find_objects(&template)?;
+        let [key] = found[..] else { bail!("it has {} keys with the label {label}", found.len()) };
+        let signed = session.sign(mechanism, key, message);
+        self.handles.insert(label.to_owned(), key);
+        explain_length(signed, message)
+    }
+
+    /// Call this before objects are destroyed, since their labels and handles may be used again.
+    pub fn forget_handles(&mut self) {
+        self.handles.clear();
+    }
+
+    fn close(&mut self) {
+        self.session = None;
+        self.forget_handles();
+    }
+
+    fn log_in(&self) -> Result<Session> {
+        let (library, TokenSettings { module, label, .. }) = (&self.library, &self.settings);
+        if let Some(note) = self.refusal_note.as_ref().filter(|note| note.exists()) {
+            bail!("the token has refused the PIN; correct the PIN, then delete {}", note.display());
+        }
+        let pin = keyturn_files::passphrase_from_environment(module)?;
+        let pin =
+            pin.with_context(|| format!("give the token's PIN in {PASSPHRASE_FILE_VARIABLE}"))?;
+        match library.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK)) {
+            Err(Error::Pkcs11(RvError::CryptokiAlreadyInitialized, _)) => {}
+            result => result?,
+        }
+        let mut slots = library.get_slots_with_initialized_token()?;
+        slots.retain(|&slot| library.get_token_info(slot).is_ok_and(|info| info.label() == label));
+        let [slot] = slots[..] else { bail!("{} tokens have the label {label:?}", slots.len()) };
+        ensure!(
+            !library.get_token_info(slot)?.user_pin_final_try(),
+            "one more wrong PIN would lock the token; log in once with the token's own tool"
+        );
+        let session = library.open_rw_session(slot)?;
+        match session.login(UserType::User, Some(&AuthPin::new(pin.as_str().into()))) {
+            Ok(()) | Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => Ok(session),
+            Err(Error::Pkcs11(RvError::PinIncorrect, _)) => {
+                let Some(note) = &self.refusal_note else { bail!("the token refuses the PIN") };
+                let name = note.display();
+                fs::write(note, "")
+                    .with_context(|| format!("the token refuses the PIN: {name}"))?;
+                bail!("the token refuses the PIN; correct the PIN, then delete {name}")
+            }
+            Err(error) => Err(error).context("cannot log in to the token"),
+        }
+    }
+}
+
+fn is_too_long(error: &Error) -> bool {
+    matches!(error, Error::Pkcs11(RvError::DataLenRange, _))
+}
+
+fn explain_length(signed: Result<Vec<u8>, Error>, message: &[u8]) -> Result<Vec<u8>> {
+    match signed {
+        Err(error) if is_too_long(&error) => {
+            bail!("{} bytes are more than it signs at once", message.len())
+        }
+        signed => signed.map_err(|error| anyhow!(brief(&error))),
+    }
+}
+
+/// The library's own text for a return value is a paragraph of the standard.
+fn brief(error: &Error) -> String {
+    match error {
+        Error::Pkcs11(value, function) => format!("C_{function:?} gave {value:?}"),
+        other => other.to_string(),
+    }
+}

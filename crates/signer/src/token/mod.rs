@@ -1,0 +1,222 @@
+//! Keys in a PKCS#11 token. ML-DSA takes a token of version 3.2.
+//!
+//! A key is a private and a public object with one label. Private ones are sensitive and cannot be
+//! extracted.
+
+mod login;
+mod settings;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use cryptoki::mechanism::Mechanism;
+use cryptoki::mechanism::dsa::{HedgeType, SignAdditionalContext};
+use cryptoki::mechanism::eddsa::{EddsaParams, EddsaSignatureScheme};
+use cryptoki::object::{
+    Attribute, AttributeType, KeyType, MlDsaParameterSetType, ObjectClass, ObjectHandle,
+};
+use cryptoki::session::Session;
+use keyturn_crypto::registry::Claim;
+use keyturn_crypto::{Custodian, PublicKey, Scheme, SecretKey, Unsigned};
+use keyturn_files::KeyFile;
+use parking_lot::Mutex;
+
+use self::login::Login;
+pub use self::settings::{Ownership, TokenSettings, has_known_owner};
+use crate::KeyStore;
+use crate::store::probe;
+
+/// The DER of the curve's identifier, 1.3.101.112.
+const ED25519_CURVE: [u8; 5] = [0x06, 0x03, 0x2b, 0x65, 0x70];
+
+/// The keys that one directory has in a token.
+pub struct Token {
+    login: Arc<Mutex<Login>>,
+    keys: Ownership,
+    settings: TokenSettings,
+    dir: PathBuf,
+}
+
+/// One private object, by its label.
+struct Private(Arc<Mutex<Login>>, String);
+
+/// Half of a key.
+struct Object {
+    scheme: Scheme,
+    number: u32,
+    label: String,
+    handle: ObjectHandle,
+}
+
+impl Token {
+    /// Logs in. A process that nobody watches gives a `refusal_note`, and so tries a wrong PIN once.
+    pub fn open(
+        settings: &TokenSettings,
+        dir: &Path,
+        refusal_note: Option<PathBuf>,
+    ) -> Result<Self> {
+        let login = Arc::new(Login::new(settings, refusal_note)?.into());
+        let keys = settings.keys.unwrap_or_else(|| Ownership::inherited(rand::random()));
+        let settings = TokenSettings { keys: Some(keys), ..settings.clone() };
+        Ok(Self { login, keys, settings, dir: dir.to_owned() })
+    }
+
+    /// Makes a key's two objects from their common attributes, and checks that they work together.
+    fn add(
+        &self,
+        scheme: Scheme,
+        create: impl FnOnce(&Session, Vec<Attribute>, Vec<Attribute>) -> Result<()>,
+    ) -> Result<KeyFile> {
+        // Not sooner, since release 0.2 cannot read settings that name an owner.
+        if TokenSettings::read(&self.dir)?.is_some_and(|stored| stored.keys.is_none()) {
+            self.settings.write(&self.dir)?;
+        }
+        // Half a key, which a crash may have left, also uses up its number.
+        let halves = self.objects(self.login.lock().session()?, &[])?;
+        let numbers =
+            halves.iter().filter(|half| half.scheme == scheme).map(|half| half.number + 1);
+        let label = self.keys.label(scheme, numbers.max().unwrap_or(0));
+        let name = label.clone().into_bytes();
+        let both = [Attribute::Token(true), Attribute::Label(name.clone()), Attribute::Id(name)];
+        let secrecy =
+            [Attribute::Private(true), Attribute::Sensitive(true), Attribute::Extractable(false)];
+        let public = [&both[..], &[Attribute::Verify(true)]].concat();
+        let private = [&both[..], &secrecy, &[Attribute::Sign(true)]].concat();
+        let created = create(self.login.lock().session()?, public, private);
+        let made = created.and_then(|()| {
+            let key = self.list()?.into_iter().find(|key| key.path == Path::new(&label));
+            let key = key.context("the token does not list it")?;
+            // A token that reads the standard differently must not be found out by a failed vote.
+            probe(&key)?;
+            Ok(key)
+        });
+        made.or_else(|error| self.destroy(&label).and(Err(error)))
+            .with_context(|| format!("cannot put a key of {scheme} in the token"))
+    }
+
+    /// The directory's objects that match `template`, by scheme and number.
+    fn objects(&self, session: &Session, template: &[Attribute]) -> Result<Vec<Object>> {
+        let mut objects = Vec::new();
+        for handle in session.find_objects(template)? {
+            if let Some(Attribute::Label(label)) =
+                session.get_attributes(handle, &[AttributeType::Label])?.pop()
+                && let Ok(label) = String::from_utf8(label)
+                && let Some((scheme, number)) = self.keys.parse(&label)
+            {
+                objects.push(Object { scheme, number, label, handle });
+            }
+        }
+        objects.sort_by_key(|object| (object.scheme, object.number));
+        Ok(objects)
+    }
+
+    fn destroy(&self, label: &str) -> Result<()> {
+        let mut login = self.login.lock();
+        login.forget_handles();
+        let session = login.session()?;
+        let objects = session.find_objects(&[Attribute::Label(label.into())])?;
+        Ok(objects.into_iter().try_for_each(|object| session.destroy_object(object))?)
+    }
+}
+
+impl KeyStore for Token {
+    fn list(&self) -> Result<Vec<KeyFile>> {
+        let mut login = self.login.lock();
+        let session = login.session()?;
+        let of_class = |class| self.objects(session, &[Attribute::Class(class)]);
+        let (publics, mut keys) = (of_class(ObjectClass::PUBLIC_KEY)?, Vec::new());
+        for Object { number, label, .. } in of_class(ObjectClass::PRIVATE_KEY)? {
+            let Some(public) = publics.iter().find(|public| public.label == label) else {
+                continue;
+            };
+            let custodian = Arc::new(Private(self.login.clone(), label.clone()));
+            let secret = SecretKey::in_custody(public_key(session, public)?, custodian);
+            keys.push(KeyFile { path: label.into(), number, secret });
+        }
+        Ok(keys)
+    }
+
+    fn generate(&self, scheme: Scheme) -> Result<KeyFile> {
+        let (_, parameters) = kind(scheme)?;
+        let mechanism = match scheme {
+            Scheme::ED25519 => Mechanism::EccEdwardsKeyPairGen,
+            _ => Mechanism::MlDsaKeyPairGen,
+        };
+        self.add(scheme, |session, mut public, private| {
+            public.push(parameters);
+            Ok(session.generate_key_pair(&mechanism, &public, &private).map(drop)?)
+        })
+    }
+
+    fn import(&self, secret: SecretKey) -> Result<KeyFile> {
+        let (PublicKey { scheme, bytes }, seed) = (secret.public().clone(), secret.seed().to_vec());
+        let (key_type, parameters) = kind(scheme)?;
+        let values = match scheme {
+            Scheme::ED25519 => [Attribute::EcPoint(bytes), Attribute::Value(seed)],
+            _ => [Attribute::Value(bytes), Attribute::Seed(seed)],
+        };
+        self.add(scheme, |session, public, private| {
+            let halves = [(ObjectClass::PUBLIC_KEY, public), (ObjectClass::PRIVATE_KEY, private)];
+            for ((class, mut template), value) in halves.into_iter().zip(values) {
+                template.extend([
+                    Attribute::Class(class),
+                    Attribute::KeyType(key_type),
+                    parameters.clone(),
+                    value,
+                ]);
+                session.create_object(&template)?;
+            }
+            Ok(())
+        })
+    }
+
+    fn erase(&self, key: &KeyFile) -> Result<()> {
+        let label = key.path.to_string_lossy();
+        ensure!(has_known_owner(key), "{label} names no owner, so it may be another's");
+        self.destroy(&label)
+    }
+}
+
+impl Custodian for Private {
+    fn sign(&self, keys: &[&PublicKey], message: &[u8]) -> Result<Vec<u8>, Unsigned> {
+        let [key] = keys else { unreachable!("each key has a custodian of its own") };
+        let mechanism = match key.scheme {
+            Scheme::ED25519 => Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure)),
+            _ => Mechanism::MlDsa(SignAdditionalContext::new(HedgeType::Preferred, None)),
+        };
+        let sign = || {
+            let signature = self.0.lock().sign(&self.1, &mechanism, message)?;
+            // A node does not verify its own votes, so a wrong one would spoil its certificates.
+            let claim = Claim { key: &key.bytes, message, signature: &signature };
+            let is_valid = key.scheme.algorithm().is_some_and(|algorithm| algorithm.verify(claim));
+            ensure!(is_valid, "its signature does not verify");
+            Ok(signature)
+        };
+        sign().map_err(|error| Unsigned(format!("the token did not sign: {error:#}")))
+    }
+}
+
+fn public_key(session: &Session, &Object { scheme, handle, .. }: &Object) -> Result<PublicKey> {
+    let field =
+        if scheme == Scheme::ED25519 { AttributeType::EcPoint } else { AttributeType::Value };
+    let bytes = match session.get_attributes(handle, &[field])?.pop() {
+        // Tokens from before version 3.1 wrap the point in a DER octet string.
+        Some(Attribute::EcPoint(point)) if point.len() == 34 => point[2..].to_vec(),
+        Some(Attribute::EcPoint(bytes) | Attribute::Value(bytes)) => bytes,
+        _ => bail!("the token does not show a public key of {scheme}"),
+    };
+    Ok(PublicKey { scheme, bytes })
+}
+
+/// A key's type, and the attribute that names its curve or parameter set.
+fn kind(scheme: Scheme) -> Result<(KeyType, Attribute)> {
+    let ml_dsa =
+        |set: MlDsaParameterSetType| (KeyType::ML_DSA, Attribute::ParameterSet(set.into()));
+    match scheme.to_string().as_str() {
+        "ed25519" => Ok((KeyType::EC_EDWARDS, Attribute::EcParams(ED25519_CURVE.to_vec()))),
+        "ml-dsa-65" => Ok(ml_dsa(MlDsaParameterSetType::ML_DSA_65)),
+        "ml-dsa-87" => Ok(ml_dsa(MlDsaParameterSetType::ML_DSA_87)),
+        other => bail!("{other} has no form in a token"),
+    }
+}
