@@ -204,7 +204,7 @@ pub trait ChainWriter: ChainReader {
     /// memory can make room for the state.
     fn release_bodies(&self, _height: Height) {}
 
-    /// Forgets a snapshot that proved unusable, so that it is served no more.
+    /// Forgets a snapshot that proved unusable, so that it is served no more. A disk keeps its file.
     fn remove_snapshot(&mut self, height: Height) -> io::Result<()>;
 
     /// The height of the newest increment. Increments are for this node's own starts, and only the

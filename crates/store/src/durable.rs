@@ -2,7 +2,7 @@
 
 use std::fs::TryLockError;
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use fs_err::File;
 use keyturn_files::files;
@@ -12,6 +12,16 @@ pub(crate) const MAX_UNSYNCED_BYTES: u64 = 2 << 20;
 
 /// The extension of a file that is not finished.
 pub(crate) const DRAFT: &str = "draft";
+
+/// The last extension of a file that holds what damage has made unusable. None is ever deleted.
+pub(crate) const DAMAGED: &str = "damaged";
+
+/// A free name beside `path` for what is set aside from it.
+pub(crate) fn damaged_name(path: &Path) -> PathBuf {
+    let numbered = (2..).map(|number| path.with_added_extension(format!("{number}.{DAMAGED}")));
+    let mut names = std::iter::once(path.with_added_extension(DAMAGED)).chain(numbered);
+    names.find(|name| !name.exists()).expect("there is no end of names")
+}
 
 /// Turns "no such file" into `None`.
 pub(crate) fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {

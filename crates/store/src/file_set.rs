@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 
 use crate::durable;
 use crate::frame::damaged;
-use crate::frame_file::{FrameFile, Place};
+use crate::frame_file::{FrameFile, Frames, Place};
 use crate::layout::Folder;
 use crate::staging::{Stage, Staging};
 
@@ -47,15 +47,16 @@ impl Appender<'_> {
 #[derive(Debug)]
 pub(crate) struct FileSet {
     pub folder: Folder,
+    frames: Frames,
     /// The most recently used is last.
     slots: Mutex<VecDeque<Arc<Slot>>>,
     unsynced: Mutex<Vec<Arc<Slot>>>,
 }
 
 impl FileSet {
-    pub fn open(folder: Folder) -> io::Result<Self> {
+    pub fn open(folder: Folder, frames: Frames) -> io::Result<Self> {
         folder.prepare()?;
-        Ok(Self { folder, slots: Mutex::default(), unsynced: Mutex::default() })
+        Ok(Self { folder, frames, slots: Mutex::default(), unsynced: Mutex::default() })
     }
 
     fn slot(&self, number: u64) -> Arc<Slot> {
@@ -74,7 +75,7 @@ impl FileSet {
     }
 
     fn open_file(&self, number: u64, create: bool) -> io::Result<FrameFile> {
-        FrameFile::open(&self.folder.path(number), self.folder.preamble, create)
+        FrameFile::open_with(&self.folder.path(number), self.folder.preamble, create, self.frames)
     }
 
     fn look<T>(&self, number: u64, look: impl FnOnce(&FrameFile) -> T) -> io::Result<Option<T>> {
@@ -88,6 +89,11 @@ impl FileSet {
 
     pub fn place(&self, number: u64, key: u64) -> io::Result<Option<Place>> {
         Ok(self.look(number, |file| file.place(key))?.flatten())
+    }
+
+    /// As [`FrameFile::is_torn`].
+    pub fn is_torn(&self, number: u64) -> io::Result<bool> {
+        Ok(self.look(number, FrameFile::is_torn)? == Some(true))
     }
 
     pub fn get<T: BorshDeserialize>(&self, number: u64, key: u64) -> io::Result<Option<T>> {
@@ -204,6 +210,13 @@ impl FileSet {
             Some(open) if open.is_cut_short()? => open.sync().map(|()| *file = None),
             _ => Ok(()),
         }
+    }
+
+    /// Gives a damaged file a name under which it is neither read nor deleted.
+    pub fn set_aside(&self, number: u64) -> io::Result<()> {
+        let path = self.folder.path(number);
+        let rename = || durable::publish(&path, &durable::damaged_name(&path));
+        self.replace(number, || durable::if_present(rename()).map(drop))
     }
 
     pub fn remove(&self, number: u64) -> io::Result<()> {

@@ -56,6 +56,11 @@ impl Preamble {
         Self { magic: MAGIC, kind, version: FORMAT_VERSION, owner }
     }
 
+    /// The same, in a format version that older releases refuse.
+    pub fn of_version(self, version: u16) -> Self {
+        Self { version, ..self }
+    }
+
     pub fn to_bytes(self) -> Vec<u8> {
         with_checksum(encode(&self), 0)
     }
@@ -77,7 +82,10 @@ impl Preamble {
         match Self::parse(path, self.kind, bytes)? {
             Some(found) if found != *self => {
                 let (path, owner) = (path.display(), found.owner);
-                let cause = format!("{path} is of another network, whose genesis hash is {owner}");
+                let cause = format!(
+                    "{path} is of another network, whose genesis hash is {owner}. If it should be of \
+                     this one, put back a good copy of genesis.json"
+                );
                 Err(io::Error::new(io::ErrorKind::InvalidInput, cause))
             }
             found => Ok(found.is_some()),
@@ -151,6 +159,14 @@ impl Framing {
     /// The head with which `bytes` start, if it is intact.
     pub fn head(self, bytes: &[u8]) -> Option<Head> {
         decode_checksummed(bytes.get(..Head::BYTES)?, self.0)
+    }
+
+    /// Whether `bytes` start with an intact head, and have room for its payload.
+    pub fn starts_whole_frame(self, bytes: &[u8]) -> bool {
+        // Most bytes fail by the length alone, which spares a search their checksums.
+        let len = bytes.get(size_of::<u64>()..).and_then(<[u8]>::first_chunk);
+        let fits = |len| Head::BYTES + u32::from_le_bytes(len) as usize <= bytes.len();
+        len.copied().is_some_and(fits) && self.head(bytes).is_some()
     }
 
     /// The head and payload with which `bytes` start, if both are intact.

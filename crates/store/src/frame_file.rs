@@ -3,11 +3,14 @@
 //! An append first syncs the file if much is unsynced. So a crash can spoil only a short tail, and
 //! opening checks the payloads of that alone. The others are checked when they are read.
 //!
+//! Damage near the end looks just like a crash. So a tail that holds a whole frame is never dropped
+//! without a copy.
+//!
 //! That tail may also be in memory alone: after a failed sync, Linux keeps the pages and calls them
 //! clean. So the first sync of a file writes the tail again.
 
 use std::collections::BTreeMap;
-use std::io;
+use std::io::{self, Seek, SeekFrom};
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
@@ -80,6 +83,15 @@ enum Tail {
     Staged,
 }
 
+/// Whether a file's frames are of use after one whose payload is spoilt.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Frames {
+    /// Each rests on those before it, so the file ends at the spoilt one.
+    Dependent,
+    /// Only the spoilt one is missing.
+    Independent,
+}
+
 #[derive(Debug)]
 pub(crate) struct FrameFile {
     file: Arc<File>,
@@ -93,6 +105,8 @@ pub(crate) struct FrameFile {
     tail: Tail,
     /// The last frames that it was opened with, until the first sync has written them again.
     doubtful: Vec<Place>,
+    /// Until the first sync has mended it.
+    is_preamble_damaged: bool,
     /// About the length of recent appends, which spares the next from growing its buffer over and over.
     last_bytes: usize,
 }
@@ -100,22 +114,42 @@ pub(crate) struct FrameFile {
 impl FrameFile {
     /// Opens a file, or with `create` makes it. It changes nothing in one that exists.
     pub fn open(path: &Path, preamble: Preamble, create: bool) -> io::Result<Self> {
+        Self::open_with(path, preamble, create, Frames::Dependent)
+    }
+
+    pub fn open_with(
+        path: &Path,
+        preamble: Preamble,
+        create: bool,
+        frames: Frames,
+    ) -> io::Result<Self> {
         let file = OpenOptions::new().read(true).write(true).create(create).open(path)?;
         let (len, file) = (file.metadata()?.len(), Arc::new(file));
         let mut first = vec![0; len.min(Preamble::BYTES as u64) as usize];
         file.read_exact_at(&mut first, 0)?;
-        let (mut places, mut end) = (Vec::new(), 0);
-        if preamble.starts(path, &first)? {
-            places = Self::intact_frames(&file, preamble, len)?;
-            end = places.last().map_or(Preamble::BYTES as u64, Place::end);
-        }
+        let has_preamble = preamble.starts(path, &first)?;
+        // Each head's checksum covers the preamble, so an intact one proves what that was.
+        let places = Self::intact_frames(&file, preamble, len, frames)?;
+        let empty_end = if has_preamble { Preamble::BYTES as u64 } else { 0 };
+        let end = places.last().map_or(empty_end, Place::end);
+        let is_preamble_damaged = !has_preamble && end > 0;
         let tail = Self::tail(&file, preamble, end..len)?;
         if tail == Tail::Torn {
-            tracing::warn!(path = %path.display(), bytes = len - end, "ignoring a torn tail");
+            tracing::warn!(path = %path.display(), bytes = len - end, "ignoring a torn or damaged tail");
         }
         let doubtful = places[first_doubtful(&places)..].to_vec();
         let places = places.into_iter().map(|place| (place.head.key, place)).collect();
-        Ok(Self { file, preamble, places, end, unsynced: None, tail, doubtful, last_bytes: 0 })
+        Ok(Self {
+            file,
+            preamble,
+            places,
+            end,
+            unsynced: None,
+            tail,
+            doubtful,
+            is_preamble_damaged,
+            last_bytes: 0,
+        })
     }
 
     fn tail(file: &File, preamble: Preamble, bytes: Range<u64>) -> io::Result<Tail> {
@@ -128,7 +162,12 @@ impl FrameFile {
         })
     }
 
-    fn intact_frames(file: &Arc<File>, preamble: Preamble, len: u64) -> io::Result<Vec<Place>> {
+    fn intact_frames(
+        file: &Arc<File>,
+        preamble: Preamble,
+        len: u64,
+        frames: Frames,
+    ) -> io::Result<Vec<Place>> {
         let (mut places, mut start) = (Vec::new(), Preamble::BYTES as u64);
         let (framing, mut bytes) = (preamble.framing(), [0; Head::BYTES]);
         while start + Head::BYTES as u64 <= len {
@@ -138,6 +177,7 @@ impl FrameFile {
             places.push(Place { file: Arc::clone(file), start, head });
             start += head.frame_bytes();
         }
+        let mut spoilt = Vec::new();
         for index in first_doubtful(&places)..places.len() {
             // One that a later frame of its key has replaced was damaged, and not torn.
             let key = places[index].head.key;
@@ -145,11 +185,17 @@ impl FrameFile {
                 continue;
             }
             match places[index].bytes() {
-                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                    places.truncate(index);
-                    break;
-                }
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => spoilt.push(index),
                 result => drop(result?),
+            }
+        }
+        match frames {
+            Frames::Dependent => places.truncate(spoilt.first().copied().unwrap_or(usize::MAX)),
+            Frames::Independent => {
+                for index in spoilt.into_iter().rev() {
+                    let (path, byte) = (file.path().display(), places.remove(index).start);
+                    tracing::warn!(%path, byte, "ignoring a torn or damaged frame");
+                }
             }
         }
         Ok(places)
@@ -164,6 +210,11 @@ impl FrameFile {
         Ok(self.file.metadata()?.len() < self.end)
     }
 
+    /// Whether something other than a staged frame follows the intact ones.
+    pub fn is_torn(&self) -> bool {
+        self.tail == Tail::Torn
+    }
+
     /// In rising order.
     pub fn keys(&self) -> Vec<u64> {
         self.places.keys().copied().collect()
@@ -172,22 +223,37 @@ impl FrameFile {
     pub fn drop_torn_tail(&mut self) -> io::Result<()> {
         match std::mem::replace(&mut self.tail, Tail::None) {
             Tail::None => return Ok(()),
-            Tail::Torn => self.keep_long_tail()?,
+            Tail::Torn => self.keep_tail()?,
             Tail::Staged => {}
         }
         self.file.set_len(self.end)?;
         self.sync()
     }
 
-    /// A crash tears little. Much more follows a damaged head, and may be the only copy.
-    fn keep_long_tail(&self) -> io::Result<()> {
-        if self.file.metadata()?.len() - self.end > 2 * MAX_UNSYNCED_BYTES {
-            let copy = self.file.path().with_added_extension("damaged");
-            tracing::warn!(copy = %copy.display(), "keeping a copy of a file with a damaged tail");
-            fs_err::copy(self.file.path(), &copy)?;
-            File::open(&copy)?.sync_data().and_then(|()| durable::sync_name(&copy))?;
-        }
-        Ok(())
+    /// Copies a tail that may be the only place where some frame is.
+    fn keep_tail(&self) -> io::Result<()> {
+        let (path, tail_bytes) = (self.file.path(), self.file.metadata()?.len() - self.end);
+        // A crash tears little, so a long tail is damage. Only then is the whole file worth its room.
+        let from = if tail_bytes > 2 * MAX_UNSYNCED_BYTES {
+            0
+        } else if self.tail_has_whole_frame(tail_bytes)? {
+            self.end
+        } else {
+            return Ok(());
+        };
+        let name = durable::damaged_name(path);
+        tracing::warn!(copy = %name.display(), from, "keeping a copy of a torn or damaged tail");
+        let (mut source, mut copy) = (File::open(path)?, File::create(&name)?);
+        source.seek(SeekFrom::Start(from))?;
+        io::copy(source.file_mut(), copy.file_mut())?;
+        copy.sync_data().and_then(|()| durable::sync_name(&name))
+    }
+
+    /// Such a frame is only kept, and never used: its bytes could be a stranger's, in a payload.
+    fn tail_has_whole_frame(&self, tail_bytes: u64) -> io::Result<bool> {
+        let mut tail = vec![0; tail_bytes as usize];
+        self.file.read_exact_at(&mut tail, self.end)?;
+        Ok((0..tail.len()).any(|start| self.preamble.framing().starts_whole_frame(&tail[start..])))
     }
 
     /// Adds a frame, unless the file has just that one, intact.
@@ -278,7 +344,11 @@ impl FrameFile {
     pub fn start_sync(&mut self) -> impl FnOnce() -> io::Result<()> + use<> {
         let (file, is_first) = (Arc::clone(&self.file), self.unsynced.replace(0).is_none());
         let (doubtful, preamble) = (std::mem::take(&mut self.doubtful), self.preamble);
+        let mends_preamble = std::mem::take(&mut self.is_preamble_damaged);
         move || {
+            if mends_preamble {
+                file.write_all_at(&preamble.to_bytes(), 0)?;
+            }
             doubtful.iter().try_for_each(|place| write_again(place, preamble))?;
             file.sync_data()?;
             if is_first { durable::sync_name(file.path()) } else { Ok(()) }

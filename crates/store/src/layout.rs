@@ -32,11 +32,20 @@ impl Folder {
 
     /// The numbers of its files, rising.
     pub fn numbers(&self) -> io::Result<Vec<u64>> {
+        self.numbers_with(|extension| extension == self.name)
+    }
+
+    /// The numbers of the files that were set aside as damaged, rising.
+    pub fn damaged_numbers(&self) -> io::Result<Vec<u64>> {
+        self.numbers_with(|extension| extension.ends_with(durable::DAMAGED))
+    }
+
+    fn numbers_with(&self, is_wanted: impl Fn(&str) -> bool) -> io::Result<Vec<u64>> {
         let mut numbers = Vec::new();
         for entry in durable::if_present(fs_err::read_dir(&self.dir))?.into_iter().flatten() {
             let name = entry?.file_name();
             let parts = name.to_str().and_then(|name| name.split_once('.'));
-            let own = parts.filter(|&(_, extension)| extension == self.name);
+            let own = parts.filter(|&(_, extension)| is_wanted(extension));
             numbers.extend(own.and_then(|(number, _)| number.parse::<u64>().ok()));
         }
         numbers.sort_unstable();

@@ -5,6 +5,9 @@
 //! still needed, and it names the oldest frame that is. A start looks at every page boundary, takes
 //! the highest intact number, and requires all frames back to the one that it names. So a torn
 //! write costs only itself, stale frames are ignored, and any other damage is noticed.
+//!
+//! Damage to the last frame looks like a torn write. So a [`Mark`] beside the record names the last
+//! frame that was synced, and a record that ends before that one is lost.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -20,6 +23,7 @@ use keyturn_storage::{Log, Record, Recovered};
 
 use crate::durable;
 use crate::frame::{Framing, Kind, Preamble};
+use crate::small_files::Mark;
 
 const KIND: Kind = *b"sign";
 
@@ -58,6 +62,15 @@ pub struct SigningRecord {
     lost: bool,
     discard_below: Height,
     buffer: Vec<u8>,
+    /// With the preamble's owner, which tells this file from those of other starts. A draft has none.
+    mark: Option<(Mark<Synced>, Hash)>,
+}
+
+/// The owner of a record's preamble, and the number of a frame that was synced in it.
+type Synced = (Hash, u64);
+
+fn open_mark(data: &Path) -> io::Result<(Mark<Synced>, Option<Synced>)> {
+    Mark::open(&data.join("signing.mark"), Preamble::new(*b"sigm", Hash::default()))
 }
 
 impl SigningRecord {
@@ -81,11 +94,19 @@ impl SigningRecord {
     pub fn open(data: &Path) -> io::Result<(Self, Recovered)> {
         let path = Self::path(data);
         let bytes = durable::if_present(fs_err::read(&path))?.unwrap_or_default();
-        let framing = Preamble::parse(&path, KIND, &bytes)?.map(|preamble| preamble.framing());
-        let scan = framing.map(|framing| Scan::of(framing, &bytes)).unwrap_or_default();
-        let Scan { mut recovered, whole } = scan;
-        if !whole {
+        let preamble = Preamble::parse(&path, KIND, &bytes)?;
+        let scan = preamble.map(|preamble| Scan::of(preamble.framing(), &bytes));
+        let Scan { mut recovered, whole, last } = scan.unwrap_or_default();
+        durable::create_dir(data)?;
+        let is_cut = open_mark(data)?
+            .1
+            .zip(preamble)
+            .is_some_and(|((owner, synced), preamble)| owner == preamble.owner && last < synced);
+        if !whole || is_cut {
             tracing::warn!(path = %path.display(), "the signing record is missing or damaged");
+            if !bytes.is_empty() {
+                durable::replace(&durable::damaged_name(&path), &bytes)?;
+            }
             recovered.lost = true;
         }
         // The last frame may be only in the kernel's cache, and after a failed sync Linux no longer
@@ -95,7 +116,8 @@ impl SigningRecord {
 
     fn empty(file: File, framing: Framing) -> Self {
         let (held, buffer) = (VecDeque::new(), Vec::new());
-        Self { file, framing, held, next_number: 0, lost: false, discard_below: Height(0), buffer }
+        let discard_below = Height(0);
+        Self { file, framing, held, next_number: 0, lost: false, discard_below, buffer, mark: None }
     }
 
     fn create(data: &Path, contents: &Recovered) -> io::Result<Self> {
@@ -113,7 +135,13 @@ impl SigningRecord {
         heights.chain([&[][..]]).try_for_each(|records| record.append_and_sync(records))?;
         durable::publish(&draft, &path)?;
         record.file = OpenOptions::new().write(true).open(&path)?;
-        Ok(record)
+        record.mark = Some((open_mark(data)?.0, preamble.owner));
+        record.mark_synced().map(|()| record)
+    }
+
+    fn mark_synced(&self) -> io::Result<()> {
+        let Some((mark, owner)) = &self.mark else { return Ok(()) };
+        mark.write(&(*owner, self.next_number - 1))
     }
 
     /// The first place where `bytes` cover no held frame.
@@ -149,7 +177,7 @@ impl Log for SigningRecord {
         self.held.retain(|held| held.number >= oldest_needed);
         self.held.push_back(Held::new(number, start, bytes, records));
         self.next_number += 1;
-        Ok(())
+        self.mark_synced()
     }
 
     fn set_lost(&mut self, lost: bool) -> io::Result<()> {
@@ -171,6 +199,8 @@ struct Scan {
     recovered: Recovered,
     /// Whether nothing is missing but, at most, the last write.
     whole: bool,
+    /// The number of the last intact frame.
+    last: u64,
 }
 
 impl Scan {
@@ -194,6 +224,6 @@ impl Scan {
         let entries = frames.range(oldest_needed..).filter_map(|(_, payload)| decode(payload));
         let writes: Vec<_> = entries.map(|entry| entry.records).collect();
         let whole = oldest_needed + writes.len() as u64 == last + 1 && highest_begun <= last + 1;
-        Self { recovered: Recovered { records: writes.concat(), lost }, whole }
+        Self { recovered: Recovered { records: writes.concat(), lost }, whole, last }
     }
 }

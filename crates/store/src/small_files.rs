@@ -98,3 +98,21 @@ impl<T: BorshSerialize + BorshDeserialize> Cache<T> {
         Preamble::BYTES as u64 + number * self.entry_bytes as u64
     }
 }
+
+/// One short value that says how far another file was synced. It is never synced itself, so a crash
+/// may leave an earlier value, or none.
+#[derive(Debug)]
+pub(crate) struct Mark<T>(Cache<T>);
+
+impl<T: BorshSerialize + BorshDeserialize> Mark<T> {
+    /// Also gives the value that the file holds.
+    pub fn open(path: &Path, preamble: Preamble) -> io::Result<(Self, Option<T>)> {
+        let cache = Cache::open(path, preamble, size_of::<T>())?;
+        let value = cache.read()?(0);
+        Ok((Self(cache), value))
+    }
+
+    pub fn write(&self, value: &T) -> io::Result<()> {
+        self.0.write(0, value)
+    }
+}

@@ -1,6 +1,6 @@
 //! Snapshots and their increments: one file each, with a frame for each part.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -14,7 +14,8 @@ use keyturn_storage::{Part, PartFile, SnapshotDraft};
 use parking_lot::Mutex;
 
 use crate::file_set::FileSet;
-use crate::frame_file::{FrameFile, Place};
+use crate::frame::{damaged, is_damage};
+use crate::frame_file::{FrameFile, Frames, Place};
 use crate::layout::{Folder, SNAPSHOTS};
 use crate::{cache, durable};
 
@@ -33,6 +34,8 @@ pub(crate) struct Snapshots {
     files: FileSet,
     /// With the time of the last read.
     finished: Mutex<BTreeMap<Height, Option<Instant>>>,
+    /// The heights of those that were set aside, also by an earlier process.
+    damaged: Mutex<BTreeSet<u64>>,
     /// Every loaded part that is still in use holds a clone.
     in_use: Arc<()>,
 }
@@ -54,10 +57,16 @@ impl PartFile for LoadedPart {
 impl Snapshots {
     /// One above `tip` is ignored, since nothing proves it.
     pub fn open(folder: Folder, tip: Height) -> io::Result<Self> {
-        let files = FileSet::open(folder)?;
+        let files = FileSet::open(folder, Frames::Dependent)?;
+        let damaged = Mutex::new(files.folder.damaged_numbers()?.into_iter().collect());
         let heights = files.folder.numbers()?.into_iter().map(Height);
         let finished = heights.filter(|&height| height <= tip).map(|height| (height, None));
-        Ok(Self { finished: Mutex::new(finished.collect()), files, in_use: Arc::default() })
+        Ok(Self {
+            finished: Mutex::new(finished.collect()),
+            files,
+            damaged,
+            in_use: Arc::default(),
+        })
     }
 
     pub fn heights(&self) -> Vec<Height> {
@@ -74,7 +83,17 @@ impl Snapshots {
             Some(last_read) => *last_read = Some(Instant::now()),
             None => return Ok(None),
         }
-        self.files.get(height.0, index.into())
+        let read = match self.files.get(height.0, index.into()) {
+            // It was whole before it got its name, so no crash explains that.
+            Ok(None) if self.files.is_torn(height.0)? => {
+                Err(damaged(&self.files.folder.path(height.0), "its end is damaged"))
+            }
+            read => read,
+        };
+        if read.as_ref().is_err_and(is_damage) {
+            self.set_aside(height)?;
+        }
+        read
     }
 
     /// [`Self::part`], for a load that reads them all in order.
@@ -123,7 +142,23 @@ impl Snapshots {
         })
     }
 
-    pub fn remove(&self, height: Height) -> io::Result<()> {
+    /// Stops using one that is unusable. Its file stays, since no peer may have the same.
+    pub fn set_aside(&self, height: Height) -> io::Result<()> {
+        if self.finished.lock().remove(&height).is_none() {
+            return Ok(());
+        }
+        let path = self.files.folder.path(height.0);
+        tracing::warn!(path = %path.display(), "setting an unusable snapshot aside");
+        self.damaged.lock().insert(height.0);
+        self.files.set_aside(height.0)
+    }
+
+    /// The former name of the newest one that was set aside, if it is of `height` or later.
+    pub fn set_aside_from(&self, height: Height) -> Option<PathBuf> {
+        self.damaged.lock().range(height.0..).next_back().map(|&it| self.files.folder.path(it))
+    }
+
+    fn remove(&self, height: Height) -> io::Result<()> {
         self.finished.lock().remove(&height);
         self.files.remove(height.0)
     }

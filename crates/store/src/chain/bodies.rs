@@ -13,7 +13,7 @@ use rangemap::RangeSet;
 use super::cached::Cached;
 use crate::file_set::FileSet;
 use crate::frame::{Preamble, is_damage};
-use crate::frame_file::{FrameFile, Place};
+use crate::frame_file::{FrameFile, Frames, Place};
 use crate::layout::{BODIES, Folder};
 use crate::small_files::ValueFile;
 use crate::staging::Staging;
@@ -30,6 +30,8 @@ pub(crate) struct Bodies {
     epochs: Epochs,
     files: FileSet,
     held: RwLock<RangeSet<u64>>,
+    /// Bodies that are on disk, though damage has taken their headers.
+    orphans: Mutex<RangeSet<u64>>,
     /// What was held at the last sync.
     synced: Mutex<RangeSet<u64>>,
     whole: Mutex<WholeEpochs>,
@@ -38,8 +40,15 @@ pub(crate) struct Bodies {
 }
 
 impl Bodies {
-    pub fn open(data: &Path, network: Hash, epochs: Epochs, tip: Height) -> io::Result<Self> {
-        let files = FileSet::open(Folder::new(data, network, BODIES))?;
+    /// `former_tip` is a height that the headers are known to have reached.
+    pub fn open(
+        data: &Path,
+        network: Hash,
+        epochs: Epochs,
+        tip: Height,
+        former_tip: Height,
+    ) -> io::Result<Self> {
+        let files = FileSet::open(Folder::new(data, network, BODIES), Frames::Independent)?;
         let mut whole = WholeEpochs::open(data, network)?;
         let (mut held, mut still_whole) = (RangeSet::new(), RangeSet::new());
         for epoch in files.folder.numbers()? {
@@ -52,10 +61,36 @@ impl Bodies {
         }
         whole.set(still_whole)?;
         // A crash may have kept a body and lost its header.
+        held.remove(former_tip.max(tip).next().0..u64::MAX);
+        let mut orphans = held.clone();
+        orphans.remove(0..tip.next().0);
         held.remove(tip.next().0..u64::MAX);
         let (synced, whole) = (Mutex::new(held.clone()), Mutex::new(whole));
         let (cached, staging) = Default::default();
-        Ok(Self { epochs, files, held: RwLock::new(held), synced, whole, cached, staging })
+        Ok(Self {
+            epochs,
+            files,
+            held: RwLock::new(held),
+            orphans: orphans.into(),
+            synced,
+            whole,
+            cached,
+            staging,
+        })
+    }
+
+    /// Holds again the orphans whose headers are back.
+    pub fn adopt_up_to(&self, tip: Height) {
+        let (mut orphans, below) = (self.orphans.lock(), 0..tip.next().0);
+        for run in orphans.overlapping(&below) {
+            self.held.write().insert(run.start..run.end.min(below.end));
+        }
+        orphans.remove(below);
+    }
+
+    /// The file that the body of `height` belongs in.
+    pub fn path(&self, height: Height) -> PathBuf {
+        self.files.folder.path(self.epochs.of(height))
     }
 
     pub fn held(&self) -> RangeSet<u64> {
@@ -67,7 +102,7 @@ impl Bodies {
         Height(run.start)..Height(run.end)
     }
 
-    fn holds(&self, height: Height) -> bool {
+    pub fn holds(&self, height: Height) -> bool {
         self.held.read().contains(&height.0)
     }
 
@@ -86,8 +121,8 @@ impl Bodies {
     /// Stops holding a damaged body, and any others that its file has lost, so that sync fetches
     /// them again.
     fn forget_damaged(&self, height: Height) -> io::Result<()> {
-        tracing::warn!(height = height.0, "a stored body is damaged, so peers are asked for it");
-        let epoch = self.epochs.of(height);
+        let (epoch, path) = (self.epochs.of(height), self.path(height));
+        tracing::warn!(path = %path.display(), %height, "a body is damaged, so peers are asked");
         self.files.reopen_if_cut(epoch)?;
         let mut synced = self.synced.lock();
         for other in self.epochs.first_header(epoch).0..=self.epochs.last(epoch).0 {

@@ -39,10 +39,12 @@ impl GapRecord {
 impl Parts {
     pub(super) fn skip(&self, gap: Gap) -> io::Result<()> {
         let (file, recorded_end) = &mut *self.gap.file.lock();
+        self.fence.raise_for(&gap.committee)?;
         file.write(&gap)?;
         *recorded_end = gap.epochs.end;
         *self.gap.gap.write() = Some(gap.clone());
         self.headers.skip_to(gap.epochs.end);
+        self.bodies.adopt_up_to(self.headers.tip());
         self.handovers.hold_from(Some(gap.committee))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,8 +11,10 @@ use keyturn_crypto::Hash;
 use keyturn_storage::Damage;
 use parking_lot::{Mutex, RwLock};
 
+use super::fence::FENCE_KEY;
 use crate::file_set::FileSet;
-use crate::frame::{Preamble, is_damage};
+use crate::frame::{Preamble, damaged, is_damage};
+use crate::frame_file::Frames;
 use crate::layout::{Folder, HANDOVERS};
 use crate::small_files::Cache;
 
@@ -62,25 +64,35 @@ pub(super) struct Handovers {
 }
 
 impl Handovers {
-    /// `lowest` is the committee after the store's gap, if it has one.
+    /// `lowest` is the committee after the store's gap, if it has one. `synced` is the number of a
+    /// committee whose handover is known to have been durable.
     pub fn open(
         data: &Path,
         genesis: &Genesis,
         lowest: Option<Arc<Committee>>,
+        synced: u32,
     ) -> io::Result<Self> {
-        let files = FileSet::open(Folder::new(data, genesis.hash(), HANDOVERS))?;
-        if files.recover(ONLY_FILE)?.is_empty() {
-            // So a directory that holds no block yet still refuses another network's genesis.
-            files.append(ONLY_FILE, 0, &())?;
-        }
-        files.sync()?;
+        let files = FileSet::open(Folder::new(data, genesis.hash(), HANDOVERS), Frames::Dependent)?;
+        let keys = files.recover(ONLY_FILE)?;
         let preamble = Preamble::new(*b"outl", genesis.hash());
         let cache = Cache::open(&data.join("committees.cache"), preamble, CACHED_BYTES)?;
         let genesis = Arc::new(genesis.committee());
         let held = RwLock::new(Held { lowest: Arc::clone(&genesis), outlines: VecDeque::new() });
         let handovers = Self { files, genesis, held, cache, damaged: Mutex::default() };
         handovers.hold_from(lowest)?;
-        Ok(handovers)
+        if handovers.newest() < synced {
+            let cause = format!("the handover to committee {synced} is damaged or gone");
+            return Err(damaged(&handovers.path(), cause));
+        }
+        // With key 0, a directory that holds no block yet still refuses another network's genesis.
+        for key in [0, FENCE_KEY].into_iter().filter(|key| !keys.contains(key)) {
+            handovers.files.append(ONLY_FILE, key, &())?;
+        }
+        handovers.files.sync().map(|()| handovers)
+    }
+
+    pub fn path(&self) -> PathBuf {
+        self.files.folder.path(ONLY_FILE)
     }
 
     /// Holds `lowest`, or genesis's committee, and all that follow it in the file.
@@ -112,7 +124,8 @@ impl Handovers {
         }
         let read = self.files.require(ONLY_FILE, number.into()).and_then(|place| place.value());
         if read.as_ref().is_err_and(is_damage) && self.damaged.lock().insert(number) {
-            tracing::warn!(number, "a stored handover is damaged, so peers are asked for it");
+            let path = self.path();
+            tracing::warn!(path = %path.display(), number, "a stored handover is damaged, so peers are asked for it");
         }
         read.map(Some)
     }

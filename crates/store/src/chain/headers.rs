@@ -2,14 +2,18 @@
 //!
 //! The open epoch's headers are kept beside their certificates, in the epoch's certificate file.
 //! When the epoch ends they move to [`Sealed`], and that file may be pruned.
+//!
+//! A crash or damage may take a seal and leave the files of later epochs. Those stay, since they may
+//! be the only copies of their certificates, and are used again when the chain gets back to them.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::ops::RangeInclusive;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use borsh::BorshDeserialize;
 use keyturn_chain::{Ballot, Certificate, EpochCursor, Epochs, Header, Height, StoredHeader};
 use keyturn_crypto::Hash;
 use keyturn_storage::{Append, EpochStart, damaged};
@@ -18,7 +22,8 @@ use parking_lot::{Mutex, RwLock};
 use super::handovers::Handovers;
 use super::sealed::Sealed;
 use crate::file_set::FileSet;
-use crate::frame::is_damage;
+use crate::frame::{self, is_damage};
+use crate::frame_file::Frames;
 use crate::layout::{CERTIFICATES, Folder};
 
 /// In a certificate file, a height is the key of its certificate, and with this bit the key of the
@@ -93,12 +98,9 @@ impl Headers {
         first_epoch: u64,
     ) -> io::Result<Self> {
         let sealed = Sealed::open(data, network, epochs, first_epoch)?;
-        let certificates = FileSet::open(Folder::new(data, network, CERTIFICATES))?;
+        let certificates =
+            FileSet::open(Folder::new(data, network, CERTIFICATES), Frames::Independent)?;
         let (epoch, files) = (sealed.end(), certificates.folder.numbers()?);
-        // A crash may have kept these and lost the seal before them.
-        for &later in files.iter().filter(|&&number| number > epoch) {
-            certificates.remove(later)?;
-        }
         let headers = Self {
             network,
             epochs,
@@ -113,27 +115,61 @@ impl Headers {
             open: RwLock::new(Expanded::new(epoch)),
             expanded: Mutex::default(),
         };
-        for key in headers.certificates.recover(epoch)?.into_iter().filter(|&key| key > HEADERS_BIT)
-        {
-            let (start, stored): (_, Vec<_>) = headers.certificates.require(epoch, key)?.value()?;
-            headers.extend(&mut headers.open.write(), start, &stored);
-            if headers.tip().0 != key - HEADERS_BIT {
-                return Err(damaged(format!("the headers of epoch {epoch} have a gap")));
-            }
-        }
-        headers.check_open_epoch()?;
+        headers.recover_open_epoch(epoch)?;
         headers.gapless_from.fetch_max(headers.tip().0, Ordering::Relaxed);
         Ok(headers)
     }
 
-    /// Headers take their committees from the handovers, so without one they would come out wrong.
-    fn check_open_epoch(&self) -> io::Result<()> {
-        let Some(last) = self.open.read().headers.last().cloned() else { return Ok(()) };
-        let ballot = self.certificate(last.height)?.map(|own| own.statement.ballot);
-        if ballot == Some(Ballot::Commit(last.hash())) {
-            return Ok(());
+    /// Takes the longest run of headers from the epoch's start whose last has its certificate.
+    fn recover_open_epoch(&self, epoch: u64) -> io::Result<()> {
+        let first = self.epochs.first_header(epoch);
+        let (mut stored, mut ends) = (Vec::new(), Vec::new());
+        for key in self.certificates.recover(epoch)?.into_iter().filter(|&key| key > HEADERS_BIT) {
+            let frame = self.intact::<(EpochStart, Vec<StoredHeader>)>(epoch, key)?;
+            let Some((start, headers)) = frame else { continue };
+            // Headers that were fetched a second time may overlap those of the first.
+            let last = Height(key - HEADERS_BIT);
+            let lacking = last.next().since(first + stored.len() as u64) as usize;
+            if let Some(known) = headers.len().checked_sub(lacking) {
+                stored.extend_from_slice(&headers[known..]);
+                ends.push((start, last));
+            }
         }
-        Err(damaged(format!("header {} does not match its certificate", last.height)))
+        for (start, last) in ends.into_iter().rev() {
+            let Some(own) = self.intact::<Certificate>(epoch, last.0)? else { continue };
+            let mut open = self.open.write();
+            self.extend(&mut open, start, &stored[..last.next().since(first) as usize]);
+            // Headers take their committees from the handovers, and come out wrong without one.
+            if open.headers.last().map(|it| Ballot::Commit(it.hash())) != Some(own.statement.ballot)
+            {
+                let cause = format!("a handover that header {last} rests on is damaged or gone");
+                return Err(frame::damaged(&self.handovers.path(), cause));
+            }
+            break;
+        }
+        Ok(())
+    }
+
+    fn intact<T: BorshDeserialize>(&self, epoch: u64, key: u64) -> io::Result<Option<T>> {
+        match self.certificates.get(epoch, key) {
+            Err(error) if is_damage(&error) => Ok(None),
+            read => read,
+        }
+    }
+
+    /// The epochs that have a certificate file, rising.
+    pub fn certified_epochs(&self) -> io::Result<Vec<u64>> {
+        self.certificates.folder.numbers()
+    }
+
+    /// The file that lacks the next header, if the chain once reached `height`.
+    pub fn file_that_lacks(&self, height: Height) -> PathBuf {
+        let epoch = self.sealed.end();
+        if height >= self.epochs.last(epoch) {
+            self.sealed.path(epoch)
+        } else {
+            self.certificates.folder.path(epoch)
+        }
     }
 
     fn extend(&self, expanded: &mut Expanded, start: EpochStart, stored: &[StoredHeader]) {
@@ -286,10 +322,11 @@ impl Headers {
                 }
                 Ok(None)
             }
-            // When a file is opened anew, damage near its end passes for a torn tail. It takes the
-            // later frames with it, so the survey starts again above them.
+            // When a file is opened anew, a damaged head hides the later frames too. So the survey
+            // starts again above them.
             Ok(None) if height >= self.earliest_certificate() => {
-                tracing::warn!(height = height.0, "a block's own certificate is damaged or gone");
+                let path = self.certificates.folder.path(epoch);
+                tracing::warn!(path = %path.display(), %height, "a certificate is damaged or gone");
                 let above = self.epochs.last(epoch).min(self.tip());
                 self.gapless_from.fetch_max(above.0, Ordering::Relaxed);
                 Ok(None)

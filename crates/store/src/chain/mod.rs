@@ -2,11 +2,14 @@
 
 mod bodies;
 mod cached;
+mod fence;
 mod gap;
 mod handovers;
 mod headers;
+mod retention;
 mod sealed;
 mod signatures;
+mod synced;
 mod upkeep;
 
 use std::io;
@@ -24,13 +27,15 @@ use keyturn_storage::{
     Append, ChainReader, ChainWriter, Damage, EpochStart, EpochTree, Extent, Gap, GapWriter, Part,
     SnapshotDraft,
 };
-pub use upkeep::Retention;
+pub use retention::Retention;
 
 pub(crate) use self::bodies::Bodies;
+use self::fence::Fence;
 use self::gap::GapRecord;
 use self::handovers::Handovers;
 use self::headers::Headers;
 use self::signatures::SignaturePruner;
+use self::synced::SyncMark;
 use crate::durable;
 use crate::index::Index;
 use crate::layout::{Folder, INCREMENTS, SNAPSHOTS};
@@ -48,6 +53,10 @@ pub(crate) struct Parts {
     /// Where the anchor and evidence of conflicts are.
     home: PathBuf,
     anchor: AnchorFile,
+    data: PathBuf,
+    network: Hash,
+    fence: Fence,
+    mark: SyncMark,
     gap: GapRecord,
     handovers: Arc<Handovers>,
     headers: Headers,
@@ -71,15 +80,20 @@ impl ChainStore {
     pub fn open_in_home(home: &Path, data: &Path, genesis: &Genesis) -> io::Result<Self> {
         let (network, epochs) = (genesis.hash(), genesis.epochs());
         let _lock = durable::lock(data)?;
+        let fence = Fence::open(data, network)?;
+        let mut mark = SyncMark::open(data, network)?;
         let gap = GapRecord::open(data, network)?;
         let (first_epoch, lowest) = gap.get().map(|gap| (gap.epochs.end, gap.committee)).unzip();
-        let handovers = Arc::new(Handovers::open(data, genesis, lowest)?);
+        let handovers =
+            Arc::new(Handovers::open(data, genesis, lowest, mark.at_start().committee)?);
         let headers =
             Headers::open(data, network, epochs, Arc::clone(&handovers), first_epoch.unwrap_or(0))?;
+        mark.infer_if_absent(&headers, epochs)?;
+        fence.raise_for(&genesis.committee())?;
         let mut store = Self(Arc::new(Parts {
             epochs,
             window_blocks: genesis.window_blocks,
-            bodies: Bodies::open(data, network, epochs, headers.tip())?,
+            bodies: Bodies::open(data, network, epochs, headers.tip(), mark.at_start().headers)?,
             signatures: SignaturePruner::open(data, network, epochs)?,
             snapshots: Arc::new(Snapshots::open(
                 Folder::new(data, network, SNAPSHOTS),
@@ -93,6 +107,10 @@ impl ChainStore {
             index: Index::open(data, network)?,
             home: home.to_owned(),
             anchor: AnchorFile::new(home, network),
+            data: data.to_owned(),
+            network,
+            fence,
+            mark,
             gap,
             handovers,
             headers,
@@ -220,11 +238,12 @@ impl ChainReader for ChainStore {
 
 impl ChainWriter for ChainStore {
     fn append_handover(&mut self, handover: &Handover) -> io::Result<()> {
+        self.0.fence.raise_for(&handover.committee)?;
         self.0.handovers.append(handover)
     }
 
     fn append_headers(&mut self, append: Append<'_>) -> io::Result<()> {
-        self.0.headers.append(append)
+        self.0.headers.append(append).map(|()| self.0.bodies.adopt_up_to(append.last.height))
     }
 
     fn put_body(&mut self, height: Height, body: &Body) -> io::Result<()> {
@@ -276,7 +295,8 @@ impl ChainWriter for ChainStore {
     /// Certificates and bodies are pruned apart, so a commit syncs two files.
     fn sync(&mut self) -> io::Result<()> {
         self.0.headers.sync()?;
-        self.0.bodies.sync()
+        self.0.bodies.sync()?;
+        self.0.mark_synced()
     }
 
     fn draft_snapshot(&mut self, height: Height) -> io::Result<Box<dyn SnapshotDraft>> {
@@ -292,7 +312,7 @@ impl ChainWriter for ChainStore {
     }
 
     fn remove_snapshot(&mut self, height: Height) -> io::Result<()> {
-        self.0.snapshots.remove(height)
+        self.0.snapshots.set_aside(height)
     }
 
     fn increment(&self) -> Option<Height> {
@@ -308,7 +328,7 @@ impl ChainWriter for ChainStore {
     }
 
     fn remove_increment(&mut self, height: Height) -> io::Result<()> {
-        self.0.increments.remove(height)
+        self.0.increments.set_aside(height)
     }
 
     fn note_body_in_memory(&mut self, height: Height, body: Weak<Body>, ids: Arc<Vec<TransferId>>) {

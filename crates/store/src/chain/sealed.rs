@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
@@ -11,8 +11,10 @@ use keyturn_crypto::Hash;
 use keyturn_storage::EpochStart;
 use parking_lot::{Mutex, RwLock};
 
+use super::fence::FENCE_NUMBER;
 use crate::file_set::FileSet;
 use crate::frame::{Preamble, is_damage};
+use crate::frame_file::Frames;
 use crate::layout::{Folder, SEALED};
 use crate::small_files::Cache;
 
@@ -53,9 +55,9 @@ pub(super) struct Sealed {
 impl Sealed {
     /// `first` is the epoch after the store's gap, or 0.
     pub fn open(data: &Path, network: Hash, epochs: Epochs, first: u64) -> io::Result<Self> {
-        let files = FileSet::open(Folder::new(data, network, SEALED))?;
+        let files = FileSet::open(Folder::new(data, network, SEALED), Frames::Dependent)?;
         let mut end = first;
-        for number in files.folder.numbers()?.into_iter().rev() {
+        for number in files.folder.numbers()?.into_iter().filter(|&it| it != FENCE_NUMBER).rev() {
             let keys = files.recover(number)?;
             if let Some(key) = keys.iter().rfind(|&key| key % PARTS == Part::StartAndRoot as u64) {
                 end = end.max(key / PARTS + 1);
@@ -105,6 +107,11 @@ impl Sealed {
         held.first + held.roots.len() as u64
     }
 
+    /// The file that `epoch` belongs in.
+    pub fn path(&self, epoch: u64) -> PathBuf {
+        self.files.folder.path(epoch / self.file_epochs)
+    }
+
     /// The first epoch that is held, and the roots from its own on.
     pub fn roots(&self) -> (u64, Vec<Hash>) {
         let held = self.roots.read();
@@ -115,7 +122,8 @@ impl Sealed {
         let place = self.files.require(epoch / self.file_epochs, key(epoch, part));
         let read = place.and_then(|place| place.value());
         if read.as_ref().is_err_and(is_damage) && self.damaged.lock().insert(epoch) {
-            tracing::warn!(epoch, "a stored epoch is damaged, so peers are asked for it");
+            let path = self.path(epoch);
+            tracing::warn!(path = %path.display(), epoch, "a stored epoch is damaged, so peers are asked for it");
         }
         read
     }

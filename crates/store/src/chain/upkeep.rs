@@ -4,19 +4,7 @@ use std::io;
 
 use keyturn_chain::Height;
 
-use super::{ChainStore, Parts};
-
-/// What a node keeps. Headers, seals, committees and the genesis accounts are always kept.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct Retention {
-    /// Keep every block's own certificate, not only those of the current and the previous epoch.
-    pub keep_certificates: bool,
-    /// Keep the bodies and indexes of at least this many recent blocks, or with `None` of all.
-    /// Those within the transfer window, or after a kept snapshot, stay in any case.
-    pub body_blocks: Option<u64>,
-    /// The same for the signatures of their transfers, from protocol version 3 on.
-    pub signature_blocks: Option<u64>,
-}
+use super::{ChainStore, Parts, Retention};
 
 impl ChainStore {
     /// Prunes, and indexes and surveys a bounded amount. Returns whether more of that waits.

@@ -3,6 +3,7 @@
 mod archive;
 mod chain;
 mod crashes;
+mod damage;
 mod gap;
 mod index;
 mod record;

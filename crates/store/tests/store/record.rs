@@ -65,8 +65,14 @@ fn a_write_cut_at_any_byte_costs_only_itself() {
             record.discard_below(Height(height)).unwrap();
             record.append_and_sync(&[vote(height, 100)]).unwrap();
         }
-        let before = bytes(&data);
+        let (before, mark) = (bytes(&data), data.path().join("signing.mark"));
+        let mark_before = fs::read(&mark).unwrap();
         record.append_and_sync(&[vote(earlier_heights, 150)]).unwrap();
+        // The mark moves only after the sync, which a write that is cut never reaches.
+        let open_bytes = |data, bytes: &[u8]| {
+            fs::write(&mark, &mark_before).unwrap();
+            open_bytes(data, bytes)
+        };
         let after = bytes(&data);
         assert_eq!(after.len() > before.len(), earlier_heights == 0);
         let differs = |&at: &usize| after[at] != before.get(at).copied().unwrap_or(0);
@@ -78,6 +84,25 @@ fn a_write_cut_at_any_byte_costs_only_itself() {
             assert_eq!(open_bytes(&data, &torn), saved, "cut at {cut}");
         }
         assert_eq!(open_bytes(&data, &after).records.last(), Some(&vote(earlier_heights, 150)));
+    }
+}
+
+#[test]
+fn a_last_write_that_was_synced_does_not_pass_for_a_torn_one() {
+    let flip = |bytes: &mut Vec<u8>, start: usize| bytes[start + 30] ^= 1;
+    let cut = |bytes: &mut Vec<u8>, start: usize| bytes.truncate(start);
+    for spoil in [flip, cut] {
+        let (data, mut record) = fresh();
+        record.append_and_sync(&[vote(1, 20)]).unwrap();
+        let before = bytes(&data);
+        record.append_and_sync(&[vote(2, 5000)]).unwrap();
+        let mut damaged = bytes(&data);
+        let mut pages = (0..damaged.len()).step_by(4096);
+        let start = pages.find(|&at| before.get(at..at + 20) != Some(&damaged[at..at + 20]));
+        spoil(&mut damaged, start.unwrap());
+        let saved = Recovered { records: vec![vote(1, 20)], lost: true };
+        assert_eq!(open_bytes(&data, &damaged), saved);
+        assert!(fs::read(data.path().join("signing.record.damaged")).unwrap() == damaged);
     }
 }
 

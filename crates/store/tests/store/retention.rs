@@ -158,7 +158,7 @@ fn certificates_that_a_closed_file_has_lost_are_a_gap_once_one_is_missed() {
     maintain(&store, archive);
     // So many files are read that the first ones are closed.
     (20..=125).for_each(|height| assert!(store.certificate(Height(height)).unwrap().is_some()));
-    flip(&data.path().join("certificates/000000000001.certificates"), 100);
+    flip(&data.path().join("certificates/000000000001.certificates"), 55);
     assert_eq!(store.earliest_certificate(), Height(1));
 
     assert_eq!(store.certificate(Height(10)).unwrap(), None);

@@ -17,6 +17,7 @@ const KEEP_ALL: Retention =
 fn read_everything(chain: &Chain, data: &Path) -> io::Result<()> {
     SigningRecord::open(data)?;
     let store = ChainStore::open(data, &chain.genesis)?;
+    store.adopt_retention(KEEP_ALL)?.unwrap();
     while store.maintain(KEEP_ALL)? {}
     for height in (1..=BLOCKS).map(Height) {
         store.certificate(height)?;
@@ -50,6 +51,9 @@ fn any_file_of_an_unknown_version_is_refused_by_name_and_left_alone() {
         assert!(fs::read(&path).unwrap() == newer, "{} was changed", path.display());
         fs::write(&path, bytes).unwrap();
     }
-    let all = ["body", "cert", "hand", "indx", "outl", "root", "seal", "sign", "snap", "whol"];
+    let all = [
+        "body", "cert", "hand", "indx", "keep", "outl", "root", "seal", "sigm", "sign", "snap",
+        "sync", "whol",
+    ];
     assert_eq!(Vec::from_iter(kinds), all);
 }
