@@ -49,6 +49,27 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 15m
         exp_samples: []
+  - name: a healthy standby
+    interval: 5s
+    input_series:
+      - {series: 'keyturn_standing{job="keyturn", standing="standby"}', values: 1+0x240}
+      - {series: 'keyturn_voting_weight{job="keyturn"}', values: 1+0x240}
+      - {series: 'keyturn_total_weight{job="keyturn"}', values: 4+0x240}
+      - {series: 'keyturn_follower{job="keyturn"}', values: 1+0x240}
+      - {series: 'keyturn_stranded{job="keyturn"}', values: 0+0x240}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples: []
+  - name: a follower whose only peer has left the committee
+    interval: 5s
+    input_series:
+      - {series: 'keyturn_stranded{job="keyturn"}', values: 1+0x240}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 65s
+        exp_samples:
+          - {labels: '{alertname="KeyturnStranded"}', value: 1}
   - name: a halt pages within seconds
     interval: 5s
     input_series:

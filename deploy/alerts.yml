@@ -30,6 +30,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is catching up, and turns clients away"
           description: Check that its height rises, and that it reaches its peers.
+      - alert: KeyturnStranded
+        expr: keyturn_stranded == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has no link to a validator that votes, and turns clients away"
+          description: Name validators of several operators under `peers` in its config.toml.
       - alert: KeyturnNeedsOperator
         expr: keyturn_standing{standing=~"twin|held_back"} == 1
         labels: {severity: page}
@@ -95,7 +102,7 @@ groups:
           summary: "No block commits, as {{ $labels.instance }} sees it"
           description: "`keyturn status` says who is missing and why. docs/operating.md has the runbook."
       - alert: KeyturnQuorumAtRisk
-        # A follower links to only a few validators, so it cannot tell.
+        # A follower or a standby links to only a few validators, so it cannot tell.
         expr: keyturn_voting_weight / keyturn_total_weight <= 0.75 unless keyturn_follower == 1
         for: 1m
         labels: {severity: page}

@@ -17,14 +17,21 @@ pub struct NetworkStatus {
     pub quiet_ms: u64,
     /// Whether it hears so few that the others may be committing without it.
     pub cut_off: bool,
-    /// A follower links to a few validators, so only a validator can tell about all.
+    /// Whether it lacks a validator's keys, as a follower or a standby does. Such a node is sent no
+    /// votes, and can tell only about the validators that it links to.
     pub follower: bool,
     pub total_weight: Weight,
     /// The least voting weight with which blocks commit.
     pub needed_weight: Weight,
+    /// The weight that is neither missing nor unknown.
     pub voting_weight: Weight,
     /// The heaviest first.
     pub missing: Vec<Missing>,
+    /// The validators of which this node cannot tell whether they vote.
+    #[serde(default)]
+    pub unknown: Vec<ValidatorId>,
+    #[serde(default)]
+    pub unknown_weight: Weight,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

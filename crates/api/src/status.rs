@@ -30,6 +30,9 @@ pub struct Status {
     pub caught_up: bool,
     /// Null for a node that only follows.
     pub validator: Option<ValidatorId>,
+    /// Whether it is a validator's second node, which waits for the signer and is well without voting.
+    #[serde(default)]
+    pub standby: bool,
     /// The round of the open height.
     pub round: Round,
     /// Whether its signing record is marked as lost.

@@ -1,10 +1,10 @@
 //! What the API's thread sees of a running node.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Instant;
 
-use keyturn_chain::{Genesis, ValidatorId};
+use keyturn_chain::Genesis;
 use keyturn_crypto::Hash;
 use keyturn_ledger::Bundle;
 use keyturn_protocol::executor::{Committed, Reached, Shared};
@@ -21,8 +21,6 @@ use crate::{Config, Home};
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct View {
     pub status: Status,
-    /// The validators whose votes this node has seen lately, itself included.
-    pub voters: Vec<ValidatorId>,
 }
 
 /// Figures of the mesh and the threads, for metrics.
@@ -59,6 +57,8 @@ pub struct Handle {
     pub(crate) disk: DiskWatch,
     /// The fingerprints of the keys that the node can sign with.
     pub usable_keys: Arc<RwLock<Vec<Hash>>>,
+    /// Whether it is a standby: its signer serves another node.
+    pub stands_by: Arc<AtomicBool>,
     /// Subscribe to hear the replica's events. A receiver that lags loses the oldest.
     pub events: broadcast::Sender<Event>,
     /// Likewise for blocks, once they are durable.

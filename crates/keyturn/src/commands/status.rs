@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use keyturn_api::{Missing, NetworkStatus, Status, paths};
 use keyturn_client::Node;
-use keyturn_node::Home;
+use keyturn_node::{Home, Standing};
 use serde::Serialize;
 
 use super::block_on;
@@ -68,11 +68,16 @@ impl Seen {
             self.network;
         let quiet = span(quiet_ms / 1000);
         match (self.network.halted, self.node.caught_up) {
+            (true, _) if self.network.cut_off => {
+                writeln!(out, "Halted or cut off at height {height}: no block for {quiet}")?
+            }
             (true, _) => writeln!(out, "Halted at height {height}: no block for {quiet}")?,
             (false, true) => writeln!(out, "Committing blocks, at height {height}")?,
             (false, false) => writeln!(out, "This node is behind, at height {height}")?,
         }
+        let unknown = self.network.unknown_weight;
         let margin = match voting_weight.0.checked_sub(needed_weight.0) {
+            _ if unknown.0 > 0 => format!("this node cannot see a further {unknown}"),
             Some(0) => "none to spare".to_owned(),
             Some(spare) => format!("{spare} to spare"),
             None => format!("{} short", needed_weight.0 - voting_weight.0),
@@ -81,13 +86,18 @@ impl Seen {
             out,
             "Weight {voting_weight} of {total_weight} votes, and it takes {needed_weight}: {margin}"
         )?;
+        let url = &self.url;
         match (self.node.validator, &self.node.reason) {
-            (None, _) => {
-                writeln!(out, "{} is a follower. Only a validator has links to all.", self.url)?
+            (None, Some(why)) if *why != Standing::NotAMember.to_string() => {
+                writeln!(out, "{url} is a follower: {why}")?
             }
-            (Some(id), None) => writeln!(out, "{} is validator {id}, and votes", self.url)?,
+            (None, _) => writeln!(out, "{url} is a follower. Only a validator has links to all.")?,
+            (Some(id), None) => writeln!(out, "{url} is validator {id}, and votes")?,
+            (Some(id), Some(why)) if self.node.standby => {
+                writeln!(out, "{url} is a standby of validator {id}: {why}")?
+            }
             (Some(id), Some(why)) => {
-                writeln!(out, "{} is validator {id}, and does not vote: {why}", self.url)?
+                writeln!(out, "{url} is validator {id}, and does not vote: {why}")?
             }
         }
         if self.network.cut_off {

@@ -5,6 +5,7 @@ mod browser;
 mod bulks;
 mod crowds;
 mod deploy;
+mod followers;
 mod harness;
 mod lagging;
 mod monitoring;

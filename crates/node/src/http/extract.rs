@@ -122,7 +122,7 @@ impl FromRequestParts<Arc<App>> for Reader {
 
     async fn from_request_parts(parts: &mut Parts, app: &Arc<App>) -> Answer<Self> {
         let Ok(blocks) = HeldBlocks::from_request_parts(parts, app).await;
-        blocks.if_held(|_| false)
+        blocks.if_held(|_| false).await
     }
 }
 
@@ -131,24 +131,25 @@ impl FromRequestParts<Arc<App>> for Reader {
 /// Only a node that has caught up may say that there is no such block.
 pub struct HeldBlocks {
     reader: Reader,
-    caught_up: Result<(), ApiError>,
+    app: Arc<App>,
 }
 
 impl HeldBlocks {
-    pub fn up_to(self, last: Height) -> Answer<Reader> {
-        self.if_held(|reader| reader.tip().is_ok_and(|tip| last <= tip))
+    pub async fn up_to(self, last: Height) -> Answer<Reader> {
+        self.if_held(|reader| reader.tip().is_ok_and(|tip| last <= tip)).await
     }
 
-    pub fn if_held(self, is_held: impl FnOnce(&Reader) -> bool) -> Answer<Reader> {
-        match self.caught_up {
-            Err(behind) if !is_held(&self.reader) => Err(behind.into()),
-            _ => Ok(self.reader),
+    pub async fn if_held(self, is_held: impl FnOnce(&Reader) -> bool) -> Answer<Reader> {
+        if !is_held(&self.reader) {
+            self.app.await_known_blocks().await?;
         }
+        Ok(self.reader)
     }
 
     /// For a search whose height is not known beforehand.
     pub async fn find<T>(self, search: impl AsyncFnOnce(Reader) -> Answer<T>) -> Answer<T> {
-        search(self.reader).await.map_err(|error| self.caught_up.err().map_or(error, Failure))
+        let behind = self.app.await_known_blocks().await.err();
+        search(self.reader).await.map_err(|error| behind.map_or(error, Failure))
     }
 }
 
@@ -157,7 +158,7 @@ impl FromRequestParts<Arc<App>> for HeldBlocks {
 
     async fn from_request_parts(parts: &mut Parts, app: &Arc<App>) -> Result<Self, Infallible> {
         let reader = app.reader.taking(connection(parts).turn.clone());
-        Ok(Self { reader, caught_up: app.require_caught_up() })
+        Ok(Self { reader, app: app.clone() })
     }
 }
 

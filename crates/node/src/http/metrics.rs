@@ -150,7 +150,9 @@ impl Scrape {
 
     fn node(&mut self, app: &App) {
         let status = app.status();
-        let standing = match app.handle.view.borrow().status.standing {
+        let replica = app.handle.view.borrow().status.clone();
+        let standing = match replica.standing {
+            Standing::MissingKey(_) | Standing::Unregistered(_) if status.standby => "standby",
             Standing::Voting => "voting",
             Standing::CatchingUp => "catching_up",
             Standing::Waiting(_) => "waiting",
@@ -168,6 +170,7 @@ impl Scrape {
         self.state("standing", "Whether this node votes, and if not, why", standing);
         self.gauge("voting", "1 if this node votes", status.voting);
         self.gauge("caught_up", "1 if this node serves clients", status.caught_up);
+        self.gauge("stranded", "1 if it follows, and links to no voter", replica.stranded);
         self.gauge("record_lost", "1 if its signing record is marked as lost", status.record_lost);
         self.seconds("last_commit_age_seconds", "Since the last commit", app.quiet().as_secs_f64());
         let is_disk_slow = app.disk_trouble().is_some();
@@ -191,12 +194,13 @@ impl Scrape {
         self.gauge("cut_off", "1 if the others may be committing without it", network.cut_off);
         self.gauge(
             "follower",
-            "1 if it is no member, and so links to only a few",
+            "1 if it lacks a validator's keys, and so sees no votes",
             network.follower,
         );
         self.gauge("total_weight", "The committee's weight", network.total_weight.0);
         self.gauge("needed_weight", "The least with which blocks commit", network.needed_weight.0);
-        self.gauge("voting_weight", "The weight that is not missing", network.voting_weight.0);
+        self.gauge("voting_weight", "The weight that is seen to vote", network.voting_weight.0);
+        self.gauge("unknown_weight", "The weight that it cannot see", network.unknown_weight.0);
         let [weights, missing] = [(); 2].map(|()| Family::<Vec<(&str, String)>, Gauge>::default());
         for member in &app.committee().members {
             let mut labels =
@@ -248,7 +252,9 @@ impl Scrape {
 
     /// Each is 0 while no proposal is pending.
     fn proposal(&mut self, app: &App, view: &GovernanceView) {
-        let own = app.handle.config.validator.and_then(|id| view.validator(id));
+        // A standby is given no keys, and the node that votes speaks for their validator.
+        let me = app.handle.config.validator.filter(|_| !app.stands_by());
+        let own = me.and_then(|id| view.validator(id));
         let pending = view.pending.as_ref();
         let (activation, ready, needed) = pending.map_or((0, 0, 0), |pending| {
             (pending.terms.activation_height.0, pending.ready_weight.0, pending.needed_weight.0)

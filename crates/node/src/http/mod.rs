@@ -1,6 +1,7 @@
 //! The HTTP API.
 
 mod connections;
+mod currency;
 mod extract;
 mod feed;
 mod metrics;
@@ -14,10 +15,7 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Instant;
 
-use keyturn_api::{ApiError, ErrorCode};
-use keyturn_chain::Height;
 use keyturn_crypto::Hash;
-use keyturn_protocol::admission;
 use parking_lot::Mutex;
 use tokio::runtime;
 use tokio::sync::Semaphore;
@@ -96,37 +94,6 @@ pub fn serve(handle: Handle, api: TcpListener, admin: Option<TcpListener>) -> an
 }
 
 impl App {
-    fn require_caught_up(&self) -> Result<(), ApiError> {
-        let caught_up = admission::require_caught_up(&self.handle.view.borrow().status);
-        caught_up.map_err(|error| self.blame_disk(error))
-    }
-
-    /// A node that waits for its disk is behind too, but the disk is what its operator must hear of.
-    fn blame_disk(&self, error: ApiError) -> ApiError {
-        match self.disk_trouble() {
-            Some(disk) if error.code == ErrorCode::CatchingUp => error.code.because(disk),
-            _ => error,
-        }
-    }
-
-    /// For an answer that claims to be the chain's present state, unless the client accepts less.
-    fn require_current(&self, accepts_stale: Option<bool>) -> Result<(), ApiError> {
-        match accepts_stale {
-            Some(true) => Ok(()),
-            _ => admission::require_in_touch(&self.handle.view.borrow().status),
-        }
-    }
-
-    /// Gives a block that is about to commit a moment. Behind a balancer, the client may have heard
-    /// of it from a node that was quicker.
-    async fn await_block(&self, height: Height) {
-        const NEAR_BLOCKS: u32 = 2;
-        if self.reader.tip().is_ok_and(|tip| tip < height && height <= tip + NEAR_BLOCKS.into()) {
-            let patience = NEAR_BLOCKS * self.block_time();
-            let _ = tokio::time::timeout(patience, self.reader.wait_for(height)).await;
-        }
-    }
-
     /// Runs a read for a stream of history, in turn with those of all other such streams.
     async fn in_bulk<T>(&self, read: impl Future<Output = T>) -> T {
         let _turn = self.bulk_turns.acquire().await;

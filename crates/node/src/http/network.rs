@@ -41,7 +41,7 @@ impl App {
 
     /// The state of the disk, if that is what keeps the node from its work.
     pub fn disk_trouble(&self) -> Option<DiskTrouble> {
-        let lags = !self.handle.view.borrow().status.caught_up;
+        let lags = !self.is_caught_up();
         self.handle.disk.trouble().filter(|it| lags || matches!(it, DiskTrouble::Hung(_)))
     }
 
@@ -66,63 +66,83 @@ impl App {
     pub fn network_status(&self) -> NetworkStatus {
         let (committee, status) = (self.committee(), self.handle.view.borrow().status.clone());
         let contacts = self.handle.board.contacts.lock().clone();
-        let me = self.handle.config.validator.filter(|id| committee.member(*id).is_some());
-        let missing = |member: &Member| {
-            let reason = match Some(member.id) == me {
-                true => self.own_absence(),
+        let me = self.handle.config.validator.filter(|_| !self.stands_by());
+        // A node that has no ledger yet does not know whether its keys count.
+        let follows = if status.attendance.is_empty() { me.is_none() } else { status.follows };
+        let (mut missing, mut unknown) = (Vec::new(), Vec::new());
+        for member in &committee.members {
+            let (validator, weight) = (member.id, member.weight);
+            let seen = match Some(validator) == me {
+                true => self.own_absence().map_or(Sight::Voting, Sight::Missing),
                 false => {
-                    let attendance = status.attendance.get(&member.id).copied();
-                    absence(&committee, member, attendance, contacts.get(&member.id).copied())
+                    let attendance = status.attendance.get(&validator).copied();
+                    let contact = contacts.get(&validator).copied();
+                    sight(&committee, member, follows, attendance, contact)
                 }
             };
-            let (validator, operator, weight) = (member.id, member.operator.clone(), member.weight);
-            Some(Missing { validator, operator, weight, reason: reason? })
-        };
-        let mut missing: Vec<_> = committee.members.iter().filter_map(missing).collect();
-        // A follower links to a few validators. While blocks come, the others are not its concern.
-        missing.retain(|it| me.is_some() || status.stalled || it.reason != Absence::NoLink);
+            match seen {
+                Sight::Voting => {}
+                Sight::Unknown => unknown.push(validator),
+                Sight::Missing(reason) => {
+                    let operator = member.operator.clone();
+                    missing.push(Missing { validator, operator, weight, reason });
+                }
+            }
+        }
         missing.sort_by_key(|it| std::cmp::Reverse(it.weight));
         let total_weight = committee.total_weight();
-        let voting_weight =
-            Weight(total_weight.0 - missing.iter().map(|it| it.weight.0).sum::<u64>());
+        let unknown_weight = committee.weight_of(unknown.iter().copied());
+        let may_vote = Weight(total_weight.0 - missing.iter().map(|it| it.weight.0).sum::<u64>());
         // A node that loads a snapshot, or waits for its disk, commits nothing while others do.
-        let has_own_cause = !status.caught_up || self.disk_trouble().is_some();
+        let has_own_cause = !self.is_caught_up() || self.disk_trouble().is_some();
         NetworkStatus {
             height: self.handle.reached.read().height,
-            halted: status.stalled && !(has_own_cause && committee.is_quorum(voting_weight)),
+            halted: status.stalled && !(has_own_cause && committee.is_quorum(may_vote)),
             quiet_ms: self.quiet().as_millis() as u64,
             cut_off: status.cut_off,
-            follower: me.is_none(),
+            follower: follows,
             total_weight,
             needed_weight: total_weight.least_quorum(),
-            voting_weight,
+            voting_weight: Weight(may_vote.0 - unknown_weight.0),
             missing,
+            unknown,
+            unknown_weight,
         }
     }
 }
 
+/// What a node can tell of one validator.
+enum Sight {
+    Voting,
+    Missing(Absence),
+    Unknown,
+}
+
 /// What this node has seen decides whether a peer is missing. The peer's own word only says why.
-fn absence(
+/// A node that `follows` links to a few validators, and those tell it nothing of their builds.
+fn sight(
     committee: &Committee,
     member: &Member,
+    follows: bool,
     attendance: Option<Attendance>,
     contact: Option<Contact>,
-) -> Option<Absence> {
+) -> Sight {
     let is_linked = contact.is_some_and(|contact| contact.is_linked);
-    // A node with no ledger yet takes no attendance, and has only its links to go by.
-    let attendance =
-        attendance.unwrap_or(if is_linked { Attendance::Voting } else { Attendance::Unlinked });
     let condition = contact.and_then(|contact| contact.condition);
-    let version =
-        contact.map(|_| condition.map_or(VERSION_OF_SILENT_BUILDS, |it| it.newest_version));
-    let said = condition.and_then(|condition| condition.trouble());
-    Some(match attendance {
+    let version = condition.map_or(VERSION_OF_SILENT_BUILDS, |it| it.newest_version);
+    let is_old = !follows && contact.is_some() && version < committee.version;
+    let said = condition.filter(|_| !follows).and_then(|condition| condition.trouble());
+    Sight::Missing(match attendance {
         _ if !committee.is_keyed(member) => Absence::NoKey,
-        Attendance::Voting => return said.filter(|said| *said == Absence::SlowDisk),
-        _ if version.is_some_and(|version| version < committee.version) => Absence::OldBuild,
-        Attendance::Unlinked => Absence::NoLink,
-        Attendance::Behind(_) => said.unwrap_or(Absence::Behind),
-        Attendance::Silent | Attendance::Abstaining | Attendance::NoVotes => {
+        Some(Attendance::Voting) if said == Some(Absence::SlowDisk) => Absence::SlowDisk,
+        Some(Attendance::Voting) => return Sight::Voting,
+        // A node with no ledger yet takes no attendance.
+        None if is_linked => return said.map_or(Sight::Unknown, Sight::Missing),
+        None | Some(Attendance::Unlinked) if follows => return Sight::Unknown,
+        _ if is_old => Absence::OldBuild,
+        None | Some(Attendance::Unlinked) => Absence::NoLink,
+        Some(Attendance::Behind(_)) => said.unwrap_or(Absence::Behind),
+        Some(Attendance::Silent | Attendance::Abstaining | Attendance::NoVotes) => {
             said.unwrap_or(Absence::Silent)
         }
     })

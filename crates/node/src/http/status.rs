@@ -1,19 +1,33 @@
 //! What this node says of itself.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use keyturn_api::{Earliest, Status};
 use keyturn_protocol::Standing;
+use keyturn_protocol::admission::STRANDED;
 use keyturn_protocol::executor::Reached;
 use keyturn_storage::{ChainReader, Proofs};
 
 use super::App;
 
 impl App {
+    pub fn stands_by(&self) -> bool {
+        self.handle.stands_by.load(Relaxed)
+    }
+
     pub fn status(&self) -> Status {
         let store = &self.handle.store;
         let replica = self.handle.view.borrow().status.clone();
         let standing = Some(&replica.standing).filter(|it| **it != Standing::Voting);
-        let reason =
-            self.disk_trouble().map(|it| it.to_string()).or(standing.map(Standing::to_string));
+        let never_signs = self.stands_by() || replica.standing == Standing::NotAMember;
+        let reason = match self.disk_trouble() {
+            Some(disk) => Some(disk.to_string()),
+            None if never_signs && replica.stranded => Some(STRANDED.to_owned()),
+            None if self.stands_by() => Some("standing by: its signer serves another node".into()),
+            None => standing.map(Standing::to_string),
+        };
+        // Before the height, so that it is never an older height that is said to be caught up.
+        let caught_up = self.is_caught_up();
         // The store is read second, since it is never behind the ledger.
         let Reached { height, hash, suite, time_ms, committee } = *self.handle.reached.read();
         let (extent, room) = (store.extent(), store.disk_room());
@@ -27,10 +41,11 @@ impl App {
             committee,
             voting: reason.is_none(),
             reason,
-            caught_up: replica.caught_up,
+            caught_up,
+            standby: self.stands_by(),
             validator: self.handle.config.validator,
             round: replica.round,
-            record_lost: replica.record_lost,
+            record_lost: replica.record_lost && !never_signs,
             disk_free_bytes: room.map(|room| room.free_bytes),
             disk_days_left: room.and_then(|room| Some(room.days_left? as u64)),
             earliest: Earliest {

@@ -89,7 +89,7 @@ pub fn run(home: &Home) -> Result<()> {
         mesh.discover(config.advertise.clone(), home.learned_addresses());
     }
     let inbox = Inbox::new(mesh.waker());
-    let view = tokio::sync::watch::Sender::new(View { status: replica.status(), voters: vec![] });
+    let view = tokio::sync::watch::Sender::new(View { status: replica.status() });
     let (events, commits) =
         (broadcast::Sender::new(FEED_EVENTS), broadcast::Sender::new(FEED_BLOCKS));
     let disk = DiskWatch::default();
@@ -106,6 +106,7 @@ pub fn run(home: &Home) -> Result<()> {
         board: mesh.board(),
         disk: disk.clone(),
         usable_keys: watch.usable_keys(),
+        stands_by: watch.stands_by(),
         commits: commits.clone(),
         events: events.clone(),
         inbox: inbox.clone(),

@@ -151,7 +151,7 @@ impl Net {
                 | Standing::MissingKey(_) => tracing::warn!(height, "{standing}"),
                 _ => tracing::info!(height, "{standing}"),
             }
-            *view = View { status, voters: self.replica.voters() };
+            *view = View { status };
             true
         });
     }

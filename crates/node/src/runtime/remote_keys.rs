@@ -14,12 +14,14 @@ pub struct RemoteKeys {
     pub tenure: Tenure,
     /// Why it is not served, as last logged.
     trouble: Option<String>,
+    /// Whether the signer last said that it serves another node.
+    pub stands_by: bool,
 }
 
 impl RemoteKeys {
     /// Asks to be served, and merges the guard's votes into `record`.
     pub fn start(lease: Lease, record: &mut impl Log, recovered: &mut Recovered) -> Result<Self> {
-        let mut keys = Self { lease, tenure: Tenure::default(), trouble: None };
+        let mut keys = Self { lease, tenure: Tenure::default(), trouble: None, stands_by: false };
         keys.tenure = Tenure::start(keys.renew(), record, recovered)?;
         Ok(keys)
     }
@@ -44,6 +46,7 @@ impl RemoteKeys {
             None => tracing::info!("the signer serves this node"),
         }
         self.trouble = trouble;
+        self.stands_by = matches!(renewal, Ok(Renewal::Busy));
         renewal.ok()
     }
 }

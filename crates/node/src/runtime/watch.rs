@@ -6,6 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -35,6 +36,7 @@ pub struct Watch {
     /// Takes the place of the files, if the home names a signer.
     remote: Option<RemoteKeys>,
     usable: Arc<RwLock<Vec<Hash>>>,
+    stands_by: Arc<AtomicBool>,
 }
 
 /// A key file as it was last read.
@@ -71,6 +73,7 @@ impl Watch {
             files: [].into(),
             remote: None,
             usable: Arc::default(),
+            stands_by: Arc::default(),
         };
         let (_, errors) = watch.scan();
         watch.publish_usable();
@@ -123,9 +126,15 @@ impl Watch {
         self.usable.clone()
     }
 
+    /// Whether the node's signer serves another node, kept current.
+    pub fn stands_by(&self) -> Arc<AtomicBool> {
+        self.stands_by.clone()
+    }
+
     pub fn run(mut self, mut reload: Reload, inbox: &Inbox) -> Result<()> {
         let mut last_error = None;
         loop {
+            self.stands_by.store(self.remote.as_ref().is_some_and(|it| it.stands_by), Relaxed);
             match self.signals.read(&mut [0]) {
                 Ok(_) => inbox.push(Command::Stop),
                 Err(error)

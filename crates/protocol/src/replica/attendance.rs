@@ -65,7 +65,8 @@ impl RollCall {
             return;
         }
         self.stalled = cx.fx.now >= cx.peers.opened + stall_after(cx.pacemaker.block);
-        let attendance = |id| match Some(id) == cx.me {
+        // A node that lacks its validator's keys may be a standby, and sees that validator as any other.
+        let attendance = |id| match Some(id) == cx.lane() {
             true if cx.core.is_voting() => Attendance::Voting,
             true => Attendance::Abstaining,
             false => self.attendance_of(id, open.height, cx),

@@ -26,7 +26,7 @@ pub struct Inquiries {
     next: Duration,
     /// The attempt that was last put to the peers.
     attempt: u64,
-    /// Whether a follower with few links takes its peers' word that it has caught up.
+    /// Whether a node with no lane, and so few links, takes its peers' word that it has caught up.
     pub is_vouched_for: bool,
 }
 
@@ -78,10 +78,11 @@ impl Inquiries {
     }
 
     pub fn act(&mut self, open: &VoteSet, stalled: bool, cx: &mut Context) {
-        if cx.me.is_none() && !self.is_vouched_for {
+        if cx.lane().is_none() && !self.is_vouched_for {
             self.is_vouched_for = cx.core.is_caught_up() || has_passed_its_few_peers(open, cx);
         }
-        if cx.core.is_settled() || self.is_vouched_for {
+        // A validator that lacks its keys goes on asking, so that it can sign once it has them.
+        if cx.core.is_settled() || (self.is_vouched_for && cx.me.is_none()) {
             return;
         }
         let attempt = cx.core.inquiry().attempt;
@@ -110,11 +111,12 @@ fn is_urgent(cx: &Context) -> bool {
     !cx.core.is_voting() || cx.core.is_record_lost()
 }
 
-/// A follower may be linked to too few voters for a quorum of answers. Then it goes by most of its
-/// peers, once a quorum has certified the very height at which they said that they were voting.
+/// A follower or a standby may be linked to too few voters for a quorum of answers. Then it goes by
+/// most of its peers, once a quorum has certified the very height at which they said that they vote.
 fn has_passed_its_few_peers(VoteSet { committee, height, .. }: &VoteSet, cx: &Context) -> bool {
     let voting = cx.peers.validators().filter(|(_, link)| link.voting).map(|(id, _)| id);
-    let passed = cx.core.answered_voters().filter(|(_, at)| at < height);
-    2 * passed.count() > cx.peers.validators().count()
+    let since = cx.peers.validators().filter_map(|(_, link)| link.voting_since);
+    2 * since.filter(|since| since < height).count() > cx.peers.validators().count()
+        && !cx.core.is_superseded()
         && !committee.is_quorum(committee.weight_of(voting))
 }

@@ -9,6 +9,7 @@ use keyturn_consensus::Standing;
 use keyturn_crypto::Keyring;
 use keyturn_ledger::Bundle;
 
+use super::tuning::FAR_BEHIND_BLOCKS;
 use super::{Attendance, Checked};
 use crate::{Consensus, Done, Peer};
 
@@ -56,6 +57,13 @@ pub struct Status {
     /// Whether more than two thirds of the weight has vouched for its height. Until then, clients are
     /// told "catching up".
     pub caught_up: bool,
+    /// The highest block that its peers credibly claim to have committed, or else its own last.
+    pub claimed: Height,
+    /// Whether it lacks a validator's keys, as a follower or a standby does. Peers send it no votes.
+    pub follows: bool,
+    /// Whether it follows, and has no link to a validator that votes. Nobody then takes its clients'
+    /// transfers, or can say how far the chain has got.
+    pub stranded: bool,
     /// Whether no block has committed here for two seconds and two block times.
     pub stalled: bool,
     /// Whether it has stalled, and the validators that it does not hear are a quorum. They may be
@@ -68,6 +76,13 @@ pub struct Status {
     pub record_lost: bool,
     pub open_height: Height,
     pub round: Round,
+}
+
+impl Status {
+    /// Whether a node whose last block is `own` is too far behind the block `known` to serve clients.
+    pub fn is_left_behind(own: Height, known: Height) -> bool {
+        known > own + FAR_BEHIND_BLOCKS
+    }
 }
 
 #[derive(Debug, Clone)]

@@ -24,6 +24,7 @@ mod suspects;
 mod tuning;
 mod vote_batcher;
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -252,6 +253,7 @@ impl Replica {
     pub fn status(&self) -> Status {
         let open_height = self.open_height();
         let far_behind = self.is_far_behind();
+        let (claimed, follows) = (self.claimed_height(), self.cx.lane().is_none());
         let RollCall { stalled, cut_off, ref members, .. } = self.roll_call;
         Status {
             standing: match self.cx.core.standing() {
@@ -262,18 +264,17 @@ impl Replica {
             stalled,
             cut_off,
             attendance: members.clone(),
-            caught_up: self.has_caught_up() && !far_behind,
+            caught_up: self.has_caught_up()
+                && !far_behind
+                && !Status::is_left_behind(open_height.back(1), claimed),
+            claimed,
+            follows,
+            stranded: follows && !self.cx.peers.validators().any(|(_, link)| link.voting),
             trails: open_height < self.trails_until,
             record_lost: self.cx.core.is_record_lost(),
             open_height,
             round: self.cx.core.round(),
         }
-    }
-
-    /// The validators that vote, as far as this node can tell, itself included.
-    pub fn voters(&self) -> Vec<ValidatorId> {
-        let members = self.roll_call.members.iter();
-        members.filter(|(_, it)| **it == Attendance::Voting).map(|(id, _)| *id).collect()
     }
 
     fn has_caught_up(&self) -> bool {
@@ -301,6 +302,23 @@ impl Replica {
                 .weight_of(ahead)
                 .is_under_a_third_of(vote_set.committee.total_weight())
         })
+    }
+
+    /// A third of the weight includes an honest validator. A node with no lane may be linked to less,
+    /// and then goes by most of its peers, who could as well keep the chain from it.
+    fn claimed_height(&self) -> Height {
+        let Some(Rounds { vote_set, .. }) = &self.rounds else { return Height::GENESIS };
+        let (committee, peers) = (&vote_set.committee, &self.cx.peers);
+        let mut ahead = Vec::from_iter(peers.claims_from(vote_set.height));
+        ahead.sort_unstable_by_key(|(_, claimed)| Reverse(*claimed));
+        let is_credible = |claims: &[(ValidatorId, Height)]| {
+            let weight = committee.weight_of(claims.iter().map(|(id, _)| *id));
+            !weight.is_under_a_third_of(committee.total_weight())
+                || (self.cx.lane().is_none() && 2 * claims.len() > peers.validators().count())
+        };
+        let counts = Vec::from_iter(1..=ahead.len());
+        let too_few = counts.partition_point(|count| !is_credible(&ahead[..*count]));
+        ahead.get(too_few).map_or(vote_set.height.back(1), |(_, claimed)| *claimed)
     }
 
     fn most_have_committed(&self, VoteSet { committee, height, .. }: &VoteSet) -> bool {

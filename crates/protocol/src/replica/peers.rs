@@ -16,6 +16,8 @@ pub struct Link {
     pub since: Duration,
     /// False once it has said that it does not vote, until it says or shows otherwise.
     pub voting: bool,
+    /// Its open height when it first said that it votes, since it last said otherwise.
+    pub voting_since: Option<Height>,
     /// The last height at which it gave a sign of life.
     pub heard: Height,
     /// The highest height that it claims to have committed.
@@ -88,8 +90,13 @@ impl Peers {
 
     /// The validators that claim to have committed `height`.
     pub fn claiming(&self, height: Height) -> impl Iterator<Item = ValidatorId> {
+        self.claims_from(height).map(|(id, _)| id)
+    }
+
+    /// The same, each with the highest height that it claims.
+    pub fn claims_from(&self, height: Height) -> impl Iterator<Item = (ValidatorId, Height)> {
         let any = (self.highest_claim >= height).then(|| self.validators()).into_iter().flatten();
-        any.filter(move |(_, link)| link.claimed >= height).map(|(id, _)| id)
+        any.map(|(id, link)| (id, link.claimed)).filter(move |(_, claimed)| *claimed >= height)
     }
 
     /// The linked validator whose turn it is, counting on from `turn`.
@@ -121,6 +128,7 @@ impl Peers {
     pub fn saw_presence(&mut self, peer: Peer, committed: Height, voting: bool, now: Duration) {
         let Some(link) = self.links.get_mut(&peer) else { return };
         link.voting = voting;
+        link.voting_since = link.voting_since.or(Some(committed.next())).filter(|_| voting);
         link.heard = link.heard.max(committed.next());
         self.saw_claim(peer, committed, now);
     }

@@ -31,7 +31,7 @@ pub async fn runs(
     blocks: HeldBlocks,
 ) -> Answer {
     let epochs = app.handle.genesis.epochs();
-    let reader = blocks.up_to(epochs.first_header(span.to))?;
+    let reader = blocks.up_to(epochs.first_header(span.to)).await?;
     let (first, tip) = (epochs.first_header(span.from), reader.tip()?);
     reader.require_committed("header", first)?;
     let read: Read = |store, epoch| Ok(store.header_run(epoch)?.as_ref().map(encode));
@@ -68,7 +68,7 @@ pub async fn bodies(
     (status = OK, content_type = "application/octet-stream"),
 ))]
 pub async fn genesis_snapshot(State(app): State<Arc<App>>, blocks: HeldBlocks) -> Answer {
-    let reader = blocks.up_to(Height(1))?;
+    let reader = blocks.up_to(Height(1)).await?;
     let read: Read =
         |store, index| Ok(store.snapshot_part(Height::GENESIS, index as u32)?.as_ref().map(encode));
     let missing = ErrorCode::Pruned.because("this node does not hold the first accounts yet");
@@ -82,7 +82,7 @@ async fn by_height(
     what: &str,
     read: Read,
 ) -> Answer {
-    let (reader, first) = (blocks.up_to(Height(span.to))?, Height(span.from));
+    let (reader, first) = (blocks.up_to(Height(span.to)).await?, Height(span.from));
     reader.require_committed(what, first)?;
     let span = clip(span, reader.tip()?.0)?;
     stream_of(app, reader, span, read, lacks(what, first)).await

@@ -29,7 +29,7 @@ pub async fn block(
     State(app): State<Arc<App>>,
     blocks: HeldBlocks,
 ) -> Answer<Json<BlockRecord>> {
-    let reader = blocks.up_to(height)?;
+    let reader = blocks.up_to(height).await?;
     if height == Height::GENESIS {
         let (suite, time) = (app.handle.genesis.suite, app.handle.genesis.time_ms);
         return Ok(Json(BlockRecord { height, hash: app.network, suite, time, header: None }));
@@ -59,7 +59,7 @@ pub async fn evidence(
     form: Form,
     blocks: HeldBlocks,
 ) -> Answer {
-    let reader = blocks.up_to(height)?;
+    let reader = blocks.up_to(height).await?;
     app.await_block(height).await;
     let bytes = reader.evidence(height).await?;
     if form == Form::Binary {
@@ -91,7 +91,7 @@ pub async fn ancestry(
     State(app): State<Arc<App>>,
     blocks: HeldBlocks,
 ) -> Answer<Json<AncestryRecord>> {
-    let reader = blocks.up_to(to)?;
+    let reader = blocks.up_to(to).await?;
     if to <= height {
         return Err(malformed(format!("`to` must be above the block's height, {height}")));
     }

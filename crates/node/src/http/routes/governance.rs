@@ -6,8 +6,8 @@ use axum::Json;
 use axum::extract::State;
 use keyturn_api::limits::COMMIT_TIMEOUT;
 use keyturn_api::{
-    ApiError, ControlRecord, ControlSubmission, Encoded, Equivocations, ErrorCode, ScheduleReport,
-    ValidatorSummary, Validators, paths,
+    ApiError, ControlRecord, ControlSubmission, Encoded, Equivocations, ErrorCode, NetworkStatus,
+    ScheduleReport, ValidatorSummary, Validators, paths,
 };
 use keyturn_chain::control::{Control, Dropped, Refusal, Ruling};
 use keyturn_chain::{Height, Member};
@@ -117,9 +117,9 @@ fn explain(dropped: Dropped) -> ApiError {
 pub async fn validators(State(app): State<Arc<App>>, reader: Reader) -> Answer<Json<Validators>> {
     let (height, committee) =
         reader.ledger(|at| (at.height, at.schedule.committee_at(at.height.next()).clone()))?;
-    let mut voters = app.handle.view.borrow().voters.clone();
-    let missing = app.network_status().missing;
-    voters.retain(|id| missing.iter().all(|missing| missing.validator != *id));
+    let NetworkStatus { missing, unknown, .. } = app.network_status();
+    let mut voters = Vec::from_iter(committee.members.iter().map(|member| member.id));
+    voters.retain(|id| !unknown.contains(id) && missing.iter().all(|it| it.validator != *id));
     let summary = |member: &Member| ValidatorSummary {
         validator: member.id,
         operator: member.operator.clone(),

@@ -75,7 +75,7 @@ pub async fn diffs(
     ))),
 )]
 pub async fn next_committee(Path(height): Path<Height>, form: Form, blocks: HeldBlocks) -> Answer {
-    let reader = blocks.up_to(height)?;
+    let reader = blocks.up_to(height).await?;
     let header = Encoded(reader.header(height).await?);
     let read = move |store: &ChainStore| {
         let committee = store.committee_at(height.next())?.map(Encoded);
@@ -93,7 +93,7 @@ async fn page(
     + Send
     + 'static,
 ) -> Answer {
-    let reader = blocks.if_held(|_| after < app.handle.store.newest_committee())?;
+    let reader = blocks.if_held(|_| after < app.handle.store.newest_committee()).await?;
     reader.tip()?;
     let read = move |store: &ChainStore| {
         let newest = store.newest_committee();

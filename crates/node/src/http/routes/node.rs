@@ -55,6 +55,7 @@ pub async fn health() -> Json<Health> {
 /// Passes while the node is caught up, sees commits, and gets its transfers into them.
 #[utoipa::path(get, path = paths::READY, tag = "node", responses((status = OK, body = Health)))]
 pub async fn ready(State(app): State<Arc<App>>) -> Answer<Json<Health>> {
+    app.require_caught_up()?;
     app.admission.look(Admission::require_fit).map_err(|error| app.blame_disk(error))?;
     let block_time = app.block_time();
     let cause = match app.seen.lock().last_commit.map(|at| at.elapsed()) {

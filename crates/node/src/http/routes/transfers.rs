@@ -45,6 +45,7 @@ pub async fn submit(
     payload: Payload,
 ) -> Answer {
     let room = app.admission.look(|admission| admission.require_room(payload.connection.client));
+    app.require_caught_up()?;
     room.map_err(|error| app.blame_disk(error))?;
     match payload.form {
         Form::Binary => submit_binary(&app, payload, query.joint_proofs.unwrap_or(false)),

@@ -238,11 +238,16 @@ impl Admission {
     }
 }
 
+/// What a node that is [`Status::stranded`] tells its clients and its operator.
+pub const STRANDED: &str = "the node has no link to a validator that votes, so it can neither pass \
+    on payments nor tell how far the chain has got; `peers` in its config.toml must name one";
+
 /// A node that is behind could give an old balance, or miss a repeat.
 pub fn require_caught_up(status: &Status) -> Result<(), ApiError> {
     match status.standing {
         Standing::Stopping => Err(ErrorCode::CatchingUp.because("the node is stopping")),
         _ if status.caught_up => Ok(()),
+        _ if status.stranded => Err(ErrorCode::CatchingUp.because(STRANDED)),
         _ => Err(catching_up()),
     }
 }
@@ -250,7 +255,11 @@ pub fn require_caught_up(status: &Status) -> Result<(), ApiError> {
 /// A node that is cut off cannot tell whether the chain has gone on without it.
 pub fn require_in_touch(status: &Status) -> Result<(), ApiError> {
     let cause = "the node is cut off from its peers, so the chain may have gone on without it";
-    if status.cut_off { Err(ErrorCode::Stalled.because(cause)) } else { Ok(()) }
+    match (status.cut_off, status.stranded) {
+        (true, _) => Err(ErrorCode::Stalled.because(cause)),
+        (_, true) => Err(ErrorCode::Stalled.because(STRANDED)),
+        _ => Ok(()),
+    }
 }
 
 fn unfitness(status: &Status) -> Option<ApiError> {

@@ -37,6 +37,9 @@ fn status() -> Status {
     Status {
         standing,
         caught_up,
+        claimed: open_height,
+        follows: false,
+        stranded: false,
         stalled,
         cut_off,
         attendance,
