@@ -20,6 +20,9 @@ pub struct NetworkStatus {
     /// Whether it lacks a validator's keys, as a follower or a standby does. Such a node is sent no
     /// votes, and can tell only about the validators that it links to.
     pub follower: bool,
+    /// Whether it is such a node, and has no link to a validator that votes. It turns clients away.
+    #[serde(default)]
+    pub stranded: bool,
     pub total_weight: Weight,
     /// The least voting weight with which blocks commit.
     pub needed_weight: Weight,

@@ -267,9 +267,4 @@ impl Core {
     pub fn awaits(&self, peer: ValidatorId) -> bool {
         self.recovery.awaits(peer, self.height())
     }
-
-    /// The peers that have answered that they vote, each with its open height.
-    pub fn answered_voters(&self) -> impl Iterator<Item = (ValidatorId, Height)> {
-        self.recovery.voters()
-    }
 }

@@ -40,7 +40,7 @@ pub use batch::{Batch, Bundle};
 pub use block::{BatchRef, Block};
 pub use execute::Execution;
 pub use gate::Refusal;
-pub use governance::{Governance, Reporter};
+pub use governance::{DeadEnd, Governance, Reporter};
 pub use leaders::Leaders;
 pub use pre_verify::PreVerified;
 pub use redo::Redo;

@@ -107,7 +107,8 @@ pub struct ProposalView {
     pub approved_weight: Weight,
     pub cancellations: Vec<ValidatorId>,
     pub cancelled_weight: Weight,
-    /// Whether more than two thirds approve. An open proposal then only waits for the pending one.
+    /// Whether more than two thirds approve. An open proposal then gets its turn if the pending one
+    /// ends without voiding it.
     #[serde(default)]
     pub has_quorum: bool,
     /// What it makes of classical accounts, if it sets that.
@@ -115,6 +116,13 @@ pub struct ProposalView {
     /// The root of its list of grants, if it has one.
     #[schema(value_type = Option<String>)]
     pub grants_root: Option<Hash>,
+    /// The action of the pending proposal, if this one is open and that one's activation voids it.
+    pub voided_by: Option<String>,
+    /// Why nobody should approve it, if it would leave no way to change the members again.
+    pub dead_end: Option<String>,
+    /// If it changes the suite: the validators that have yet to register a key for that.
+    #[serde(default)]
+    pub unregistered: Vec<ValidatorId>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -174,6 +182,19 @@ pub struct PastProposal {
     pub ending: Ending,
     /// The height at which it closed.
     pub height: Height,
+    /// The action of the proposal whose activation voided it.
+    pub voided_by: Option<String>,
+}
+
+impl PastProposal {
+    /// How and when it closed, for people.
+    pub fn fate(&self) -> String {
+        let Self { ending, height, .. } = self;
+        match &self.voided_by {
+            Some(action) => format!("{ending} at height {height} by the proposal to {action}"),
+            None => format!("{ending} at height {height}"),
+        }
+    }
 }
 
 #[derive(

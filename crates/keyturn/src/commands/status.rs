@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use keyturn_api::{Missing, NetworkStatus, Status, paths};
 use keyturn_client::Node;
-use keyturn_node::{Home, Standing};
+use keyturn_node::Home;
 use serde::Serialize;
 
 use super::block_on;
@@ -88,7 +88,7 @@ impl Seen {
         )?;
         let url = &self.url;
         match (self.node.validator, &self.node.reason) {
-            (None, Some(why)) if *why != Standing::NotAMember.to_string() => {
+            (None, Some(why)) if self.network.stranded => {
                 writeln!(out, "{url} is a follower: {why}")?
             }
             (None, _) => writeln!(out, "{url} is a follower. Only a validator has links to all.")?,

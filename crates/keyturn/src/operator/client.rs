@@ -10,6 +10,7 @@ use keyturn_chain::control::{
 };
 use keyturn_chain::{Epochs, Height, ValidatorId};
 use keyturn_crypto::{Hash, Signer};
+use keyturn_ledger::DeadEnd;
 use keyturn_node::Home;
 use keyturn_signer::{KeyStore, store_of_home};
 use serde::Serialize;
@@ -100,6 +101,10 @@ impl OperatorClient {
                     format_args!("it is too new for this network: {first}"),
                 ));
             }
+            let members = view.validators.iter().map(|it| (it.validator, it.weight));
+            if let Some(dead_end) = DeadEnd::of(&change, members) {
+                return Err(failure(REFUSED, dead_end));
+            }
             let activation = terms.at.unwrap_or(view.earliest_activation);
             let mut proposal = Proposal::new(change.clone(), activation, Epochs(view.epoch_blocks));
             proposal.min_ready = terms.min_ready.unwrap_or(proposal.min_ready);
@@ -126,6 +131,10 @@ impl OperatorClient {
             || (is_pending && !self.standing(&view)?.keyed);
         if needless {
             return Ok(self.unchanged(&view));
+        }
+        let open = view.open.iter().find(|open| open.proposal == proposal);
+        if let Some(dead_end) = open.and_then(|open| open.dead_end.clone()) {
+            return Err(failure(REFUSED, dead_end));
         }
         self.submit(view, |author| author.sign(Request::Approve(proposal))).await
     }

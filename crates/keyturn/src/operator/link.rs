@@ -112,9 +112,11 @@ impl Link {
             match view.closed(proposal) {
                 Some(past) if past.ending != Ending::Activated => {
                     let (ending, height) = (past.ending, past.height);
+                    let by = past.voided_by.as_ref().map(|it| format!(" by the proposal to {it}"));
+                    let by = by.unwrap_or_default();
                     Err(failure(
                         REFUSED,
-                        format_args!("the proposal closed at height {height}: {ending}"),
+                        format_args!("the proposal closed at height {height}: {ending}{by}"),
                     ))
                 }
                 past => Ok(past.map(|past| past.height)),

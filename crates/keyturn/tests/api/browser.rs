@@ -44,6 +44,13 @@ pub async fn render(url: &str) -> String {
     String::from_utf8(output.stdout).unwrap().split("<style>").next().unwrap().to_owned()
 }
 
+/// What `phone.html` measures of the page of the stand-in at `url`.
+pub async fn measure_on_a_phone(url: &str) -> Value {
+    let page = render(&format!("{url}phone")).await;
+    let (_, measured) = page.split_once("<pre id=\"measured\">").unwrap();
+    serde_json::from_str(measured.split('<').next().unwrap()).unwrap()
+}
+
 /// The markup from the element with this id to the end of its section or paragraph.
 pub fn part<'a>(page: &'a str, id: &str) -> &'a str {
     let (_, rest) = page.split_once(&format!("id=\"{id}\"")).unwrap_or_else(|| panic!("{page}"));
@@ -59,7 +66,7 @@ pub async fn stand_in(
     change: impl Fn(usize, &mut Value) + Send + Sync + 'static,
 ) -> String {
     let mut answers = json!({});
-    for path in [paths::STATUS, paths::NETWORK, paths::GENESIS, paths::SCHEDULE] {
+    for path in [paths::STATUS, paths::NETWORK, paths::GENESIS, paths::SCHEDULE, paths::SUPPLY] {
         answers[path] = net.get(0, path).await.ok();
     }
     let page = net.http.get(net.url(0, paths::PAGE)).send().await.unwrap().text().await.unwrap();
@@ -69,6 +76,9 @@ pub async fn stand_in(
         let mut answers = answers.clone();
         change(polls.fetch_add((path == paths::STATUS).into(), Relaxed), &mut answers);
         match answers.get(path) {
+            Some(answer) if answer.get("error").is_some() => {
+                (StatusCode::INTERNAL_SERVER_ERROR, Json(answer.clone())).into_response()
+            }
             Some(answer) => Json(answer.clone()).into_response(),
             None => StatusCode::BAD_GATEWAY.into_response(),
         }

@@ -10,6 +10,7 @@ mod harness;
 mod lagging;
 mod monitoring;
 mod page;
+mod page_of_proposals;
 mod reading;
 #[path = "../shared/scratch.rs"]
 mod scratch;

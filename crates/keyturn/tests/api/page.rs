@@ -8,10 +8,10 @@ use keyturn_api::paths;
 use keyturn_chain::Height;
 use keyturn_chain::control::{Change, ProposalId};
 use keyturn_crypto::{Scheme, Suite};
-use serde_json::{Value, json};
+use serde_json::json;
 use tempfile::NamedTempFile;
 
-use crate::browser::{part, render, stand_in};
+use crate::browser::{measure_on_a_phone, part, render, stand_in};
 use crate::harness::{Net, settings, until};
 
 const MARKUP: &str = "<img src=x onerror=alert(1)> & Sons";
@@ -24,7 +24,7 @@ async fn three_operators(third: &str) -> Net {
     Net::up(&Init { weights: Some(weights.path().into()), ..settings(3) }).await
 }
 
-fn operator(net: &Net, index: usize) -> OperatorClient {
+pub fn operator(net: &Net, index: usize) -> OperatorClient {
     OperatorClient::open(net.localnet.home(index).dir(), None).unwrap()
 }
 
@@ -38,7 +38,7 @@ async fn propose_hybrid(net: &Net, at: Option<Height>) -> ProposalId {
 }
 
 #[track_caller]
-fn assert_has(markup: &str, expected: &[&str]) {
+pub fn assert_has(markup: &str, expected: &[&str]) {
     expected.iter().for_each(|it| assert!(markup.contains(it), "{it:?} is not in {markup}"));
 }
 
@@ -160,9 +160,7 @@ async fn on_a_phone_the_page_fits_and_can_be_read() {
         .unwrap();
     net.localnet.kill(&[2]).unwrap();
     net.reach(0, net.height(1).await + 10).await;
-    let page = render(&(stand_in(&net, |_, _| {}).await + "phone")).await;
-    let (_, measured) = page.split_once("<pre id=\"measured\">").unwrap();
-    let measured: Value = serde_json::from_str(measured.split('<').next().unwrap()).unwrap();
+    let measured = measure_on_a_phone(&stand_in(&net, |_, _| {}).await).await;
     assert_eq!(measured["overflow"], 0);
     assert!((1..=3).contains(&measured["hash_lines"].as_u64().unwrap()), "{measured}");
     assert!(measured["contrast"].as_f64().unwrap() >= 4.5, "{measured}");

@@ -10,6 +10,7 @@ mod docs;
 mod equivocation;
 mod failover;
 mod following;
+mod foresight;
 mod forgery;
 mod full_disk;
 mod golden;

@@ -80,7 +80,7 @@ impl Governance {
         };
         let staying = old.members.iter().filter_map(|old| {
             let weight = match slot.map(Slot::change) {
-                Some(Change::Members(membership)) => weight_after(membership, old)?,
+                Some(Change::Members(membership)) => weight_after(membership, old.id, old.weight)?,
                 _ => old.weight,
             };
             Some(member(old.id, &old.operator, weight))
@@ -129,11 +129,14 @@ fn check_suite(old: &Committee, suite: Suite) -> Result<(), Refusal> {
     })
 }
 
-/// `None` if `member` is removed.
-fn weight_after(membership: &Membership, member: &Member) -> Option<Weight> {
-    let reweighed = membership.reweigh.iter().find(|(id, _)| *id == member.id);
-    let weight = reweighed.map_or(member.weight, |(_, weight)| *weight);
-    (!membership.remove.contains(&member.id)).then_some(weight)
+/// `None` if the member `id` is removed.
+pub(super) fn weight_after(
+    membership: &Membership,
+    id: ValidatorId,
+    before: Weight,
+) -> Option<Weight> {
+    let reweighed = membership.reweigh.iter().find(|(named, _)| *named == id);
+    (!membership.remove.contains(&id)).then_some(reweighed.map_or(before, |(_, weight)| *weight))
 }
 
 fn check_weights(old: &Committee, membership: &Membership) -> Result<(), Refusal> {
@@ -149,7 +152,12 @@ fn check_weights(old: &Committee, membership: &Membership) -> Result<(), Refusal
     require(members <= Committee::MAX_MEMBERS, Refusal::TooManyMembers)?;
 
     let moved = old.members.iter().map(|member| {
-        Weight(weight_after(membership, member).unwrap_or_default().0.abs_diff(member.weight.0))
+        Weight(
+            weight_after(membership, member.id, member.weight)
+                .unwrap_or_default()
+                .0
+                .abs_diff(member.weight.0),
+        )
     });
     let moved: Weight = moved.chain(added).sum();
     require(moved > Weight(0), Refusal::NoChange)?;

@@ -3,6 +3,7 @@
 mod agenda;
 mod cached;
 mod changes;
+mod dead_end;
 mod encoding;
 mod late_keys;
 mod parameters;
@@ -18,6 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+pub use dead_end::DeadEnd;
 use keyturn_chain::control::{BlockSettings, Change, Control, Dropped, Refusal, Request, Ruling};
 use keyturn_chain::{Committee, Epochs, Genesis, Height, Round, ValidatorId};
 use keyturn_crypto::{Domain, Hash, Keys, ProtocolVersion, PublicKey, Scheme};

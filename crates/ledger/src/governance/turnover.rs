@@ -19,8 +19,13 @@ impl Governance {
         }
     }
 
+    /// Whether the activation of `motion` closes all open proposals.
+    pub(super) fn voids_the_rest(&self, motion: &Motion) -> bool {
+        !(self.has_version_3() && motion.renews_keys())
+    }
+
     fn activate(&mut self, motion: &Motion) {
-        let leaves_the_rest_open = self.has_version_3() && motion.renews_keys();
+        let leaves_the_rest_open = !self.voids_the_rest(motion);
         let agenda = self.agenda.edit();
         agenda.close(Ending::Activated, self.height, |other| other.id == motion.id);
         if !leaves_the_rest_open {

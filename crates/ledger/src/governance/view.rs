@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use keyturn_chain::control::view::{
-    GovernanceView, KeyState, KeyView, NotReady, OperatorView, ParametersView, PastProposal,
-    PendingView, ProposalView, Stage, ValidatorView,
+    Ending, GovernanceView, KeyState, KeyView, NotReady, OperatorView, ParametersView,
+    PastProposal, PendingView, ProposalView, Stage, ValidatorView,
 };
 use keyturn_chain::control::{Change, ClassicalAccounts, Parameter};
 use keyturn_chain::{Committee, Member, ValidatorId, Weight};
-use keyturn_crypto::PublicKey;
+use keyturn_crypto::{PublicKey, Scheme};
 
 use super::Governance;
 use super::agenda::{Closed, Motion, Slot};
@@ -44,7 +44,7 @@ impl Governance {
             earliest_activation: self.epochs.next_open_start(self.height + 3 * TRANSIT_BLOCKS),
             pending: outlook.map(|outlook| self.pending_view(outlook)),
             open: self.agenda.open.iter().map(|motion| self.proposal_view(motion)).collect(),
-            past: self.agenda.closed.iter().map(past_view).collect(),
+            past: self.agenda.closed.iter().map(|closed| self.past_view(closed)).collect(),
             operators: operator_views(&validators),
             validators,
             parameters: self.has_version_3().then(|| ParametersView {
@@ -117,6 +117,12 @@ impl Governance {
 
     fn proposal_view(&self, motion: &Motion) -> ProposalView {
         let (version, suite) = self.rules_after(Some(&motion.proposal.change));
+        let pending = self.agenda.slot.as_ref().map(|slot| &slot.motion);
+        let voider = pending.filter(|it| it.id != motion.id && self.voids_the_rest(it));
+        let lacks_key = |id: &ValidatorId| {
+            let lacks = |scheme: &Scheme| self.keys_of(*id).all(|key| key.scheme != *scheme);
+            motion.proposal.change.suite().is_some() && suite.schemes().iter().any(lacks)
+        };
         ProposalView {
             proposal: motion.id,
             proposer: motion.proposer,
@@ -134,8 +140,32 @@ impl Governance {
             },
             has_quorum: self.has_quorum(motion),
             classical_accounts: classical_accounts(&motion.proposal.change),
+            voided_by: voider.map(|voider| voider.proposal.change.summary().to_string()),
+            dead_end: self.dead_end_of(&motion.proposal.change).map(|it| it.to_string()),
+            unregistered: self
+                .upcoming()
+                .members
+                .iter()
+                .map(|it| it.id)
+                .filter(lacks_key)
+                .collect(),
             cancellations: motion.cancellations.iter().copied().collect(),
             cancelled_weight: self.committee.weight_of(motion.cancellations.iter().copied()),
+        }
+    }
+
+    fn past_view(&self, closed: &Closed) -> PastProposal {
+        let voider = self.agenda.closed.iter().find(|other| {
+            (closed.ending, other.ending) == (Ending::Voided, Ending::Activated)
+                && other.height == closed.height
+        });
+        PastProposal {
+            proposal: closed.id,
+            proposer: closed.proposer,
+            action: closed.summary.to_string(),
+            ending: closed.ending,
+            height: closed.height,
+            voided_by: voider.map(|voider| voider.summary.to_string()),
         }
     }
 
@@ -190,16 +220,6 @@ fn classical_accounts(change: &Change) -> Option<ClassicalAccounts> {
         Parameter::ClassicalAccounts(state) => Some(*state),
         _ => None,
     })
-}
-
-fn past_view(closed: &Closed) -> PastProposal {
-    PastProposal {
-        proposal: closed.id,
-        proposer: closed.proposer,
-        action: closed.summary.to_string(),
-        ending: closed.ending,
-        height: closed.height,
-    }
 }
 
 fn operator_views(validators: &[ValidatorView]) -> Vec<OperatorView> {

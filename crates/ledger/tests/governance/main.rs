@@ -2,6 +2,7 @@
 
 mod activation;
 mod chain;
+mod dead_ends;
 mod keys;
 mod late_keys;
 mod leaders;

@@ -150,8 +150,7 @@ impl Scrape {
 
     fn node(&mut self, app: &App) {
         let status = app.status();
-        let replica = app.handle.view.borrow().status.clone();
-        let standing = match replica.standing {
+        let standing = match app.handle.view.borrow().status.standing {
             Standing::MissingKey(_) | Standing::Unregistered(_) if status.standby => "standby",
             Standing::Voting => "voting",
             Standing::CatchingUp => "catching_up",
@@ -170,7 +169,6 @@ impl Scrape {
         self.state("standing", "Whether this node votes, and if not, why", standing);
         self.gauge("voting", "1 if this node votes", status.voting);
         self.gauge("caught_up", "1 if this node serves clients", status.caught_up);
-        self.gauge("stranded", "1 if it follows, and links to no voter", replica.stranded);
         self.gauge("record_lost", "1 if its signing record is marked as lost", status.record_lost);
         self.seconds("last_commit_age_seconds", "Since the last commit", app.quiet().as_secs_f64());
         let is_disk_slow = app.disk_trouble().is_some();
@@ -197,6 +195,7 @@ impl Scrape {
             "1 if it lacks a validator's keys, and so sees no votes",
             network.follower,
         );
+        self.gauge("stranded", "1 if it follows, and links to no voter", network.stranded);
         self.gauge("total_weight", "The committee's weight", network.total_weight.0);
         self.gauge("needed_weight", "The least with which blocks commit", network.needed_weight.0);
         self.gauge("voting_weight", "The weight that is seen to vote", network.voting_weight.0);

@@ -44,7 +44,8 @@ fn log_changes(before: &GovernanceView, now: &GovernanceView) {
     let Height(height) = now.height;
     for closed in now.past.iter().filter(|past| before.closed(past.proposal).is_none()) {
         let (proposal, action) = (closed.proposal, closed.action.as_str());
-        tracing::info!(height = closed.height.0, %proposal, action, "a proposal was {}", closed.ending);
+        let voided_by = closed.voided_by.as_deref();
+        tracing::info!(height = closed.height.0, %proposal, action, voided_by, "a proposal was {}", closed.ending);
     }
     for opened in now.open.iter().filter(|open| before.live(open.proposal).is_none()) {
         let (proposal, action) = (opened.proposal, opened.action.as_str());

@@ -101,6 +101,7 @@ impl App {
             quiet_ms: self.quiet().as_millis() as u64,
             cut_off: status.cut_off,
             follower: follows,
+            stranded: follows && status.stranded,
             total_weight,
             needed_weight: total_weight.least_quorum(),
             voting_weight: Weight(may_vote.0 - unknown_weight.0),

@@ -56,6 +56,6 @@ fn obstacle(view: &GovernanceView, suite: Suite, member: &ValidatorSummary) -> O
         |scheme| keys.iter().any(|key| key.scheme == scheme && key.state != KeyState::Proposed);
     match suite.schemes().iter().find(|&&scheme| !has(scheme)) {
         Some(scheme) => Some(format!("no {scheme} key is registered")),
-        None => (!member.voting).then(|| "its node is not voting".to_owned()),
+        None => (!member.voting).then(|| "its node is not seen to vote".to_owned()),
     }
 }

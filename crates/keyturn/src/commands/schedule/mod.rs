@@ -91,10 +91,20 @@ impl Command {
                 let change = action.change()?;
                 let summary = change.summary();
                 let operator_client = OperatorClient::open(&home, via.node.as_deref())?;
-                let proposing =
-                    via.timeout.wait_for("the commit", operator_client.propose(change, terms));
-                let proposed @ Proposed { proposal, activation_height, .. } = block_on(proposing)?;
-                progress(format_args!("Proposed to {summary} at height {activation_height}"));
+                let proposing = via.timeout.wait_for("the commit", async {
+                    let proposed = operator_client.propose(change, terms).await?;
+                    Ok((proposed, operator_client.link().view_of(proposed.proposal).await?))
+                });
+                let (proposed @ Proposed { proposal, activation_height, .. }, view) =
+                    block_on(proposing)?;
+                match view.live(proposal).and_then(|live| live.voided_by.as_deref()) {
+                    Some(pending) => {
+                        progress(format_args!("Proposed to {summary}, but {}", show::doom(pending)))
+                    }
+                    None => progress(format_args!(
+                        "Proposed to {summary} at height {activation_height}"
+                    )),
+                }
                 // The id alone, so that a script can keep it.
                 Ok(Report::new(&proposed, proposal))
             }

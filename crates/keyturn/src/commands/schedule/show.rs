@@ -1,10 +1,10 @@
 //! The schedule for people: whom to chase, and when it happens.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Write};
 
 use keyturn_chain::control::view::{
-    GovernanceView, NotReady, ParametersView, PendingView, ProposalView, QuotasView,
+    GovernanceView, NotReady, ParametersView, PendingView, ProposalView, QuotasView, ValidatorView,
 };
 use keyturn_chain::control::{AccountRules, ClassicalAccounts, ProposalId};
 use keyturn_chain::{Amount, Epochs, Era, Height, Weight};
@@ -40,6 +40,9 @@ pub async fn report(node: &Node) -> Result<Report> {
 /// What the proposal `id` does, and a sentence that has its terms too.
 pub fn subject(view: &GovernanceView, id: ProposalId) -> (String, String) {
     let (action, terms) = match (view.live(id), view.closed(id)) {
+        (Some(ProposalView { action, voided_by: Some(pending), .. }), _) => {
+            (&**action, doom(pending))
+        }
         (Some(live), _) => {
             let ProposalView { activation_height: at, min_ready, deadline, .. } = live;
             (
@@ -47,10 +50,15 @@ pub fn subject(view: &GovernanceView, id: ProposalId) -> (String, String) {
                 format!("at height {at}, with min_ready {min_ready} and the deadline {deadline}"),
             )
         }
-        (None, Some(past)) => (&*past.action, format!("{} at height {}", past.ending, past.height)),
+        (None, Some(past)) => (&*past.action, past.fate()),
         (None, None) => ("", String::new()),
     };
     (action.to_owned(), format!("The proposal is to {action} ({terms})"))
+}
+
+/// What becomes of an open proposal when the pending one, to do `pending`, activates.
+pub fn doom(pending: &str) -> String {
+    format!("the pending proposal to {pending} voids it when it activates; propose it again then")
 }
 
 struct Shown<'a> {
@@ -93,8 +101,7 @@ impl Shown<'_> {
             writeln!(out, "\nPast proposals")?;
         }
         view.past.iter().try_for_each(|past| {
-            let (ending, height) = (past.ending, past.height);
-            writeln!(out, "  {:.16}  {ending} at height {height}: {}", past.proposal, past.action)
+            writeln!(out, "  {:.16}  {}: {}", past.proposal, past.fate(), past.action)
         })
     }
 
@@ -170,25 +177,40 @@ impl Shown<'_> {
         let view = self.view;
         writeln!(out, "\nOpen, from validator {}: {}", open.proposer, open.action)?;
         writeln!(out, "  proposal    {}", open.proposal)?;
-        let activation = self.when(open.activation_height);
-        writeln!(out, "  activation  {activation}, with min_ready {}", open.min_ready)?;
+        if let Some(pending) = &open.voided_by {
+            writeln!(out, "  activation  none: {}", doom(pending))?;
+        } else {
+            // One that misses its own cut-off goes to the next.
+            let epochs = Epochs(view.epoch_blocks);
+            let earliest = open.activation_height.max(epochs.next_open_start(view.height.next()));
+            writeln!(out, "  cut-off     {}", self.when(epochs.cut_off_for(earliest)))?;
+            let activation = self.when(earliest);
+            writeln!(
+                out,
+                "  activation  {activation} at the earliest, with min_ready {}",
+                open.min_ready
+            )?;
+        }
+        open.dead_end.iter().try_for_each(|why| writeln!(out, "  refuse it   {why}"))?;
+        if !open.unregistered.is_empty() {
+            let keyless = operators(view, |each| open.unregistered.contains(&each.validator));
+            writeln!(out, "  lack a key  {keyless}")?;
+        }
         let share = |weight| share(weight, view.total_weight);
         let (approved, needed) =
             (share(open.approved_weight), share(view.total_weight.least_quorum()));
         writeln!(out, "  approved    {approved}; it takes {needed}")?;
         self.write_catch(out, open)?;
-        if open.approved_weight.is_quorum_of(view.total_weight) {
-            return writeln!(out, "  waits for   the pending proposal to end");
-        }
-        let able = view.validators.iter().filter(|each| each.keyed);
-        let silent = able.filter(|each| !open.approvals.contains(&each.validator));
-        let mut operators: Vec<_> = silent.map(|each| each.operator.as_str()).collect();
-        operators.sort_unstable();
-        operators.dedup();
-        if operators.is_empty() {
+        let awaited = match (open.approved_weight.is_quorum_of(view.total_weight), &open.voided_by)
+        {
+            (true, Some(_)) => "the pending proposal to be cancelled, or to lapse".to_owned(),
+            (true, None) => "the pending proposal to end".to_owned(),
+            _ => operators(view, |each| each.keyed && !open.approvals.contains(&each.validator)),
+        };
+        if awaited.is_empty() {
             return Ok(());
         }
-        writeln!(out, "  waits for   {}", operators.join(", "))
+        writeln!(out, "  waits for   {awaited}")
     }
 
     fn when(&self, height: Height) -> String {
@@ -201,6 +223,12 @@ impl Shown<'_> {
             _ => format!("height {height} (in about {} h)", seconds / 3_600),
         }
     }
+}
+
+/// The names of the operators of the validators that `picks` picks.
+fn operators(view: &GovernanceView, picks: impl Fn(&ValidatorView) -> bool) -> String {
+    let picked = view.validators.iter().filter(|each| picks(each));
+    Vec::from_iter(BTreeSet::from_iter(picked.map(|each| each.operator.as_str()))).join(", ")
 }
 
 pub fn write_not_ready(out: &mut String, not_ready: &[NotReady]) -> fmt::Result {

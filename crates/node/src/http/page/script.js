@@ -9,7 +9,9 @@ const samples = [];
 const rates = [];
 let genesis;
 let blockMs;
-let answeredAt;
+let shownAt;
+let isHalted;
+let schedule;
 
 const REASONS = {
   no_link: "no link",
@@ -66,8 +68,16 @@ function span(ms) {
   return `${Math.round(seconds / size)} ${unit}`;
 }
 
-const when = (target, height) =>
-  `height ${number(target)}, in about ${span(Math.max(target - height, 0) * blockMs)}`;
+// In a halt nobody can say when a height comes.
+function when(target, height) {
+  const blocks = Math.max(target - height, 1);
+  const wait = isHalted ? `${number(blocks)} blocks after the halt` : `in about ${span(Math.max(blocks * blockMs, 1000))}`;
+  return `height ${number(target)}, ${wait}`;
+}
+
+// The first epoch's start whose cut-off is still to come, and the cut-off of any such start.
+const nextStart = ({ next_cut_off: cutOff, epoch_blocks: blocks }) => (Math.floor(cutOff / blocks) + 1) * blocks;
+const cutOffFor = (start, schedule) => schedule.next_cut_off + start - nextStart(schedule);
 const marginClass = (spare, total) => (spare < 0 ? "bad" : spare <= THIN_MARGIN * total ? "warn" : "good");
 
 function byOperator(validators) {
@@ -87,6 +97,19 @@ function blameTable(validators, total, reasonOf) {
   return element("table", "", ...byOperator(validators).map(line));
 }
 
+// The same in a few lines, however many operators there are: each cause, and then its operators.
+function blameLists(validators, total, reasonOf) {
+  const name = ([operator, own]) => {
+    const ids = `Validator${own.length > 1 ? "s" : ""} ${own.map((one) => one.validator).join(", ")}`;
+    const share = element("span", "faint", percent(weightOf(own), total));
+    return Object.assign(element("span", "name", element("bdi", "", operator), " ", share), { title: ids });
+  };
+  return [...Map.groupBy(validators, reasonOf)].map(([reason, ones]) => {
+    const head = element("p", "warn", `${percent(weightOf(ones), total)} of the weight: ${reason}`);
+    return element("div", "names", head, ...byOperator(ones).map(name));
+  });
+}
+
 function showAlarm(className, title, ...details) {
   Object.assign(document.getElementById("alarm"), { hidden: !title, className });
   show("alarm", element("strong", className, title), ...details);
@@ -103,7 +126,8 @@ function showStatus(status) {
   const standing = status.voting ? " is voting" : ` is not voting: ${status.reason}`;
   const epoch = Math.floor(status.height / genesis.epoch_blocks);
   show("network", genesis.name);
-  show("node", status.validator === null ? who : who + standing);
+  const standby = `Standby of validator ${status.validator}`;
+  show("node", status.validator === null ? who : status.standby ? standby : who + standing);
   show("height", number(status.height));
   show("epoch", `Epoch ${number(epoch)}; the next starts at ${number((epoch + 1) * genesis.epoch_blocks)}`);
   show("era", eraName(status.suite));
@@ -131,18 +155,25 @@ function showRate(height) {
 }
 
 function showNetwork(network, status) {
-  const { missing, voting_weight: voting, total_weight: total } = network;
-  const spare = voting - network.needed_weight;
+  const { missing, voting_weight: voting, unknown_weight: unknown, total_weight: total } = network;
+  // Only those who are known to be missing count against the margin.
+  const spare = voting + unknown - network.needed_weight;
   const margin = marginClass(spare, total);
-  const left = spare < 0 ? "No quorum" : spare === 0 ? "No weight to spare" : `${percent(spare, total)} to spare`;
-  show("voting", element("span", margin, percent(voting, total)));
-  show("margin", network.follower ? `${left}, among those that this follower links to` : left);
+  const seen = spare < 0 ? "No quorum" : spare === 0 ? "No weight to spare" : `${percent(spare, total)} to spare`;
+  const left = unknown > 0 ? `This node cannot see ${percent(unknown, total)} of the weight` : seen;
+  show("voting", element("span", unknown > 0 ? "" : margin, `${unknown > 0 ? "≥ " : ""}${percent(voting, total)}`));
+  show("margin", left);
   const who = blameTable(missing, total, (one) => REASONS[one.reason] ?? one.reason);
   if (network.halted) {
     const doubt = "This node hears so few that the others may be committing without it.";
-    const title = `Halted for ${span(network.quiet_ms)} at height ${number(network.height)}`;
+    const state = network.cut_off ? "Halted or cut off" : "Halted";
+    const title = `${state} for ${span(network.quiet_ms)} at height ${number(network.height)}`;
     showAlarm("bad", title, element("p", "", network.cut_off ? doubt : ""), who);
-    return showHealth("bad", "Halted", !status.caught_up);
+    return showHealth("bad", state, !status.caught_up);
+  }
+  if (network.stranded) {
+    showAlarm("bad", "This node has no link to a validator that votes", element("p", "", "It turns clients away."));
+    return showHealth("bad", "No validator", true);
   }
   if (!status.caught_up) {
     showAlarm("", "");
@@ -153,15 +184,28 @@ function showNetwork(network, status) {
   showHealth(isAtRisk ? margin : "good", isAtRisk ? "At risk" : "Live", false);
 }
 
-function showVoters({ validators, total_weight: total }, missing) {
+function showVoters({ validators, total_weight: total }, missing, unknown) {
   const chip = (one) => {
     const reason = missing.get(one.validator);
-    const state = !reason ? "voting" : reason === "no_key" ? "keyless" : "silent";
+    const seen = unknown.includes(one.validator) ? "unknown" : "voting";
+    const state = !reason ? seen : reason === "no_key" ? "keyless" : "silent";
     const title = `Validator ${one.validator}, weight ${one.weight}: ${REASONS[reason] ?? state}`;
     return Object.assign(element("span", `chip ${state}`, one.validator), { title });
   };
   const line = ([operator, own]) => row(operator, percent(weightOf(own), total), own.map(chip));
   show("voters", ...byOperator(validators.filter((one) => one.weight > 0)).map(line));
+}
+
+function showLateKeys(schedule) {
+  const { parameters, validators, height, total_weight: total } = schedule;
+  const until = parameters?.late_keys_until;
+  if (!until) return show("late");
+  const last = cutOffFor(until, schedule);
+  const terms = last > height
+    ? `Late keys may be registered until ${when(last, height)}. After that they need a proposal.`
+    : "The time for late keys is over. They now need a proposal.";
+  const isLate = (one) => one.weight > 0 && !one.keyed && one.keys.every((key) => key.state === "active");
+  show("late", element("p", "names", terms), ...blameLists(validators.filter(isLate), total, () => "has yet to register"));
 }
 
 function showTimeline({ eras, pending, height, suite, epoch_blocks: epochBlocks }) {
@@ -200,16 +244,27 @@ function chaseList({ pending, validators, height, epoch_blocks: epochBlocks }, m
   const unready = pending.not_ready.filter(
     (one) => registered.has(one.validator) && (areReportsDue || missing.has(one.validator)),
   );
-  if (keyless.length + unready.length === 0) {
+  const gone = validators.filter((one) => one.ready && missing.has(one.validator));
+  if (keyless.length + unready.length + gone.length === 0) {
+    if (isHalted) return [element("h3", "bad", "Nothing moves until blocks commit again")];
     const isEarly = pending.not_ready.length > 0;
     return [element("h3", "good", isEarly ? "Nobody has anything to do yet" : "Everyone is ready")];
   }
   const whyUnready = (one) => REASONS[missing.get(one.validator)] ?? one.reason;
   return [
     element("h3", "", "Whom to chase"),
-    blameTable(keyless, pending.total_weight, (one) => one.reason),
-    blameTable(unready, pending.total_weight, whyUnready),
+    ...blameLists(keyless, pending.total_weight, (one) => one.reason),
+    ...blameLists([...unready, ...gone], pending.total_weight, whyUnready),
   ];
+}
+
+const freezes = (proposal) => proposal?.classical_accounts === "frozen";
+
+function freezeCatch(proposal, supply) {
+  if (!freezes(proposal) || !supply) return "";
+  const accounts = supply.suites.find((one) => one.suite === "ed25519")?.accounts ?? 0;
+  const money = `${number(BigInt(supply.classical))} of the supply of ${number(BigInt(supply.total))}`;
+  return element("p", "warn", `It would freeze ${number(accounts)} accounts, which hold ${money}.`);
 }
 
 function cancelRequests({ cancellations, cancelled_weight: weight }, { validators, total_weight: total }) {
@@ -219,8 +274,9 @@ function cancelRequests({ cancellations, cancelled_weight: weight }, { validator
   return element("p", "warn", `${percent(weight, total)} of the weight asks to cancel it: ${names}.`);
 }
 
-function showPending(schedule, missing) {
+function showPending(schedule, missing, supply) {
   const { pending, height, validators, total_weight: present } = schedule;
+  document.getElementById("approved").hidden = !pending && schedule.open.length > 0;
   if (!pending) return show("pending", element("p", "faint", "No proposal is approved and waiting."));
   const { state, total_weight: total, needed_weight: needed } = pending;
   // A validator that reported ready and then stopped voting is no margin.
@@ -249,6 +305,7 @@ function showPending(schedule, missing) {
       ...bar("Ready", pending.ready_weight, needed, total),
     ),
     element("p", marginClass(spare, total), margin),
+    freezeCatch(pending, supply),
     cancelRequests(pending, schedule),
     element("p", "faint", `The deadline is ${at(pending.deadline)}.`),
     element("p", "faint", "Proposal ", element("code", "", pending.proposal)),
@@ -256,7 +313,7 @@ function showPending(schedule, missing) {
   );
 }
 
-function showProposals(schedule) {
+function showProposals(schedule, supply) {
   const { open, past, height, validators, total_weight: total } = schedule;
   const entry = (one, state, ...details) =>
     element(
@@ -266,26 +323,50 @@ function showProposals(schedule) {
       ...details,
       element("p", "faint", "Proposal ", element("code", "", one.proposal)),
     );
+  const plan = (one) => {
+    if (one.voided_by) {
+      return element("p", "bad", `The pending proposal to ${one.voided_by} voids it when it activates. Propose it again then.`);
+    }
+    // One that misses its own cut-off goes to the next.
+    const start = Math.max(one.activation_height, nextStart(schedule));
+    const cutOff = `Its cut-off is at ${when(cutOffFor(start, schedule), height)}.`;
+    const times = `It can activate at ${when(start, height)}, and lapses at ${when(one.deadline, height)}.`;
+    return element("p", "", one.has_quorum ? "It is approved, and waits for the pending proposal to end." : `${cutOff} ${times}`);
+  };
   const collecting = (one) => {
-    const awaited = validators.filter((it) => it.weight > 0 && !one.approvals.includes(it.validator));
-    const next = one.has_quorum
-      ? element("p", "", "It is approved, and waits for the pending proposal to end.")
-      : blameTable(awaited, total, () => "has not approved");
-    const times = `It is meant for ${when(one.activation_height, height)}, and lapses at ${when(one.deadline, height)}.`;
-    const state = `${percent(one.approved_weight, total)} approve`;
-    return entry(one, state, element("p", "", times), cancelRequests(one, schedule), next);
+    const awaited = validators.filter((it) => !one.has_quorum && it.weight > 0 && !one.approvals.includes(it.validator));
+    const keyless = validators.filter((it) => one.unregistered.includes(it.validator));
+    return entry(
+      one,
+      `${percent(one.approved_weight, total)} approve`,
+      plan(one),
+      element("p", "bad", one.dead_end ? `Do not approve: ${one.dead_end}.` : ""),
+      freezeCatch(one, supply),
+      cancelRequests(one, schedule),
+      ...blameLists(keyless, total, () => "has not registered a key for it"),
+      ...blameLists(awaited, total, () => "has not approved"),
+    );
+  };
+  const closed = (one) => {
+    const cause = element("p", "", one.voided_by ? `The proposal to ${one.voided_by} activated first.` : "");
+    return entry(one, `${one.ending} at ${number(one.height)}`, cause);
   };
   document.getElementById("collecting").hidden = open.length === 0;
   document.getElementById("history").hidden = past.length === 0;
   show("open", ...open.map(collecting));
-  show("proposals", ...past.toReversed().map((one) => entry(one, `${one.ending} at ${number(one.height)}`)));
+  show("proposals", ...past.toReversed().map(closed));
 }
 
+class NoAnswer extends Error {}
+
+// A proxy answers 502 or 504 for a node that does not.
 async function get(path) {
-  const response = await fetch(path, { signal: AbortSignal.timeout(TIMEOUT_MS) });
-  const body = await response.json();
-  if (!response.ok) throw new Error(body.error.message);
-  return body;
+  const silence = (error) => Promise.reject(new NoAnswer(error.message));
+  const response = await fetch(path, { signal: AbortSignal.timeout(TIMEOUT_MS) }).catch(silence);
+  if (response.ok) return response.json().catch(silence);
+  const said = await response.json().then((body) => body.error?.message, () => undefined);
+  const isNoAnswer = !said && [502, 504].includes(response.status);
+  throw new (isNoAnswer ? NoAnswer : Error)(`/${path} gave ${response.status}${said ? `: ${said}` : ""}`);
 }
 
 async function refresh() {
@@ -295,31 +376,40 @@ async function refresh() {
     genesis = { ...(await get("v1/genesis")), hash: status.network };
     blockMs = genesis.block_ms;
     samples.length = rates.length = 0;
-    for (const id of ["timeline", "pending", "voters", "open", "proposals"]) show(id);
+    schedule = undefined;
+    for (const id of ["timeline", "late", "pending", "voters", "open", "proposals"]) show(id);
   }
-  answeredAt = performance.now();
-  const schedule = status.caught_up ? await get("v1/schedule") : null;
+  // A node that has not caught up gives no schedule. The last one still says who the validators are.
+  if (status.caught_up) schedule = await get("v1/schedule");
+  const wantsSupply = status.caught_up && [schedule.pending, ...schedule.open].some(freezes);
+  const supply = wantsSupply ? await get("v1/supply?stale=true") : undefined;
   blockMs = schedule?.parameters?.blocks.block_ms ?? blockMs;
+  isHalted = network.halted;
+  shownAt = performance.now();
   showStatus(status);
   showRate(status.height);
   showNetwork(network, status);
   if (!schedule) return;
   const missing = new Map(network.missing.map((one) => [one.validator, one.reason]));
   showTimeline(schedule);
-  showPending(schedule, missing);
-  showProposals(schedule);
-  showVoters(schedule, missing);
+  showLateKeys(schedule);
+  showPending(schedule, missing, supply);
+  showProposals(schedule, supply);
+  showVoters(schedule, missing, network.unknown);
 }
 
-function showSilence(error) {
-  const age = answeredAt === undefined ? "" : ` What is shown is ${span(performance.now() - answeredAt)} old.`;
+function showFailure(error) {
+  const age = shownAt === undefined ? "" : ` What is shown is ${span(performance.now() - shownAt)} old.`;
+  const [title, health] = error instanceof NoAnswer
+    ? ["The node does not answer", "No answer"]
+    : ["The page cannot be brought up to date", "Error"];
   show("node");
-  showAlarm("bad", "The node does not answer", element("p", "", `${error.message}.${age}`));
-  showHealth("bad", "No answer", true);
+  showAlarm("bad", title, element("p", "", `${error.message}.${age}`));
+  showHealth("bad", health, true);
 }
 
 async function poll() {
-  await refresh().catch(showSilence);
+  await refresh().catch(showFailure);
   setTimeout(poll, POLL_MS);
 }
 

@@ -59,6 +59,9 @@ async fn await_ruling(
     if dry_run(reader, &control).await?.1 == Ok(Ruling::Refused(Refusal::UnknownProposal)) {
         reader.wait_for(searched.next()).await;
     }
+    if let Some(dead_end) = reader.ledger(|at| at.state.governance().dead_end(&control.request))? {
+        return Err(ErrorCode::Refused.because(dead_end));
+    }
     loop {
         let (tip, verdict) = match dry_run(reader, &control).await? {
             // Once it has been offered, only a block can tell its ruling.

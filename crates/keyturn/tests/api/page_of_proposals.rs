@@ -1,0 +1,118 @@
+//! What the page foretells of proposals, and what it says when things go wrong.
+
+use std::io::Write;
+
+use keyturn::localnet::Init;
+use keyturn::operator::Terms;
+use keyturn_api::paths;
+use keyturn_chain::control::{Change, ClassicalAccounts, Parameter};
+use keyturn_crypto::{Scheme, Suite};
+use serde_json::{Value, json};
+use tempfile::NamedTempFile;
+
+use crate::browser::{measure_on_a_phone, part, render, stand_in};
+use crate::harness::{Net, settings, until};
+use crate::page::{assert_has, operator};
+
+/// North and South hold 47.5% each, and only they have lattice keys.
+async fn with_a_laggard() -> Net {
+    let mut weights = NamedTempFile::new().unwrap();
+    write!(weights, "validator,operator,weight\n0,North,19\n1,South,19\n2,West,2\n").unwrap();
+    let net = Net::up(&Init { weights: Some(weights.path().into()), ..settings(3) }).await;
+    for index in [0, 1] {
+        operator(&net, index).register(Scheme::ML_DSA_65).await.unwrap();
+    }
+    net
+}
+
+fn among_forty_operators(answers: &mut Value) {
+    let validators = answers[paths::SCHEDULE]["validators"].as_array_mut().unwrap();
+    for id in 3..40 {
+        let mut more = validators[2].clone();
+        (more["validator"], more["operator"]) = (json!(id), json!(format!("Handelsbanken {id}")));
+        validators.push(more);
+    }
+    answers[paths::SCHEDULE]["total_weight"] = json!(114);
+}
+
+#[tokio::test]
+#[ignore = "needs Chromium"]
+async fn an_open_proposal_shows_its_cut_off_and_who_lacks_a_key_and_then_the_late_key_deadline() {
+    let net = with_a_laggard().await;
+    let hybrid = operator(&net, 0).propose(Change::Suite(Suite::HYBRID), Terms::default()).await;
+    let hybrid = hybrid.unwrap();
+    net.reach(0, hybrid.activation_height + 10).await;
+    let cut_off = std::sync::Arc::new(std::sync::OnceLock::new());
+    let seen = cut_off.clone();
+    let url = stand_in(&net, move |_, answers| {
+        seen.get_or_init(|| answers[paths::SCHEDULE]["next_cut_off"].clone());
+        among_forty_operators(answers);
+    })
+    .await;
+    let page = render(&url).await;
+    let (open, cut_off) = (part(&page, "open"), cut_off.get().unwrap());
+    assert_has(open, &[&format!("cut-off is at height {cut_off},")]);
+    assert!(!open.contains("about 0 s"), "{open}");
+    let (_, keyless) = open.split_once("has not registered a key").unwrap();
+    let (keyless, _) = keyless.split_once("has not approved").unwrap();
+    assert!(keyless.contains("West") && !keyless.contains("South"), "{keyless}");
+    let measured = measure_on_a_phone(&url).await;
+    assert_eq!((&measured["overflow"], &measured["name_lines"]), (&json!(0), &json!(1)));
+    assert_eq!(measured["is_proposal_first"], true);
+
+    let south = operator(&net, 1);
+    south.approve(hybrid.proposal).await.unwrap();
+    let at = operator(&net, 0).link().activation(hybrid.proposal).await.unwrap();
+    let page = render(&stand_in(&net, |_, _| {}).await).await;
+    let last = net.genesis.epochs().cut_off_for(at + 240);
+    assert_has(part(&page, "late"), &[&format!("registered until height {last},"), "West"]);
+}
+
+#[tokio::test]
+#[ignore = "needs Chromium"]
+async fn a_freeze_shows_what_it_would_catch_and_that_a_pending_migration_voids_it() {
+    let net = with_a_laggard().await;
+    let far = Terms { at: Some(keyturn_chain::Height(100_000)), ..Terms::default() };
+    let hybrid = operator(&net, 0).propose(Change::Suite(Suite::HYBRID), far).await.unwrap();
+    operator(&net, 1).approve(hybrid.proposal).await.unwrap();
+    let freeze = Change::Parameters(vec![Parameter::ClassicalAccounts(ClassicalAccounts::Frozen)]);
+    operator(&net, 1).propose(freeze, Terms::default()).await.unwrap();
+    let page = render(&net.url(1, paths::PAGE)).await;
+    let open = part(&page, "open");
+    assert_has(open, &["voids it", "freeze 20 accounts, which hold 20,000,000 of the supply"]);
+    assert!(!open.contains("in about"), "{open}");
+
+    let halted = stand_in(&net, |_, answers| {
+        answers[paths::NETWORK]["halted"] = json!(true);
+        answers[paths::SCHEDULE]["pending"]["not_ready"] = json!([]);
+    });
+    let page = render(&halted.await).await;
+    let pending = part(&page, "pending");
+    assert!(!pending.contains("Everyone is ready") && !pending.contains("in about"), "{pending}");
+}
+
+#[tokio::test]
+#[ignore = "needs Chromium"]
+async fn the_page_shows_as_voting_only_those_that_its_node_sees_and_tells_an_error_from_silence() {
+    let net = Net::up(&settings(4)).await;
+    until("all vote", async || (net.metric(0, "keyturn_voting_weight").await == 4.0).then_some(()))
+        .await;
+    // The node restarts in a halt, and gives no schedule from then on.
+    let restarted = stand_in(&net, |poll, answers| {
+        if poll >= 2 {
+            answers[paths::STATUS]["caught_up"] = json!(false);
+            let dead = json!({"validator": 3, "operator": "", "weight": 1, "reason": "no_link"});
+            answers[paths::NETWORK]["missing"] = json!([dead]);
+            answers[paths::NETWORK]["unknown"] = json!([2]);
+        }
+    });
+    let page = render(&restarted.await).await;
+    assert_has(part(&page, "voters"), &["3, weight 1: no link", "2, weight 1: unknown"]);
+
+    let failing = stand_in(&net, |_, answers| {
+        answers[paths::SCHEDULE] = json!({"error": {"code": "internal", "message": "bad disk"}});
+    });
+    let page = render(&failing.await).await;
+    assert_has(part(&page, "alarm"), &["/v1/schedule gave 500: bad disk"]);
+    assert!(!page.contains("does not answer"), "{page}");
+}

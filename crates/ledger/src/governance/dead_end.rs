@@ -1,0 +1,53 @@
+//! A change of members after which no other could ever be made.
+//!
+//! Protocol versions 1 to 3 allow it, and their verdicts are for ever. So execution never comes here:
+//! it is the command line and a node's API that refuse to propose or approve it.
+
+use keyturn_chain::control::{Change, Request};
+use keyturn_chain::{ValidatorId, Weight};
+
+use super::Governance;
+use super::changes::weight_after;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "it would leave a total weight of {0}, and the members could then never change again, since a \
+     change must move less than a third of the weight. First add a validator, or raise a weight \
+     with --reweigh"
+)]
+pub struct DeadEnd(Weight);
+
+impl DeadEnd {
+    /// Whether `change` is one, for a committee of these `members`.
+    pub fn of(
+        change: &Change,
+        members: impl Iterator<Item = (ValidatorId, Weight)> + Clone,
+    ) -> Option<Self> {
+        let Change::Members(membership) = change else { return None };
+        let before: Weight = members.clone().map(|(_, weight)| weight).sum();
+        let staying = members.filter_map(|(id, weight)| weight_after(membership, id, weight));
+        let weights = staying.chain(membership.add.iter().map(|new| new.weight));
+        let after = Weight(weights.fold(0, |sum, weight| weight.0.saturating_add(sum)));
+        // One that takes away more is refused by the chain, with its own reason.
+        let is_allowed = Weight(before.0.saturating_sub(after.0)).is_under_a_third_of(before);
+        let can_change = |total| Weight(1).is_under_a_third_of(total);
+        (is_allowed && after < before && !can_change(after)).then_some(Self(after))
+    }
+}
+
+impl Governance {
+    /// Whether `request` proposes or approves a dead end.
+    pub fn dead_end(&self, request: &Request) -> Option<DeadEnd> {
+        self.dead_end_of(match request {
+            Request::Propose(proposal) => &proposal.change,
+            Request::Approve(id) => {
+                &self.agenda.open.iter().find(|open| open.id == *id)?.proposal.change
+            }
+            _ => return None,
+        })
+    }
+
+    pub(super) fn dead_end_of(&self, change: &Change) -> Option<DeadEnd> {
+        DeadEnd::of(change, self.upcoming().members.iter().map(|it| (it.id, it.weight)))
+    }
+}
