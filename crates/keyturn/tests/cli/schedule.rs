@@ -160,7 +160,7 @@ fn operators_see_the_gate_before_they_propose_and_what_they_approve() {
     let shown =
         sandbox.command("keyturn").args(["schedule", "show", "--node", api(&net, 0)]).output();
     let shown = String::from_utf8(shown.unwrap().stdout).unwrap();
-    assert!(shown.contains("waits for   the pending proposal to end"), "{shown}");
+    assert!(shown.contains("waits for   the pending proposal to be cancelled"), "{shown}");
 }
 
 #[test]

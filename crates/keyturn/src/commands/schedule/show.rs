@@ -40,15 +40,13 @@ pub async fn report(node: &Node) -> Result<Report> {
 /// What the proposal `id` does, and a sentence that has its terms too.
 pub fn subject(view: &GovernanceView, id: ProposalId) -> (String, String) {
     let (action, terms) = match (view.live(id), view.closed(id)) {
-        (Some(ProposalView { action, voided_by: Some(pending), .. }), _) => {
-            (&**action, doom(pending))
-        }
         (Some(live), _) => {
             let ProposalView { activation_height: at, min_ready, deadline, .. } = live;
-            (
-                &*live.action,
-                format!("at height {at}, with min_ready {min_ready} and the deadline {deadline}"),
-            )
+            let terms = format!("with min_ready {min_ready} and the deadline {deadline}");
+            match &live.voided_by {
+                Some(pending) => (&*live.action, format!("{terms}, but {}", doom(pending))),
+                None => (&*live.action, format!("at height {at}, {terms}")),
+            }
         }
         (None, Some(past)) => (&*past.action, past.fate()),
         (None, None) => ("", String::new()),
