@@ -8,6 +8,9 @@ use keyturn_crypto::Hash;
 /// The lengths of a UUID's groups of hex digits.
 const UUID_GROUPS: [usize; 5] = [8, 4, 4, 4, 12];
 const URN: &str = "urn:uuid:";
+/// What a line or a cell of a file leaves before and after a text. These are searched for even if
+/// they are not given, because a shell or the reader of a table may have dropped them.
+const PADDINGS: [(&str, &str); 4] = [("", "\n"), ("", "\r\n"), ("", " "), (" ", "")];
 
 /// A reference in text. 32 hex digits, or a UUID in any spelling, are those 16 bytes. Other ASCII
 /// text stands for the first 16 bytes of its SHA-256.
@@ -17,58 +20,63 @@ pub struct ReferenceText(Box<str>);
 impl FromStr for ReferenceText {
     type Err = &'static str;
 
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let text = Some(text.trim()).filter(|text| !text.is_empty()).ok_or("it is empty")?;
+    fn from_str(given: &str) -> Result<Self, Self::Err> {
+        let text = Some(given.trim()).filter(|text| !text.is_empty()).ok_or("it is empty")?;
         // Other letters have several spellings in bytes, so a file that was saved again could pay twice.
         if !text.bytes().all(|byte| byte == b' ' || byte.is_ascii_graphic()) {
             return Err("a reference may hold only ASCII letters, digits, punctuation and spaces");
         }
-        Ok(Self(text.into()))
+        Ok(Self(given.into()))
     }
 }
 
 impl ReferenceText {
+    /// Without the white space around it.
     pub fn as_str(&self) -> &str {
-        &self.0
+        self.0.trim()
     }
 
     pub fn reference(&self) -> Reference {
-        self.literal().unwrap_or_else(|| hashed(&self.0))
+        self.literal().unwrap_or_else(|| hashed(self.as_str()))
     }
 
     /// Other references under which this payment may have been made. Release 0.1 hashed a UUID like
-    /// any text, so each of its spellings was another reference.
+    /// any text, and its Python client also hashed the white space around a text.
     pub fn former(&self) -> Vec<Reference> {
-        let Some(literal) = self.literal() else { return Vec::new() };
-        let hex = literal.to_string();
-        let mut digits = hex.as_str();
-        let lower = UUID_GROUPS.map(|length| {
-            let group;
-            (group, digits) = digits.split_at(length);
-            group
-        });
-        let lower = lower.join("-");
-        let upper = lower.to_uppercase();
-        let mut spellings = vec![
-            format!("{{{lower}}}"),
-            format!("{{{upper}}}"),
-            format!("{URN}{lower}"),
-            lower,
-            upper,
-        ];
-        if self.0.len() != hex.len() && !spellings.iter().any(|known| *known == *self.0) {
-            spellings.push(self.0.to_string());
-        }
-        spellings.iter().map(|spelling| hashed(spelling)).collect()
+        let text = self.as_str();
+        let mut spellings = vec![self.0.to_string(), text.to_owned()];
+        spellings.extend(PADDINGS.map(|(before, after)| [before, text, after].concat()));
+        spellings.extend(self.literal().into_iter().flat_map(uuid_spellings));
+        // No release has hashed 32 bare hex digits.
+        let is_hashed = |spelling: &&String| spelling.parse::<Reference>().is_err();
+        let mut former: Vec<_> = spellings.iter().filter(is_hashed).map(|it| hashed(it)).collect();
+        let current = self.reference();
+        former.retain(|&reference| reference != current);
+        former.sort_unstable();
+        former.dedup();
+        former
     }
 
     fn literal(&self) -> Option<Reference> {
-        let text = self.0.to_ascii_lowercase();
+        let text = self.as_str().to_ascii_lowercase();
         let braced = text.strip_prefix('{').and_then(|inner| inner.strip_suffix('}'));
         let uuid = braced.or(text.strip_prefix(URN)).unwrap_or(&text);
         let is_uuid = uuid.split('-').map(str::len).eq(UUID_GROUPS);
         if is_uuid { uuid.replace('-', "").parse().ok() } else { text.parse().ok() }
     }
+}
+
+fn uuid_spellings(reference: Reference) -> [String; 5] {
+    let hex = reference.to_string();
+    let mut digits = hex.as_str();
+    let groups = UUID_GROUPS.map(|length| {
+        let group;
+        (group, digits) = digits.split_at(length);
+        group
+    });
+    let lower = groups.join("-");
+    let upper = lower.to_uppercase();
+    [format!("{{{lower}}}"), format!("{{{upper}}}"), format!("{URN}{lower}"), lower, upper]
 }
 
 fn hashed(text: &str) -> Reference {
@@ -77,35 +85,31 @@ fn hashed(text: &str) -> Reference {
 
 #[cfg(test)]
 mod tests {
+    use serde::Deserialize;
+
     use super::*;
 
-    fn text(text: &str) -> ReferenceText {
-        text.parse().unwrap()
+    /// The Python client is held to the same file.
+    const CASES: &str = include_str!("../../../golden/references.json");
+
+    #[derive(Deserialize)]
+    struct Case {
+        text: String,
+        /// None if the text is refused.
+        reference: Option<Reference>,
+        /// The texts whose hashes are searched for too.
+        former: Vec<String>,
     }
 
     #[test]
-    fn every_spelling_of_a_uuid_is_its_bytes_and_finds_the_hashed_ones() {
-        let lower = "f81d4fae-7dec-11d0-a765-00a0c91e6bf6";
-        let (upper, plain) = (lower.to_uppercase(), lower.replace('-', ""));
-        let (braced, urn) = (format!("{{{upper}}}"), format!("urn:uuid:{lower}"));
-        let mixed = lower.replacen('f', "F", 1);
-        for spelling in [lower, &upper, &plain, &plain.to_uppercase(), &braced, &urn, &mixed] {
-            assert_eq!(text(spelling).reference().to_string(), plain, "{spelling}");
-            let former = text(spelling).former();
-            assert!([lower, &upper, &braced, &urn].iter().all(|it| former.contains(&hashed(it))));
-        }
-        assert!(text(&mixed).former().contains(&hashed(&mixed)));
-    }
-
-    #[test]
-    fn other_text_is_hashed_as_it_is() {
-        assert_eq!(text(" abc ").reference().to_string(), "ba7816bf8f01cfea414140de5dae2223");
-        for other in [
-            "INV-1",
-            "f81d4fae7-dec-11d0-a765-00a0c91e6bf6",
-            "g81d4fae-7dec-11d0-a765-00a0c91e6bf6",
-        ] {
-            assert_eq!((text(other).reference(), text(other).former()), (hashed(other), vec![]));
+    fn each_text_has_the_reference_and_the_former_spellings_that_the_cases_list() {
+        for case in serde_json::from_str::<Vec<Case>>(CASES).unwrap() {
+            let parsed = case.text.parse::<ReferenceText>().ok();
+            let reference = parsed.as_ref().map(ReferenceText::reference);
+            assert_eq!(reference, case.reference, "{:?}", case.text);
+            let mut former: Vec<_> = case.former.iter().map(|text| hashed(text)).collect();
+            former.sort_unstable();
+            assert_eq!(parsed.map(|it| it.former()).unwrap_or_default(), former, "{:?}", case.text);
         }
     }
 }

@@ -11,7 +11,11 @@ from .errors import require
 Reference = Annotated[bytes, 16]
 
 _UUID = "[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}"
+_HEX = re.compile("[0-9a-fA-F]{32}")
 _BYTES_AS_TEXT = re.compile(rf"[0-9a-f]{{32}}|{_UUID}|\{{{_UUID}\}}|urn:uuid:{_UUID}")
+# What a line or a cell of a file leaves before and after a text. These are searched for even if
+# they are not given, because a shell or the reader of a table may have dropped them.
+_PADDINGS = (("", "\n"), ("", "\r\n"), ("", " "), (" ", ""))
 
 
 def make_reference(name: str | bytes | UUID) -> bytes:
@@ -20,10 +24,9 @@ def make_reference(name: str | bytes | UUID) -> bytes:
         return name.bytes
     if isinstance(name, bytes):
         return encode(name, Reference)
-    text = name.strip() if isinstance(name, str) and name.isascii() else ""
-    require(
-        text != "" and text.isprintable(), f"the reference {name!r} is not printable ASCII text"
-    )
+    text = name.strip() if isinstance(name, str) else ""
+    is_plain = text != "" and text.isascii() and text.isprintable()
+    require(is_plain, f"the reference {name!r} is not printable ASCII text")
     return UUID(text.lower()).bytes if _BYTES_AS_TEXT.fullmatch(text.lower()) else _hashed(text)
 
 
@@ -33,8 +36,14 @@ def known_as(name: str | bytes | UUID) -> list[bytes]:
     Version 0.1 hashed a UUID that had hyphens, and any white space around a name.
     """
     reference = make_reference(name)
-    spellings = [name] if isinstance(name, str) else []
-    if not isinstance(name, str) or reference != _hashed(name.strip()):
+    spellings, is_literal = [], True
+    if isinstance(name, str):
+        text = name.strip()
+        is_literal = reference != _hashed(text)
+        # No release has hashed 32 bare hex digits.
+        spellings = [spelling for spelling in {name, text} if not _HEX.fullmatch(spelling)]
+        spellings += [before + text + after for before, after in _PADDINGS]
+    if is_literal:
         text = str(UUID(bytes=reference))
         spellings += [text, text.upper(), f"{{{text}}}", f"{{{text.upper()}}}", f"urn:uuid:{text}"]
     return list(dict.fromkeys([reference, *map(_hashed, spellings)]))
