@@ -48,6 +48,9 @@ pub struct Get {
 pub struct Verify {
     /// A file from `transfer --receipt`, `receipt get` or `checkpoint prove`
     file: PathBuf,
+    /// Fail unless the receipt is of a transfer with this reference
+    #[arg(long, value_name = "TEXT")]
+    reference: Option<ReferenceText>,
     #[command(flatten)]
     pub roots: Roots,
 }
@@ -119,7 +122,12 @@ impl Verify {
     pub fn run(self) -> Result<Report> {
         let (mut trust, proof) = (self.roots.trust()?, files::read_proof(&self.file)?);
         let header = proof.verify(&mut trust)?;
-        let (mut fields, text) = describe(&proof.subject);
+        let (mut fields, mut text) = describe(&proof.subject);
+        if let Some(expected) = &self.reference {
+            require_reference(&proof.subject, expected)?;
+            fields["reference_text"] = json!(expected.as_str());
+            text += &format!("\nthe reference is that of {:?}", expected.as_str());
+        }
         let (proved_by, how) = match proof.support {
             Support::Checkpoint(_) => ("hashes", "by hashes alone".to_owned()),
             Support::Certificate { .. } => {
@@ -133,6 +141,18 @@ impl Verify {
         (fields["ok"], fields["proved_by"]) = (json!(true), json!(proved_by));
         Ok(verified_report(trust.checkpoint(), fields, format_args!("{text}\nverified {how}")))
     }
+}
+
+fn require_reference(subject: &Subject, expected: &ReferenceText) -> Result<()> {
+    let Subject::Transfer(receipt) = subject else {
+        return Err(failure("invalid", "the file proves a block, which has no reference"));
+    };
+    let (found, text) = (receipt.transfer.order.reference, expected.as_str());
+    if found != expected.reference() && !expected.former().contains(&found) {
+        let cause = format_args!("the receipt has the reference {found}, not that of {text:?}");
+        return Err(failure("invalid", cause));
+    }
+    Ok(())
 }
 
 /// Reports a verified receipt, and writes it to `out` with its proof.
