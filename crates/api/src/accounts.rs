@@ -4,7 +4,7 @@ use keyturn_chain::{
     AccountId, AccountProof, Amount, Entry, Header, Height, Reason, Reference, Role, StatementPage,
     TransferId,
 };
-use keyturn_crypto::Suite;
+use keyturn_crypto::{Hash, Suite};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -42,10 +42,14 @@ pub struct AccountRecord {
 pub struct StatementQuery {
     /// The first height of the range. The default is 0.
     pub from: Option<Height>,
-    /// The last height of the range. The default is the node's last committed one.
+    /// The last height of the range, which must be committed. The default is the node's newest.
     pub to: Option<Height>,
     /// The page ends with the block in which it reaches this many entries. At most 1,000.
     pub limit: Option<u32>,
+    /// The account's running hash before `from`. With it, the node needs no block from before then.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[param(value_type = Option<String>)]
+    pub hash_before: Option<Hash>,
     /// Answer also if the node is cut off from its peers, and so may be behind.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub stale: Option<bool>,

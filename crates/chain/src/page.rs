@@ -44,7 +44,8 @@ impl Anchor {
 pub struct StatementPage {
     /// The running hash before the first of `entries`.
     pub hash_before: Hash,
-    /// They start with the account's first entry, or with one from before the range.
+    /// They start with the account's first entry, with one from before the range, or right after
+    /// a running hash that the reader gave.
     pub entries: Vec<Entry>,
     pub anchor: Anchor,
     pub header: Header,
@@ -69,6 +70,18 @@ impl StatementPage {
         from: Height,
         to: Height,
     ) -> Result<ProvedEntries<'_>, Rejection> {
+        self.check_after(None, account, from, to)
+    }
+
+    /// As [`Self::check`]. A caller that knows the account's running hash before `from` gives it as
+    /// `known`, and the page may then start there, without an entry from before the range.
+    pub fn check_after(
+        &self,
+        known: Option<Hash>,
+        account: &AccountId,
+        from: Height,
+        to: Height,
+    ) -> Result<ProvedEntries<'_>, Rejection> {
         let require = |holds: bool, rule| holds.then_some(()).ok_or(Rejection::StatementPage(rule));
         let posting = self.anchor.check(&self.header)?;
         let through = to.min(self.header.height);
@@ -78,7 +91,8 @@ impl StatementPage {
         require(hash == posting.entries_hash, "its entries do not lead to the running hash")?;
         let start = self.entries.partition_point(|entry| entry.height < from);
         let is_whole = self.entries.len() as u64 == posting.entries;
-        require(start > 0 || is_whole, "it does not reach back to the start of the range")?;
+        let reaches_back = start > 0 || is_whole || known == Some(self.hash_before);
+        require(reaches_back, "it does not reach back to the start of the range")?;
         let end = self.entries.partition_point(|entry| entry.height <= through);
         let before = |index: usize| self.entries.get(index).map(Entry::balance_before);
         Ok(ProvedEntries {

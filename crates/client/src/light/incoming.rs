@@ -39,6 +39,13 @@ impl Light {
         Cursor { network: self.network(), account, next: from, entries_hash: None }
     }
 
+    /// The cursor after the newest block. It needs no history, so it also works on pruning nodes.
+    pub async fn cursor_now(&self, account: AccountId) -> Result<Cursor> {
+        let (state, height) = self.account(account).await?;
+        let entries_hash = Some(state.posting.entries_hash);
+        Ok(Cursor { entries_hash, ..self.cursor(account, height.next()) })
+    }
+
     /// The next page of payments after `cursor`, or `None` if it is past the verified height `tip`.
     pub async fn incoming(&self, cursor: Cursor, tip: Height) -> Result<Option<Incoming>> {
         if cursor.network != self.network() {
@@ -47,7 +54,9 @@ impl Light {
         if cursor.next > tip {
             return Ok(None);
         }
-        let page = self.statement_page(cursor.account, cursor.next, tip).await?;
+        let page = self
+            .statement_page_after(cursor.entries_hash, cursor.account, cursor.next, tip)
+            .await?;
         if cursor.entries_hash.is_some_and(|hash| hash != page.opening_hash) {
             return Err(Error::OtherCursor);
         }

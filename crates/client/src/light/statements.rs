@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keyturn_api::StatementQuery;
-use keyturn_chain::{AccountId, Amount, Entry, Height};
+use keyturn_api::{ErrorCode, StatementQuery};
+use keyturn_chain::{AccountId, Amount, Entry, Height, StatementPage};
 use keyturn_crypto::Hash;
 use tokio::time::Instant;
 
 use super::{Light, Notice};
-use crate::Result;
+use crate::{Node, Result};
 
 /// Enough to hide the round trips to a far node.
 const HEADERS_AT_ONCE: usize = 64;
@@ -52,14 +52,27 @@ impl Light {
         from: Height,
         to: Height,
     ) -> Result<Statement> {
-        let read = async |node: crate::Node| {
-            let query =
-                |stale| StatementQuery { from: Some(from), to: Some(to), limit: None, stale };
-            let ask = async |stale| node.statement_page(account, &query(stale)).await;
+        self.statement_page_after(None, account, from, to).await
+    }
+
+    /// As [`Self::statement_page`], and also from a node that has pruned the account's earlier
+    /// entries. `known` must be the `closing_hash` of a statement through the height before `from`.
+    pub async fn statement_page_after(
+        &self,
+        known: Option<Hash>,
+        account: AccountId,
+        from: Height,
+        to: Height,
+    ) -> Result<Statement> {
+        let (first, last) = (Some(from), Some(to));
+        let query =
+            StatementQuery { from: first, to: last, hash_before: known, ..Default::default() };
+        let read = async |node: Node| {
             let asked_at = Instant::now();
-            let page = self.stale_if_allowed(ask).await?;
+            let page = self.unverified_page(&node, account, query).await?;
             *self.0.page_time.lock() = asked_at.elapsed();
-            let proved = page.check(&account, from, to).map_err(|error| node.bad_answer(error))?;
+            let proved = page.check_after(known, &account, from, to);
+            let proved = proved.map_err(|error| node.bad_answer(error))?;
             self.confirm(&node, &page.header, Duration::ZERO).await?;
             let hash_after = |hash, entry: &Entry| entry.hash_after(&hash);
             let before = page.entries.iter().take_while(|entry| entry.height < from);
@@ -78,6 +91,30 @@ impl Light {
         let page = self.persist(|| self.pool().ask_expecting(usual, &read)).await?;
         self.notify(Notice::Statement { through: page.through, to });
         Ok(page)
+    }
+
+    /// Sends `hash_before` only to a node that has pruned, because nodes of release 0.2 refuse it.
+    async fn unverified_page(
+        &self,
+        node: &Node,
+        account: AccountId,
+        query: StatementQuery,
+    ) -> Result<StatementPage> {
+        let ask = async |hash_before| {
+            let query = |stale| StatementQuery { hash_before, stale, ..query };
+            self.stale_if_allowed(async |stale| node.statement_page(account, &query(stale)).await)
+                .await
+        };
+        match ask(None).await {
+            Err(pruned)
+                if query.hash_before.is_some() && pruned.api_code() == Some(ErrorCode::Pruned) =>
+            {
+                ask(query.hash_before).await.map_err(|error| {
+                    if error.api_code() == Some(ErrorCode::Malformed) { pruned } else { error }
+                })
+            }
+            answer => answer,
+        }
     }
 
     /// The verified time of each entry's block, in milliseconds since 1970.

@@ -113,6 +113,7 @@ impl LastPayment {
     async fn is_said_to_be_recent(&self, light: &Light) -> bool {
         let height = self.header.height;
         let query = StatementQuery {
+            hash_before: None,
             from: Some(height),
             limit: Some(MAX_NEW_ENTRIES),
             ..Default::default()

@@ -29,6 +29,8 @@ struct Wanted {
     from: Height,
     to: Height,
     limit: usize,
+    /// The reader's word for the running hash before `from`.
+    hash_before: Option<Hash>,
 }
 
 /// An account's entries in a range of heights, with the proof that none is left out.
@@ -53,19 +55,20 @@ pub async fn statement(
     if limit.is_some_and(|limit| !(1..=MAX_STATEMENT_ENTRIES).contains(&limit)) {
         return Err(malformed(format!("`limit` must be from 1 to {MAX_STATEMENT_ENTRIES}")));
     }
-    app.await_block(query.to.unwrap_or(from)).await;
+    let last = query.to.unwrap_or(from);
+    app.await_block(last).await;
     // A range that has ended is history, which any node that holds it can tell.
     if query.to.is_none_or(|to| reader.tip().is_ok_and(|tip| tip < to)) {
         app.require_current(query.stale)?;
     }
-    reader.require_committed("statement", from.max(Height(1)))?;
+    reader.require_committed("statement", last.max(Height(1)))?;
     let (proof, tip) = prove(&reader, &account)?;
     // Since the check above, sync may have put the ledger back to an older snapshot.
     let behind = || ErrorCode::CatchingUp.because("the node is catching up");
-    let tip = tip.filter(|tip| tip.height >= from).ok_or_else(behind)?;
-    let to = query.to.map_or(tip.height, |to| to.min(tip.height));
+    let tip = tip.filter(|tip| tip.height >= last).ok_or_else(behind)?;
+    let (to, limit) = (query.to.unwrap_or(tip.height), limit.unwrap_or(MAX_STATEMENT_ENTRIES));
     let wanted =
-        Wanted { account, from, to, limit: limit.unwrap_or(MAX_STATEMENT_ENTRIES) as usize };
+        Wanted { account, from, to, limit: limit as usize, hash_before: query.hash_before };
     let answer =
         reader.slowly(move |store| Ok(wanted.answer(wanted.page(store, proof, tip)?, form)));
     let lacking = "this node does not hold all the bodies that the statement needs; ask another";
@@ -102,6 +105,9 @@ impl Wanted {
 
     /// The account's last entry before the range, if it has one, and the running hash before that.
     fn lead_in(self, store: &ChainStore) -> io::Result<(Hash, Vec<Entry>)> {
+        if let Some(hash) = self.hash_before {
+            return Ok((hash, Vec::new()));
+        }
         let last_before = |height: Height| {
             let found = store.last_account_height(&self.account, Height(0)..=height.back(1))?;
             found.map(|found| Ok((found, store.body(found)?.unwrap_or_default()))).transpose()
@@ -118,7 +124,7 @@ impl Wanted {
 
     /// Checks the page as a client will, so that a missing body never passes for a quiet account.
     fn answer(self, page: StatementPage, form: Form) -> Option<Response> {
-        let proved = page.check(&self.account, self.from, self.to).ok()?;
+        let proved = page.check_after(self.hash_before, &self.account, self.from, self.to).ok()?;
         if form == Form::Binary {
             return Some(typed(BINARY, encode(&page)));
         }
