@@ -51,7 +51,11 @@ def test_the_readme_runs_as_written_and_the_command_line_accepts_its_receipt(
     readme = (Path(__file__).parents[1] / "README.md").read_text()
     Path("readme.py").write_text(re.search(r"```python\n(.*?)```", readme, re.DOTALL)[1])
     runpy.run_path("readme.py", {"nodes": network.urls})
-    verified = network.run("receipt", "verify", tmp_path / "inv-1001.receipt")
+    verify = ("receipt", "verify", tmp_path / "inv-1001.receipt", "--reference")
+    with pytest.raises(AssertionError, match="not that of"):
+        network.run(*verify, "INV-1002")
+    verified = network.run(*verify, "INV-1001")
+    assert verified["reference_text"] == "INV-1001"
     assert (verified["outcome"], verified["amount"]) == ("settled", "2500")
 
 

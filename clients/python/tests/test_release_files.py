@@ -7,7 +7,7 @@ import pytest
 
 from keyturn import Checkpoint, Genesis, ProofFile, Verifier, Wallet
 from keyturn.anchors import AnchorFile
-from keyturn.following import _parse
+from keyturn.cursors import Cursor
 from keyturn.grants import claim, read_grants
 from keyturn.last_payment import LastPayment
 from keyturn.references import make_reference
@@ -62,5 +62,10 @@ def test_the_cache_of_references_is_read_whole(bank: Path) -> None:
 
 
 def test_the_cursor_names_its_payment() -> None:
-    owner = f"{GENESIS.hash.hex()[:8]}-{PAYEE[:16]}"
-    assert _parse((GOLDEN / "python.cursor").read_text(), owner) == (21, 0)
+    owner = GENESIS.hash[:4] + bytes.fromhex(PAYEE[:16])
+    assert Cursor.parse((GOLDEN / "python.cursor").read_text()) == Cursor(owner, 21, 1, None)
+
+
+def test_a_cursor_of_format_2_has_the_running_hash() -> None:
+    cursor = Cursor.parse((GOLDEN.parent / "python-cursor-2").read_text())
+    assert cursor == Cursor(bytes(range(12)), 22, 3, bytes(range(32)))

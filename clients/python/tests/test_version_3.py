@@ -109,7 +109,7 @@ def test_the_command_line_and_python_share_an_anchor(network, client, shop, stat
 
 
 def test_a_frozen_account_pays_again_only_with_the_keys_that_were_granted(
-    network, client, bank, shop, tmp_path
+    network, client, bank, shop, tmp_path, caplog
 ):
     """It comes last, since it freezes the accounts that fund the others."""
     new, file = Signer.generate("lattice"), tmp_path / "grants.csv"
@@ -120,7 +120,9 @@ def test_a_frozen_account_pays_again_only_with_the_keys_that_were_granted(
         f"2,,{'2' * 64}",
     ]
     file.write_text("\n".join(["holder,old_keys,new_keys", *rows, ""]))
+    assert not client.account(bank.account).frozen
     network.enact("--classical-accounts=frozen")
+    assert client.account(bank.account).frozen
     with pytest.raises(NodeError, match="frozen"):
         client.pay(bank, shop, 1, "INV-1")
     with pytest.raises(NodeError, match="not_granted"):
@@ -133,4 +135,7 @@ def test_a_frozen_account_pays_again_only_with_the_keys_that_were_granted(
     )
     assert client.claim(bank, new, file, "CLAIM") == client.claim(bank, new, file, "CLAIM")
     assert client.pay(Wallet.load(bank.directory), shop, 1, "INV-1").settled
-    assert client.account(bank.account).balance == 999
+    claimed = client.account(bank.account)
+    assert (claimed.balance, claimed.frozen) == (999, False)
+    client.pay_many(bank, [Payment(shop, 1, "INV-2"), Payment(bank.account, 1, "INV-3")])
+    assert caplog.text.count("is frozen") == caplog.text.count(f"{shop.hex()} is frozen") == 2

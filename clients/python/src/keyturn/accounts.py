@@ -112,6 +112,8 @@ class Statement:
     """The account's `entries_hash` before and after them."""
     time_ms: int | None = None
     """That of the block at `through`. A client's statements have it."""
+    closed: bool = True
+    """False if later blocks may still fall in the period that was asked for."""
 
 
 @dataclass(frozen=True)
@@ -121,8 +123,11 @@ class StatementPage:
     anchor: PostingProof | AccountProof
     header: Header
 
-    def check(self, account: bytes, first: int, last: int) -> Statement:
-        """The part of the heights `first` to `last` that this page proves complete."""
+    def check(self, account: bytes, first: int, last: int, known: bytes | None = None) -> Statement:
+        """The part of the heights `first` to `last` that this page proves complete.
+
+        `known` is the account's `entries_hash` before `first`, if the caller has proved it.
+        """
         self.anchor.check(self.header, account)
         posting, through = self.anchor.posting, min(last, self.header.height)
         require(first <= through, "the page ends before the range")
@@ -133,7 +138,8 @@ class StatementPage:
             closing_hash = running if entry.height <= through else closing_hash
         require(running == posting.entries_hash, "the entries do not give the account's hash")
         starts_earlier = bool(self.entries) and self.entries[0].height < first
-        require(starts_earlier or len(self.entries) == posting.entries, "the page starts too late")
+        is_whole = len(self.entries) == posting.entries
+        require(starts_earlier or is_whole or self.hash_before == known, "the page starts too late")
         return Statement(
             first,
             through,

@@ -1,6 +1,7 @@
 """The newest committee that a client has verified, kept in a file between runs."""
 
 import os
+import warnings
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
@@ -34,10 +35,16 @@ class TrustAnchor:
     """The one from whose committee this was seen to descend."""
 
 
-def default_directory() -> Path:
+def default_directory() -> Path | None:
+    """None, with a warning, for a user with no home directory, as in many containers."""
     # The XDG specification has a relative path ignored.
     base = Path(os.environ.get("XDG_STATE_HOME", ""))
-    return (base if base.is_absolute() else Path("~/.local/state").expanduser()) / "keyturn"
+    try:
+        return (base if base.is_absolute() else Path.home() / ".local/state") / "keyturn"
+    except RuntimeError:
+        consequence = "each run will trust the first committee's keys; give a state_dir"
+        warnings.warn(f"there is no home directory for an anchor, so {consequence}", stacklevel=3)
+        return None
 
 
 class AnchorFile:

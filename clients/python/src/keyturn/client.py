@@ -1,7 +1,7 @@
 """The client: pays once, fails over, and returns only what it has verified."""
 
 from collections.abc import Iterable, Iterator, Sequence
-from datetime import date
+from datetime import UTC, date, tzinfo
 from pathlib import Path
 from typing import NamedTuple, Self
 from uuid import UUID
@@ -11,9 +11,10 @@ import httpx
 from .accounts import Statement
 from .anchors import AnchorFile, default_directory
 from .blocks import Header
+from .connections import Connections
 from .encoding import U64, Hash, encode
 from .errors import require
-from .following import Incoming, follow
+from .following import Incoming, Start, follow
 from .genesis import Genesis
 from .grants import claim, read_grants
 from .keys import Keys
@@ -23,7 +24,7 @@ from .proofs import Checkpoint
 from .queries import PAGE_ENTRIES, Queries
 from .reader import Account, Reader, VerifiedReceipt
 from .references import known_as, make_reference
-from .sending import Conflict, Result, Sending
+from .sending import Conflict, Result, Sending, describe_doubt
 from .signer import Signer
 from .statements import statement
 from .times import block_times
@@ -42,7 +43,9 @@ class Payment(NamedTuple):
 
 
 class Client:
-    """Trusts the genesis and the checkpoint, and nothing that a node says. Threads may share one.
+    """Trusts the genesis and the checkpoint, and nothing that a node says.
+
+    Threads may share one, and it goes on working in the child of a `fork`.
 
     It keeps the newest committee that it has verified in `state_dir`, and starts there next time,
     unless `remember` is false.
@@ -64,15 +67,11 @@ class Client:
         remember: bool = True,
     ) -> None:
         self.genesis = genesis
-        file = (
-            AnchorFile(Path(state_dir or default_directory()), genesis.hash) if remember else None
-        )
+        directory = (state_dir or default_directory()) if remember else None
+        file = AnchorFile(Path(directory), genesis.hash) if directory else None
         trust = Trust(genesis, checkpoint, file)
-        # With a limit on connections, a node that holds its own open would block the others.
-        limits = httpx.Limits(max_connections=None, max_keepalive_connections=20)
-        self._transport = transport or httpx.HTTPTransport(limits=limits)
-        http = httpx.Client(transport=self._transport)
-        failover = Nodes(nodes, http, patience_s, lambda: trust.block_s)
+        self._connections = Connections(transport)
+        failover = Nodes(nodes, self._connections, patience_s, lambda: trust.block_s)
         self._queries = Queries(failover, trust, timeout_s)
         self._payer = Payer(self._queries)
         self._verifier = Verifier(genesis, checkpoint)
@@ -90,7 +89,7 @@ class Client:
 
     def close(self) -> None:
         """Closes connections and files. A receipt's `proof` can still open one."""
-        self._transport.close()
+        self._connections.close()
         self._payer.close()
 
     def __enter__(self) -> Self:
@@ -128,14 +127,15 @@ class Client:
         first: int | date = 0,
         last: int | date | None = None,
         *,
+        time_zone: tzinfo = UTC,
         page_entries: int = PAGE_ENTRIES,
     ) -> Statement:
         """Every entry from `first` through `last`, by default the tip. Each page has the timeout.
 
-        Each end is a height, a day in UTC, or a `datetime` with a time zone.
+        Each end is a height, a day in `time_zone`, or a `datetime` with a time zone.
         """
         encode(account, Hash)
-        return statement(self._queries, account, first, last, page_entries)
+        return statement(self._queries, account, first, last, time_zone, page_entries)
 
     def block_times(self, heights: Iterable[int]) -> dict[int, int]:
         """The verified `time_ms` of each height, such as those of a statement's entries."""
@@ -144,13 +144,13 @@ class Client:
         return block_times(self._queries, heights)
 
     def follow(
-        self, account: bytes, cursor: str | None = None, *, since: int = 0
+        self, account: bytes, cursor: str | None = None, *, since: Start = 0
     ) -> Iterator[Incoming]:
         """The payments to the account after `cursor`, or with none from the height `since`.
 
-        It waits for new ones, and ends only with an error.
+        `since="now"` needs no history. It waits for new payments, also while no node answers.
         """
-        encode(account, Hash), encode(since, U64)
+        encode(account, Hash)
         return follow(self._queries, account, cursor, since)
 
     def pay(
@@ -168,10 +168,11 @@ class Client:
     ) -> list[VerifiedReceipt | Conflict]:
         """Makes each payment as `pay` does, thousands at a time, and returns a result for each.
 
-        They may commit in any order. After an error, call it again with the same payments.
+        They may commit in any order. If the balance does not cover those that are still to be made,
+        it raises `Invalid` and sends none. After any error, call it again with the same payments.
         """
         intents = [Intent.of(Pay(to, amount), reference) for to, amount, reference in payments]
-        return self._payer.pay(wallet, intents, since)
+        return self._payer.pay_many(wallet, intents, since)
 
     def open(
         self, wallet: Wallet, keys: Keys, amount: int, reference: Name, *, since: int = 0
@@ -206,11 +207,15 @@ class Client:
         references = [member.reference for member in transfer.order.members()]
         require(len(set(references)) == len(references), "the bulk repeats a reference")
         sending = Sending(self._queries, [transfer])
-        sending.run(self._queries.deadline())
+        try:
+            sending.run(self._queries.deadline())
+        except BaseException as error:
+            error.add_note(describe_doubt(len(references), set(sending.results), sending.sent))
+            raise
         return [sending.results[reference] for reference in references]
 
     def _once(self, wallet: Wallet, action: Action, reference: Name, since: int) -> VerifiedReceipt:
-        return _receipt(self._payer.pay(wallet, [Intent.of(action, reference)], since)[0])
+        return _receipt(self._payer.pay(wallet, Intent.of(action, reference), since))
 
 
 def _receipt(result: Result) -> VerifiedReceipt:

@@ -7,15 +7,20 @@ class Deadline:
     def __init__(self, seconds: float) -> None:
         self.seconds = seconds
         self._ends = time.monotonic() + seconds
+        self._is_cancelled = False
 
     def left(self) -> float:
-        return self._ends - time.monotonic()
+        return 0 if self._is_cancelled else self._ends - time.monotonic()
 
     def restart(self) -> None:
         self._ends = max(self._ends, time.monotonic() + self.seconds)
 
     def extend(self, seconds: float) -> None:
         self._ends += seconds
+
+    def cancel(self) -> None:
+        """Ends it for good, so that no thread starts another request under it."""
+        self._is_cancelled = True
 
     def sleep(self, seconds: float) -> None:
         time.sleep(max(0, min(seconds, self.left())))

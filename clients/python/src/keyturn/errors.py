@@ -21,8 +21,12 @@ class NodeError(KeyturnError):
     """A node's refusal. It proves nothing: what was sent may still commit."""
 
     def __init__(self, code: str, message: str) -> None:
-        super().__init__(f"{code}: {message}")
+        # A task queue pickles an error by its arguments.
+        super().__init__(code, message)
         self.code = code
+
+    def __str__(self) -> str:
+        return ": ".join(self.args)
 
 
 class Timeout(KeyturnError):

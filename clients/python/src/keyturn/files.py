@@ -1,9 +1,10 @@
 """Reads the JSON files that the command line writes, and writes files that survive a crash."""
 
+import errno
 import json
 import os
 import tempfile
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, TypeVar
@@ -33,12 +34,12 @@ def _once_each(fields: list[tuple[str, Any]]) -> dict[str, Any]:
     return dict(fields)
 
 
-def write_file(file: Path, data: bytes, *, replace: bool = True) -> None:
+def write_file(file: Path, data: bytes | Iterable[bytes], *, replace: bool = True) -> None:
     """Writes all of it or nothing, closed to other users, and returns once it is on disk."""
     handle, name = tempfile.mkstemp(dir=file.parent, prefix=f".{file.name}.", suffix=".tmp")
     try:
         with os.fdopen(handle, "wb") as temporary:
-            temporary.write(data)
+            temporary.writelines([data] if isinstance(data, bytes) else data)
             temporary.flush()
             os.fsync(handle)
         (os.replace if replace else os.link)(name, file)
@@ -58,13 +59,30 @@ def make_directory(directory: Path) -> None:
 @contextmanager
 def locked(file: Path) -> Iterator[None]:
     """Holds an exclusive `flock` on the file, which is made if it is missing."""
+    with _flock(file, os.O_WRONLY | os.O_CREAT):
+        yield
+
+
+@contextmanager
+def locked_directory(directory: Path) -> Iterator[None]:
+    with _flock(directory, os.O_RDONLY):
+        yield
+
+
+@contextmanager
+def _flock(path: Path, flags: int) -> Iterator[None]:
     if os.name != "posix":
-        raise OSError("this system has no flock")
+        raise OSError(errno.ENOSYS, "this system has no flock")
     import fcntl
 
-    with file.open("a") as opened:
-        fcntl.flock(opened, fcntl.LOCK_EX)
+    handle = os.open(path, flags, 0o666)
+    try:
+        fcntl.flock(handle, fcntl.LOCK_EX)
         yield
+    finally:
+        # Closing would not release it if another thread has forked meanwhile.
+        fcntl.flock(handle, fcntl.LOCK_UN)
+        os.close(handle)
 
 
 def _sync_directory(directory: Path) -> None:

@@ -1,14 +1,22 @@
 """An account's incoming payments as they commit, with no gap and no repeat."""
 
-import re
+import logging
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import groupby
+from typing import Literal
 
-from .accounts import Entry, Role
-from .errors import Invalid, require
+from .accounts import Entry, Role, Statement
+from .cursors import Cursor
+from .encoding import U64, encode
+from .errors import Timeout, require
 from .queries import Queries
 from .times import block_times
+
+Start = int | Literal["now"]
+
+_log = logging.getLogger("keyturn")
 
 
 @dataclass(frozen=True)
@@ -21,37 +29,54 @@ class Incoming:
     """Save it together with what the payment changed. Following from it gives the next payment."""
 
 
-def follow(queries: Queries, account: bytes, cursor: str | None, since: int) -> Iterator[Incoming]:
+def follow(queries: Queries, account: bytes, text: str | None, since: Start) -> Iterator[Incoming]:
     """Checks the cursor at once, and not at the first payment."""
-    owner = f"{queries.trust.genesis.hash[:4].hex()}-{account[:8].hex()}"
-    after = (since, -1) if cursor is None else _parse(cursor, owner)
-    tip = queries.account(account, stale=True).height
-    require(after[0] <= tip + 1, f"the chain has not reached height {after[0]}: it is at {tip}")
-    return _payments(queries, account, owner, after)
+    owner = queries.trust.genesis.hash[:4] + account[:8]
+    cursor = None if text is None else Cursor.parse(text)
+    require(not cursor or cursor.owner == owner, "the cursor is of another account or network")
+    state = queries.account(account, stale=True)
+    if since == "now":
+        cursor = cursor or Cursor(owner, state.height + 1, 0, state.entries_hash)
+    else:
+        encode(since, U64)
+        cursor = cursor or Cursor(owner, since, 0, None)
+    unreached = f"the chain has not reached height {cursor.height}: it is at {state.height}"
+    require(cursor.height <= state.height + 1, unreached)
+    return _payments(queries, account, cursor)
 
 
-def _payments(
-    queries: Queries, account: bytes, owner: str, after: tuple[int, int]
-) -> Iterator[Incoming]:
-    first, read_hash = after[0], None
+def _payments(queries: Queries, account: bytes, cursor: Cursor) -> Iterator[Incoming]:
     while True:
-        # In a halt nothing comes in, so an old state is no reason to stop.
-        state = queries.account(account, stale=True)
-        if state.entries_hash != read_hash:
-            for page in queries.pages(account, first, state.height):
-                received = (entry for entry in page.entries if entry.role is Role.RECEIVER)
-                new = [entry for entry in received if (entry.height, entry.position) > after]
-                times = block_times(queries, (entry.height for entry in new))
-                for entry in new:
-                    cursor = f"{owner}-{entry.height}-{entry.position}"
-                    yield Incoming(entry, times[entry.height], cursor)
-        first, read_hash = max(first, state.height + 1), state.entries_hash
+        try:
+            # In a halt nothing comes in, so an old state is no reason to stop.
+            state = queries.account(account, stale=True)
+            if state.entries_hash != cursor.entries_hash:
+                for page in queries.pages(
+                    account, cursor.height, state.height, known=cursor.entries_hash
+                ):
+                    follows = cursor.entries_hash in (None, page.opening_hash)
+                    require(follows, "the cursor is of another history")
+                    yield from _new_payments(queries, page, cursor)
+                    cursor = Cursor(cursor.owner, page.through + 1, 0, page.closing_hash)
+            if cursor.height <= state.height:
+                cursor = Cursor(cursor.owner, state.height + 1, 0, state.entries_hash)
+        except Timeout as error:
+            _log.warning("still following %s: %s", account.hex(), error)
         time.sleep(queries.trust.block_s)
 
 
-def _parse(cursor: str, owner: str) -> tuple[int, int]:
-    parts = re.fullmatch("([0-9a-f]{8}-[0-9a-f]{16})-([0-9]{1,20})-([0-9]{1,10})", cursor.strip())
-    if parts is None:
-        raise Invalid(f"{cursor!r:.80} is not a cursor")
-    require(parts[1] == owner, "the cursor is of another account or network")
-    return int(parts[2]), int(parts[3])
+def _new_payments(queries: Queries, page: Statement, after: Cursor) -> list[Incoming]:
+    new, running = [], page.opening_hash
+    for height, group in groupby(page.entries, lambda entry: entry.height):
+        entries, before_block = list(group), running
+        for entry in entries:
+            running = entry.hash_after(running)
+        received = [entry for entry in entries if entry.role is Role.RECEIVER]
+        for entry in received:
+            if entry is received[-1]:
+                new.append((entry, Cursor(after.owner, height + 1, 0, running)))
+            else:
+                new.append((entry, Cursor(after.owner, height, entry.position + 1, before_block)))
+    new = [it for it in new if (it[0].height, it[0].position) >= (after.height, after.position)]
+    times = block_times(queries, (entry.height for entry, _ in new))
+    return [Incoming(entry, times[entry.height], str(cursor)) for entry, cursor in new]

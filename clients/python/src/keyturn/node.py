@@ -151,6 +151,7 @@ class Node:
                 # A compressed answer could grow past the limit within one chunk.
                 headers={"Accept-Encoding": "identity", "Accept": accept},
                 timeout=self.seconds_left(),
+                extensions={"trace": self._check_before_sending},
             ) as response:
                 require("Content-Encoding" not in response.headers, "the answer is compressed")
                 for chunk in response.iter_bytes():
@@ -161,8 +162,15 @@ class Node:
                         self.patience.extend(len(chunk) / SLOWEST_BYTES_PER_S)
                     self.seconds_left()
         except httpx.HTTPError as error:
-            raise NodeError("unreachable", repr(error)) from error
+            # A proxy's refusal of a tunnel comes as text that starts with its status.
+            is_refusal = isinstance(error, httpx.ProxyError) and str(error)[:3] in ("403", "407")
+            raise NodeError("unauthorized" if is_refusal else "unreachable", repr(error)) from error
         return response, data
+
+    def _check_before_sending(self, event: str, _details: object) -> None:
+        """A connection may open long after the caller has left. Nothing is sent on it then."""
+        if event.endswith("send_request_headers.started"):
+            self.seconds_left()
 
     def is_overdue(self) -> bool:
         return min(self.patience.left(), self.deadline.left()) <= 0

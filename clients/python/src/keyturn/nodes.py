@@ -2,14 +2,15 @@
 
 import time
 from collections import Counter
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from concurrent.futures import Future, wait
+from contextlib import contextmanager
 from functools import partial
 from threading import Thread
 from typing import Any, Generic, TypeVar
 
-import httpx
-
+from . import forks
+from .connections import Connections
 from .deadline import Deadline
 from .errors import Invalid, NodeError, Timeout, require
 from .node import Address, Node, field
@@ -56,7 +57,17 @@ class _Attempt(Generic[T]):
         if len(abandoned) >= MAX_ABANDONED:
             self._answer.set_exception(NodeError("timeout", "earlier requests are still open"))
         else:
-            Thread(target=self._run, args=(question,), daemon=True).start()
+            with self._cancelled_by_an_interrupt():
+                Thread(target=self._run, args=(question,), daemon=True).start()
+
+    @contextmanager
+    def _cancelled_by_an_interrupt(self) -> Iterator[None]:
+        """Also by what a signal's handler raises, such as a task queue's time limit."""
+        try:
+            yield
+        except BaseException:
+            self._node.deadline.cancel()
+            raise
 
     def _run(self, question: Callable[[Node], T]) -> None:
         try:
@@ -74,7 +85,8 @@ class _Attempt(Generic[T]):
                 self._abandoned.add(self._answer)
                 self._answer.add_done_callback(self._abandoned.discard)
                 raise NodeError("timeout", "the node is too slow")
-            wait([self._answer], left)
+            with self._cancelled_by_an_interrupt():
+                wait([self._answer], left)
         return self._answer.result()
 
 
@@ -84,18 +96,21 @@ class Nodes:
     def __init__(
         self,
         urls: Sequence[str],
-        http: httpx.Client,
+        connections: Connections,
         patience_s: float | None,
         block_s: Callable[[], float],
     ) -> None:
         require(bool(urls) and not isinstance(urls, str), "give a list of at least one node's URL")
         # One node that is named twice must not outvote another.
         self._addresses = list({a.url: a for a in map(Address.parse, urls)}.values())
-        self._abandoned: list[set[Any]] = [set() for _ in self._addresses]
         self._silent: set[int] = set()
         self._first = 0
-        self._http = http
+        self._connections = connections
         self._given_patience_s, self._block_s = patience_s, block_s
+        forks.register(self)
+
+    def renew(self) -> None:
+        self._abandoned: list[set[Any]] = [set() for _ in self._addresses]
 
     @property
     def _patience_s(self) -> float:
@@ -185,7 +200,8 @@ class Nodes:
     def _start(
         self, index: int, question: Callable[[Node], T], deadline: Deadline, patience_s: float
     ) -> _Attempt[T]:
-        node = Node(self._http, self._addresses[index], Deadline(patience_s), deadline)
+        forks.renew_if_forked()
+        node = Node(self._connections.http, self._addresses[index], Deadline(patience_s), deadline)
         return _Attempt(node, question, self._abandoned[index])
 
     def _refusal(self, failures: list[NodeError]) -> NodeError | None:

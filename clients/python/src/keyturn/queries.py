@@ -62,16 +62,21 @@ class Queries:
         return self.ask(lambda r: self._writer.from_genesis(r.node, anchor.header, is_next=True))
 
     def pages(
-        self, account: bytes, first: int, last: int, limit: int = PAGE_ENTRIES
+        self,
+        account: bytes,
+        first: int,
+        last: int,
+        limit: int = PAGE_ENTRIES,
+        known: bytes | None = None,
     ) -> Iterator[Statement]:
-        """Each page has the timeout to itself."""
+        """Each page has the timeout to itself. `known` is the account's hash before `first`."""
 
         def next_page(reader: Reader) -> Statement:
-            return reader.statement_page(account, first, last, limit)
+            return reader.statement_page(account, first, last, limit, known)
 
         while first <= last:
             page = self.ask(next_page)
-            first = page.through + 1
+            first, known = page.through + 1, page.closing_hash
             yield page
 
     def _floor(self) -> int:

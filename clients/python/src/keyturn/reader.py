@@ -9,11 +9,11 @@ from typing import Self, TypeVar
 
 from .accounts import AccountProof, Posting, Statement, StatementPage
 from .blocks import Evidence, Header
-from .errors import NodeError, require
+from .errors import KeyturnError, NodeError, require
 from .keys import Keys
 from .node import Node, encoded_field, field
 from .proofs import ProofFile
-from .transfers import Order, Reason, Receipt
+from .transfers import Order, Outcome, Reason, Receipt
 from .trust import Trust
 
 T = TypeVar("T")
@@ -33,9 +33,11 @@ class Account:
     height: int
     time_ms: int
     entries_hash: bytes
+    frozen: bool = False
+    """Whether it can only receive, until it claims new keys. This is the node's word, unproved."""
 
     @classmethod
-    def of(cls, posting: Posting, keys: Keys, header: Header) -> Self:
+    def of(cls, posting: Posting, keys: Keys, header: Header, frozen: bool = False) -> Self:
         return cls(
             id=posting.account,
             balance=posting.balance,
@@ -44,6 +46,7 @@ class Account:
             height=header.height,
             time_ms=header.time_ms,
             entries_hash=posting.entries_hash,
+            frozen=frozen and keys.suite.strength == 0,
         )
 
 
@@ -58,11 +61,43 @@ class VerifiedReceipt:
     time_ms: int
     header: Header = attribute(repr=False, compare=False)
     _write_proof: Callable[[], ProofFile] = attribute(repr=False, compare=False)
+    earlier: bool = attribute(default=False, compare=False)
+    """Whether a call that pays found it in the statement, and so sent nothing for it."""
+
+    @classmethod
+    def of(
+        cls, order: Order, outcome: Outcome, header: Header, write_proof: Callable[[], ProofFile]
+    ) -> Self:
+        return cls(
+            order,
+            outcome.settled,
+            outcome.reason,
+            header.height,
+            header.time_ms,
+            header,
+            write_proof,
+        )
 
     @cached_property
     def proof(self) -> ProofFile:
-        """Its first use may fetch the handovers that the file needs and the client did not."""
+        """Its first use may fetch what the file needs and the client did not."""
         return self._write_proof()
+
+    def __getstate__(self) -> dict[str, object]:
+        """A pickled receipt leaves its client behind. It keeps a `proof` that has been read."""
+        return self.__dict__ | {"_write_proof": _no_client}
+
+    def __copy__(self) -> Self:
+        return self
+
+    def __deepcopy__(self, _memo: object) -> Self:
+        return self
+
+
+def _no_client() -> ProofFile:
+    raise KeyturnError(
+        "a pickled receipt has no client; use client.receipt(receipt.order.id).proof"
+    )
 
 
 @dataclass(frozen=True)
@@ -99,7 +134,7 @@ class Reader:
         self.trust.prove(self.node, header)
         if not stale:
             self._check_current(header)
-        return Account.of(proof.posting, proof.keys, header)
+        return Account.of(proof.posting, proof.keys, header, answer.get("frozen") is True)
 
     def account_at(self, account: bytes, header: Header, keys: Keys) -> Account:
         """As a trusted block that gave it an entry left it. The caller vouches for `keys`."""
@@ -112,10 +147,23 @@ class Reader:
         get = partial(self.node.get_encoded, kind=StatementPage, name="page")
         return _get_state(get, f"/v1/accounts/{account.hex()}/statement?{query}&", stale)
 
-    def statement_page(self, account: bytes, first: int, last: int, limit: int) -> Statement:
+    def statement_page(
+        self, account: bytes, first: int, last: int, limit: int, known: bytes | None
+    ) -> Statement:
+        """`known` goes only to a node that has pruned, because nodes of release 0.2 refuse it."""
         # A range of heights is as true from a node that has stopped as from any other.
-        page = self.unverified_page(account, f"from={first}&to={last}&limit={limit}", stale=True)
-        statement = page.check(account, first, last)
+        get = partial(self.unverified_page, account, stale=True)
+        query = f"from={first}&to={last}&limit={limit}"
+        try:
+            page = get(query)
+        except NodeError as pruned:
+            if pruned.code != "pruned" or known is None:
+                raise
+            try:
+                page = get(f"{query}&hash_before={known.hex()}")
+            except NodeError as error:
+                raise (pruned if error.code == "malformed" else error) from None
+        statement = page.check(account, first, last, known)
         self.trust.prove(self.node, page.header)
         return statement
 
@@ -127,15 +175,11 @@ class Reader:
     def verify_receipt(self, answer: object) -> VerifiedReceipt:
         receipt = encoded_field(answer, "receipt", Receipt)
         receipt.check()
-        header, outcome = receipt.header, receipt.outcome
-        return VerifiedReceipt(
-            order=receipt.transfer.order,
-            settled=outcome.settled,
-            reason=outcome.reason,
-            height=header.height,
-            time_ms=header.time_ms,
-            header=header,
-            _write_proof=partial(self.write_proof, receipt, self.trust.prove(self.node, header)),
+        write_proof = partial(
+            self.write_proof, receipt, self.trust.prove(self.node, receipt.header)
+        )
+        return VerifiedReceipt.of(
+            receipt.transfer.order, receipt.outcome, receipt.header, write_proof
         )
 
     def _check_recent(self, height: int) -> None:

@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from threading import Lock
 
+from . import forks
 from .blocks import Header
 from .errors import Fork, Invalid
 from .proofs import Checkpoint
@@ -20,6 +21,9 @@ class SeenBlocks:
         self._checkpoint = checkpoint
         self._hashes: OrderedDict[int, bytes] = OrderedDict()
         self._fork: str | None = None
+        forks.register(self)
+
+    def renew(self) -> None:
         self._lock = Lock()
 
     def check_no_fork(self) -> None:

@@ -1,13 +1,13 @@
 """Sends signed transfers until a node proves each one's outcome."""
 
-from collections.abc import Collection, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from functools import partial
 
 from .deadline import Deadline
 from .encoding import encode
 from .errors import KeyturnError, NodeError, require
 from .node import field, refusal
+from .parallel import for_each
 from .queries import Queries
 from .reader import Reader, VerifiedReceipt
 from .signer import check_can_receive
@@ -16,15 +16,17 @@ from .transfers import Claim, Open, Order, Rekey, Transfer
 MAX_REQUEST_PAYMENTS = 1024
 # nginx refuses a body of more than 1 MiB unless it is told otherwise.
 MAX_REQUEST_BYTES = 1_000_000
-PARALLEL_REQUESTS = 8
 
 
 class Conflict(KeyturnError):
     """Another payment, `first`, has the reference, and this one was not made."""
 
     def __init__(self, first: VerifiedReceipt) -> None:
-        super().__init__(f"another payment used the reference at height {first.height}")
+        super().__init__(first)
         self.first = first
+
+    def __str__(self) -> str:
+        return f"another payment used the reference at height {self.first.height}"
 
 
 Result = VerifiedReceipt | Conflict
@@ -43,16 +45,14 @@ class Sending:
         self._requests = list(_requests(transfers))
         self.results: dict[bytes, Result] = {}
         """By reference. After an error it holds those that were proved before it."""
+        self.sent: dict[bytes, int] = {}
+        """By reference, the last valid height of each that may have reached a node."""
 
     def run(self, deadline: Deadline, give_up_on: Collection[str] = ()) -> None:
         def send(request: _Request) -> None:
             self._queries.ask(partial(self._send, request), deadline, give_up_on)
 
-        if len(self._requests) == 1:
-            send(self._requests[0])
-            return
-        with ThreadPoolExecutor(PARALLEL_REQUESTS) as pool:
-            list(pool.map(send, self._requests))
+        for_each(self._requests, send, deadline)
 
     def _send(self, request: _Request, reader: Reader) -> None:
         unanswered = [
@@ -63,6 +63,7 @@ class Sending:
         orders = [member for members, _ in unanswered for member in members]
         if not unanswered:
             return
+        self.sent.update((order.reference, order.last_valid) for order in orders)
         body = {"transfers": [encoded for _, encoded in unanswered]}
         answer = reader.node.request("POST", "/v1/transfers", body)
         if "error" in answer:
@@ -97,6 +98,17 @@ class Sending:
             return Conflict(receipt)
         # That payment holds the reference for only some of the heights at which ours is valid.
         raise NodeError("conflict", f"the reference was used at height {receipt.height}")
+
+
+def describe_doubt(count: int, results: Collection[bytes], sent: Mapping[bytes, int]) -> str:
+    """What became of `count` payments, for a note on the exception that ended their call."""
+    open_until = [height for reference, height in dict(sent).items() if reference not in results]
+    doubt = f", which may commit up to height {max(open_until)}" if open_until else ""
+    return (
+        f"Payments with an outcome: {len(results)}. In doubt: {len(open_until)}{doubt}. "
+        f"Not sent by this call: {count - len(results) - len(open_until)}. Nothing more is sent. "
+        "The same call is safe to repeat."
+    )
 
 
 def _requests(transfers: Sequence[Transfer]) -> Iterator[_Request]:

@@ -46,13 +46,15 @@ class _Summary:
 class SentStore:
     """Its methods raise `Invalid` or `sqlite3.Error` if it is damaged. Processes may share a file."""
 
-    def __init__(self, file: Path | None) -> None:
-        self._db = sqlite3.connect(
-            file or ":memory:", _BUSY_S, isolation_level=None, check_same_thread=False
-        )
+    def __init__(self, file: Path | str) -> None:
+        self._db = sqlite3.connect(file, _BUSY_S, isolation_level=None, check_same_thread=False)
         # A write that a crash tears is noticed like any other damage.
-        self._db.execute("PRAGMA synchronous = OFF")
-        self._db.execute("CREATE TABLE IF NOT EXISTS part (id INTEGER PRIMARY KEY, data BLOB)")
+        try:
+            self._db.execute("PRAGMA synchronous = OFF")
+            self._db.execute("CREATE TABLE IF NOT EXISTS part (id INTEGER PRIMARY KEY, data BLOB)")
+        except sqlite3.Error:
+            self._db.close()
+            raise
 
     def close(self) -> None:
         self._db.close()
@@ -103,6 +105,14 @@ class SentStore:
                         if reference in present:
                             found[reference].add((height, transfer))
         return found
+
+    def references(self) -> Iterator[tuple[bytes, int]]:
+        """Every one that it holds, with its height."""
+        with self._transaction("DEFERRED"):
+            if (summary := self._summary()) is not None:
+                for bucket in range(BUCKETS):
+                    for reference, _, height in _RECORD.iter_unpack(self._records(summary, bucket)):
+                        yield reference, height
 
     def _summary(self) -> _Summary | None:
         data = self._get(BUCKETS)

@@ -1,7 +1,8 @@
 """Statements of any length, between heights or dates."""
 
+import time
 from dataclasses import replace
-from datetime import date
+from datetime import date, tzinfo
 
 from .accounts import Statement
 from .encoding import U64, encode
@@ -11,9 +12,14 @@ from .times import block_times, end_ms, first_height_at, start_ms
 
 
 def statement(
-    queries: Queries, account: bytes, first: int | date, last: int | date | None, page_entries: int
+    queries: Queries,
+    account: bytes,
+    first: int | date,
+    last: int | date | None,
+    zone: tzinfo,
+    page_entries: int,
 ) -> Statement:
-    start, end = _heights(queries, account, first, last)
+    start, end, closed = _heights(queries, account, first, last, zone)
     # Dates may span no block. The balance is then that after the block before.
     pages = list(queries.pages(account, min(start, max(end, 1)), max(end, 1), page_entries))
     opening, closing = pages[0], pages[-1]
@@ -21,7 +27,9 @@ def statement(
     if start > end or end == 0:
         balance = closing.closing_balance if end else opening.opening_balance
         entries_hash = closing.closing_hash if end else opening.opening_hash
-        return Statement(start, end, balance, balance, (), entries_hash, entries_hash, time_ms)
+        return Statement(
+            start, end, balance, balance, (), entries_hash, entries_hash, time_ms, closed
+        )
     return replace(
         closing,
         first=start,
@@ -29,25 +37,41 @@ def statement(
         opening_hash=opening.opening_hash,
         entries=tuple(entry for page in pages for entry in page.entries),
         time_ms=time_ms,
+        closed=closed,
     )
 
 
 def _heights(
-    queries: Queries, account: bytes, first: int | date, last: int | date | None
-) -> tuple[int, int]:
-    """The first is one above the last if the dates span no block."""
-    from_ms = start_ms(first) if isinstance(first, date) else None
-    until_ms = end_ms(last) if isinstance(last, date) else None
+    queries: Queries, account: bytes, first: int | date, last: int | date | None, zone: tzinfo
+) -> tuple[int, int, bool]:
+    """Also whether the period is over. The first is one above the last if it spans no block."""
+    from_ms = start_ms(first, zone) if isinstance(first, date) else None
+    until_ms = end_ms(last, zone) if isinstance(last, date) else None
     in_order = from_ms is None or until_ms is None or from_ms < until_ms
     require(in_order, f"{first} is after {last}")
-    needs_tip = from_ms is not None or not isinstance(last, int)
-    tip = queries.account(account).height if needs_tip else 0
-    start = first_height_at(queries, start_ms(first), tip) if isinstance(first, date) else first
-    if isinstance(last, date):
-        end = first_height_at(queries, end_ms(last), tip) - 1
+    if last is None or isinstance(last, date):
+        tip = queries.account(account).height
+        end = tip if until_ms is None else first_height_at(queries, until_ms, tip) - 1
+        closed = end < tip
     else:
-        end = tip if last is None else last
-    encode(start, U64), encode(end, U64)
+        tip, end, closed = _require_reached(queries, account, last), last, True
+    start = (
+        first_height_at(queries, start_ms(first, zone), tip) if isinstance(first, date) else first
+    )
+    encode(start, U64)
     is_dated = from_ms is not None or until_ms is not None
     require(start <= end + is_dated, f"there are no heights from {start} to {end}")
-    return start, end
+    return start, end, closed
+
+
+def _require_reached(queries: Queries, account: bytes, height: int) -> int:
+    """Returns a verified height that is no lower."""
+    encode(height, U64)
+    # The height may have come from a node that is a moment ahead of these.
+    for pause_s in (0, 2 * queries.trust.block_s):
+        if height > queries.trust.height:
+            time.sleep(pause_s)
+            queries.account(account, stale=True)
+    tip = queries.trust.height
+    require(height <= tip, f"the chain has not reached height {height}: it is at {tip}")
+    return tip

@@ -2,7 +2,7 @@
 
 from bisect import bisect_left
 from collections.abc import Iterable
-from datetime import UTC, date, datetime, time, timedelta
+from datetime import UTC, date, datetime, time, timedelta, tzinfo
 from functools import partial
 from itertools import groupby
 
@@ -20,19 +20,26 @@ _MILLISECOND = timedelta(milliseconds=1)
 _1970 = datetime(1970, 1, 1, tzinfo=UTC)
 
 
-def start_ms(moment: date) -> int:
-    """A date is a day in UTC."""
+def start_ms(moment: date, zone: tzinfo) -> int:
+    """The first millisecond that is not before it. A date is a day in `zone`."""
     if not isinstance(moment, datetime):
-        moment = datetime.combine(moment, time(), UTC)
-    require(moment.utcoffset() is not None, f"{moment} has no time zone")
-    return -((_1970 - moment) // _MILLISECOND)
+        moment = datetime.combine(moment, time(), zone)
+    return -(-_since_1970(moment) // _MILLISECOND)
 
 
-def end_ms(moment: date) -> int:
+def end_ms(moment: date, zone: tzinfo) -> int:
     """The first millisecond after it."""
+    if moment == date.max:
+        moment = datetime.combine(moment, time.max, zone)
     if isinstance(moment, datetime):
-        return start_ms(moment + timedelta(microseconds=1))
-    return start_ms(moment + timedelta(days=1))
+        # Adding to a `datetime` would lose which of a repeated hour's two passes it is in.
+        return _since_1970(moment) // _MILLISECOND + 1
+    return start_ms(moment + timedelta(days=1), zone)
+
+
+def _since_1970(moment: datetime) -> timedelta:
+    require(moment.utcoffset() is not None, f"{moment} has no time zone")
+    return moment - _1970
 
 
 def first_height_at(queries: Queries, time_ms: int, tip: int) -> int:

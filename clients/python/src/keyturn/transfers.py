@@ -109,7 +109,7 @@ class Order:
         return replace(other, last_valid=self.last_valid)._without_proof() == self._without_proof()
 
     def has_action(self, action: Action) -> bool:
-        return self.is_same_payment(replace(self, action=action))
+        return self.action == action or self.is_same_payment(replace(self, action=action))
 
     def sign(self, signer: Signer, network: bytes) -> "Transfer":
         return Transfer(self, signer.sign(network, "transfer", encode(self)))

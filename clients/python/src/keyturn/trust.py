@@ -13,7 +13,7 @@ from contextlib import contextmanager
 from dataclasses import replace
 from threading import Lock
 
-from . import fetching
+from . import fetching, forks
 from .anchors import AnchorFile, Era, TrustAnchor
 from .blocks import Evidence, Handover, Header
 from .committee import Committee
@@ -50,6 +50,9 @@ class Trust:
         self._line: dict[int, bytes | None] = {self.committee.number: self.committee.hash}
         """By number, the committees that it descends from. None where a stored one is not."""
         self._proofs: OrderedDict[bytes, Evidence | None] = OrderedDict()
+        forks.register(self)
+
+    def renew(self) -> None:
         self._proving: dict[tuple[str, bytes], Lock] = {}
         self._follower: Node | None = None
         self._lock = Lock()

@@ -3,6 +3,7 @@
 from functools import reduce
 from threading import Lock
 
+from . import forks
 from .blocks import Evidence, Handover, Header
 from .errors import Invalid, require
 from .genesis import Genesis
@@ -25,6 +26,9 @@ class Verifier:
         self.schedule = Schedule(genesis)
         self._seen = SeenBlocks(checkpoint)
         self._newest_number = 0
+        forks.register(self)
+
+    def renew(self) -> None:
         self._lock = Lock()
 
     @property
@@ -45,6 +49,7 @@ class Verifier:
         require(proof.network == self.genesis.hash, "the proof is of another network")
         if isinstance(proof.subject, Receipt):
             proof.subject.check()
+        forks.renew_if_forked()
         with self._lock:
             self._seen.check_no_fork()
             if isinstance(proof.support, ByCheckpoint):

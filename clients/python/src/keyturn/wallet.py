@@ -1,10 +1,12 @@
 """An account's id with its private keys."""
 
 import json
+import logging
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
+from .attempts import Attempts
 from .encoding import FORMAT_VERSION, U8, U64, Hash, encode, from_hex
 from .errors import Invalid, KeyFileError, require
 from .files import read_json, write_file
@@ -16,6 +18,8 @@ from .signer import Signer, public_key, unsaved
 
 T = TypeVar("T")
 
+_log = logging.getLogger("keyturn")
+
 
 class Wallet:
     """Holds any number of signers, since an account's id outlives its keys."""
@@ -25,6 +29,7 @@ class Wallet:
         require(bool(signers or account), "a wallet needs a signer")
         self.account = account or signers[0].keys.account_id
         self.directory: Path | None = None
+        self._unwritten_attempts: dict[bytes, dict[bytes, int]] = {}
         self._first_keys = signers[0].keys if signers and account is None else None
         self._passphrase: str | None = None
         self._private_keys = {
@@ -34,6 +39,8 @@ class Wallet:
     @classmethod
     def create(cls, directory: str | Path, suite: str, passphrase: str | None = None) -> Self:
         """Makes new keys in a new directory, as `keyturn account new` does."""
+        if _key_files(directory) and not Path(directory, "account.json").exists():
+            raise KeyFileError(f"{directory} already holds keys, perhaps of a node or a signer")
         signer = Signer.generate(suite)
         _write_wallet(Path(directory), signer.keys, signer, passphrase)
         return cls(signer)._stored_in(directory, passphrase)
@@ -41,13 +48,13 @@ class Wallet:
     @classmethod
     def load(cls, directory: str | Path, passphrase: str | None = None) -> Self:
         """Reads a wallet that `create` or `keyturn account new` made."""
-        account, keys = _read(
-            Path(directory, "account.json"),
-            "keyturn-account",
-            lambda fields: (_hash(fields["id"]), Keys.from_json(fields["keys"])),
-        )
-        files = Path(directory, "keys").glob("*.key")
-        wallet = cls(*(Signer(read_key(key, passphrase)) for key in files), account=account)
+        remedy = "; restore it from the wallet's backup"
+        keys = _read(Path(directory, "account.json"), "keyturn-account", _first_keys, remedy)
+        try:
+            signers = [Signer(read_key(key, passphrase)) for key in _key_files(directory)]
+        except KeyFileError as error:
+            raise KeyFileError(f"{error}. If it is damaged, restore it from a backup") from None
+        wallet = cls(*signers, account=keys.account_id)
         wallet._first_keys = keys
         return wallet._stored_in(directory, passphrase)
 
@@ -72,21 +79,43 @@ class Wallet:
     def signer(self, keys: Keys) -> Signer:
         """The signer for the account's present keys."""
         if not self.holds(keys):
-            raise KeyFileError(f"the wallet lacks the account's present {keys.suite} keys")
+            problem = f"the wallet lacks the account's present {keys.suite} keys"
+            self._require_no_token("this client cannot sign for it")
+            if self.directory is not None:
+                files = ", ".join(map(str, _key_files(self.directory))) or "no key file"
+                problem += (
+                    f". It has {files}. Load it again if another process has changed the keys, "
+                    "or else restore keys/ from a backup made after the last rekey"
+                )
+            raise KeyFileError(problem)
         return Signer(*(self._private_keys[key] for key in keys.keys))
 
     def add(self, signer: Signer) -> None:
         """Takes more keys. A wallet with a directory first saves them, under its passphrase."""
         new = [key for key in signer.private_keys if public_key(key) not in self._private_keys]
-        if self.directory is not None:
+        if self.directory is not None and new:
+            self._require_no_token("it takes no key file")
             Signer(*new).save(self.directory / "keys", self._passphrase)
+            _log.warning("back up %s now: no earlier backup has its new keys", self.directory)
         self._private_keys |= {public_key(key): key for key in new}
 
     def keep_opened(self, keys: Keys) -> None:
         """Saves another account's keys as the wallet `opened/ID`, if they are in no file yet."""
         if self.directory is not None and (private_keys := unsaved(keys)):
+            self._require_no_token("it takes no key file")
             directory = self.directory / "opened" / keys.account_id.hex()
             _write_wallet(directory, keys, Signer(*private_keys), self._passphrase)
+            _log.warning("back up %s now: it holds the only keys of a new account", directory)
+
+    def attempts(self, network: bytes) -> Attempts:
+        """The references that it has signed for the network."""
+        directory = self.directory / "signed" / network.hex() if self.directory else None
+        return Attempts(directory, self._unwritten_attempts.setdefault(network, {}))
+
+    def _require_no_token(self, problem: str) -> None:
+        if self.directory is not None and (self.directory / "token.json").exists():
+            place = f"{self.directory} keeps its keys in a token"
+            raise KeyFileError(f"{place}, so {problem}; use the command line for it")
 
     def _stored_in(self, directory: str | Path, passphrase: str | None) -> Self:
         self.directory, self._passphrase = Path(directory).absolute(), passphrase
@@ -111,11 +140,21 @@ def _write_wallet(directory: Path, keys: Keys, signer: Signer, passphrase: str |
         raise KeyFileError(f"cannot write {file}: {error.strerror}") from error
 
 
+def _key_files(directory: str | Path) -> list[Path]:
+    return sorted(Path(directory, "keys").glob("*.key"))
+
+
+def _first_keys(fields: Any) -> Keys:
+    keys = Keys.from_json(fields["keys"])
+    require(_hash(fields["id"]) == keys.account_id, "the id is not that of the keys")
+    return keys
+
+
 def _hash(text: object) -> bytes:
     return encode(from_hex(text), Hash)
 
 
-def _read(file: Path, kind: str, take: Callable[[Any], T]) -> T:
+def _read(file: Path, kind: str, take: Callable[[Any], T], remedy: str = "") -> T:
     def convert(fields: Any) -> T:
         require(fields["kind"] == kind, "it is of another kind")
         require(fields["format"] == FORMAT_VERSION, f"format {fields['format']!r} is unknown")
@@ -124,4 +163,4 @@ def _read(file: Path, kind: str, take: Callable[[Any], T]) -> T:
     try:
         return read_json(file, f"a {kind} file", convert)
     except Invalid as error:
-        raise KeyFileError(str(error)) from error
+        raise KeyFileError(f"{error}{remedy}") from error

@@ -1,0 +1,64 @@
+"""The receipts of transfers that a search has found, with few requests."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from functools import partial
+
+from .accounts import Role
+from .errors import NodeError
+from .parallel import for_each
+from .proofs import ProofFile
+from .queries import Queries
+from .reader import VerifiedReceipt
+from .transfers import Order, Pay
+
+# From this many transfers in a block, its part of the statement costs less than their receipts.
+MIN_TRANSFERS_A_PAGE = 8
+
+Use = tuple[int, bytes]
+"""The height and id of a transfer."""
+
+
+def receipts(queries: Queries, sender: bytes, uses: Iterable[Use]) -> dict[bytes, VerifiedReceipt]:
+    """By transfer id."""
+    by_height, found = defaultdict[int, set[bytes]](set), dict[bytes, VerifiedReceipt]()
+    for height, transfer in uses:
+        by_height[height].add(transfer)
+    for height, ids in by_height.items():
+        if len(ids) >= MIN_TRANSFERS_A_PAGE:
+            found |= _from_statement(queries, sender, height, ids)
+    deadline = queries.deadline()
+
+    def fetch(transfer: bytes) -> None:
+        found[transfer] = queries.ask(lambda reader: reader.receipt(transfer), deadline)
+        deadline.restart()
+
+    for_each([it for ids in by_height.values() for it in ids if it not in found], fetch, deadline)
+    return found
+
+
+def _from_statement(
+    queries: Queries, sender: bytes, height: int, ids: set[bytes]
+) -> dict[bytes, VerifiedReceipt]:
+    """An entry and its transfer's id give the whole order of a payment, but of no other action."""
+    try:
+        (page,) = queries.pages(sender, height, height)
+    except NodeError as error:
+        # A page also needs the block of the entry before it, and a receipt does not.
+        if error.code != "pruned":
+            raise
+        return {}
+    header, found = queries.ask(lambda reader: reader.header(height, known=True)), {}
+    for entry in page.entries:
+        if entry.role is Role.PAYER and entry.transfer in ids:
+            last_valid = int.from_bytes(entry.transfer[:8], "big")
+            order = Order(
+                sender, entry.reference, last_valid, Pay(entry.counterparty, entry.amount)
+            )
+            proof = partial(_proof, queries, entry.transfer)
+            found[entry.transfer] = VerifiedReceipt.of(order, entry.outcome, header, proof)
+    return found
+
+
+def _proof(queries: Queries, transfer: bytes) -> ProofFile:
+    return queries.ask(lambda reader: reader.receipt(transfer)).proof

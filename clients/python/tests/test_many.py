@@ -1,0 +1,68 @@
+"""A list of payments that is interrupted, repeated, or too large for the balance."""
+
+import signal
+import threading
+
+import httpx
+import pytest
+
+from keyturn import Invalid, Payment, Verifier, Wallet
+from local_network import Counter
+
+
+class Interrupter(httpx.HTTPTransport):
+    """Sends Ctrl-C at the first payment, and lets each go on only when `opened` is set."""
+
+    def __init__(self):
+        super().__init__()
+        self.opened, self.first = threading.Event(), threading.Lock()
+
+    def handle_request(self, request):
+        if request.method == "POST":
+            if self.first.acquire(blocking=False):
+                signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+            self.opened.wait(10)
+        return super().handle_request(request)
+
+
+@pytest.mark.parametrize("rows", [1, 4000])
+def test_an_interrupt_sends_nothing_more_and_says_what_is_in_doubt(network, client, shop, rows):
+    payer = Wallet.load_test(network.directory / "net", 2)
+    payments = [Payment(shop, 1, f"STOP-{rows}-{number}") for number in range(rows)]
+    balance, threads = client.account(payer.account).balance, set(threading.enumerate())
+    handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    with network.client(transport=(transport := Interrupter()), patience_s=300) as stopped:
+        with pytest.raises(KeyboardInterrupt) as interrupt:
+            stopped.pay_many(payer, payments)
+        signal.signal(signal.SIGINT, handler)
+        transport.opened.set()
+        for thread in set(threading.enumerate()) - threads:
+            thread.join(300)
+    assert client.account(payer.account).balance == balance
+    (note,) = interrupt.value.__notes__
+    assert "with an outcome: 0." in note
+    assert "which may commit up to height" in note
+    assert all(receipt.settled for receipt in client.pay_many(payer, payments))
+    assert client.account(payer.account).balance == balance - rows
+
+
+def test_a_list_that_the_balance_does_not_cover_uses_up_no_reference(network, client, bank, shop):
+    payments = [Payment(shop, 400, f"PAY-{number}") for number in range(3)]
+    first = client.pay(bank, *payments[0])
+    with pytest.raises(Invalid, match="2 payments to be made need 800, and the balance is 600"):
+        client.pay_many(bank, payments)
+    network.run("transfer", "--from=test:0", "--to", bank.directory, "--amount=200")
+    receipts = client.pay_many(bank, payments)
+    assert [(it.settled, it.earlier) for it in receipts] == [(True, True), *[(True, False)] * 2]
+    assert (first.earlier, receipts[0].time_ms) == (False, first.time_ms)
+
+
+def test_a_repeated_list_fetches_no_receipt_until_its_proof_is_used(network, client, bank, shop):
+    payments = [Payment(shop, number % 3, f"PAY-{number}") for number in range(256)]
+    first = client.pay_many(bank, payments)
+    assert {receipt.settled for receipt in first} == {True, False}
+    with network.client(transport=(counter := Counter())) as other:
+        again = other.pay_many(bank, payments)
+        assert (again, counter.posted, counter.count("/v1/transfers/")) == (first, [], 0)
+        proved = Verifier(network.genesis).verify(again[7].proof)
+    assert proved.transfer.order == first[7].order

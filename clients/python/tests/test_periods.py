@@ -1,0 +1,73 @@
+"""Where a statement's period starts and ends, and whether it is over."""
+
+import struct
+from datetime import UTC, date, datetime, timedelta
+from io import BytesIO
+from zoneinfo import ZoneInfo
+
+import httpx
+import pytest
+
+from keyturn import Invalid
+from keyturn.times import end_ms, start_ms
+from test_dates import moment
+
+
+def zone(rule):
+    """From a POSIX rule, so that no test needs the system's zone files."""
+    part = b"TZif2" + bytes(15) + struct.pack(">6l", 0, 0, 0, 0, 1, 4) + bytes(6) + b"UTC\0"
+    return ZoneInfo.from_file(BytesIO(part * 2 + f"\n{rule}\n".encode()))
+
+
+BERLIN, HAVANA = zone("CET-1CEST,M3.5.0,M10.5.0/3"), zone("CST5CDT,M3.2.0/0,M11.1.0/1")
+
+
+@pytest.mark.parametrize(
+    ("time_zone", "day", "start", "hours"),
+    [
+        (UTC, "2027-03-28", "2027-03-28T00:00Z", 24),
+        (BERLIN, "2027-03-28", "2027-03-27T23:00Z", 23),
+        (BERLIN, "2027-10-31", "2027-10-30T22:00Z", 25),
+        (HAVANA, "2027-03-13", "2027-03-13T05:00Z", 24),
+        (HAVANA, "2027-03-14", "2027-03-14T05:00Z", 23),
+        (HAVANA, "2027-11-07", "2027-11-07T04:00Z", 25),
+        (zone("<+14>-14"), "2027-01-01", "2026-12-31T10:00Z", 24),
+    ],
+)
+def test_a_day_runs_to_the_next_also_if_midnight_is_skipped_or_repeated(
+    time_zone, day, start, hours
+):
+    day, start = date.fromisoformat(day), datetime.fromisoformat(start)
+    assert moment(start_ms(day, time_zone)) == start
+    assert moment(end_ms(day, time_zone)) == start + timedelta(hours=hours)
+
+
+def test_a_period_can_end_in_either_pass_of_a_repeated_hour():
+    for fold, utc in ((0, "00:30:00.001Z"), (1, "01:30:00.001Z")):
+        last = datetime(2027, 10, 31, 2, 30, fold=fold, tzinfo=BERLIN)
+        assert moment(end_ms(last, UTC)) == datetime.fromisoformat(f"2027-10-31T{utc}")
+
+
+def test_a_period_that_later_blocks_may_fall_in_is_not_closed(client, bank):
+    tip = client.tip()
+    today = moment(tip.time_ms).date()
+    for first, last, closed in (
+        (today, None, False),
+        (today, today + timedelta(days=1), False),
+        (date.min, date.max, False),
+        (0, today - timedelta(days=1), True),
+        (today, tip.height, True),
+    ):
+        assert client.statement(bank.account, first, last).closed == closed, (first, last)
+    east = zone("<+14>-14")
+    there = moment(tip.time_ms).astimezone(east).date()
+    assert client.statement(bank.account, 0, there, time_zone=east).closing_balance == 1000
+
+
+def test_a_statement_that_ends_above_the_tip_is_refused(network, client, bank):
+    last = client.tip().height + 100_000
+    url = f"{network.urls[0]}/v1/accounts/{bank.account.hex()}/statement?to={last}"
+    answer = httpx.get(url, trust_env=False, timeout=300)
+    assert (answer.status_code, f"no block {last}" in answer.text) == (404, True)
+    with pytest.raises(Invalid, match=f"has not reached height {last}"):
+        client.statement(bank.account, 0, last)

@@ -1,0 +1,99 @@
+"""Paying and following, in both clients, through a node that has pruned the account's entries."""
+
+import json
+import shutil
+import threading
+from itertools import islice
+
+import httpx
+import pytest
+
+from keyturn import NodeError, Payment, Wallet
+from local_network import LocalNetwork
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory):
+    options = ("--validators=1", "--body-blocks=1")
+    network = LocalNetwork(tmp_path_factory.mktemp("network"), *options, window_blocks=100)
+    try:
+        network.localnet("up")
+        yield network
+    finally:
+        network.localnet("down")
+
+
+def prune(network, client):
+    """Returns once every block so far is gone. That takes snapshots, which take work."""
+    height, status = client.tip().height, f"{network.urls[0]}/v1/status"
+    while httpx.get(status, trust_env=False, timeout=300).json()["earliest"]["bodies"] <= height:
+        network.run("load", "--rate=50000", "--seconds=2", "--bulk=256", "--timeout=300")
+
+
+def new_wallet(network, client, directory):
+    wallet, funder = (
+        Wallet.create(directory, "classical"),
+        Wallet.load_test(network.directory / "net", 0),
+    )
+    opened = client.open(funder, wallet.keys, 1000, str(directory), since=client.tip().height + 1)
+    assert opened.settled
+    return wallet
+
+
+def test_a_wallet_never_repeats_what_it_has_sent_whatever_since_says(
+    network, client, shop, tmp_path
+):
+    stored, old = (new_wallet(network, client, tmp_path / name) for name in ("stored", "old"))
+    in_memory = Wallet(old.signer(old.keys))
+    for wallet, name in ((stored, "INV-1"), (old, "INV-2"), (old, "INV-2"), (in_memory, "INV-3")):
+        assert client.pay(wallet, shop, 1, name).settled
+    # As a wallet of release 0.2, which has only its cache.
+    shutil.rmtree(old.directory / "signed")
+    prune(network, client)
+    for wallet, name in ((stored, "INV-1"), (old, "INV-2"), (in_memory, "INV-3")) * 2:
+        with network.client() as other:
+            loaded = Wallet.load(wallet.directory) if wallet.directory else wallet
+            with pytest.raises(NodeError, match="pruned"):
+                other.pay(loaded, shop, 1, name, since=other.tip().height + 1)
+    assert client.pay(stored, shop, 1, "NEW", since=client.tip().height + 1).settled
+    assert [client.account(it.account).balance for it in (stored, old)] == [998, 998]
+
+
+def test_a_quiet_account_is_followed_after_its_last_entry_is_pruned(network, client, tmp_path):
+    def follow_once():
+        files = ("--cursor", tmp_path / "cursor", "--out", tmp_path / "out")
+        network.run("account", "follow", bank.directory, *files, "--once")
+        return [json.loads(line)["amount"] for line in (tmp_path / "out").read_text().splitlines()]
+
+    bank, payer = (new_wallet(network, client, tmp_path / name) for name in ("bank", "payer"))
+    running = client.follow(bank.account)
+    cursor = next(running).cursor
+    assert follow_once() == ["1000"]
+    missed = next(client.follow(payer.account)).cursor
+    # Its cache now ends with its newest entry.
+    client.pay_many(payer, [Payment(payer.account, 1, "FIRST")])
+    client.pay_many(payer, [Payment(payer.account, 1, "FIRST")])
+    prune(network, client)
+    assert follow_once() == ["1000"]
+    new = client.follow(bank.account, since="now")
+    for amount in (5, 6):
+        assert client.pay(payer, bank.account, amount, f"INV-{amount}").settled
+    assert follow_once() == ["1000", "5", "6"]
+    for incoming in (running, client.follow(bank.account, cursor), new):
+        assert [payment.entry.amount for payment in islice(incoming, 2)] == [5, 6]
+    with pytest.raises(NodeError, match="pruned"):
+        next(client.follow(payer.account, missed))
+
+
+def test_following_outlasts_an_outage(network, client, tmp_path, caplog):
+    class Outage(httpx.HTTPTransport):
+        def handle_request(self, request):
+            if is_down.is_set() and "still following" not in caplog.text:
+                raise httpx.ConnectError("the connection was refused")
+            return super().handle_request(request)
+
+    bank, is_down = new_wallet(network, client, tmp_path / "bank"), threading.Event()
+    with network.client(transport=Outage(), timeout_s=5) as impatient:
+        incoming = impatient.follow(bank.account)
+        is_down.set()
+        assert next(incoming).entry.amount == 1000
