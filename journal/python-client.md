@@ -61,3 +61,37 @@ at a time.
 A 404 for a block's evidence first failed the whole attempt, which then started again from the account. Behind a balancer
 whose other node is always a block behind, each new attempt named a newer block and failed in the same way, for ever. The
 request that failed is now repeated by itself.
+
+## Repeating a paid list
+
+**Problem.** A list that had been paid fetched one receipt a row. The cache knows each row's height and id, but not its outcome.
+
+| Option | Verdict |
+|---|---|
+| Add the outcome to the cache | A new format, and a wallet on a pruning node could no longer read its old cache again |
+| Read the sender's statement at each block that holds eight or more of the rows | Chosen. An entry and its id give the whole order, and `proof` fetches the receipt when it is used |
+
+Repeating 50,000 rows through one local validator, on a machine with three times as many busy threads as cores, took 324 s and
+247 s of CPU before (one run). It takes 5.7 and 6.3 s now, with 5.2 and 5.8 s of CPU. A profile shows no single cause for the rest.
+
+## Living inside a server
+
+| Fault | Cause | Now |
+|---|---|---|
+| Looking up 4,000 senders took 999 MB | Each sender kept a database in memory for ever | The last 32 stay open, and spill to temporary files: 51 MB |
+| Ctrl-C paid the rest of a list | The standard thread pool finishes its queue before it lets an exception out | An interrupt cancels the call's deadline, which is checked again just before a request is written |
+| A forked child hung | It inherited locks that other threads held, and shared the parent's sockets | Locks and connections are made anew when the process id changes. A hook at fork would miss servers that fork in C |
+
+Making a whole new client in the child would be simpler, but with `remember=False` it would trust the first committee again.
+
+## Following after a pruned entry
+
+A page of a statement proved its start by the account's previous entry, so a quiet account was lost once that block was pruned.
+Skipping the page while the account's hash is unchanged helps only until the next payment. So the reader now gives the node the
+running hash that it has proved, and Python's cursor carries it. A new cursor below the tip still needs the previous entry: nothing
+else proves that the heights between are empty.
+
+## One record of signed references
+
+The first version had its own append-only file with a running checksum. It was dropped for the command line's sorted runs: one
+wallet serves both clients, and with two records each would repeat what the other had sent.

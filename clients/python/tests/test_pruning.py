@@ -48,7 +48,7 @@ def test_a_wallet_never_repeats_what_it_has_sent_whatever_since_says(
     for wallet, name in ((stored, "INV-1"), (old, "INV-2"), (old, "INV-2"), (in_memory, "INV-3")):
         assert client.pay(wallet, shop, 1, name).settled
     # As a wallet of release 0.2, which has only its cache.
-    shutil.rmtree(old.directory / "signed")
+    shutil.rmtree(old.directory / "signed", ignore_errors=True)
     prune(network, client)
     for wallet, name in ((stored, "INV-1"), (old, "INV-2"), (in_memory, "INV-3")) * 2:
         with network.client() as other:
