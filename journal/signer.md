@@ -47,7 +47,8 @@ tore, and the signer started without a vote that it had given.
 |---|---|
 | Stop on any torn write | Every power cut during a vote would need an operator, and cuts and older copies still pass |
 | Each vote twice in the file | It mends a flipped bit, but not a cut or an older copy |
-| **Two files, synced at once** | Chosen. A start takes their union. Only a restore of both goes unnoticed |
+| Two records, synced at once | Built, on the wrong guess that the disk would merge the syncs. In a script on a busy machine, one sync took 2.8 ms at the median, two at once 5.0 and two in turn 6.0 (500 of each) |
+| **A copy of the votes that is not synced** | Chosen. A start takes the union. A power cut together with such damage can still go unnoticed, and so can a restore of both files |
 
 A standby that is given the lease restarts by `exec`. Joining in place would have needed a second way into the rules for a returning
 validator, which are the hardest ones. The node that loses the lease restarts too, so that its links stop counting as the validator's.

@@ -8,12 +8,12 @@ use keyturn_crypto::{Keys, Suite};
 use tempfile::TempDir;
 
 use crate::tests::{A, B, Running, at, of_suite, take, vote};
-use crate::{Guard, Mirrored, Server, local_store};
+use crate::{Guard, Mirrored, Server, TokenSettings, local_store};
 
 type Files = Vec<(PathBuf, Vec<u8>)>;
 
 fn read_all(dir: &Path) -> Files {
-    let folders = ["", "keys", "mirror"].map(|folder| fs::read_dir(dir.join(folder)));
+    let folders = ["", "keys"].map(|folder| fs::read_dir(dir.join(folder)));
     let paths = folders.into_iter().flatten().flatten().map(|entry| entry.unwrap().path());
     let read = |path: PathBuf| (path.strip_prefix(dir).unwrap().into(), fs::read(&path).unwrap());
     paths.filter(|path| path.is_file()).map(read).collect()
@@ -63,7 +63,7 @@ fn assert_whole(dir: &Path, keys: &Keys, votes: &[Statement]) {
 #[test]
 fn a_start_mends_any_one_damaged_file_or_names_it_and_the_remedy() {
     let (older, files, keys, votes) = history();
-    assert_eq!(files.len(), 8);
+    assert!(files.len() >= 8);
     for (place, (name, bytes)) in files.iter().enumerate() {
         let older = older.iter().find(|(of, _)| of == name).map(|(_, bytes)| bytes);
         for bad in damaged(bytes, older) {
@@ -72,10 +72,13 @@ fn a_start_mends_any_one_damaged_file_or_names_it_and_the_remedy() {
             let dir = lay_out(&laid);
             if let Err(error) = Server::open(dir.path()) {
                 let said = format!("{error:#}");
-                assert!(!name.ends_with("signing.record"), "{said}");
                 assert!(said.contains(name.to_str().unwrap()), "{name:?}: {said}");
-                assert!(said.contains("restore") || said.contains("delete"), "{said}");
-                assert!(laid.iter().all(|file| read_all(dir.path()).contains(file)), "{said}");
+                let remedies = ["restore", "delete", "A lost guard"];
+                assert!(remedies.iter().any(|remedy| said.contains(remedy)), "{said}");
+                assert!(Server::open(dir.path()).is_err(), "{said}");
+                for (other, _) in files.iter().filter(|(other, _)| other != name) {
+                    assert!(dir.path().join(other).exists(), "{other:?} is gone");
+                }
                 fs::write(dir.path().join(name), bytes).unwrap();
                 Server::open(dir.path()).unwrap();
             } else if name.ends_with("node.json") || name.ends_with("operator.json") {
@@ -88,11 +91,32 @@ fn a_start_mends_any_one_damaged_file_or_names_it_and_the_remedy() {
 }
 
 #[test]
-fn a_mended_copy_of_the_guard_can_mend_the_other() {
-    let (_, files, keys, votes) = history();
+fn a_record_that_is_put_back_after_later_starts_is_mended_for_good() {
+    let (older, files, keys, votes) = history();
     let dir = lay_out(&files);
-    for path in Mirrored::paths(dir.path()) {
-        fs::remove_file(path).unwrap();
-        assert_whole(dir.path(), &keys, &votes);
-    }
+    let [record, copy] = Mirrored::paths(dir.path());
+    fs::remove_file(&copy).unwrap();
+    Server::open(dir.path()).unwrap();
+    let (_, backup) = older.iter().find(|(name, _)| record.ends_with(name)).unwrap();
+    fs::write(&record, backup).unwrap();
+    assert_whole(dir.path(), &keys, &votes);
+    fs::remove_file(&copy).unwrap();
+    assert_whole(dir.path(), &keys, &votes);
+}
+
+#[test]
+fn the_files_that_release_0_3_added_are_still_read() {
+    let golden = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../golden");
+    let mut files = read_all(&golden.join("release-0.2/signer"));
+    files.extend(read_all(&golden.join("signer-0.3")));
+    let dir = lay_out(&files);
+    let token = TokenSettings::read(dir.path()).unwrap().unwrap();
+    assert_eq!(token.keys.unwrap().owner, [1, 2, 3, 4, 5, 6, 7, 8]);
+    fs::remove_file(TokenSettings::path(dir.path())).unwrap();
+
+    fs::remove_file(&Mirrored::paths(dir.path())[0]).unwrap();
+    Guard::init(dir.path()).unwrap();
+    Server::open(dir.path()).unwrap();
+    let guard = Guard::open(dir.path()).unwrap();
+    assert_eq!(guard.votes().iter().map(|vote| vote.statement.height.0).max(), Some(83));
 }

@@ -8,6 +8,7 @@ use keyturn_chain::{Height, Statement, ValidatorId, Vote};
 use keyturn_crypto::registry::Claim;
 use keyturn_crypto::{Signatures, Signer};
 use keyturn_storage::{Log, Record};
+use keyturn_store::SigningRecord;
 
 use crate::Mirrored;
 
@@ -22,7 +23,7 @@ pub struct Guard<L = Mirrored> {
 
 impl Guard {
     pub fn init(dir: &Path) -> io::Result<()> {
-        Mirrored::init(dir)
+        SigningRecord::init(dir)
     }
 
     pub fn open(dir: &Path) -> Result<Self> {

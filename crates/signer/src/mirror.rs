@@ -1,75 +1,82 @@
-//! The guard's two files.
+//! The guard's record, and a copy of its votes.
 //!
-//! In one file, damage to the newest vote, a cut or an older copy looks like a write that a crash
-//! interrupted. A vote leaves the signer only once it is in both, so either mends the other.
+//! A record that was cut, or put back from a backup, can look whole. The copy then has the votes that
+//! it lacks. The copy is not synced, since a block would wait for that. So after a power cut it may
+//! be behind, and it never stands in for a record that is known to be lost.
 
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::{io, thread};
 
-use anyhow::{Result, ensure};
-use keyturn_chain::Height;
+use anyhow::{Context, Result, ensure};
+use borsh::BorshDeserialize;
+use keyturn_chain::{Height, decode, encode};
+use keyturn_crypto::Hash;
 use keyturn_storage::{Log, Record};
 use keyturn_store::SigningRecord;
 
-pub struct Mirrored([SigningRecord; 2]);
+const FORMAT: u32 = 1;
+
+pub struct Mirrored {
+    record: SigningRecord,
+    copy: File,
+    held: Vec<Record>,
+}
 
 impl Mirrored {
-    fn directories(dir: &Path) -> [PathBuf; 2] {
-        [dir.to_owned(), dir.join("mirror")]
-    }
-
+    /// The record's file and the copy's.
     pub fn paths(dir: &Path) -> [PathBuf; 2] {
-        Self::directories(dir).map(|dir| SigningRecord::path(&dir))
+        [SigningRecord::path(dir), dir.join("signing.copy")]
     }
 
-    pub fn init(dir: &Path) -> io::Result<()> {
-        Self::directories(dir).iter().try_for_each(|dir| SigningRecord::init(dir))
-    }
-
-    /// Gives all that either file holds, once both hold it. Release 0.2 wrote only the first.
+    /// Gives all that either file holds, once both hold it.
     pub fn open(dir: &Path) -> Result<(Self, Vec<Record>)> {
-        let [first, second] = Self::directories(dir).map(|dir| SigningRecord::open(&dir));
-        let mut copies = [first?, second?];
-        let [first, second] = Self::paths(dir).map(|path| path.display().to_string());
+        let [record_path, copy_path] = Self::paths(dir);
+        let (record, recovered) = SigningRecord::open(dir)?;
         ensure!(
-            copies.iter().any(|(_, recovered)| !recovered.lost),
-            "the guard, {first} and {second}, is missing or damaged; see \"A lost guard\" in \
-             docs/signer.md"
+            !recovered.lost,
+            "the guard {} is missing or damaged; see \"A lost guard\" in docs/signer.md",
+            record_path.display()
         );
-        let mut all = Vec::new();
-        for record in copies.iter().flat_map(|(_, recovered)| &recovered.records) {
-            if !all.contains(record) {
-                all.push(record.clone());
-            }
+        let named = || copy_path.display().to_string();
+        let copy = File::options().create(true).truncate(false).write(true).open(&copy_path);
+        let mut both = Self { record, copy: copy.with_context(named)?, held: recovered.records };
+        let mut lacking = parse_copy(&std::fs::read(&copy_path).with_context(named)?);
+        lacking.retain(|record| !both.held.contains(record));
+        if !lacking.is_empty() {
+            tracing::warn!("{} lacked votes that {} has", record_path.display(), named());
         }
-        all.sort_by_key(Record::height);
-        for (file, recovered) in &mut copies {
-            let lacking = all.iter().filter(|record| !recovered.records.contains(record));
-            file.append_and_sync(&Vec::from_iter(lacking.cloned()))?;
-            if recovered.lost {
-                file.set_lost(false)?;
-            }
+        both.append_and_sync(&lacking)?;
+        let held = both.held.clone();
+        Ok((both, held))
+    }
+}
+
+/// A damaged copy holds nothing. The end of an earlier and longer one may follow it.
+fn parse_copy(mut bytes: &[u8]) -> Vec<Record> {
+    match <(u32, Hash, Vec<u8>)>::deserialize(&mut bytes) {
+        Ok((FORMAT, hash, records)) if hash == Hash::raw(&records) => {
+            decode(&records).unwrap_or_default()
         }
-        Ok((Self(copies.map(|(file, _)| file)), all))
+        _ => Vec::new(),
     }
 }
 
 impl Log for Mirrored {
-    /// Both syncs run at once, since a block waits for them.
     fn append_and_sync(&mut self, records: &[Record]) -> io::Result<()> {
-        let [first, second] = &mut self.0;
-        thread::scope(|scope| {
-            let write = || second.append_and_sync(records);
-            let other = thread::Builder::new().spawn_scoped(scope, write)?;
-            first.append_and_sync(records).and(other.join().expect("a write does not panic"))
-        })
+        self.record.append_and_sync(records)?;
+        self.held.extend_from_slice(records);
+        let held = encode(&self.held);
+        self.copy.write_all_at(&encode(&(FORMAT, Hash::raw(&held), held)), 0)
     }
 
     fn set_lost(&mut self, lost: bool) -> io::Result<()> {
-        self.0.iter_mut().try_for_each(|file| file.set_lost(lost))
+        self.record.set_lost(lost)
     }
 
     fn discard_below(&mut self, height: Height) -> io::Result<()> {
-        self.0.iter_mut().try_for_each(|file| file.discard_below(height))
+        self.held.retain(|record| record.height() >= height);
+        self.record.discard_below(height)
     }
 }

@@ -112,9 +112,7 @@ fn the_guard_outlasts_its_process_and_is_missed_if_it_is_gone() {
     assert_eq!(sign(at(5, 0, Ballot::Commit(A)), b"commit").unwrap(), first);
     assert!(sign(at(5, 0, Ballot::Skip), b"skip").is_err());
 
-    for path in crate::Mirrored::paths(dir.path()) {
-        std::fs::remove_file(path).unwrap();
-    }
+    std::fs::remove_file(keyturn_store::SigningRecord::path(dir.path())).unwrap();
     for _ in 0..2 {
         assert!(sign(at(5, 0, Ballot::Skip), b"skip").unwrap_err().to_string().contains("missing"));
     }
