@@ -59,6 +59,8 @@ pub struct Handle {
     pub usable_keys: Arc<RwLock<Vec<Hash>>>,
     /// Whether it is a standby: its signer serves another node.
     pub stands_by: Arc<AtomicBool>,
+    /// Why its signer gives it no keys.
+    pub signer_trouble: Arc<RwLock<Option<String>>>,
     /// Subscribe to hear the replica's events. A receiver that lags loses the oldest.
     pub events: broadcast::Sender<Event>,
     /// Likewise for blocks, once they are durable.

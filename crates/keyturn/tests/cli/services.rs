@@ -1,12 +1,15 @@
 //! A signer and a standby, treated as a service manager treats them.
 
 use std::fs;
+use std::process::Command;
+use std::time::Instant;
 
+use keyturn::commands::block_on;
 use keyturn::localnet::free_ports;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::signer::{Signer, operating, succeed};
-use crate::support::Sandbox;
+use crate::signer::{Signer, Twin, move_key, operating, succeed, twins};
+use crate::support::{BINARY, DEADLINE, Sandbox, quick, until};
 
 #[test]
 fn a_signer_outlasts_a_hangup_and_ends_cleanly_when_it_is_stopped() {
@@ -22,4 +25,50 @@ fn a_signer_outlasts_a_hangup_and_ends_cleanly_when_it_is_stopped() {
     succeed(operating(&sandbox, describe));
     kill_process(Pid::from_child(&signer.0), Signal::TERM).unwrap();
     assert_eq!(signer.0.wait().unwrap().code(), Some(0));
+}
+
+/// Validator 0's active node and its standby, which runs the file `installed`.
+fn active_and_standby(sandbox: &Sandbox) -> (Signer, [Twin; 2]) {
+    let (net, port) = (sandbox.stopped_network(&quick(4)), free_ports(1).unwrap());
+    sandbox.ok(&format!("signer init --dir signer --address 127.0.0.1:{port}"));
+    let signer = Signer::start(sandbox, sandbox.keyturn("signer --dir signer"), port);
+    move_key(sandbox);
+    let [active, standby] = twins(sandbox, &net, port);
+    block_on(net.up()).unwrap();
+    until("the first node votes", || active.is(true));
+    install(sandbox);
+    standby.start_from(&sandbox.path("installed"));
+    until("the second stands by", || standby.is(false));
+    (signer, [active, standby])
+}
+
+/// Puts a new file in the old one's place, as an upgrade does.
+fn install(sandbox: &Sandbox) {
+    let mut install = Command::new("install");
+    install.arg(BINARY).arg(sandbox.path("installed"));
+    succeed(install);
+}
+
+#[test]
+fn a_standby_takes_over_after_its_program_was_replaced() {
+    let sandbox = Sandbox::new();
+    let (_signer, [active, standby]) = active_and_standby(&sandbox);
+    install(&sandbox);
+    active.process.signal(Signal::KILL).unwrap();
+    until("the standby votes", || standby.is(true));
+}
+
+#[test]
+fn a_standby_that_is_stopped_just_after_its_active_node_stays_stopped() {
+    let sandbox = Sandbox::new();
+    let (_signer, [active, standby]) = active_and_standby(&sandbox);
+    // So it learns at one moment that it is to stop, and that it may take over.
+    let pid = standby.process.signal(Signal::STOP).unwrap().unwrap();
+    let active_pid = active.process.signal(Signal::TERM).unwrap().unwrap();
+    active.process.await_exit(active_pid, Instant::now() + DEADLINE).unwrap();
+    for signal in [Signal::TERM, Signal::CONT] {
+        kill_process(pid, signal).unwrap();
+    }
+    standby.process.await_exit(pid, Instant::now() + DEADLINE).unwrap();
+    assert_eq!(fs::read_to_string(&standby.process.log).unwrap().matches(" starting ").count(), 1);
 }

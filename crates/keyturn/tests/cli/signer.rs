@@ -106,25 +106,29 @@ impl Cable {
 }
 
 /// One of the two nodes of validator 0.
-struct Twin {
-    process: Process,
+pub struct Twin {
+    pub process: Process,
     api: Node,
     cable: Cable,
 }
 
 impl Twin {
     fn start(&self) {
-        let child = self.process.spawn(BINARY.as_ref()).unwrap();
+        self.start_from(BINARY.as_ref());
+    }
+
+    pub fn start_from(&self, binary: &Path) {
+        let child = self.process.spawn(binary).unwrap();
         self.process.await_start(child, Instant::now() + DEADLINE).unwrap();
     }
 
-    fn is(&self, voting: bool) -> bool {
+    pub fn is(&self, voting: bool) -> bool {
         let status = block_on(async { Ok(self.api.status().await?) });
         status.is_ok_and(|status| status.voting == voting)
     }
 }
 
-fn twins(sandbox: &Sandbox, net: &Localnet, signer_port: u16) -> [Twin; 2] {
+pub fn twins(sandbox: &Sandbox, net: &Localnet, signer_port: u16) -> [Twin; 2] {
     let (standby, port) = (Home::new(sandbox.path("standby")), free_ports(2).unwrap());
     let [p2p, http] = [port, port + 1].map(|port| ([127, 0, 0, 1], port).into());
     standby.write_config(&Config { p2p, api: http, ..net.home(0).config().unwrap() }).unwrap();

@@ -150,8 +150,8 @@ fn a_validator_outlasts_its_tokens_faults_and_does_not_claim_to_vote_during_them
     wait_blocks(&net, 0, 5);
     for (fault, cause) in [("fail", "DeviceError"), ("flip", "does not verify")] {
         token.set_fault(fault);
-        until("it names the key", || reason(&net, 0).is_some_and(|why| why.contains("ed25519")));
-        until("it says why", || fs::read_to_string(net.process(0).log).unwrap().contains(cause));
+        let is_explained = |why: String| why.starts_with("missing key") && why.contains(cause);
+        until("its status says why", || reason(&net, 0).is_some_and(is_explained));
         token.set_fault("");
         wait_blocks(&net, 0, 5);
     }

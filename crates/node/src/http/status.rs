@@ -24,7 +24,10 @@ impl App {
             Some(disk) => Some(disk.to_string()),
             None if never_signs && replica.stranded => Some(STRANDED.to_owned()),
             None if self.stands_by() => Some("standing by: its signer serves another node".into()),
-            None => standing.map(Standing::to_string),
+            None => standing.map(|standing| match &*self.handle.signer_trouble.read() {
+                Some(trouble) => format!("{standing}: {trouble}"),
+                None => standing.to_string(),
+            }),
         };
         // Before the height, so that it is never an older height that is said to be caught up.
         let caught_up = self.is_caught_up();

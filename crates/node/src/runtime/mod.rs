@@ -107,6 +107,7 @@ pub fn run(home: &Home) -> Result<()> {
         disk: disk.clone(),
         usable_keys: watch.usable_keys(),
         stands_by: watch.stands_by(),
+        signer_trouble: watch.signer_trouble(),
         commits: commits.clone(),
         events: events.clone(),
         inbox: inbox.clone(),

@@ -16,7 +16,7 @@ use keyturn_protocol::Input;
 use keyturn_signer::{Credential, Lease};
 use keyturn_storage::{Log, Recovered};
 use parking_lot::RwLock;
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2};
+use signal_hook::consts::{SIGINT, SIGTERM};
 
 use super::inbox::{Command, Inbox};
 use super::reload::Reload;
@@ -31,12 +31,14 @@ const PERIOD: Duration = Duration::from_millis(200);
 pub struct Watch {
     home: Home,
     signals: UnixStream,
+    is_stopping: Arc<AtomicBool>,
     keys: KeyDir,
     files: BTreeMap<PathBuf, Seen>,
     /// Takes the place of the files, if the home names a signer.
     remote: Option<RemoteKeys>,
     usable: Arc<RwLock<Vec<Hash>>>,
     stands_by: Arc<AtomicBool>,
+    signer_trouble: Arc<RwLock<Option<String>>>,
 }
 
 /// A key file as it was last read.
@@ -57,23 +59,24 @@ impl Watch {
     pub fn new(home: &Home) -> Result<Self> {
         let (signals, handler) = UnixStream::pair()?;
         signals.set_read_timeout(Some(PERIOD))?;
-        signal_hook::low_level::pipe::register(SIGINT, handler.try_clone()?)?;
-        signal_hook::low_level::pipe::register(SIGTERM, handler)?;
-        // These ask a daemon to read its files or reopen its log. A node does the first all the
-        // time, and logs to standard error, so they only must not end it.
-        for signal in [SIGHUP, SIGUSR1, SIGUSR2] {
-            signal_hook::flag::register(signal, Arc::default())?;
+        let is_stopping = Arc::default();
+        for signal in [SIGINT, SIGTERM] {
+            signal_hook::low_level::pipe::register(signal, handler.try_clone()?)?;
+            signal_hook::flag::register(signal, Arc::clone(&is_stopping))?;
         }
+        crate::signals::ignore_reloads()?;
         // A request that an earlier run left behind was about another situation.
         home.take_resume_request();
         let mut watch = Self {
             home: home.clone(),
             signals,
+            is_stopping,
             keys: home.keys()?,
             files: [].into(),
             remote: None,
             usable: Arc::default(),
             stands_by: Arc::default(),
+            signer_trouble: Arc::default(),
         };
         let (_, errors) = watch.scan();
         watch.publish_usable();
@@ -131,6 +134,11 @@ impl Watch {
         self.stands_by.clone()
     }
 
+    /// Why the node's signer gives it no keys, kept current.
+    pub fn signer_trouble(&self) -> Arc<RwLock<Option<String>>> {
+        self.signer_trouble.clone()
+    }
+
     pub fn run(mut self, mut reload: Reload, inbox: &Inbox) -> Result<()> {
         let mut last_error = None;
         loop {
@@ -147,9 +155,10 @@ impl Watch {
             }
             reload.look();
             let (has_changed, errors) = match &mut self.remote {
-                Some(remote) => (remote.look()?, Vec::new()),
+                Some(remote) => (remote.look(&self.is_stopping)?, Vec::new()),
                 None => self.scan(),
             };
+            *self.signer_trouble.write() = self.remote.as_ref().and_then(|it| it.trouble.clone());
             for error in errors.iter().map(|error| Some(error.to_string())) {
                 if error != last_error {
                     tracing::warn!(error, "ignoring a key file");
