@@ -17,6 +17,18 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 15m
         exp_samples: []
+  - name: a gap in history that is filled after twenty minutes
+    interval: 1m
+    input_series:
+      - {series: 'keyturn_history_gaps{job="keyturn"}', values: 1+0x19 0+0x5}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 16m
+        exp_samples:
+          - {labels: '{alertname="KeyturnHistoryMissing"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 21m
+        exp_samples: []
   - name: three of four vote
     interval: 5s
     input_series:

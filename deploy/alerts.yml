@@ -78,6 +78,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is full within a day"
           description: Add room, or set retention.body_blocks. A node stops when its disk is full.
+      - alert: KeyturnHistoryMissing
+        expr: keyturn_history_gaps > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} lacks history that it should keep"
+          description: "`history_gaps` in /v1/status has the heights. Unless they are shrinking, add a node that holds them to `peers`, before every node has pruned them."
       - alert: KeyturnBusy
         expr: rate(keyturn_http_responses_total{status="429"}[2m]) > 0
         for: 5m

@@ -38,6 +38,9 @@ pub struct Status {
     /// Whether its signing record is marked as lost.
     pub record_lost: bool,
     pub earliest: Earliest,
+    /// The newest gap in each kind of history that its retention keeps.
+    #[serde(default)]
+    pub history_gaps: Vec<HistoryGap>,
     /// The free room where its data is.
     pub disk_free_bytes: Option<u64>,
     /// The whole days until that is used up, at the rate of the last day. Null while it does not shrink.
@@ -55,6 +58,25 @@ pub struct Earliest {
     pub certificates: Height,
     /// Bodies, with the index behind lookups of transfers and statements.
     pub bodies: Height,
+}
+
+/// Heights of which a node should hold some kind of data, and does not.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HistoryGap {
+    pub kind: HistoryKind,
+    /// More may be missing below. Of certificates, only the highest is named.
+    pub from: Height,
+    pub to: Height,
+    pub remedy: String,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum HistoryKind {
+    Headers,
+    Bodies,
+    Certificates,
+    GenesisAccounts,
 }
 
 /// The answer of a probe that passes.

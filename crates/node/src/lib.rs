@@ -2,6 +2,7 @@
 
 mod admission;
 mod clock;
+mod damage;
 mod descriptors;
 mod handle;
 pub mod home;

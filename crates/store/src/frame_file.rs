@@ -61,6 +61,10 @@ impl Place {
         cache::evict(&self.file, 0..self.end());
     }
 
+    pub fn path(&self) -> &Path {
+        self.file.path()
+    }
+
     pub fn stamp(&self) -> (u32, u32) {
         self.head.stamp()
     }

@@ -1,5 +1,6 @@
 //! Snapshots and their increments: one file each, with a frame for each part.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::os::unix::fs::MetadataExt;
@@ -51,6 +52,10 @@ impl PartFile for LoadedPart {
     fn read_at(&self, bytes: &mut [u8], offset: u32) -> io::Result<()> {
         // A part is stored as a list of bytes, after its length.
         self.place.read_at(bytes, size_of::<u32>() as u64 + u64::from(offset))
+    }
+
+    fn name(&self) -> Cow<'_, str> {
+        self.place.path().to_string_lossy()
     }
 }
 

@@ -20,6 +20,9 @@ pub struct Run {
     /// The directory with config.toml, genesis.json, keys/ and data/
     #[arg(long, value_name = "H")]
     home: PathBuf,
+    /// Do not run the node, but let its next start delete what config.toml no longer keeps
+    #[arg(long)]
+    accept_retention: bool,
     #[command(flatten)]
     logs: Logs,
 }
@@ -57,6 +60,11 @@ impl Logs {
 
 impl Run {
     pub fn run(self) -> Result<Report> {
+        if self.accept_retention {
+            let retention = Home::new(self.home).accept_retention().code(BAD_INPUT)?;
+            let text = "From its next start, the node keeps only what config.toml says";
+            return Ok(Report::new(&json!({"retention": retention}), text));
+        }
         self.logs.start()?;
         keep_freed_memory();
         match keyturn_node::run(&Home::new(self.home)) {

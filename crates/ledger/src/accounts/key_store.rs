@@ -20,6 +20,18 @@ pub trait Scratch: Send + Sync {
     fn read_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<()>;
 }
 
+/// How the message of a panic begins whose cause is the disk, and no bug.
+const DISK_FAULT: &str = "the disk has ";
+
+impl dyn Scratch {
+    /// Whether a panic with this message says that the disk has failed accounts' keys.
+    pub fn is_disk_fault(message: &str) -> bool {
+        message.starts_with(DISK_FAULT)
+    }
+}
+
+const SCRATCH_NAME: &str = "a file with no name in data/";
+
 static STORE: OnceLock<KeyStore> = OnceLock::new();
 
 /// From now on, accounts' long keys take at most `memory_bytes` of this process's memory, and the
@@ -87,7 +99,8 @@ impl KeyStore {
         room.disk_end = room.disk_end.max(offset + u64::from(len));
         drop(room);
         let written = self.scratch.write_at(&bytes, offset);
-        written.unwrap_or_else(|error| panic!("the disk fails to take accounts' keys: {error}"));
+        written
+            .unwrap_or_else(|error| panic!("{DISK_FAULT}failed to take accounts' keys: {error}"));
         Stored::OnDisk { store: self, offset, len, width }
     }
 }
@@ -128,21 +141,28 @@ impl Stored {
         match *self {
             Self::Passing(ref keys) | Self::InMemory(ref keys, _) => keys.clone(),
             Self::OnDisk { store, offset, len, .. } => {
-                read(len, fingerprint, |bytes| store.scratch.read_at(bytes, offset))
+                read(len, fingerprint, SCRATCH_NAME, |bytes| store.scratch.read_at(bytes, offset))
             }
             Self::InSnapshot { ref file, offset, len, .. } => {
-                read(len, fingerprint, |bytes| file.read_at(bytes, offset))
+                read(len, fingerprint, &file.name(), |bytes| file.read_at(bytes, offset))
             }
         }
     }
 }
 
-fn read(len: u32, fingerprint: &Hash, fill: impl FnOnce(&mut [u8]) -> io::Result<()>) -> Keys {
+fn read(
+    len: u32,
+    fingerprint: &Hash,
+    file: &str,
+    fill: impl FnOnce(&mut [u8]) -> io::Result<()>,
+) -> Keys {
+    const REMEDY: &str = "Check the disk, and start the node again: it then loads the keys anew";
     let mut bytes = vec![0; len as usize];
-    fill(&mut bytes)
-        .unwrap_or_else(|error| panic!("the disk fails to give accounts' keys: {error}"));
+    if let Err(error) = fill(&mut bytes) {
+        panic!("{DISK_FAULT}failed to give an account's keys from {file}: {error}. {REMEDY}");
+    }
     let keys = decode(&bytes).ok().filter(|it: &Keys| it.fingerprint() == *fingerprint);
-    keys.expect("the disk has damaged an account's keys; a restart loads them anew")
+    keys.unwrap_or_else(|| panic!("{DISK_FAULT}damaged an account's keys in {file}. {REMEDY}"))
 }
 
 impl Drop for Stored {
@@ -215,7 +235,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic = "the disk has damaged an account's keys"]
+    #[should_panic = "the disk has damaged an account's keys in a file with no name in data/. Check"]
     fn a_damaged_key_is_never_used() {
         let (store, disk) = store(0);
         let stored = store.put(&keys(1));

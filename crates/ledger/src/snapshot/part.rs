@@ -1,5 +1,6 @@
 //! The parts of a snapshot on a node's own disk, which can go on holding the accounts' long keys.
 
+use std::borrow::Cow;
 use std::fmt::Debug;
 use std::io;
 use std::sync::Arc;
@@ -12,6 +13,11 @@ use crate::accounts::AccountKeys;
 /// Reads the bytes of a part again, even after its file has been removed.
 pub trait PartFile: Debug + Send + Sync {
     fn read_at(&self, bytes: &mut [u8], offset: u32) -> io::Result<()>;
+
+    /// Its file, for messages to the operator.
+    fn name(&self) -> Cow<'_, str> {
+        "a snapshot".into()
+    }
 }
 
 #[derive(Debug, Clone)]

@@ -5,9 +5,19 @@ use std::fs;
 use std::path::PathBuf;
 
 use keyturn_api::Equivocation;
+use keyturn_chain::Format;
 use keyturn_crypto::Hash;
+use serde::{Deserialize, Serialize};
 
 use super::{Home, HomeError, files};
+
+#[derive(Serialize, Deserialize)]
+struct ProofFile {
+    /// Release 0.2 wrote none.
+    format: Option<Format>,
+    #[serde(flatten)]
+    proof: Equivocation,
+}
 
 impl Home {
     fn equivocations_dir(&self, network: &Hash) -> PathBuf {
@@ -19,6 +29,7 @@ impl Home {
         let entries = fs::read_dir(self.equivocations_dir(network)).into_iter().flatten().flatten();
         let read = |entry: fs::DirEntry| {
             let read = files::read_json(&entry.path(), "an equivocation");
+            let read = read.map(|file: ProofFile| file.proof);
             read.inspect_err(|error| tracing::warn!(%error, "ignoring a file")).ok()
         };
         entries.filter_map(read).collect()
@@ -30,6 +41,7 @@ impl Home {
         proof: &Equivocation,
     ) -> Result<(), HomeError> {
         let path = self.equivocations_dir(network).join(format!("{}.json", proof.validator));
-        files::write_json(&path, proof).map_err(HomeError::at(&path))
+        let file = ProofFile { format: Some(Format), proof: proof.clone() };
+        files::write_json(&path, &file).map_err(HomeError::at(&path))
     }
 }

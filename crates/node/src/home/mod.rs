@@ -1,14 +1,16 @@
 //! A node's directory: `config.toml`, `genesis.json`, `keys/`, and all else under `data/`.
 
+mod addresses;
 mod config;
 mod equivocations;
+mod retention;
 mod running;
+mod stop;
 
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 pub use config::{AddressError, Config, PeerAddress, Retention};
-use keyturn_chain::{Genesis, ValidatorId};
+use keyturn_chain::Genesis;
 pub use keyturn_files::{
     FileError as HomeError, KeyDir, KeyFile, PASSPHRASE_FILE_VARIABLE, PASSPHRASE_VARIABLE, files,
 };
@@ -38,24 +40,6 @@ impl Home {
     /// All that a node writes. It can be fetched again from peers.
     pub fn data_dir(&self) -> PathBuf {
         self.0.join("data")
-    }
-
-    fn addresses_path(&self) -> PathBuf {
-        self.data_dir().join("addresses.json")
-    }
-
-    /// The addresses that validators had announced when the node last ran. They are only hints, so
-    /// a file that is missing or damaged holds none.
-    pub(crate) fn learned_addresses(&self) -> BTreeMap<ValidatorId, PeerAddress> {
-        files::read_json(&self.addresses_path(), "a list of addresses").unwrap_or_default()
-    }
-
-    pub(crate) fn write_learned_addresses(
-        &self,
-        addresses: &BTreeMap<ValidatorId, PeerAddress>,
-    ) -> Result<(), HomeError> {
-        let path = self.addresses_path();
-        files::write_json(&path, addresses).map_err(HomeError::at(&path))
     }
 
     /// The key files, under the passphrase that the environment gives, if any.

@@ -177,6 +177,8 @@ impl Scrape {
             "1 if its disk hangs, or is too slow for it to keep up",
             is_disk_slow,
         );
+        let help = "The kinds of history that it should keep, and that have a gap";
+        self.gauge("history_gaps", help, status.history_gaps.len() as u64);
         let room = app.handle.store.disk_room();
         if let Some(room) = room {
             self.gauge("disk_free_bytes", "The free room where its data is", room.free_bytes);

@@ -4,6 +4,7 @@ mod connections;
 mod currency;
 mod extract;
 mod feed;
+mod gaps;
 mod metrics;
 mod milestones;
 mod network;

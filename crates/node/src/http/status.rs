@@ -29,6 +29,7 @@ impl App {
                 None => standing.to_string(),
             }),
         };
+        let reason = reason.map(|reason| self.handle.damage().unwrap_or(reason));
         // Before the height, so that it is never an older height that is said to be caught up.
         let caught_up = self.is_caught_up();
         // The store is read second, since it is never behind the ledger.
@@ -51,6 +52,7 @@ impl App {
             record_lost: replica.record_lost && !never_signs,
             disk_free_bytes: room.map(|room| room.free_bytes),
             disk_days_left: room.and_then(|room| Some(room.days_left? as u64)),
+            history_gaps: self.history_gaps(height),
             earliest: Earliest {
                 headers: store.headers_from(),
                 certificates: store.earliest_certificate(),

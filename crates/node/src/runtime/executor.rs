@@ -16,10 +16,11 @@ use tokio::sync::broadcast;
 use super::inbox::{Command, Inbox};
 use super::upkeep::Chore;
 use super::workers::take_all;
-use crate::clock;
 use crate::mesh::Encoded;
+use crate::{Home, clock};
 
 pub struct ExecutorShell {
+    pub home: Home,
     pub store: ChainStore,
     /// The number of the newest committee that the mesh has.
     pub committee: u32,
@@ -42,7 +43,10 @@ impl ExecutorShell {
             let bytes = queued.iter().map(|(_, bytes)| bytes).sum();
             let inputs = queued.into_iter().map(|(input, _)| input).collect();
             let now = Now { monotonic: self.origin.elapsed(), wall_ms: clock::wall_ms() };
-            executor.handle(now, inputs, &mut |output| self.route(output, inbox))?;
+            if let Err(stop) = executor.handle(now, inputs, &mut |it| self.route(it, inbox)) {
+                self.home.keep_stop(&stop).with_context(|| format!("{stop}. Do not restart it"))?;
+                return Err(stop.into());
+            }
             self.backlog_bytes.fetch_sub(bytes, Relaxed);
             self.tell_committees(inbox)?;
             if is_loading && !executor.is_reading_disk() {

@@ -34,7 +34,7 @@ use workers::{Parts, Workers};
 
 use crate::mesh::{Credentials, Mesh, RECENT_COMMITTEES};
 use crate::priority::Priority;
-use crate::{Config, Counters, Handle, Home, View, descriptors, http};
+use crate::{Config, Counters, Handle, Home, View, damage, descriptors, http};
 
 /// How far the API's thread may fall behind before it misses some.
 const FEED_BLOCKS: usize = 8;
@@ -44,6 +44,11 @@ const FEED_EVENTS: usize = 1024;
 ///
 /// It takes over the process: its signals, its panics and its limits. The caller should exit next.
 pub fn run(home: &Home) -> Result<()> {
+    home.require_no_stop()?;
+    start_and_run(home).map_err(damage::with_remedy)
+}
+
+fn start_and_run(home: &Home) -> Result<()> {
     let (config, genesis) = (Arc::new(home.config()?), Arc::new(home.genesis()?));
     process::prepare(config.workers.get())?;
     let mut watch = Watch::new(home)?;
@@ -55,6 +60,8 @@ pub fn run(home: &Home) -> Result<()> {
 
     let store = ChainStore::open_in_home(home.dir(), &home.data_dir(), &genesis);
     let store = store.context("cannot open the chain")?;
+    damage::require_headers(&store, config.validator)?;
+    home.require_retention(&store, config.retention)?;
     let (mut record, mut recovered) =
         SigningRecord::open(&home.data_dir()).context("cannot open the signing record")?;
     let probe = DiskProbe::new(&home.data_dir()).context("cannot write to the disk")?;
@@ -125,6 +132,8 @@ pub fn run(home: &Home) -> Result<()> {
         let node = handle.clone();
         process::spawn("usage", Priority::Normal, &inbox, move |_| usage::run(&node))?;
     }
+    let node = handle.clone();
+    process::spawn("damage", Priority::Normal, &inbox, move |_| damage::stop_if_alone(&node))?;
     process::spawn("api", Priority::Normal, &inbox, |_| http::serve(handle, api, admin))?;
     let (timed, lagging) =
         (DiskProbe::new(&home.data_dir()).context("cannot write to the disk")?, view.subscribe());
@@ -141,7 +150,7 @@ pub fn run(home: &Home) -> Result<()> {
         counters: counters.clone(),
         origin,
     };
-    let workers = Workers::start(parts, &config, &inbox)?;
+    let workers = Workers::start(parts, home, &config, &inbox)?;
     Net {
         mesh,
         replica,

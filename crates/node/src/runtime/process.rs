@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use std::{io, panic, thread};
 
 use anyhow::{Context, Result};
+use keyturn_ledger::Scratch;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, Socket, Type};
 
@@ -15,6 +16,11 @@ use crate::priority::Priority;
 pub fn prepare(workers: usize) -> Result<()> {
     // A broken invariant on one thread must not leave the others answering.
     panic::set_hook(Box::new(|panic| {
+        // The ledger has no way but a panic to say that the disk has failed it.
+        if let Some(fault) = panic.payload_as_str().filter(|it| <dyn Scratch>::is_disk_fault(it)) {
+            tracing::error!("stopping: {fault}");
+            std::process::exit(1);
+        }
         let backtrace = std::backtrace::Backtrace::capture();
         let thread = thread::current();
         tracing::error!(thread = thread.name(), %backtrace, "stopping on a bug: {panic}");

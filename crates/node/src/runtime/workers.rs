@@ -18,7 +18,7 @@ use super::inbox::{Command, Inbox};
 use super::{process, serve, upkeep};
 use crate::mesh::Encoded;
 use crate::priority::Priority;
-use crate::{Config, Counters};
+use crate::{Config, Counters, Home};
 
 /// The most bytes of peers' responses that may wait for the executor.
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
@@ -48,13 +48,9 @@ pub struct Workers {
 }
 
 impl Workers {
-    pub fn start(parts: Parts, config: &Config, inbox: &Inbox) -> Result<Self> {
+    pub fn start(parts: Parts, home: &Home, config: &Config, inbox: &Inbox) -> Result<Self> {
         let Parts { executor, committee, store, record, probe, commits, counters, origin } = parts;
-        let retention = Retention {
-            keep_certificates: config.retention.keep_certificates,
-            body_blocks: config.retention.body_blocks,
-            signature_blocks: config.retention.signature_blocks,
-        };
+        let retention = Retention::from(config.retention);
         let (reader, tended, rate) = (store.clone(), store.clone(), config.sync_rate());
         let (head_start, ended) = mpsc::channel();
         let upkeep = worker("upkeep", Priority::Low, inbox, move |chores, _| {
@@ -62,6 +58,7 @@ impl Workers {
         })?;
         let backlog_bytes = Arc::<AtomicUsize>::default();
         let shell = ExecutorShell {
+            home: home.clone(),
             store,
             committee,
             upkeep,

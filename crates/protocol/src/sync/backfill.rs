@@ -60,7 +60,8 @@ impl Backfill {
         bodies: &mut Bodies,
         out: &mut dyn FnMut(Output),
     ) -> Result<(), Stop> {
-        // A body that is found damaged is missing again, so this is never done for good.
+        // What is found damaged is missing again, so this is never done for good.
+        self.has_accounts = chain.storage.snapshots().contains(&Height::GENESIS);
         if self.look_up(chain).is_empty() && self.has_accounts {
             return Ok(());
         }
@@ -75,7 +76,7 @@ impl Backfill {
         }
         let missing = self.look_up(chain);
         bodies.plan(peers, (missing.start.0..missing.end.0).rev().map(Height), WINDOW);
-        self.plan_accounts(chain, applied_state, peers, out);
+        self.plan_accounts(applied_state, peers, out);
         Ok(())
     }
 
@@ -112,7 +113,6 @@ impl Backfill {
 
     fn plan_accounts(
         &mut self,
-        chain: &Chain,
         applied_state: &AppliedState,
         peers: &mut Peers,
         out: &mut dyn FnMut(Output),
@@ -120,7 +120,6 @@ impl Backfill {
         if let Some(whole) = self.accounts.take_if(|held| held.chunks == held.manifest.chunks()) {
             out(Output::Job(applied_state.snapshots.finish(Height::GENESIS, whole.draft)));
         }
-        self.has_accounts = chain.storage.snapshots().contains(&Height::GENESIS);
         // A job that runs now may be writing this very snapshot.
         if self.has_accounts || (self.accounts.is_none() && applied_state.snapshots.is_writing()) {
             return;

@@ -1,6 +1,7 @@
 //! The files that each release wrote, which every later build must read as that one did.
 
 mod format_1;
+mod home;
 mod release_0_2;
 
 use std::collections::BTreeMap;

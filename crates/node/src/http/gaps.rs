@@ -1,0 +1,46 @@
+//! The history that this node should keep, and lacks.
+
+use std::ops::RangeInclusive;
+
+use keyturn_api::{HistoryGap, HistoryKind};
+use keyturn_chain::Height;
+use keyturn_storage::{ChainReader, Proofs};
+
+use super::App;
+
+impl App {
+    /// The newest gap of each kind, up to the block at `height`.
+    pub fn history_gaps(&self, height: Height) -> Vec<HistoryGap> {
+        let (store, retention) = (&self.handle.store, self.handle.config.retention);
+        let headers = store.gap().map(|gap| {
+            store.epochs().first_header(gap.epochs.start)..=store.headers_from().back(1)
+        });
+        let certificate = store.certificate_gap().filter(|_| retention.keep_certificates);
+        let has_accounts = store.snapshots().contains(&Height::GENESIS);
+        let gaps = [
+            (HistoryKind::Headers, headers),
+            (HistoryKind::Bodies, store.missing_bodies(retention.into(), height)),
+            (HistoryKind::Certificates, certificate.map(|top| top..=top)),
+            (HistoryKind::GenesisAccounts, (!has_accounts).then_some(Height(0)..=Height(0))),
+        ];
+        gaps.into_iter().filter_map(|(kind, heights)| Some(self.gap(kind, heights?))).collect()
+    }
+
+    fn gap(&self, kind: HistoryKind, heights: RangeInclusive<Height>) -> HistoryGap {
+        let (from, to) = heights.into_inner();
+        let (folder, epoch) = match kind {
+            HistoryKind::Headers => (None, 0),
+            HistoryKind::Bodies => (Some("bodies"), self.handle.store.epochs().of(to)),
+            HistoryKind::Certificates => (Some("certificates"), self.handle.store.epochs().of(to)),
+            HistoryKind::GenesisAccounts => (Some("snapshots"), 0),
+        };
+        let backup = folder.map(|folder| {
+            format!(", or stop this node and put back data/{folder}/{epoch:012}.{folder}")
+        });
+        let remedy = format!(
+            "If the gap stays, add a node that holds it to `peers` in config.toml{}",
+            backup.unwrap_or_default()
+        );
+        HistoryGap { kind, from, to, remedy }
+    }
+}
