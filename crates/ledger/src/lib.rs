@@ -46,5 +46,6 @@ pub use pre_verify::PreVerified;
 pub use redo::Redo;
 pub use references::Place;
 pub use replay::{Audited, Mismatch, Unaudited};
+pub use rules::Capacity;
 pub use snapshot::{Frozen, Manifest, Part, PartFile, Rebuild, Restore, SnapshotError, StateSize};
 pub use state::State;

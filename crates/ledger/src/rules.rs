@@ -4,7 +4,7 @@ use keyturn_chain::AccountId;
 use keyturn_chain::control::{AccountRules, ClassicalAccounts};
 use keyturn_crypto::{ProtocolVersion, Suite};
 
-use crate::Governance;
+use crate::{Governance, State};
 
 /// The most accounts that a block opens. It is below the accounts that a block converts to short
 /// leaves, so the conversion catches up with them.
@@ -12,6 +12,27 @@ const MAX_OPENINGS: usize = 1024;
 /// A block has one outcome at most for each this many of its `max_block_bytes`. A member of a bulk
 /// takes 56 bytes in a batch but several times that in a body, and holds a reference for a window.
 const BLOCK_BYTES_AN_OUTCOME: u32 = 256;
+
+/// The most that the block of the open height holds.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Capacity {
+    pub bytes: usize,
+    pub outcomes: usize,
+    pub openings: usize,
+}
+
+impl Capacity {
+    pub const UNLIMITED: Self =
+        Self { bytes: usize::MAX, outcomes: usize::MAX, openings: usize::MAX };
+}
+
+impl State {
+    pub fn capacity(&self) -> Capacity {
+        let rules = Rules::of(self.governance());
+        let bytes = self.governance().block_settings().max_block_bytes as usize;
+        Capacity { bytes, outcomes: rules.max_outcomes, openings: rules.max_openings }
+    }
+}
 
 /// The rules of the open height.
 #[derive(Debug, Clone, Copy)]

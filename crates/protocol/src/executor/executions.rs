@@ -105,7 +105,7 @@ impl Executions {
         match (work, readiness) {
             (work, Readiness::Unfinished) => self.work.push(work),
             (Work::Build { round, candidates, .. }, _) => {
-                let batches = self.pre_verifier.select(candidates);
+                let batches = self.pre_verifier.select(state, round, &candidates);
                 let named = BatchRef::list(&batches);
                 out(Done::Drafted { height, round, batches: named.clone() });
                 let execution = self.run(state, round, now.wall_ms, &batches);

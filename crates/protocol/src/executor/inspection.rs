@@ -44,6 +44,10 @@ impl Inspection {
         self.verdicts.waste() - self.excused
     }
 
+    pub fn waste_without_bad_signatures(&self) -> Duration {
+        self.verdicts.waste() - self.verdicts.badly_signed().map(cost::of_forgery).sum::<Duration>()
+    }
+
     /// The part of [`Self::waste`] that is not for control messages.
     pub fn transfers_waste(&self) -> Duration {
         self.waste() - self.batch().controls.iter().map(cost::of_control).sum::<Duration>()

@@ -250,18 +250,18 @@ impl Executor {
             return Ok(());
         }
         self.announced = self.applied_state.height();
-        let (mut rekeyed, mut blocks) = (BTreeSet::new(), 0);
+        let mut rekeyed = BTreeSet::new();
+        let key_changes = &mut self.executions.pre_verifier.key_changes;
         self.applied_state.settle(&mut self.chain, &mut |output| {
             if let Output::Committed(block) = &output {
                 rekeyed.extend(block.body.rekeyed());
-                blocks += 1;
+                key_changes.note_block(block.header.height, block.body.rekeyed());
             }
             out(output);
         })?;
         if let Some(Applied { state, height, hash, schedule, .. }) = &*self.ledger().read() {
             let (height, hash, schedule) = (*height, *hash, schedule.clone());
-            let key_changes = &mut self.executions.pre_verifier.key_changes;
-            key_changes.advance(height, blocks, rekeyed.iter().copied());
+            self.executions.pre_verifier.key_changes.skip_to(height);
             let tip = Tip { height, hash, schedule, leaders: state.leaders(), rekeyed };
             out(Output::Done(Done::Advanced(Arc::new(tip))));
             tracing::trace!(height = height.0, "advanced");

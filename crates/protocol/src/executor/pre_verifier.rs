@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyturn_chain::{Genesis, Height, ValidatorId};
+use keyturn_chain::{Action, Committee, Genesis, Height, Round, ValidatorId};
 use keyturn_crypto::Hash;
 use keyturn_ledger::{Batch, PreVerified, State};
 
@@ -124,11 +124,20 @@ impl PreVerifier {
         self.without_wasteful_lanes(left).is_empty()
     }
 
-    /// Those of `candidates` that a leader names: the verified ones, without the most wasteful.
-    pub fn select(&self, mut candidates: Vec<Arc<Batch>>) -> Vec<Arc<Batch>> {
+    /// Those of `candidates` that the leader of `round` names, in the order of their execution. They
+    /// are verified, and lanes share the room for waste and for outcomes by weight.
+    pub fn select(
+        &self,
+        state: &State,
+        round: Round,
+        candidates: &[Arc<Batch>],
+    ) -> Vec<Arc<Batch>> {
+        let (committee, leader) = (state.committee(), state.leaders().of(round));
         let held = candidates.iter().filter_map(|batch| self.held.get(&batch.hash()));
-        let mut verified: Vec<_> = held.filter(|held| held.is_finished()).collect();
-        verified.sort_by_key(|held| held.waste());
+        let verified = held.filter(|held| held.is_finished());
+        let mut verified = by_share(verified, committee, |held| held.waste().as_nanos());
+        // So a batch that is dearer than its lane's share gets in when that lane leads.
+        verified.sort_by_key(|held| held.batch().lane() != leader);
         let (mut block_room, mut lane_rooms) = (BLOCK_WASTE, BTreeMap::new());
         let mut take_room = |held: &Inspection| {
             let lane_room = lane_rooms.entry(held.batch().lane()).or_insert(LANE_WASTE);
@@ -138,8 +147,19 @@ impl PreVerifier {
             Some(held.batch().hash())
         };
         let named: BTreeSet<_> = verified.into_iter().filter_map(&mut take_room).collect();
-        candidates.retain(|batch| named.contains(&batch.hash()));
-        candidates
+        let named = candidates.iter().filter(|it| named.contains(&it.hash()));
+        let named = named.map(|batch| &self.held[&batch.hash()]);
+        // A full block drops its last transfers. An opening counts as its part of the limit on those.
+        let capacity = state.capacity();
+        let places = |action: &Action, members: usize| match action {
+            Action::Open { .. } => capacity.outcomes / capacity.openings,
+            _ => members,
+        };
+        let ordered = by_share(named, committee, |held| {
+            let orders = held.batch().transfers.iter().map(|transfer| &transfer.order);
+            orders.map(|order| places(&order.action, order.member_count()) as u128).sum()
+        });
+        ordered.into_iter().map(|held| held.batch().clone()).collect()
     }
 
     /// Verifies a slice of the batches that a leader has `named`. If they are `optional`, it gives
@@ -152,7 +172,12 @@ impl PreVerifier {
     ) -> Readiness {
         let wanted: BTreeSet<_> = named.iter().map(|it| self.hold(it).batch().hash()).collect();
         let is_wasteful = |this: &Self| {
-            let waste = named.iter().map(|batch| this.held[&batch.hash()].waste());
+            // The leader may know of a rekey that this node has not seen.
+            let counted = match this.key_changes.is_complete() {
+                true => Inspection::waste,
+                false => Inspection::waste_without_bad_signatures,
+            };
+            let waste = named.iter().map(|batch| counted(&this.held[&batch.hash()]));
             optional && (wanted.len() < named.len() || waste.sum::<Duration>() > 2 * BLOCK_WASTE)
         };
         let is_unfinished =
@@ -205,7 +230,7 @@ impl PreVerifier {
     }
 
     /// Forgets what is of no use once `height` has committed, with the batches `named` in it. Call
-    /// it after [`KeyChanges::advance`].
+    /// it after [`KeyChanges::note_block`].
     pub fn advance(&mut self, height: Height, named: &[BatchRef], max_block_bytes: u32) {
         self.max_block_bytes = max_block_bytes;
         let used = named.iter().filter_map(|batch| self.held.remove(&batch.hash));
@@ -223,4 +248,24 @@ impl PreVerifier {
         }
         self.bytes = self.held.values().map(|held| u64::from(held.batch().bytes())).sum();
     }
+}
+
+/// Sorts `batches` by how much their lane has used up to and with each, for its weight. Taking them
+/// in that order gives each lane at least its weight's part of any limit on `used`.
+fn by_share<'a>(
+    batches: impl Iterator<Item = &'a Inspection>,
+    committee: &Committee,
+    used: impl Fn(&Inspection) -> u128,
+) -> Vec<&'a Inspection> {
+    let mut so_far: BTreeMap<ValidatorId, u128> = BTreeMap::new();
+    let mut ranked = Vec::from_iter(batches.map(|held| {
+        let lane = held.batch().lane();
+        let sum = so_far.entry(lane).or_default();
+        *sum += used(held);
+        // A lane that has left the committee has no weight, and comes last.
+        let weight = committee.weight_of([lane]).0.into();
+        ((*sum << u64::BITS).checked_div(weight).unwrap_or(u128::MAX), held)
+    }));
+    ranked.sort_by_key(|(rank, _)| *rank);
+    ranked.into_iter().map(|(_, held)| held).collect()
 }

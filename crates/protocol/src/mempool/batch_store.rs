@@ -158,15 +158,19 @@ impl BatchStore {
         self.lanes.get(&lane).map_or(&[], |lane| &lane.waiting)
     }
 
-    /// About what the next block will cost, going by the median lane, which liars cannot inflate.
-    pub fn waiting_cost(&self) -> Duration {
-        let cost = |lane: &Lane| lane.waiting.iter().map(|batch| batch.cost()).sum();
-        let mut costs: Vec<Duration> = self.lanes.values().map(cost).collect();
-        let count = costs.len();
-        if count == 0 {
-            return Duration::ZERO;
-        }
-        *costs.select_nth_unstable((count - 1) / 2).1 * count as u32
+    /// About what the next block will cost. It goes by the median lane by weight, which lies between
+    /// two honest ones.
+    pub fn waiting_cost(&self, committee: &Committee) -> Duration {
+        let cost = |id| self.waiting_in(id).iter().map(|batch| batch.cost()).sum::<Duration>();
+        let mut costs =
+            Vec::from_iter(committee.members.iter().map(|it| (cost(it.id), it.weight.0)));
+        costs.sort_unstable();
+        let (half, mut passed) = (committee.total_weight().0.div_ceil(2), 0);
+        let median = costs.iter().find(|(_, weight)| {
+            passed += weight;
+            passed >= half
+        });
+        median.map_or(Duration::ZERO, |(cost, _)| *cost * costs.len() as u32)
     }
 
     /// Whether peers would still take a flush from this node's `lane`. An earlier one leaves room

@@ -35,7 +35,8 @@ impl OwnLane {
     /// Takes what this node's clients send.
     pub fn offer(&mut self, bundle: Bundle, limits: Limits) {
         self.queue_controls(bundle.controls, limits);
-        self.fresh.extend(bundle.transfers, limits.block / 4);
+        // Admission takes a quarter of a block, and as much again from clients that are owed room.
+        self.fresh.extend(bundle.transfers, limits.block / 2);
     }
 
     /// Takes what was lost once, unless it still waits here. This lane carries up to `own_bytes` of

@@ -3,9 +3,10 @@
 //! A validator is *slow* here if its votes keep coming well after the quorum's. Nobody needs to agree
 //! on whom to pull from or lend to. But a leader that only some skip costs a round. So a node tells a
 //! peer that it finds it slow, and a peer that a third of the weight finds so declares that it is
-//! *limping*. All then skip its rounds at once, from the same height on.
+//! *limping*. All then skip its rounds at once, from the same height on. Liars can make anyone seem
+//! slow, so declarations count only while the limping and the benched together weigh at most half.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -48,6 +49,8 @@ pub struct Health {
     open: Height,
     /// Whether the committee is large enough for lanes to pool.
     lanes_pool: bool,
+    /// Those whose declaration of limping counts at the open height.
+    limping: BTreeSet<ValidatorId>,
     records: BTreeMap<ValidatorId, PeerHealth>,
     /// The height whose votes are judged next, and when.
     deadline: Option<(Height, Duration)>,
@@ -63,9 +66,8 @@ impl Health {
         self.records.get(&id).is_some_and(test)
     }
 
-    /// Whether it has declared that it limps at the open height.
     pub fn is_limping(&self, id: ValidatorId) -> bool {
-        self.holds(id, |record| record.limping.contains(&self.open))
+        self.limping.contains(&id)
     }
 
     pub fn lanes_pool(&self) -> bool {
@@ -99,9 +101,16 @@ impl Health {
         fit
     }
 
-    pub fn advance(&mut self, open: Height, committee: &Committee) {
+    pub fn advance(&mut self, open: Height, committee: &Committee, benched: &[ValidatorId]) {
         (self.open, self.lanes_pool) = (open, committee.members.len() >= 2 * LEAST_CARRIERS);
         self.records.retain(|id, _| committee.member(*id).is_some());
+        let declared = self.records.iter().filter(|(_, record)| record.limping.contains(&open));
+        self.limping = declared.map(|(id, _)| *id).collect();
+        let sitting_out = BTreeSet::from_iter(self.limping.iter().chain(benched).copied());
+        let keyed = committee.weight_of(committee.keyed().map(|member| member.id));
+        if committee.weight_of(sitting_out).0 > keyed.0 / 2 {
+            self.limping.clear();
+        }
     }
 
     /// A new link may lead to a new process.

@@ -43,18 +43,20 @@ impl Replica {
         if ahead.is_under_a_third_of(committee.total_weight()) {
             self.suspects.convict().for_each(|lane| cx.convict(lane));
         }
-        cx.health.advance(open, committee);
+        cx.health.advance(open, committee, tip.leaders.benched());
         self.batch_timer.advance(open, took, cx);
         cx.lead = self.batch_timer.lead(cx.peers.one_way(), cx.pacemaker.block);
         cx.cut_span = self.batch_timer.cut_span().unwrap_or(cx.pacemaker.block);
         cx.pacemaker.advance(cx.fx.now, open, blocks, cx.lead);
         let columns = Columns::of(tip.schedule.committee_at(open), self.relays_from);
+        let leaders = tip.leaders.clone();
         let opened = CoreInput::Open(open, tip.schedule.clone());
         self.rounds.insert(Rounds::new(tip, cx)).step(opened, cx);
         self.previous = closed;
         self.last_votes.advance(open);
         let wait = relay_wait(cx.pacemaker.to_prepared.typical());
         cx.subscribers.advance((open, columns), cx.me, wait);
+        cx.subscribers.set_leaders(leaders, &mut cx.fx);
         let voter = cx.me.filter(|_| cx.core.is_voting());
         cx.sources.advance((open, columns), voter, (&cx.peers, &cx.health), &mut cx.fx);
         self.roll_call.outdate();

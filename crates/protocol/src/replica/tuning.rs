@@ -66,7 +66,7 @@ pub const COMMIT_SLACK: Duration = ms(100);
 /// What a timeout allows for batches whose estimated cost is `cost`. They share the core with
 /// messages and clients.
 pub fn work_allowance(cost: Duration) -> Duration {
-    3 * cost
+    (3 * cost).min(MAX_MEASURE)
 }
 /// A typical delay is the median of this many.
 pub const RECENT_MEASURES: usize = 9;

@@ -4,6 +4,7 @@
 //! It reads no clock, ledger or disk. Its shell gives it the time, runs each [`Check`] against the
 //! ledger, and acts on [`Admission::take_outputs`] after every call.
 
+mod block_share;
 mod delivery;
 mod gathering;
 mod openings;
@@ -19,7 +20,7 @@ use std::time::Duration;
 use keyturn_api::limits::COMMIT_TIMEOUT;
 use keyturn_api::{ApiError, ErrorCode};
 use keyturn_chain::control::ClassicalAccounts;
-use keyturn_chain::{Action, Genesis, Transfer, TransferId};
+use keyturn_chain::{Action, Genesis, Height, Transfer, TransferId};
 use keyturn_ledger::{Admissibility, Place, Refusal, cost};
 
 use self::delivery::{Delivery, Moment};
@@ -201,7 +202,7 @@ impl Admission {
         let classical = census.map_or(self.classical, |census| census.classical);
         let front = self.waiting.commit(block, classical != self.classical);
         self.classical = classical;
-        let mut is_backlog = false;
+        let (mut is_backlog, mut is_full) = (false, false);
         if let Some(census) = census {
             self.waiting.window.block_time = census.block_time;
             let load = Load::of(&block.body, census.lanes);
@@ -209,9 +210,12 @@ impl Admission {
             self.waiting.window.adapt(load, delay);
             self.waiting.window.limit_unused(load, now);
             is_backlog = self.waiting.window.limit_backlog(load, waited);
+            is_full = self.waiting.window.block_share.adapt(&block.body, census);
             self.openings.observe(census);
         }
-        self.delivery.note_block(Moment { time: now, height: block.header.height }, front);
+        // A full block is no sign of being unheard, so it counts as if it held the oldest offer.
+        let heard = if is_full { Some(Height::GENESIS) } else { front };
+        self.delivery.note_block(Moment { time: now, height: block.header.height }, heard);
         if self.waiting.hand_back(|offer| self.delivery.is_stuck(offer), delivery::UNHEARD) {
             self.delivery.note_stuck();
         }

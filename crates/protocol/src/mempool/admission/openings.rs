@@ -10,7 +10,7 @@ use std::time::Duration;
 use keyturn_chain::control::ClassicalAccounts;
 use keyturn_chain::{Genesis, Height, Transfer};
 use keyturn_crypto::ProtocolVersion;
-use keyturn_ledger::State;
+use keyturn_ledger::{Capacity, State};
 
 use super::is_opening;
 
@@ -34,6 +34,7 @@ pub struct Census {
     /// The members of the open height's committee.
     pub lanes: usize,
     pub block_time: Duration,
+    pub capacity: Capacity,
 }
 
 impl Census {
@@ -47,6 +48,7 @@ impl Census {
             classical: state.governance().account_rules().classical,
             lanes: committee.members.len(),
             block_time: state.governance().block_settings().block_time(),
+            capacity: state.capacity(),
         }
     }
 }

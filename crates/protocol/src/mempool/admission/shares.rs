@@ -3,6 +3,10 @@
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv6Addr};
 
+/// So few clients hold more than twice the window only after it has shrunk. That must not keep out
+/// one that is owed room.
+const FEW_CLIENTS: usize = 3;
+
 /// Where a request comes from. Connections cost nothing, so they do not count as clients.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Client(IpAddr);
@@ -22,17 +26,21 @@ pub struct Places {
     /// Each payment of a bulk counts.
     pub transfers: usize,
     pub bytes: usize,
+    pub openings: usize,
 }
 
 impl Places {
     #[cfg(test)]
     pub fn one(bytes: usize) -> Self {
-        Self { transfers: 1, bytes }
+        Self { transfers: 1, bytes, openings: 0 }
     }
 
-    /// Whether these are fewer than `parts` in `whole` of `limit`, in both measures.
+    /// Whether these are fewer than `parts` in `whole` of `limit`, in every measure.
     fn are_under(self, limit: Self, parts: usize, whole: usize) -> bool {
-        self.transfers * whole < limit.transfers * parts && self.bytes * whole < limit.bytes * parts
+        let is_under = |own: usize, limit: usize| own * whole < limit.saturating_mul(parts);
+        is_under(self.transfers, limit.transfers)
+            && is_under(self.bytes, limit.bytes)
+            && is_under(self.openings, limit.openings)
     }
 }
 
@@ -51,13 +59,15 @@ impl Shares {
             let own = self.each.get(&client);
             own.is_none_or(|own| own.are_under(window, 1, self.each.len()))
         };
-        self.total.are_under(window, 1, 1) || (self.total.are_under(window, 2, 1) && is_owed())
+        let has_spare = self.total.are_under(window, 2, 1) || self.each.len() <= FEW_CLIENTS;
+        self.total.are_under(window, 1, 1) || (has_spare && is_owed())
     }
 
     pub fn take(&mut self, client: Client, taken: Places) {
         for places in [&mut self.total, self.each.entry(client).or_default()] {
             places.transfers += taken.transfers;
             places.bytes += taken.bytes;
+            places.openings += taken.openings;
         }
     }
 
@@ -66,6 +76,7 @@ impl Shares {
         for places in [&mut self.total, &mut *own] {
             places.transfers -= taken.transfers;
             places.bytes -= taken.bytes;
+            places.openings -= taken.openings;
         }
         if own.transfers == 0 {
             self.each.remove(&client);
@@ -77,7 +88,7 @@ impl Shares {
 mod tests {
     use super::*;
 
-    const WINDOW: Places = Places { transfers: 100, bytes: 100_000 };
+    const WINDOW: Places = Places { transfers: 100, bytes: 100_000, openings: 1 };
 
     fn client(number: u8) -> Client {
         Client::at([192, 0, 2, number].into())

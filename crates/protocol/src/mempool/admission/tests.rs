@@ -94,6 +94,7 @@ impl Entry {
             classical: ClassicalAccounts::Open,
             lanes: 4,
             block_time: Duration::from_millis(500),
+            capacity: keyturn_ledger::Capacity::UNLIMITED,
         };
         let (now, calls, offered, repeats) = Default::default();
         Self { admission, now, census, calls, offered, repeats }

@@ -150,7 +150,8 @@ impl Waiting {
             }
             self.unchecked.push_back(Ticket { attempt: id, check: 0 });
             let bytes = borsh::object_length(&transfer).expect("counting takes every write");
-            let (places, open_count) = (Places { transfers: open.len(), bytes }, open.len());
+            let (open_count, openings) = (open.len(), is_opening(&transfer).into());
+            let places = Places { transfers: open_count, bytes, openings };
             let (check, first_offer, offered_at, waiters) = Default::default();
             Box::new(Attempt {
                 transfer,

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use keyturn_chain::Body;
 
+use super::block_share::BlockShare;
 use super::shares::{Client, Places, Shares};
 use crate::REOFFER_BLOCKS;
 
@@ -75,6 +76,7 @@ impl Load {
 #[derive(Debug)]
 pub struct Window {
     pub block_time: Duration,
+    pub block_share: BlockShare,
     size: usize,
     shares: Shares,
     /// The most that was outstanding since the last block.
@@ -102,6 +104,7 @@ impl Window {
             Default::default();
         Self {
             block_time,
+            block_share: BlockShare::default(),
             size,
             shares,
             peak,
@@ -126,8 +129,9 @@ impl Window {
     }
 
     pub fn has_room(&self, client: Client) -> bool {
-        !self.trails
-            && self.shares.has_room(client, Places { transfers: self.size, bytes: MAX_BYTES })
+        let Places { transfers, bytes, openings } = self.block_share.most;
+        let (transfers, bytes) = (transfers.min(self.size), bytes.min(MAX_BYTES));
+        !self.trails && self.shares.has_room(client, Places { transfers, bytes, openings })
     }
 
     pub fn take(&mut self, client: Client, places: Places) {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_chain::{Ballot, Height, Round, Statement, ValidatorId, Vote};
+use keyturn_ledger::Leaders;
 
 use super::{Columns, is_relayed};
 use crate::mempool::Limits;
@@ -34,6 +35,7 @@ pub struct Subscribers {
     me: Option<ValidatorId>,
     columns: Columns,
     open: Height,
+    leaders: Option<Leaders>,
     /// How long it gathers votes for one message.
     wait: Duration,
     /// The peers that want this node's whole column, and those that want nothing.
@@ -67,6 +69,25 @@ impl Subscribers {
         self.led.values_mut().for_each(|led| led.retain(|((height, ..), _)| *height >= open));
     }
 
+    /// Follows [`Self::advance`], and passes on what the leaders sent before their height opened here.
+    pub fn set_leaders(&mut self, leaders: Leaders, fx: &mut Effects) {
+        self.leaders = Some(leaders);
+        for message in self.said_by_leaders() {
+            self.of_column.iter().for_each(|&peer| fx.send(to(peer), message.clone()));
+        }
+    }
+
+    fn leads(&self, sender: ValidatorId, (height, round, _): Step) -> bool {
+        height == self.open && self.leaders.as_ref().is_some_and(|it| it.of(round) == sender)
+    }
+
+    /// The held drafts and proposals of the open height that came from its leaders.
+    fn said_by_leaders(&self) -> impl Iterator<Item = &Consensus> {
+        let held =
+            self.led.iter().flat_map(|(sender, led)| led.iter().map(move |it| (*sender, it)));
+        held.filter(|(sender, (step, _))| self.leads(*sender, *step)).map(|(_, (_, said))| said)
+    }
+
     pub fn set(&mut self, peer: ValidatorId, feed: Feed, fx: &mut Effects) {
         self.of_column.remove(&peer);
         self.of_nothing.remove(&peer);
@@ -86,7 +107,7 @@ impl Subscribers {
         if self.replayed.insert(peer, self.open) == Some(self.open) {
             return;
         }
-        for (_, message) in self.led.values().flatten().filter(|(step, _)| step.0 >= from) {
+        for message in self.said_by_leaders().filter(|_| self.open >= from) {
             fx.send(to(peer), message.clone());
         }
         let votes = self.held.values().flatten().filter(|vote| vote.statement.height >= from);
@@ -169,8 +190,8 @@ impl Subscribers {
         }
     }
 
-    /// Sends a leader's message at once. Its height may not be open here, so anyone counts as a
-    /// leader, but only once a step.
+    /// Sends a leader's message at once, and once a step. One for the next height waits until that
+    /// is open here, since only then are its leaders known.
     fn pass_on(
         &mut self,
         leader: ValidatorId,
@@ -181,10 +202,13 @@ impl Subscribers {
         if !self.carries(leader, step.0, step.1) {
             return;
         }
+        let leads = self.leads(leader, step);
         let led = self.led.entry(leader).or_default();
         if step.0 >= self.open && led.last().is_none_or(|(last, _)| *last < step) {
             let message = relayed();
-            self.of_column.iter().for_each(|&peer| fx.send(to(peer), message.clone()));
+            if leads {
+                self.of_column.iter().for_each(|&peer| fx.send(to(peer), message.clone()));
+            }
             led.drain(..led.len().saturating_sub(1));
             led.push((step, message));
         }

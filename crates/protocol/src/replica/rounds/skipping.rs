@@ -34,7 +34,7 @@ impl Rounds {
         // With a third gone to skip, no commit certificate can form in this round. In a later round
         // an honest node among them has waited its full time, so nobody waits for the most patient.
         let is_lost = !skips.is_under_a_third_of(self.vote_set.committee.total_weight());
-        let timed_out = is_overdue(self.starts + timeout, cx) || (is_lost && !is_fast);
+        let timed_out = self.is_overdue(self.starts + timeout, cx) || (is_lost && !is_fast);
         if timed_out || is_lost || (is_fast && self.is_hopeless(outlook, cx)) {
             self.skip(timed_out, cx);
         }
@@ -70,7 +70,7 @@ impl Rounds {
     fn fell_with_many(&self, leader: ValidatorId, cx: &mut Context) -> bool {
         let lanes = self.vote_set.committee.members.len();
         let patience = draft_patience(cx.pacemaker.to_proposal.typical(), cx.lead, lanes);
-        if !is_overdue(self.starts + patience, cx) {
+        if !self.is_overdue(self.starts + patience, cx) {
             return false;
         }
         let (silent, heard) = (silent_lanes(cx), cx.batch_store.heard().count());
@@ -78,6 +78,14 @@ impl Rounds {
             && self.prepared_elsewhere != Some(self.round)
             && silent > ((silent + heard) / 10).max(1)
             && 2 * heard >= silent
+    }
+
+    /// Whether `time` has passed, and also the time that the waiting batches take. A backlog would
+    /// otherwise time out by the measure of the last few blocks, and make the next block larger still.
+    fn is_overdue(&self, time: Duration, cx: &mut Context) -> bool {
+        let committee = &self.vote_set.committee;
+        cx.fx.reached(time)
+            && cx.fx.reached(time + work_allowance(cx.batch_store.waiting_cost(committee)))
     }
 
     fn skip(&mut self, timed_out: bool, cx: &mut Context) {
@@ -106,10 +114,4 @@ impl Rounds {
 /// How many sound lanes were busy a block ago, and have sent nothing for this one.
 pub(super) fn silent_lanes(cx: &Context) -> usize {
     cx.batch_store.awaited().filter(|lane| cx.health.is_sound(*lane)).count()
-}
-
-/// Whether `time` has passed, and also the time that the waiting batches take. A backlog would
-/// otherwise time out by the measure of the last few blocks, and make the next block larger still.
-fn is_overdue(time: Duration, cx: &mut Context) -> bool {
-    cx.fx.reached(time) && cx.fx.reached(time + work_allowance(cx.batch_store.waiting_cost()))
 }

@@ -1,0 +1,40 @@
+//! Keeps what a node has outstanding within what blocks can hold.
+//!
+//! A full block drops transfers whoever sent them. So clients must be told "busy" here, where each
+//! gets an equal part, before their transfers crowd each other out there.
+
+use keyturn_chain::Body;
+
+use super::shares::Places;
+use super::{Census, is_opening};
+
+#[derive(Debug)]
+pub struct BlockShare {
+    pub most: Places,
+}
+
+impl Default for BlockShare {
+    fn default() -> Self {
+        Self { most: Places { transfers: usize::MAX, bytes: usize::MAX, openings: usize::MAX } }
+    }
+}
+
+impl BlockShare {
+    /// Takes in a block, and says whether it was full. A node may hold half of a block. After a full
+    /// one it may hold only a lane's part of that, which then grows by a quarter with each block.
+    pub fn adapt(&mut self, block: &Body, Census { capacity, lanes, .. }: Census) -> bool {
+        let openings = block.transfers.iter().filter(|(it, _)| is_opening(it)).count();
+        let measures = [
+            (&mut self.most.transfers, block.transfers.len(), capacity.outcomes),
+            (&mut self.most.openings, openings, capacity.openings),
+        ];
+        let mut is_full = false;
+        for (most, used, limit) in measures {
+            let grown = most.saturating_add(most.div_ceil(4)).min(limit / 2);
+            *most = if used < limit { grown } else { (limit / 2).div_ceil(lanes) };
+            is_full |= used >= limit;
+        }
+        self.most.bytes = capacity.bytes / 4;
+        is_full
+    }
+}
