@@ -46,6 +46,9 @@ pub struct Init {
     /// How many blocks ahead a transfer may expire [default: 1200]
     #[arg(long, value_name = "W")]
     pub window_blocks: Option<u64>,
+    /// For tests. Operators set it with a proposal.
+    #[arg(skip)]
+    pub max_block_bytes: Option<u32>,
     /// The network's first protocol version [default: the newest]
     #[arg(long, value_name = "VERSION", value_parser = ceremony::protocol_version)]
     pub protocol_version: Option<ProtocolVersion>,
@@ -163,6 +166,7 @@ fn draft_genesis(init: &Init, seats: &[Seat], secrets: &[SecretKey]) -> Result<G
         version: init.protocol_version.unwrap_or_else(ProtocolVersion::newest),
         epoch_blocks: init.epoch_blocks.unwrap_or(20),
         block_ms: init.block_ms.unwrap_or(usual.block_ms),
+        max_block_bytes: init.max_block_bytes.unwrap_or(usual.max_block_bytes),
         window_blocks: init.window_blocks.unwrap_or(usual.window_blocks),
         ..usual
     };

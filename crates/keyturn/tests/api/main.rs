@@ -5,6 +5,7 @@ mod browser;
 mod bulks;
 mod crowds;
 mod deploy;
+mod floods;
 mod followers;
 mod harness;
 mod lagging;

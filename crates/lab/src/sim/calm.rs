@@ -45,6 +45,9 @@ impl Simulation {
         self.settle("every payment", |world| world.clients.are_done())?;
         let lost = self.clients.expired.iter().find(|&&first_signed| first_signed >= steady_from);
         require!(lost.is_none(), Progress, "a payment of height {lost:?} expired in the calm")?;
+        if !self.needs_liars() {
+            self.draw_trial()?;
+        }
         self.return_to_broken_era()?;
         let tip = self.judge.height();
         self.settle("every block to every disk", |world| world.all_are_back(tip))

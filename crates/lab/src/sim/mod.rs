@@ -23,11 +23,12 @@ mod script;
 mod setup;
 mod storm;
 pub mod timed;
+mod trial;
 mod world;
 
 pub use command::{Args, Run, Summary};
 pub use group::Group;
-pub use judge::{Counts, Finding, Promise};
+pub use judge::{Counts, Finding, Inclusion, Promise};
 pub use liar::Tactic;
 pub use network::{Effect, Kind, Rule, RuleId};
 pub use rng::Seed;

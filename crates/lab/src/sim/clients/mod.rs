@@ -4,6 +4,7 @@
 //! awkward as can be: they put one payment in many bulks, also after it has its outcome.
 
 mod owners;
+mod trial;
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -250,6 +251,7 @@ impl Simulation {
             return;
         }
         if let Progress::Failed(errors) = &progress {
+            errors.iter().for_each(|(_, error)| self.follow_advice(&transfer, error.code));
             let gives_up = |code| matches!(code, ErrorCode::Stalled | ErrorCode::Undecided);
             for (member, _) in errors.iter().filter(|(_, error)| gives_up(error.code)) {
                 self.retry_soon(transfer.order.member(*member as usize).reference);

@@ -42,6 +42,10 @@ impl Judge {
         self.conduct.liars.insert(validator);
     }
 
+    pub fn is_liar(&self, validator: ValidatorId) -> bool {
+        self.conduct.liars.contains(&validator)
+    }
+
     pub fn count_as_guarded(&mut self, validator: ValidatorId) {
         self.conduct.guarded.entry(validator).or_default();
     }

@@ -30,6 +30,8 @@ pub enum Promise {
     Progress,
     #[error("P6")]
     Migration,
+    #[error("P7")]
+    Inclusion,
     #[error("exactly once")]
     ExactlyOnce,
     #[error("money")]

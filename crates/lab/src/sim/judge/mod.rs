@@ -7,6 +7,7 @@ mod certificate;
 mod conduct;
 mod findings;
 mod handover;
+mod inclusion;
 mod money;
 mod waste;
 mod weights;
@@ -25,6 +26,7 @@ use self::conduct::Conduct;
 pub(crate) use self::findings::require;
 pub use self::findings::{Finding, Promise, Verdict};
 use self::handover::Mandates;
+pub use self::inclusion::{Accepted, Inclusion};
 pub use self::money::{Books, is_classical};
 pub use self::weights::{is_quorum, is_under_a_third, weight_where};
 
@@ -51,6 +53,8 @@ pub struct Judge {
     pub counts: Counts,
     /// How many signed messages the replicas have had verified.
     pub checks: usize,
+    /// It is set while the conditions of P7 hold.
+    pub inclusion: Option<Inclusion>,
     mandates: Mandates,
     conduct: Conduct,
     waste: waste::Waste,
@@ -85,6 +89,7 @@ impl Judge {
             books: Books::new(funds),
             counts: Counts::default(),
             checks: 0,
+            inclusion: None,
             mandates: Mandates::new(genesis),
             conduct: Conduct::default(),
             waste: waste::Waste::default(),
@@ -160,7 +165,9 @@ impl Judge {
         let has_rules = self.committee_at(height).version >= ProtocolVersion::V3;
         let rules = has_rules.then(|| self.state.governance().account_rules());
         self.books.enter(height, body, rules)?;
-        self.replay(header, body)
+        let leader = self.state.leaders().of(header.round);
+        self.replay(header, body)?;
+        self.check_inclusion(leader)
     }
 
     fn replay(&mut self, header: &Header, body: &Arc<Body>) -> Verdict {

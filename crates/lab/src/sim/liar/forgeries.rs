@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use keyturn_chain::control::Author;
 use keyturn_chain::{
     Action, Amount, Header, Height, Order, Reference, Round, Transfer, Vote, decode, encode,
 };
@@ -101,10 +100,7 @@ impl Simulation {
     /// Sends a batch of garbage with a draft that names it many times, or forwards the garbage.
     pub(super) fn spam(&mut self, machine: usize) -> Option<()> {
         let (state, validator) = (&self.judge.state, self.machines[machine].validator);
-        let (network, committee) = (*self.judge.network(), self.judge.committee());
-        let (sequence, suite) = (state.governance().sequence(validator), committee.suite);
-        let signer = self.machines[machine].signer_in(committee)?;
-        let author = Author { network, validator, sequence, suite, signer };
+        let (network, author) = (*self.judge.network(), self.author_at(machine)?);
         let accounts: Vec<_> = self.clients.accounts().take(ACCOUNTS).collect();
         let last_valid = state.height() + 10;
         let spammer = Spammer { network, state, author, accounts: &accounts, last_valid };
