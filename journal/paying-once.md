@@ -33,12 +33,27 @@ height, paid twice when someone gave a date.
 | Sorted runs of checksummed pages, and a manifest | A format of our own, of 300 lines |
 
 **Choice.** The runs. A search bisects each, so it reads a few pages. The manifest holds the account's running hash, which
-the next page of the statement must continue. The cache gives exactly what the statement would for the same start height, so
-no result depends on whether it is there.
+the next page of the statement must continue. The cache gives all that the statement would for the same start height.
 
 **Measured** on a busy machine, in a build without link-time optimization, from a lattice account on four local validators.
 A million rows took 37 s and 750 MB, and added 190 bytes a payment to a node's disk. The next payment read them into a cache
 of 57 MB in 10 s. Those after it took 0.5 s and 19 MB.
+
+## The wallet's record of signatures
+
+**Problem.** On pruning nodes a retry failed with `pruned`, and the error advised a later `--since`. That paid twice, from the wallet
+that had paid. The wrong guess was that the start height could be left to the user: the one case that needs a later start is the
+case in which it is unsafe.
+
+| Option, weighed on paper | Against it |
+|---|---|
+| Use the cache whatever the start height | It lacks the wallet's last payment, and any whose receipt never came. It is done as well, for wallets of 0.2 |
+| Drop `--since` | A wallet on pruning nodes could make no new payment |
+| An appended log of references | Each payment reads it whole, and a damaged end passes for a torn write |
+| **Sorted runs of references with the height of signing, written before sending** | Two more syncs for a payment or a file |
+
+The record only ever moves a search earlier, and the statement still decides. So a lost record is no worse than none, which was the
+objection to a journal above. It has no manifest, since an older manifest would hide runs.
 
 ## One certificate a payment
 

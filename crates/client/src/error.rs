@@ -1,7 +1,7 @@
 //! Why a request failed.
 
 use keyturn_api::{ApiError, ErrorCode};
-use keyturn_chain::{Checkpoint, Distrust, Height, Rejection};
+use keyturn_chain::{Checkpoint, Distrust, Height, Reference, Rejection};
 use keyturn_files::FileError;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -14,6 +14,8 @@ pub enum Error {
     NoNodes,
     #[error("cannot reach {node}: {cause}")]
     Unreachable { node: String, cause: String },
+    #[error("{node} refuses access with status {status}; check the user and password in its URL")]
+    Unauthorized { node: String, status: u16 },
     /// The node's own word, which proves nothing.
     #[error("{node} answered: {error}")]
     Api { node: String, error: ApiError },
@@ -31,6 +33,11 @@ pub enum Error {
          {tip}. Give a block's height, not a date"
     )]
     SinceAboveTip { since: Height, tip: Height },
+    #[error(
+        "this wallet signed the reference {reference} after height {after}, so it may be paid, and \
+         is not sent again. These nodes have pruned those blocks; name a node that keeps all bodies"
+    )]
+    SignedBefore { reference: Reference, after: Height },
     #[error(
         "the newest block that any node proves is {height}, from {age_s} s ago, and its node sees no \
          commits: the chain has halted, or the nodes are cut off from it"
@@ -114,11 +121,12 @@ impl Error {
         match self {
             Self::BadUrl(_) | Self::NoNodes => 0,
             Self::Unreachable { .. } => 1,
+            Self::Unauthorized { .. } => 2,
             Self::Api { error, .. } if error.code.status() >= 500 => 2,
             Self::Api { error, .. } if error.code == ErrorCode::NotFound => 3,
             Self::Api { .. } | Self::Reused { .. } | Self::Stale { .. } => 4,
             Self::SinceAboveTip { .. } | Self::File(_) | Self::MissingKey(_) => 4,
-            Self::Expired { .. } | Self::OtherCursor => 4,
+            Self::Expired { .. } | Self::SignedBefore { .. } | Self::OtherCursor => 4,
             Self::BadAnswer { .. } | Self::Distrust(_) => 5,
             Self::Disagreement { .. } | Self::BadAnchor(_) | Self::AnchorConflict(_) => 6,
             Self::ProofTooLong => 6,
@@ -135,6 +143,8 @@ impl Error {
             Self::Stale { .. } => "stalled",
             Self::Expired { .. } => "expired",
             Self::Unreachable { .. } => "unreachable",
+            Self::Unauthorized { .. } => "unauthorized",
+            Self::SignedBefore { .. } => "pruned",
             Self::BadAnswer { .. } => "bad_answer",
             Self::Disagreement { .. }
             | Self::AnchorConflict(_)

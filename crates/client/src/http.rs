@@ -198,6 +198,9 @@ impl Node {
             (Err(_), StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) => {
                 self.lacks(ErrorCode::Busy, format_args!("a proxy gave the status {status}"))
             }
+            (Err(_), StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN) => {
+                Error::Unauthorized { node: self.url().to_owned(), status: status.as_u16() }
+            }
             (Err(_), _) => {
                 self.unreachable(&format!("something else answered with status {status}"))
             }

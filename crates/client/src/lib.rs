@@ -28,9 +28,11 @@ mod wallet;
 
 pub use error::{Error, Result};
 pub use http::{Frames, Node};
-pub use light::{Commits, Cursor, Incoming, Light, Lookup, Notice, Options, Statement, Survey};
+pub use light::{
+    Commits, Cursor, Incoming, Light, Lookup, Notice, Options, Standing, Statement, Survey,
+};
 pub use pay::{NextPayment, Paid, Payer, Payment, Payments};
 pub use reference::ReferenceText;
-pub use sent::{Record, Search};
+pub use sent::{Attempt, Record, Search, Signed};
 pub use submit::{Answer, Client, Pending, Statistics};
 pub use wallet::{AccountFile, Wallet};

@@ -2,14 +2,16 @@
 
 use std::path::{Path, PathBuf};
 
+use itertools::Itertools;
 use keyturn_chain::{AccountId, Action, Format, Height, Reference, Rekeying};
 use keyturn_crypto::{Hash, KeyError, Keyring, Keys, ProtocolVersion, SecretKey, Signer, Suite};
 use keyturn_files::{FileError, KeyDir, files};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Light, Payer, Result, Search};
+use crate::{Error, Light, Payer, Result, Search, Signed};
 
 const ACCOUNT_FILE: &str = "account.json";
+const RESTORE: &str = "If it is damaged, restore it from a backup";
 
 /// The public file `account.json`: all that someone needs to open the account or to pay it.
 #[derive(Debug, Serialize, Deserialize)]
@@ -25,9 +27,13 @@ impl AccountFile {
     /// Reads the file `path`, or the one in the wallet `path`.
     pub fn read(path: &Path) -> Result<Self> {
         let path = if path.is_dir() { &path.join(ACCOUNT_FILE) } else { path };
-        let file: Self = files::read_json(path, "an account file")?;
+        let damaged = |error: FileError| match path.exists() {
+            true => FileError { cause: format!("{}. {RESTORE}", error.cause), ..error },
+            false => error,
+        };
+        let file: Self = files::read_json(path, "an account file").map_err(damaged)?;
         if file.id != AccountId::of(&file.keys) {
-            return Err(FileError::at(path)("the id is not that of the keys").into());
+            return Err(damaged(FileError::at(path)("the id is not that of the keys")).into());
         }
         // Before protocol version 3 the chain would open such an account, for anyone to empty.
         if let Err(weak @ KeyError::Weak(_)) = file.keys.check(ProtocolVersion::V3) {
@@ -37,8 +43,8 @@ impl AccountFile {
     }
 }
 
-/// A directory with `account.json`, the private keys in `keys/`, and the caches `sent/` and
-/// `last-payment`. Keys are under the passphrase that the environment gives, if any.
+/// A directory with `account.json`, the private keys in `keys/`, the record `signed/`, and the caches
+/// `sent/` and `last-payment`. Keys are under the passphrase that the environment gives, if any.
 #[derive(Debug, Clone)]
 pub struct Wallet {
     pub id: AccountId,
@@ -80,16 +86,36 @@ impl Wallet {
 
     /// Every private key that it holds.
     pub fn keyring(&self) -> Result<Keyring> {
-        Ok(key_dir(&self.directory)?.keyring()?)
+        let damaged = |it: FileError| FileError { cause: format!("{}. {RESTORE}", it.cause), ..it };
+        Ok(key_dir(&self.directory)?.keyring().map_err(damaged)?)
     }
 
     pub async fn payer(&self, light: &Light) -> Result<Payer> {
-        Payer::with_current_keys(light, self.id, &self.keyring()?).await
+        self.payer_from(light, &self.keyring()?).await
+    }
+
+    /// A key file with a flipped bit may read as another key, so the error names every file.
+    pub(crate) async fn payer_from(&self, light: &Light, keyring: &Keyring) -> Result<Payer> {
+        let payer = Payer::with_current_keys(light, self.id, keyring).await;
+        let Err(Error::MissingKey(cause)) = payer else { return payer };
+        let paths = key_dir(&self.directory)?.paths()?;
+        let held = paths.iter().map(|path| path.display()).join(", ");
+        Err(Error::MissingKey(format!("{cause}. These files hold other keys: [{held}]")))
     }
 
     /// A search from the height `since` that reads only what is new since this wallet's last.
     pub fn search(&self, since: Height) -> Search {
-        Search { since, cache: Some(self.directory.join("sent")) }
+        Search { since, cache: Some(self.directory.join("sent")), signed: Some(self.signed_dir()) }
+    }
+
+    /// The references that it has signed for `network`. Paying through [`Self::search`] or
+    /// [`Self::next_payment`] keeps this record; a program that signs by itself adds to it.
+    pub fn signed(&self, network: Hash) -> Signed {
+        Signed::new(&self.signed_dir(), network)
+    }
+
+    pub(crate) fn signed_dir(&self) -> PathBuf {
+        self.directory.join("signed")
     }
 
     pub(crate) fn last_payment_file(&self) -> PathBuf {
@@ -120,19 +146,25 @@ impl Payer {
     ) -> Result<Self> {
         let (account, _) = light.account(id).await?;
         let signer = keyring.signer(&account.keys);
-        Ok(Self {
-            account: id,
-            signer: signer.map_err(|cause| Error::MissingKey(cause.to_string()))?,
-        })
+        let remedy = "restore the wallet's keys/ from a backup that is newer than its last rekey";
+        let missing = |cause| Error::MissingKey(format!("{cause}; {remedy}"));
+        Ok(Self { account: id, signer: signer.map_err(missing)? })
     }
 }
 
 fn key_dir(wallet: &Path) -> Result<KeyDir> {
+    if wallet.join("token.json").exists() && !wallet.join("keys").exists() {
+        let cause = "the wallet's keys are in a token; pay with `keyturn payment`";
+        return Err(Error::MissingKey(cause.to_owned()));
+    }
     Ok(KeyDir::from_environment(wallet.join("keys"))?)
 }
 
 /// The signer is made of what was read back, so a key that cannot be read again gets no account.
 fn new_keys(wallet: &Path, suite: Suite) -> Result<Signer> {
+    if wallet.join("token.json").exists() {
+        return Err(FileError::at(wallet)("its keys belong in its token, not in files").into());
+    }
     let directory = key_dir(wallet)?;
     let stored =
         |&scheme| Ok(directory.read(&directory.add(SecretKey::generate(scheme))?.path)?.secret);

@@ -11,6 +11,7 @@ pub use keyturn_files::files::directory_of;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::destination::Destination;
 use crate::failure::{BAD_INPUT, Result, WithCode};
 
 /// A UTF-8 file's text, without a byte order mark.
@@ -28,7 +29,7 @@ pub fn read_proof(path: &Path) -> Result<ProofFile> {
 pub fn write_block(path: &Path, network: Hash, header: Header) -> Result<()> {
     let (subject, support) = (Subject::Block(header.into()), Support::Checkpoint(None));
     let file = ProofFile { network, subject, support, handovers: vec![], checkpoint_header: None };
-    replace(path, &file.to_bytes())
+    Destination::new(path)?.write(&file.to_bytes())
 }
 
 /// Reads a JSON file. `kind` completes "it is not ...", as in "a genesis file".
@@ -43,16 +44,16 @@ struct Versioned<T> {
     content: T,
 }
 
-/// Reads what [`write_versioned`] wrote. Another version is named before any field is misread.
+/// Reads a [`versioned`] file. Another version is named before any field is misread.
 pub fn read_versioned<T: DeserializeOwned>(path: &Path, kind: &str) -> Result<T> {
     let file: Versioned<serde_json::Value> = read_json(path, kind)?;
     let other = || format!("{} is not {kind}", path.display());
     T::deserialize(&file.content).with_context(other).code(BAD_INPUT)
 }
 
-/// Writes a JSON object with the field `format` before its own.
-pub fn write_versioned(path: &Path, content: &impl Serialize) -> Result<()> {
-    write_json(path, &Versioned { format: Format, content })
+/// A JSON object with the field `format` before its own.
+pub fn versioned(content: impl Serialize) -> impl Serialize {
+    Versioned { format: Format, content }
 }
 
 /// Reads and checks a genesis file.

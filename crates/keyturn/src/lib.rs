@@ -1,6 +1,7 @@
 //! The `keyturn` command line, as a library so that tools can call its commands in-process.
 
 pub mod commands;
+mod destination;
 pub mod failure;
 pub mod files;
 pub mod load;

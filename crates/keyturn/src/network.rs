@@ -46,7 +46,7 @@ impl Network {
 
     /// Writes `directory/network.json`.
     pub fn write(&self, directory: &Path) -> Result<()> {
-        files::write_versioned(&directory.join(NETWORK_FILE), self)
+        files::write_json(&directory.join(NETWORK_FILE), &files::versioned(self))
     }
 
     /// Every validator's base URL.

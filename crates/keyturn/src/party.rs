@@ -54,6 +54,9 @@ impl Party {
 
     /// The account with its current keys.
     pub async fn payer(&self, roots: &Roots, light: &Light) -> Result<Payer> {
+        if let Self::Path(wallet) = self {
+            return Wallet::open(wallet)?.payer(light).await.map_err(about_sender);
+        }
         let keyring = self.keyring(roots)?;
         Payer::with_current_keys(light, self.id(roots)?, &keyring).await.map_err(about_sender)
     }

@@ -28,6 +28,7 @@ use tokio::time::{Instant, sleep};
 pub use self::commits::Commits;
 use self::committees::Anchoring;
 pub use self::incoming::{Cursor, Incoming};
+pub use self::newest::Standing;
 pub use self::options::{Notice, Options};
 pub use self::receipts::Lookup;
 pub use self::statements::Statement;

@@ -8,7 +8,7 @@ use futures_util::stream::FuturesUnordered;
 use keyturn_api::paths::{self, fill};
 use keyturn_api::{AccountRecord, ErrorCode, StateQuery, Status, Supply};
 use keyturn_chain::{Account, AccountId, Header, Height};
-use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::{Light, behind};
@@ -22,6 +22,16 @@ const STALE_GRACE: Duration = Duration::from_secs(5);
 /// A block is old after this many block times, and this long. A node then fails its own probe too.
 const OLD_BLOCKS: u32 = 10;
 const OLD: Duration = Duration::from_secs(5);
+
+/// What can be done with an account.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Standing {
+    /// It has not been opened, so a payment to it is rejected.
+    Unknown,
+    Open,
+    /// It receives, but cannot pay or rekey.
+    Frozen,
+}
 
 /// What one node says is current.
 struct Claim<'a, C> {
@@ -79,13 +89,33 @@ impl Light {
 
     /// Whether some node says that the account exists. This has no proof.
     pub async fn is_said_to_exist(&self, id: AccountId) -> Result<bool> {
-        let path = &fill(paths::ACCOUNT, id);
-        let ask = async || match self.pool().ask(async |node| self.current(&node, path).await).await
+        Ok(self.said_standing(id).await? != Standing::Unknown)
+    }
+
+    /// What the first node that knows the account says of it. This has no proof.
+    pub async fn said_standing(&self, id: AccountId) -> Result<Standing> {
+        let ask = async || match self.pool().ask(async |node| self.standing(&node, id).await).await
         {
-            Err(error) if error.api_code() == Some(ErrorCode::NotFound) => Ok(false),
-            answer => answer.map(|IgnoredAny| true),
+            Err(error) if error.api_code() == Some(ErrorCode::NotFound) => Ok(Standing::Unknown),
+            answer => answer,
         };
         self.persist(ask).await
+    }
+
+    /// Whether a node says that the account is frozen, and no other soon denies it. So one node
+    /// that lies cannot keep an account from paying. This has no proof.
+    pub async fn is_said_to_be_frozen(&self, id: AccountId) -> Result<bool> {
+        let denies = async |node| match self.standing(&node, id).await? {
+            Standing::Frozen => Err(node.lacks(ErrorCode::NotFound, "it is frozen")),
+            _ => Ok(()),
+        };
+        Ok(self.said_standing(id).await? == Standing::Frozen
+            && !matches!(timeout(GRACE, self.pool().ask(denies)).await, Ok(Ok(()))))
+    }
+
+    async fn standing(&self, node: &Node, id: AccountId) -> Result<Standing> {
+        let record: AccountRecord = self.current(node, &fill(paths::ACCOUNT, id)).await?;
+        Ok(if record.frozen { Standing::Frozen } else { Standing::Open })
     }
 
     /// All money by the suite of its keys. This alone is one node's word, with no proof.

@@ -85,7 +85,11 @@ impl Light {
     /// started, is a second certified history.
     async fn tip_or_fork(&self, node: &Node) -> Result<Header> {
         let error = match self.tip_from(node).await {
-            Err(error) if !matches!(error, Error::Unreachable { .. }) => error,
+            Err(error)
+                if !matches!(error, Error::Unreachable { .. } | Error::Unauthorized { .. }) =>
+            {
+                error
+            }
             tip => return tip,
         };
         let (genesis, trust) = (self.genesis().clone(), self.0.first_trust.clone());

@@ -82,6 +82,9 @@ impl Client {
     /// a height at or before the first attempt at any of them. `None` says that the references have
     /// never been used. A payment that expires with no outcome is signed again. From protocol
     /// version 3, one signature covers many payments.
+    ///
+    /// Dropping the future sends nothing more. Each payment that `on_result` has not seen is then in
+    /// doubt, and the same call finishes it.
     pub async fn pay(
         &self,
         payer: &Payer,
@@ -116,13 +119,17 @@ impl Client {
         let (light, window) = (self.light(), self.light().genesis().window_blocks);
         let mut tally = Tally::new(payer.account, payments);
         let mut proved = tally.search_through(light, height, &mut on_result).await?;
+        if let Some(dir) = payments.search.and_then(|search| search.signed.as_ref()) {
+            let open = payments.list.iter().zip(0..).filter(|&(_, place)| tally.is_open(place));
+            light.note_signing(dir, open.map(|(payment, _)| payment.reference), proved)?;
+        }
         let mut unsent: VecDeque<_> = (0..payments.list.len()).collect();
         let mut attempts = FuturesUnordered::new();
         loop {
             // New attempts need most of a window to live in, and so a newer proof of absence.
             if !unsent.is_empty() && light.height().since(proved) > window / 4 {
-                let (from, to) = (proved.next(), light.height());
-                tally.search(light, from, to, &mut on_result).await?;
+                let (search, to) = (tally.search_after(proved), light.height());
+                tally.search(light, &search, to, &mut on_result).await?;
                 proved = to;
             }
             while attempts.len() + Order::MAX_MEMBERS <= IN_FLIGHT && !unsent.is_empty() {
@@ -133,7 +140,10 @@ impl Client {
                     (places.iter().map(|&at| &payments.list[at]), light.last_valid(proved));
                 let orders = Payment::orders(open, payer.account, last_valid, light.bulk_size());
                 let signed = orders.into_iter().map(|it| it.sign(&light.network(), &payer.signer));
-                let pending = signed.flat_map(|transfer| self.submit_bulk(transfer, None));
+                let signed: Vec<_> = signed.collect();
+                // Signing takes long, and a caller that gave up meanwhile must have nothing more sent.
+                tokio::task::yield_now().await;
+                let pending = signed.into_iter().flat_map(|it| self.submit_bulk(it, None));
                 for (place, pending) in places.into_iter().zip(pending) {
                     tally.was_sent[place] = true;
                     let valid = last_valid.back(window)..=last_valid;

@@ -52,7 +52,7 @@ impl Wallet {
             let (payer, height) = (Payer { account: self.id, signer }, last.header.height);
             return Ok(NextPayment { light: light.clone(), payer, height, wallet });
         }
-        let payer = Payer::with_current_keys(light, self.id, &keyring).await?;
+        let payer = self.payer_from(light, &keyring).await?;
         Ok(NextPayment { wallet, ..NextPayment::new(light, payer) })
     }
 }
@@ -83,6 +83,9 @@ impl NextPayment {
             Some(wallet) => wallet.search(since),
             None => Search::since(since),
         });
+        if let (Some(wallet), None, true) = (&wallet, since, keeps_keys) {
+            light.note_signing(&wallet.signed_dir(), [payment.reference], height)?;
+        }
         let payments = Payments { list: &[payment], former: &former, search: search.as_ref() };
         // A search that starts above the height needs the tip, to tell a height from a mistake.
         let height = Some(height).filter(|height| since.is_none_or(|since| since <= height.next()));

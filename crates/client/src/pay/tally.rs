@@ -41,36 +41,44 @@ impl<'a> Tally<'a> {
         mut height: Option<Height>,
         on_result: &mut impl FnMut(usize, &Paid),
     ) -> Result<Height> {
-        let mut since = self.payments.search.map(|search| search.since);
+        let mut search = self.payments.search.cloned();
         // A first reading of a long statement can outlast the window, and is then continued.
         let longest = light.block_time().mul_f64(light.genesis().window_blocks as f64 / 4.0);
         let mut last_took = Duration::MAX;
         loop {
             let end = match height.take() {
                 Some(height) => height,
-                None => light.end_of_search(since.unwrap_or_default()).await?,
+                None => {
+                    let since = search.as_ref().map(|search| search.since);
+                    light.end_of_search(since.unwrap_or_default()).await?
+                }
             };
-            let Some(from) = since.filter(|&from| from <= end) else { return Ok(end) };
+            let Some(part) = &search else { return Ok(end) };
             let started = Instant::now();
-            self.search(light, from, end, on_result).await?;
+            self.search(light, part, end, on_result).await?;
             let took = started.elapsed();
             let is_catching_up = took < last_took / 2;
             if took < longest || !is_catching_up {
                 return Ok(end);
             }
-            (since, last_took) = (Some(end.next()), took);
+            (search, last_took) = (Some(self.search_after(end)), took);
         }
+    }
+
+    /// The search that goes on from one that ended at `proved`.
+    pub fn search_after(&self, proved: Height) -> Search {
+        let cache = self.payments.search.and_then(|search| search.cache.clone());
+        Search { cache, ..Search::since(proved.next()) }
     }
 
     pub async fn search(
         &mut self,
         light: &Light,
-        since: Height,
+        search: &Search,
         to: Height,
         on_result: &mut impl FnMut(usize, &Paid),
     ) -> Result<()> {
-        let search = Search { since, cache: self.payments.search.and_then(|it| it.cache.clone()) };
-        let found = light.search(self.sender, &self.wanted, &search, to).await?;
+        let found = light.search(self.sender, &self.wanted, search, to).await?;
         let places = |sent: Sent| self.wanted.places(sent.reference).map(move |at| (at, sent));
         let mut found: Vec<_> = found.into_iter().flat_map(places).collect();
         found.sort_by_key(|&(place, _)| place);

@@ -1,5 +1,6 @@
 //! A directory with all that one account sent in a range of heights: sorted runs that never change,
-//! and a manifest that names them and is replaced at once. Every byte is under a checksum.
+//! and a manifest that names them and is replaced at once. Every byte is under a checksum. The runs
+//! also keep what was read for earlier ranges, so a transfer may be in them twice.
 
 use std::fs::{self, File};
 use std::io;
@@ -11,7 +12,7 @@ use keyturn_crypto::Hash;
 use keyturn_files::{FileError, files};
 
 use super::Sent;
-use super::run::{Run, RunName};
+use super::run::{Item, Run, RunName};
 use crate::checksummed;
 
 const MANIFEST: &str = "manifest";
@@ -34,6 +35,18 @@ struct Manifest {
     runs: Vec<RunName>,
 }
 
+impl Item for Sent {
+    const PER_PAGE: usize = 69;
+
+    fn reference(&self) -> Reference {
+        self.reference
+    }
+
+    fn file_name(name: RunName) -> String {
+        format!("{:016x}.run", name.id)
+    }
+}
+
 pub(super) struct Cache {
     dir: PathBuf,
     network: Hash,
@@ -42,7 +55,7 @@ pub(super) struct Cache {
     seen: Option<Vec<u8>>,
     range: Option<Range>,
     /// From large to small. They stay readable if another process removes their files.
-    runs: Vec<Run>,
+    runs: Vec<Run<Sent>>,
 }
 
 impl Cache {
@@ -86,7 +99,7 @@ impl Cache {
         extended.map_err(FileError::at(&self.dir))
     }
 
-    fn try_extend(&mut self, range: Range, mut sent: Vec<Sent>) -> io::Result<bool> {
+    fn try_extend(&mut self, range: Range, sent: Vec<Sent>) -> io::Result<bool> {
         files::create_directory(&self.dir, 0o700)?;
         let lock = File::options().append(true).create(true).open(self.dir.join(LOCK))?;
         let path = self.dir.join(MANIFEST);
@@ -94,19 +107,11 @@ impl Cache {
             return Ok(false);
         }
         if !sent.is_empty() {
-            // Each run stays over twice as large as the next, so there are few, and a transfer is
-            // rewritten only a few times.
-            let (mut count, mut merged) = (sent.len() as u64, Vec::new());
-            while let Some(run) = self.runs.pop_if(|run| run.name.count <= 2 * count) {
-                count += run.name.count;
-                merged.push(run);
-            }
-            sent.sort_by_key(|sent| sent.reference);
-            self.runs.push(Run::write(&self.dir, sent, &merged)?);
+            Run::add(&self.dir, &mut self.runs, sent)?;
         }
         let (network, account) = (self.network, self.account);
         let runs: Vec<_> = self.runs.iter().map(|run| run.name).collect();
-        let mut kept: Vec<_> = runs.iter().map(|name| name.path(&self.dir)).collect();
+        let mut kept: Vec<_> = self.runs.iter().map(|run| run.path.clone()).collect();
         let manifest = Manifest { format: Format, network, account, range, runs };
         let bytes = checksummed::encode(&manifest);
         files::replace(&path, &bytes)?;

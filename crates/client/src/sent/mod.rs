@@ -3,8 +3,10 @@
 
 mod cache;
 mod run;
+mod signed;
 
-use std::path::PathBuf;
+use std::collections::HashSet;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -13,6 +15,7 @@ use keyturn_chain::{AccountId, Entry, Height, Outcome, Reference, Role, Transfer
 use tokio::time::{Instant, sleep};
 
 use self::cache::{Cache, Range};
+pub use self::signed::{Attempt, Signed};
 use crate::{Error, Light, Notice, Result};
 
 /// A long search saves its progress after this many transfers, or this long.
@@ -25,14 +28,17 @@ pub struct Search {
     /// A height at or before the first attempt. 0 is always safe.
     pub since: Height,
     /// A directory that keeps what has been read of this account's statement. If it is missing,
-    /// damaged or old, the search is slower and gives the same result.
+    /// damaged or old, the search is slower. What it holds from before `since` is found too.
     pub cache: Option<PathBuf>,
+    /// A wallet's directory of [`Signed`] references. The search starts early enough for each attempt
+    /// that is recorded there, whatever `since` is, and a payment is recorded before it is sent.
+    pub signed: Option<PathBuf>,
 }
 
 impl Search {
     /// A search of the statement alone.
     pub fn since(since: Height) -> Self {
-        Self { since, cache: None }
+        Self { since, cache: None, signed: None }
     }
 }
 
@@ -100,18 +106,65 @@ impl Light {
         search: &Search,
         to: Height,
     ) -> Result<Vec<Sent>> {
-        let (since, network) = (search.since, self.network());
-        let cache = search.cache.as_ref().map(|dir| Cache::open(dir, network, sender));
+        let found = self.scan(sender, wanted, search, search.since, to).await?;
+        let Some(dir) = &search.signed else { return Ok(found) };
+        let known: HashSet<_> = found.iter().map(|sent| sent.reference).collect();
+        let open = wanted.0.iter().map(|it| it.0).filter(|reference| !known.contains(reference));
+        let missed = Signed::new(dir, self.network()).missed(open, search.since)?;
+        let Some(Attempt { reference, after }) = missed else { return Ok(found) };
+        self.scan(sender, wanted, search, after.next(), to).await.map_err(|error| {
+            let is_pruned = error.api_code() == Some(ErrorCode::Pruned);
+            if is_pruned { Error::SignedBefore { reference, after } } else { error }
+        })
+    }
+
+    async fn scan(
+        &self,
+        sender: AccountId,
+        wanted: &Wanted,
+        search: &Search,
+        since: Height,
+        to: Height,
+    ) -> Result<Vec<Sent>> {
+        let cache = search.cache.as_ref().map(|dir| Cache::open(dir, self.network(), sender));
         let mut scan = Scan { light: self, sender, wanted, to, cache, found: Vec::new() };
-        if !scan.go_on_from_cache(since).await? {
+        let cached = scan.go_on_from_cache(since).await?;
+        if cached == Cached::Useless {
             scan.found.clear();
             scan.cache.iter_mut().for_each(Cache::clear);
+        }
+        if cached != Cached::Whole {
             scan.read(since, None).await?;
         }
-        scan.found.retain(|sent| (since..=to).contains(&sent.record.height));
-        scan.found.sort_by_key(|sent| sent.record.height);
+        scan.found.retain(|sent| sent.record.height <= to);
+        scan.found.sort_by_key(|sent| (sent.record.height, sent.record.id));
+        scan.found.dedup();
         Ok(scan.found)
     }
+
+    /// Records in the wallet's directory `dir` that `references` are about to be signed.
+    pub(crate) fn note_signing(
+        &self,
+        dir: &Path,
+        references: impl IntoIterator<Item = Reference>,
+        after: Height,
+    ) -> Result<()> {
+        if !Signed::new(dir, self.network()).add(references, after)? {
+            let cost = "so the wallet keeps no record of these payments";
+            self.notify(Notice::Warning(format!("{} is read-only, {cost}", dir.display())));
+        }
+        Ok(())
+    }
+}
+
+/// What a cache, and the statement after it, give of a search.
+#[derive(PartialEq)]
+enum Cached {
+    Whole,
+    /// It starts too late, or ends before the blocks that nodes still hold. Its transfers are true.
+    Part,
+    /// It is missing, damaged or of another history.
+    Useless,
 }
 
 struct Scan<'a> {
@@ -124,14 +177,11 @@ struct Scan<'a> {
 }
 
 impl Scan<'_> {
-    /// Returns false if the cache is of no use: it starts too late, is damaged, is of another
-    /// history, or ends before the blocks that nodes still hold.
-    async fn go_on_from_cache(&mut self, since: Height) -> Result<bool> {
-        let Some(cache) = &self.cache else { return Ok(false) };
-        let Some(range) = cache.range().filter(|range| range.from <= since) else {
-            return Ok(false);
+    async fn go_on_from_cache(&mut self, since: Height) -> Result<Cached> {
+        let read = |cache: &Cache| cache.range().zip(cache.find(&self.wanted.0).ok());
+        let Some((range, found)) = self.cache.as_ref().and_then(read) else {
+            return Ok(Cached::Useless);
         };
-        let Ok(found) = cache.find(&self.wanted.0) else { return Ok(false) };
         self.found = found;
         let is_whole = if range.through < self.to {
             self.read(range.through.next(), Some(range)).await
@@ -143,11 +193,13 @@ impl Scan<'_> {
         } else {
             Ok(false)
         };
+        let is_pruned = |error: &Error| error.api_code() == Some(ErrorCode::Pruned);
         match is_whole {
-            Err(error) if error.api_code() == Some(ErrorCode::Pruned) && range.through < since => {
-                Ok(false)
-            }
-            is_whole => is_whole,
+            Ok(true) if range.from <= since => Ok(Cached::Whole),
+            Ok(true) => Ok(Cached::Part),
+            Ok(false) => Ok(Cached::Useless),
+            Err(error) if is_pruned(&error) && range.through < since => Ok(Cached::Part),
+            Err(error) => Err(error),
         }
     }
 

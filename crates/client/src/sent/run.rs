@@ -1,8 +1,9 @@
-//! A file of transfers in order of reference. It has pages of one size, so a search bisects it and
+//! A file of items in order of reference. It has pages of one size, so a search bisects it and
 //! reads a few.
 
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
+use std::marker::PhantomData;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -12,25 +13,27 @@ use keyturn_chain::{Reference, encode};
 use keyturn_crypto::Hash;
 use keyturn_files::files::Replacement;
 
-use super::Sent;
-
-/// A page is a checksum, and then a list of transfers that is padded with zeros.
+/// A page is a checksum, and then a list of items that is padded with zeros.
 const PAGE_BYTES: usize = 4096;
-const PAGE_TRANSFERS: usize = 69;
 const EXTENSION: &str = "run";
+
+/// What a kind of run holds.
+pub(super) trait Item: BorshSerialize + BorshDeserialize {
+    const PER_PAGE: usize;
+
+    fn reference(&self) -> Reference;
+
+    fn file_name(name: RunName) -> String;
+}
 
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(super) struct RunName {
     /// Random. Each page's checksum covers it, so no page can stand in for another.
-    id: u64,
+    pub id: u64,
     pub count: u64,
 }
 
 impl RunName {
-    pub fn path(self, dir: &Path) -> PathBuf {
-        dir.join(format!("{:016x}.{EXTENSION}", self.id))
-    }
-
     /// Whether `path` is a run's, or that of a file which was never finished.
     pub fn is_left_over(path: &Path) -> bool {
         let is_unfinished =
@@ -41,40 +44,54 @@ impl RunName {
     fn checksum(self, page: u64, content: &[u8]) -> Hash {
         Hash::raw(&encode(&(self, page, content)))
     }
-
-    fn pages(self) -> u64 {
-        self.count.div_ceil(PAGE_TRANSFERS as u64)
-    }
 }
 
-pub(super) struct Run {
+pub(super) struct Run<T> {
     pub name: RunName,
+    pub path: PathBuf,
     file: File,
+    items: PhantomData<T>,
 }
 
-impl Run {
+impl<T: Item> Run<T> {
     pub fn open(dir: &Path, name: RunName) -> io::Result<Self> {
-        Ok(Self { name, file: File::open(name.path(dir))? })
+        let path = dir.join(T::file_name(name));
+        Ok(Self { name, file: File::open(&path)?, path, items: PhantomData })
     }
 
-    /// Writes the sorted transfers `new`, and all those of `old`, as one run.
-    pub fn write(dir: &Path, new: Vec<Sent>, old: &[Self]) -> io::Result<Self> {
+    /// Adds `new` to `runs`, which go from large to small, and returns those that it has replaced.
+    /// Each run stays over twice as large as the next, so there are few, and an item is rewritten
+    /// only a few times.
+    pub fn add(dir: &Path, runs: &mut Vec<Self>, mut new: Vec<T>) -> io::Result<Vec<Self>> {
+        let (mut count, mut merged) = (new.len() as u64, Vec::new());
+        while let Some(run) = runs.pop_if(|run| run.name.count <= 2 * count) {
+            count += run.name.count;
+            merged.push(run);
+        }
+        new.sort_by_key(T::reference);
+        runs.push(Self::write(dir, new, &merged)?);
+        Ok(merged)
+    }
+
+    fn pages(&self) -> u64 {
+        self.name.count.div_ceil(T::PER_PAGE as u64)
+    }
+
+    /// Writes the sorted items `new`, and all those of `old`, as one run.
+    fn write(dir: &Path, new: Vec<T>, old: &[Self]) -> io::Result<Self> {
         let count = old.iter().map(|run| run.name.count).sum::<u64>() + new.len() as u64;
         let name = RunName { id: rand::random(), count };
-        let mut sources: Vec<Box<dyn Iterator<Item = io::Result<Sent>>>> =
+        let mut sources: Vec<Box<dyn Iterator<Item = io::Result<T>>>> =
             vec![Box::new(new.into_iter().map(Ok))];
         for run in old {
-            sources.push(Box::new((0..run.name.pages()).map(|page| run.page(page)).flatten_ok()));
+            sources.push(Box::new((0..run.pages()).map(|page| run.page(page)).flatten_ok()));
         }
-        let key = |sent: &io::Result<Sent>| sent.as_ref().ok().map(|sent| sent.reference);
+        let key = |item: &io::Result<T>| item.as_ref().ok().map(|item| item.reference());
         let merged = sources.into_iter().kmerge_by(|one, other| key(one) < key(other));
-        let mut file = BufWriter::new(Replacement::new(&name.path(dir))?);
-        for (page, transfers) in (0..).zip(&merged.chunks(PAGE_TRANSFERS)) {
-            let mut content = encode(&transfers.collect::<io::Result<Vec<_>>>()?);
-            assert!(
-                content.len() <= PAGE_BYTES - size_of::<Hash>(),
-                "a page's transfers fit in it"
-            );
+        let mut file = BufWriter::new(Replacement::new(&dir.join(T::file_name(name)))?);
+        for (page, items) in (0..).zip(&merged.chunks(T::PER_PAGE)) {
+            let mut content = encode(&items.collect::<io::Result<Vec<_>>>()?);
+            assert!(content.len() <= PAGE_BYTES - size_of::<Hash>(), "a page's items fit in it");
             content.resize(PAGE_BYTES - size_of::<Hash>(), 0);
             file.write_all(&name.checksum(page, &content).0)?;
             file.write_all(&content)?;
@@ -83,18 +100,18 @@ impl Run {
         Self::open(dir, name)
     }
 
-    /// Adds each transfer under one of the sorted references to `found`.
-    pub fn find(&self, wanted: &[(Reference, u32)], found: &mut Vec<Sent>) -> io::Result<()> {
-        let mut stretches = vec![(0..self.name.pages(), wanted)];
+    /// Adds each item under one of the sorted references to `found`.
+    pub fn find(&self, wanted: &[(Reference, u32)], found: &mut Vec<T>) -> io::Result<()> {
+        let mut stretches = vec![(0..self.pages(), wanted)];
         while let Some((pages, wanted)) = stretches.pop() {
             if pages.is_empty() || wanted.is_empty() {
                 continue;
             }
             let middle = pages.start.midpoint(pages.end);
             let page = self.page(middle)?;
-            let (first, last) = (page[0].reference, page[page.len() - 1].reference);
+            let (first, last) = (page[0].reference(), page[page.len() - 1].reference());
             let is_wanted =
-                |sent: &Sent| wanted.binary_search_by_key(&sent.reference, |it| it.0).is_ok();
+                |item: &T| wanted.binary_search_by_key(&item.reference(), |it| it.0).is_ok();
             found.extend(page.into_iter().filter(is_wanted));
             // A reference at a page's edge may go on in the next page.
             let before = wanted.partition_point(|&(reference, _)| reference <= first);
@@ -105,12 +122,13 @@ impl Run {
         Ok(())
     }
 
-    fn page(&self, page: u64) -> io::Result<Vec<Sent>> {
+    fn page(&self, page: u64) -> io::Result<Vec<T>> {
         let mut bytes = [0; PAGE_BYTES];
         let is_read = self.file.read_exact_at(&mut bytes, page * PAGE_BYTES as u64).is_ok();
         let (checksum, mut content) = bytes.split_at(size_of::<Hash>());
         if !is_read || checksum != self.name.checksum(page, content).0 {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, "a page is damaged"));
+            let cause = format!("{} is damaged", self.path.display());
+            return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
         }
         Vec::deserialize(&mut content)
     }

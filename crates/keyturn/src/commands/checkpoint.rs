@@ -9,6 +9,7 @@ use serde_json::json;
 
 use super::light::describe_nodes;
 use super::receipt::{Verify, report_subject};
+use crate::destination::Destination;
 use crate::failure::{BAD_INPUT, Result, failure};
 use crate::files;
 use crate::output::{Report, progress};
@@ -138,7 +139,7 @@ impl Prove {
                 files::read_proof(self.wanted.receipt.as_ref().expect("clap requires one"))?.subject
             };
             require_covered(subject.header().height)?;
-            report_subject(&light, subject, Some(&self.out)).await
+            report_subject(&light, subject, Some(&Destination::new(&self.out)?)).await
         })
     }
 }

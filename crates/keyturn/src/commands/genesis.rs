@@ -11,6 +11,7 @@ use keyturn_signer::store_of_home;
 use serde_json::json;
 
 use super::init::founder_id;
+use crate::destination::Destination;
 use crate::failure::{BAD_INPUT, Result, WithCode, failure};
 use crate::files;
 use crate::operator::ceremony::{self, Candidate};
@@ -111,11 +112,12 @@ impl Build {
             ..usual
         };
         genesis.check().code(BAD_INPUT)?;
-        if self.out.exists() && files::read_genesis(&self.out).ok().as_ref() != Some(&genesis) {
+        if !self.out.is_file() || self.out.metadata()?.len() == 0 {
+            Destination::new(&self.out)?.write_json(&genesis)?;
+        } else if files::read_genesis(&self.out).ok().as_ref() != Some(&genesis) {
             let out = self.out.display();
             return Err(failure("exists", format_args!("{out} exists, and is not this genesis")));
         }
-        files::write_json(&self.out, &genesis)?;
         Ok(describe(&genesis))
     }
 }

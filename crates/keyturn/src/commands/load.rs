@@ -1,15 +1,14 @@
 //! `keyturn load`.
 
-use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Context;
 use keyturn_chain::Order;
 use keyturn_crypto::Suite;
 
 use super::block_on;
+use crate::destination::Destination;
 use crate::failure::{BAD_INPUT, Result, USAGE, failure};
 use crate::load::{Load, Monitor, Plan, Resends, Row, Step, nearest_rank};
 use crate::output::{Report, progress};
@@ -73,17 +72,14 @@ impl Args {
     pub fn run(self) -> Result<Report> {
         let load = self.load()?;
         // A path that cannot be written should fail before the run, not after it.
-        let history = self.history.as_ref().map(|path| {
-            File::create(path).with_context(|| format!("cannot write {}", path.display()))
-        });
-        let history = history.transpose()?;
+        let history = Destination::optional(self.history.as_deref())?;
         let outcome = block_on(async {
             let live = Monitor::default();
             tokio::spawn(show_progress(live.clone()));
             load.run(&live).await
         })?;
         if let Some(file) = history {
-            write_history(file, &outcome.rows).context("cannot write the history")?;
+            write_history(&file, &outcome.rows)?;
         }
         let Resends { sent, answered } = outcome.resends;
         if sent > 0 {
@@ -155,11 +151,10 @@ async fn show_progress(live: Monitor) {
     }
 }
 
-fn write_history(file: File, rows: &[Row]) -> std::io::Result<()> {
-    let mut file = BufWriter::new(file);
+fn write_history(to: &Destination, rows: &[Row]) -> Result<()> {
+    let mut file = BufWriter::new(to.start()?);
     for row in rows {
-        serde_json::to_writer(&mut file, row)?;
-        file.write_all(b"\n")?;
+        to.blame(writeln!(file, "{}", serde_json::to_string(row)?))?;
     }
-    file.flush()
+    to.blame(file.into_inner().map_err(|error| error.into_error()))?.finish()
 }

@@ -1,6 +1,6 @@
 //! `keyturn receipt`.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use keyturn_api::{OutcomeKind, TransferSummary};
 use keyturn_chain::{Action, Checkpoint, Height, Outcome, Receipt, Subject, Support, TransferId};
@@ -8,6 +8,7 @@ use keyturn_client::{Light, Lookup, Record, ReferenceText};
 use serde_json::{Value, json};
 
 use super::transfer::explain_pruned;
+use crate::destination::Destination;
 use crate::failure::{Result, failure};
 use crate::files;
 use crate::output::Report;
@@ -66,15 +67,18 @@ impl Command {
 
 impl Get {
     fn run(self) -> Result<Report> {
+        let out = Destination::optional(self.out.as_deref())?;
         self.source.run("the receipt", async |light| {
             let Some((sender, text)) = self.from.as_ref().zip(self.reference.as_ref()) else {
                 let receipt = light.receipt(self.id.expect("clap requires an id or a sender"));
-                return report_receipt(&light, receipt.await?, self.out.as_deref()).await;
+                return report_receipt(&light, receipt.await?, out.as_ref()).await;
             };
             let references = [vec![text.reference()], text.former()].concat();
             let (id, search) = (sender.id(&self.source.roots)?, sender.search(self.since)?);
             match light.outcomes(id, &references, &search).await.map_err(explain_pruned)? {
-                (Lookup::Found(receipt), all) => self.report(&light, receipt, all).await,
+                (Lookup::Found(receipt), all) => {
+                    Self::report(&light, receipt, all, out.as_ref()).await
+                }
                 (Lookup::Absent { through }, _) => {
                     let time = format_time(light.time(through).await?);
                     let range = format!("from height {} through {through}, of {time}", self.since);
@@ -87,15 +91,15 @@ impl Get {
 
     /// A reference can be used again once its hold has lapsed, so one receipt may not be all.
     async fn report(
-        &self,
         light: &Light,
         receipt: Box<Receipt>,
         all: Option<Vec<Record>>,
+        out: Option<&Destination>,
     ) -> Result<Report> {
         let (id, height, outcome) =
             (receipt.transfer.order.id(), receipt.header.height, receipt.outcome);
         let (mut fields, mut text) =
-            describe_and_write(light, Subject::Transfer(receipt), self.out.as_deref()).await?;
+            describe_and_write(light, Subject::Transfer(receipt), out).await?;
         fields["complete"] = json!(all.is_some());
         if all.is_none() {
             text +=
@@ -156,12 +160,20 @@ fn require_reference(subject: &Subject, expected: &ReferenceText) -> Result<()> 
 }
 
 /// Reports a verified receipt, and writes it to `out` with its proof.
-pub async fn report_receipt(light: &Light, receipt: Receipt, out: Option<&Path>) -> Result<Report> {
+pub async fn report_receipt(
+    light: &Light,
+    receipt: Receipt,
+    out: Option<&Destination>,
+) -> Result<Report> {
     report_subject(light, Subject::Transfer(receipt.into()), out).await
 }
 
 /// As [`report_receipt`], for a block too.
-pub async fn report_subject(light: &Light, subject: Subject, out: Option<&Path>) -> Result<Report> {
+pub async fn report_subject(
+    light: &Light,
+    subject: Subject,
+    out: Option<&Destination>,
+) -> Result<Report> {
     let (fields, text) = describe_and_write(light, subject, out).await?;
     Ok(verified_report(light.checkpoint(), fields, text))
 }
@@ -169,12 +181,13 @@ pub async fn report_subject(light: &Light, subject: Subject, out: Option<&Path>)
 async fn describe_and_write(
     light: &Light,
     subject: Subject,
-    out: Option<&Path>,
+    out: Option<&Destination>,
 ) -> Result<(Value, String)> {
     let (mut fields, mut text) = describe(&subject);
-    if let Some(path) = out {
+    if let Some(to) = out {
         let bytes = light.prove(subject).await?.to_bytes();
-        files::replace(path, &bytes)?;
+        to.write(&bytes)?;
+        let path = to.path();
         text += &format!("\nwrote {} ({} bytes)", path.display(), bytes.len());
         (fields["file"], fields["bytes"]) = (json!(path.to_string_lossy()), json!(bytes.len()));
     }

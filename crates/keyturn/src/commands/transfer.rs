@@ -1,16 +1,24 @@
 //! `keyturn transfer`, and the sending of any single order.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Context;
-use keyturn_chain::{Action, Amount, Height, Outcome, Reference};
-use keyturn_client::{Light, Paid, Payment, Record, ReferenceText};
+use futures_util::FutureExt;
+use keyturn_chain::{AccountId, Action, Amount, Height, Outcome, Reference};
+use keyturn_client::{Light, Paid, Payment, Record, ReferenceText, Standing};
 
+use super::interruptible;
+use super::pay::results::judge;
 use super::receipt::report_receipt;
+use crate::destination::Destination;
 use crate::failure::{Result, failure};
 use crate::output::{Report, progress};
 use crate::party::Party;
 use crate::source::Source;
+
+/// A warning is not worth a longer wait than this.
+const WARNING_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -40,56 +48,60 @@ pub struct Sending {
     /// Write the receipt to this file, for `receipt verify`
     #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,
-    /// Whether a second attempt is harmless even with a new reference.
-    #[arg(skip)]
-    repeatable: bool,
 }
 
 impl Args {
     pub fn run(self) -> Result<Report> {
         let roots = &self.source.roots;
         let action = Action::Pay { receiver: self.to.id(roots)?, amount: self.amount };
-        self.sending.run(&self.source, &self.from, |_, _| Ok(action))
+        self.sending.run(&self.source, &self.from, action)
     }
 }
 
 impl Sending {
-    /// For an order that moves no money, and so needs none of these options.
-    pub const REPEATABLE: Self =
-        Self { reference: None, since: Height::GENESIS, receipt: None, repeatable: true };
-
-    /// Sends the order that `prepare` makes for the reference, and reports its receipt.
-    pub fn run(
-        &self,
-        source: &Source,
-        sender: &Party,
-        prepare: impl FnOnce(&Light, Reference) -> Result<Action>,
-    ) -> Result<Report> {
+    /// Sends an order for `action`, and reports its receipt.
+    pub fn run(&self, source: &Source, sender: &Party, action: Action) -> Result<Report> {
+        let out = Destination::optional(self.receipt.as_deref())?;
         let named = self.reference.as_ref();
         let reference = named.map_or_else(|| Reference(rand::random()), ReferenceText::reference);
         let former = named.map(ReferenceText::former).unwrap_or_default();
-        let mut awaited = "a receipt".to_owned();
-        if !self.repeatable {
-            awaited +=
-                &format!("; it may still commit, so retry only with --reference {reference}");
-        }
-        source.run(&awaited, async |light| {
-            let next = sender.next_payment(&source.roots, &light).await?;
-            let payment = Payment { reference, action: prepare(&light, reference)? };
-            if named.is_none() && !self.repeatable {
-                progress(format_args!(
-                    "sending with --reference {reference} --since {}",
-                    next.height()
-                ));
+        let doubt = format!("it may still commit, so retry only with --reference {reference}");
+        source.run(&format!("a receipt; {doubt}"), async |light| {
+            let check = check_receiver(&light, &action).map(Ok);
+            let (next, ()) = tokio::try_join!(sender.next_payment(&source.roots, &light), check)?;
+            if named.is_none() {
+                let since = next.height();
+                progress(format_args!("sending with --reference {reference} --since {since}"));
             }
-            let paid = next.send(payment, &former, named.map(|_| self.since)).await;
-            report_paid(&light, paid.map_err(explain_pruned)?, self.receipt.as_deref()).await
+            let send = async {
+                let payment = Payment { reference, action };
+                let paid = next.send(payment, &former, named.map(|_| self.since)).await;
+                Ok(async { report_paid(&light, paid.map_err(explain_pruned)?, out.as_ref()).await }
+                    .await)
+            };
+            let interrupted = |_| failure("interrupted", format_args!("interrupted; {doubt}"));
+            interruptible(send).await.map_err(interrupted)?
         })
     }
 }
 
+async fn check_receiver(light: &Light, action: &Action) {
+    if let Action::Pay { receiver, .. } = *action
+        && let Ok(Ok(Standing::Frozen)) =
+            tokio::time::timeout(WARNING_PATIENCE, light.said_standing(receiver)).await
+    {
+        warn_of_frozen(receiver);
+    }
+}
+
+pub fn warn_of_frozen(receiver: AccountId) {
+    progress(format_args!(
+        "warning: the receiver {receiver} is frozen, and cannot spend this until it is granted new keys"
+    ));
+}
+
 /// Reports the receipt of a single order, and writes it to `out`.
-pub async fn report_paid(light: &Light, paid: Paid, out: Option<&Path>) -> Result<Report> {
+pub async fn report_paid(light: &Light, paid: Paid, out: Option<&Destination>) -> Result<Report> {
     let record = match paid {
         Paid::Now(record) => record,
         Paid::Before(record) => {
@@ -103,8 +115,13 @@ pub async fn report_paid(light: &Light, paid: Paid, out: Option<&Path>) -> Resul
         Paid::Refused(error) => return Err(error.into()),
     };
     let report = async { report_receipt(light, light.receipt_of(&record).await?, out).await };
-    let committed =
-        || format!("the transfer {} is committed, but its receipt is not at hand", record.id);
+    let outcome = judge(&Paid::Now(record)).0;
+    let committed = || {
+        format!(
+            "the transfer {} is committed and {outcome}, but its receipt is not at hand",
+            record.id
+        )
+    };
     Ok(report.await.with_context(committed)?.ok_if(record.outcome == Outcome::Settled))
 }
 
@@ -113,7 +130,7 @@ pub fn explain_pruned(error: keyturn_client::Error) -> anyhow::Error {
     if error.api_code() != Some(keyturn_api::ErrorCode::Pruned) {
         return error.into();
     }
-    let advice = "cannot search the statement; name a node that keeps all bodies, or give a --since \
-                  that is after entries which these nodes still hold";
+    let advice =
+        "cannot search the statement for earlier attempts; name a node that keeps all bodies";
     anyhow::Error::from(error).context(advice)
 }

@@ -17,6 +17,8 @@ pub enum Fate {
     Rejected,
     /// No receipt came, and "busy" was the only answer.
     Busy,
+    /// Nodes said that the ledger drops it, as it does for a frozen sender.
+    Refused,
     Unanswered,
 }
 
@@ -42,6 +44,9 @@ pub struct Summary {
     pub settled: u64,
     pub rejected: u64,
     pub busy: u64,
+    /// The records of releases 0.1 and 0.2 count these as unanswered.
+    #[serde(default)]
+    pub refused: u64,
     pub unanswered: u64,
     pub p50_ms: Option<f64>,
     pub p99_ms: Option<f64>,
@@ -100,6 +105,7 @@ impl Tally {
             Fate::Settled => &mut self.summary.settled,
             Fate::Rejected => &mut self.summary.rejected,
             Fate::Busy => &mut self.summary.busy,
+            Fate::Refused => &mut self.summary.refused,
             Fate::Unanswered => &mut self.summary.unanswered,
         } += 1;
         let wait = row.wait_ms();
@@ -132,14 +138,14 @@ pub fn nearest_rank(waits: &mut [f64], percent: usize) -> Option<f64> {
 
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { offered, settled, rejected, busy, unanswered, resent, .. } = self;
+        let Self { offered, settled, rejected, busy, refused, unanswered, resent, .. } = self;
         let show =
             |wait: Option<f64>| wait.map_or("endless".to_owned(), |ms| format!("{ms:.0} ms"));
         let [p50, p99, max, worst, gap] =
             [self.p50_ms, self.p99_ms, self.max_ms, self.worst_10s_p99_ms, self.max_commit_gap_ms]
                 .map(show);
         write!(f, "{offered} offered: {settled} settled, {rejected} rejected, ")?;
-        writeln!(f, "{busy} busy, {unanswered} unanswered; {resent} resends")?;
+        writeln!(f, "{busy} busy, {refused} refused, {unanswered} unanswered; {resent} resends")?;
         writeln!(f, "wait: p50 {p50}, p99 {p99}, longest {max}; worst ten-second p99 {worst}")?;
         write!(f, "longest gap between commits: {gap}")
     }

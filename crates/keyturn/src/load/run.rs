@@ -155,7 +155,7 @@ impl Run {
             }
             Ok(Answer::Refused(error)) => {
                 log.first_refusal.get_or_insert_with(|| error.to_string());
-                (Fate::Unanswered, None)
+                (Fate::Refused, None)
             }
             Err(fate) => (fate, None),
         };

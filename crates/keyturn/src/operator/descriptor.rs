@@ -8,6 +8,7 @@ use keyturn_crypto::Keys;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use crate::destination::Destination;
 use crate::failure::{BAD_INPUT, Result, failure};
 use crate::files;
 use crate::output::Report;
@@ -38,11 +39,11 @@ impl Descriptor {
 
     /// Writes it, and reports the fingerprint that others will see when they use it.
     pub fn publish(&self, path: &Path) -> Result<Report> {
-        if path.exists() && Self::read(path).is_err() {
+        if path.is_file() && path.metadata()?.len() > 0 && Self::read(path).is_err() {
             let other = format!("{} exists, and is not a descriptor", path.display());
             return Err(failure("exists", other));
         }
-        files::write_versioned(path, self)?;
+        Destination::new(path)?.write_json(&files::versioned(self))?;
         let (keys, command) = self.keys_and_command();
         let (keys, file) = (keys.fingerprint(), path.display().to_string());
         let text = format!("Wrote {file}, for `keyturn {command}`. It names the keys {keys}");

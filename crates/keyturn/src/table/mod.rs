@@ -21,7 +21,7 @@ use anyhow::Context;
 use csv::{ReaderBuilder, StringRecord, Trim};
 
 use self::layout::Layout;
-pub use self::write::Writer;
+pub(crate) use self::write::{Writer, unescaped};
 use crate::failure::{BAD_INPUT, Result, failure};
 use crate::files;
 
@@ -166,6 +166,11 @@ impl Row<'_> {
     pub fn text(&self, column: &str) -> &str {
         let index = self.header.iter().position(|name| name == column);
         index.and_then(|index| self.record.get(index)).unwrap_or_default()
+    }
+
+    /// Each cell that is not empty, after its column's name.
+    pub fn cells(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.header.iter().map(String::as_str).zip(self.record).filter(|(_, cell)| !cell.is_empty())
     }
 
     pub fn get<T: FromStr<Err: Display + Any>>(&self, column: &str) -> Result<T> {

@@ -1,48 +1,47 @@
 //! Writes CSV a row at a time.
 
-use std::path::{Path, PathBuf};
-
-use anyhow::Context;
-use keyturn_files::files::Replacement;
 use serde_json::Value;
 
+use crate::destination::{Destination, Writing};
 use crate::failure::Result;
+
+/// A spreadsheet would run text that starts with one of these, so it is written after a `'`.
+const FORMULA_STARTS: [char; 6] = ['=', '+', '-', '@', '\t', '\r'];
 
 /// A CSV file that appears, whole, once it is finished.
 pub struct Writer {
-    path: PathBuf,
+    to: Destination,
     columns: &'static [&'static str],
-    csv: csv::Writer<Replacement>,
+    csv: csv::Writer<Writing>,
+}
+
+/// The text for which a [`Writer`] writes `cell`, if that may be another text than `cell` itself.
+pub fn unescaped(cell: &str) -> Option<&str> {
+    cell.strip_prefix('\'').filter(|text| text.starts_with(FORMULA_STARTS))
 }
 
 impl Writer {
-    pub fn create(path: &Path, columns: &'static [&'static str]) -> Result<Self> {
-        let file = Replacement::new(path).with_context(|| cannot_write(path))?;
-        let mut csv = csv::Writer::from_writer(file);
+    pub fn create(to: &Destination, columns: &'static [&'static str]) -> Result<Self> {
+        let mut csv = csv::Writer::from_writer(to.start()?);
         csv.write_record(columns)?;
-        Ok(Self { path: path.to_owned(), columns, csv })
+        Ok(Self { to: to.clone(), columns, csv })
     }
 
     /// Writes those fields of the object `row` that are columns.
     pub fn write(&mut self, row: &Value) -> Result<()> {
         let cells = self.columns.iter().map(|&column| match &row[column] {
             Value::Null => String::new(),
-            // A spreadsheet would run such text as a formula.
-            Value::String(text) if text.starts_with(['=', '+', '-', '@', '\t', '\r']) => {
+            Value::String(text) if text.starts_with(FORMULA_STARTS) => {
                 format!("'{text}")
             }
             Value::String(text) => text.clone(),
             other => other.to_string(),
         });
-        self.csv.write_record(cells).with_context(|| cannot_write(&self.path))
+        self.to.blame(self.csv.write_record(cells).map_err(Into::into))
     }
 
     pub fn finish(self) -> Result<()> {
         let file = self.csv.into_inner().map_err(csv::IntoInnerError::into_error);
-        file.and_then(Replacement::publish).with_context(|| cannot_write(&self.path))
+        self.to.blame(file)?.finish()
     }
-}
-
-fn cannot_write(path: &Path) -> String {
-    format!("cannot write {}", path.display())
 }

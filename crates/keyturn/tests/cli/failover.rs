@@ -238,6 +238,6 @@ fn with_no_statement_to_search_a_named_payment_is_not_sent() {
         "transfer --from test:0 --to test:1 --amount 1 --reference rent --node {}",
         pruned.url
     );
-    assert!(sandbox.fails("pruned", &pay).contains("--since"));
+    assert!(sandbox.fails("pruned", &pay).contains("keeps all bodies"));
     assert!(pruned.requests(paths::TRANSFERS).is_empty());
 }

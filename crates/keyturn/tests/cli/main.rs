@@ -39,3 +39,4 @@ mod support;
 mod token;
 mod upgrade;
 mod version_3;
+mod wallets;

@@ -98,7 +98,7 @@ fn each_row_gets_its_outcome_and_text_stays_text() {
     let unpaid: Vec<_> = unpaid.map(|row| format!("{} {}", row["line"], row["outcome"])).collect();
     assert_eq!(
         (status, unpaid),
-        (1, vec!["3 \"rejected\"".to_owned(), "4 \"conflict\"".to_owned()])
+        (1, [r#"2 "not_sent""#, r#"3 "not_sent""#, r#"4 "conflict""#].map(String::from).into())
     );
     assert!(fs::read_to_string(sandbox.path("out.csv")).unwrap().contains("\n2,'=A1+1,"));
 
@@ -116,7 +116,7 @@ fn each_row_gets_its_outcome_and_text_stays_text() {
     fs::write(sandbox.path("day.csv"), renumbered).unwrap();
     let error = sandbox.fails("bad_input", "pay day.csv --from test:0");
     assert!(error.contains("line 3: a spreadsheet"), "{error}");
-    assert_eq!(sandbox.ok("account show test:0")["entries"], 3);
+    assert_eq!(sandbox.ok("account show test:0")["entries"], 1);
 }
 
 #[test]

@@ -52,8 +52,8 @@ fn every_command_works_through_the_defaults_of_nginx() {
         let answer = sandbox.ok(&format!("{command} --node http://bank:s3cret@127.0.0.1:{port}"));
         assert!(!answer.to_string().contains("s3cret"), "{answer}");
     }
-    let refusal = sandbox.fails("unreachable", &format!("light --node http://127.0.0.1:{port}"));
-    assert!(refusal.contains("401"), "{refusal}");
+    let refusal = sandbox.fails("unauthorized", &format!("light --node http://127.0.0.1:{port}"));
+    assert!(refusal.contains("401") && refusal.contains("password"), "{refusal}");
 }
 
 #[test]

@@ -23,6 +23,8 @@ pub enum Fault {
     /// It takes the request, and then says nothing.
     Swallow,
     Refuse(ErrorCode),
+    /// It has pruned what a query asks for `from` a height below this.
+    PrunedBelow(u64),
     /// It answers in JSON whatever is asked for, as release 0.1 does on some routes.
     OnlyJson,
     /// It drops the query, as a node ignores one that it does not know.
@@ -96,6 +98,11 @@ impl Relay {
             let count = seen.lock().iter().filter(|path| path.contains(route)).count();
             let fault = match fault {
                 Fault::Times(times, fault) => (count <= times).then_some(*fault),
+                Fault::PrunedBelow(first) => {
+                    let from = path.split(['?', '&']).find_map(|it| it.strip_prefix("from="));
+                    let is_pruned = from.is_some_and(|from| from.parse::<u64>().unwrap() < first);
+                    is_pruned.then_some(Fault::Refuse(ErrorCode::Pruned))
+                }
                 fault => Some(fault),
             };
             let answer = relay(onward, fault.filter(|_| path.contains(route))).await;
@@ -113,7 +120,7 @@ impl Relay {
 
 async fn relay(onward: reqwest::RequestBuilder, fault: Option<Fault>) -> reqwest::Result<Response> {
     Ok(match fault {
-        None | Some(Fault::Times(..) | Fault::NoQuery) => {
+        None | Some(Fault::Times(..) | Fault::PrunedBelow(_) | Fault::NoQuery) => {
             let answer = onward.send().await?;
             (answer.status(), Body::from_stream(answer.bytes_stream())).into_response()
         }

@@ -181,3 +181,30 @@ fn a_stale_pin_never_locks_the_token() {
     tool.envs(token.environment.clone());
     succeed(tool);
 }
+
+#[test]
+#[cfg(feature = "protocol-2")]
+#[ignore = "needs the token that scripts/build-token makes, in KEYTURN_PKCS11_MODULE"]
+fn a_wallet_in_a_token_gets_its_new_keys_there() {
+    use crate::operators::{activation, pass};
+    let sandbox = Sandbox::new();
+    let (net, token) = (sandbox.network(&crate::paying::version_3(1)), Token::new(&sandbox));
+    token.make("account new bank --suite classical");
+    sandbox.ok("account open bank --from test:0 --amount 100");
+    token.ok("account rekey bank --suite classical");
+    activation(&sandbox, &net, &pass(&sandbox, 0..1, "--classical-accounts frozen"));
+    until("it is frozen", || sandbox.ok("account show bank")["frozen"] == true);
+    let printed = token.ok("account replace bank");
+    let row: Value = serde_json::from_str(printed.lines().next().unwrap()).unwrap();
+    let cells = ["holder", "old_keys", "new_keys"].map(|field| row[field].as_str().unwrap());
+    let list = format!("holder,old_keys,new_keys\n{}\n", cells.join(","));
+    fs::write(sandbox.path("grants.csv"), list).unwrap();
+    let grant = "--home net/node0 --grant-keys grants.csv";
+    let id = sandbox.ok(&format!("schedule propose {grant}"))["proposal"].take();
+    let id = id.as_str().unwrap();
+    sandbox.ok(&format!("schedule approve {grant} --proposal {id}"));
+    activation(&sandbox, &net, id);
+    token.ok("account claim bank --grant-keys grants.csv");
+    token.ok("account rekey bank --suite hybrid");
+    assert!(!sandbox.path("bank/keys").exists());
+}

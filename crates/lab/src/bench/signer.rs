@@ -121,7 +121,7 @@ impl Args {
         let summary = block_on(load.run(&Monitor::default()))?.summary;
         waits.p50_ms.push(summary.p50_ms);
         waits.p99_ms.push(summary.p99_ms);
-        waits.unanswered += summary.unanswered;
+        waits.unanswered += summary.unanswered + summary.refused;
         Ok(())
     }
 }

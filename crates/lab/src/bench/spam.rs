@@ -84,7 +84,7 @@ impl Args {
             calm_p99_ms: calm.p99_ms,
             spam_p99_ms: spam.p99_ms,
             spam_longest_gap_ms: spam.max_commit_gap_ms,
-            unanswered: calm.unanswered + spam.unanswered,
+            unanswered: calm.unanswered + calm.refused + spam.unanswered + spam.refused,
         })
     }
 

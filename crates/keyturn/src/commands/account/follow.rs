@@ -1,19 +1,20 @@
 //! `keyturn account follow`.
 
-use std::fs::File;
 use std::io::{self, Write};
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
 use keyturn_chain::{AccountId, Height};
 use keyturn_client::{Cursor, Error, Incoming, Light};
+use keyturn_crypto::Hash;
 use serde::{Deserialize, Serialize};
-use serde_json::json;
+use serde_json::{Value, json};
 
+use super::lines::{Lines, Lock};
 use super::statement::describe_entry;
 use crate::commands::interruptible;
+use crate::destination::Destination;
 use crate::failure::{BAD_INPUT, Result, failure};
 use crate::files;
 use crate::output::{Report, progress};
@@ -49,22 +50,84 @@ struct Saved {
     out_bytes: u64,
 }
 
+/// Where the lines go.
+enum Out<'a> {
+    File(Lines<'a>),
+    /// Nothing can be read back from it, so a crash may repeat the last lines.
+    Stream(Box<dyn Write>),
+}
+
+impl Saved {
+    /// A cursor of release 0.2 has no checksum.
+    fn read(path: &Path) -> Result<Self> {
+        let read = || {
+            let mut fields: Value = files::read_versioned(path, "a cursor")?;
+            let sum = fields.as_object_mut().and_then(|fields| fields.remove("checksum"));
+            anyhow::ensure!(
+                sum.is_none_or(|sum| sum == checksum(&fields)),
+                "its checksum is wrong"
+            );
+            Ok(Self::deserialize(fields)?)
+        };
+        read().map_err(|error: anyhow::Error| {
+            let remedy =
+                "Put back an older copy, or start a new cursor and a new --out with --from";
+            failure(BAD_INPUT, format_args!("cannot use {}: {error:#}. {remedy}", path.display()))
+        })
+    }
+
+    fn write(&self, to: &Destination) -> Result<()> {
+        let mut fields = json!(self);
+        fields["checksum"] = checksum(&fields);
+        to.write_json(&files::versioned(fields))
+    }
+
+    /// Follows a rotation of `--out`, before any line goes to the new file.
+    fn find_place(&mut self, lines: &mut Lines, cursor: &Destination) -> Result<()> {
+        let place = lines.place(self.cursor.next, self.out_bytes)?;
+        if place != std::mem::replace(&mut self.out_bytes, place) {
+            self.write(cursor)?;
+        }
+        Ok(())
+    }
+}
+
+fn checksum(fields: &Value) -> Value {
+    let mut sorted = fields.clone();
+    sorted.sort_all_objects();
+    json!(Hash::raw(sorted.to_string().as_bytes()))
+}
+
 impl Args {
     pub fn run(self) -> Result<Report> {
         let id = self.account.id(&self.source.roots)?;
-        // The cursor's own file is replaced by each write, so the lock is on one beside it.
-        let lock = open(&self.cursor.with_added_extension("lock"))?;
-        let is_taken = |_| failure(BAD_INPUT, "another process is following from this cursor");
-        lock.try_lock().map_err(is_taken)?;
-        self.source.run("the account", async |light| interruptible(self.follow(&light, id)).await)
+        let cursor = Destination::new(&self.cursor)?;
+        let (to, lock) = (Destination::optional(self.out.as_deref())?, Lock::take(&self.cursor)?);
+        let out = match &to {
+            Some(to) if to.is_stream() => Out::Stream(Box::new(to.start()?)),
+            Some(to) => Out::File(Lines::open(to, &lock)?),
+            None => Out::Stream(Box::new(io::stdout())),
+        };
+        to.clone().map(|to| to.apart_from(&self.cursor)).transpose()?;
+        self.source.run("the account", async |light| {
+            let saved = self.resume(&light, id, &cursor, &lock, &out)?;
+            interruptible(self.follow(&light, saved, &cursor, out)).await
+        })
     }
 
-    async fn follow(&self, light: &Light, id: AccountId) -> Result<Report> {
-        let out = self.out.as_deref().map(open).transpose()?;
-        let mut saved = self.resume(light, id, out.as_ref())?;
+    async fn follow(
+        &self,
+        light: &Light,
+        mut saved: Saved,
+        cursor: &Destination,
+        mut out: Out<'_>,
+    ) -> Result<Report> {
+        if let Out::File(lines) = &mut out {
+            saved.find_place(lines, cursor)?;
+        }
         let mut count = 0;
         loop {
-            let caught_up = self.catch_up(light, &mut saved, out.as_ref(), &mut count).await;
+            let caught_up = self.catch_up(light, &mut saved, cursor, &mut out, &mut count).await;
             self.source.note_progress();
             match caught_up {
                 Ok(()) if self.once => break,
@@ -77,45 +140,43 @@ impl Args {
             }
         }
         let through = saved.cursor.next.back(1);
-        let fields = json!({"id": id, "count": count, "through": through});
+        let fields = json!({"id": saved.cursor.account, "count": count, "through": through});
         let text = format!("{count} new payments through height {through}");
         Ok(verified_report(light.checkpoint(), fields, text))
     }
 
-    fn resume(&self, light: &Light, id: AccountId, out: Option<&File>) -> Result<Saved> {
-        let length = out.map(File::metadata).transpose()?.map(|metadata| metadata.len());
-        if !self.cursor.exists() {
-            if length > Some(0) {
-                let cause =
-                    "--out already has lines and the cursor is missing, so they would repeat";
-                return Err(failure(BAD_INPUT, cause));
+    fn resume(
+        &self,
+        light: &Light,
+        id: AccountId,
+        cursor: &Destination,
+        lock: &Lock,
+        out: &Out,
+    ) -> Result<Saved> {
+        if self.cursor.exists() {
+            let saved = Saved::read(&self.cursor)?;
+            if saved.cursor.account != id {
+                return Err(Error::OtherCursor).context(cursor.to_string());
             }
-            let saved = Saved { cursor: light.cursor(id, self.from), out_bytes: 0 };
-            return files::write_versioned(&self.cursor, &saved).map(|()| saved);
+            return Ok(saved);
         }
-        let mut saved: Saved = files::read_versioned(&self.cursor, "a cursor")?;
-        if saved.cursor.account != id {
-            return Err(Error::OtherCursor.into());
+        if let Out::File(lines) = out
+            && lines.length()? > 0
+        {
+            let cause = "--out already has lines and the cursor is missing, so they would repeat";
+            return Err(failure(BAD_INPUT, cause));
         }
-        match length {
-            // The reader has taken the old file away.
-            Some(0) if saved.out_bytes > 0 => {
-                saved.out_bytes = 0;
-                files::write_versioned(&self.cursor, &saved)?;
-            }
-            Some(length) if length < saved.out_bytes => {
-                return Err(failure(BAD_INPUT, "--out is shorter than when the cursor was saved"));
-            }
-            _ => {}
-        }
-        Ok(saved)
+        lock.clear()?;
+        let saved = Saved { cursor: light.cursor(id, self.from), out_bytes: 0 };
+        saved.write(cursor).map(|()| saved)
     }
 
     async fn catch_up(
         &self,
         light: &Light,
         saved: &mut Saved,
-        out: Option<&File>,
+        cursor_file: &Destination,
+        out: &mut Out<'_>,
         count: &mut usize,
     ) -> Result<()> {
         let tip = light.tip().await?.height;
@@ -128,36 +189,25 @@ impl Args {
                 |(entry, time): &(_, u64)| format!("{}\n", describe_entry(entry, json!(time)));
             let lines: String = payments.iter().map(line).collect();
             match out {
-                Some(file) => append(file, &mut saved.out_bytes, lines.as_bytes())?,
-                None => io::stdout().write_all(lines.as_bytes()).context("cannot print")?,
+                Out::File(file) => {
+                    saved.find_place(file, cursor_file)?;
+                    if let Some((last, _)) = payments.last() {
+                        file.append(
+                            saved.out_bytes,
+                            lines.as_bytes(),
+                            saved.cursor.next,
+                            last.height,
+                        )?;
+                        saved.out_bytes += lines.len() as u64;
+                    }
+                }
+                Out::Stream(to) => to.write_all(lines.as_bytes()).context("cannot print")?,
             }
             (saved.cursor, *count) = (cursor, *count + payments.len());
-            files::write_versioned(&self.cursor, saved)?;
+            saved.write(cursor_file)?;
         }
         Ok(())
     }
-}
-
-/// Writes `lines` at `end`. What a crashed run left there must be the same lines, so a program that
-/// is reading the file sees each once, and a file with other contents is never overwritten.
-fn append(file: &File, end: &mut u64, lines: &[u8]) -> Result<()> {
-    let left_over = file.metadata()?.len().saturating_sub(*end).min(lines.len() as u64) as usize;
-    let mut there = vec![0; left_over];
-    file.read_exact_at(&mut there, *end)?;
-    // A loss of power can leave zeros in place of what was being written.
-    if there.iter().zip(lines).any(|(&old, &new)| old != new && old != 0) {
-        return Err(failure(BAD_INPUT, "--out has other lines than this cursor has written"));
-    }
-    file.write_all_at(lines, *end).and_then(|()| file.sync_data()).context("cannot write --out")?;
-    *end += lines.len() as u64;
-    Ok(())
-}
-
-fn open(path: &Path) -> Result<File> {
-    let opened = File::options().read(true).write(true).create(true).truncate(false).open(path);
-    let synced =
-        opened.and_then(|file| File::open(files::directory_of(path))?.sync_all().map(|()| file));
-    synced.with_context(|| format!("cannot write {}", path.display()))
 }
 
 fn is_outage(error: &anyhow::Error) -> bool {

@@ -1,14 +1,15 @@
 //! `keyturn account`.
 
 mod follow;
-mod recovery;
+mod keys;
+mod lines;
 mod statement;
 
 use std::fmt::Write;
 use std::path::PathBuf;
 
-use keyturn_chain::{Action, Amount};
-use keyturn_client::{AccountFile, Wallet};
+use keyturn_chain::{Account, Action, Amount};
+use keyturn_client::{AccountFile, Light, Wallet};
 use keyturn_crypto::Suite;
 use serde_json::json;
 
@@ -42,11 +43,11 @@ pub enum Command {
         source: Source,
     },
     /// Replace an account's keys with new ones of any suite. Its id stays
-    Rekey(Rekey),
+    Rekey(keys::Rekey),
     /// Make new keys for a frozen account, and the row that asks the operators to grant them
-    Replace(recovery::Replace),
+    Replace(keys::Replace),
     /// Give a frozen account the keys that a proposal has granted it
-    Claim(recovery::Claim),
+    Claim(keys::Claim),
     /// List an account's entries in a range of heights or dates, proved complete
     Statement(statement::Args),
     /// List the payments that an account receives, verified, as they commit
@@ -71,17 +72,6 @@ pub struct Open {
     source: Source,
 }
 
-#[derive(Debug, clap::Args)]
-pub struct Rekey {
-    /// The account's wallet, which gets the new keys
-    wallet: PathBuf,
-    /// The suite of the new keys
-    #[arg(long)]
-    suite: Suite,
-    #[command(flatten)]
-    source: Source,
-}
-
 impl Command {
     pub fn run(self) -> Result<Report> {
         match self {
@@ -97,7 +87,9 @@ impl Command {
                 let next = format!(
                     "A funded account opens it with `keyturn account open`, from the public file {file}"
                 );
-                let text = format!("account {id}, with {suite} keys\n{next}");
+                let text = format!(
+                    "account {id}, with {suite} keys\nBack up the wallet: its keys are the only way to its money\n{next}"
+                );
                 Ok(Report::new(&json!({"id": id, "suite": suite, "file": file}), text))
             }
             Self::Open(open) => open.run(),
@@ -116,17 +108,14 @@ impl Open {
     fn run(self) -> Result<Report> {
         let action =
             Action::Open { keys: AccountFile::read(&self.account)?.keys, amount: self.amount };
-        self.sending.run(&self.source, &self.from, |_, _| Ok(action))
+        self.sending.run(&self.source, &self.from, action)
     }
 }
 
-impl Rekey {
-    fn run(self) -> Result<Report> {
-        let wallet = Wallet::open(&self.wallet)?;
-        Sending::REPEATABLE.run(&self.source, &Party::Path(self.wallet), |light, reference| {
-            Ok(wallet.rekey(&light.network(), reference, self.suite)?)
-        })
-    }
+/// A freeze catches only classical keys, which are proved. That one is in force is the nodes' word.
+pub async fn is_frozen(light: &Light, account: &Account) -> Result<bool> {
+    let is_classical = account.keys.suite().is_some_and(|suite| suite.strength() == 0);
+    Ok(is_classical && light.is_said_to_be_frozen(account.posting.account).await?)
 }
 
 fn show(account: &Party, source: &Source) -> Result<Report> {
@@ -136,8 +125,10 @@ fn show(account: &Party, source: &Source) -> Result<Report> {
         let (height, time) = (header.height, header.time_ms);
         let (balance, entries) = (account.posting.balance, account.posting.entries);
         let suite = account.keys.suite().expect("the ledger gives every account keys");
-        let fields = json!({"id": id, "balance": balance, "height": height, "time": time, "suite": suite, "entries": entries});
-        let text = format!("account  {id}\nbalance  {balance}\nkeys     {suite}\nentries  {entries}\nproved at height {height}, of {}", format_time(time));
+        let frozen = is_frozen(&light, &account).await?;
+        let fields = json!({"id": id, "balance": balance, "height": height, "time": time, "suite": suite, "entries": entries, "frozen": frozen});
+        let state = if frozen { "\nfrozen   nodes say that it receives, but cannot pay or rekey" } else { "" };
+        let text = format!("account  {id}\nbalance  {balance}\nkeys     {suite}{state}\nentries  {entries}\nproved at height {height}, of {}", format_time(time));
         Ok(verified_report(light.checkpoint(), fields, text))
     })
 }

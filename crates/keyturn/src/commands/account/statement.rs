@@ -9,6 +9,7 @@ use keyturn_chain::{AccountId, Entry, Height, Outcome};
 use keyturn_client::Light;
 use serde_json::{Value, json};
 
+use crate::destination::Destination;
 use crate::failure::{BAD_INPUT, Result, failure};
 use crate::output::{List, Report};
 use crate::party::Party;
@@ -72,7 +73,11 @@ struct Entries(Vec<(Entry, u64)>);
 impl Args {
     pub fn run(self) -> Result<Report> {
         let id = self.account.id(&self.source.roots)?;
-        self.source.run("the statement", async |light| self.read(&light, id).await)
+        if let Some(to) = self.to.filter(|&to| to < self.from) {
+            return Err(failure(BAD_INPUT, format!("--from {} is above --to {to}", self.from)));
+        }
+        let csv = Destination::optional(self.csv.as_deref())?;
+        self.source.run("the statement", async |light| self.read(&light, id, csv).await)
     }
 
     async fn heights(&self, light: &Light) -> Result<Heights> {
@@ -81,17 +86,22 @@ impl Args {
             Some(to) if light.time(to).await.is_ok() => light.height().max(to),
             _ => light.tip().await?.height,
         };
+        let no_block = || failure(BAD_INPUT, "no block has a time in that period");
         let zone = self.time_zone.clone().unwrap_or(TimeZone::UTC);
         let (mut from, mut to, mut is_closed) = (self.from, self.to.unwrap_or(tip), true);
         if let Some(first) = self.date.or(self.from_date) {
             from = light.first_height_at(first.millis(&zone)?.start, tip).await?;
+            // With no end given, the period runs on.
+            is_closed = self.to.is_some();
         }
         if let Some(last) = self.date.or(self.to_date) {
             let after = light.first_height_at(last.millis(&zone)?.end, tip).await?;
             (to, is_closed) = (after.back(1), after <= tip);
             if after <= from {
-                return Err(failure(BAD_INPUT, "no block has a time in that period"));
+                return Err(no_block());
             }
+        } else if self.from_date.is_some() && from > to {
+            return Err(no_block());
         }
         if from > to || to > tip {
             let rule = format!("the range must run upward and end by the newest height, {tip}");
@@ -100,10 +110,9 @@ impl Args {
         Ok(Heights { from, to, is_closed })
     }
 
-    async fn read(&self, light: &Light, id: AccountId) -> Result<Report> {
+    async fn read(&self, light: &Light, id: AccountId, csv: Option<Destination>) -> Result<Report> {
         let Heights { from, to, is_closed } = self.heights(light).await?;
-        let mut csv =
-            self.csv.as_ref().map(|path| table::Writer::create(path, COLUMNS)).transpose()?;
+        let mut csv = csv.map(|to| table::Writer::create(&to, COLUMNS)).transpose()?;
         let (mut kept, mut count, mut credits, mut debits) = (Vec::new(), 0, 0, 0);
         let mut page = light.statement_page(id, from, to).await?;
         let opening = page.opening_balance;

@@ -16,6 +16,14 @@ const UUID_LENGTH: usize = 36;
 const MONTHS: &str =
     "january february march april may june july august september october november december";
 
+/// Columns that say who pays. They must agree with `--from`.
+const SENDER_COLUMNS: &str = "from sender payer debtor from_account sender_account payer_account \
+                              debtor_account source_account debit_account";
+/// Columns that would have a row paid in another unit, in another direction or on another day.
+const UNSUPPORTED_COLUMNS: &str = "currency currency_code ccy asset token unit denomination decimals \
+                                   direction debit_credit credit_debit execution_date value_date \
+                                   requested_execution_date scheduled_date";
+
 /// Figures from outside the file. Only these show that a file was cut off at the end of a line.
 #[derive(Debug, clap::Args)]
 pub struct Expected {
@@ -59,12 +67,13 @@ impl Payroll {
     }
 
     /// Reads the whole file first, so that a bad row stops it before anything is paid.
-    pub fn read(path: &Path) -> Result<Self> {
+    pub fn read(path: &Path, sender: AccountId) -> Result<Self> {
         let (mut payroll, mut seen) = (Self::default(), HashMap::new());
         let required = &["to", "amount", "reference"];
         table::read(path, table::Columns { required, quantity: Some("amount") }, |row| {
-            let (to, amount, reference): (_, Amount, ReferenceText) =
-                (row.get("to")?, row.get("amount")?, row.get("reference")?);
+            check_other_columns(row, sender)?;
+            let (to, amount, reference): (_, Amount, _) =
+                (row.get("to")?, row.get("amount")?, reference_of(row)?);
             let text = reference.as_str();
             if !outlasts_a_spreadsheet(text) {
                 return Err(row.error(format_args!(
@@ -103,13 +112,36 @@ impl Expected {
     }
 }
 
-/// Checks that the path `output`, which `option` gave, is not the file of payments.
-pub fn require_other(file: &Path, option: &str, output: Option<&Path>) -> Result<()> {
-    let replaced = output.and_then(|path| path.canonicalize().ok());
-    if replaced.is_some() && replaced == file.canonicalize().ok() {
-        return Err(failure(BAD_INPUT, format!("{option} would replace the file of payments")));
+/// Other columns are passed over, unless the row would then be paid otherwise than it says.
+fn check_other_columns(row: &table::Row, sender: AccountId) -> Result<()> {
+    for (column, cell) in row.cells() {
+        let is_among = |names: &str| names.split(' ').any(|name| name == column);
+        let rule = if is_among(SENDER_COLUMNS) && cell.parse().ok() != Some(sender) {
+            format!("every row is paid from --from, whose id is {sender}")
+        } else if is_among(UNSUPPORTED_COLUMNS) {
+            "every row is paid now, to its receiver, in the network's one unit".to_owned()
+        } else {
+            continue;
+        };
+        let remedy = "Check the rows, and then remove or rename that column";
+        return Err(row.error(format_args!("{column} is {cell:.80}, but {rule}. {remedy}")));
     }
     Ok(())
+}
+
+/// A file of results has `'@A` for the reference `@A`, and also for `'@A`. Its hex tells which.
+fn reference_of(row: &table::Row) -> Result<ReferenceText> {
+    let written: ReferenceText = row.get("reference")?;
+    let Some(bare) = table::unescaped(written.as_str()) else { return Ok(written) };
+    let hex: Option<Reference> = row.optional("reference_hex")?;
+    let mut readings = bare.parse().into_iter().chain([written.clone()]);
+    readings.find(|it: &ReferenceText| Some(it.reference()) == hex).ok_or_else(|| {
+        row.error(format_args!(
+            "the reference {:?} may stand for {bare:?}, so the row could be paid twice. Remove the \
+             ' if --results added it, or keep that file's column reference_hex",
+            written.as_str()
+        ))
+    })
 }
 
 /// Whether a spreadsheet saves this reference either unchanged, or in a form that fails this test.

@@ -1,17 +1,16 @@
 //! `keyturn pay`: a CSV file of payments. The chain says what was paid, so it is safe to run again.
 
-mod dry_run;
 pub mod file;
+pub mod forecast;
 pub mod results;
 
 use std::path::PathBuf;
 
 use keyturn_chain::Height;
-use keyturn_client::Client;
 
 use self::file::{Expected, Payroll};
+use self::forecast::{Forecast, dry_run};
 use self::results::Results;
-use super::interruptible;
 use super::transfer::explain_pruned;
 use crate::failure::Result;
 use crate::output::Report;
@@ -42,25 +41,18 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Result<Report> {
-        let payroll = Payroll::read(&self.file)?;
+        let (source, sender) = (&self.source, self.from.id(&self.source.roots)?);
+        let (payroll, search) = (Payroll::read(&self.file, sender)?, self.from.search(self.since)?);
         self.expected.check(&payroll)?;
         if self.dry_run {
-            return dry_run::run(payroll, &self.from, self.since, &self.source);
+            let ask = async |light| Forecast::ask(&light, &payroll, sender, &search, source).await;
+            let forecast = source.has_nodes().then(|| source.run("the nodes", ask)).transpose()?;
+            return Ok(dry_run(payroll, forecast));
         }
-        file::require_other(&self.file, "--results", self.results.as_deref())?;
-        let mut results = Results::new(&payroll, self.results.clone())?;
-        let awaited = "the receipts; run the same command again to finish";
-        let ended = self.source.run(awaited, async |light| {
-            interruptible(async {
-                let payer = self.from.payer(&self.source.roots, &light).await?;
-                let (client, search) =
-                    (Client::start_briefly(light), self.from.search(self.since)?);
-                let note = results.recorder(&self.source);
-                let paid = client.pay_all(&payer, payroll.payments(&search), note).await;
-                Ok((paid.map_err(explain_pruned)?, client.light().checkpoint()))
-            })
-            .await
-        });
-        results.report(payroll, ended)
+        let results = Results::new(sender, &self.file, self.results.as_deref())?;
+        results.run(payroll, &search, source, async |client, payments, note| {
+            let payer = self.from.payer(&source.roots, client.light()).await?;
+            client.pay_all(&payer, payments, note).await.map_err(explain_pruned)
+        })
     }
 }

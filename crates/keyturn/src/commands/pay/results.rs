@@ -1,106 +1,214 @@
-//! What became of each row of a file of payments.
+//! A run of a file of payments, and what became of each row.
 
-use std::path::PathBuf;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 
-use keyturn_chain::{Checkpoint, Outcome};
-use keyturn_client::Paid;
+use futures_util::{StreamExt, stream};
+use keyturn_chain::{AccountId, Checkpoint, Height, Outcome};
+use keyturn_client::{Client, Light, Paid, Payments, Record, Search};
 use serde_json::{Value, json};
 
 use super::file::Payroll;
-use crate::failure::Result;
+use super::forecast::Forecast;
+use crate::commands::interruptible;
+use crate::destination::Destination;
+use crate::failure::{Result, code_of, failure};
 use crate::output::{List, Report, progress};
+use crate::period::format_time;
 use crate::source::{Source, verified_report};
 use crate::table;
 
 const PROGRESS_ROWS: usize = 10_000;
+const HEADERS_AT_ONCE: usize = 64;
 /// The most unpaid rows that the text lists. The JSON and `--results` have all.
 pub const LISTED_ROWS: usize = 20;
-const COLUMNS: &[&str] =
-    &["line", "reference", "reference_hex", "to", "amount", "outcome", "reason", "height", "id"];
+const COLUMNS: &[&str] = &[
+    "line",
+    "reference",
+    "reference_hex",
+    "to",
+    "amount",
+    "outcome",
+    "reason",
+    "height",
+    "id",
+    "earlier",
+    "time",
+    "from",
+];
 
 /// The outcomes so far, and the file that they go to.
 pub struct Results {
+    sender: AccountId,
+    file: Option<Destination>,
     paid: Vec<Option<Paid>>,
-    done: usize,
-    path: Option<PathBuf>,
+    /// The times of the blocks that hold outcomes.
+    times: BTreeMap<Height, u64>,
+    has_begun_sending: bool,
+    /// The forecast that kept the run from sending anything, and its cause.
+    stop: Option<(Forecast, String)>,
 }
 
-/// Every row with its outcome, if it has one.
-struct Outcomes(Payroll, Vec<Option<Paid>>);
+struct Outcomes(Payroll, Results);
 
 impl Results {
-    pub fn new(payroll: &Payroll, path: Option<PathBuf>) -> Result<Self> {
-        // A path that cannot be written should fail before the payments, not after them.
-        path.as_ref().map(|path| table::Writer::create(path, COLUMNS)).transpose()?;
-        Ok(Self { paid: vec![None; payroll.rows.len()], done: 0, path })
+    pub fn new(sender: AccountId, input: &Path, path: Option<&Path>) -> Result<Self> {
+        let file = Destination::optional(path)?.map(|it| it.apart_from(input)).transpose()?;
+        let (paid, times) = Default::default();
+        Ok(Self { sender, file, paid, times, has_begun_sending: false, stop: None })
     }
 
-    /// Takes each outcome as it comes, and counts it as progress.
-    pub fn recorder(&mut self, source: &Source) -> impl FnMut(usize, &Paid) {
-        |place, paid| {
-            self.paid[place] = Some(paid.clone());
-            self.done += 1;
-            source.note_progress();
-            if self.done.is_multiple_of(PROGRESS_ROWS) {
-                progress(format_args!("{} of {} done", self.done, self.paid.len()));
-            }
-        }
-    }
-
-    /// Writes the file also if the run was cut short, unless it learnt nothing.
-    pub fn report(
+    /// Calls `pay` unless the forecast stops it. The file is written also if the run is cut short.
+    pub fn run(
         mut self,
         payroll: Payroll,
-        ended: Result<(Vec<Paid>, Option<Checkpoint>)>,
+        search: &Search,
+        source: &Source,
+        pay: impl AsyncFnOnce(&Client, Payments, &mut dyn FnMut(usize, &Paid)) -> Result<Vec<Paid>>,
     ) -> Result<Report> {
-        let checkpoint = ended.map(|(paid, checkpoint)| {
-            self.paid.iter_mut().zip(paid).for_each(|(known, last)| *known = Some(last));
-            checkpoint
-        });
-        let outcomes = Outcomes(payroll, self.paid);
-        let (rows, total) = (outcomes.1.len(), outcomes.0.total);
-        if let Some(path) = self.path.filter(|_| checkpoint.is_ok() || self.done > 0) {
-            let mut file = table::Writer::create(&path, COLUMNS)?;
-            (0..rows).try_for_each(|place| file.write(&outcomes.row(place)))?;
-            file.finish()?;
+        self.paid = vec![None; payroll.rows.len()];
+        let work = async |light: Light| {
+            let forecast = Forecast::ask(&light, &payroll, self.sender, search, source).await?;
+            self.paid.clone_from(&forecast.earlier);
+            if let Some((_, cause)) = forecast.obstacle(&payroll) {
+                self.stop = Some((forecast, cause));
+            } else if self.paid.contains(&None) {
+                self.has_begun_sending = true;
+                let (client, mut done) = (Client::start_briefly(light.clone()), 0_usize);
+                let mut note = |place: usize, paid: &Paid| {
+                    (self.paid[place], done) = (Some(paid.clone()), done + 1);
+                    source.note_progress();
+                    if done.is_multiple_of(PROGRESS_ROWS) {
+                        progress(format_args!("{done} of {} done", self.paid.len()));
+                    }
+                };
+                let paid = pay(&client, payroll.payments(search), &mut note).await?;
+                self.paid = paid.into_iter().map(Some).collect();
+            }
+            self.learn_times(&light, source).await;
+            Ok(light.checkpoint())
+        };
+        let ended = source.run("the receipts", async |light| interruptible(work(light)).await);
+        Outcomes(payroll, self).report(ended)
+    }
+
+    /// A time that no node can prove any more is left out.
+    async fn learn_times(&mut self, light: &Light, source: &Source) {
+        let heights: BTreeSet<_> = match self.file {
+            Some(_) => self.paid.iter().filter_map(record).map(|it| it.height).collect(),
+            None => self.last_earlier().into_iter().collect(),
+        };
+        let times = stream::iter(heights).map(async |height| (height, light.time(height).await));
+        let mut times = times.buffer_unordered(HEADERS_AT_ONCE);
+        while let Some((height, time)) = times.next().await {
+            self.times.extend(time.map(|time| (height, time)));
+            source.note_progress();
         }
-        let checkpoint = checkpoint?;
-        let settled = rows - outcomes.unpaid().count();
-        let earlier =
-            outcomes.1.iter().filter(|paid| matches!(paid, Some(Paid::Before(_)))).count();
-        let mut text = format!(
-            "{settled} of {rows} payments are settled; {earlier} had their outcome before this run"
-        );
-        for row in outcomes.items().take(LISTED_ROWS) {
-            let [outcome, reason] =
-                ["outcome", "reason"].map(|key| row[key].as_str().unwrap_or(""));
-            text += &format!("\nline {}: {outcome}: {reason}", row["line"]);
-        }
-        let fields = json!({"rows": rows, "total": total.to_string(), "settled": settled, "earlier": earlier});
-        Ok(verified_report(checkpoint, fields, text).with_list(outcomes).ok_if(settled == rows))
+    }
+
+    fn earlier(&self) -> impl Iterator<Item = &Record> {
+        self.paid.iter().filter(|paid| matches!(paid, Some(Paid::Before(_)))).filter_map(record)
+    }
+
+    fn last_earlier(&self) -> Option<Height> {
+        self.earlier().map(|record| record.height).max()
+    }
+}
+
+fn record(paid: &Option<Paid>) -> Option<&Record> {
+    match paid {
+        Some(Paid::Now(record) | Paid::Before(record)) => Some(record),
+        _ => None,
     }
 }
 
 impl Outcomes {
+    fn report(self, ended: Result<Option<Checkpoint>>) -> Result<Report> {
+        let (Self(payroll, results), rows) = (&self, self.0.rows.len());
+        let (settled, earlier) = (rows - self.unpaid().count(), results.earlier().count());
+        let summary = format!(
+            "{settled} of {rows} payments are settled; {earlier} had their outcome before this run"
+        );
+        // A run that learnt nothing leaves the results of the one before.
+        let has_news = ended.is_ok() || results.has_begun_sending;
+        let written = results.file.iter().filter(|_| has_news).try_for_each(|to| self.write(to));
+        if let (Err(_), Err(error)) = (&ended, &written) {
+            progress(format_args!("error: {error:#}"));
+        }
+        let checkpoint = ended.and_then(|checkpoint| written.map(|()| checkpoint));
+        let checkpoint = checkpoint.map_err(|error| {
+            let open = results.paid.iter().filter(|paid| paid.is_none()).count();
+            let state = match results.has_begun_sending {
+                true => format!("{summary}; {open} are in doubt. Run the same command again"),
+                false => "This run sent nothing".to_owned(),
+            };
+            failure(&code_of(&error), format_args!("{error:#}. {state}"))
+        })?;
+        let paid_now = |&(_, paid): &(_, &Option<Paid>)| matches!(paid, Some(Paid::Now(record)) if record.outcome == Outcome::Settled);
+        let paid_now = payroll.rows.iter().zip(&results.paid).filter(paid_now);
+        let moved: u128 = paid_now.map(|(row, _)| u128::from(row.amount.0)).sum();
+        let mut text = summary;
+        let earlier_time = results.last_earlier().and_then(|height| results.times.get(&height));
+        if let Some(height) = results.last_earlier() {
+            let time = earlier_time.map(|&it| format!(", of {}", format_time(it)));
+            let time = time.unwrap_or_default();
+            text += &format!(
+                "
+the last of those was in block {height}{time}; this run paid {moved}"
+            );
+        }
+        let stopped = results.stop.as_ref().map(|(_, cause)| cause);
+        text.extend(stopped.map(|cause| {
+            format!(
+                "
+nothing was sent: {cause}"
+            )
+        }));
+        for row in self.items().filter(|row| !row["reason"].is_null()).take(LISTED_ROWS) {
+            let [outcome, reason] =
+                ["outcome", "reason"].map(|key| row[key].as_str().unwrap_or(""));
+            text += &format!(
+                "
+line {}: {outcome}: {reason}",
+                row["line"]
+            );
+        }
+        let fields = json!({
+            "rows": rows, "total": payroll.total.to_string(), "settled": settled, "earlier": earlier,
+            "earlier_time": earlier_time, "paid_now": moved.to_string(), "stopped": stopped,
+        });
+        Ok(verified_report(checkpoint, fields, text).with_list(self).ok_if(settled == rows))
+    }
+
+    fn write(&self, to: &Destination) -> Result<()> {
+        let mut file = table::Writer::create(to, COLUMNS)?;
+        for place in 0..self.0.rows.len() {
+            let mut row = self.row(place);
+            row["time"] = json!(row["time"].as_u64().map(format_time));
+            file.write(&row)?;
+        }
+        file.finish()
+    }
+
     fn unpaid(&self) -> impl Iterator<Item = usize> {
-        let is_settled = |paid: &Paid| judge(paid).0 == "settled";
-        (0..self.1.len()).filter(move |&place| !self.1[place].as_ref().is_some_and(is_settled))
+        let is_settled = |record: &Record| record.outcome == Outcome::Settled;
+        (0..self.0.rows.len()).filter(move |&at| !record(&self.1.paid[at]).is_some_and(is_settled))
     }
 
     fn row(&self, place: usize) -> Value {
-        let (row, paid) = (&self.0.rows[place], self.1[place].as_ref());
-        let unknown = || ("unknown", Some("run the same command again".to_owned()));
-        let (outcome, reason) = paid.map_or_else(unknown, judge);
-        let (height, id) = match paid {
-            Some(Paid::Now(record) | Paid::Before(record)) => {
-                (Some(record.height), Some(record.id))
-            }
-            _ => (None, None),
+        let (row, paid) = (&self.0.rows[place], &self.1.paid[place]);
+        let (outcome, reason) = match (paid, &self.1.stop) {
+            (Some(paid), _) => judge(paid),
+            (None, Some((forecast, _))) => ("not_sent", forecast.problem(place).map(str::to_owned)),
+            (None, None) => ("unknown", Some("run the same command again".to_owned())),
         };
+        let (height, id) = record(paid).map(|record| (record.height, record.id)).unzip();
         json!({
             "line": row.line, "reference": row.reference.as_str(),
             "reference_hex": self.0.payments[place].reference, "to": row.to, "amount": row.amount,
             "outcome": outcome, "reason": reason, "height": height, "id": id,
+            "earlier": matches!(paid, Some(Paid::Before(_))), "from": self.1.sender,
+            "time": height.and_then(|height| self.1.times.get(&height)),
         })
     }
 }

@@ -21,7 +21,9 @@ pub struct Document {
     /// The genesis hash.
     pub network: Hash,
     pub sender: AccountId,
-    /// None of the payments had an outcome up to this height.
+    /// None of the payments had an outcome from `since` up to `unpaid_through`.
+    #[serde(default, skip_serializing_if = "is_genesis")]
+    pub since: Height,
     pub unpaid_through: Height,
     pub last_valid: Height,
     /// The most payments under one signature.
@@ -41,6 +43,10 @@ pub struct Line {
     pub to: AccountId,
     pub amount: Amount,
     pub reference: String,
+}
+
+fn is_genesis(height: &Height) -> bool {
+    *height == Height::GENESIS
 }
 
 impl Line {

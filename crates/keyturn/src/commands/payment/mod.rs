@@ -7,21 +7,21 @@ use std::path::PathBuf;
 
 use keyturn_api::Encoded;
 use keyturn_chain::{Amount, Format, Height, Transfer};
-use keyturn_client::{Client, Light, Paid, ReferenceText, Search};
+use keyturn_client::{Attempt, Light, ReferenceText, Search, Wallet};
 use keyturn_signer::local_store;
 use rayon::prelude::*;
 use serde_json::json;
 
 use self::document::{Document, Line};
-use super::interruptible;
-use super::pay::file::{self, Expected, Payroll, Row};
-use super::pay::results::{LISTED_ROWS, Results, judge};
+use super::pay::file::{Expected, Payroll, Row};
+use super::pay::forecast::Forecast;
+use super::pay::results::{LISTED_ROWS, Results};
 use super::transfer::explain_pruned;
+use crate::destination::Destination;
 use crate::failure::{BAD_INPUT, Result, WithCode, failure};
-use crate::files;
 use crate::operator::signed;
-use crate::output::Report;
-use crate::party::{Party, about_sender};
+use crate::output::{Report, progress};
+use crate::party::Party;
 use crate::source::{Roots, Source, verified_report};
 
 #[derive(Debug, clap::Subcommand)]
@@ -102,10 +102,10 @@ impl Command {
 
 impl Draft {
     fn run(self) -> Result<Report> {
-        let mut payroll = Payroll::default();
+        let (mut payroll, mut out) = (Payroll::default(), Destination::new(&self.out)?);
         if let Some(path) = &self.file {
-            file::require_other(path, "--out", Some(&self.out))?;
-            payroll = Payroll::read(path)?;
+            out = out.apart_from(path)?;
+            payroll = Payroll::read(path, self.from.id(&self.source.roots)?)?;
         }
         if let (Some(to), Some(amount), Some(reference)) = (&self.to, self.amount, &self.reference)
         {
@@ -113,40 +113,33 @@ impl Draft {
             payroll.push(Row { line: 1, reference, to, amount });
         }
         self.expected.check(&payroll)?;
-        self.source.run("the nodes", async |light| self.write(&light, &payroll).await)
+        self.source.run("the nodes", async |light| self.write(&light, &payroll, &out).await)
     }
 
-    async fn write(&self, light: &Light, payroll: &Payroll) -> Result<Report> {
+    async fn write(&self, light: &Light, payroll: &Payroll, out: &Destination) -> Result<Report> {
         let (sender, search) = (self.from.id(&self.source.roots)?, self.from.search(self.since)?);
-        let keys = light.account(sender).await.map_err(about_sender)?.0.keys;
-        let earlier = light.earlier_attempts(sender, payroll.payments(&search)).await;
-        let (earlier, unpaid_through) = earlier.map_err(explain_pruned)?;
-        let mut payments = Vec::new();
-        for (row, paid) in payroll.rows.iter().zip(&earlier) {
-            match paid.as_ref().map(judge) {
-                None => payments.push(Line::of(row)),
-                Some((_, None)) => {}
-                Some((outcome, Some(reason))) => {
-                    let advice = "leave it out, or give it a new reference";
-                    return Err(failure(outcome, format!("line {}: {reason}; {advice}", row.line)));
-                }
-            }
+        let forecast = Forecast::ask(light, payroll, sender, &search, &self.source).await?;
+        if let Some((code, cause)) = forecast.obstacle(payroll) {
+            return Err(failure(code, cause));
         }
+        let (earlier, unpaid_through) = (forecast.ended(), forecast.through);
+        let open = payroll.rows.iter().zip(&forecast.earlier).filter(|(_, paid)| paid.is_none());
+        let payments: Vec<_> = open.map(|(row, _)| Line::of(row)).collect();
         let (rows, last_valid) = (payments.len(), light.last_valid(unpaid_through));
         let total: u128 = payments.iter().map(|line| u128::from(line.amount.0)).sum();
         let document = Document {
             format: Format,
             network: light.network(),
             sender,
+            since: self.since,
             unpaid_through,
             last_valid,
             bulk_size: light.bulk_size(),
             payments,
-            keys,
+            keys: forecast.keys,
             signatures: Vec::new(),
         };
-        files::write_json(&self.out, &document)?;
-        let earlier = earlier.iter().filter(|paid| matches!(paid, Some(Paid::Before(_)))).count();
+        out.write_json(&document)?;
         let seconds = light.block_time().mul_f64(last_valid.since(light.height()) as f64).as_secs();
         let fields = json!({
             "rows": rows, "total": total.to_string(), "earlier": earlier,
@@ -163,6 +156,7 @@ impl Draft {
 
 impl Sign {
     fn run(self) -> Result<Report> {
+        let out = Destination::new(&self.out)?;
         let (mut document, payroll) = Document::read(&self.file)?;
         self.expected.check(&payroll)?;
         let (genesis, sender) = (self.roots.genesis()?, document.sender);
@@ -188,7 +182,10 @@ impl Sign {
         let sign = |order| signed(|| Encoded(signer.sign(&document.network, order)));
         let signatures = document.orders(&payroll).par_iter().map(sign).collect::<Result<_>>()?;
         document.signatures = signatures;
-        files::write_json(&self.out, &document)?;
+        if let Party::Path(wallet) = &self.from {
+            note_signing(&Wallet::open(wallet)?, &document, &payroll)?;
+        }
+        out.write_json(&document)?;
 
         let (rows, total, last_valid) = (payroll.rows.len(), payroll.total, document.last_valid);
         let mut text = format!("from {sender}\n");
@@ -207,9 +204,29 @@ impl Sign {
     }
 }
 
+/// Refuses a draft whose search started after one of this wallet's own signatures, and records the rest.
+fn note_signing(wallet: &Wallet, document: &Document, payroll: &Payroll) -> Result<()> {
+    let signed = wallet.signed(document.network);
+    let references = || payroll.payments.iter().map(|payment| payment.reference);
+    let missed = signed.missed(references(), document.since).code(BAD_INPUT)?;
+    if let Some(Attempt { reference, after }) = missed {
+        return Err(failure(
+            BAD_INPUT,
+            format_args!(
+                "this wallet signed the reference {reference} after height {after}, and the draft looked \
+             for it only from {}, so it may be paid. Draft again with --since {after}",
+                document.since
+            ),
+        ));
+    }
+    if !signed.add(references(), document.unpaid_through).code(BAD_INPUT)? {
+        progress("warning: the wallet is read-only, so it keeps no record of these payments");
+    }
+    Ok(())
+}
+
 impl Submit {
     fn run(self) -> Result<Report> {
-        file::require_other(&self.file, "--results", self.results.as_deref())?;
         let (mut document, payroll) = Document::read(&self.file)?;
         document.require_network(self.source.roots.genesis()?.hash())?;
         let (orders, signatures) =
@@ -225,13 +242,9 @@ impl Submit {
             return Err(failure(BAD_INPUT, "the file is not signed, or was changed afterwards"));
         }
         let search = Search::since(document.unpaid_through.next());
-        let mut results = Results::new(&payroll, self.results.clone())?;
-        let ended = self.source.run("the receipts; run the same command again", async |light| {
-            let (client, note) = (Client::start_briefly(light), results.recorder(&self.source));
-            let paid = client.pay_signed(transfers, payroll.payments(&search), note);
-            let paid = interruptible(async { paid.await.map_err(explain_pruned) }).await?;
-            Ok((paid, client.light().checkpoint()))
-        });
-        results.report(payroll, ended)
+        let results = Results::new(document.sender, &self.file, self.results.as_deref())?;
+        results.run(payroll, &search, &self.source, async |client, payments, note| {
+            client.pay_signed(transfers, payments, note).await.map_err(explain_pruned)
+        })
     }
 }

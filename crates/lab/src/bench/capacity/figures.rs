@@ -46,7 +46,7 @@ impl Stretch {
             offered_per_s: per_s(rows.len()),
             receipts_per_s: per_s(receipts.count()),
             busy: count(Fate::Busy),
-            unanswered: count(Fate::Unanswered),
+            unanswered: count(Fate::Unanswered) + count(Fate::Refused),
             p50_ms,
             p99_ms,
             worst_10s_p99_ms,

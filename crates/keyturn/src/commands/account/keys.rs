@@ -1,0 +1,162 @@
+//! Giving an account new keys: by a rekey, or, once it is frozen, by a grant. The keys are made and
+//! used wherever the wallet keeps them, in files or in a token.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use futures_util::FutureExt;
+use keyturn_chain::control::Holder;
+use keyturn_chain::{AccountId, Action, Order, Reference, Rekeying};
+use keyturn_client::{Client, Error, Light, Paid, Payer, Payment, Payments, Wallet};
+use keyturn_crypto::{Signer, Suite};
+use keyturn_signer::{KeyStore, local_store};
+use serde_json::json;
+
+use super::is_frozen;
+use crate::commands::interruptible;
+use crate::commands::transfer::report_paid;
+use crate::failure::{BAD_INPUT, Result, USAGE, WithCode, failure};
+use crate::operator::{grants, signed};
+use crate::output::{Report, progress};
+use crate::party::about_sender;
+use crate::source::Source;
+
+#[derive(Debug, clap::Args)]
+pub struct Rekey {
+    /// The account's wallet, which gets the new keys
+    wallet: PathBuf,
+    /// The suite of the new keys
+    #[arg(long)]
+    suite: Suite,
+    #[command(flatten)]
+    source: Source,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Replace {
+    /// The account's wallet, which gets the new keys. It need not hold the old ones
+    wallet: PathBuf,
+    /// The suite of the new keys, which has a post-quantum scheme
+    #[arg(long, default_value = "lattice")]
+    suite: Suite,
+    #[command(flatten)]
+    source: Source,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Claim {
+    /// The wallet in which `account replace` made the keys
+    wallet: PathBuf,
+    /// The list that the proposal was made from
+    #[arg(long, value_name = "FILE")]
+    grant_keys: PathBuf,
+    #[command(flatten)]
+    source: Source,
+}
+
+impl Rekey {
+    pub fn run(self) -> Result<Report> {
+        let (account, store) = (Wallet::open(&self.wallet)?.id, store(&self.wallet)?);
+        let keyring = store.keyring().code(BAD_INPUT)?;
+        self.source.run("a receipt", async |light| {
+            let payer = Payer::with_current_keys(&light, account, &keyring).await;
+            let (old, new) =
+                (payer.map_err(about_sender)?.signer, add_keys(&*store, &self.wallet, self.suite)?);
+            let (reference, keys) = (Reference(rand::random()), new.keys());
+            let rekeying = Rekeying { account, reference, keys: &keys };
+            let proof = signed(|| new.sign(&light.network(), &rekeying))?;
+            send(
+                &light,
+                account,
+                &old,
+                Payment { reference, action: Action::Rekey { keys, proof } },
+            )
+            .await
+        })
+    }
+}
+
+impl Replace {
+    pub fn run(self) -> Result<Report> {
+        if self.suite.strength() == 0 {
+            return Err(failure(USAGE, "the new keys need a post-quantum scheme"));
+        }
+        let id = Wallet::open(&self.wallet)?.id;
+        let old = self.source.run("the account", async |light| {
+            let (account, _) = light.account(id).await?;
+            if !is_frozen(&light, &account).await? {
+                let cause = "the account is not frozen, so no grant could be claimed for it; \
+                             `account rekey` replaces its keys";
+                return Err(failure("refused", cause));
+            }
+            Ok(account.keys.fingerprint())
+        })?;
+        let new = add_keys(&*store(&self.wallet)?, &self.wallet, self.suite)?.keys().fingerprint();
+        let text = format!(
+            "Give the operators this row for their list, over a channel on which they know you:\n\
+             holder,old_keys,new_keys\n{id},{old},{new}"
+        );
+        Ok(Report::new(&json!({"holder": id, "old_keys": old, "new_keys": new}), text))
+    }
+}
+
+impl Claim {
+    pub fn run(self) -> Result<Report> {
+        let (wallet, list) = (Wallet::open(&self.wallet)?, grants::read(&self.grant_keys)?);
+        let (grant, path) = grants::find(&list, Holder::Account(wallet.id))?;
+        let signer =
+            grants::signer_of(&store(&self.wallet)?.keyring().code(BAD_INPUT)?, grant.new)?;
+        let claim = Payment {
+            reference: Reference(rand::random()),
+            action: Action::Claim { keys: signer.keys(), grant: path },
+        };
+        self.source.run("a receipt", async |light| {
+            if light.account(wallet.id).await?.0.keys == signer.keys() {
+                let fields = json!({"account": wallet.id, "changed": false});
+                return Ok(Report::new(&fields, "The account has these keys already"));
+            }
+            send(&light, wallet.id, &signer, claim).await
+        })
+    }
+}
+
+fn store(wallet: &Path) -> Result<Arc<dyn KeyStore>> {
+    local_store(wallet).code(BAD_INPUT)
+}
+
+/// The signer is made of what was read back, so a key that cannot be read again gets no account.
+fn add_keys(store: &dyn KeyStore, wallet: &Path, suite: Suite) -> Result<Signer> {
+    let made = suite.schemes().iter().map(|&scheme| Ok(store.generate(scheme)?.secret));
+    let keys = Signer::new(made.collect::<Result<Vec<_>>>().code(BAD_INPUT)?)?.keys();
+    progress(format_args!(
+        "warning: back up {} now. It has new keys, and once the account has them, no older backup \
+         can reach the money",
+        wallet.display()
+    ));
+    store.keyring()?.signer(&keys).code("missing_key")
+}
+
+/// Sends a change of keys. It is signed here, since a token can fail to sign.
+async fn send(
+    light: &Light,
+    sender: AccountId,
+    signer: &Signer,
+    change: Payment,
+) -> Result<Report> {
+    let client = Client::start_briefly(light.clone());
+    let payments = Payments { list: std::slice::from_ref(&change), former: &[], search: None };
+    let send = async {
+        loop {
+            let (Payment { reference, action }, height) = (change.clone(), light.height());
+            let order = Order { sender, reference, last_valid: light.last_valid(height), action };
+            let transfer = signed(|| order.sign(&light.network(), signer))?;
+            match client.pay_signed(vec![transfer], payments, |_, _| ()).await?.remove(0) {
+                Paid::Refused(Error::Expired { .. }) if light.tip().await?.height > height => {}
+                paid => return report_paid(light, paid, None).await,
+            }
+        }
+    };
+    let doubt =
+        "interrupted; the change may still commit, and the wallet has the keys for either case";
+    interruptible(send.map(Ok)).await.map_err(|_| failure("interrupted", doubt))?
+}

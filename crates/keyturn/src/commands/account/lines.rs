@@ -1,0 +1,153 @@
+//! The `--out` file of `account follow`. It gets each line once, though the command may crash and
+//! another program may rotate the file.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use keyturn_chain::Height;
+
+use crate::destination::{Destination, is_same_file};
+use crate::failure::{BAD_INPUT, Result, failure};
+use crate::files;
+
+/// The lock beside a cursor. It also holds the height of the last line that was begun, so it shows
+/// when lines have gone out that the cursor does not know of.
+pub struct Lock {
+    file: File,
+    path: PathBuf,
+}
+
+pub struct Lines<'a> {
+    to: &'a Destination,
+    lock: &'a Lock,
+    file: File,
+    /// The length that this process has seen the file reach.
+    reached: u64,
+}
+
+impl Lock {
+    /// The cursor's own file is replaced by each write, so the lock is on one beside it.
+    pub fn take(cursor: &Path) -> Result<Self> {
+        let path = cursor.with_added_extension("lock");
+        let file = Destination::new(&path)?.blame(open(&path, 0o666))?;
+        let is_taken = |_| failure(BAD_INPUT, "another process is following from this cursor");
+        file.try_lock().map_err(is_taken)?;
+        Ok(Self { file, path })
+    }
+
+    /// Forgets the lines of an earlier cursor.
+    pub fn clear(&self) -> Result<()> {
+        self.file.set_len(0).with_context(|| format!("cannot write {}", self.path.display()))
+    }
+
+    /// The height is there twice, the second time inverted, so damage reads as no height.
+    fn note(&self, height: Height) -> io::Result<()> {
+        self.file.write_all_at([height.0, !height.0].map(u64::to_be_bytes).as_flattened(), 0)
+    }
+
+    fn last_begun(&self) -> Option<Height> {
+        let mut words = [[0; 8]; 2];
+        self.file.read_exact_at(words.as_flattened_mut(), 0).ok()?;
+        let [height, inverse] = words.map(u64::from_be_bytes);
+        (height == !inverse).then_some(Height(height))
+    }
+}
+
+impl<'a> Lines<'a> {
+    pub fn open(to: &'a Destination, lock: &'a Lock) -> Result<Self> {
+        Ok(Self { to, lock, file: to.blame(open(to.path(), 0o666))?, reached: 0 })
+    }
+
+    pub fn length(&self) -> Result<u64> {
+        self.to.blame(self.file.metadata().map(|metadata| metadata.len()))
+    }
+
+    /// Where the lines from the height `next` on belong: at `end`, or at 0 after a rotation.
+    pub fn place(&mut self, next: Height, end: u64) -> Result<u64> {
+        if self.length()? < self.reached {
+            return Err(self.truncated(next));
+        }
+        if self.is_moved() {
+            let reopened = self.file.metadata().and_then(|old| open(self.to.path(), old.mode()));
+            self.file = self.to.blame(reopened)?;
+        }
+        self.reached = self.length()?;
+        match self.reached {
+            0 if self.lock.last_begun() >= Some(next) => Err(self.in_doubt(next)),
+            0 => Ok(0),
+            length if length < end => Err(self.mismatch("is shorter than the cursor says")),
+            _ => Ok(end),
+        }
+    }
+
+    /// Writes `lines` of the heights `first` to `last` at `end`. What a crashed run left there must
+    /// be the same lines, so a reader sees each once, and other contents are never overwritten.
+    pub fn append(&mut self, end: u64, lines: &[u8], first: Height, last: Height) -> Result<()> {
+        let mut there = vec![0; self.reached.saturating_sub(end).min(lines.len() as u64) as usize];
+        self.to.blame(self.file.read_exact_at(&mut there, end))?;
+        // A loss of power can leave zeros in place of what was being written.
+        if there.iter().zip(lines).any(|(&old, &new)| old != new && old != 0) {
+            return Err(self.mismatch("has other lines than the cursor has written"));
+        }
+        let begun = self.lock.last_begun().map_or(last, |begun| begun.max(last));
+        self.to.blame(self.lock.note(begun).and_then(|()| self.file.write_all_at(lines, end)))?;
+        // A file that still has its name holds these lines before anyone compresses it.
+        let was_moved = self.is_moved();
+        self.to.blame(self.file.sync_data().and_then(|()| self.lock.file.sync_data()))?;
+        if was_moved {
+            return Err(self.in_doubt(first));
+        }
+        self.reached = self.reached.max(end + lines.len() as u64);
+        // A write just after a truncation leaves zeros before it.
+        let mut before = [b'\n'];
+        if end > 0 && (self.file.read_exact_at(&mut before, end - 1).is_err() || before == [0]) {
+            return Err(self.truncated(first));
+        }
+        Ok(())
+    }
+
+    fn is_moved(&self) -> bool {
+        let (own, named) = (self.file.metadata(), self.to.path().metadata());
+        !matches!((own, named), (Ok(own), Ok(named)) if is_same_file(&own, &named))
+    }
+
+    fn truncated(&self, next: Height) -> anyhow::Error {
+        failure(
+            BAD_INPUT,
+            format_args!(
+                "{} was truncated, as logrotate's copytruncate does, which loses the lines that are \
+             written during the copy. Compare the copy's end with `account statement` up to height \
+             {next}, and rotate by moving the file",
+                self.to
+            ),
+        )
+    }
+
+    fn in_doubt(&self, next: Height) -> anyhow::Error {
+        failure(
+            BAD_INPUT,
+            format_args!(
+                "{} was rotated, and may have had lines from height {next} on, which the cursor does not \
+             know of. Put that file back, uncompressed, and run this again. Or remove {} to have \
+             those lines written again",
+                self.to,
+                self.lock.path.display()
+            ),
+        )
+    }
+
+    fn mismatch(&self, how: &str) -> anyhow::Error {
+        let remedy = "Put back the file that belongs to the cursor, or start a new cursor and a new \
+                      file with --from";
+        failure(BAD_INPUT, format_args!("{} {how}. {remedy}", self.to))
+    }
+}
+
+fn open(path: &Path, mode: u32) -> io::Result<File> {
+    let mut options = File::options();
+    let file = options.read(true).write(true).create(true).truncate(false).mode(mode).open(path)?;
+    File::open(files::directory_of(path))?.sync_all().map(|()| file)
+}

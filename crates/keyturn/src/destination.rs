@@ -1,0 +1,290 @@
+//! The one way in which a command writes to a path that its user gave.
+//!
+//! The path may name whatever a shell can write to. A link, a pipe or a device stays what it is, and
+//! a file keeps its owner, its permissions and its other names. Keys, and the files of a wallet, a
+//! node or a signer, are never written.
+
+use std::fs::{self, File, Metadata};
+use std::io::{self, Read, Seek, Write};
+use std::os::fd::AsFd;
+use std::os::unix::fs::{MetadataExt, fchown};
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use keyturn_files::PASSPHRASE_FILE_VARIABLE;
+use keyturn_files::files::{create_directory, directory_of, read_genesis};
+use keyturn_signer::Credential;
+use serde::Serialize;
+use tempfile::NamedTempFile;
+
+use crate::failure::{BAD_INPUT, Result, WithCode, failure};
+
+/// As many as Linux follows.
+const MAX_LINKS: usize = 40;
+/// Keys, credentials and genesis files are shorter than this.
+const MAX_KNOWN_BYTES: u64 = 16 << 20;
+/// Pairs of names by which the directory of a wallet, a node or a signer is known.
+const MARKS: &[[&str; 2]] = &[
+    ["account.json", "keys"],
+    ["account.json", "token.json"],
+    ["config.toml", "genesis.json"],
+    ["signing.record", "keys"],
+    ["signing.record", "token.json"],
+];
+/// What such a directory keeps, or may come to keep. Other names in it are the user's.
+const OWN_NAMES: &[&str] = &[
+    "account.json",
+    "config.toml",
+    "data",
+    "genesis.json",
+    "keys",
+    "last-payment",
+    "node.json",
+    "operator.json",
+    "sent",
+    "sent.sqlite",
+    "served.json",
+    "signed",
+    "signer.json",
+    "signing.record",
+    "token.json",
+];
+const OWN_EXTENSIONS: &[&str] = &["anchor", "equivocations"];
+
+/// A path that may be written.
+#[derive(Debug, Clone)]
+pub struct Destination {
+    given: PathBuf,
+    /// With every link followed. It is `None` for a pipe, a device or an open descriptor.
+    file: Option<PathBuf>,
+}
+
+/// What is being written to a [`Destination`]. A file stays as it was until this is finished.
+pub struct Writing {
+    to: Destination,
+    sink: Sink,
+}
+
+enum Sink {
+    Stream(File),
+    /// A file beside the destination that takes its place, so a crash leaves the old or the new.
+    Beside(NamedTempFile),
+    /// Contents to copy into a file that no other can stand in for.
+    Spool(File),
+}
+
+impl Destination {
+    /// Checks `path` and leaves it as it is. Call this before any work that cannot be undone.
+    pub fn new(path: &Path) -> Result<Self> {
+        let cannot = || format!("cannot write {}", path.display());
+        let (real, is_descriptor) = resolve(path).with_context(cannot).code(BAD_INPUT)?;
+        let found = fs::metadata(path).ok();
+        if let Some(what) = protected(&real) {
+            let cause = format!("{}: it is {what}; name another file", cannot());
+            return Err(failure(BAD_INPUT, cause));
+        }
+        let is_stream = is_descriptor || found.as_ref().is_some_and(|it| !it.is_file());
+        let probed = match found {
+            Some(found) if found.is_dir() => Err(io::ErrorKind::IsADirectory.into()),
+            // Opening a pipe and closing it would end its reader.
+            Some(_) if is_stream => Ok(()),
+            Some(_) => File::options().write(true).open(&real).map(drop),
+            None => beside(&real).map(drop),
+        };
+        probed.with_context(cannot)?;
+        Ok(Self { given: path.to_owned(), file: (!is_stream).then_some(real) })
+    }
+
+    pub fn optional(path: Option<&Path>) -> Result<Option<Self>> {
+        path.map(Self::new).transpose()
+    }
+
+    /// Refuses a destination that is the file `input` under any name.
+    pub fn apart_from(self, input: &Path) -> Result<Self> {
+        if self.file.is_some() && is_same_path(&self.given, input) {
+            let cause = format!("{} would replace the input {}", self, input.display());
+            return Err(failure(BAD_INPUT, cause));
+        }
+        Ok(self)
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.given
+    }
+
+    /// Whether it is a pipe, a device or a descriptor, in which nothing can be read back.
+    pub fn is_stream(&self) -> bool {
+        self.file.is_none()
+    }
+
+    pub fn start(&self) -> Result<Writing> {
+        let sink = match &self.file {
+            None => open_stream(&self.given).map(Sink::Stream),
+            Some(file) if !file.exists() => beside(file).map(Sink::Beside),
+            Some(file) => match stand_in(file) {
+                Ok(stand_in) => Ok(Sink::Beside(stand_in)),
+                Err(error) if error.kind() == io::ErrorKind::StorageFull => Err(error),
+                Err(_) => tempfile::tempfile().map(Sink::Spool),
+            },
+        };
+        Ok(Writing { to: self.clone(), sink: self.blame(sink)? })
+    }
+
+    pub fn write(&self, bytes: &[u8]) -> Result<()> {
+        let mut writing = self.start()?;
+        self.blame(writing.write_all(bytes))?;
+        writing.finish()
+    }
+
+    pub fn write_json(&self, value: &impl Serialize) -> Result<()> {
+        self.write((serde_json::to_string_pretty(value)? + "\n").as_bytes())
+    }
+
+    /// Names the destination in the error of a write.
+    pub fn blame<T>(&self, written: io::Result<T>) -> Result<T> {
+        written.with_context(|| format!("cannot write {self}"))
+    }
+}
+
+impl std::fmt::Display for Destination {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.given.display().fmt(f)
+    }
+}
+
+impl Writing {
+    /// Puts the contents in place, durably if it is a file.
+    pub fn finish(self) -> Result<()> {
+        let Some(path) = &self.to.file else { return Ok(()) };
+        let copy = |mut from: &File| {
+            let mut file = File::create(path)?;
+            from.rewind()?;
+            io::copy(&mut from, &mut file)?;
+            file.sync_all()
+        };
+        self.to.blame(match self.sink {
+            Sink::Stream(spool) | Sink::Spool(spool) => copy(&spool),
+            Sink::Beside(new) => new.as_file().sync_all().and_then(|()| match new.persist(path) {
+                Ok(_) => File::open(directory_of(path))?.sync_all(),
+                // A file that is mounted by itself, as in a container, cannot be renamed over.
+                Err(refused) => copy(refused.file.as_file()),
+            }),
+        })
+    }
+}
+
+impl Write for Writing {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        match &mut self.sink {
+            Sink::Stream(file) | Sink::Spool(file) => file.write(bytes),
+            Sink::Beside(file) => file.as_file_mut().write(bytes),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+pub fn is_same_file(one: &Metadata, other: &Metadata) -> bool {
+    (one.dev(), one.ino()) == (other.dev(), other.ino())
+}
+
+fn is_same_path(one: &Path, other: &Path) -> bool {
+    matches!((one.metadata(), other.metadata()), (Ok(one), Ok(other)) if is_same_file(&one, &other))
+}
+
+/// Where `path` leads, which need not exist, and whether it does so through an open descriptor.
+fn resolve(path: &Path) -> io::Result<(PathBuf, bool)> {
+    let (mut path, mut is_descriptor) = (std::path::absolute(path)?, false);
+    for _ in 0..MAX_LINKS {
+        let name = path.file_name().ok_or(io::ErrorKind::IsADirectory)?;
+        let directory = match directory_of(&path).canonicalize() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                resolve(directory_of(&path))?.0
+            }
+            directory => directory?,
+        };
+        is_descriptor |= directory.starts_with("/proc") || directory == Path::new("/dev/fd");
+        match fs::read_link(directory.join(name)) {
+            Ok(target) => path = directory.join(target),
+            Err(_) => return Ok((directory.join(name), is_descriptor)),
+        }
+    }
+    Err(io::Error::other("its links form a loop"))
+}
+
+/// What the file `real` is, if no command may write it.
+fn protected(real: &Path) -> Option<String> {
+    let has = |path: &Path, extension: &str| path.extension().is_some_and(|it| it == extension);
+    for entry in real.ancestors() {
+        let (Some(directory), Some(name)) = (entry.parent(), entry.file_name()) else { break };
+        let is_own = OWN_NAMES.iter().any(|own| name == *own)
+            || OWN_EXTENSIONS.iter().any(|extension| has(entry, extension));
+        let is_marked = |marks: &[&str; 2]| marks.iter().all(|it| directory.join(it).exists());
+        if is_own && MARKS.iter().any(is_marked) {
+            return Some(format!("part of the wallet or home {}", directory.display()));
+        }
+    }
+    if has(real, "key") && directory_of(real).ends_with("keys") {
+        return Some("the name of a key".to_owned());
+    }
+    // The rest are known by their contents, so copies and hard links are safe too.
+    let length = real.metadata().ok().filter(Metadata::is_file)?.len();
+    let mut head = Vec::new();
+    File::open(real).and_then(|file| file.take(256).read_to_end(&mut head)).ok()?;
+    let head = String::from_utf8_lossy(&head);
+    let is_json = head.starts_with('{') && length < MAX_KNOWN_BYTES;
+    let passphrase = std::env::var_os(PASSPHRASE_FILE_VARIABLE);
+    let what = if head.contains("PRIVATE KEY-----") || real.ends_with("test-accounts.json") {
+        "a private key"
+    } else if passphrase.is_some_and(|file| is_same_path(file.as_ref(), real)) {
+        "the passphrase"
+    } else if head.starts_with("SQLite format 3") {
+        "a database, as a token keeps its keys in"
+    } else if head.starts_with("KTANCHOR") {
+        "a trust anchor"
+    } else if is_json && head.contains("\"keyturn-account\"") {
+        "an account file"
+    } else if is_json && Credential::read(real).is_ok() {
+        "a signer's credential"
+    } else if is_json && read_genesis(real).is_ok() {
+        "a genesis file"
+    } else {
+        return None;
+    };
+    Some(what.to_owned())
+}
+
+/// A new file in the directory of `path`, with the permissions that a shell would give it.
+fn beside(path: &Path) -> io::Result<NamedTempFile> {
+    create_directory(directory_of(path), 0o777)?;
+    let anyone = std::os::unix::fs::PermissionsExt::from_mode(0o666);
+    tempfile::Builder::new().permissions(anyone).tempfile_in(directory_of(path))
+}
+
+/// A new file that differs from the file `path` in nothing but its contents.
+fn stand_in(path: &Path) -> io::Result<NamedTempFile> {
+    let old = path.metadata()?;
+    // Access control lists are extended attributes.
+    let attributes = rustix::fs::listxattr(path, &mut [0_u8; 0][..]).unwrap_or(0);
+    if old.nlink() > 1 || attributes > 0 {
+        return Err(io::ErrorKind::Unsupported.into());
+    }
+    let new = NamedTempFile::new_in(directory_of(path))?;
+    fchown(new.as_file(), Some(old.uid()), Some(old.gid()))?;
+    new.as_file().set_permissions(old.permissions())?;
+    Ok(new)
+}
+
+/// Standard output and error are shared, since opening their file anew would write over the report.
+fn open_stream(path: &Path) -> io::Result<File> {
+    let wanted = path.metadata()?;
+    for own in [io::stdout().as_fd(), io::stderr().as_fd()] {
+        let own = File::from(own.try_clone_to_owned()?);
+        if is_same_file(&own.metadata()?, &wanted) {
+            return Ok(own);
+        }
+    }
+    File::options().append(true).open(path)
+}

@@ -1,0 +1,97 @@
+//! Files of payments that must not be paid as they stand, and runs that are interrupted.
+
+use std::fs;
+use std::process::Stdio;
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::{balance, shell, with_bank};
+use crate::paying::write_payments;
+use crate::relay::{Fault, Relay};
+use crate::support::{Sandbox, quick, until};
+
+const PAY: &str = "pay day.csv --from bank";
+
+/// Writes `day.csv`, with the id of `test:1` for each `TO`.
+fn write(sandbox: &Sandbox, text: &str) {
+    let to = sandbox.ok("account show test:1")["id"].take();
+    fs::write(sandbox.path("day.csv"), text.replace("TO", to.as_str().unwrap())).unwrap();
+}
+
+#[test]
+fn results_are_read_back_as_the_same_payments_and_say_when_each_was_paid() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let rows = "TO,1,@A\nTO,1,+B\nTO,1,-C\nTO,1,=D\nTO,1,'E\nTO,1,\"F,\"\"G\"\n";
+    write(&sandbox, &format!("to,amount,reference\n{rows}"));
+    assert_eq!(sandbox.ok(&format!("{PAY} --results first.csv"))["rows"], 6);
+    let again = sandbox.ok("pay first.csv --from bank --results second.csv");
+    assert_eq!((&again["earlier"], &again["paid_now"]), (&6.into(), &"0".into()));
+    let [first, second] =
+        ["first.csv", "second.csv"].map(|it| shell(&sandbox, &format!("cat {it}")));
+    assert_eq!(first.matches(",false,20").count(), 6, "{first}");
+    assert_eq!(first.replace(",false,20", ",true,20"), second);
+
+    sandbox.fails("bad_input", "pay first.csv --from test:0");
+    write(&sandbox, "to,amount,reference\nTO,1,'@A\n");
+    assert!(sandbox.fails("bad_input", PAY).contains("could be paid twice"));
+    assert_eq!(balance(&sandbox), 994);
+}
+
+#[test]
+fn what_a_dry_run_foresees_stops_every_real_run_before_its_first_payment() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    sandbox.ok("transfer --from bank --to test:2 --amount 100 --reference used");
+    for (row, cause) in [
+        ("TO,301,B".to_owned(), "the balance is 1 short"),
+        (format!("{},1,B", "0".repeat(64)), "line 3"),
+        ("TO,1,used".to_owned(), "line 3"),
+    ] {
+        write(&sandbox, &format!("to,amount,reference\nTO,600,A\n{row}\n"));
+        let (status, report) = sandbox.run(PAY);
+        assert!(status == 1 && report["stopped"].to_string().contains(cause), "{report}");
+        assert_eq!(report["unpaid"][0]["outcome"], "not_sent");
+        assert_eq!(sandbox.run("payment draft day.csv --from bank --out draft").0, 1);
+    }
+    write(&sandbox, "to,amount,reference\nTO,600,A\nTO,300,B\n");
+    sandbox.ok("payment draft day.csv --from bank --out draft");
+    sandbox.ok("payment sign draft --from bank --out signed");
+    sandbox.ok("transfer --from bank --to test:2 --amount 1");
+    assert_eq!(sandbox.run("payment submit signed").0, 1);
+    assert_eq!(balance(&sandbox), 899);
+
+    sandbox.ok("transfer --from test:2 --to bank --amount 1");
+    assert_eq!(sandbox.ok(PAY)["settled"], 2);
+}
+
+#[test]
+fn a_column_that_changes_the_meaning_of_a_row_is_refused() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    for (column, cell) in [("Currency", "EUR"), ("from", "TO"), ("Value Date", "2031-01-01")] {
+        write(&sandbox, &format!("to,amount,reference,{column}\nTO,1,A,{cell}\n"));
+        assert!(sandbox.fails("bad_input", PAY).contains("remove or rename that column"));
+    }
+    assert_eq!(balance(&sandbox), 1000);
+}
+
+#[test]
+fn an_interrupt_says_what_is_in_doubt() {
+    let (sandbox, net) = with_bank(&quick(1));
+    write_payments(&sandbox, 5);
+    for (command, doubt) in [
+        (PAY, "5 are in doubt"),
+        ("transfer --from bank --to test:1 --amount 1", "retry only with --reference"),
+        ("account rekey bank --suite hybrid", "may still commit"),
+    ] {
+        let deaf = Relay::new(&net.network.validators[0].api, "/v1/transfers", Fault::Swallow);
+        let mut run = sandbox.keyturn(&format!("{command} --node {}", deaf.url));
+        let run = run.stdout(Stdio::piped()).spawn().unwrap();
+        until("it is sent", || !deaf.requests("/v1/transfers").is_empty());
+        kill_process(Pid::from_child(&run), Signal::INT).unwrap();
+        let printed = String::from_utf8(run.wait_with_output().unwrap().stdout).unwrap();
+        assert!(
+            printed.contains(r#""code":"interrupted""#) && printed.contains(doubt),
+            "{printed}"
+        );
+    }
+    assert_eq!(balance(&sandbox), 1000);
+}

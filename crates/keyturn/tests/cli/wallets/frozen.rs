@@ -1,0 +1,41 @@
+//! What commands say of a frozen account.
+
+use keyturn::localnet::Init;
+use keyturn_api::AccountRecord;
+use keyturn_crypto::ProtocolVersion;
+
+use super::{shell, with_bank};
+use crate::operators::{activation, pass};
+use crate::paying::write_payments;
+use crate::relay::{Fault, Relay};
+use crate::support::{quick, until};
+
+#[test]
+fn every_command_knows_whether_an_account_is_frozen() {
+    let (sandbox, net) =
+        with_bank(&Init { protocol_version: Some(ProtocolVersion::V3), ..quick(1) });
+    write_payments(&sandbox, 1);
+    sandbox.ok("account new safe --suite lattice");
+    sandbox.ok("account open safe --from test:0 --amount 10");
+    let api = &net.network.validators[0].api;
+    let freeze = Fault::json(|record: &mut AccountRecord| record.frozen = true);
+    let liar = Relay::new(api, "/accounts/", freeze);
+    for _ in 0..4 {
+        let shown = sandbox.ok(&format!("account show bank --node {},{api}", liar.url));
+        assert_eq!(shown["frozen"], false);
+    }
+    assert!(sandbox.fails("refused", "account replace bank").contains("not frozen"));
+    assert_eq!(shell(&sandbox, "ls bank/keys"), "ed25519.0.key\n");
+
+    activation(&sandbox, &net, &pass(&sandbox, 0..1, "--classical-accounts frozen"));
+    until("it is frozen", || sandbox.ok("account show bank")["frozen"] == true);
+    assert_eq!(sandbox.ok("account show safe")["frozen"], false);
+    let (status, report) = sandbox.run("pay day.csv --from bank --dry-run");
+    assert_eq!((status, &report["frozen"]), (1, &true.into()));
+    sandbox.fails("frozen", "payment draft day.csv --from bank --out draft");
+    for command in ["transfer --from safe --to bank --amount 1", "pay day.csv --from safe"] {
+        assert!(shell(&sandbox, &format!("keyturn {command}")).contains("is frozen"), "{command}");
+    }
+    let load = sandbox.ok("load --rate 5 --seconds 1 --timeout 150");
+    assert_eq!((&load["refused"], &load["unanswered"]), (&5.into(), &0.into()));
+}

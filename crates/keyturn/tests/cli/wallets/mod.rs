@@ -1,0 +1,70 @@
+//! A bank's mishaps: retries on pruning nodes, wrong paths, rotated files, interrupts and damage.
+
+mod damage;
+mod files_of_payments;
+#[cfg(feature = "protocol-2")]
+mod frozen;
+mod outputs;
+mod retries;
+mod rotation;
+
+use keyturn::localnet::{Init, Localnet};
+
+use crate::support::{Sandbox, quick};
+
+/// A network on which the wallet `bank` has 1,000.
+fn with_bank(init: &Init) -> (Sandbox, Localnet) {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(init);
+    sandbox.ok("account new bank --suite classical");
+    sandbox.ok("account open bank --from test:0 --amount 1000");
+    (sandbox, net)
+}
+
+/// Runs `script`, which must succeed, and returns what it printed on both streams.
+#[track_caller]
+fn shell(sandbox: &Sandbox, script: &str) -> String {
+    let mut shell = sandbox.command("bash");
+    shell.env("KEYTURN_NETWORK", "net/network.json");
+    let output = shell.args(["-euc", &format!("exec 2>&1; {script}")]).output().unwrap();
+    let printed = String::from_utf8_lossy(&output.stdout).into_owned();
+    assert!(output.status.success(), "{script}\n{printed}");
+    printed
+}
+
+fn balance(sandbox: &Sandbox) -> u64 {
+    sandbox.ok("account show bank")["balance"].as_str().unwrap().parse().unwrap()
+}
+
+#[test]
+fn a_period_with_no_end_is_not_closed_and_a_reversed_range_is_named() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let statement = "account statement bank --from-date 2020-01-01";
+    assert_eq!(sandbox.ok(statement)["closed"], false);
+    assert_eq!(sandbox.ok(&format!("{statement} --to 1"))["closed"], true);
+    let future = sandbox.fails("bad_input", "account statement bank --from-date 2999-01-01");
+    assert!(future.contains("no block has a time"), "{future}");
+    let reversed = sandbox.fails("bad_input", "account statement bank --from 5 --to 2");
+    assert_eq!(reversed, "--from 5 is above --to 2");
+}
+
+#[test]
+fn a_rekey_says_to_back_up_and_an_older_backup_says_what_it_lacks() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let printed = shell(&sandbox, "cp -a bank old; keyturn account rekey bank --suite hybrid");
+    assert!(printed.contains("back up bank now"), "{printed}");
+    let lack = sandbox.fails("missing_key", "transfer --from old --to test:1 --amount 1");
+    assert!(lack.contains("newer than its last rekey"), "{lack}");
+}
+
+#[test]
+fn the_library_puts_no_key_file_in_the_wallet_of_a_token() {
+    let directory = tempfile::tempdir().unwrap();
+    let golden = concat!(env!("CARGO_MANIFEST_DIR"), "/../../golden/release-0.2/token/wallet");
+    for name in ["account.json", "token.json"] {
+        std::fs::copy(format!("{golden}/{name}"), directory.path().join(name)).unwrap();
+    }
+    let wallet = keyturn_client::Wallet::open(directory.path()).unwrap();
+    assert!(wallet.add_keys(keyturn_crypto::Suite::LATTICE).is_err());
+    assert!(!directory.path().join("keys").exists());
+}

@@ -1,0 +1,54 @@
+//! The file of a running `account follow` is rotated as logrotate does it.
+
+use std::fs;
+use std::process::Stdio;
+
+use super::{shell, with_bank};
+use crate::support::{Sandbox, quick, until};
+
+const FOLLOW: &str = "account follow bank --cursor cursor --out in";
+const PAY: &str = "transfer --from test:0 --to bank --amount 1";
+
+/// Waits until the cursor is past a new payment, and returns that payment's id.
+fn receive(sandbox: &Sandbox) -> String {
+    let paid = sandbox.ok(PAY);
+    until("the cursor passes it", || {
+        let saved = fs::read(sandbox.path("cursor")).unwrap_or_default();
+        let saved: serde_json::Value = serde_json::from_slice(&saved).unwrap_or_default();
+        saved["cursor"]["next"].as_u64() > paid["height"].as_u64()
+    });
+    paid["id"].as_str().unwrap().to_owned()
+}
+
+#[test]
+fn a_moved_file_loses_no_payment_and_a_truncated_one_stops_the_command() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let follow = format!("{FOLLOW} --timeout 120");
+    let follower = sandbox.keyturn(&follow).stdout(Stdio::piped()).spawn().unwrap();
+    let mut ids = vec![receive(&sandbox)];
+    for rotation in ["mv in in.1; gzip in.1", "mv in in.2; touch in; gzip in.2"] {
+        shell(&sandbox, rotation);
+        ids.push(receive(&sandbox));
+    }
+    shell(&sandbox, "cp in in.3; : > in");
+    ids.push(sandbox.ok(PAY)["id"].as_str().unwrap().to_owned());
+    let printed = String::from_utf8(follower.wait_with_output().unwrap().stdout).unwrap();
+    assert!(printed.contains("copytruncate"), "{printed}");
+
+    sandbox.ok(&format!("{FOLLOW} --once"));
+    let lines = shell(&sandbox, "zcat -f in.* in");
+    assert!(ids.iter().all(|id| lines.matches(id).count() == 1), "{lines}");
+}
+
+#[test]
+fn a_rotation_after_a_crash_repeats_no_line() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let once = format!("{FOLLOW} --once");
+    // The cursor is as a crash leaves it just after a line was written.
+    shell(&sandbox, &format!("keyturn {once}; cp cursor old; keyturn {PAY}; keyturn {once}"));
+    shell(&sandbox, "mv old cursor; mv in in.1");
+    assert!(sandbox.fails("bad_input", &once).contains("Put that file back"));
+    shell(&sandbox, "mv in.1 in");
+    sandbox.ok(&once);
+    assert_eq!(shell(&sandbox, "cat in").lines().count(), 2);
+}
