@@ -33,6 +33,20 @@ impl Signable for Report {
     const DOMAIN: Domain = Domain::new("keyturn/1/answer");
 }
 
+/// A report with a hash in place of its shown votes, since a token signs only so many bytes. It
+/// keeps the report's domain, which signers of release 0.2 know. A count that no list has tells the
+/// two apart.
+#[derive(BorshSerialize)]
+struct Summary {
+    head: (Inquiry, ValidatorId, Height, Hash, bool, bool),
+    no_count: u32,
+    shown: Hash,
+}
+
+impl Signable for Summary {
+    const DOMAIN: Domain = Report::DOMAIN;
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Answer {
     pub report: Report,
@@ -54,6 +68,16 @@ impl VerifiedAnswer {
 }
 
 impl Inquiry {
+    /// Starts the nonce of an asker that takes a signature over a [`Summary`]. Nodes of release 0.2
+    /// pass a nonce back unread, where they would refuse a new field.
+    const TAKES_SUMMARY: [u8; 6] = *b"hashed";
+
+    /// The nonce of a start, which keeps 80 bits of `random`.
+    pub fn nonce_from(mut random: [u8; 16]) -> [u8; 16] {
+        random[..Self::TAKES_SUMMARY.len()].copy_from_slice(&Self::TAKES_SUMMARY);
+        random
+    }
+
     /// Whether `report` answers this attempt or an earlier one.
     pub fn is_answered_by(&self, report: &Report) -> bool {
         let Self { nonce, attempt, about } = report.inquiry;
@@ -66,7 +90,22 @@ impl Report {
     pub const MAX_SHOWN: usize = 1024;
 
     pub fn sign(self, network: &Hash, signer: &Signer) -> Answer {
-        Answer { signatures: signer.sign(network, &self), report: self }
+        let signatures = match self.summary() {
+            Some(summary) => signer.sign(network, &summary),
+            None => signer.sign(network, &self),
+        };
+        Answer { signatures, report: self }
+    }
+
+    /// None if the report is short as it is, or its asker is of release 0.2.
+    fn summary(&self) -> Option<Summary> {
+        let Self { inquiry, signer, open_height, committee, voting, record_lost, ref shown } =
+            *self;
+        (!shown.is_empty() && inquiry.nonce.starts_with(&Inquiry::TAKES_SUMMARY)).then(|| Summary {
+            head: (inquiry, signer, open_height, committee, voting, record_lost),
+            no_count: u32::MAX,
+            shown: Hash::of(Domain::new("keyturn/1/shown"), shown),
+        })
     }
 }
 
@@ -78,8 +117,12 @@ impl Answer {
             return Err(Rejection::WrongCommittee(report.open_height));
         }
         let keys = &committee.signer(report.signer)?.keys;
-        keys.verify(schedule.network(), &report, &signatures)
-            .map_err(|error| Rejection::Signature(report.signer, error))?;
+        let is_signed = |summary| keys.verify(schedule.network(), &summary, &signatures).is_ok();
+        // A node of release 0.2 signs the whole report, whoever asks.
+        if !report.summary().is_some_and(is_signed) {
+            keys.verify(schedule.network(), &report, &signatures)
+                .map_err(|error| Rejection::Signature(report.signer, error))?;
+        }
         let mut shown = std::mem::take(&mut report.shown);
         shown.retain(|vote| Some(vote.signer) == report.inquiry.about);
         shown.sort_by_key(|vote| vote.statement.height);

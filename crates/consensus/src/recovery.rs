@@ -52,7 +52,7 @@ pub struct Recovery {
 impl Recovery {
     pub fn new(about: Option<ValidatorId>, nonce: [u8; 16], is_guarded: bool) -> Self {
         Self {
-            inquiry: Inquiry { nonce, attempt: 0, about },
+            inquiry: Inquiry { nonce: Inquiry::nonce_from(nonce), attempt: 0, about },
             first_attempt: 0,
             reports: BTreeMap::new(),
             fresh_from: None,
