@@ -30,6 +30,9 @@ pub struct ValidatorSummary {
     pub keyed: bool,
     /// Whether this node has seen its votes lately.
     pub voting: bool,
+    /// Whether this node cannot tell, as a follower with no link to it cannot.
+    #[serde(default)]
+    pub unknown: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -63,7 +63,7 @@ async fn thin_link(far: &str) -> String {
 }
 
 impl<'a> Extra<'a> {
-    /// A follower, or a node of `validator` with the keys of the signer in `vault`.
+    /// A follower, or a node of `validator` with node 0's signer if that has one, and else no keys.
     async fn start(net: &'a Net, peer: &str, validator: Option<ValidatorId>) -> Self {
         let port = free_ports(2).unwrap();
         let [p2p, api] = [port, port + 1].map(|port| ([127, 0, 0, 1], port).into());
@@ -72,7 +72,7 @@ impl<'a> Extra<'a> {
         let home = Home::new(first.dir().with_file_name(format!("extra{port}")));
         home.write_config(&config).unwrap();
         home.write_genesis(&net.genesis).unwrap();
-        if validator.is_some() {
+        if validator.is_some() && first.dir().join("signer.json").exists() {
             fs::copy(first.dir().join("signer.json"), home.dir().join("signer.json")).unwrap();
         }
         let process = keyturn(net, &format!("node --home extra{port}")).spawn().unwrap();
@@ -131,9 +131,19 @@ impl<'a> Extra<'a> {
 
 #[tokio::test]
 async fn a_follower_that_holds_later_headers_passes_nothing_off_as_current() {
+    catch_up_over_a_thin_link(None).await;
+}
+
+#[tokio::test]
+async fn a_validator_without_keys_that_holds_later_headers_passes_nothing_off_as_current() {
+    catch_up_over_a_thin_link(Some(ValidatorId(2))).await;
+}
+
+async fn catch_up_over_a_thin_link(validator: Option<ValidatorId>) {
     let net = Net::up(&settings(4)).await;
     // Its one peer is a quarter of the weight, and bodies take much longer than headers to come.
-    let follower = Extra::start(&net, &thin_link(peer(&net, 3)).await, None).await.ready().await;
+    let follower =
+        Extra::start(&net, &thin_link(peer(&net, 3)).await, validator).await.ready().await;
     follower.signal(Signal::STOP);
     for block in 0..12 {
         let transfers = Vec::from_iter((0..60).map(|at| net.pay(2, 3, 1, 100 * block + at)));
@@ -195,6 +205,9 @@ async fn a_follower_claims_nothing_of_validators_that_it_has_no_link_to() {
     };
     net.localnet.kill(&[3]).unwrap();
     assert_only_its_peer_is_seen().await;
+    let check = format!("schedule check --suite hybrid --json --node {}", follower.url(""));
+    let said = String::from_utf8(keyturn(&net, &check).output().await.unwrap().stdout).unwrap();
+    assert!(said.contains("ask a validator's node"), "{said}");
 
     net.localnet.kill(&[2]).unwrap();
     until("the halt", async || {

@@ -67,8 +67,7 @@ impl App {
         let (committee, status) = (self.committee(), self.handle.view.borrow().status.clone());
         let contacts = self.handle.board.contacts.lock().clone();
         let me = self.handle.config.validator.filter(|_| !self.stands_by());
-        // A node that has no ledger yet does not know whether its keys count.
-        let follows = if status.attendance.is_empty() { me.is_none() } else { status.follows };
+        let follows = status.follows || me.is_none();
         let (mut missing, mut unknown) = (Vec::new(), Vec::new());
         for member in &committee.members {
             let (validator, weight) = (member.id, member.weight);
@@ -101,7 +100,7 @@ impl App {
             quiet_ms: self.quiet().as_millis() as u64,
             cut_off: status.cut_off,
             follower: follows,
-            stranded: follows && status.stranded,
+            stranded: status.stranded,
             total_weight,
             needed_weight: total_weight.least_quorum(),
             voting_weight: Weight(may_vote.0 - unknown_weight.0),

@@ -253,7 +253,7 @@ impl Replica {
     pub fn status(&self) -> Status {
         let open_height = self.open_height();
         let far_behind = self.is_far_behind();
-        let (claimed, follows) = (self.claimed_height(), self.cx.lane().is_none());
+        let (claimed, follows) = (self.claimed_height(), self.follows());
         let RollCall { stalled, cut_off, ref members, .. } = self.roll_call;
         Status {
             standing: match self.cx.core.standing() {
@@ -302,6 +302,11 @@ impl Replica {
                 .weight_of(ahead)
                 .is_under_a_third_of(vote_set.committee.total_weight())
         })
+    }
+
+    /// Until a height is open, a validator does not know whether its keys count.
+    fn follows(&self) -> bool {
+        self.cx.lane().is_none() && (self.cx.me.is_none() || self.rounds.is_some())
     }
 
     /// A third of the weight includes an honest validator. A node with no lane may be linked to less,

@@ -11,7 +11,7 @@ use keyturn_crypto::Suite;
 use serde_json::json;
 
 use super::show::{share, write_not_ready};
-use crate::failure::{Result, WithCode, failure};
+use crate::failure::{BAD_INPUT, Result, WithCode, failure};
 use crate::operator::REFUSED;
 use crate::output::Report;
 
@@ -27,6 +27,11 @@ pub async fn report(node: &Node, suite: Suite, min_ready: Share) -> Result<Repor
         holds.then_some(()).ok_or_else(|| failure(REFUSED, refusal))?;
     }
     check_ratchet(view.suite, suite).code(REFUSED)?;
+
+    if committee.validators.iter().any(|member| member.unknown) {
+        let cause = "this node cannot see which validators vote: ask a validator's node";
+        return Err(failure(BAD_INPUT, cause));
+    }
 
     let late = |member: &ValidatorSummary| {
         let (validator, operator, weight) =
@@ -56,6 +61,6 @@ fn obstacle(view: &GovernanceView, suite: Suite, member: &ValidatorSummary) -> O
         |scheme| keys.iter().any(|key| key.scheme == scheme && key.state != KeyState::Proposed);
     match suite.schemes().iter().find(|&&scheme| !has(scheme)) {
         Some(scheme) => Some(format!("no {scheme} key is registered")),
-        None => (!member.voting).then(|| "its node is not seen to vote".to_owned()),
+        None => (!member.voting).then(|| "its node is not voting".to_owned()),
     }
 }

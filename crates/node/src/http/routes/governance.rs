@@ -129,6 +129,7 @@ pub async fn validators(State(app): State<Arc<App>>, reader: Reader) -> Answer<J
         weight: member.weight,
         keyed: committee.is_keyed(member),
         voting: voters.contains(&member.id),
+        unknown: unknown.contains(&member.id),
     };
     Ok(Json(Validators {
         height,
