@@ -51,7 +51,8 @@ function show(id, ...children) {
 }
 
 const number = (value) => value.toLocaleString("en-US");
-const percent = (part, total) => `${Math.floor((1000 * part) / total) / 10}%`;
+const share = (part, total) => `${Math.floor((1000 * part) / total) / 10}%`;
+const percent = (part, total) => (part > 0 && 1000 * part < total ? "<0.1%" : share(part, total));
 const weightOf = (validators) => validators.reduce((sum, one) => sum + one.weight, 0);
 const row = (head, ...cells) =>
   element("tr", "", element("th", "", head), ...cells.map((cell) => element("td", "", ...[cell].flat())));
@@ -101,8 +102,8 @@ function blameTable(validators, total, reasonOf) {
 function blameLists(validators, total, reasonOf) {
   const name = ([operator, own]) => {
     const ids = `Validator${own.length > 1 ? "s" : ""} ${own.map((one) => one.validator).join(", ")}`;
-    const share = element("span", "faint", percent(weightOf(own), total));
-    return Object.assign(element("span", "name", element("bdi", "", operator), " ", share), { title: ids });
+    const part = element("span", "faint", percent(weightOf(own), total));
+    return Object.assign(element("span", "name", element("bdi", "", operator), " ", part), { title: ids });
   };
   return [...Map.groupBy(validators, reasonOf)].map(([reason, ones]) => {
     const head = element("p", "warn", `${percent(weightOf(ones), total)} of the weight: ${reason}`);
@@ -180,7 +181,7 @@ function showNetwork(network, status) {
     return showHealth("warn", "Catching up", true);
   }
   const isAtRisk = margin !== "good" && missing.length > 0;
-  showAlarm(isAtRisk ? margin : "", missing.length > 0 ? `Missing votes. ${left}` : "", who);
+  showAlarm(isAtRisk ? margin : "", missing.length > 0 ? `Missing votes of ${missing.length} validator${missing.length > 1 ? "s" : ""}. ${left}` : "", who);
   showHealth(isAtRisk ? margin : "good", isAtRisk ? "At risk" : "Live", false);
 }
 
@@ -230,8 +231,8 @@ function showTimeline({ eras, pending, height, suite, epoch_blocks: epochBlocks 
 }
 
 function bar(label, weight, needed, total) {
-  const fill = styled(element("div", ""), { width: percent(weight, total) });
-  const mark = styled(element("i", ""), { left: percent(needed, total) });
+  const fill = styled(element("div", ""), { width: share(weight, total) });
+  const mark = styled(element("i", ""), { left: share(needed, total) });
   const track = element("div", `bar ${weight >= needed ? "good" : "warn"}`, fill, mark);
   return [element("span", "", label), track, element("span", "", percent(weight, total))];
 }
