@@ -40,6 +40,7 @@ const OWN_NAMES: &[&str] = &[
     "keys",
     "last-payment",
     "node.json",
+    "opened",
     "operator.json",
     "sent",
     "sent.sqlite",

@@ -36,6 +36,7 @@ fn no_output_replaces_a_key_or_a_file_of_a_wallet_or_a_home() {
             "bank/keys/ed25519.0.key",
             "bank/keys/ed25519.1.key",
             "bank/keys/../account.json",
+            "bank/opened/new/account.json",
             "soft",
             "hard",
             "net/node0/config.toml",
