@@ -25,7 +25,7 @@ breadth-first search over numbers of local states was enough, so there is no che
 - A dead end is looked for by running a fair schedule from each state. Reachability within the graph would not do,
   since a bound on rounds makes every path end.
 
-**Limits.** Answers are delivered when they are made. The committee never changes. A twin is not modelled. The
+**Limits.** Answers are delivered when they are made. The members never change. A twin is not modelled. The
 simulator covers those.
 
 **What it showed.** No violation in the core. It catches every planted bug of the core, but one only by a direct

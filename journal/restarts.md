@@ -29,6 +29,29 @@ have reached; when it stalls, resume from the record merged with what peers show
 - A node that is cut off also sees no commits. So only answers to a question asked after the stall
   began count toward resuming in a stall.
 
+## A lost record beside a second fault
+
+**Problem.** Release 0.2 could fork with one liar of four. A standby resumed one height below its guard's newest vote, as rule R6 allows, and
+answered that it voted there. A wiped node took that for rule R3, and signed where it had signed before. The model had missed it, since
+it never let a guarded node stall beside a liar or a second lost disk. Seed 9075997 was a halt of the same family: the only holder of a
+prepare certificate lost its record after it had signed commit, and another signer was gone.
+
+| Fault | Option | Result |
+|---|---|---|
+| The fork | Forbid signing below the newest vote | Not taken. A block that only the lost disk held could never be decided again |
+| | **Sign there, but do not answer as a voter** | Taken. It also covers a node that kept its record and lost its chain. A copy of the same validator is still told the truth, for rule R4 |
+| The halt | **A node with no keys repeats its recorded votes** | Taken, but it is no help if that signer is down, or has restarted and so is a guest |
+| | **Prepare what a third has prepared** (rule 8) | Taken. The signers of a certificate and the validators that are up share over a third. The core takes a `PartlyPrepared`, which only verified votes can make, so its caller still cannot make it sign against the rules |
+| A mark that outlasts a second stall | Clear it on the answers that ended the first stall | Not taken. Restored peers can give those from an old height |
+| | **Ask at every height while marked** | Taken. The story's marks clear after three blocks. Before, the next inquiry came after three seconds |
+
+**The model.** With the standby and the wiped node both taking single answers in any order, the search did not reach the fork in 90 s of
+a core, or finish in five minutes. The standby now stalls and takes its two answers in one step. That has 3.1 million states, and without the fix it finds
+the fault in 24 steps. The halt needed a fourth validator that votes before it dies, and then takes four steps. That scenario is complete
+for one height and one round: 1.8 million states with a pause, against 0.2 million with a fourth that never votes.
+
+**Left.** If the round's leader proposed two blocks, the certificate may not form again. That takes a liar beside a lost record.
+
 ## Voting again sooner
 
 **Problem.** After 40 s down, with a million accounts at 3,000 transfers/s, a validator on one slow core took 4.4 to 8.2 s

@@ -45,7 +45,7 @@ fn signed_after(world: &World, inputs: impl IntoIterator<Item = Input>) -> Vec<S
         });
         votes.collect()
     };
-    let mut core = Node::new(world).unwrap().core;
+    let mut core = Node::new(Height(1), world).unwrap().core;
     for input in [Input::Keys(Arc::new(Unanswering))].into_iter().chain(inputs) {
         assert_eq!(cast(&mut core, input), []);
     }
@@ -54,21 +54,21 @@ fn signed_after(world: &World, inputs: impl IntoIterator<Item = Input>) -> Vec<S
 
 #[test]
 fn skips_that_the_signer_failed_on_are_signed_when_it_is_back() {
-    let world = World::on_this_thread();
+    let world = World::on_this_thread(false);
     let inputs = [certificate(&world, at(0, Ballot::Skip)), Input::GiveUp];
     assert_eq!(signed_after(&world, inputs), [at(0, Ballot::Skip), at(1, Ballot::Skip)]);
 }
 
 #[test]
 fn a_signer_that_may_have_signed_a_skip_is_not_asked_for_a_commit() {
-    let world = World::on_this_thread();
+    let world = World::on_this_thread(false);
     let inputs = [Input::GiveUp, certificate(&world, at(0, Ballot::Prepare(block(0))))];
     assert_eq!(signed_after(&world, inputs), [at(0, Ballot::Skip)]);
 }
 
 #[test]
 fn nothing_is_signed_late_for_a_height_that_is_over() {
-    let world = World::on_this_thread();
-    let inputs = [Input::GiveUp, Input::Open(Height(2), world.schedule.clone())];
+    let world = World::on_this_thread(false);
+    let inputs = [Input::GiveUp, Input::Open(Height(2), world.schedule(Height(2)).clone())];
     assert_eq!(signed_after(&world, inputs), []);
 }

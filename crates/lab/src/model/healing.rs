@@ -6,11 +6,13 @@
 use hashbrown::HashSet;
 use keyturn_chain::{Ballot, Round, ValidatorId};
 
-use super::network::{Local, Network, State, canonical, certifiable};
+use super::network::{Evidence, Local, Network, State, canonical, certifiable};
 use super::node::{Event, Verdict};
-use super::scenario::Faults;
-use super::statements::{MAX_HEIGHT, MAX_ROUND, Statements};
-use super::world::{LIAR, Reply, Shown};
+use super::statements::{Id, MAX_ROUND, Statements};
+use super::world::Reply;
+
+/// Healing must be over within this many heights of the first.
+const HEIGHTS_TO_HEAL: u64 = 10;
 
 /// The states that are known to heal.
 #[derive(Default)]
@@ -28,7 +30,8 @@ impl Healing {
             path.push(canonical(state));
             let next =
                 next_state(network, state).map_err(|what| format!("while healing, {what}"))?;
-            let is_going = |it: &&Local| it.height < MAX_HEIGHT && it.round < MAX_ROUND;
+            let limit = network.scenario.first_height() + HEIGHTS_TO_HEAL;
+            let is_going = |it: &&Local| it.height < limit && it.round < MAX_ROUND;
             state = next
                 .filter(|next| !path.contains(&canonical(*next)))
                 .filter(|next| network.locals(*next).iter().all(is_going))
@@ -40,8 +43,8 @@ impl Healing {
 
 /// All three vote, with no mark of a lost record, beyond every height that the faults touched.
 fn is_healed(network: &Network, state: State) -> bool {
-    let is_well =
-        |it: &&Local| it.is_voting && !it.node.disk.lost && it.height.0 > network.scenario.heights;
+    let last = network.scenario.last_height();
+    let is_well = |it: &&Local| it.is_voting && !it.node.disk.lost && it.height > last;
     network.locals(state).iter().all(is_well)
 }
 
@@ -98,9 +101,9 @@ fn happen(
 }
 
 /// A validator that resumes with a lost record counts as faulty, so beside it progress is promised
-/// only if the fourth does its part. With the fourth down from the start, it is checked anyway.
+/// only if the fourth does its part. With a fourth that does not lie, it is checked anyway.
 fn fourth_helps(network: &Network) -> bool {
-    network.scenario.faults == Faults::LiarAndLostDisks
+    network.scenario.chain_moves()
 }
 
 fn deliveries(network: &Network, state: State, place: usize) -> Vec<Event> {
@@ -122,18 +125,19 @@ fn deliveries(network: &Network, state: State, place: usize) -> Vec<Event> {
     let certificates = (known - node.held).at(*height).map(Event::Certificate);
     let again =
         node.core.blocks_to_prepare_again().into_iter().map(|(_, block)| Event::Valid(block.0[0]));
-    certificates.chain(again).collect()
+    // Rule 8 takes two prepare votes of the four, and a commit vote of their round.
+    let [a, b, c] = repeated;
+    let has_commit =
+        |id: &Id| (a | b | c).at(*height).any(|it| it.is_commit() && it.round() == id.round());
+    let is_open = |id: &Id| !known.at(*height).any(|it| it.round() == id.round());
+    let vouched = Evidence::of(repeated, false).vouched.at(*height).filter(|id| id.is_prepare());
+    let echoes = vouched.filter(has_commit).filter(is_open).map(Event::Echo);
+    certificates.chain(again).chain(echoes).collect()
 }
 
 fn answers(network: &Network, state: State, place: usize) -> Vec<Event> {
     let Local { node, height, .. } = network.locals(state)[place];
-    let fourth = Reply {
-        from: LIAR,
-        height: *height,
-        voting: true,
-        record_lost: false,
-        shown: Shown::Nothing,
-    };
+    let fourth = Reply::lie(*height);
     let replies = [1, 2].map(|distance| network.reply(state, place, distance));
     let replies = replies.into_iter().chain(fourth_helps(network).then_some(fourth));
     let is_awaited = |reply: &Reply| node.core.awaits(ValidatorId(reply.from.into()));

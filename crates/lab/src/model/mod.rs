@@ -33,6 +33,9 @@ pub struct Args {
     /// Gives up on a scenario after this many states. Each takes about 100 bytes
     #[arg(long, default_value_t = 50_000_000)]
     max_states: usize,
+    /// Explores only the scenarios whose description holds this text, such as "standby"
+    #[arg(long, default_value = "", hide_default_value = true)]
+    only: String,
 }
 
 #[derive(Debug, Serialize)]
@@ -46,7 +49,7 @@ pub struct Summary {
 }
 
 impl Summary {
-    pub fn of(size: Size, max_states: usize) -> Self {
+    pub fn of(scenarios: Vec<Scenario>, max_states: usize) -> Self {
         let limit = &search::Limit::new(max_states);
         let scenarios: Vec<_> = thread::scope(|scope| {
             let explore = |it: Scenario| {
@@ -57,7 +60,7 @@ impl Summary {
                     explored
                 })
             };
-            let running: Vec<_> = Scenario::all(size).into_iter().map(explore).collect();
+            let running: Vec<_> = scenarios.into_iter().map(explore).collect();
             running.into_iter().map(|it| it.join().expect("the checker does not panic")).collect()
         });
         Self {
@@ -72,7 +75,10 @@ impl Summary {
 impl Args {
     pub fn run(self) -> Result<Report> {
         let started = Instant::now();
-        let summary = Summary::of(self.size, self.max_states);
+        let mut scenarios = Scenario::all(self.size);
+        scenarios.retain(|scenario| scenario.to_string().contains(&self.only));
+        anyhow::ensure!(!scenarios.is_empty(), "no scenario of this size has {:?}", self.only);
+        let summary = Summary::of(scenarios, self.max_states);
         let mut text = String::new();
         for Explored { scenario, states, complete, violation, steps, .. } in &summary.scenarios {
             match violation {

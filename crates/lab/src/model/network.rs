@@ -4,14 +4,14 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 
 use hashbrown::HashMap;
-use keyturn_chain::{Ballot, Height, Round, Statement};
+use keyturn_chain::{Ballot, Height, Round, Statement, ValidatorId};
 use keyturn_consensus::Inquiry;
 use keyturn_crypto::Hash;
 
 use super::node::{Event, Node, RecordFate, Verdict};
 use super::scenario::{Faults, Scenario};
 use super::statements::{Id, MAX_HEIGHT, Statements, block};
-use super::world::{LIAR, Reply, Shown, World};
+use super::world::{HANDOVER, LIAR, Reply, Shown, World};
 
 /// The number of each honest validator's local state. No message is in it: the network may bring
 /// anything that was ever signed, at any time or never.
@@ -25,6 +25,25 @@ pub fn canonical([a, b, c]: State) -> State {
 /// The statements that have a certificate, given what each honest validator has signed.
 pub fn certifiable([a, b, c]: [Statements; 3], with_fourth: bool) -> Statements {
     if with_fourth { (a & b) | (a & c) | (b & c) } else { a & b & c }
+}
+
+/// What the votes so far can show a validator, with or without those of the fourth.
+#[derive(Clone, Copy, Default)]
+pub struct Evidence {
+    pub certificates: Statements,
+    /// The statements that a third of the weight has signed.
+    pub vouched: Statements,
+}
+
+impl Evidence {
+    pub fn of(sent @ [a, b, c]: [Statements; 3], with_fourth: bool) -> Self {
+        let vouched = if with_fourth { a | b | c } else { certifiable(sent, true) };
+        Self { certificates: certifiable(sent, with_fourth), vouched }
+    }
+
+    pub fn is_within(self, other: Self) -> bool {
+        self.certificates.is_within(other.certificates) && self.vouched.is_within(other.vouched)
+    }
 }
 
 pub fn check_agreement(certificates: Statements, height: Height) -> Verdict {
@@ -66,12 +85,12 @@ impl Network {
             round: Round(0),
             ballot: Ballot::Prepare(block(0)),
         };
-        let heights = (1..=MAX_HEIGHT.0).filter(|_| scenario.faults == Faults::LiarAndLostDisks);
+        let heights = (1..=MAX_HEIGHT.0).filter(|_| scenario.chain_moves());
         let granted = heights.map(prepared).filter_map(Id::of).collect();
         Self {
             scenario,
             granted,
-            world: World::on_this_thread(),
+            world: World::on_this_thread(scenario.has_handover()),
             locals: Vec::new(),
             numbers,
             outcomes,
@@ -79,7 +98,7 @@ impl Network {
     }
 
     pub fn first_state(&mut self) -> Verdict<State> {
-        Ok([self.number(Node::new(&self.world)?); 3])
+        Ok([self.number(Node::new(self.scenario.first_height(), &self.world)?); 3])
     }
 
     pub fn locals(&self, state: State) -> [&Local; 3] {
@@ -97,10 +116,8 @@ impl Network {
     fn number(&mut self, node: Node) -> u32 {
         *self.numbers.entry(Hash::raw(format!("{node:?}").as_bytes())).or_insert_with(|| {
             let core = &node.core;
-            let report = core
-                .answer(Inquiry { nonce: [1; 16], ..core.inquiry() }, Vec::new())
-                .expect("it has its key")
-                .report;
+            let inquiry = Inquiry { nonce: [1; 16], attempt: 0, about: Some(ValidatorId(1)) };
+            let report = core.answer(inquiry, Vec::new()).expect("it has its key").report;
             let (height, voting, record_lost) =
                 (report.open_height, report.voting, report.record_lost);
             let reply = Reply { from: 0, height, voting, record_lost, shown: Shown::Nothing };
@@ -121,10 +138,13 @@ impl Network {
         let run = || -> Verdict<Vec<Node>> {
             let next = node.after(event, world)?;
             // A proposal that gets no vote now is left for later, when it may get one.
-            if matches!(event, Event::Proposal { .. } | Event::Valid(_))
+            if matches!(event, Event::Proposal { .. } | Event::Valid(_) | Event::Echo(_))
                 && next.sent == node.sent
                 && next.disk.votes == node.disk.votes
             {
+                return Ok(vec![node.clone()]);
+            }
+            if matches!(event, Event::Resume(_)) && !next.core.is_voting() {
                 return Ok(vec![node.clone()]);
             }
             let torn = if tears { node.after_torn_writes(event, world)? } else { Vec::new() };
@@ -142,14 +162,16 @@ impl Network {
         Reply { from: distance, ..peer.reply }
     }
 
-    fn certificates(&self, state: State) -> Statements {
-        certifiable(self.locals(state).map(|it| it.node.sent), self.scenario.has_liar())
-            | self.granted
+    fn evidence(&self, state: State) -> Evidence {
+        let sent = self.locals(state).map(|it| it.node.sent);
+        let evidence = Evidence::of(sent, self.scenario.fourth_votes());
+        Evidence { certificates: evidence.certificates | self.granted, ..evidence }
     }
 
     pub fn check_agreement(&self, state: State) -> Verdict {
-        let certificates = self.certificates(state);
-        (1..=self.scenario.heights).try_for_each(|at| check_agreement(certificates, Height(at)))
+        let certificates = self.evidence(state).certificates;
+        let mut heights = self.scenario.first_height().0..=self.scenario.last_height().0;
+        heights.try_for_each(|at| check_agreement(certificates, Height(at)))
     }
 
     pub fn lost_disks(&self, state: State) -> u8 {
@@ -158,33 +180,55 @@ impl Network {
 
     /// All that can happen to the validator at `place`.
     pub fn events(&self, state: State, place: usize, events: &mut Vec<Event>) {
-        self.voting_events(state[place], self.certificates(state), events);
-        let locals = self.locals(state);
+        let evidence = self.evidence(state);
+        self.voting_events(state[place], evidence, events);
         if self.lost_disks(state) < self.scenario.lost_disks {
-            use RecordFate::{Guarded, Kept, Missing, RolledBack};
-            let fates =
-                |at| [Kept, Missing, RolledBack, Guarded].map(|it| Event::LoseDisk(Height(at), it));
-            match self.scenario.is_plain() {
-                true => events.push(Event::LoseDisk(Height(1), Missing)),
-                false => events.extend((1..=locals[place].height.0).flat_map(fates)),
-            }
+            self.losses(state, place, events);
         }
-        let Node { lost_disks, was_left_behind, .. } = locals[place].node;
+        let Local { node, height, .. } = self.local(state[place]);
+        let Node { lost_disks, was_left_behind, .. } = *node;
         if lost_disks > 0 {
             events
                 .extend((self.scenario.has_pause && !was_left_behind).then_some(Event::LeftBehind));
             self.recovery_events(state, place, events);
+            if self.scenario.has_handover() && *height <= HANDOVER {
+                let has_committed = evidence.certificates.at(HANDOVER).any(Id::is_commit);
+                events.extend(has_committed.then_some(Event::LaterCommittee));
+                events.extend(node.is_superseded.then(|| forgeries(*height)).into_iter().flatten());
+            }
         }
     }
 
-    /// What can happen to a validator whose disk is whole, if these `certificates` exist.
-    pub fn voting_events(&self, number: u32, certificates: Statements, events: &mut Vec<Event>) {
-        let Scenario { faults, heights, rounds, blocks, .. } = self.scenario;
+    /// The ways in which the validator at `place` can lose its disk.
+    fn losses(&self, state: State, place: usize, events: &mut Vec<Event>) {
+        use RecordFate::{Guarded, Kept, Missing, RolledBack};
+        let (locals, first) = (self.locals(state), self.scenario.first_height());
+        let heights = (first.0..=locals[place].height.0).map(Height);
+        let with = |fate| heights.clone().map(move |at| Event::LoseDisk(at, fate));
+        let wipe = Event::LoseDisk(first, Missing);
+        if self.scenario.faults == Faults::LiarAndStandby {
+            let fates = locals.map(|it| it.node.fate);
+            if fates[place].is_none() && !fates.contains(&Some(Missing)) {
+                events.push(wipe);
+            }
+            if fates[place].is_none() && !locals.iter().any(|it| it.node.has_kept_its_votes()) {
+                events.extend(with(Guarded).chain(with(Kept)));
+            }
+        } else if self.scenario.is_plain() {
+            events.push(wipe);
+        } else {
+            events.extend([Kept, Missing, RolledBack, Guarded].into_iter().flat_map(with));
+        }
+    }
+
+    /// What can happen to a validator whose disk is whole, given this `evidence`.
+    pub fn voting_events(&self, number: u32, evidence: Evidence, events: &mut Vec<Event>) {
+        let Scenario { faults, rounds, blocks, .. } = self.scenario;
         let Local { node, height, round, is_voting, .. } = self.local(number);
-        let only_commits = faults == Faults::LiarAndLostDisks;
-        for id in certificates.at(*height) {
+        let only_commits = self.scenario.chain_moves();
+        for id in evidence.certificates.at(*height) {
             if id.is_commit() {
-                events.extend((height.0 < heights).then_some(Event::Commit));
+                events.extend((*height < self.scenario.last_height()).then_some(Event::Commit));
             } else if !node.held.at(*height).any(|held| held.is_like(id))
                 && (*is_voting || !only_commits)
             {
@@ -197,24 +241,27 @@ impl Network {
                 |prepared| (0..blocks).map(move |block| Event::Proposal { block, prepared });
             events.extend(earlier.flat_map(proposals).chain([Event::GiveUp]));
         }
+        if *is_voting && !only_commits {
+            let prepares = evidence.vouched.at(*height).filter(|id| id.is_prepare());
+            // A node echoes only in a round of which it holds no certificate.
+            let is_open = |id: &Id| !node.held.at(*height).any(|it| it.round() == id.round());
+            events.extend(prepares.filter(is_open).map(Event::Echo));
+        }
         events.extend((faults == Faults::LiarAndCrashes).then_some(Event::Reboot));
     }
 
     fn recovery_events(&self, state: State, place: usize, events: &mut Vec<Event>) {
-        let Local { node, height, .. } = self.locals(state)[place];
+        let Local { node, height, is_voting, .. } = self.locals(state)[place];
         let honest = [1, 2].map(|distance| self.reply(state, place, distance));
         let honest = honest.into_iter().filter(|reply| reply.height <= *height);
         let showing = |reply, shown| Event::Answer(Reply { shown, ..reply });
-        if self.scenario.has_liar() {
+        if self.scenario.faults == Faults::LiarAndStandby && node.has_kept_its_votes() {
+            // With two validators taking single answers in any order, it would not finish.
+            events.extend(honest.filter(|_| !is_voting).map(Event::Resume));
+        } else if self.scenario.has_liar() {
             events.extend(honest.map(Event::Answer));
-            for height in [Height(1), *height] {
-                let lie = Reply {
-                    from: LIAR,
-                    height,
-                    voting: true,
-                    record_lost: false,
-                    shown: Shown::Nothing,
-                };
+            for height in [self.scenario.first_height(), *height] {
+                let lie = Reply::lie(height);
                 let shown = [Shown::Nothing, Shown::All, Shown::SignedAnew, Shown::FarOff];
                 let kinds = if self.scenario.is_plain() { 1 } else { shown.len() };
                 events.extend(shown[..kinds].iter().map(|shown| showing(lie, *shown)));
@@ -229,4 +276,12 @@ impl Network {
             }
         }
     }
+}
+
+/// What a forger of the old committee's keys can do to a node at `height`: it stalls the node, and
+/// answers for any validator, the node's own included.
+fn forgeries(height: Height) -> impl Iterator<Item = Event> {
+    let forged =
+        move |from| Event::Answer(Reply { from, shown: Shown::Forged, ..Reply::lie(height) });
+    (0..=LIAR).map(forged).chain([Event::Stall])
 }

@@ -4,7 +4,7 @@ use keyturn_chain::{Ballot, Height, Round, Statement};
 use keyturn_consensus::{Action, Core, Input, Proposal, Standing, Start};
 
 use super::statements::{Id, Statements, block};
-use super::world::{LIAR, Reply, Shown, World};
+use super::world::{HANDOVER, LIAR, Reply, Shown, World};
 
 pub type Verdict<T = ()> = Result<T, String>;
 
@@ -18,13 +18,19 @@ pub enum Event {
         prepared: Option<Round>,
     },
     Valid(u8),
+    /// A third of the weight has signed this prepare vote, and its block proves valid.
+    Echo(Id),
     GiveUp,
     /// It gets the open height's committed block.
     Commit,
     Stall,
+    /// It verifies the handover, ahead of its chain.
+    LaterCommittee,
     /// It finds that the chain may have gone on without it.
     LeftBehind,
     Answer(Reply),
+    /// It stalls and gets this answer, and then the liar's from its own height.
+    Resume(Reply),
     /// It crashes, starts again, and resumes in a stall.
     Reboot,
     /// It starts again with the chain below this height, and with this record.
@@ -59,8 +65,12 @@ pub struct Node {
     /// The highest height at which it signed something that its disk has since lost.
     pub forgotten: Height,
     pub lost_disks: u8,
-    /// Whether this process has been told of a stall.
+    /// What became of its record when it last lost its disk.
+    pub fate: Option<RecordFate>,
+    /// Whether this process has been told of a stall, under a committee that it can still trust.
     pub has_stalled: bool,
+    /// Whether this process knows a later committee than that of its open height.
+    pub is_superseded: bool,
     /// Whether any process of this validator has been told that it was left behind.
     pub was_left_behind: bool,
 }
@@ -72,8 +82,8 @@ fn contradicts(a: Statement, b: Statement) -> bool {
 }
 
 impl Node {
-    /// A validator that has just begun to vote at height 1.
-    pub fn new(world: &World) -> Verdict<Self> {
+    /// A validator that has just begun to vote at `height`.
+    pub fn new(height: Height, world: &World) -> Verdict<Self> {
         let none = Statements::default();
         let mut node = Self {
             core: Core::new(world.start(none, false)),
@@ -82,10 +92,12 @@ impl Node {
             sent: none,
             forgotten: Height::GENESIS,
             lost_disks: 0,
+            fate: None,
             has_stalled: false,
+            is_superseded: false,
             was_left_behind: false,
         };
-        node.reboot(Height(1), world)?;
+        node.reboot(height, world)?;
         Ok(node)
     }
 
@@ -94,18 +106,28 @@ impl Node {
         match event {
             Event::Reboot => next.reboot(open, world)?,
             Event::LoseDisk(open, fate) => next.lose_disk(open, fate, world)?,
+            Event::Resume(reply) => {
+                let steps = [Event::Stall, Event::Answer(reply), Event::Answer(Reply::lie(open))];
+                next = steps.into_iter().try_fold(next, |node, step| node.after(step, world))?;
+            }
             _ => {
                 next.has_stalled |= event == Event::Stall;
                 next.was_left_behind |= event == Event::LeftBehind;
+                // A stall on the word of a superseded committee excuses nothing beyond it.
+                if event == Event::Commit && open == HANDOVER && self.is_superseded {
+                    (next.has_stalled, next.is_superseded) = (false, false);
+                }
                 match event {
                     Event::Certificate(id) => next.held.insert(id),
                     Event::Commit => next.held = Statements::default(),
+                    Event::LaterCommittee => next.is_superseded = true,
                     _ => {}
                 }
                 self.inputs(event, world).into_iter().try_for_each(|input| next.step(input))?;
                 match event {
                     Event::Commit => next.restore_certificates(world)?,
                     Event::GiveUp => next.check_no_round_is_left_open()?,
+                    Event::Answer(_) if self.is_superseded => next.check_not_misled(self)?,
                     _ => {}
                 }
             }
@@ -136,21 +158,26 @@ impl Node {
                 vec![Input::Proposed(proposal), Input::Valid(proposal.block)]
             }
             Event::Valid(number) => vec![Input::Valid(block(number))],
+            Event::Echo(id) => vec![Input::Echo(world.partly_prepared(id))],
             Event::GiveUp => vec![Input::GiveUp],
-            Event::Commit => vec![Input::Open(self.core.height().next(), world.schedule.clone())],
+            Event::Commit => {
+                let open = self.core.height().next();
+                vec![Input::Open(open, world.schedule(open).clone())]
+            }
+            Event::LaterCommittee => vec![Input::LaterCommittee(HANDOVER.next())],
             Event::Stall => vec![Input::Stalled],
             Event::LeftBehind => vec![Input::LeftBehind],
             Event::Answer(reply) => {
-                vec![Input::Answer(world.answer(self.core.inquiry(), reply, self.sent))]
+                vec![Input::Answer(world.answer(&self.core, reply, self.sent))]
             }
-            Event::Reboot | Event::LoseDisk(..) => Vec::new(),
+            Event::Reboot | Event::LoseDisk(..) | Event::Resume(_) => Vec::new(),
         }
     }
 
     fn start(&mut self, open: Height, is_guarded: bool, world: &World) -> Verdict {
         self.core = Core::new(Start { is_guarded, ..world.start(self.disk.votes, self.disk.lost) });
-        (self.held, self.has_stalled) = (Statements::default(), false);
-        self.step(Input::Open(open, world.schedule.clone()))?;
+        (self.held, self.has_stalled, self.is_superseded) = (Statements::default(), false, false);
+        self.step(Input::Open(open, world.schedule(open).clone()))?;
         self.restore_certificates(world)
     }
 
@@ -168,7 +195,7 @@ impl Node {
         [1, LIAR].into_iter().try_for_each(|from| {
             let reply =
                 Reply { from, height, voting: false, record_lost: false, shown: Shown::Nothing };
-            self.step(Input::Answer(world.answer(self.core.inquiry(), reply, self.sent)))
+            self.step(Input::Answer(world.answer(&self.core, reply, self.sent)))
         })
     }
 
@@ -177,7 +204,7 @@ impl Node {
         self.disk = match fate {
             RecordFate::Kept => self.disk,
             RecordFate::Missing => Disk { lost: true, ..Disk::default() },
-            RecordFate::Guarded => Disk { votes: before, lost: true, ..Disk::default() },
+            RecordFate::Guarded => Disk { votes: self.guard(), lost: true, ..Disk::default() },
             RecordFate::RolledBack => {
                 let votes = self.sent.since(open.back(2)) - self.sent.since(open);
                 Disk { votes, ..Disk::default() }
@@ -185,8 +212,19 @@ impl Node {
         };
         let forgotten = (before - self.disk.votes).iter().last().map(|id| id.statement().height);
         self.forgotten = self.forgotten.max(forgotten.unwrap_or_default());
-        self.lost_disks += 1;
+        (self.lost_disks, self.fate) = (self.lost_disks + 1, Some(fate));
         self.start(open, fate == RecordFate::Guarded, world)
+    }
+
+    /// Whether it has lost its disk, but none of its votes.
+    pub fn has_kept_its_votes(&self) -> bool {
+        matches!(self.fate, Some(RecordFate::Kept | RecordFate::Guarded))
+    }
+
+    /// What a signer's guard holds: all that it has signed at the two newest heights.
+    fn guard(&self) -> Statements {
+        let newest = self.sent.iter().last().map(|id| id.statement().height);
+        self.sent.since(newest.unwrap_or_default().back(1))
     }
 
     fn step(&mut self, input: Input) -> Verdict {
@@ -216,6 +254,23 @@ impl Node {
         Ok(())
     }
 
+    /// Rule R8: an answer under a superseded committee can at most make it vote at the handover.
+    fn check_not_misled(&self, before: &Self) -> Verdict {
+        let begins = |is_so: fn(&Core) -> bool| is_so(&self.core) && !is_so(&before.core);
+        let what = if !self.disk.votes.is_within(self.sent) {
+            "adopts a forged vote"
+        } else if begins(Core::is_caught_up) {
+            "takes itself for caught up"
+        } else if begins(Core::is_voting) && self.core.height() != HANDOVER {
+            "votes below the handover"
+        } else if before.disk.lost && !self.disk.lost {
+            "clears its mark"
+        } else {
+            return Ok(());
+        };
+        Err(format!("it {what} on the word of a superseded committee"))
+    }
+
     /// Rule 4. A round that it leaves open is a dead end only once the last holder of its certificate
     /// is gone too, which takes more validators than the model has.
     fn check_no_round_is_left_open(&self) -> Verdict {
@@ -231,6 +286,10 @@ impl Node {
         let has_forgotten = statement.height <= self.forgotten;
         if has_forgotten && !self.has_stalled {
             return Err(format!("it signs {id:?} with no stall, and has forgotten votes there"));
+        }
+        let guard = self.guard().iter().last().map(|newest| newest.statement().height.back(1));
+        if self.fate == Some(RecordFate::Guarded) && Some(statement.height) < guard {
+            return Err(format!("it asks its signer for {id:?}, below all that the guard holds"));
         }
         let known = if has_forgotten { self.disk.votes } else { self.sent };
         if let Some(old) =

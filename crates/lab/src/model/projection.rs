@@ -1,14 +1,14 @@
 //! A coarser search that reaches more rounds, and checks only safety.
 //!
 //! Validators affect each other only through what they sign. So it first explores one validator,
-//! which may be given any certificate, and notes how its set of votes can grow and on which
-//! certificates. It then combines three such sets. That allows every run of the real network, and
+//! which may be given any evidence, and notes how its set of votes can grow and on which
+//! evidence. It then combines three such sets. That allows every run of the real network, and
 //! more, so it cannot miss a fork.
 
 use hashbrown::{HashMap, HashSet};
 use keyturn_chain::Height;
 
-use super::network::{Network, certifiable, check_agreement};
+use super::network::{Evidence, Network, check_agreement};
 use super::node::{Event, Verdict};
 use super::scenario::Scenario;
 use super::search::{Explored, Limit};
@@ -19,7 +19,7 @@ use super::statements::Statements;
 struct Growth {
     numbers: HashMap<Statements, u16>,
     votes: Vec<Statements>,
-    steps: Vec<Vec<(Statements, u16)>>,
+    steps: Vec<Vec<(Evidence, u16)>>,
 }
 
 impl Growth {
@@ -31,7 +31,7 @@ impl Growth {
         })
     }
 
-    fn add(&mut self, from: Statements, needs: Statements, to: Statements) {
+    fn add(&mut self, from: Statements, needs: Evidence, to: Statements) {
         let (from, to) = (self.number(from), self.number(to));
         let steps = &mut self.steps[usize::from(from)];
         if from != to && !steps.iter().any(|(less, next)| *next == to && less.is_within(needs)) {
@@ -46,13 +46,16 @@ impl Growth {
         growth.number(Statements::default());
         let (mut seen, mut waiting) = (HashSet::<u32>::from_iter([first]), vec![first]);
         let any = Statements::of_rounds(Height(1), network.scenario.rounds);
+        let any = Evidence { certificates: any, vouched: any };
         while let Some(from) = waiting.pop() {
             let (sent, held) = (network.local(from).node.sent, network.local(from).node.held);
             network.voting_events(from, any, &mut events);
             for event in events.drain(..) {
-                let mut needs = held;
-                if let Event::Certificate(id) = event {
-                    needs.insert(id);
+                let mut needs = Evidence { certificates: held, ..Evidence::default() };
+                match event {
+                    Event::Certificate(id) => needs.certificates.insert(id),
+                    Event::Echo(id) => needs.vouched.insert(id),
+                    _ => {}
                 }
                 let outcomes = network.outcomes(from, event);
                 for &to in &*outcomes.map_err(|what| format!("on {event:?}, {what}"))? {
@@ -69,12 +72,12 @@ impl Growth {
         let mut waiting = vec![[0; 3]];
         while let Some(state) = waiting.pop() {
             let votes = state.map(|number| self.votes[usize::from(number)]);
-            let certificates = certifiable(votes, true);
-            check_agreement(certificates, Height(1))
+            let evidence = Evidence::of(votes, true);
+            check_agreement(evidence.certificates, Height(1))
                 .map_err(|what| format!("{what}, from the votes {votes:?}"))?;
             for (place, number) in state.into_iter().enumerate() {
                 let steps = self.steps[usize::from(number)].iter();
-                for (_, to) in steps.filter(|(needs, _)| needs.is_within(certificates)) {
+                for (_, to) in steps.filter(|(needs, _)| needs.is_within(evidence)) {
                     let mut next = state;
                     next[place] = *to;
                     next.sort_unstable();

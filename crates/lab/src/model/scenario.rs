@@ -2,6 +2,10 @@
 
 use std::fmt;
 
+use keyturn_chain::Height;
+
+use super::world::HANDOVER;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum Size {
     /// Seconds. The tests run this one.
@@ -19,8 +23,16 @@ pub enum Faults {
     /// The fourth signs anything and lies in its answers. The others lose disks, and return only
     /// by the rule for a moving chain.
     LiarAndLostDisks,
+    /// As the last, with two losses. One validator keeps its votes, in its signer's guard or in its
+    /// record, and may resume in a stall. That does not count as a fault. Another loses everything.
+    LiarAndStandby,
+    /// As `LiarAndLostDisks`, around a change of committee. Once the validator that lost its disk
+    /// knows the new committee, the adversary answers it with every key of the old one (rule R8).
+    LiarAndOldKeys,
     /// The fourth is down for good, so every quorum needs the one that loses its disk.
     LostDiskInStall,
+    /// As the last, but the fourth votes for a while first. So a certificate may lack one of the rest.
+    LostDiskAsFourthDies,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -39,7 +51,7 @@ pub struct Scenario {
 
 impl Scenario {
     pub fn all(size: Size) -> Vec<Self> {
-        use Faults::{LiarAndCrashes, LiarAndLostDisks, LostDiskInStall};
+        use Faults::*;
         let of = |faults, heights, rounds, blocks, lost_disks| Self {
             faults,
             heights,
@@ -57,26 +69,51 @@ impl Scenario {
                 of(LiarAndCrashes, 1, 2, 1, 0),
                 of(LiarAndLostDisks, 3, 1, 1, 1),
                 paused(of(LostDiskInStall, 1, 1, 1, 1)),
+                of(LostDiskAsFourthDies, 1, 1, 1, 1),
             ],
             Size::Full => vec![
                 safety(3),
                 of(LiarAndCrashes, 1, 2, 2, 0),
                 of(LiarAndLostDisks, 4, 1, 1, 1),
                 of(LiarAndLostDisks, 3, 1, 1, 2),
+                of(LiarAndStandby, 3, 1, 1, 2),
+                of(LiarAndOldKeys, 3, 1, 1, 1),
                 of(LostDiskInStall, 2, 1, 1, 1),
                 of(LostDiskInStall, 1, 2, 1, 1),
                 paused(of(LiarAndLostDisks, 3, 1, 1, 1)),
-                paused(of(LostDiskInStall, 1, 1, 1, 1)),
+                paused(of(LostDiskAsFourthDies, 1, 1, 1, 1)),
             ],
         }
     }
 
-    /// With several lost disks, each is simply emptied and no votes are shown, or it would not finish.
+    /// The height at which validators begin to vote.
+    pub fn first_height(&self) -> Height {
+        if self.has_handover() { HANDOVER.back(1) } else { Height(1) }
+    }
+
+    pub fn last_height(&self) -> Height {
+        self.first_height() + (self.heights - 1)
+    }
+
+    pub fn has_handover(&self) -> bool {
+        self.faults == Faults::LiarAndOldKeys
+    }
+
+    /// Whether the liar does its part for progress, so that only heights matter, and no rounds.
+    pub fn chain_moves(&self) -> bool {
+        self.has_liar() && self.lost_disks > 0
+    }
+
+    /// With several lost disks, no record is rolled back and no votes are shown, or it would not finish.
     pub fn is_plain(&self) -> bool {
         self.lost_disks > 1
     }
 
     pub fn has_liar(&self) -> bool {
+        !matches!(self.faults, Faults::LostDiskInStall | Faults::LostDiskAsFourthDies)
+    }
+
+    pub fn fourth_votes(&self) -> bool {
         self.faults != Faults::LostDiskInStall
     }
 }
@@ -87,7 +124,10 @@ impl fmt::Display for Scenario {
         let faults = match faults {
             Faults::LiarAndCrashes => "a liar and crashes",
             Faults::LiarAndLostDisks => "a liar and lost disks",
+            Faults::LiarAndStandby => "a liar, a standby and a lost disk",
+            Faults::LiarAndOldKeys => "a liar, a lost disk and an old committee's keys",
             Faults::LostDiskInStall => "a lost disk in a stall",
+            Faults::LostDiskAsFourthDies => "a lost disk as the fourth dies",
         };
         write!(f, "{faults} (heights {heights}, rounds {rounds}, blocks {blocks}")?;
         write!(f, ", lost disks {lost_disks}{}", if *has_pause { ", a pause" } else { "" })?;

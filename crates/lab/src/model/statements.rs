@@ -7,7 +7,7 @@ use keyturn_chain::{Ballot, Height, Round, Statement};
 use keyturn_crypto::Hash;
 
 /// Beyond what any scenario explores, so that healing has room.
-pub const MAX_HEIGHT: Height = Height(11);
+pub const MAX_HEIGHT: Height = Height(19);
 pub const MAX_ROUND: Round = Round(5);
 const BALLOTS: u32 = 5;
 
@@ -45,6 +45,14 @@ impl Id {
         let kind =
             |Self { height, bit }| (height, u32::from(bit) / BALLOTS, u32::from(bit) % BALLOTS / 2);
         kind(self) == kind(other)
+    }
+
+    pub fn round(self) -> Round {
+        self.statement().round
+    }
+
+    pub fn is_prepare(self) -> bool {
+        matches!(u32::from(self.bit) % BALLOTS, 0 | 1)
     }
 
     pub fn is_commit(self) -> bool {

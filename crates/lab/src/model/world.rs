@@ -6,17 +6,20 @@
 use std::sync::Arc;
 
 use keyturn_chain::{
-    Amount, Ballot, Founder, Genesis, Height, Round, Schedule, Statement, ValidatorId, Vote, Weight,
+    Amount, Ballot, Committee, Founder, Genesis, Header, Height, Roster, Round, Schedule,
+    Statement, ValidatorId, Verified, Vote, Weight,
 };
-use keyturn_consensus::{Certified, Inquiry, Report, Start, VerifiedAnswer, VoteSet};
+use keyturn_consensus::{Certified, Core, PartlyPrepared, Report, Start, VerifiedAnswer, VoteSet};
 use keyturn_crypto::registry::{self, Algorithm, Claim, Sign};
 use keyturn_crypto::{Hash, Keyring, Scheme, SecretKey, Seed};
 use keyturn_ledger::allocation;
 
-use super::statements::{Id, Statements};
+use super::statements::{Id, Statements, block};
 
 const NAME: &str = "model";
 pub const LIAR: u8 = 3;
+/// The last height of the first committee, in a world that has a second.
+pub const HANDOVER: Height = Height(9);
 
 /// The contents of an answer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -26,6 +29,13 @@ pub struct Reply {
     pub voting: bool,
     pub record_lost: bool,
     pub shown: Shown,
+}
+
+impl Reply {
+    /// The fourth validator says that it votes at `height`.
+    pub fn lie(height: Height) -> Self {
+        Self { from: LIAR, height, voting: true, record_lost: false, shown: Shown::Nothing }
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -38,15 +48,18 @@ pub enum Shown {
     SignedAnew,
     /// A skip at a height that no committee is known for, as a retired key can sign.
     FarOff,
+    /// A skip at the answer's height, which no process of the asker has signed.
+    Forged,
 }
 
 pub struct World {
-    pub schedule: Arc<Schedule>,
+    /// What a node knows up to the handover, and after it.
+    schedules: [Arc<Schedule>; 2],
     keys: Vec<SecretKey>,
 }
 
 impl World {
-    pub fn on_this_thread() -> Self {
+    pub fn on_this_thread(has_handover: bool) -> Self {
         registry::simulate_on_this_thread(Some(|_| &Malleable));
         let key = |number| SecretKey::from_seed(Scheme::ED25519, &[number; 32]);
         let keys: Vec<_> = (0..=LIAR).map(key).collect();
@@ -56,7 +69,16 @@ impl World {
         let founders = keys.iter().enumerate().map(founder).collect();
         let funds = allocation([(key(9).public().clone().into(), Amount(1))]);
         let genesis = Genesis::new(NAME.to_owned(), 0, founders, funds.expect("it is one account"));
-        Self { schedule: Arc::new(Schedule::new(&genesis).expect("the genesis is sound")), keys }
+        let epoch_blocks = if has_handover { HANDOVER.next().0 } else { genesis.epoch_blocks };
+        let first = Schedule::new(&Genesis { epoch_blocks, ..genesis });
+        let first = first.expect("the genesis is sound");
+        let later = if has_handover { after_handover(&first) } else { first.clone() };
+        Self { schedules: [first, later].map(Arc::new), keys }
+    }
+
+    /// The schedule of a node whose open height this is.
+    pub fn schedule(&self, open: Height) -> &Arc<Schedule> {
+        &self.schedules[usize::from(open > HANDOVER)]
     }
 
     pub fn start(&self, signed: Statements, record_lost: bool) -> Start {
@@ -71,41 +93,54 @@ impl World {
     }
 
     fn vote(&self, signer: u8, statement: Statement) -> Vote {
-        let (committee, keys) =
-            (self.schedule.newest().hash(), self.keys[usize::from(signer)].clone());
-        Vote::sign(
-            self.schedule.network(),
-            committee,
-            statement,
-            ValidatorId(signer.into()),
-            &keys.into(),
-        )
+        let (schedule, keys) = (self.schedule(statement.height), &self.keys[usize::from(signer)]);
+        let (committee, signer) = (schedule.newest().hash(), ValidatorId(signer.into()));
+        Vote::sign(schedule.network(), committee, statement, signer, &keys.clone().into())
+    }
+
+    /// An empty vote set, and the votes of `signers` on `statement`.
+    fn to_count(
+        &self,
+        signers: impl Iterator<Item = u8>,
+        statement: Statement,
+    ) -> (VoteSet, impl Iterator<Item = Verified<Vote>>) {
+        let schedule = self.schedule(statement.height);
+        let votes = signers.map(|signer| self.vote(signer, statement)).collect();
+        let verified = schedule.verify_votes(votes).into_iter().flatten();
+        (VoteSet::new(statement.height, schedule.clone()), verified)
+    }
+
+    /// Two validators have signed the prepare vote `id`, and one a commit of its round.
+    pub fn partly_prepared(&self, id: Id) -> PartlyPrepared {
+        let (mut vote_set, prepares) = self.to_count([1, LIAR].into_iter(), id.statement());
+        let commit = Statement { ballot: Ballot::Commit(block(0)), ..id.statement() };
+        let (_, commits) = self.to_count([LIAR].into_iter(), commit);
+        prepares.chain(commits).for_each(|vote| drop(vote_set.count(vote)));
+        vote_set.partly_prepared().pop_first().expect("two of four are over a third")
     }
 
     /// Whose votes a certificate holds makes no difference to the core, so it is always the same three.
     pub fn certificate(&self, id: Id) -> Certified {
-        let statement = id.statement();
-        let mut vote_set = VoteSet::new(statement.height, self.schedule.clone());
-        let votes = (1..=LIAR).map(|signer| self.vote(signer, statement)).collect();
-        let mut votes = self.schedule.verify_votes(votes).into_iter().flatten();
+        let (mut vote_set, mut votes) = self.to_count(1..=LIAR, id.statement());
         let certificate = votes.find_map(|vote| vote_set.count(vote).certificate);
         certificate.filter(|_| votes.next().is_none()).expect("it takes three of four votes")
     }
 
-    /// `sent` is all that any process of the asker has signed.
-    pub fn answer(&self, inquiry: Inquiry, reply: Reply, sent: Statements) -> VerifiedAnswer {
+    /// `sent` is all that any process of the `asker` has signed.
+    pub fn answer(&self, asker: &Core, reply: Reply, sent: Statements) -> VerifiedAnswer {
+        let (inquiry, schedule) = (asker.inquiry(), self.schedule(asker.height()));
         let own = |id: Id| self.vote(0, id.statement());
         let all = || sent.since(reply.height.back(1)).iter().map(own);
         let sign_anew = |mut vote: Vote| {
             vote.signatures.0[0] ^= 1;
             vote
         };
-        let far_off = Statement { height: Height(1 << 60), round: Round(0), ballot: Ballot::Skip };
+        let skip = |height| Statement { height, round: Round(0), ballot: Ballot::Skip };
         let report = Report {
             inquiry,
             signer: ValidatorId(reply.from.into()),
             open_height: reply.height,
-            committee: self.schedule.newest().hash(),
+            committee: schedule.committee_at(reply.height).hash(),
             voting: reply.voting,
             record_lost: reply.record_lost,
             shown: match reply.shown {
@@ -113,13 +148,37 @@ impl World {
                 Shown::One(id) => vec![own(id)],
                 Shown::All => all().collect(),
                 Shown::SignedAnew => all().map(sign_anew).collect(),
-                Shown::FarOff => vec![self.vote(0, far_off)],
+                Shown::FarOff => vec![self.vote(0, skip(Height(1 << 60)))],
+                Shown::Forged => vec![self.vote(0, skip(reply.height))],
             },
         };
         let keys = self.keys[usize::from(reply.from)].clone().into();
-        let answer = report.sign(self.schedule.network(), &keys);
-        answer.verify(&self.schedule).expect("the answer is well signed")
+        let answer = report.sign(schedule.network(), &keys);
+        answer.verify(schedule).expect("the answer is well signed")
     }
+}
+
+/// Adds a second committee. It has the same members, but no signature counts under both.
+fn after_handover(first: &Schedule) -> Schedule {
+    let old = first.newest();
+    let new =
+        Committee::new(Roster { number: 1, first_height: HANDOVER.next(), ..Roster::clone(old) });
+    let none = Hash::default();
+    let header = Header {
+        height: HANDOVER,
+        parent: none,
+        round: Round(0),
+        time_ms: 0,
+        committee: old.hash(),
+        next_committee: new.hash(),
+        contents: none,
+        state: none,
+        earlier_epochs: none,
+        earlier_blocks: none,
+    };
+    let mut both = first.starting_at(&header, &new).expect("the header names it");
+    both.prepend(&header, old).expect("it follows the first");
+    both
 }
 
 /// A stand-in scheme whose signatures start with a byte that anyone may change.
