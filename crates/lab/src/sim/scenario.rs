@@ -44,13 +44,14 @@ impl Simulation {
             latency: Duration::from_millis(rng.one_of([2, 20, 40, 40, 120])),
             outliers: true,
             relays_from: None,
+            piles_up: rng.percent(25),
             trace,
         };
         // Only near peers serve as relays.
         setup.relays_from = (setup.latency < Duration::from_millis(5)).then_some(0);
         let mut world = Self::found(seed, setup);
         trace!(world, Story, "{:?}", world.setup);
-        if world.rng.percent(25) {
+        if world.rng.percent(world.chance(25, 80)) {
             world.draw_standby();
         }
         if world.rng.percent(65) {
@@ -59,6 +60,12 @@ impl Simulation {
         world.draw_machines();
         world.draw_goals();
         world
+    }
+
+    /// The percentage of runs or machines that get a feature. Each is rare by itself, so they meet
+    /// only where faults pile up.
+    fn chance(&self, usually: u64, where_faults_pile_up: u64) -> u64 {
+        if self.setup.piles_up { where_faults_pile_up } else { usually }
     }
 
     /// A standby that takes over lacks certificates, and so counts as faulty for progress.
@@ -96,7 +103,8 @@ impl Simulation {
                 Clock { rate: self.rng.number(900_000..=1_100_000), wall_offset_ms };
         }
         let archivist = self.machines.iter().position(|machine| machine.is_honest());
-        for machine in self.rng.some_of(self.everyone(), 10) - archivist.into_iter().collect() {
+        let pruning = self.rng.some_of(self.everyone(), self.chance(10, 40));
+        for machine in pruning - archivist.into_iter().collect() {
             self.machines[machine].body_blocks = Some(15);
         }
         for machine in self.rng.some_of(self.everyone(), 15) {
@@ -186,9 +194,12 @@ impl Simulation {
         let mut faults = self.rng.shuffled(Fault::ALL);
         faults.truncate(self.rng.one_of([2, 3, 5, 8, Fault::ALL.len()]));
         faults.extend((!self.guarded().is_empty()).then_some(Fault::Takeover));
+        if self.setup.piles_up {
+            faults.extend(vec![Fault::PileUp; faults.len()]);
+        }
         let longest_gap = Duration::from_secs(self.rng.one_of([1, 3, 6, 12]));
         let end = self.rng.up_to(LONGEST_STORM / 2) + LONGEST_STORM / 2;
-        let mut loses_keys = self.rng.percent(15);
+        let mut loses_keys = self.rng.percent(self.chance(15, 50));
         // These keep the backup of their first day, so they may return to an era that is broken by then.
         let careless = self.rng.some_of(self.everyone(), 30);
         careless.for_each(|machine| self.back_up(machine));

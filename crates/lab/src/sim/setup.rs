@@ -33,6 +33,8 @@ pub struct Setup {
     pub outliers: bool,
     /// The least committee that relays its votes, if not the product's own.
     pub relays_from: Option<usize>,
+    /// Whether a seeded run draws a standby, pruning, lost disks and lost keys together.
+    pub piles_up: bool,
     pub trace: Trace,
 }
 
@@ -76,6 +78,7 @@ impl Setup {
             latency: Duration::from_millis(40),
             outliers: true,
             relays_from: None,
+            piles_up: false,
             trace: Trace::Nothing,
         }
     }

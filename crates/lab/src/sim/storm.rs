@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keyturn_chain::Checkpoint;
+use keyturn_chain::{Checkpoint, Round};
 use keyturn_crypto::Scheme;
 use keyturn_storage::MemoryChain;
 
@@ -29,6 +29,8 @@ pub enum Fault {
     Rotation,
     /// Only where there is a standby, and there in every run.
     Takeover,
+    /// Several faults at one height. It is half of all faults in the runs that have it.
+    PileUp,
 }
 
 impl Fault {
@@ -126,18 +128,59 @@ impl Simulation {
                 }
             }
             Fault::LostDisk => group.for_each(|machine| self.lose_disk(machine, lasts)),
-            Fault::MissingKey => {
-                let scheme = self.rng.one_of([Scheme::ED25519, Scheme::ML_DSA_65]);
-                self.withhold_keys(group, scheme);
-                self.after(lasts, move |world| world.return_keys(group));
-            }
+            Fault::MissingKey => self.withhold_keys_for(lasts, group),
             Fault::Rotation => {
                 let schemes = self.judge.committee().suite;
                 let scheme = *self.rng.choose(schemes.schemes()).expect("a suite has a scheme");
                 self.register_keys(group, scheme);
             }
             Fault::Takeover => self.unseat_active(lasts),
+            Fault::PileUp => self.pile_up(one, lasts),
         }
+    }
+
+    /// Lets `victim` get ahead of some peers, or alone hold a certificate. A block or two later it
+    /// loses its disk, just as a standby that lags or is fresh takes over and a leader drops out.
+    fn pile_up(&mut self, victim: usize, lasts: Duration) {
+        use Kind::{Certificate, Commit, Prepare, Sync};
+        let (lead, standby) = (self.rng.millis(200..=1_600), self.unserved());
+        let laggards = (self.rng.some_of(self.everyone(), 20) | standby) - victim.into();
+        let hidden = self.rng.one_of([Prepare, Commit]);
+        let rules = [
+            Rule::lose(Group::ALL, laggards),
+            Rule::lose(Group::ALL, !Group::from(victim)).of_kinds([hidden, Certificate, Sync]),
+        ];
+        for rule in rules {
+            if self.rng.percent(60) {
+                let longer = self.rng.one_of([Duration::ZERO, Duration::ZERO, lasts]);
+                self.impose_for(lead + longer, rule);
+            }
+        }
+        if self.rng.percent(25) {
+            standby.for_each(|machine| self.lose_disk(machine, lead));
+        }
+        self.after(lead, move |world| {
+            if world.rng.percent(70) {
+                world.unseat_active(lasts);
+            }
+            world.lose_disk(victim, lead);
+            let leader = world.machine_of(world.judge.state.leaders().of(Round(0)));
+            let leader: Group = leader.into_iter().collect();
+            match world.rng.index(3) {
+                0 => world.withhold_keys_for(lasts, leader),
+                1 => {
+                    world.kill(leader);
+                    world.after(lasts, move |world| world.start(leader));
+                }
+                _ => {}
+            }
+        });
+    }
+
+    fn withhold_keys_for(&mut self, lasts: Duration, group: Group) {
+        let scheme = self.rng.one_of([Scheme::ED25519, Scheme::ML_DSA_65]);
+        self.withhold_keys(group, scheme);
+        self.after(lasts, move |world| world.return_keys(group));
     }
 
     fn unseat_active(&mut self, lasts: Duration) {
@@ -190,7 +233,10 @@ impl Simulation {
         let doubtful = self.machines_that(|it| {
             !it.is_honest() || it.disk.log.held.lost || self.judge.has_forgotten(it.validator)
         });
-        let doubtful = doubtful | self.guarded() | machine.into();
+        // A standby counts as faulty only for progress, so runs that pile up faults leave it out.
+        let guarded = self.guarded();
+        let doubtful = if self.setup.piles_up { doubtful - guarded } else { doubtful | guarded };
+        let doubtful = doubtful | machine.into();
         let (now, next) = (self.judge.committee(), self.judge.state.governance().upcoming());
         let is_safe =
             [now, next].iter().all(|it| is_under_a_third(self.weight_of(doubtful, it), it));
