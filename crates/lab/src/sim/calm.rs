@@ -121,7 +121,7 @@ impl Simulation {
 
     /// Whether the honest validators that hold their keys are no quorum. Liars can help to activate
     /// such a committee, if `min_ready` is low.
-    fn needs_liars(&self) -> bool {
+    pub(super) fn needs_liars(&self) -> bool {
         let open = self.judge.committee_at(self.honest_height().next());
         let committees: [&Committee; 3] =
             [open, self.judge.committee(), self.judge.state.governance().upcoming()];

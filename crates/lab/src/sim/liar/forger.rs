@@ -66,9 +66,13 @@ impl Simulation {
         self.machines[machine].liar.as_ref().is_some_and(|liar| !liar.tactics.is_empty())
     }
 
-    /// Peers ban a node that offers the fork, and may need a block that only it holds.
+    /// Peers ban a node that offers the fork, and may need a block that only it holds. So a liar that
+    /// has relented keeps the fork back for as long as the chain needs liars.
     fn offers_fork(&self, machine: usize) -> bool {
-        self.machines[machine].liar.as_ref().is_some_and(|liar| !liar.has_relented)
+        self.machines[machine]
+            .liar
+            .as_ref()
+            .is_some_and(|liar| !liar.has_relented || !self.needs_liars())
     }
 
     fn is_safe(&self, committee: &Committee) -> bool {
