@@ -46,9 +46,10 @@ prepare certificate lost its record after it had signed commit, and another sign
 | | **Ask at every height while marked** | Taken. The story's marks clear after three blocks. Before, the next inquiry came after three seconds |
 
 **The model.** With the standby and the wiped node both taking single answers in any order, the search did not reach the fork in 90 s of
-a core, or finish in five minutes. The standby now stalls and takes its two answers in one step. That has 3.1 million states, and without the fix it finds
+a core. The standby now stalls and takes its two answers in one step. That has 3.1 million states, and without the fix it finds
 the fault in 24 steps. The halt needed a fourth validator that votes before it dies, and then takes four steps. That scenario is complete
-for one height and one round: 1.8 million states with a pause, against 0.2 million with a fourth that never votes.
+for one height and one round: 1.8 million states with a pause, against 0.2 million with a fourth that never votes. With two heights or two rounds
+it was stopped unfinished after 90 s of a core.
 
 **Left.** If the round's leader proposed two blocks, the certificate may not form again. That takes a liar beside a lost record.
 
