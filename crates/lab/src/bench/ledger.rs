@@ -1,12 +1,12 @@
 //! `bench ledger`: what a payment costs a validator, from the bytes of its batch to the state root.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use anyhow::bail;
 use keyturn::failure::Result;
 use keyturn::output::{Report, progress};
 use keyturn::test_accounts::TestAccounts;
+use keyturn_chain::control::BlockSettings;
 use keyturn_chain::{
     AccountId, Amount, Founder, Genesis, Header, History, Order, Payment, Reference, Round,
     ValidatorId, Weight, decode, encode,
@@ -16,6 +16,7 @@ use keyturn_ledger::{Batch, Bundle, Restore, State, allocation};
 use rand::prelude::*;
 use rand_distr::Zipf;
 use rayon::prelude::*;
+use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
 
 const LANES: usize = 150;
@@ -34,7 +35,7 @@ pub struct Args {
     #[arg(long, default_value_t = ProtocolVersion::newest().0)]
     protocol_version: u16,
     /// Payments a block.
-    #[arg(long, default_value_t = 15_000, value_parser = clap::value_parser!(u32).range(1..=131_072))]
+    #[arg(long, default_value_t = 15_000, value_parser = clap::value_parser!(u32).range(1..=262_144))]
     transfers: u32,
     /// From block 1,200 on, as many references are released as are taken.
     #[arg(long, default_value_t = 40, value_parser = clap::value_parser!(u32).range(1..))]
@@ -48,6 +49,9 @@ pub struct Args {
     /// Threads for the timed steps. Making keys and signing use every core.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     threads: u16,
+    /// Count the processor time of all threads in place of the elapsed time, as a busy machine needs.
+    #[arg(long)]
+    processor_time: bool,
     #[arg(long, default_value_t = 0)]
     seed: u64,
 }
@@ -114,7 +118,8 @@ fn first_state(
     let funded = || keys.chunks(width).map(|one| (decode(one).expect("it was encoded"), BALANCE));
     let founder = Founder::sign("bench", "bench".to_owned(), Weight(1), &accounts.signer(0));
     let genesis = Genesis::new("bench".to_owned(), 0, vec![founder], allocation(funded())?);
-    let genesis = Genesis { version, ..genesis };
+    let max_block_bytes = *BlockSettings::MAX_BLOCK_BYTES.end();
+    let genesis = Genesis { version, max_block_bytes, ..genesis };
     genesis.check()?;
     let state = State::genesis(&genesis, funded())?;
     Ok((genesis, state, funded().map(|(keys, _)| AccountId::of(&keys)).collect()))
@@ -202,9 +207,12 @@ impl Bench {
 
     /// The result of `step`, and its milliseconds.
     fn time<T: Send>(&self, step: impl FnOnce() -> T + Send) -> (T, f64) {
+        let clock = if self.args.processor_time { ClockId::ProcessCPUTime } else { ClockId::Monotonic };
         self.pool.install(|| {
-            let start = Instant::now();
-            (step(), start.elapsed().as_secs_f64() * 1e3)
+            let start = clock_gettime(clock);
+            let result = step();
+            let taken = clock_gettime(clock) - start;
+            (result, taken.tv_sec as f64 * 1e3 + taken.tv_nsec as f64 / 1e6)
         })
     }
 
