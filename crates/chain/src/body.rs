@@ -88,18 +88,24 @@ impl Body {
     /// The contents, and the tree from which receipts take their paths.
     pub fn contents_and_paths(&self) -> (Contents, Levels) {
         let levels = Levels::new(merkle::leaves(&self.transfers));
-        (self.contents_with(Tree::over(&levels), self.witnesses.tree()), levels)
+        let (witnesses, postings) = (self.witnesses.tree(), Tree::of(&self.postings));
+        (self.contents_with(Tree::over(&levels), witnesses, postings), levels)
     }
 
-    /// The contents, for a caller that has these two trees already.
-    pub fn contents_with(&self, transfers: Tree, witnesses: Option<Tree>) -> Contents {
+    /// The contents, for a caller that has these three trees already.
+    pub fn contents_with(
+        &self,
+        transfers: Tree,
+        witnesses: Option<Tree>,
+        postings: Tree,
+    ) -> Contents {
         Contents {
             clock_ms: self.clock_ms,
             batches: self.batches,
             witnesses,
             controls: Tree::of(&self.controls),
             transfers,
-            postings: Tree::of(&self.postings),
+            postings,
         }
     }
 }

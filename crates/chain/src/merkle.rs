@@ -132,6 +132,23 @@ impl Levels {
         levels
     }
 
+    /// The tree over the leaves of `subtrees`. All have one size, which is a power of two, except
+    /// that the last may be smaller.
+    pub fn joined(mut subtrees: Vec<Self>) -> Self {
+        if subtrees.len() < 2 {
+            return subtrees.pop().unwrap_or_else(|| Self::new(Vec::new()));
+        }
+        let height = subtrees[0].0.len() - 1;
+        // The root of a lower subtree has no sibling, and so rises as it is.
+        let level = |up: usize| {
+            Vec::from_iter(subtrees.iter().map(|Self(own)| &own[up.min(own.len() - 1)][..]))
+                .concat()
+        };
+        let mut levels = Vec::from_iter((0..height).map(level));
+        levels.extend(Self::new(level(height)).0);
+        Self(levels)
+    }
+
     /// Makes room for `size` leaves. The caller then sets or rehashes the new nodes.
     pub fn resize(&mut self, size: usize) {
         self.0.resize(size.next_power_of_two().ilog2() as usize + 1, Vec::new());

@@ -2,9 +2,9 @@
 
 use keyturn_chain::{AccountId, Action, Order, TransferId};
 
-use crate::State;
 use crate::gate::Gated;
 use crate::references::Held;
+use crate::{State, parallel};
 
 /// Ids are hashed in groups of this many, whose orders still fit in the processor's cache.
 const CLEARED_AT_A_TIME: usize = 256;
@@ -38,7 +38,7 @@ impl State {
         transfers: impl Iterator<Item = Judged<'a>>,
         mut cleared: impl Iterator<Item = &'c mut Option<Cleared>>,
     ) {
-        let mut new = Vec::with_capacity(CLEARED_AT_A_TIME);
+        let mut new = Vec::with_capacity(transfers.size_hint().0);
         for Judged { order, gated, proved } in transfers {
             let authorized = gated.sender.as_ref().ok().zip(proved);
             for (index, reference) in order.references().enumerate() {
@@ -54,21 +54,22 @@ impl State {
                     continue;
                 }
                 let blank = Cleared { id: TransferId::default(), held, receiver: None, proved };
-                new.push((order.member(index), place.insert(blank)));
-                if new.len() == CLEARED_AT_A_TIME {
-                    self.fill_in(&mut new);
-                }
+                new.push((order, index, place.insert(blank)));
             }
         }
-        self.fill_in(&mut new);
+        let count = new.len();
+        parallel::for_each(count, new.chunks_mut(CLEARED_AT_A_TIME).collect(), |some| {
+            self.fill_in(some)
+        });
     }
 
-    /// Gives new members their ids and receivers, and empties the list.
-    fn fill_in(&self, new: &mut Vec<(Order, &mut Cleared)>) {
-        let orders = new.iter().map(|(order, _)| order);
-        let receivers = self.accounts.guesses(orders.clone().map(receiver_or_sender));
-        let ids: Vec<_> = Order::ids(orders).collect();
-        for (((_, cleared), id), receiver) in new.drain(..).zip(ids).zip(receivers) {
+    /// Gives their ids and receivers to new members, each named by its order and its place there.
+    fn fill_in(&self, new: &mut [(&Order, usize, &mut Cleared)]) {
+        let orders: Vec<_> = new.iter().map(|(order, index, _)| order.member(*index)).collect();
+        let receivers = self.accounts.guesses(orders.iter().map(receiver_or_sender));
+        for (((.., cleared), id), receiver) in
+            new.iter_mut().zip(Order::ids(orders.iter())).zip(receivers)
+        {
             (cleared.id, cleared.receiver) = (id, receiver);
         }
     }

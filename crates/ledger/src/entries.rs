@@ -1,10 +1,14 @@
-//! Adds statement entries to their accounts' running hashes, many accounts side by side.
+//! Adds a block's statement entries to their accounts. Each core takes a share of the accounts, and
+//! hashes many of them side by side.
 
 use std::collections::VecDeque;
 
-use keyturn_chain::Entry;
+use keyturn_chain::{Amount, Entry, Height, Role};
 
 use crate::accounts::Record;
+use crate::parallel;
+use crate::settle::Decided;
+use crate::touched::Touched;
 
 /// As many messages as the accelerator hashes at once.
 const QUEUES: usize = 16;
@@ -13,22 +17,76 @@ const QUEUES: usize = 16;
 const LONGEST_QUEUE: usize = 128;
 const VACANT: u32 = u32::MAX;
 
+/// How many members' accounts are fetched from memory together. They must then stay in the cache.
+const LOOK_AHEAD: usize = 128;
+
+/// Brings the postings of `touched` up to date with the block at `height`.
+pub fn post(height: Height, decided: &[Decided<'_>], touched: &mut Touched<'_>) {
+    let Touched { records, tallies, .. } = touched;
+    // The shares have about as many entries each, however unevenly the accounts are used.
+    let most = (2 * decided.len()).div_ceil(parallel::cores_for(decided.len()));
+    let (mut shares, mut rest, mut first) = (Vec::new(), &mut records[..], 0);
+    while !rest.is_empty() {
+        let mut entries = 0;
+        let len = tallies[first..].iter().position(|tally| {
+            entries += tally.entries as usize;
+            entries > most
+        });
+        let share = rest.split_off_mut(..len.map_or(rest.len(), |last| last + 1));
+        let share = share.expect("each record has a tally");
+        shares.push((std::mem::replace(&mut first, tallies.len() - rest.len()), share));
+    }
+    parallel::for_each(decided.len(), shares, |(first, share)| {
+        let tallies = &tallies[first..];
+        post_to(first as u32, share, height, decided);
+        let mut both = share.iter().zip(tallies);
+        debug_assert!(both.all(|((_, record), tally)| record.posting.balance == tally.balance));
+    });
+}
+
+/// Posts those entries that belong to `accounts`, whose slots start at `first`.
+fn post_to(first: u32, accounts: &mut [(u32, Record)], height: Height, decided: &[Decided<'_>]) {
+    let len = accounts.len();
+    let own = |slot: u32| Some(slot.wrapping_sub(first) as usize).filter(|at| *at < len);
+    let (mut entries, mut ours) = (Entries::new(), Vec::with_capacity(LOOK_AHEAD));
+    for (start, some) in (0..).step_by(LOOK_AHEAD).zip(decided.chunks(LOOK_AHEAD)) {
+        let is_ours = |it: &Decided<'_>| own(it.sender).or(own(it.receiver)).is_some();
+        ours.extend((start..).zip(some).filter(|(_, it)| is_ours(it)));
+        for slot in ours.iter().flat_map(|(_, it)| [it.sender, it.receiver]) {
+            accounts[own(slot).unwrap_or(0)].1.warm_posting();
+        }
+        for (position, &Decided { member, sender, receiver, outcome }) in ours.drain(..) {
+            let transfer = (member.cleared.id, &member.order());
+            Entry::of_transfer(height, position, transfer, outcome).for_each(|(_, entry)| {
+                let slot = if entry.role == Role::Receiver { receiver } else { sender };
+                let Some(slot) = own(slot) else { return };
+                let posting = &mut accounts[slot].1.posting;
+                let balance = (i128::from(posting.balance.0) + entry.change()).try_into();
+                posting.balance = Amount(balance.expect("settlement has checked the funds"));
+                posting.entries += 1;
+                entries.push(slot, Entry { balance: posting.balance, ..entry }, accounts);
+            });
+        }
+    }
+    entries.finish(accounts);
+}
+
 /// Entries that are not hashed yet, in a queue for each of a few accounts. One account's must be
 /// hashed in turn, so each step takes the first of every queue.
-pub struct Entries {
+struct Entries {
     /// The slot of each queue's account.
     owners: [u32; QUEUES],
     queues: [VecDeque<Entry>; QUEUES],
 }
 
 impl Entries {
-    pub fn new() -> Self {
+    fn new() -> Self {
         Self { owners: [VACANT; QUEUES], queues: Default::default() }
     }
 
     /// Queues an entry of the account at `slot` in `accounts`.
     #[inline]
-    pub fn push(&mut self, slot: usize, entry: Entry, accounts: &mut [Record]) {
+    fn push(&mut self, slot: usize, entry: Entry, accounts: &mut [(u32, Record)]) {
         let queue = loop {
             match self.queue_of(slot as u32).or_else(|| self.queue_of(VACANT)) {
                 Some(queue) => break queue,
@@ -43,7 +101,7 @@ impl Entries {
     }
 
     /// Hashes all that wait.
-    pub fn finish(mut self, accounts: &mut [Record]) {
+    fn finish(mut self, accounts: &mut [(u32, Record)]) {
         while self.owners.iter().filter(|owner| **owner != VACANT).count() > QUEUES / 2 {
             self.hash_firsts(accounts);
         }
@@ -58,23 +116,23 @@ impl Entries {
         (matches != 0).then(|| matches.trailing_zeros() as usize)
     }
 
-    fn hash_firsts(&mut self, accounts: &mut [Record]) {
+    fn hash_firsts(&mut self, accounts: &mut [(u32, Record)]) {
         let firsts = self.owners.iter().zip(&self.queues).filter_map(|(&slot, queue)| {
-            queue.front().map(|entry| (&accounts[slot as usize].posting.entries_hash, entry))
+            queue.front().map(|entry| (&accounts[slot as usize].1.posting.entries_hash, entry))
         });
         let hashes = Entry::hashes_after(firsts);
         let owned = self.owners.iter_mut().zip(&mut self.queues).filter(|(at, _)| **at != VACANT);
         for ((owner, queue), hash) in owned.zip(hashes) {
-            accounts[*owner as usize].posting.entries_hash = hash;
+            accounts[*owner as usize].1.posting.entries_hash = hash;
             queue.pop_front();
             *owner = if queue.is_empty() { VACANT } else { *owner };
         }
     }
 
-    fn hash_queue(&mut self, queue: usize, accounts: &mut [Record]) {
+    fn hash_queue(&mut self, queue: usize, accounts: &mut [(u32, Record)]) {
         let slot = std::mem::replace(&mut self.owners[queue], VACANT) as usize;
         for entry in self.queues[queue].drain(..) {
-            let hash = &mut accounts[slot].posting.entries_hash;
+            let hash = &mut accounts[slot].1.posting.entries_hash;
             *hash = entry.hash_after(hash);
         }
     }

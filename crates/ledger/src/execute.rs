@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use keyturn_chain::control::{Control, Ruling};
-use keyturn_chain::merkle::{self, Levels};
+use keyturn_chain::merkle::Levels;
 use keyturn_chain::{
-    Body, Committee, Contents, EpochCursor, Header, Outcome, Posting, Round, StateSummary,
-    StoredHeader, TransferId, Tree,
+    Body, Committee, Contents, EpochCursor, Header, Posting, Round, StateSummary, StoredHeader,
+    TransferId, Tree,
 };
 use keyturn_crypto::Hash;
 
@@ -15,7 +15,9 @@ use crate::listing::Listing;
 use crate::rules::Rules;
 use crate::settle::Settled;
 use crate::simulation::{self, ExecutionKey};
-use crate::{Governance, Mismatch, PreVerified, State, accounts, parallel, references};
+use crate::{
+    Governance, Mismatch, PreVerified, State, accounts, entries, parallel, references, trees,
+};
 
 /// A block that has been executed, and has not yet changed the state.
 #[derive(Debug, Clone)]
@@ -44,8 +46,6 @@ pub(crate) struct Transition {
 
 pub(crate) struct Results {
     pub controls: Vec<(Control, Ruling)>,
-    /// One for each member that came in: `None` if it was dropped.
-    pub outcomes: Vec<Option<Outcome>>,
     pub ids: Vec<TransferId>,
     pub postings: Vec<Posting>,
     pub transition: Transition,
@@ -126,17 +126,25 @@ impl State {
         let batches = self.finish_pre_verifying(batches);
         let offered = || batches.iter().flat_map(PreVerified::transfers);
         let cleared: Vec<_> = batches.iter().map(PreVerified::cleared).collect();
-        let settled = self.settle(offered().map(|(transfer, _)| &transfer.order), &cleared);
+        let orders = offered().map(|(transfer, _)| &transfer.order);
+        let (outcomes, settled) = self.settle(orders, &cleared);
         let controls = batches.iter().flat_map(|pre_verified| &pre_verified.batch().controls);
-        let Results { controls, outcomes, ids, postings, transition } =
-            self.conclude(round, clock_ms, controls.collect(), settled);
-        let listing = Listing::new(self.committee().version, offered(), &outcomes);
-        let witness_tree = listing.witness_tree();
+        let (version, count) = (self.committee().version, outcomes.len());
+        let conclude = || {
+            let results = self.conclude(round, clock_ms, controls.collect(), settled);
+            (trees::tree(&results.postings), results)
+        };
+        let list = || {
+            let listing = Listing::new(version, offered(), &outcomes);
+            (trees::levels(&listing.transfers), listing.witness_tree(), listing)
+        };
+        let ((posting_tree, results), (paths, witness_tree, listing)) =
+            parallel::join(count, conclude, list);
+        let Results { controls, ids, postings, transition } = results;
         let Listing { transfers, witnesses, .. } = listing;
-        let paths = Levels::new(merkle::leaves(&transfers));
         let body =
             Body { clock_ms, batches: batches_hash, witnesses, controls, transfers, postings };
-        let contents = body.contents_with(Tree::over(&paths), witness_tree);
+        let contents = body.contents_with(Tree::over(&paths), witness_tree, posting_tree);
         Execution {
             body: Arc::new(body),
             contents,
@@ -185,14 +193,26 @@ impl State {
         round: Round,
         clock_ms: u64,
         controls: Vec<&Control>,
-        Settled { outcomes, used, ids, postings, records, quotas }: Settled,
+        Settled { decided, mut touched, quotas }: Settled<'_>,
     ) -> Results {
         if let Some(hooks) = simulation::hooks() {
-            (hooks.count_payments)(used.len());
+            (hooks.count_payments)(decided.len());
         }
         let height = self.height().next();
-        let accounts = self.accounts.change(records, Rules::of(&self.governance).has_version_3());
-        let references = self.references.change(height, self.window_blocks, &used);
+        let change_accounts = || {
+            entries::post(height, &decided, &mut touched);
+            let posting = |slot: &u32| touched.records[*slot as usize].1.posting;
+            let postings = parallel::map(&touched.posted, posting);
+            let converts = Rules::of(&self.governance).has_version_3();
+            (postings, self.accounts.change(touched.into_posted(), converts))
+        };
+        let change_references = || {
+            let cleared = decided.iter().map(|it| it.member.cleared);
+            let (ids, used): (Vec<_>, Vec<_>) = cleared.map(|it| (it.id, it.held)).unzip();
+            (ids, self.references.change(height, self.window_blocks, &used))
+        };
+        let ((postings, accounts), (ids, references)) =
+            parallel::join(decided.len(), change_accounts, change_references);
         let mut governance = self.governance.clone();
         governance.keep_quotas(quotas);
         let controls = governance.run(round, controls);
@@ -208,6 +228,6 @@ impl State {
         let (from, committee) = (self.root(), self.committee().hash());
         let transition =
             Transition { from, round, committee, summary, accounts, references, governance, clock };
-        Results { controls, outcomes, ids, postings, transition }
+        Results { controls, ids, postings, transition }
     }
 }

@@ -74,7 +74,9 @@ impl Gated {
 
 impl State {
     pub(crate) fn gate(&self, transfers: &[&Transfer]) -> Vec<Gated> {
-        parallel::flat_map(transfers, ITEMS_A_JOB, |some| self.gate_some(some))
+        let members: usize = transfers.iter().map(|it| it.order.member_count()).sum();
+        let job_len = (ITEMS_A_JOB * transfers.len()).div_ceil(members.max(1));
+        parallel::flat_map(transfers, job_len, |some| self.gate_some(some))
     }
 
     fn gate_some(&self, transfers: &[&Transfer]) -> Vec<Gated> {

@@ -5,6 +5,7 @@ use std::num::NonZeroU32;
 
 use hashbrown::DefaultHashBuilder;
 
+use crate::parallel;
 use crate::table::Table;
 
 /// Growing one table of millions of slots would stall a block, and briefly triple its memory.
@@ -45,13 +46,7 @@ impl Index {
     ) -> Result<Self, u32> {
         let mut index = Self { hasher: DefaultHashBuilder::default(), shards: Vec::new() };
         // Filled one at a time, a shard stays in the cache.
-        let room = count as usize / SHARDS * 3 / 2;
-        let mut sorted: Vec<_> = (0..SHARDS).map(|_| Vec::with_capacity(room)).collect();
-        for (key, number) in entries {
-            let (shard, fingerprint) = index.locate(&key);
-            sorted[shard].push((fingerprint, number));
-        }
-        for keys in sorted {
+        for keys in index.sort_by_shard(entries, count as usize) {
             let mut shard = Table::with_capacity(keys.len());
             for (fingerprint, number) in keys {
                 if shard.find(fingerprint, |old| same(old, number)).is_some() {
@@ -84,30 +79,48 @@ impl Index {
     /// Adds a key that is not in the index.
     #[inline]
     pub fn insert(&mut self, key: &impl Hash, number: u32) {
-        self.insert_at(self.locate(key), number);
+        let (shard, fingerprint) = self.locate(key);
+        self.shards[shard].insert(fingerprint, number);
     }
 
     /// [`Self::insert`] of each.
     pub fn insert_all(&mut self, entries: impl Iterator<Item = (impl Hash, u32)>) {
-        self.change_all(entries, Self::insert_at);
+        self.change_all(entries, Table::insert);
     }
 
     pub fn remove_all(&mut self, entries: impl Iterator<Item = (impl Hash, u32)>) {
-        self.change_all(entries, |index, (shard, fingerprint), number| {
-            index.shards[shard].remove(fingerprint, number);
-        });
+        self.change_all(entries, Table::remove);
     }
 
+    /// A shard at a time, so that cores can share the work.
     fn change_all(
         &mut self,
         entries: impl Iterator<Item = (impl Hash, u32)>,
-        change: impl Fn(&mut Self, Place, u32),
+        change: impl Fn(&mut Table, NonZeroU32, u32) + Sync + Send,
     ) {
-        let places: Vec<_> = entries.map(|(key, number)| (self.locate(&key), number)).collect();
-        for some in places.chunks(LOOK_AHEAD) {
-            some.iter().for_each(|&(place, _)| self.warm(place));
-            some.iter().for_each(|&(place, number)| change(self, place, number));
-        }
+        let (count, _) = entries.size_hint();
+        let sorted = self.sort_by_shard(entries, count);
+        parallel::for_each(count, self.shards.iter_mut().zip(sorted).collect(), |(shard, keys)| {
+            for some in keys.chunks(LOOK_AHEAD) {
+                some.iter().for_each(|&(fingerprint, _)| shard.warm(fingerprint));
+                some.iter().for_each(|&(fingerprint, number)| change(shard, fingerprint, number));
+            }
+        });
+    }
+
+    /// The fingerprints and numbers of about `count` keys, in a list for each shard.
+    fn sort_by_shard(
+        &self,
+        entries: impl Iterator<Item = (impl Hash, u32)>,
+        count: usize,
+    ) -> Vec<Vec<(NonZeroU32, u32)>> {
+        let room = count / SHARDS * 7 / 4;
+        let mut sorted: Vec<_> = (0..SHARDS).map(|_| Vec::with_capacity(room)).collect();
+        entries.for_each(|(key, number)| {
+            let (shard, fingerprint) = self.locate(&key);
+            sorted[shard].push((fingerprint, number));
+        });
+        sorted
     }
 
     #[inline]
@@ -118,11 +131,6 @@ impl Index {
     #[inline]
     fn find_at(&self, (shard, fingerprint): Place, holds_key: impl Fn(u32) -> bool) -> Option<u32> {
         self.shards[shard].find(fingerprint, holds_key)
-    }
-
-    #[inline]
-    fn insert_at(&mut self, (shard, fingerprint): Place, number: u32) {
-        self.shards[shard].insert(fingerprint, number);
     }
 
     #[inline]

@@ -32,6 +32,7 @@ mod snapshot;
 mod state;
 mod table;
 mod touched;
+mod trees;
 mod verify;
 
 pub use accounts::{AllocationError, Holding, Scratch, allocation, spill_keys_to};

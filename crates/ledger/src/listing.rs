@@ -1,9 +1,10 @@
 //! How a body records the transfers that got outcomes.
 
-use keyturn_chain::merkle::{self, Levels};
+use keyturn_chain::merkle;
 use keyturn_chain::{Outcome, Transfer, Tree, Witness, Witnesses};
 use keyturn_crypto::{Hash, ProtocolVersion};
 
+use crate::trees;
 use crate::verify::Verdict;
 
 pub(crate) struct Listing {
@@ -47,9 +48,11 @@ impl Listing {
     /// As [`Witnesses::tree`], but it hashes no witness a second time.
     pub fn witness_tree(&self) -> Option<Tree> {
         let Witnesses::Kept(witnesses) = &self.witnesses else { return None };
-        let unknown = witnesses.iter().zip(&self.known_leaves).filter(|(_, leaf)| leaf.is_none());
-        let mut fresh = merkle::leaves(unknown.map(|(witness, _)| witness)).into_iter();
-        let leaves = self.known_leaves.iter().filter_map(|leaf| leaf.or_else(|| fresh.next()));
-        Some(Tree::over(&Levels::new(leaves.collect())))
+        let each: Vec<_> = witnesses.iter().zip(&self.known_leaves).collect();
+        Some(trees::tree_by(&each, |some| {
+            let unknown = some.iter().filter(|(_, leaf)| leaf.is_none());
+            let mut fresh = merkle::leaves(unknown.map(|(witness, _)| witness)).into_iter();
+            some.iter().filter_map(|(_, leaf)| leaf.or_else(|| fresh.next())).collect()
+        }))
     }
 }

@@ -1,17 +1,44 @@
-//! Spreads large jobs over the cores that the process gave to rayon.
+//! Spreads large jobs over the cores that the process gave to rayon. No result depends on how many
+//! those are. A small job stays on the calling thread, and never starts the pool.
 
 use rayon::prelude::*;
 
 /// Enough transfers or accounts to be worth handing to another core.
 pub const ITEMS_A_JOB: usize = 1024;
 
-/// Does both, side by side if they are about more than a job's worth of `items`.
-pub fn join(items: usize, one: impl FnOnce() + Send, other: impl FnOnce() + Send) {
-    if items > ITEMS_A_JOB && rayon::current_num_threads() > 1 {
-        rayon::join(one, other);
+/// How many cores can share work on this many `items`.
+pub fn cores_for(items: usize) -> usize {
+    if items > ITEMS_A_JOB {
+        rayon::current_num_threads().min(items.div_ceil(ITEMS_A_JOB))
     } else {
-        one();
-        other();
+        1
+    }
+}
+
+/// Does both, side by side if they are about more than a job's worth of `items`.
+pub fn join<A: Send, B: Send>(
+    items: usize,
+    one: impl FnOnce() -> A + Send,
+    other: impl FnOnce() -> B + Send,
+) -> (A, B) {
+    if cores_for(items) > 1 { rayon::join(one, other) } else { (one(), other()) }
+}
+
+/// Does each of `jobs`, which together are about this many `items`.
+pub fn for_each<T: Send>(items: usize, jobs: Vec<T>, work: impl Fn(T) + Sync + Send) {
+    if cores_for(items) > 1 {
+        jobs.into_par_iter().with_max_len(1).for_each(work);
+    } else {
+        jobs.into_iter().for_each(work);
+    }
+}
+
+/// Maps each of `items`, straight into its place in the result.
+pub fn map<T: Sync, U: Send>(items: &[T], map: impl Fn(&T) -> U + Sync + Send) -> Vec<U> {
+    if cores_for(items.len()) > 1 {
+        items.par_iter().with_min_len(ITEMS_A_JOB / 2).map(map).collect()
+    } else {
+        items.iter().map(map).collect()
     }
 }
 
@@ -27,8 +54,6 @@ pub fn even_chunks(items: usize, longest: usize) -> usize {
 }
 
 /// Maps `items` in chunks of `chunk_len`, and joins the results in order.
-///
-/// One chunk stays on the calling thread and never starts the pool.
 pub fn flat_map<T: Sync, U: Send>(
     items: &[T],
     chunk_len: usize,

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use keyturn_chain::merkle::Levels;
-use keyturn_chain::{Action, Body, Contents, Header, Order, Outcome, Reason, Transfer, Witnesses};
+use keyturn_chain::{
+    Action, Body, Contents, Header, Order, Outcome, Reason, Transfer, Tree, Witnesses,
+};
 
 use crate::clear::Judged;
 use crate::execute::Results;
@@ -11,7 +13,7 @@ use crate::gate::{Gated, Sender};
 use crate::listing::Listing;
 use crate::rules::Rules;
 use crate::verify::{Verdict, Verifier};
-use crate::{Execution, State};
+use crate::{Execution, State, trees};
 
 /// Why a body does not give its header.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -60,7 +62,13 @@ struct Hashed {
 
 impl Hashed {
     fn new(body: Arc<Body>) -> Self {
-        let (contents, paths) = body.contents_and_paths();
+        let witnesses = match &body.witnesses {
+            Witnesses::Kept(list) => Some(trees::tree(list)),
+            other => other.tree(),
+        };
+        let paths = trees::levels(&body.transfers);
+        let contents =
+            body.contents_with(Tree::over(&paths), witnesses, trees::tree(&body.postings));
         Self { body, contents, paths }
     }
 }
@@ -88,8 +96,9 @@ impl State {
         let transfers: Vec<_> = body.transfers.iter().map(|(transfer, _)| transfer).collect();
         let proved =
             body.transfers.iter().map(|(_, it)| Some(*it != Outcome::Rejected(Reason::BadProof)));
-        let results = self.rerun(header, body, &transfers, &self.gate(&transfers), proved);
-        let outcomes = body.transfers.iter().zip(&results.outcomes);
+        let (outcomes, results) =
+            self.rerun(header, body, &transfers, &self.gate(&transfers), proved);
+        let outcomes = body.transfers.iter().zip(&outcomes);
         for (position, ((_, recorded), outcome)) in outcomes.enumerate() {
             if outcome.ok_or(Mismatch::Dropped(position))? != *recorded {
                 return Err(Mismatch::Outcome(position));
@@ -126,9 +135,9 @@ impl State {
         let fresh = verifier.verify(signed.iter().zip(unverified));
         let proved =
             fresh.into_iter().zip(verdicts).map(|(new, old)| new.or(old)?.proved_if_signed());
-        let results = self.rerun(header, body, &transfers, &gated, proved);
+        let (outcomes, results) = self.rerun(header, body, &transfers, &gated, proved);
         let offered = signed.iter().map(|transfer| (transfer, None));
-        let listing = Listing::new(self.committee().version, offered, &results.outcomes);
+        let listing = Listing::new(self.committee().version, offered, &outcomes);
         for (position, (transfer, recorded)) in body.transfers.iter().enumerate() {
             let found = listing.transfers.get(position).filter(|(found, _)| found == transfer);
             if found.ok_or(Mismatch::Dropped(position))?.1 != *recorded {
@@ -165,7 +174,7 @@ impl State {
         transfers: &[&Transfer],
         gated: &[Gated],
         proved: impl Iterator<Item = Option<bool>>,
-    ) -> Results {
+    ) -> (Vec<Option<Outcome>>, Results) {
         let orders = transfers.iter().map(|transfer| &transfer.order);
         let mut cleared = vec![None; orders.clone().map(Order::member_count).sum()];
         let each = orders.clone().zip(gated).zip(proved);
@@ -174,7 +183,8 @@ impl State {
             cleared.iter_mut(),
         );
         let controls = body.controls.iter().map(|(control, _)| control).collect();
-        self.conclude(header.round, body.clock_ms, controls, self.settle(orders, &[&cleared]))
+        let (outcomes, settled) = self.settle(orders, &[&cleared]);
+        (outcomes, self.conclude(header.round, body.clock_ms, controls, settled))
     }
 }
 

@@ -1,173 +1,221 @@
 //! The rules that give a block's transfers their outcomes.
+//!
+//! An outcome depends on those before it, so one thread decides them all, and does nothing else.
+//! Fetching the accounts comes before that, and [their entries](crate::entries) after, on every core.
 
 use std::hash::BuildHasher;
 
 use hashbrown::hash_table::{self, HashTable};
 use hashbrown::{DefaultHashBuilder, HashMap, HashSet};
-use keyturn_chain::{
-    AccountId, Action, Amount, Entry, Height, Order, Outcome, Posting, Reason, Role, TransferId,
-};
+use keyturn_chain::{AccountId, Action, Amount, Order, Outcome, Reason};
 use keyturn_crypto::Keys;
 
-use crate::State;
 use crate::accounts::{AccountKeys, Accounts, Record};
 use crate::clear::Cleared;
-use crate::entries::Entries;
 use crate::governance::Quotas;
-use crate::references::Held;
 use crate::rules::Rules;
 use crate::touched::Touched;
-
-/// How many members' accounts are fetched from memory together. They must then stay in the cache.
-const LOOK_AHEAD: usize = 64;
+use crate::{State, parallel};
 
 /// What a block's transfers come to.
-pub struct Settled {
-    /// One for each member: `None` if it is not cleared, repeats one of this block, or finds no room.
-    pub outcomes: Vec<Option<Outcome>>,
-    /// One for each member with an outcome.
-    pub used: Vec<Held>,
-    pub ids: Vec<TransferId>,
-    /// In order of first entry.
-    pub postings: Vec<Posting>,
-    /// The same accounts whole, in order of number.
-    pub records: Vec<(u32, Record)>,
+pub struct Settled<'a> {
+    /// One for each member with an outcome, in order.
+    pub decided: Vec<Decided<'a>>,
+    pub touched: Touched<'a>,
     pub quotas: Quotas,
 }
 
-impl State {
-    /// Settles a block's `orders`. The lists in `cleared`, joined, have a place for each member.
-    pub(crate) fn settle<'a>(
-        &self,
-        orders: impl Iterator<Item = &'a Order>,
-        cleared: &[&[Option<Cleared>]],
-    ) -> Settled {
-        let mut settlement = Settlement::new(self, cleared);
-        let mut outcomes = Vec::with_capacity(cleared.iter().map(|some| some.len()).sum());
-        let mut groups = cleared.iter().flat_map(|some| some.chunks(LOOK_AHEAD));
-        let (mut group, mut firsts) = ([].iter(), first_claimants(cleared).into_iter());
-        for order in orders {
-            for index in 0..order.member_count() {
-                if group.len() == 0 {
-                    group = groups.next().expect("each member has a place").iter();
-                    settlement.touched.warm(accounts_of(group.as_slice()));
-                }
-                let member = group.next().and_then(Option::as_ref);
-                outcomes.push(member.and_then(|member| {
-                    let first = firsts.next().expect("each cleared member has a first claimant");
-                    settlement.settle(&order.member(index), member, first)
-                }));
-            }
-        }
-        let Settlement { mut touched, entries, used, ids, quotas, .. } = settlement;
-        entries.finish(&mut touched.records);
-        let postings = touched.records.iter().map(|record| record.posting).collect();
-        Settled { outcomes, used, ids, postings, records: touched.by_number(), quotas }
+/// A cleared member of a transfer.
+#[derive(Clone, Copy)]
+pub struct Member<'a> {
+    whole: &'a Order,
+    pub cleared: &'a Cleared,
+    /// Its place in its transfer.
+    index: u32,
+    /// Its place among all the block's members, cleared or not.
+    place: u32,
+}
+
+impl Member<'_> {
+    #[inline]
+    pub fn order(&self) -> Order {
+        self.whole.member(self.index as usize)
     }
 }
 
-/// The numbers of the senders and likely receivers.
-#[inline]
-fn accounts_of(members: &[Option<Cleared>]) -> impl Iterator<Item = u32> {
-    let both = |it: &Cleared| [it.held.sender, it.receiver.unwrap_or(it.held.sender)];
-    members.iter().flatten().flat_map(both)
+/// A member's outcome, and the slots of its accounts.
+pub struct Decided<'a> {
+    pub member: Member<'a>,
+    pub sender: u32,
+    /// Who gets the second entry. That is the sender, if there is none.
+    pub receiver: u32,
+    pub outcome: Outcome,
 }
 
-/// For each cleared member, the place among them of the first with its sender and reference. It is
-/// a pass of its own, so that its table stays in the cache.
-fn first_claimants(cleared: &[&[Option<Cleared>]]) -> Vec<u32> {
-    let members = cleared.iter().map(|some| some.len()).sum();
-    let mut claims: Vec<&Held> = Vec::with_capacity(members);
-    claims.extend(cleared.iter().copied().flatten().flatten().map(|member| &member.held));
-    let (hasher, mut firsts) = (DefaultHashBuilder::default(), HashTable::with_capacity(members));
-    let hash = |place: &u32| hasher.hash_one(claims[*place as usize]);
-    let first = |place: u32| {
-        let is_same = |other: &u32| claims[*other as usize] == claims[place as usize];
-        match firsts.entry(hash(&place), is_same, hash) {
-            hash_table::Entry::Occupied(first) => *first.get(),
-            hash_table::Entry::Vacant(vacant) => *vacant.insert(place).get(),
+/// The slots of a member's accounts, as far as they are known before any outcome is.
+#[derive(Clone, Copy)]
+struct Slots {
+    sender: u32,
+    receiver: Option<u32>,
+}
+
+impl State {
+    /// Settles a block's `orders`. The lists in `cleared`, joined, have a place for each member, and
+    /// so have the outcomes: `None` if it is not cleared, repeats one of this block, or finds no room.
+    pub(crate) fn settle<'a>(
+        &'a self,
+        orders: impl Iterator<Item = &'a Order>,
+        cleared: &[&'a [Option<Cleared>]],
+    ) -> (Vec<Option<Outcome>>, Settled<'a>) {
+        let mut outcomes = vec![None; cleared.iter().map(|some| some.len()).sum()];
+        let (mut members, mut places) =
+            (Vec::with_capacity(outcomes.len()), (0..).zip(cleared.iter().copied().flatten()));
+        for whole in orders {
+            for index in 0..whole.member_count() as u32 {
+                let (place, cleared) = places.next().expect("each member has a place");
+                members.extend(cleared.as_ref().map(|cleared| Member {
+                    whole,
+                    cleared,
+                    index,
+                    place,
+                }));
+            }
         }
+        let ((touched, slots), firsts) =
+            parallel::join(members.len(), || self.fetch(&members), || first_claimants(&members));
+        let mut settlement = Settlement::new(self, touched, members.len());
+        for ((member, slots), first) in members.into_iter().zip(slots).zip(firsts) {
+            outcomes[member.place as usize] = settlement.settle(member, slots, first);
+        }
+        let Settlement { decided, touched, quotas, .. } = settlement;
+        (outcomes, Settled { decided, touched, quotas })
+    }
+
+    /// Copies the senders and the likely receivers, and finds out which of those are the true ones.
+    fn fetch(&self, members: &[Member<'_>]) -> (Touched<'_>, Vec<Slots>) {
+        let both = |Member { cleared: it, .. }: &Member<'_>| {
+            [it.held.sender, it.receiver.unwrap_or(it.held.sender)]
+        };
+        let touched = Touched::new(&self.accounts, members.iter().flat_map(both));
+        let slots = parallel::flat_map(members, parallel::ITEMS_A_JOB, |some| {
+            let likely = |Member { cleared, .. }: &Member<'_>| Slots {
+                sender: touched
+                    .expected_slot(cleared.held.sender)
+                    .expect("a sender has an account"),
+                receiver: cleared.receiver.and_then(|number| touched.expected_slot(number)),
+            };
+            let mut slots: Vec<_> = some.iter().map(likely).collect();
+            // A loop that does only this lets the processor overlap its cache misses.
+            slots.iter().filter_map(|it| it.receiver).for_each(|slot| {
+                std::hint::black_box((touched.id(slot).0[0], touched.id(slot).0[31]));
+            });
+            for (slots, member) in slots.iter_mut().zip(some) {
+                let receiver = member.order().payment().map(|payment| payment.receiver);
+                slots.receiver = slots.receiver.filter(|&slot| Some(*touched.id(slot)) == receiver);
+            }
+            slots
+        });
+        (touched, slots)
+    }
+}
+
+/// For each member, the place among them of the first with its sender and reference. It is a pass of
+/// its own, so that its table stays in the cache.
+fn first_claimants(members: &[Member<'_>]) -> Vec<u32> {
+    let claim = |place: &u32| &members[*place as usize].cleared.held;
+    let (hasher, mut firsts) =
+        (DefaultHashBuilder::default(), HashTable::with_capacity(members.len()));
+    let hash = |place: &u32| hasher.hash_one(claim(place));
+    let first = |place: u32| match firsts.entry(
+        hash(&place),
+        |other| claim(other) == claim(&place),
+        hash,
+    ) {
+        hash_table::Entry::Occupied(first) => *first.get(),
+        hash_table::Entry::Vacant(vacant) => *vacant.insert(place).get(),
     };
-    (0..claims.len() as u32).map(first).collect()
+    (0..members.len() as u32).map(first).collect()
 }
 
 /// The accounts and references as the block's transfers so far leave them.
 struct Settlement<'a> {
     before: &'a Accounts,
-    height: Height,
     rules: Rules<'a>,
     touched: Touched<'a>,
     opened: HashMap<AccountId, u32>,
     quotas: Quotas,
     /// The numbers of the accounts that have claimed new keys.
     claimed: HashSet<u32>,
-    used: Vec<Held>,
-    ids: Vec<TransferId>,
-    /// Whether each reference is in `used`, by its [first claimant](first_claimants).
+    decided: Vec<Decided<'a>>,
+    /// Whether each reference has got an outcome, by its [first claimant](first_claimants).
     is_used: Vec<bool>,
-    entries: Entries,
 }
 
 impl<'a> Settlement<'a> {
-    fn new(state: &'a State, cleared: &[&[Option<Cleared>]]) -> Self {
-        let members = cleared.iter().map(|some| some.len()).sum();
+    fn new(state: &'a State, touched: Touched<'a>, members: usize) -> Self {
         Self {
             before: &state.accounts,
-            height: state.height().next(),
             rules: Rules::of(&state.governance),
-            touched: Touched::new(&state.accounts, cleared.iter().copied().flat_map(accounts_of)),
+            touched,
             opened: HashMap::new(),
             quotas: state.governance.quotas(),
             claimed: HashSet::new(),
-            used: Vec::with_capacity(members),
-            ids: Vec::with_capacity(members),
+            decided: Vec::with_capacity(members),
             is_used: vec![false; members],
-            entries: Entries::new(),
         }
     }
 
     #[inline]
-    fn settle(&mut self, order: &Order, member: &Cleared, first_claimant: u32) -> Option<Outcome> {
-        if !self.has_room_for(order, member.held.sender)
+    fn settle(&mut self, member: Member<'a>, slots: Slots, first_claimant: u32) -> Option<Outcome> {
+        let order = &member.order();
+        if !self.has_room_for(order, member.cleared)
             || std::mem::replace(&mut self.is_used[first_claimant as usize], true)
         {
             return None;
         }
-        let sender = self.touched.touch(member.held.sender);
-        let receiver = self.decide(order, member, sender);
-        let outcome = receiver.map_or_else(Outcome::Rejected, |_| Outcome::Settled);
-        let position = self.used.len() as u32;
-        let entries = Entry::of_transfer(self.height, position, (member.id, order), outcome);
-        entries.for_each(|(_, entry)| {
-            let receiver = receiver.ok().filter(|_| entry.role == Role::Receiver);
-            self.post(receiver.unwrap_or(sender), entry);
-        });
-        self.used.push(member.held);
-        self.ids.push(member.id);
+        let (sender, paid) = (slots.sender, self.decide(order, member.cleared, slots));
+        let balance = self.touched.count_entry(sender);
+        let mut receiver = sender;
+        if let Ok(Some((slot, Amount(amount)))) = paid {
+            // Funds were checked, and the supply fits an amount.
+            balance.0 -= amount;
+            self.touched.count_entry(slot).0 += amount;
+            receiver = slot;
+        }
+        let outcome = paid.map_or_else(Outcome::Rejected, |_| Outcome::Settled);
+        self.decided.push(Decided { member, sender, receiver, outcome });
         Some(outcome)
     }
 
-    fn has_room_for(&self, order: &Order, sender: u32) -> bool {
+    #[inline]
+    fn has_room_for(&self, order: &Order, member: &Cleared) -> bool {
         let is_within_its_kind = match order.action {
             Action::Open { .. } => self.opened.len() < self.rules.max_openings,
-            Action::Claim { .. } => !self.claimed.contains(&sender),
+            Action::Claim { .. } => !self.claimed.contains(&member.held.sender),
             _ => true,
         };
-        is_within_its_kind && self.used.len() < self.rules.max_outcomes
+        is_within_its_kind && self.decided.len() < self.rules.max_outcomes
     }
 
-    /// Rejects the order with no change, or does all of it but move the money, and gives the slot
-    /// of the account to which that goes.
+    /// Rejects the order with no change, or does all of it but move the money. If that has a
+    /// receiver, it gives its slot and the amount.
     #[inline]
-    fn decide(&mut self, order: &Order, member: &Cleared, sender: usize) -> Result<usize, Reason> {
+    fn decide(
+        &mut self,
+        order: &Order,
+        member: &Cleared,
+        slots: Slots,
+    ) -> Result<Option<(u32, Amount)>, Reason> {
+        let sender = slots.sender as usize;
         let require = |holds: bool, reason| holds.then_some(()).ok_or(reason);
-        let balance = self.touched.records[sender].posting.balance;
+        let balance = self.touched.tallies[sender].balance;
         match &order.action {
             Action::Pay { receiver, amount } => {
                 require(amount.0 > 0, Reason::ZeroAmount)?;
-                let receiver = self.number(receiver, member).ok_or(Reason::UnknownReceiver)?;
+                let receiver = slots.receiver.or_else(|| self.find(receiver));
+                let receiver = receiver.ok_or(Reason::UnknownReceiver)?;
                 require(*amount <= balance, Reason::InsufficientFunds)?;
-                Ok(self.touched.touch(receiver))
+                Ok(Some((receiver, *amount)))
             }
             Action::Open { keys, amount } => {
                 require(self.rules.lets_open(&order.sender), Reason::NotAnOpener)?;
@@ -180,24 +228,24 @@ impl<'a> Settlement<'a> {
                 require(self.quotas.allows(opener, accounts), Reason::NoQuota)?;
                 require(*amount <= balance, Reason::InsufficientFunds)?;
                 self.quotas.charge(opener, accounts);
-                Ok(self.open(id, keys))
+                Ok(Some((self.open(id, keys), *amount)))
             }
             Action::Rekey { keys, .. } => {
                 let keys = self.usable(keys)?;
                 require(member.proved, Reason::BadProof)?;
-                let present = &mut self.touched.records[sender].keys;
+                let present = &mut self.touched.records[sender].1.keys;
                 require(
                     self.rules.allows_rekey(present.suite(), keys.suite()),
                     Reason::WeakerKeys,
                 )?;
                 *present = keys;
-                Ok(sender)
+                Ok(None)
             }
             Action::Claim { keys, .. } => {
-                let record = &mut self.touched.records[sender];
+                let (_, record) = &mut self.touched.records[sender];
                 record.keys = AccountKeys::new(keys).expect("the gate lets no empty keys through");
                 self.claimed.insert(member.held.sender);
-                Ok(sender)
+                Ok(None)
             }
             Action::Bulk { .. } => unreachable!("a bulk comes here as its members"),
         }
@@ -210,14 +258,10 @@ impl<'a> Settlement<'a> {
             .ok_or(Reason::BadKeys)
     }
 
-    /// The number of a payment's `receiver`, if that is open by now.
-    #[inline]
-    fn number(&self, receiver: &AccountId, member: &Cleared) -> Option<u32> {
-        let is_it =
-            |at: &u32| self.touched.get(*at).is_some_and(|it| it.posting.account == *receiver);
-        let look_up =
-            || self.before.number(receiver).or_else(|| self.opened.get(receiver).copied());
-        member.receiver.filter(is_it).or_else(look_up)
+    /// The slot of a payment's `receiver` that was not foreseen, if that is open by now.
+    fn find(&mut self, receiver: &AccountId) -> Option<u32> {
+        let number = self.before.number(receiver).or_else(|| self.opened.get(receiver).copied());
+        number.map(|number| self.touched.slot(number))
     }
 
     /// How many accounts there are by now.
@@ -225,20 +269,9 @@ impl<'a> Settlement<'a> {
         self.before.records.len() + self.opened.len() as u32
     }
 
-    fn open(&mut self, id: AccountId, keys: AccountKeys) -> usize {
+    fn open(&mut self, id: AccountId, keys: AccountKeys) -> u32 {
         let number = self.count();
         self.opened.insert(id, number);
-        self.touched.open(number, Record::new(id, keys, Amount(0)))
-    }
-
-    #[inline]
-    fn post(&mut self, slot: usize, entry: Entry) {
-        let posting = &mut self.touched.records[slot].posting;
-        let balance = (i128::from(posting.balance.0) + entry.change()).try_into();
-        posting.balance =
-            Amount(balance.expect("funds were checked, and the supply fits an amount"));
-        posting.entries += 1;
-        let entry = Entry { balance: posting.balance, ..entry };
-        self.entries.push(slot, entry, &mut self.touched.records);
+        self.touched.add(number, Record::new(id, keys, Amount(0)))
     }
 }

@@ -1,76 +1,99 @@
-//! The accounts that a block has changed so far.
+//! The accounts that a block works on.
 
 use hashbrown::HashMap;
+use keyturn_chain::{AccountId, Amount};
 
 use crate::accounts::{Accounts, Record};
+use crate::parallel;
 
-const NO_SLOT: u32 = u32::MAX;
-
-/// Copies of accounts, each in a *slot*, which counts them in order of first entry.
+/// Copies of accounts, each in a *slot*. The expected ones come first, in order of number.
 pub struct Touched<'a> {
     before: &'a Accounts,
-    pub records: Vec<Record>,
+    /// With their numbers. Settlement changes their keys, and leaves their postings for later.
+    pub records: Vec<(u32, Record)>,
+    /// One for each record. They are kept apart, so that they stay in the cache.
+    pub tallies: Vec<Tally>,
+    /// The slots of those that have got entries, in order of first entry.
+    pub posted: Vec<u32>,
     expected: Ranks,
-    /// The slot of each expected account, by its rank.
-    slots: Vec<u32>,
     /// Those of new accounts, and of the few others that were not expected.
     other_slots: HashMap<u32, u32>,
+}
+
+/// An account as the block's transfers so far leave it.
+#[derive(Clone, Copy)]
+pub struct Tally {
+    pub balance: Amount,
+    /// Those of this block.
+    pub entries: u32,
+}
+
+impl Tally {
+    fn of((_, record): &(u32, Record)) -> Self {
+        Self { balance: record.posting.balance, entries: 0 }
+    }
 }
 
 impl<'a> Touched<'a> {
     /// `expected` are the numbers of the accounts that the block will most likely touch.
     pub fn new(before: &'a Accounts, expected: impl Iterator<Item = u32>) -> Self {
         let expected = Ranks::new(expected, before.records.len());
-        let (records, slots) = (Vec::with_capacity(expected.len), vec![NO_SLOT; expected.len]);
-        Self { before, records, expected, slots, other_slots: HashMap::new() }
+        let mut numbers = Vec::with_capacity(expected.len);
+        expected.numbers().for_each(|number| numbers.push(number));
+        let records = parallel::map(&numbers, |&number| (number, before.record(number).clone()));
+        let (tallies, posted) =
+            (parallel::map(&records, Tally::of), Vec::with_capacity(expected.len));
+        Self { before, records, tallies, posted, expected, other_slots: HashMap::new() }
     }
 
-    /// Brings accounts into the cache, all at once.
+    /// The slot of the account `number`, if that was expected.
     #[inline]
-    pub fn warm(&self, numbers: impl Iterator<Item = u32>) {
-        let records: Vec<_> = numbers.filter_map(|number| self.get(number)).collect();
-        records.into_iter().for_each(Record::warm);
+    pub fn expected_slot(&self, number: u32) -> Option<u32> {
+        self.expected.rank(number)
     }
 
-    /// The account as it is by now.
     #[inline]
-    pub fn get(&self, number: u32) -> Option<&Record> {
-        let slot = match self.expected.rank(number) {
-            Some(rank) => self.slots[rank],
-            None => self.other_slots.get(&number).copied().unwrap_or(NO_SLOT),
-        };
-        self.records.get(slot as usize).or(self.before.records.get(number))
+    pub fn id(&self, slot: u32) -> &AccountId {
+        &self.records[slot as usize].1.posting.account
     }
 
-    /// The slot of an account that is about to get an entry.
+    /// The slot of any account that is open by now.
+    pub fn slot(&mut self, number: u32) -> u32 {
+        let known = self.expected.rank(number).or_else(|| self.other_slots.get(&number).copied());
+        known.unwrap_or_else(|| self.add(number, self.before.record(number).clone()))
+    }
+
+    /// Gives a slot to an account that has none.
+    pub fn add(&mut self, number: u32, record: Record) -> u32 {
+        let (slot, numbered) = (self.records.len() as u32, (number, record));
+        self.other_slots.insert(number, slot);
+        self.tallies.push(Tally::of(&numbered));
+        self.records.push(numbered);
+        slot
+    }
+
+    /// Counts an entry of the account at `slot`, and gives its balance.
     #[inline]
-    pub fn touch(&mut self, number: u32) -> usize {
-        let slot = match self.expected.rank(number) {
-            Some(rank) => &mut self.slots[rank],
-            None => self.other_slots.entry(number).or_insert(NO_SLOT),
-        };
-        if *slot == NO_SLOT {
-            *slot = self.records.len() as u32;
-            self.records.push(self.before.record(number).clone());
+    pub fn count_entry(&mut self, slot: u32) -> &mut Amount {
+        let tally = &mut self.tallies[slot as usize];
+        if tally.entries == 0 {
+            self.posted.push(slot);
         }
-        *slot as usize
+        tally.entries += 1;
+        &mut tally.balance
     }
 
-    /// Adds a new account, and gives its slot.
-    pub fn open(&mut self, number: u32, record: Record) -> usize {
-        self.other_slots.insert(number, self.records.len() as u32);
-        self.records.push(record);
-        self.records.len() - 1
-    }
-
-    /// Each with its number, in order of number.
-    pub fn by_number(&self) -> Vec<(u32, Record)> {
-        let expected = self.expected.numbers().zip(self.slots.iter().copied());
-        let mut places: Vec<_> = expected.filter(|(_, slot)| *slot != NO_SLOT).collect();
-        places.extend(self.other_slots.iter().map(|(number, slot)| (*number, *slot)));
-        // This sort takes one pass over what is in order already.
-        places.sort();
-        places.into_iter().map(|(at, slot)| (at, self.records[slot as usize].clone())).collect()
+    /// Those that have got entries, in order of number.
+    pub fn into_posted(self) -> Vec<(u32, Record)> {
+        let (mut records, mut tallies) = (self.records, self.tallies.iter());
+        if self.posted.len() < records.len() {
+            records.retain(|_| tallies.next().is_some_and(|tally| tally.entries > 0));
+        }
+        if !self.other_slots.is_empty() {
+            // This sort takes one pass over what is in order already.
+            records.sort_by_key(|(number, _)| *number);
+        }
+        records
     }
 }
 
@@ -98,10 +121,10 @@ impl Ranks {
     }
 
     #[inline]
-    fn rank(&self, number: u32) -> Option<usize> {
+    fn rank(&self, number: u32) -> Option<u32> {
         let (bits, before) = self.words.get((number / u32::BITS) as usize)?;
         let bit = 1 << (number % u32::BITS);
-        (bits & bit != 0).then(|| (before + (bits & (bit - 1)).count_ones()) as usize)
+        (bits & bit != 0).then(|| before + (bits & (bit - 1)).count_ones())
     }
 
     fn numbers(&self) -> impl Iterator<Item = u32> {

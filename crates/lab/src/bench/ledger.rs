@@ -207,7 +207,8 @@ impl Bench {
 
     /// The result of `step`, and its milliseconds.
     fn time<T: Send>(&self, step: impl FnOnce() -> T + Send) -> (T, f64) {
-        let clock = if self.args.processor_time { ClockId::ProcessCPUTime } else { ClockId::Monotonic };
+        let clock =
+            if self.args.processor_time { ClockId::ProcessCPUTime } else { ClockId::Monotonic };
         self.pool.install(|| {
             let start = clock_gettime(clock);
             let result = step();

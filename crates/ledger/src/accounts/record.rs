@@ -35,9 +35,14 @@ impl Record {
     /// Brings it into the cache. A loop that does only this lets the processor overlap its misses.
     #[inline]
     pub fn warm(&self) {
-        let Self { posting, keys } = self;
-        let parts = [posting.account.0[0], posting.entries_hash.0[31], posting.entries as u8];
-        std::hint::black_box((parts, keys.identity().0));
+        self.warm_posting();
+        std::hint::black_box(self.keys.identity().0);
+    }
+
+    #[inline]
+    pub fn warm_posting(&self) {
+        let Posting { account, entries, entries_hash, .. } = &self.posting;
+        std::hint::black_box([account.0[0], entries_hash.0[31], *entries as u8]);
     }
 
     pub fn expand(&self) -> Account {

@@ -13,6 +13,7 @@ mod replay;
 mod snapshots;
 mod specification;
 mod statements;
+mod threads;
 mod transfers;
 mod used_keys;
 mod verdicts;
