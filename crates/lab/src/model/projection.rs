@@ -40,7 +40,8 @@ impl Growth {
         }
     }
 
-    fn of(network: &mut Network) -> Verdict<Self> {
+    /// Returns nothing if it did not get to the end.
+    fn of(network: &mut Network, limit: &Limit) -> Verdict<Option<Self>> {
         let (mut growth, mut events) = (Self::default(), Vec::new());
         let [first, ..] = network.first_state()?;
         growth.number(Statements::default());
@@ -48,6 +49,9 @@ impl Growth {
         let any = Statements::of_rounds(Height(1), network.scenario.rounds);
         let any = Evidence { certificates: any, vouched: any };
         while let Some(from) = waiting.pop() {
+            if !limit.allows(seen.len()) {
+                return Ok(None);
+            }
             let (sent, held) = (network.local(from).node.sent, network.local(from).node.held);
             network.voting_events(from, any, &mut events);
             for event in events.drain(..) {
@@ -64,7 +68,7 @@ impl Growth {
                 }
             }
         }
-        Ok(growth)
+        Ok(Some(growth))
     }
 
     /// Returns whether it got to the end.
@@ -94,7 +98,8 @@ impl Growth {
 
 pub fn explore(scenario: Scenario, limit: &Limit) -> Explored {
     let (mut network, mut seen) = (Network::new(scenario), HashSet::new());
-    let verdict = Growth::of(&mut network).and_then(|it| it.combine(&mut seen, limit));
+    let verdict = Growth::of(&mut network, limit)
+        .and_then(|growth| growth.map_or(Ok(false), |it| it.combine(&mut seen, limit)));
     Explored {
         scenario: scenario.to_string(),
         states: seen.len(),
