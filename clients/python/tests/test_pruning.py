@@ -85,6 +85,31 @@ def test_a_quiet_account_is_followed_after_its_last_entry_is_pruned(network, cli
         next(client.follow(payer.account, missed))
 
 
+def test_the_command_line_follows_from_now_and_pays_from_its_cache(network, client, tmp_path):
+    bank, payer = (new_wallet(network, client, tmp_path / name) for name in ("bank", "payer"))
+    pay = ("transfer", "--from", payer.directory, "--to", bank.directory, "--amount=5")
+    # The repeat brings its cache up to its newest entry.
+    since = f"--since={client.tip().height}"
+    for _ in range(2):
+        network.run(*pay, "--reference=OLD", since)
+    prune(network, client)
+
+    cursor, out = tmp_path / "cursor", tmp_path / "out"
+    follow = ("account", "follow", bank.directory, "--cursor", cursor, "--out", out, "--once")
+    with pytest.raises(AssertionError, match=r"delete .*cursor and give --from now"):
+        network.run(*follow, f"--from={client.tip().height}")
+    cursor.unlink()
+    assert network.run(*follow, "--from=now")["count"] == 0
+
+    rows = (f"{bank.account.hex()},{amount},{name}\n" for amount, name in ((5, "OLD"), (6, "NEW")))
+    (tmp_path / "day.csv").write_text("to,amount,reference\n" + "".join(rows))
+    paid = network.run("pay", tmp_path / "day.csv", "--from", payer.directory, since)
+    assert (paid["settled"], paid["earlier"]) == (2, 1)
+    # A cursor that exists goes on from where it is.
+    assert network.run(*follow, "--from=now")["count"] == 1
+    assert json.loads(out.read_text())["amount"] == "6"
+
+
 def test_following_outlasts_an_outage(network, client, tmp_path, caplog):
     class Outage(httpx.HTTPTransport):
         def handle_request(self, request):

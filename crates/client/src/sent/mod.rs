@@ -113,8 +113,7 @@ impl Light {
         let missed = Signed::new(dir, self.network()).missed(open, search.since)?;
         let Some(Attempt { reference, after }) = missed else { return Ok(found) };
         self.scan(sender, wanted, search, after.next(), to).await.map_err(|error| {
-            let is_pruned = error.api_code() == Some(ErrorCode::Pruned);
-            if is_pruned { Error::SignedBefore { reference, after } } else { error }
+            if is_pruned(&error) { Error::SignedBefore { reference, after } } else { error }
         })
     }
 
@@ -157,6 +156,10 @@ impl Light {
     }
 }
 
+fn is_pruned(error: &Error) -> bool {
+    error.api_code() == Some(ErrorCode::Pruned)
+}
+
 /// What a cache, and the statement after it, give of a search.
 #[derive(PartialEq)]
 enum Cached {
@@ -188,12 +191,10 @@ impl Scan<'_> {
         } else if range.through <= self.light.height()
             || range.through <= self.light.tip().await?.height
         {
-            let page = self.light.statement_page(self.sender, range.through, range.through).await;
-            page.map(|page| page.closing_hash == range.entries_hash)
+            self.is_of_this_history(range).await
         } else {
             Ok(false)
         };
-        let is_pruned = |error: &Error| error.api_code() == Some(ErrorCode::Pruned);
         match is_whole {
             Ok(true) if range.from <= since => Ok(Cached::Whole),
             Ok(true) => Ok(Cached::Part),
@@ -203,12 +204,29 @@ impl Scan<'_> {
         }
     }
 
+    /// Whether the account had the running hash of `range`, which ends at a committed height.
+    async fn is_of_this_history(&self, Range { through, entries_hash, .. }: Range) -> Result<bool> {
+        let (light, sender) = (self.light, self.sender);
+        match light.statement_page(sender, through, through).await {
+            Err(error) if is_pruned(&error) => {}
+            page => return page.map(|page| page.closing_hash == entries_hash),
+        }
+        // That page starts with the account's last entry. Its present state needs only later ones.
+        let (account, height) = light.account(sender).await?;
+        if height <= through {
+            return Ok(account.posting.entries_hash == entries_hash);
+        }
+        let after = light.statement_page_after(Some(entries_hash), sender, through.next(), height);
+        Ok(after.await?.opening_hash == entries_hash)
+    }
+
     /// Reads the statement from `from` on. Returns false if it does not continue `before`.
     async fn read(&mut self, mut from: Height, mut before: Option<Range>) -> Result<bool> {
         let (mut unsaved, mut saved_at) = (Vec::new(), Instant::now());
         while from <= self.to {
-            let page = self.light.statement_page(self.sender, from, self.to).await?;
-            if before.is_some_and(|before| before.entries_hash != page.opening_hash) {
+            let known = before.map(|before| before.entries_hash);
+            let page = self.light.statement_page_after(known, self.sender, from, self.to).await?;
+            if known.is_some_and(|known| known != page.opening_hash) {
                 return Ok(false);
             }
             let sent = page.entries.iter().filter_map(Sent::of);

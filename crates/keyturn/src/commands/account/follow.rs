@@ -2,6 +2,7 @@
 
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -33,14 +34,32 @@ pub struct Args {
     /// Append one JSON line a payment to this file, each exactly once [default: print them]
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
-    /// Where a new cursor starts
+    /// Where a new cursor starts: at a height, or `now`, which needs no history
     #[arg(long, value_name = "HEIGHT", default_value = "0")]
-    from: Height,
+    from: Start,
     /// End at the newest block, and do not wait for more
     #[arg(long)]
     once: bool,
     #[command(flatten)]
     source: Source,
+}
+
+#[derive(Debug, Clone, Copy)]
+enum Start {
+    At(Height),
+    /// After the newest block.
+    Now,
+}
+
+impl FromStr for Start {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "now" => Ok(Self::Now),
+            _ => text.parse().map(Self::At).or(Err("expected a height, or `now`")),
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -110,7 +129,7 @@ impl Args {
         };
         to.clone().map(|to| to.apart_from(&self.cursor)).transpose()?;
         self.source.run("the account", async |light| {
-            let saved = self.resume(&light, id, &cursor, &lock, &out)?;
+            let saved = self.resume(&light, id, &cursor, &lock, &out).await?;
             interruptible(self.follow(&light, saved, &cursor, out)).await
         })
     }
@@ -136,6 +155,12 @@ impl Args {
                     progress(format_args!("warning: {error:#}"));
                     tokio::time::sleep(RETRY_PAUSE).await;
                 }
+                Err(error) if is_pruned(&error) && saved.cursor.entries_hash.is_none() => {
+                    return Err(error.context(format!(
+                        "name a node that keeps all bodies; or, to leave out every payment so \
+                         far, delete {cursor} and give --from now"
+                    )));
+                }
                 Err(error) => return Err(error),
             }
         }
@@ -145,13 +170,13 @@ impl Args {
         Ok(verified_report(light.checkpoint(), fields, text))
     }
 
-    fn resume(
+    async fn resume(
         &self,
         light: &Light,
         id: AccountId,
         cursor: &Destination,
         lock: &Lock,
-        out: &Out,
+        out: &Out<'_>,
     ) -> Result<Saved> {
         if self.cursor.exists() {
             let saved = Saved::read(&self.cursor)?;
@@ -166,8 +191,12 @@ impl Args {
             let cause = "--out already has lines and the cursor is missing, so they would repeat";
             return Err(failure(BAD_INPUT, cause));
         }
+        let start = match self.from {
+            Start::At(height) => light.cursor(id, height),
+            Start::Now => light.cursor_now(id).await?,
+        };
         lock.clear()?;
-        let saved = Saved { cursor: light.cursor(id, self.from), out_bytes: 0 };
+        let saved = Saved { cursor: start, out_bytes: 0 };
         saved.write(cursor).map(|()| saved)
     }
 
@@ -210,9 +239,11 @@ impl Args {
     }
 }
 
+fn is_pruned(error: &anyhow::Error) -> bool {
+    error.downcast_ref().and_then(Error::api_code) == Some(keyturn_api::ErrorCode::Pruned)
+}
+
 fn is_outage(error: &anyhow::Error) -> bool {
-    error.downcast_ref().is_some_and(|error: &Error| {
-        let is_pruned = error.api_code() == Some(keyturn_api::ErrorCode::Pruned);
-        (error.is_transient() && !is_pruned) || matches!(error, Error::Stale { .. })
-    })
+    let may_pass = |error: &Error| error.is_transient() || matches!(error, Error::Stale { .. });
+    error.downcast_ref().is_some_and(may_pass) && !is_pruned(error)
 }
