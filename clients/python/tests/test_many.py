@@ -57,6 +57,13 @@ def test_a_list_that_the_balance_does_not_cover_uses_up_no_reference(network, cl
     assert (first.earlier, receipts[0].time_ms) == (False, first.time_ms)
 
 
+def test_a_list_with_an_unknown_receiver_uses_up_no_reference(client, bank, shop):
+    with pytest.raises(Invalid, match=f"the receiver {'00' * 32} has no account"):
+        client.pay_many(bank, [Payment(shop, 1, "GOOD"), Payment(bytes(32), 2, "TYPO")])
+    receipts = client.pay_many(bank, [Payment(shop, 1, "GOOD"), Payment(shop, 2, "TYPO")])
+    assert [(it.settled, it.earlier) for it in receipts] == [(True, False)] * 2
+
+
 def test_a_repeated_list_fetches_no_receipt_until_its_proof_is_used(network, client, bank, shop):
     payments = [Payment(shop, number % 3, f"PAY-{number}") for number in range(256)]
     first = client.pay_many(bank, payments)

@@ -61,10 +61,10 @@ def test_many_payments_go_in_bulks_unasked(network, shop, tmp_path):
     bank = network.fund(tmp_path / "bank", "lattice")
     payments = [Payment(shop, 1, f"PAY-{number}") for number in range(599)]
     with network.client(transport=(counter := Counter())) as client:
-        *settled, rejected = client.pay_many(bank, [*payments, Payment(bytes(32), 1, "NOBODY")])
+        *settled, rejected = client.pay_many(bank, [*payments, Payment(shop, 0, "NOTHING")])
         assert client.account(bank.account).balance == 401
     assert all(receipt.settled for receipt in settled)
-    assert rejected.reason is Reason.UNKNOWN_RECEIVER
+    assert rejected.reason is Reason.ZERO_AMOUNT
     bulks = [decode(Transfer, bytes.fromhex(encoded)).order for encoded in set(counter.posted)]
     assert sorted(len(bulk.members()) for bulk in bulks) == [88, 256, 256]
 

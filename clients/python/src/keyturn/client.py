@@ -169,7 +169,8 @@ class Client:
         """Makes each payment as `pay` does, thousands at a time, and returns a result for each.
 
         They may commit in any order. If the balance does not cover those that are still to be made,
-        it raises `Invalid` and sends none. After any error, call it again with the same payments.
+        or one's receiver has no account, it raises `Invalid` and sends none. After any other error,
+        call it again with the same payments.
         """
         intents = [Intent.of(Pay(to, amount), reference) for to, amount, reference in payments]
         return self._payer.pay_many(wallet, intents, since)

@@ -12,10 +12,10 @@ from . import earlier, forks
 from .earlier import Use
 from .encoding import FORMAT_VERSION, U64, encode
 from .errors import NodeError, require
-from .frozen import warn_of_frozen
 from .last_payment import LastPayment
 from .queries import Queries
 from .reader import Account, VerifiedReceipt
+from .receivers import require_known, warn_if_frozen
 from .references import known_as
 from .sending import Conflict, Result, Sending, describe_doubt
 from .transfers import MAX_BULK_PAYMENTS, Action, Claim, Open, Order, Pay
@@ -116,6 +116,7 @@ class _Run:
         self.results: dict[bytes, Result] = {}
         self.sent: dict[bytes, int] = {}
         """As in `Sending`, over all attempts."""
+        self._known_receivers: set[bytes] = set()
 
     def account(self, known: Account | None = None) -> Account:
         # An old height is safe to sign at, so the first try does not wait to hear from all nodes.
@@ -139,7 +140,7 @@ class _Run:
             last.write(directory)
 
     def pay_all(self, intents: Sequence[Intent]) -> None:
-        """Sends none unless the balance covers all, since a rejection uses up its reference."""
+        """Sends none if it foresees a rejection, since that uses up its reference."""
         account = self.account()
         unpaid = self._search(account, intents)
         if _total(unpaid, account) > account.balance:
@@ -148,14 +149,16 @@ class _Run:
         total = _total(unpaid, account)
         shortfall = f"the {len(unpaid)} payments to be made need {total}, and the balance is"
         require(total <= account.balance, f"{shortfall} {account.balance}")
+        self._known_receivers = _receivers(unpaid)
+        require_known(self._queries, self._known_receivers)
         for at in range(0, len(unpaid), GROUP_PAYMENTS):
             self.pay_group(unpaid[at : at + GROUP_PAYMENTS], self.account())
 
     def pay_group(self, intents: Sequence[Intent], account: Account) -> Account:
         """Returns the account as it was when the last attempt was signed."""
         unpaid = self._search(account, intents)
-        receivers = {it.action.receiver for it in unpaid if isinstance(it.action, Pay)}
-        warn_of_frozen(self._queries, account, receivers)
+        for receiver in _receivers(unpaid) - self._known_receivers:
+            warn_if_frozen(self._queries, account, receiver)
         deadline = self._queries.deadline()
         while unpaid:
             sending, held = self._sign(account, unpaid), account.keys
@@ -228,6 +231,10 @@ class _Run:
 def _uses(found: Found, references: Sequence[bytes]) -> list[Use]:
     """The transfers that had any of these references, oldest first."""
     return sorted(use for reference in references for use in found.get(reference, ()))
+
+
+def _receivers(intents: Sequence[Intent]) -> set[bytes]:
+    return {intent.action.receiver for intent in intents if isinstance(intent.action, Pay)}
 
 
 def _total(intents: Sequence[Intent], sender: Account) -> int:
