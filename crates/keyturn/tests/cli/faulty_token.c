@@ -3,6 +3,7 @@
 //   fail    signs nothing
 //   flip    gives signatures with a wrong bit
 //   limit   signs at most 16,000 bytes
+//   short   signs at most 1,000 bytes, which is less than one hybrid vote with its signatures
 #include <dlfcn.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -41,7 +42,8 @@ static ulong sign(ulong session, byte *data, ulong length, byte *signature, ulon
   ulong result = real_sign(session, data, length, signature, room);
   if (result || !signature) return result;
   if (is_fault("flip")) signature[40] ^= 1;
-  return is_fault("limit") && length > 16000 ? DATA_LEN_RANGE : 0;
+  int is_long = (is_fault("limit") && length > 16000) || (is_fault("short") && length > 1000);
+  return is_long ? DATA_LEN_RANGE : 0;
 }
 
 ulong C_GetFunctionList(void **list) {

@@ -244,7 +244,9 @@ fn a_validator_whose_keys_are_only_in_a_token_goes_through_both_migrations() {
     let _signer = Signer::start(&sandbox, with_token("signer --dir signer"), port);
     let keys = sandbox.ok("key list --home net/node0")["keys"].take();
     let [key] = &keys.as_array().unwrap()[..] else { panic!("{keys}") };
-    assert!(key["state"] == "active" && key["file"].as_str().unwrap().ends_with("/ml-dsa-65.1"));
+    let label = Vec::from_iter(key["file"].as_str().unwrap().rsplit(['/', ':']).take(3));
+    let is_owned = matches!(label[..], ["ml-dsa-65.1", owner, "keyturn"] if !owner.is_empty());
+    assert!(key["state"] == "active" && is_owned, "{key}");
     assert!(!sandbox.path("signer/keys").exists() && !sandbox.path("net/node0/keys").exists());
     net.kill(&[3]).unwrap();
     wait_blocks(&net, 0, 5);

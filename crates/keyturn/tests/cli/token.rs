@@ -159,6 +159,27 @@ fn a_validator_outlasts_its_tokens_faults_and_does_not_claim_to_vote_during_them
 
 #[test]
 #[ignore = "needs the token that scripts/build-token makes, in KEYTURN_PKCS11_MODULE"]
+fn a_halt_ends_though_it_takes_the_answer_of_a_token_that_signs_only_short_messages() {
+    let sandbox = Sandbox::new();
+    let (net, token) = (sandbox.stopped_network(&quick(4)), Token::new(&sandbox));
+    token.init_signer();
+    token.set_fault("limit");
+    let _signer = token.start_signer();
+    move_key(&sandbox);
+    block_on(net.up()).unwrap();
+    succeed(operating(&sandbox, "localnet migrate --dir net --suite hybrid"));
+    // From here on every block, and every quorum of answers, needs the token.
+    net.kill(&[3]).unwrap();
+    // How many votes an answer shows is chance. Under this limit, any is too many to sign whole.
+    token.set_fault("short");
+    wait_blocks(&net, 0, 5);
+    net.kill(&[2]).unwrap();
+    net.start(&[2]).unwrap();
+    wait_blocks(&net, 0, 5);
+}
+
+#[test]
+#[ignore = "needs the token that scripts/build-token makes, in KEYTURN_PKCS11_MODULE"]
 fn a_stale_pin_never_locks_the_token() {
     let sandbox = Sandbox::new();
     let token = Token::new(&sandbox);

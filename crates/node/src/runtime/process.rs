@@ -81,3 +81,58 @@ pub fn listen(address: SocketAddr, purpose: &str) -> Result<TcpListener> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{env, process};
+
+    use keyturn_chain::{AccountId, Amount, Founder, Genesis, Weight};
+    use keyturn_crypto::{Scheme, SecretKey, Signer};
+    use keyturn_ledger::{State, allocation, spill_keys_to};
+
+    use super::*;
+
+    const IS_CHILD: &str = "KEYTURN_TEST_IS_CHILD";
+
+    /// A disk that gives back only zeros.
+    struct Blank;
+
+    impl Scratch for Blank {
+        fn write_at(&self, _: &[u8], _: u64) -> io::Result<()> {
+            Ok(())
+        }
+
+        fn read_at(&self, bytes: &mut [u8], _: u64) -> io::Result<()> {
+            bytes.fill(0);
+            Ok(())
+        }
+    }
+
+    fn read_a_damaged_key() {
+        tracing_subscriber::fmt().with_writer(io::stderr).init();
+        prepare(1).unwrap();
+        spill_keys_to(Blank, 0);
+        let signer = |scheme| Signer::from(SecretKey::from_seed(scheme, &[1; 32]));
+        let founder = Founder::sign("test", "one".into(), Weight(1), &signer(Scheme::ED25519));
+        let keys = signer(Scheme::ML_DSA_65).keys();
+        let accounts = [(keys.clone(), Amount(1))];
+        let allocation = allocation(accounts.clone()).unwrap();
+        let genesis = Genesis::new("test".into(), 0, vec![founder], allocation);
+        State::genesis(&genesis, accounts).unwrap().account(&AccountId::of(&keys));
+    }
+
+    /// The panic hook and the store of keys belong to the process, so this runs itself in another.
+    #[test]
+    fn a_damaged_account_key_ends_the_process_with_a_remedy_and_no_word_of_a_bug() {
+        if env::var_os(IS_CHILD).is_some() {
+            return read_a_damaged_key();
+        }
+        let mut child = process::Command::new(env::current_exe().unwrap());
+        child.args(["--exact", thread::current().name().unwrap()]).env(IS_CHILD, "1");
+        let output = child.output().unwrap();
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert_eq!(output.status.code(), Some(1), "{said}");
+        assert!(said.contains("stopping: the disk has damaged an account's keys"), "{said}");
+        assert!(said.contains("start the node again") && !said.contains("bug"), "{said}");
+    }
+}

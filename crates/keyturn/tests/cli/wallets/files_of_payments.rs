@@ -2,7 +2,9 @@
 
 use std::fs;
 use std::process::Stdio;
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::{balance, shell, with_bank};
@@ -61,6 +63,26 @@ fn what_a_dry_run_foresees_stops_every_real_run_before_its_first_payment() {
 
     sandbox.ok("transfer --from test:2 --to bank --amount 1");
     assert_eq!(sandbox.ok(PAY)["settled"], 2);
+}
+
+#[test]
+fn a_rejection_that_nothing_foretold_costs_only_its_row() {
+    let (sandbox, net) = with_bank(&quick(1));
+    write(&sandbox, "to,amount,reference\nTO,100,A\nTO,900,B\n");
+    // Another payment goes out once the balance has been read, during the search.
+    let rival = Mutex::new(sandbox.keyturn("transfer --from bank --to test:2 --amount 200"));
+    let race = Fault::Edit(Arc::new(move |page| {
+        assert!(rival.lock().output().unwrap().status.success());
+        page.into()
+    }));
+    let api = &net.network.validators[0].api;
+    let relay = Relay::new(api, "statement", Fault::Times(1, Box::new(race)));
+    let (status, report) = sandbox.run(&format!("{PAY} --results out.csv --node {}", relay.url));
+    let [unpaid] = &report["unpaid"].as_array().unwrap()[..] else { panic!("{report}") };
+    assert!(status == 1 && unpaid["line"] == 3 && unpaid["outcome"] == "rejected", "{report}");
+    let results = shell(&sandbox, "cat out.csv");
+    assert!(results.contains(",settled,") && results.contains(",rejected,"), "{results}");
+    assert_eq!(balance(&sandbox), 700);
 }
 
 #[test]

@@ -197,6 +197,28 @@ fn a_validator_with_no_peers_mends_or_names_any_damaged_file_and_deletes_nothing
 }
 
 #[test]
+fn a_node_names_the_damaged_file_in_its_status_until_a_peer_has_mended_it() {
+    let Subject { sandbox, home, tip, .. } = &Subject::new();
+    let peer = Home::new(sandbox.path("peer"));
+    copy(sandbox, home.dir(), peer.dir());
+    place(home, Some(&peer));
+    home.write_config(&Config { validator: None, ..home.config().unwrap() }).unwrap();
+    let file = "data/sealed/000000000000.sealed";
+    let good = fs::read(home.dir().join(file)).unwrap();
+    fs::write(home.dir().join(file), Harm::FlipMiddle.apply(&good, None).unwrap()).unwrap();
+
+    let mut node = Running::start(sandbox, home);
+    node.until("it answers", |_| true);
+    let reason = node.status().unwrap().reason.unwrap();
+    assert!(reason.starts_with("damaged file") && reason.contains(file), "{reason}");
+    assert!(reason.contains("Put back a good copy"), "{reason}");
+
+    let _peer = Running::start(sandbox, &peer);
+    node.until_height(*tip + 1);
+    assert!(!node.status().unwrap().reason.unwrap().contains("damaged"));
+}
+
+#[test]
 fn a_follower_mends_or_names_any_damaged_file_and_deletes_nothing() {
     let subject = Subject::new();
     let peer = Home::new(subject.sandbox.path("peer"));
