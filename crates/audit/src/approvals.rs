@@ -3,10 +3,10 @@
 use keyturn_chain::control::ProposalId;
 use keyturn_chain::control::view::GovernanceView;
 use keyturn_chain::{Header, Height, ValidatorId, Weight};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// A proposal that activated.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ApprovedChange {
     pub proposal: ProposalId,
     /// The change, in words.
@@ -20,7 +20,7 @@ pub struct ApprovedChange {
     pub total_weight: Weight,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Approver {
     pub validator: ValidatorId,
     pub operator: String,

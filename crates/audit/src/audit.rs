@@ -1,4 +1,4 @@
-//! An audit from genesis.
+//! An audit from genesis, or of a range.
 //!
 //! The handovers come first and give the whole schedule. Then a window of epochs at a time is
 //! checked in parallel, and joined to the chain in order.
@@ -6,19 +6,22 @@
 use std::collections::BTreeMap;
 use std::time::Instant;
 
-use keyturn_chain::{Checkpoint, Era, Genesis, Header, Height, History, Schedule};
+use keyturn_chain::{Checkpoint, Era, Genesis, Header, Height, History, Rejection, Schedule};
 use keyturn_crypto::Hash;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use crate::epoch::Epoch;
 use crate::replay::Replay;
-use crate::{BlockTally, DatedEra, Depth, Failure, Fault, Meter, Report, Source};
+use crate::{
+    BlockTally, DatedEra, Depth, EpochRoots, Failure, Fault, Meter, Report, Seam, Source, Stretch,
+};
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Options {
     pub depth: Depth,
     /// A block that the history must include.
     pub checkpoint: Option<Checkpoint>,
+    pub range: Option<Stretch>,
 }
 
 /// Checks all that `source` holds against `genesis`. `progress` is called every few seconds.
@@ -29,51 +32,26 @@ pub fn audit(
     progress: &(dyn Fn(BlockTally) + Sync),
 ) -> Report {
     let start = Instant::now();
+    let Stretch { from, to } = options.range.unwrap_or(Stretch { from: FIRST, to: None });
     let mut audit = Audit {
         genesis,
         source,
         options,
-        meter: Meter::new(source.head().0, progress),
-        history: History::new(genesis.epochs(), genesis.hash()),
-        next_committee: genesis.committee().hash(),
+        from,
+        to,
+        base: Height::GENESIS,
+        meter: Meter::new(to.unwrap_or(source.head()).next().since(from), progress),
+        history: None,
+        last: None,
         schedule: None,
         replay: None,
         head: Head::genesis(genesis),
         start_times: BTreeMap::from([(Height::GENESIS, genesis.time_ms)]),
+        parent_hash: (from == FIRST).then(|| genesis.hash()),
+        sealed: BTreeMap::new(),
     };
     let failure = audit.run().err();
-    let Audit { schedule, replay, head, start_times, .. } = audit;
-    let (Options { depth, checkpoint }, blocks) = (options, head.height);
-    let has_each = depth.includes(Depth::Certificates) || blocks == Height::GENESIS;
-    let is_left_out = |other: &Depth| !depth.includes(*other) && source.has_data_for(*other);
-    let eras = schedule.map(|schedule| schedule.eras(blocks)).unwrap_or_default();
-    let start_time = |era: &Era| start_times[&era.from_height];
-    let ends = eras.iter().skip(1).map(start_time).chain([head.time]);
-    let dated = |(&era, to_time)| DatedEra { era, from_time: start_time(&era), to_time };
-    Report {
-        ok: failure.is_none(),
-        depth,
-        tool_version: env!("CARGO_PKG_VERSION"),
-        network: genesis.hash(),
-        network_name: genesis.name.clone(),
-        blocks,
-        head_hash: head.hash,
-        head_time: head.time,
-        may_be_behind: source.may_be_behind(),
-        checkpoint,
-        anchored: checkpoint.is_some_and(|checkpoint| checkpoint.height <= blocks),
-        certificates_checked: if has_each { blocks.0 } else { genesis.epochs().of(blocks) + 1 },
-        transfers_checked: replay.as_ref().map_or(0, |replay| replay.transfers),
-        unchecked: [Depth::Certificates, Depth::Transfers]
-            .into_iter()
-            .filter(is_left_out)
-            .collect(),
-        era_times: eras.iter().zip(ends).map(dated).collect(),
-        eras,
-        changes: replay.map(|replay| replay.changes),
-        seconds: start.elapsed().as_secs_f64(),
-        failure,
-    }
+    Report { seconds: start.elapsed().as_secs_f64(), ..audit.report(failure) }
 }
 
 const FIRST: Height = Height(1);
@@ -82,17 +60,24 @@ struct Audit<'a> {
     genesis: &'a Genesis,
     source: &'a dyn Source,
     options: Options,
+    from: Height,
+    to: Option<Height>,
+    /// The block after which it starts: the one before `from`, or an earlier one with a snapshot.
+    base: Height,
     meter: Meter<'a>,
-    /// The end of the headers that are joined to genesis.
-    history: History,
-    /// The committee that the last of them names.
-    next_committee: Hash,
+    /// The end of the headers that are joined to genesis, if it has started with the first epoch.
+    history: Option<History>,
+    /// The last header that is joined.
+    last: Option<Header>,
     schedule: Option<Schedule>,
     replay: Option<Replay>,
     /// The last block that is proved at this depth.
     head: Head,
-    /// The time of each joined committee's first block.
+    /// The time of each joined committee's first block, and of the range's.
     start_times: BTreeMap<Height, u64>,
+    parent_hash: Option<Hash>,
+    /// For a range, the joined epochs by their last heights.
+    sealed: BTreeMap<Height, EpochRoots>,
 }
 
 #[derive(Clone, Copy)]
@@ -100,15 +85,18 @@ struct Head {
     height: Height,
     hash: Hash,
     time: u64,
+    earlier_epochs: Option<Hash>,
 }
 
 impl Head {
     fn genesis(genesis: &Genesis) -> Self {
-        Self { height: Height::GENESIS, hash: genesis.hash(), time: genesis.time_ms }
+        let (hash, time) = (genesis.hash(), genesis.time_ms);
+        Self { height: Height::GENESIS, hash, time, earlier_epochs: None }
     }
 
     fn of(header: &Header) -> Self {
-        Self { height: header.height, hash: header.hash(), time: header.time_ms }
+        let (height, earlier_epochs) = (header.height, Some(header.earlier_epochs));
+        Self { height, hash: header.hash(), time: header.time_ms, earlier_epochs }
     }
 }
 
@@ -119,23 +107,80 @@ struct BadHandover {
 }
 
 impl Audit<'_> {
+    fn report(self, failure: Option<Failure>) -> Report {
+        let Self { genesis, source, from, head, start_times, .. } = self;
+        let (Options { depth, checkpoint, range }, blocks) = (self.options, head.height);
+        let certificates_up_to = |height: Height| {
+            let has_each = depth.includes(Depth::Certificates) || height == Height::GENESIS;
+            if has_each { height.0 } else { genesis.epochs().of(height) + 1 }
+        };
+        let is_left_out = |other: &Depth| !depth.includes(*other) && source.has_data_for(*other);
+        let eras = self.schedule.map(|schedule| schedule.eras(blocks)).unwrap_or_default();
+        // A range has no times for the eras before it, and its own first block dates the one it is in.
+        let shown = &eras[eras.partition_point(|era| era.from_height <= from).saturating_sub(1)..];
+        let start_time = |era: &Era| {
+            let first = if from == FIRST { era.from_height } else { era.from_height.max(from) };
+            start_times.get(&first).copied().unwrap_or(head.time)
+        };
+        let ends = shown.iter().skip(1).map(start_time).chain([head.time]);
+        let dated = |(&era, to_time)| DatedEra { era, from_time: start_time(&era), to_time };
+        let sealed = self.sealed.into_iter().filter(|(last, _)| (from..=blocks).contains(last));
+        let seam = Seam {
+            from,
+            parent_hash: self.parent_hash,
+            epochs: sealed.map(|(_, roots)| roots).collect(),
+            earlier_epochs: head.earlier_epochs,
+        };
+        let replay = self.replay.as_ref();
+        Report {
+            ok: failure.is_none(),
+            blocks,
+            head_hash: head.hash,
+            head_time: head.time,
+            may_be_behind: source.may_be_behind(),
+            anchored: checkpoint.is_some_and(|it| (from..=blocks).contains(&it.height.max(FIRST))),
+            certificates_checked: certificates_up_to(blocks)
+                .saturating_sub(certificates_up_to(from.back(1))),
+            transfers_checked: replay.map_or(0, |replay| replay.transfers),
+            unchecked: [Depth::Certificates, Depth::Transfers]
+                .into_iter()
+                .filter(is_left_out)
+                .collect(),
+            era_times: shown.iter().zip(ends).map(dated).collect(),
+            eras,
+            changes: replay.map(|replay| replay.changes.clone()),
+            claims: replay.map(|replay| replay.claims.clone()),
+            holdings: replay.map(Replay::holdings),
+            range: range.map(|_| seam),
+            failure,
+            ..Report::empty(genesis, depth, checkpoint)
+        }
+    }
+
     fn run(&mut self) -> Result<(), Failure> {
-        let mut schedule = Schedule::new(self.genesis).map_err(|bad| Fault::from(bad).at(FIRST))?;
-        let network = self.source.network().map_err(|fault| fault.at(FIRST))?;
+        let Self { from, to, .. } = *self;
+        let mut schedule = Schedule::new(self.genesis).map_err(|bad| Fault::from(bad).at(from))?;
+        let network = self.source.network().map_err(|fault| fault.at(from))?;
         if network != *schedule.network() {
             let cause = format!("the source is of another network, {network}");
-            return Err(Fault::bad(cause).at(FIRST));
+            return Err(Fault::bad(cause).at(from));
+        }
+        if to.is_some_and(|to| to < from) {
+            return Ok(());
         }
         let bad_handover = follow_handovers(self.source, &mut schedule);
         let result = self.check_epochs(&schedule, bad_handover.as_ref());
         self.schedule = Some(schedule);
         result?;
-        let next = self.head.height.next();
-        match (bad_handover, self.options.checkpoint) {
-            (Some(BadHandover { fault, .. }), _) => Err(fault.at(next)),
-            (_, Some(checkpoint)) if checkpoint.height >= next => {
-                Err(Fault::missing("the history ends below the checkpoint").at(next))
-            }
+        let next = self.head.height.next().max(from);
+        let ends_below =
+            |what| Err(Fault::missing(format_args!("the history ends below {what}")).at(next));
+        match (to, bad_handover, self.options.checkpoint) {
+            (Some(to), ..) if to < next => Ok(()),
+            (_, Some(BadHandover { fault, .. }), _) => Err(fault.at(next)),
+            (Some(_), ..) => ends_below("the end of the range"),
+            _ if from > FIRST && next == from => ends_below("the range"),
+            (.., Some(checkpoint)) if checkpoint.height >= next => ends_below("the checkpoint"),
             _ => Ok(()),
         }
     }
@@ -145,29 +190,51 @@ impl Audit<'_> {
         schedule: &Schedule,
         bad_handover: Option<&BadHandover>,
     ) -> Result<(), Failure> {
-        let Self { source, options, .. } = *self;
+        let (Self { source, options, from, .. }, epochs) = (&*self, schedule.epochs());
+        let (source, options, from) = (*source, *options, *from);
+        self.base = from.back(1);
         if options.depth.includes(Depth::Transfers) {
-            let replay = Replay::from_genesis(source, self.genesis);
-            self.replay = Some(replay.map_err(|fault| fault.of("the genesis accounts").at(FIRST))?);
+            let snapshots = source.snapshots().map_err(|fault| fault.at(from))?;
+            self.base = snapshots.into_iter().rfind(|&height| height < from).unwrap_or_default();
+            if self.base == Height::GENESIS {
+                self.start_replay(None)?;
+            }
         }
         if source.head() == Height::GENESIS {
             return Ok(());
         }
+        let (lowest, last) =
+            (epochs.of(self.base), epochs.of(self.end().back(1).min(source.head())));
+        self.history = (lowest == 0).then(|| History::new(epochs, self.genesis.hash()));
         // At depth `seals` an epoch leaves only a few hashes behind, so a window can be long.
         let per_thread = if options.depth == Depth::Seals { 16 } else { 2 };
-        let (window, last) =
-            (per_thread * rayon::current_num_threads(), schedule.epochs().of(source.head()));
-        for first in (0..=last).step_by(window) {
+        let window = per_thread * rayon::current_num_threads();
+        for first in (lowest..=last).step_by(window) {
             let check = |epoch| Epoch::check(source, schedule, options, &self.meter, epoch);
-            let epochs = first..last.min(first + window as u64 - 1) + 1;
-            let checked: Vec<_> = epochs.into_par_iter().map(check).collect();
+            let numbers = first..last.min(first + window as u64 - 1) + 1;
+            let checked: Vec<_> = numbers.into_par_iter().map(check).collect();
             let mut joined = Vec::new();
             let result = (first..).zip(checked).try_for_each(|(number, epoch)| {
                 self.require_ready(schedule, bad_handover, number)?;
-                self.join(schedule, epoch, &mut joined)
+                self.join(schedule, number, epoch, &mut joined)
             });
             self.prove(&joined, result)?;
         }
+        Ok(())
+    }
+
+    /// The height after the last that is asked for.
+    fn end(&self) -> Height {
+        self.to.map_or(Height(u64::MAX), Height::next)
+    }
+
+    fn start_replay(&mut self, base: Option<&Header>) -> Result<(), Failure> {
+        let what = match base {
+            Some(base) => format!("the snapshot at height {}", base.height),
+            None => "the genesis accounts".to_owned(),
+        };
+        let replay = Replay::new(self.source, self.genesis, base, self.from);
+        self.replay = Some(replay.map_err(|fault| fault.of(what).at(self.from))?);
         Ok(())
     }
 
@@ -179,41 +246,62 @@ impl Audit<'_> {
         bad_handover: Option<&BadHandover>,
         epoch: u64,
     ) -> Result<(), Failure> {
-        let next = self.history.cursor().next_height();
-        if next != schedule.epochs().first_header(epoch) {
-            return Err(Fault::missing("the headers stop before the end of the epoch").at(next));
+        let first = schedule.epochs().first_header(epoch);
+        let (last, committee) = (self.last.as_ref(), schedule.committee_at(first).hash());
+        let next = last.map_or(first, |last| last.height.next());
+        let at = next.max(self.from);
+        if next != first {
+            return Err(Fault::missing("the headers stop before the end of the epoch").at(at));
         }
-        let is_scheduled = self.next_committee == schedule.committee_at(next).hash();
+        let is_scheduled = last.is_none_or(|last| last.next_committee == committee);
         let is_to_blame =
             |bad: &&BadHandover| bad.first_height.map_or(!is_scheduled, |at| at <= next);
         match bad_handover.filter(is_to_blame) {
-            Some(BadHandover { fault, .. }) => Err(fault.clone().at(next)),
+            Some(BadHandover { fault, .. }) => Err(fault.clone().at(at)),
             None if is_scheduled => Ok(()),
-            None => Err(Fault::missing(format_args!("the committee of epoch {epoch}")).at(next)),
+            None => Err(Fault::missing(format_args!("the committee of epoch {epoch}")).at(at)),
         }
     }
 
     fn join(
         &mut self,
         schedule: &Schedule,
+        number: u64,
         epoch: Result<Epoch, Fault>,
         joined: &mut Vec<Epoch>,
     ) -> Result<(), Failure> {
-        let next = self.history.cursor().next_height();
-        let epoch = epoch.map_err(|fault| fault.at(next))?;
-        self.history.extend(&epoch.run).map_err(|rejection| Fault::from(rejection).at(next))?;
+        let (next, from) = (schedule.epochs().first_header(number), self.from);
+        let epoch = epoch.map_err(|fault| fault.at(next.max(from)))?;
+        let broken = |rejection| Fault::from(rejection).at(next.max(from));
+        if let Some(history) = &mut self.history {
+            history.extend(&epoch.run).map_err(broken)?;
+        } else if self.last.as_ref().is_some_and(|last| last.hash() != epoch.parent) {
+            return Err(broken(Rejection::BrokenChain(next)));
+        }
         if schedule.committee_at(next).first_height == next {
             self.start_times.insert(next, epoch.first_time);
         }
-        self.next_committee = epoch.run.last().next_committee;
+        let last = self.last.insert(Header::clone(epoch.run.last()));
+        if self.options.range.is_some() && schedule.epochs().is_last(last.height) {
+            let roots =
+                EpochRoots { earlier_epochs: last.earlier_epochs, root: epoch.run.end().root() };
+            self.sealed.insert(last.height, roots);
+        }
+        self.parent_hash = epoch.header(from.back(1)).map(Header::hash).or(self.parent_hash);
+        self.start_times.extend(epoch.header(from).map(|first| (from, first.time_ms)));
         if let Some(Checkpoint { height, hash }) = self.options.checkpoint
-            && let Some(found) = epoch.hash_at(height).filter(|&found| found != hash)
+            && let Some(found) = epoch.header(height).map(Header::hash).filter(|&it| it != hash)
         {
             // A forger's history may part from the true one anywhere below, so none of it stands.
             let cause = format!("block {height} has the hash {found}, not that of the checkpoint");
             return Err(Fault::bad(cause).at(FIRST));
         }
-        let uncertified = epoch.uncertified.clone();
+        if self.options.depth.includes(Depth::Transfers)
+            && let Some(base) = epoch.header(self.base)
+        {
+            self.start_replay(Some(base))?;
+        }
+        let uncertified = epoch.uncertified.clone().filter(|it| it.first_bad_height < self.end());
         joined.push(epoch);
         uncertified.map_or(Ok(()), Err)
     }
@@ -225,8 +313,9 @@ impl Audit<'_> {
             self.head = Head::genesis(self.genesis);
             return result;
         }
+        let end = self.end();
         let first_bad = |result: &Result<(), Failure>| {
-            result.as_ref().err().map_or(Height(u64::MAX), |failure| failure.first_bad_height)
+            result.as_ref().err().map_or(end, |failure| failure.first_bad_height.min(end))
         };
         if let Some(replay) = &mut self.replay {
             result =
@@ -237,7 +326,8 @@ impl Audit<'_> {
         let is_proved = |header: &&Header| header.height < first_bad(&result);
         let proved = headers.rfind(is_proved).into_iter().chain(lasts.rfind(is_proved));
         self.head = proved.max_by_key(|header| header.height).map_or(self.head, Head::of);
-        result
+        // A fault in the blocks that lead up to the range leaves the whole range unproved.
+        result.map_err(|it| Failure { first_bad_height: it.first_bad_height.max(self.from), ..it })
     }
 }
 

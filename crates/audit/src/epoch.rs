@@ -9,9 +9,11 @@ use crate::{Depth, Failure, Fault, Meter, Options, Source, Stream};
 /// An epoch whose headers its last certificate covers.
 pub(crate) struct Epoch {
     pub run: CheckedRun,
+    /// What its headers claim of the chain before it.
+    pub parent: Hash,
     /// The time of its first block.
     pub first_time: u64,
-    /// Its whole headers, if the depth or the checkpoint needs them.
+    /// Its whole headers, if the depth, the checkpoint or an end of the range needs them.
     pub headers: Vec<Header>,
     /// At depth `certificates`, the first block whose own certificate does not commit it.
     pub uncertified: Option<Failure>,
@@ -31,9 +33,11 @@ impl Epoch {
             Fault::from(rejection).of(format_args!("the headers and seal of epoch {epoch}"))
         })?;
         let epochs = schedule.epochs();
-        let has_checkpoint = options.checkpoint.is_some_and(|at| epochs.of(at.height) == epoch);
+        let ends =
+            options.range.into_iter().flat_map(|it| [Some(it.from.back(1)), Some(it.from), it.to]);
+        let mut named = ends.chain([options.checkpoint.map(|it| it.height)]).flatten();
         let mut headers = Vec::new();
-        if has_checkpoint || options.depth != Depth::Seals {
+        if named.any(|height| epochs.of(height) == epoch) || options.depth != Depth::Seals {
             unchecked.expand(epochs, run.last().committee, |header, _| headers.push(header));
         }
         // The slowest check of a depth counts the blocks.
@@ -48,11 +52,12 @@ impl Epoch {
         } else if options.depth == Depth::Seals {
             meter.count(unchecked.headers.len() as u64);
         }
-        Ok(Self { run, first_time: unchecked.headers[0].time_ms, headers, uncertified })
+        let (parent, first_time) = (unchecked.parent, unchecked.headers[0].time_ms);
+        Ok(Self { run, parent, first_time, headers, uncertified })
     }
 
-    pub fn hash_at(&self, height: Height) -> Option<Hash> {
-        self.headers.iter().find(|header| header.height == height).map(Header::hash)
+    pub fn header(&self, height: Height) -> Option<&Header> {
+        self.headers.iter().find(|header| header.height == height)
     }
 }
 

@@ -1,12 +1,12 @@
-//! Copies a node's history into an archive. It verifies nothing: an audit of the archive does.
+//! Copies a node's history into an archive. It verifies no signature: an audit of the archive does.
 
 use std::io;
 use std::iter::Sum;
 use std::ops::RangeInclusive;
 
 use borsh::BorshSerialize;
-use keyturn_chain::{Body, Height, Witnesses};
-use keyturn_store::{ArchiveWriter, EpochWriter};
+use keyturn_archive::{Archive, Kind, Series};
+use keyturn_chain::{Body, Handover, Height, Witnesses};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use serde::Serialize;
 
@@ -46,19 +46,15 @@ impl Sum for Exported {
 /// and run again.
 pub fn export(
     node: &NodeSource,
-    archive: &ArchiveWriter,
+    archive: &Archive,
     selection: &Selection,
     progress: &(dyn Fn(BlockTally) + Sync),
 ) -> io::Result<Exported> {
     let (epochs, end) = (archive.epochs(), node.head().min(*selection.heights.end()));
     let (first, last) = (epochs.of(*selection.heights.start()), epochs.of(end));
-    if selection.bodies
-        && first == 0
-        && let Some(mut draft) = archive.draft_genesis_accounts()?
-    {
-        node.genesis_accounts()
-            .try_for_each(|part| draft.append(&part.map_err(io::Error::other)?))?;
-        draft.finish()?;
+    if selection.bodies && first == 0 && archive.numbers(Kind::Snapshots)?.first() != Some(&0) {
+        let parts = node.snapshot(Height::GENESIS).map(|part| part.map_err(io::Error::other));
+        archive.put_snapshot(Height::GENESIS, parts)?;
     }
     if end == Height::GENESIS {
         return Ok(Exported::default());
@@ -80,65 +76,89 @@ pub fn export(
 /// gigabytes, so it fetches none that is before those epochs or that the archive has.
 fn export_handovers(
     node: &NodeSource,
-    archive: &ArchiveWriter,
+    archive: &Archive,
     wanted: RangeInclusive<u64>,
 ) -> io::Result<()> {
     let epochs = archive.epochs();
     let before = node.committee_number_at(epochs.start(*wanted.start()).back(1)).unwrap_or(0);
-    for handover in node.handovers_after(archive.committee_reached(before, *wanted.start())?) {
+    for handover in node.handovers_after(committee_reached(archive, before, *wanted.start())?) {
         let handover = handover.map_err(io::Error::other)?;
         let epoch = epochs.of(handover.committee.first_height);
         if epoch > *wanted.end() {
             break;
         } else if wanted.contains(&epoch) {
-            archive.put_handover(&handover)?;
+            archive.put_handover(&handover, |_| Ok(()))?;
         }
     }
     Ok(())
 }
 
+/// The last committee to which the archive's handovers lead with no gap, from the committee numbered
+/// `before` that ends before `epoch` or runs into it. If there is a gap, that is `before`.
+fn committee_reached(archive: &Archive, before: u32, epoch: u64) -> io::Result<u32> {
+    let mut held = archive.numbers(Kind::Handovers)?;
+    held.retain(|&start| start >= epoch);
+    let last = held.last().and_then(|&start| archive.handover(start).ok());
+    let reached = last.map(|Handover { committee, .. }| committee.number);
+    Ok(reached.filter(|&number| number == before + held.len() as u32).unwrap_or(before))
+}
+
 fn export_epoch(
     node: &NodeSource,
-    archive: &ArchiveWriter,
+    archive: &Archive,
     selection: &Selection,
     epoch: u64,
 ) -> io::Result<Exported> {
     let epochs = archive.epochs();
-    if archive.next_header(epoch)? <= epochs.last(epoch) {
+    let mut end = archive.next_header(epoch)?;
+    if end <= epochs.last(epoch) {
         let of_epoch = |fault: Fault| io::Error::other(fault.of(format_args!("epoch {epoch}")));
-        archive.put_run(node.run(epoch).map_err(of_epoch)?)?;
+        archive.put_run(&node.run(epoch).map_err(of_epoch)?)?;
+        end = archive.next_header(epoch)?;
     }
-    let (first, last) = (epochs.first_header(epoch), archive.next_header(epoch)?.back(1));
+    let (first, last, has_ended) = (epochs.first_header(epoch), end.back(1), epochs.is_start(end));
     // The last block's certificate is with the headers.
-    let certificates = copy(archive.certificates(epoch)?, last.back(1), |heights| {
+    let series = archive.series(Kind::Certificates, epoch);
+    let certificates = copy(&series, first..=last.back(1), has_ended, |heights| {
         selection.certificates.then(|| node.certificates(heights))
     })?;
-    let bodies = copy(archive.bodies(epoch)?, last, |heights| {
+    let bodies = copy(&archive.series(Kind::Bodies, epoch), first..=last, has_ended, |heights| {
         selection.bodies.then(|| with_signatures(node.bodies(heights)))
     })?;
-    Ok(Exported {
-        headers: last.next().since(first),
-        certificates: certificates.since(first) + 1,
-        bodies: bodies.since(first),
-    })
+    Ok(Exported { headers: end.since(first), certificates: certificates + 1, bodies })
 }
 
-/// Ends before a body whose signatures the node has dropped. An archive is only appended to, so
-/// that copy would keep out the whole one of another node.
+/// Ends before a body whose signatures the node has dropped, since that copy would keep out the
+/// whole one of another node.
 fn with_signatures(bodies: Stream<'_, Body>) -> Stream<'_, Body> {
     let is_stripped = |body: &Body| matches!(body.witnesses, Witnesses::Pruned(_));
     Box::new(bodies.take_while(move |body| !body.as_ref().is_ok_and(is_stripped)))
 }
 
-/// Extends a file toward `last`, and returns the first height that it still lacks.
+/// Adds what a series lacks of `heights` until the node lacks one too, and counts what it then has.
 fn copy<'a, T: BorshSerialize>(
-    mut writer: EpochWriter<T>,
-    last: Height,
-    fetch: impl FnOnce(RangeInclusive<Height>) -> Option<Stream<'a, T>>,
-) -> io::Result<Height> {
-    for value in fetch(writer.next_height()..=last).into_iter().flatten() {
-        writer.append(&value.map_err(io::Error::other)?)?;
+    series: &Series,
+    heights: RangeInclusive<Height>,
+    has_ended: bool,
+    fetch: impl Fn(RangeInclusive<Height>) -> Option<Stream<'a, T>>,
+) -> io::Result<u64> {
+    let (first, last) = heights.into_inner();
+    if has_ended && series.looks_whole()? {
+        return Ok(last.next().since(first));
     }
-    let next = writer.next_height();
-    writer.finish().map(|()| next)
+    let (mut stream, mut next, mut has_failed) = (None, None, false);
+    let supply = |height: u64| {
+        if next.replace(height + 1) != Some(height) && !has_failed {
+            stream = fetch(Height(height)..=last);
+        }
+        let value = stream.as_mut().filter(|_| !has_failed).and_then(Iterator::next);
+        has_failed = value.is_none();
+        value.transpose().map_err(io::Error::other)
+    };
+    let places = series.fill(first.0..last.next().0, supply, |_, _| Ok(()))?.places;
+    let held = Vec::from_iter(places.iter().flatten().copied());
+    if has_ended && held.len() == places.len() {
+        series.put_table(&held)?;
+    }
+    Ok(held.len() as u64)
 }

@@ -4,11 +4,11 @@ use std::fmt::Display;
 use std::io;
 
 use keyturn_chain::{Height, Rejection};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::Failure;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, thiserror::Error)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
 pub enum Problem {
     /// The source lacks the data, or could not be read. That says nothing against the block.

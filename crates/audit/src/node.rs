@@ -226,7 +226,8 @@ impl Source for NodeSource {
         self.stream(paths::BODIES, heights)
     }
 
-    fn genesis_accounts(&self) -> Stream<'_, Vec<u8>> {
+    fn snapshot(&self, height: Height) -> Stream<'_, Vec<u8>> {
+        assert_eq!(height, Height::GENESIS, "it claims no other");
         let Client { node, .. } = &self.client;
         match self.client.ask(async || node.get_frames(paths::GENESIS_SNAPSHOT, &()).await) {
             Ok(mut frames) => Box::new(iter::from_fn(move || {

@@ -1,10 +1,11 @@
-//! Depth `transfers`: executes every block again, from the genesis accounts.
+//! Depth `transfers`: executes every block again, from the genesis accounts or a later snapshot.
 //!
 //! Execution is serial, but signatures are most of the work. So while one group of blocks executes,
 //! the next has its signatures verified and the one after that is read.
 
 use std::sync::Arc;
 
+use keyturn_api::Holding;
 use keyturn_chain::control::view::Ending;
 use keyturn_chain::{Body, Epochs, Genesis, Header, Height, decode};
 use keyturn_ledger::{Audited, Mismatch, Restore, State, Unaudited};
@@ -12,7 +13,7 @@ use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use crate::epoch::{Epoch, paired};
-use crate::{ApprovedChange, Failure, Fault, Meter, Source};
+use crate::{ApprovedChange, Claim, Failure, Fault, Meter, Source};
 
 /// A group ends at either limit. Three groups are in memory at once.
 const GROUP_BYTES: usize = 16 << 20;
@@ -26,23 +27,39 @@ pub(crate) struct Replay {
     /// behind a whole group's signatures.
     pool: Arc<ThreadPool>,
     epochs: Epochs,
+    /// Blocks below this only lead up to the range that is audited.
+    counts_from: Height,
     due: Option<ApprovedChange>,
     pub transfers: u64,
     pub changes: Vec<ApprovedChange>,
+    pub claims: Vec<Claim>,
 }
 
 impl Replay {
-    pub fn from_genesis(source: &dyn Source, genesis: &Genesis) -> Result<Self, Fault> {
-        let mut parts = source.genesis_accounts();
+    /// Starts from the snapshot whose root `base` has, or with none from that of genesis.
+    pub fn new(
+        source: &dyn Source,
+        genesis: &Genesis,
+        base: Option<&Header>,
+        counts_from: Height,
+    ) -> Result<Self, Fault> {
+        let mut parts = source.snapshot(base.map_or(Height::GENESIS, |base| base.height));
         let mut next = || parts.next().unwrap_or_else(|| Err(Fault::missing("a part is lacking")));
-        let mut restore = Restore::new(genesis, decode(&next()?)?, None).map_err(Fault::bad)?;
+        let mut restore = Restore::new(genesis, decode(&next()?)?, base).map_err(Fault::bad)?;
         for index in 0..restore.manifest().chunks() {
             restore.add(index, &next()?).map_err(Fault::bad)?;
         }
         let pool = ThreadPoolBuilder::new().num_threads(rayon::current_num_threads().div_ceil(4));
         let pool = Arc::new(pool.build().map_err(Fault::missing)?);
         let (state, epochs) = (restore.finish().map_err(Fault::bad)?, genesis.epochs());
-        Ok(Self { state, pool, epochs, due: None, transfers: 0, changes: Vec::new() })
+        let (changes, claims) = Default::default();
+        Ok(Self { state, pool, epochs, counts_from, due: None, transfers: 0, changes, claims })
+    }
+
+    pub fn holdings(&self) -> Vec<Holding> {
+        let each = self.state.holdings().into_iter();
+        each.map(|(suite, it)| Holding { suite, accounts: it.accounts, balance: it.money })
+            .collect()
     }
 
     /// Executes the blocks below `end` of the epochs that come next.
@@ -53,10 +70,14 @@ impl Replay {
         epochs: &[Epoch],
         end: Height,
     ) -> Result<(), Failure> {
-        let bodies = epochs.iter().flat_map(|Epoch { run, headers, .. }| {
-            paired(headers, source.bodies(run.first_height()..=run.last().height))
+        let next = self.state.height().next();
+        let mut bodies = epochs.iter().flat_map(|Epoch { headers, .. }| {
+            let below = |height| headers.partition_point(|header| header.height < height);
+            let headers = &headers[below(next.min(end))..below(end)];
+            let heights = headers.first().zip(headers.last());
+            let bodies = heights.map(|(first, last)| source.bodies(first.height..=last.height));
+            bodies.into_iter().flat_map(|bodies| paired(headers, bodies))
         });
-        let mut bodies = bodies.take_while(|(header, _)| header.height < end);
         let (mut read, mut verified) = (next_group(&mut bodies), Vec::new());
         let pool = Arc::clone(&self.pool);
         while !read.is_empty() || !verified.is_empty() {
@@ -90,9 +111,12 @@ impl Replay {
             let execution = execution.map_err(|fault| {
                 fault.of(format_args!("the body of block {}", header.height)).at(header.height)
             })?;
-            self.transfers += execution.body.transfers.len() as u64;
-            let body = Arc::clone(&execution.body);
-            let due = self.due.take();
+            let (body, counts) = (Arc::clone(&execution.body), header.height >= self.counts_from);
+            if counts {
+                self.transfers += body.transfers.len() as u64;
+                self.claims.extend(Claim::all_in(header, &body, self.state.governance()));
+            }
+            let due = self.due.take().filter(|_| counts);
             if self.epochs.is_last(header.height) {
                 self.due = ApprovedChange::due_after(header, &self.state.governance().view());
             }

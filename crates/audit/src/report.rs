@@ -3,13 +3,14 @@
 use std::fmt;
 use std::str::FromStr;
 
-use keyturn_chain::{Checkpoint, Era, Height};
+use keyturn_api::Holding;
+use keyturn_chain::{Amount, Checkpoint, Era, Genesis, Height};
 use keyturn_crypto::Hash;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
-use crate::{ApprovedChange, Problem};
+use crate::{ApprovedChange, Claim, Claimant, Problem, Seam};
 
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Depth {
     /// Every header is hashed and tied to the seal of its own epoch.
@@ -52,7 +53,7 @@ impl FromStr for Depth {
     }
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Failure {
     /// The first height that the evidence does not prove.
     pub first_bad_height: Height,
@@ -60,7 +61,7 @@ pub struct Failure {
     pub reason: String,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DatedEra {
     #[serde(flatten)]
     pub era: Era,
@@ -70,15 +71,18 @@ pub struct DatedEra {
     pub to_time: u64,
 }
 
-#[derive(Debug, Clone, PartialEq, Serialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     pub ok: bool,
     pub depth: Depth,
     /// The version of the build that ran the audit.
-    pub tool_version: &'static str,
+    pub tool_version: String,
     /// The genesis hash.
     pub network: Hash,
     pub network_name: String,
+    pub epoch_blocks: u64,
+    /// All the money that there is. No block changes that.
+    pub supply: Amount,
     /// The height of the head: the last block that is proved.
     pub blocks: Height,
     pub head_hash: Hash,
@@ -96,9 +100,51 @@ pub struct Report {
     pub era_times: Vec<DatedEra>,
     /// Approvals are in the bodies, so only a depth that executes them knows.
     pub changes: Option<Vec<ApprovedChange>>,
+    /// The grants of new keys that were taken up. Like `holdings`, they take a depth that executes.
+    pub claims: Option<Vec<Claim>>,
+    /// The accounts and their money at the head, by suite.
+    pub holdings: Option<Vec<Holding>>,
+    /// Only for a range. Its counts and lists then start with the range.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub range: Option<Seam>,
     pub seconds: f64,
     #[serde(flatten)]
     pub failure: Option<Failure>,
+}
+
+impl Report {
+    /// The report of an audit that has proved nothing yet.
+    pub(crate) fn empty(genesis: &Genesis, depth: Depth, checkpoint: Option<Checkpoint>) -> Self {
+        let (era, time) =
+            (Era { from_height: Height::GENESIS, suite: genesis.suite }, genesis.time_ms);
+        let executes = depth.includes(Depth::Transfers);
+        Self {
+            ok: true,
+            depth,
+            tool_version: env!("CARGO_PKG_VERSION").to_owned(),
+            network: genesis.hash(),
+            network_name: genesis.name.clone(),
+            epoch_blocks: genesis.epoch_blocks,
+            supply: genesis.accounts.supply,
+            blocks: Height::GENESIS,
+            head_hash: genesis.hash(),
+            head_time: time,
+            may_be_behind: false,
+            checkpoint,
+            anchored: false,
+            certificates_checked: 0,
+            transfers_checked: 0,
+            unchecked: Vec::new(),
+            eras: vec![era],
+            era_times: vec![DatedEra { era, from_time: time, to_time: time }],
+            changes: executes.then(Vec::new),
+            claims: executes.then(Vec::new),
+            holdings: None,
+            range: None,
+            seconds: 0.0,
+            failure: None,
+        }
+    }
 }
 
 impl fmt::Display for Report {
@@ -113,7 +159,15 @@ impl fmt::Display for Report {
         }
         let Self { network_name, network, tool_version, .. } = self;
         writeln!(f, "Network {network_name:?}, genesis {network}. Keyturn {tool_version}.")?;
-        write!(f, "Proved {blocks} blocks with {certificates_checked} certificates")?;
+        let mut count = blocks.0;
+        if let Some(Seam { from, .. }) = self.range {
+            writeln!(
+                f,
+                "Only the range from height {from}. `keyturn audit-join` ties it to the rest."
+            )?;
+            count = blocks.next().since(from);
+        }
+        write!(f, "Proved {count} blocks with {certificates_checked} certificates")?;
         if depth.includes(Depth::Transfers) {
             write!(f, " and {} transfers", self.transfers_checked)?;
         }
@@ -122,7 +176,19 @@ impl fmt::Display for Report {
             let (from, to) = (date(*from_time), date(*to_time));
             writeln!(f, "  from height {from_height}: {suite}, {from} to {to}")?;
         }
+        writeln!(f, "Supply: {}", self.supply)?;
+        for Holding { suite, accounts, balance } in self.holdings.iter().flatten() {
+            writeln!(f, "  {balance} in {accounts} accounts with keys of {suite}")?;
+        }
         self.changes.iter().flatten().try_for_each(|change| describe(f, change))?;
+        for Claim { height, time, holder, keys, grants_root } in self.claims.iter().flatten() {
+            write!(f, "Grant claimed at height {height}, {}: ", date(*time))?;
+            match holder {
+                Claimant::Account(id) => writeln!(f, "account {id}")?,
+                Claimant::Validator(id) => writeln!(f, "validator {id}")?,
+            }
+            writeln!(f, "  new keys {keys}, from the list with the root {grants_root}")?;
+        }
         for &left_out in &self.unchecked {
             let what = match left_out {
                 Depth::Certificates => "blocks' own certificates",

@@ -1,12 +1,11 @@
 //! Where an audit gets its data. It trusts none of it.
 
 use std::ops::RangeInclusive;
-use std::path::Path;
-use std::{fs, io, iter};
+use std::{io, iter};
 
-use keyturn_chain::{Body, Certificate, Epochs, Format, Genesis, Handover, HeaderRun, Height};
+use keyturn_archive::{Archive, Inventory, Kind, Location};
+use keyturn_chain::{Body, Certificate, Genesis, Handover, HeaderRun, Height};
 use keyturn_crypto::Hash;
-use keyturn_store::Archive;
 
 use crate::{Depth, Fault};
 
@@ -37,109 +36,103 @@ pub trait Source: Sync {
     /// Each block's own certificate. `heights` are of one epoch, and start with its first header.
     fn certificates(&self, heights: RangeInclusive<Height>) -> Stream<'_, Certificate>;
 
-    /// `heights` are of one epoch, and start with its first header.
+    /// `heights` are of one epoch.
     fn bodies(&self, heights: RangeInclusive<Height>) -> Stream<'_, Body>;
 
-    /// The parts of the snapshot of height 0.
-    fn genesis_accounts(&self) -> Stream<'_, Vec<u8>>;
+    /// The heights of the snapshots from which an execution can start, rising. The first is 0.
+    fn snapshots(&self) -> Result<Vec<Height>, Fault> {
+        Ok(vec![Height::GENESIS])
+    }
+
+    /// The parts of one of those.
+    fn snapshot(&self, height: Height) -> Stream<'_, Vec<u8>>;
 }
 
 #[derive(Debug)]
 pub struct ArchiveSource {
     archive: Archive,
-    network: Result<Hash, Fault>,
-    epochs: Epochs,
-    last_epoch: u64,
-    handover_epochs: Vec<u64>,
-    has_certificates: bool,
-    has_bodies: bool,
+    inventory: Inventory,
 }
 
 impl ArchiveSource {
-    pub fn open(dir: &Path, genesis: &Genesis) -> io::Result<Self> {
-        if !dir.is_dir() {
-            let cause = format!("{} is not a directory", dir.display());
-            return Err(io::Error::new(io::ErrorKind::NotFound, cause));
+    pub fn open(location: &Location, genesis: &Genesis) -> io::Result<Self> {
+        let archive = Archive::open(location, genesis)?;
+        Ok(Self { inventory: archive.inventory()?, archive })
+    }
+
+    fn fault(&self, error: io::Error) -> Fault {
+        let (location, fault) = (self.archive.bucket().location().to_string(), Fault::from(error));
+        Fault { cause: format!("{}/{}", location.trim_end_matches('/'), fault.cause), ..fault }
+    }
+
+    fn stream<'a, T: Send + 'a>(
+        &'a self,
+        items: io::Result<impl Iterator<Item = io::Result<T>> + Send + 'a>,
+    ) -> Stream<'a, T> {
+        match items {
+            Ok(items) => Box::new(items.map(|item| item.map_err(|error| self.fault(error)))),
+            Err(error) => Box::new(iter::once(Err(self.fault(error)))),
         }
-        let (archive, epochs) = (Archive::new(dir, genesis.hash()), genesis.epochs());
-        let path = Archive::genesis_path(dir);
-        let network = if path.exists() { network_of(&path) } else { Ok(genesis.hash()) };
-        let network = network.map_err(|fault| fault.of(path.display()));
-        // An empty archive claims epoch 0, so that it is reported as missing and does not pass.
-        let last_epoch = archive.last_epoch()?.unwrap_or(0);
-        Ok(Self {
-            handover_epochs: archive.handover_epochs()?,
-            has_certificates: archive.has_certificates()?,
-            has_bodies: archive.has_bodies()?,
-            archive,
-            network,
-            epochs,
-            last_epoch,
-        })
-    }
-}
-
-fn network_of(genesis: &Path) -> Result<Hash, Fault> {
-    /// Read apart, since another version is not bad data.
-    #[derive(serde::Deserialize)]
-    struct Version {
-        format: u16,
-    }
-    let bytes = fs::read(genesis)?;
-    Format::try_from(serde_json::from_slice::<Version>(&bytes).map_err(Fault::bad)?.format)?;
-    Ok(serde_json::from_slice::<Genesis>(&bytes).map_err(Fault::bad)?.hash())
-}
-
-fn stream<'a, T: Send + 'a>(
-    items: io::Result<impl Iterator<Item = io::Result<T>> + Send + 'a>,
-) -> Stream<'a, T> {
-    match items {
-        Ok(items) => Box::new(items.map(|item| Ok(item?))),
-        Err(error) => Box::new(iter::once(Err(error.into()))),
     }
 }
 
 impl Source for ArchiveSource {
     fn network(&self) -> Result<Hash, Fault> {
-        self.network.clone()
+        let claimed = self.archive.claimed_network().map_err(|error| self.fault(error))?;
+        Ok(claimed.unwrap_or(self.archive.network()))
     }
 
+    /// An empty archive claims epoch 0, so that it is reported as missing and does not pass.
     fn head(&self) -> Height {
-        self.epochs.last(self.last_epoch)
+        self.archive.epochs().last(self.inventory.last_epoch.unwrap_or(0))
     }
 
     fn has_data_for(&self, depth: Depth) -> bool {
-        (depth.includes(Depth::Certificates) && self.has_certificates)
-            || (depth.includes(Depth::Transfers) && self.has_bodies)
+        (depth.includes(Depth::Certificates) && self.inventory.has_certificates)
+            || (depth.includes(Depth::Transfers) && self.inventory.has_bodies)
     }
 
     fn handovers(
         &self,
     ) -> Box<dyn Iterator<Item = (Option<Height>, Result<Handover, Fault>)> + '_> {
-        Box::new(self.handover_epochs.iter().map(|&epoch| {
-            (
-                Some(self.epochs.first_header(epoch)),
-                self.archive.handover(epoch).map_err(Fault::from),
-            )
+        Box::new(self.inventory.handover_epochs.iter().map(|&epoch| {
+            let first_height = self.archive.epochs().first_header(epoch);
+            (Some(first_height), self.archive.handover(epoch).map_err(|error| self.fault(error)))
         }))
     }
 
-    /// Damage to any file of the epoch is a fault, whether or not this depth reads that file.
+    /// In a directory, damage to any file of the epoch is a fault, whether or not this depth reads
+    /// that file. A bucket charges for each byte, and its nodes scrub it.
     fn run(&self, epoch: u64) -> Result<HeaderRun, Fault> {
-        let run = self.archive.run(epoch)?;
-        self.archive.check_optional_files(epoch)?;
+        let run = self.archive.run(epoch).map_err(|error| self.fault(error))?;
+        if let Location::Directory(_) = self.archive.bucket().location() {
+            let accounts = (epoch == 0).then_some(Kind::Snapshots);
+            for kind in [Kind::Certificates, Kind::Bodies].into_iter().chain(accounts) {
+                self.archive.series(kind, epoch).check().map_err(|error| self.fault(error))?;
+            }
+        }
         Ok(run)
     }
 
     fn certificates(&self, heights: RangeInclusive<Height>) -> Stream<'_, Certificate> {
-        stream(self.archive.certificates(self.epochs.of(*heights.start())))
+        let epoch = self.archive.epochs().of(*heights.start());
+        self.stream(self.archive.series(Kind::Certificates, epoch).items())
     }
 
     fn bodies(&self, heights: RangeInclusive<Height>) -> Stream<'_, Body> {
-        stream(self.archive.bodies(self.epochs.of(*heights.start())))
+        let epoch = self.archive.epochs().of(*heights.start());
+        self.stream(self.archive.series(Kind::Bodies, epoch).items_from(heights.start().0))
     }
 
-    fn genesis_accounts(&self) -> Stream<'_, Vec<u8>> {
-        stream(self.archive.genesis_accounts())
+    /// One at an epoch's last block is left out. The approvals of a change that activates next are
+    /// told by the committee before that block.
+    fn snapshots(&self) -> Result<Vec<Height>, Fault> {
+        let held = self.archive.numbers(Kind::Snapshots)?.into_iter().map(Height);
+        let later = held.filter(|&it| it > Height::GENESIS && !self.archive.epochs().is_last(it));
+        Ok(iter::once(Height::GENESIS).chain(later).collect())
+    }
+
+    fn snapshot(&self, height: Height) -> Stream<'_, Vec<u8>> {
+        self.stream(self.archive.series(Kind::Snapshots, height.0).items())
     }
 }

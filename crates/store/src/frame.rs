@@ -37,11 +37,11 @@ fn checksum(seed: u32, bytes: &[u8]) -> u32 {
 }
 
 /// What a file holds, in four letters.
-pub(crate) type Kind = [u8; 4];
+pub type Kind = [u8; 4];
 
 /// The first bytes of a file. Every later version keeps this layout, so that each can name another.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Preamble {
+pub struct Preamble {
     magic: [u8; 8],
     kind: Kind,
     version: u16,
@@ -99,7 +99,7 @@ impl Preamble {
 
 /// What stands before a frame's payload.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Head {
+pub struct Head {
     /// A height, an epoch or a sequence number.
     pub key: u64,
     pub len: u32,
@@ -126,10 +126,10 @@ impl Head {
 /// Writes and reads heads. Their checksums start from the preamble's, so a frame is valid only in
 /// a file of its own kind and owner.
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct Framing(u32);
+pub struct Framing(u32);
 
 impl Framing {
-    /// That of a [staged](crate::staging) frame, whose head is not valid in this framing.
+    /// That of a staged frame, whose head is not valid in this framing.
     pub fn provisional(self) -> Self {
         Self(!self.0)
     }

@@ -1,4 +1,4 @@
-//! The kinds of numbered files, and their names. A data directory and an archive share both.
+//! The kinds of numbered files, and their names.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -70,12 +70,9 @@ pub(crate) const BODIES: (&str, Kind) = ("bodies", *b"body");
 pub(crate) const CERTIFICATES: (&str, Kind) = ("certificates", *b"cert");
 /// One file a height, with a frame for each part.
 pub(crate) const SNAPSHOTS: (&str, Kind) = ("snapshots", *b"snap");
-/// The same for what changed since a snapshot. Only in a data directory.
+/// The same for what changed since a snapshot.
 pub(crate) const INCREMENTS: (&str, Kind) = ("increments", *b"incr");
-/// A data directory has one file, and an archive one for each epoch that starts a committee.
+/// One file.
 pub(crate) const HANDOVERS: (&str, Kind) = ("handovers", *b"hand");
-/// Only in an archive.
-pub(crate) const HEADERS: (&str, Kind) = ("headers", *b"head");
-/// Only in a data directory.
 pub(crate) const SEALED: (&str, Kind) = ("sealed", *b"seal");
 pub(crate) const INDEX: (&str, Kind) = ("index", *b"indx");

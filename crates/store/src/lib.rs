@@ -1,9 +1,8 @@
-//! Keyturn's files: the signing record, blocks, archives and snapshots.
+//! Keyturn's files: the signing record, blocks and snapshots.
 //!
 //! Every file starts with its kind, the format version and its network, and holds checksummed
 //! frames. Damage is reported as [`std::io::ErrorKind::InvalidData`].
 
-mod archive;
 mod cache;
 mod chain;
 mod durable;
@@ -20,8 +19,8 @@ mod snapshots;
 mod staging;
 mod uncached;
 
-pub use archive::{Archive, ArchiveWriter, EpochWriter, Items};
 pub use chain::{ChainStore, Retention};
+pub use frame::{Framing, Head, Preamble};
 pub use probe::DiskProbe;
 pub use record::SigningRecord;
 pub use room::DiskRoom;

@@ -3,13 +3,16 @@ use std::os::unix::fs::FileExt;
 
 use keyturn_audit::Depth::{Certificates, Seals, Transfers};
 use keyturn_audit::Problem::{Bad, Missing};
+use keyturn_audit::{Options, audit};
 use keyturn_chain::Genesis;
 
-use crate::support::{EPOCH_BLOCKS, Network};
+use crate::support::{EPOCH_BLOCKS, Network, verdict};
 
 #[test]
 fn a_flipped_byte_anywhere_is_found_at_its_epoch() {
     let archive = Network::new(12).export();
+    let source = archive.source();
+    let verdict = || verdict(&audit(&archive.genesis, &source, Options::default(), &drop));
     let of_epochs = ["headers", "certificates", "bodies"].map(|kind| [(kind, 0), (kind, 1)]);
     for (kind, epoch) in of_epochs.into_iter().flatten().chain([("snapshots", 0)]) {
         let path = archive.path(kind, epoch);
@@ -17,7 +20,7 @@ fn a_flipped_byte_anywhere_is_found_at_its_epoch() {
         for (at, byte) in (0..).zip(fs::read(&path).unwrap()) {
             file.write_all_at(&[byte ^ (1 << (at % 8))], at).unwrap();
             let first = (epoch * EPOCH_BLOCKS).max(1);
-            assert_eq!(archive.verdict(Seals), Some((Bad, first)), "{kind} {epoch}, byte {at}");
+            assert_eq!(verdict(), Some((Bad, first)), "{kind} {epoch}, byte {at}");
             file.write_all_at(&[byte], at).unwrap();
         }
     }

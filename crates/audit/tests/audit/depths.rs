@@ -12,7 +12,7 @@ fn a_true_history_passes_every_depth() {
     for (depth, certificates, transfers) in
         [(Seals, 4, 0), (Certificates, 35, 0), (Transfers, 4, 35), (All, 35, 35)]
     {
-        let report = archive.report(Options { depth, checkpoint: None });
+        let report = archive.report(Options { depth, ..Options::default() });
         assert!(report.ok && !report.anchored, "{report}");
         assert_eq!(
             (report.blocks, report.head_hash),
@@ -33,7 +33,7 @@ fn only_depth_certificates_finds_a_forged_certificate_inside_an_epoch() {
     let archive = network.export();
     assert_eq!((archive.verdict(Seals), archive.verdict(Transfers)), (None, None));
     for (depth, transfers) in [(Certificates, 0), (All, 13)] {
-        let report = archive.report(Options { depth, checkpoint: None });
+        let report = archive.report(Options { depth, ..Options::default() });
         assert_eq!((verdict(&report), report.transfers_checked), (Some((Bad, 14)), transfers));
         let head = &network.block(13).header;
         assert_eq!((report.head_hash, report.head_time), (head.hash(), head.time_ms));
@@ -44,7 +44,7 @@ fn only_depth_certificates_finds_a_forged_certificate_inside_an_epoch() {
 fn a_report_names_what_was_there_and_was_not_checked() {
     let archive = Network::new(15).export();
     let unchecked = |depth| {
-        let report = archive.report(Options { depth, checkpoint: None });
+        let report = archive.report(Options { depth, ..Options::default() });
         assert_eq!(report.to_string().matches("NOT checked").count(), report.unchecked.len());
         report.unchecked
     };
@@ -96,7 +96,7 @@ fn a_well_signed_epoch_of_another_history_does_not_join() {
 fn a_checkpoint_anchors_the_true_history_and_refuses_a_forged_or_short_one() {
     let checkpoint = Some(Checkpoint::of(&Network::new(35).block(24).header));
     let anchored = |network: Network| {
-        let report = network.export().report(Options { depth: Seals, checkpoint });
+        let report = network.export().report(Options { depth: Seals, checkpoint, range: None });
         (report.anchored, verdict(&report))
     };
     assert_eq!(anchored(Network::new(35)), (true, None));

@@ -3,4 +3,5 @@
 mod damage;
 mod dependencies;
 mod depths;
+mod ranges;
 mod support;

@@ -1,6 +1,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use keyturn_archive::{Archive, Kind, Location};
 use keyturn_audit::{ArchiveSource, Depth, Options, Problem, Report, audit};
 use keyturn_chain::{
     AccountId, Action, Amount, Ballot, Body, Certificate, Founder, Genesis, Header, HeaderRun,
@@ -8,7 +9,6 @@ use keyturn_chain::{
 };
 use keyturn_crypto::{Hash, Scheme, SecretKey, Signer};
 use keyturn_ledger::{Batch, Bundle, State, allocation};
-use keyturn_store::ArchiveWriter;
 use tempfile::{TempDir, tempdir};
 
 pub const EPOCH_BLOCKS: u64 = 10;
@@ -27,7 +27,8 @@ pub struct Block {
 pub struct Network {
     pub genesis: Genesis,
     pub blocks: Vec<Block>,
-    accounts: Vec<Vec<u8>>,
+    /// That of genesis, and of every seventh block.
+    pub snapshots: Vec<(Height, Vec<Vec<u8>>)>,
 }
 
 impl Network {
@@ -45,7 +46,7 @@ impl Network {
         let genesis = Genesis { epoch_blocks: EPOCH_BLOCKS, ..genesis };
         let [sender, receiver] = accounts.each_ref().map(|(keys, _)| AccountId::of(keys));
         let (network, mut state) = (genesis.hash(), State::genesis(&genesis, accounts).unwrap());
-        let accounts = state.freeze().into_parts().collect();
+        let mut snapshots = vec![(Height::GENESIS, state.freeze().into_parts().collect())];
         let mut history = History::new(genesis.epochs(), network);
         let block = |height: Height| {
             let reference = Reference(u128::from(height.0).to_le_bytes());
@@ -60,6 +61,9 @@ impl Network {
             let header =
                 Header { contents: body.contents().hash(), ..execution.header(history.cursor()) };
             state.apply(execution);
+            if height.0.is_multiple_of(7) {
+                snapshots.push((height, state.freeze().into_parts().collect()));
+            }
             history.push(header.hash());
             let statement =
                 Statement { height, round: Round(0), ballot: Ballot::Commit(header.hash()) };
@@ -70,7 +74,7 @@ impl Network {
             Block { header, body, certificate }
         };
         let blocks = (1..=blocks).map(Height).map(block).collect();
-        Self { genesis, blocks, accounts }
+        Self { genesis, blocks, snapshots }
     }
 
     pub fn block(&mut self, height: usize) -> &mut Block {
@@ -79,14 +83,15 @@ impl Network {
 
     pub fn export(&self) -> Exported {
         let (dir, epochs) = (tempdir().unwrap(), self.genesis.epochs());
-        let writer = ArchiveWriter::open(dir.path(), &self.genesis).unwrap();
-        let mut draft = writer.draft_genesis_accounts().unwrap().unwrap();
-        self.accounts.iter().for_each(|part| draft.append(part).unwrap());
-        draft.finish().unwrap();
+        let archive =
+            Archive::create(&Location::Directory(dir.path().into()), &self.genesis).unwrap();
+        for (height, parts) in &self.snapshots {
+            archive.put_snapshot(*height, parts.iter().cloned().map(Ok)).unwrap();
+        }
         for (epoch, blocks) in
             (0..).zip(self.blocks.chunk_by(|_, next| !epochs.is_start(next.header.height)))
         {
-            let (first, (last, others)) = (&blocks[0].header, blocks.split_last().unwrap());
+            let (first, last) = (&blocks[0].header, blocks.last().unwrap());
             let run = HeaderRun {
                 epoch,
                 parent: first.parent,
@@ -95,11 +100,15 @@ impl Network {
                 next_committee: last.header.next_committee,
                 certificate: last.certificate.clone(),
             };
-            writer.put_run(run).unwrap();
-            let (mut certificates, mut bodies) =
-                (writer.certificates(epoch).unwrap(), writer.bodies(epoch).unwrap());
-            others.iter().for_each(|block| certificates.append(&block.certificate).unwrap());
-            blocks.iter().for_each(|block| bodies.append(&block.body).unwrap());
+            archive.put_run(&run).unwrap();
+            let (from, to) = (first.height.0, last.header.height.0);
+            let block = |height: u64| &self.blocks[height as usize - 1];
+            let (certificates, bodies) =
+                (archive.series(Kind::Certificates, epoch), archive.series(Kind::Bodies, epoch));
+            certificates
+                .fill(from..to, |at| Ok(Some(&block(at).certificate)), |_, _| Ok(()))
+                .unwrap();
+            bodies.fill(from..to + 1, |at| Ok(Some(&block(at).body)), |_, _| Ok(())).unwrap();
         }
         Exported { dir, genesis: self.genesis.clone() }
     }
@@ -115,13 +124,16 @@ impl Exported {
         self.dir.path().join(format!("{kind}/{number:012}.{kind}"))
     }
 
+    pub fn source(&self) -> ArchiveSource {
+        ArchiveSource::open(&Location::Directory(self.dir.path().into()), &self.genesis).unwrap()
+    }
+
     pub fn report(&self, options: Options) -> Report {
-        let source = ArchiveSource::open(self.dir.path(), &self.genesis).unwrap();
-        audit(&self.genesis, &source, options, &drop)
+        audit(&self.genesis, &self.source(), options, &drop)
     }
 
     pub fn verdict(&self, depth: Depth) -> Option<(Problem, u64)> {
-        verdict(&self.report(Options { depth, checkpoint: None }))
+        verdict(&self.report(Options { depth, ..Options::default() }))
     }
 }
 

@@ -1,11 +1,13 @@
-//! `keyturn audit` and `keyturn export`.
+//! `keyturn audit`, `keyturn audit-join` and `keyturn export`.
 
 use std::path::PathBuf;
 use std::time::Duration;
 
-use keyturn_audit::{ArchiveSource, Depth, Exported, NodeSource, Options, Selection, Source};
+use keyturn_archive::{Archive, Location};
+use keyturn_audit::{
+    ArchiveSource, Depth, Exported, NodeSource, Options, Part, Selection, Source, Stretch,
+};
 use keyturn_chain::{Checkpoint, Height};
-use keyturn_store::{Archive, ArchiveWriter};
 
 use crate::failure::{BAD_INPUT, Result, USAGE, WithCode, failure};
 use crate::output::{Report, progress};
@@ -27,9 +29,9 @@ pub struct AuditArgs {
     /// Read the history from this node
     #[arg(long, value_name = "URL", group = "source")]
     node: Option<String>,
-    /// Read the history from this archive
-    #[arg(long, value_name = "DIR", group = "source")]
-    archive: Option<PathBuf>,
+    /// Read the history from this archive: a directory, or s3://BUCKET/PREFIX
+    #[arg(long, value_name = "URL", group = "source")]
+    archive: Option<Location>,
     /// seals: every header and each epoch's seal. certificates: also every block's own certificate.
     /// transfers: seals, and every transfer executed again. all: both
     #[arg(long, default_value_t)]
@@ -37,6 +39,15 @@ pub struct AuditArgs {
     /// A block that the history must include, or a file from `checkpoint take`
     #[arg(long, value_name = "HEIGHT:HASH", value_parser = checkpoint, env = "KEYTURN_CHECKPOINT")]
     checkpoint: Option<Checkpoint>,
+    /// Audit only the range from this block on, for `audit-join`
+    #[arg(long, value_name = "HEIGHT", value_parser = clap::value_parser!(u64).range(1..))]
+    from: Option<u64>,
+    /// Audit only the range up to this block
+    #[arg(long, value_name = "HEIGHT", value_parser = clap::value_parser!(u64).range(1..u64::MAX))]
+    to: Option<u64>,
+    /// Audit only one of N equal parts of the blocks up to --to, as in 3/16
+    #[arg(long, value_name = "I/N", requires = "to", conflicts_with = "from")]
+    part: Option<Part>,
     #[command(flatten)]
     patience: Patience,
 }
@@ -48,15 +59,50 @@ fn checkpoint(text: &str) -> Result<Checkpoint> {
 impl AuditArgs {
     pub fn run(self) -> Result<Report> {
         let genesis = files::read_genesis(&self.genesis)?;
+        let (from, to) = (self.from.map(Height), self.to.map(Height));
+        if from.zip(to).is_some_and(|(from, to)| from > to) {
+            return Err(failure(USAGE, "--from is above --to"));
+        }
         let source: Box<dyn Source> = match (self.node, self.archive) {
             (Some(url), _) => Box::new(NodeSource::connect(&url, self.patience.timeout)?),
-            (None, dir) => {
-                let dir = dir.expect("the command line names a source");
-                Box::new(ArchiveSource::open(&dir, &genesis).code(BAD_INPUT)?)
+            (None, location) => {
+                let location = location.expect("the command line names a source");
+                Box::new(ArchiveSource::open(&location, &genesis).code(BAD_INPUT)?)
             }
         };
-        let options = Options { depth: self.depth, checkpoint: self.checkpoint };
+        let range = match self.part.zip(to) {
+            Some((part, last)) => Some(part.of(&*source, self.depth, last).code(BAD_INPUT)?),
+            None => from.or(to).map(|_| Stretch { from: from.unwrap_or(Height(1)), to }),
+        };
+        let options = Options { depth: self.depth, checkpoint: self.checkpoint, range };
         let report = keyturn_audit::audit(&genesis, &*source, options, &progress);
+        Ok(Report::new(&report, &report).ok_if(report.ok))
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub struct JoinArgs {
+    /// The network's genesis file, from a source that you trust
+    #[arg(long, value_name = "FILE", env = "KEYTURN_GENESIS")]
+    genesis: PathBuf,
+    /// The block that the ranges must reach
+    #[arg(long, value_name = "HEIGHT")]
+    to: Height,
+    /// What `audit --json` printed for each range, in any order
+    #[arg(value_name = "REPORT", required = true)]
+    reports: Vec<PathBuf>,
+}
+
+impl JoinArgs {
+    pub fn run(self) -> Result<Report> {
+        let genesis = files::read_genesis(&self.genesis)?;
+        let reports = self
+            .reports
+            .iter()
+            .map(|path| files::read_json(path, "report of an audit"))
+            .collect::<Result<_>>()?;
+        let report = keyturn_audit::join(&genesis, reports, self.to)
+            .map_err(|cause| failure(BAD_INPUT, cause))?;
         Ok(Report::new(&report, &report).ok_if(report.ok))
     }
 }
@@ -66,9 +112,9 @@ pub struct ExportArgs {
     /// The node to copy from
     #[arg(long, value_name = "URL")]
     node: String,
-    /// The archive to make or extend. Run the command again to resume
-    #[arg(long, value_name = "DIR")]
-    archive: PathBuf,
+    /// The archive to make or extend: a directory, or s3://BUCKET/PREFIX. Run the command again to resume
+    #[arg(long, value_name = "URL")]
+    archive: Location,
     /// Start with the epoch of this height
     #[arg(long, value_name = "HEIGHT", default_value = "0")]
     from: Height,
@@ -99,15 +145,9 @@ impl ExportArgs {
             let cause = format_args!("--from is above the node's last block, {}", node.head());
             return Err(failure(BAD_INPUT, cause));
         }
-        let (genesis, path) = (node.genesis()?, Archive::genesis_path(&self.archive));
+        let genesis = node.genesis()?;
         genesis.check()?;
-        let archive = ArchiveWriter::open(&self.archive, &genesis)?;
-        if !path.exists() {
-            files::write_json(&path, &genesis)?;
-        } else if files::read_genesis(&path)? != genesis {
-            let cause = format_args!("{} is of another network", self.archive.display());
-            return Err(failure(BAD_INPUT, cause));
-        }
+        let archive = Archive::create(&self.archive, &genesis).code(BAD_INPUT)?;
         let selection =
             Selection { heights, certificates: !self.no_certificates, bodies: !self.no_bodies };
         let exported = keyturn_audit::export(&node, &archive, &selection, &progress)?;
@@ -115,7 +155,7 @@ impl ExportArgs {
         let text = format!(
             "Of the chosen epochs, {} now holds {headers} headers, {certificates} certificates and \
              {bodies} bodies.",
-            self.archive.display()
+            self.archive
         );
         Ok(Report::new(&exported, text))
     }

@@ -65,6 +65,8 @@ pub enum Command {
     Load(load::Args),
     /// Verify history from genesis, read from a node or an archive
     Audit(audit::AuditArgs),
+    /// Join the reports of ranges that were audited apart, and check that they meet
+    AuditJoin(audit::JoinArgs),
     /// Copy a node's history into an archive, which `audit` reads with no node
     Export(audit::ExportArgs),
     /// Found a network with other operators
@@ -94,6 +96,7 @@ impl Command {
             Self::Signer(args) => args.run(),
             Self::Resume(args) => args.run(),
             Self::Audit(args) => args.run(),
+            Self::AuditJoin(args) => args.run(),
             Self::Export(args) => args.run(),
             Self::Transfer(args) => args.run(),
             Self::Pay(args) => args.run(),

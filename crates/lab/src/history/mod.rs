@@ -14,11 +14,11 @@ use std::time::Instant;
 
 use keyturn::failure::{BAD_INPUT, Result, USAGE, failure};
 use keyturn::files;
+use keyturn::network::GENESIS_FILE;
 use keyturn::output::{Report, progress};
 use keyturn_audit::Meter;
 use keyturn_chain::Height;
 use keyturn_crypto::Hash;
-use keyturn_store::Archive;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use serde_json::json;
 
@@ -88,7 +88,7 @@ impl Args {
         }
         let plan = Plan::new(shape, None)?;
         let dir = self.archive.as_ref().or(self.data.as_ref()).expect("the command line names one");
-        if Archive::genesis_path(dir).exists() {
+        if dir.join(GENESIS_FILE).exists() {
             let cause = format_args!("{} holds a history already", dir.display());
             return Err(failure(BAD_INPUT, cause));
         }
@@ -96,7 +96,7 @@ impl Args {
             Some(_) => Sink::archive(dir, &plan.genesis)?,
             None => Sink::store(dir, &plan.genesis)?,
         };
-        files::write_json(&Archive::genesis_path(dir), &plan.genesis)?;
+        files::write_json(&dir.join(GENESIS_FILE), &plan.genesis)?;
         let head_hash = generate(&plan, sink, shape.seed, self.corrupt)?;
 
         let (head, seconds, eras) = (shape.head, start.elapsed().as_secs_f64(), plan.eras());

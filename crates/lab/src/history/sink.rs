@@ -3,22 +3,24 @@
 use std::path::Path;
 
 use keyturn::failure::{BAD_INPUT, Result, WithCode, failure};
+use keyturn_archive::{Archive, Location};
 use keyturn_chain::{Genesis, Height};
 use keyturn_ledger::State;
 use keyturn_storage::{Append, ChainReader, ChainWriter, EpochStart};
-use keyturn_store::{ArchiveWriter, ChainStore};
+use keyturn_store::ChainStore;
 use rayon::iter::ParallelIterator;
 
 use super::chain::Sealed;
 
 pub enum Sink {
-    Archive(Box<ArchiveWriter>),
+    Archive(Archive),
     Store(ChainStore),
 }
 
 impl Sink {
     pub fn archive(dir: &Path, genesis: &Genesis) -> Result<Self> {
-        Ok(Self::Archive(ArchiveWriter::open(dir, genesis).code(BAD_INPUT)?.into()))
+        let location = Location::Directory(dir.to_owned());
+        Ok(Self::Archive(Archive::create(&location, genesis).code(BAD_INPUT)?))
     }
 
     pub fn store(dir: &Path, genesis: &Genesis) -> Result<Self> {
@@ -42,8 +44,8 @@ impl Sink {
             Self::Store(store) => store,
             Self::Archive(archive) => {
                 return epochs.try_for_each(|Sealed { run, handover, .. }| {
-                    archive.put_run(run)?;
-                    handover.map_or(Ok(()), |handover| archive.put_handover(&handover))
+                    archive.put_run(&run)?;
+                    handover.map_or(Ok(()), |handover| archive.put_handover(&handover, |_| Ok(())))
                 });
             }
         };

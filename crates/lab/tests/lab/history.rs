@@ -4,8 +4,8 @@ use std::fs;
 use std::path::Path;
 
 use keyturn::files::read_genesis;
+use keyturn_archive::Location;
 use keyturn_audit::{ArchiveSource, Options, Problem, Report, audit};
-use keyturn_store::Archive;
 use serde_json::{Value, json};
 use tempfile::{TempDir, tempdir};
 
@@ -20,7 +20,8 @@ fn generate(options: &str) -> (TempDir, Value) {
 }
 
 fn report(dir: &Path) -> Report {
-    let genesis = read_genesis(&Archive::genesis_path(dir)).unwrap();
+    let genesis = read_genesis(&dir.join("genesis.json")).unwrap();
+    let dir = &Location::Directory(dir.to_owned());
     audit(&genesis, &ArchiveSource::open(dir, &genesis).unwrap(), Options::default(), &drop)
 }
 

@@ -1,6 +1,5 @@
 //! The files, held against crashes and damage.
 
-mod archive;
 mod chain;
 mod crashes;
 mod damage;

@@ -1,0 +1,256 @@
+//! One network's archive.
+
+use std::io;
+use std::path::Path;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use keyturn_chain::{Epochs, Format, Genesis, Handover, HeaderRun, Height};
+use keyturn_crypto::Hash;
+use keyturn_store::Preamble;
+
+use crate::bucket::{cut_short, damaged, if_present, is_loss};
+use crate::fill::PART_BYTES;
+use crate::{Bucket, Kind, Location, Series};
+
+const GENESIS: &str = "genesis.json";
+
+/// It checks checksums. Hashes and signatures are the caller's to verify.
+#[derive(Debug, Clone)]
+pub struct Archive {
+    bucket: Bucket,
+    network: Hash,
+    epochs: Epochs,
+}
+
+/// What the names in an archive claim.
+#[derive(Debug, Clone)]
+pub struct Inventory {
+    /// The highest epoch that any object shows to have blocks.
+    pub last_epoch: Option<u64>,
+    /// The epochs that start a committee, rising.
+    pub handover_epochs: Vec<u64>,
+    pub has_certificates: bool,
+    pub has_bodies: bool,
+}
+
+impl Archive {
+    pub fn new(bucket: Bucket, genesis: &Genesis) -> Self {
+        Self { bucket, network: genesis.hash(), epochs: genesis.epochs() }
+    }
+
+    pub fn open(location: &Location, genesis: &Genesis) -> io::Result<Self> {
+        Ok(Self::new(Bucket::open(location, Default::default())?, genesis))
+    }
+
+    /// Opens an archive to write to, which may be new, and refuses one of another network.
+    pub fn create(location: &Location, genesis: &Genesis) -> io::Result<Self> {
+        location.prepare()?;
+        let archive = Self::open(location, genesis)?;
+        archive.claim(genesis).map(|()| archive)
+    }
+
+    /// Writes the genesis file unless the archive has one, and fails if that is another's.
+    pub fn claim(&self, genesis: &Genesis) -> io::Result<()> {
+        if self.claimed_network()?.is_none() {
+            let mut text = serde_json::to_vec_pretty(genesis)?;
+            text.push(b'\n');
+            self.bucket.create(GENESIS, text.into())?;
+        }
+        if self.claimed_network()? == Some(self.network) {
+            return Ok(());
+        }
+        Err(io::Error::new(io::ErrorKind::InvalidInput, "the archive is of another network"))
+    }
+
+    /// The hash of the archive's copy of the genesis file, if it has one.
+    pub fn claimed_network(&self) -> io::Result<Option<Hash>> {
+        /// Read apart, since another version is not bad data.
+        #[derive(serde::Deserialize)]
+        struct Version {
+            format: u16,
+        }
+        let Some(bytes) = if_present(self.bucket.get(GENESIS))? else { return Ok(None) };
+        let bad = |error| damaged(GENESIS, error);
+        if let Err(unknown) =
+            Format::try_from(serde_json::from_slice::<Version>(&bytes).map_err(bad)?.format)
+        {
+            return Err(io::Error::new(
+                io::ErrorKind::Unsupported,
+                format!("{GENESIS}: {unknown}"),
+            ));
+        }
+        Ok(Some(serde_json::from_slice::<Genesis>(&bytes).map_err(bad)?.hash()))
+    }
+
+    pub fn bucket(&self) -> &Bucket {
+        &self.bucket
+    }
+
+    pub fn network(&self) -> Hash {
+        self.network
+    }
+
+    pub fn epochs(&self) -> Epochs {
+        self.epochs
+    }
+
+    /// `number` is an epoch, or the height of a snapshot.
+    pub fn series(&self, kind: Kind, number: u64) -> Series {
+        Series { archive: self.clone(), kind, number }
+    }
+
+    /// The numbers of the series that have their first part, rising.
+    pub fn numbers(&self, kind: Kind) -> io::Result<Vec<u64>> {
+        let objects = self.bucket.list(kind.name())?;
+        let mut numbers = Vec::from_iter(objects.iter().filter_map(|it| kind.number_in(&it.0)));
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+
+    pub fn inventory(&self) -> io::Result<Inventory> {
+        let last = |kind| io::Result::Ok(self.numbers(kind)?.pop());
+        let (certificates, bodies) = (last(Kind::Certificates)?, last(Kind::Bodies)?);
+        let handover_epochs = self.numbers(Kind::Handovers)?;
+        let handed_over = handover_epochs.last().map(|epoch| epoch.saturating_sub(1));
+        Ok(Inventory {
+            last_epoch: last(Kind::Headers)?.max(certificates).max(bodies).max(handed_over),
+            handover_epochs,
+            has_certificates: certificates.is_some(),
+            has_bodies: bodies.is_some(),
+        })
+    }
+
+    /// The handover to the committee that starts with `epoch`.
+    pub fn handover(&self, epoch: u64) -> io::Result<Handover> {
+        let series = self.series(Kind::Handovers, epoch);
+        series.items()?.last().ok_or_else(|| cut_short(&series.name(series.first_key())))?
+    }
+
+    /// Adds a handover, unless the archive has one that passes `check`. Seals differ between nodes.
+    pub fn put_handover(
+        &self,
+        handover: &Handover,
+        check: impl Fn(&Handover) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let first = handover.committee.first_height;
+        let series = self.series(Kind::Handovers, self.epochs.of(first));
+        let check = |_, bytes: &[u8]| check(&borsh::from_slice(bytes)?);
+        series.fill(first.0..first.next().0, |_| Ok(Some(handover)), check).map(drop)
+    }
+
+    /// The epoch's headers under the last certificate. The series has a frame for each time that the
+    /// epoch was written and had grown.
+    pub fn run(&self, epoch: u64) -> io::Result<HeaderRun> {
+        let (run, end) = self.run_so_far(epoch);
+        end?;
+        run.ok_or_else(|| cut_short(&self.series(Kind::Headers, epoch).folder()))
+    }
+
+    /// What its first intact frames give, and how the reading ended.
+    fn run_so_far(&self, epoch: u64) -> (Option<HeaderRun>, io::Result<()>) {
+        let (series, mut run) = (self.series(Kind::Headers, epoch), None);
+        let mut add = |later: HeaderRun| {
+            if later.epoch != epoch {
+                return Err(damaged(&series.folder(), format!("it holds epoch {}", later.epoch)));
+            }
+            let earlier = run.take().map_or(Vec::new(), |run: HeaderRun| run.headers);
+            run = Some(HeaderRun { headers: [earlier, later.headers].concat(), ..later });
+            Ok(())
+        };
+        let end = series.items().and_then(|mut items| items.try_for_each(|later| add(later?)));
+        (run, end)
+    }
+
+    /// The first height of `epoch` whose header the archive lacks, or the next epoch's first.
+    pub fn next_header(&self, epoch: u64) -> io::Result<Height> {
+        match self.run_so_far(epoch) {
+            (_, Err(error)) if !is_loss(&error) => Err(error),
+            (run, _) => {
+                Ok(self.epochs.first_header(epoch) + run.map_or(0, |run| run.headers.len() as u64))
+            }
+        }
+    }
+
+    /// Adds the headers of `run` that the archive lacks, with the run's certificate.
+    pub fn put_run(&self, run: &HeaderRun) -> io::Result<()> {
+        let held = match self.run_so_far(run.epoch) {
+            (_, Err(error)) if !is_loss(&error) || error.kind() == io::ErrorKind::InvalidInput => {
+                return Err(error);
+            }
+            (held, _) => held.map_or(Vec::new(), |held| held.headers),
+        };
+        if held.iter().zip(&run.headers).any(|(held, new)| held != new) {
+            let cause = format!("the archive holds another history of epoch {}", run.epoch);
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, cause));
+        }
+        if held.len() >= run.headers.len() {
+            return Ok(());
+        }
+        let series = self.series(Kind::Headers, run.epoch);
+        let keys = self.keys_of(run, held.len());
+        let rest = HeaderRun { headers: run.headers[held.len()..].to_vec(), ..run.clone() };
+        series.put_one(keys, &rest, false)?;
+        // What a crash or damage has left under that name keeps the new part out.
+        match self.next_header(run.epoch)?.0 > keys.0 {
+            true => Ok(()),
+            false => series.put_one(keys, &rest, true),
+        }
+    }
+
+    /// Writes `run` over headers that have failed the caller's check.
+    pub fn replace_run(&self, run: &HeaderRun) -> io::Result<()> {
+        self.series(Kind::Headers, run.epoch).put_one(self.keys_of(run, 0), run, true)
+    }
+
+    /// The first and the last height of `run` without its first `skipped` headers.
+    fn keys_of(&self, run: &HeaderRun, skipped: usize) -> (u64, u64) {
+        let first = self.epochs.first_header(run.epoch).0;
+        (first + skipped as u64, first + run.headers.len() as u64 - 1)
+    }
+
+    /// Writes the parts of the snapshot at `height`, and reads each object back. The first goes
+    /// last, so a snapshot that is [listed](Self::numbers) is whole.
+    pub fn put_snapshot(
+        &self,
+        height: Height,
+        parts: impl Iterator<Item = io::Result<Vec<u8>>>,
+    ) -> io::Result<()> {
+        let (series, mut parts) =
+            (self.series(Kind::Snapshots, height.0), (0..).zip(parts).peekable());
+        let mut first = None;
+        while let Some(&(start, _)) = parts.peek() {
+            let mut bytes = series.preamble().to_bytes();
+            while bytes.len() < PART_BYTES
+                && let Some((key, part)) = parts.next()
+            {
+                series.preamble().framing().push(&mut bytes, key, &part?)?;
+            }
+            match start {
+                0 => first = Some(bytes),
+                _ => self.bucket.ensure(&series.name(start), bytes.into())?,
+            }
+        }
+        first.map_or(Ok(()), |bytes| self.bucket.ensure(&series.name(0), bytes.into()))
+    }
+
+    /// The bytes of an object that holds one value.
+    pub(crate) fn wrap(&self, tag: [u8; 4], value: &impl BorshSerialize) -> io::Result<Bytes> {
+        let preamble = Preamble::new(tag, self.network);
+        let mut bytes = preamble.to_bytes();
+        preamble.framing().push(&mut bytes, 0, value).map(|_| bytes.into())
+    }
+
+    pub(crate) fn unwrap<T: BorshDeserialize>(
+        &self,
+        tag: [u8; 4],
+        name: &str,
+        bytes: &[u8],
+    ) -> io::Result<T> {
+        let preamble = Preamble::new(tag, self.network);
+        let frame = preamble.starts(Path::new(name), bytes)?.then(|| &bytes[Preamble::BYTES..]);
+        let frame = frame.and_then(|frame| preamble.framing().split(frame));
+        let value = frame.and_then(|(_, payload)| borsh::from_slice(payload).ok());
+        value.ok_or_else(|| damaged(name, "its checksum fails"))
+    }
+}

@@ -1,0 +1,261 @@
+//! Objects by name, with blocking calls.
+
+use std::error::Error;
+use std::fmt::Display;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+use std::{io, iter, thread};
+
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use parking_lot::Mutex;
+use tokio::runtime::{Builder, Runtime};
+use tracing::subscriber::{NoSubscriber, with_default};
+
+use crate::Location;
+
+/// The most that one request reads, so that a thin link finishes it within the client's timeout.
+pub(crate) const READ_BYTES: u64 = 16 << 20;
+const PARALLEL_READS: usize = 32;
+
+/// Whether an object is absent or is not what was written, as against out of reach for now.
+pub fn is_loss(error: &io::Error) -> bool {
+    use io::ErrorKind::{InvalidData, InvalidInput, NotFound, UnexpectedEof};
+    matches!(error.kind(), InvalidData | InvalidInput | NotFound | UnexpectedEof)
+}
+
+pub(crate) fn damaged(name: &str, cause: impl Display) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("{name}: {cause}"))
+}
+
+pub(crate) fn absent(name: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::NotFound, format!("{name} is absent"))
+}
+
+pub(crate) fn cut_short(name: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::UnexpectedEof, format!("{name} is cut short"))
+}
+
+/// Turns "no such object" into `None`.
+pub(crate) fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    let is_absent = result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
+    (!is_absent).then_some(result).transpose()
+}
+
+/// What was asked of a store so far.
+#[derive(Debug, Default)]
+pub struct Traffic {
+    pub requests: AtomicU64,
+    pub read_bytes: AtomicU64,
+    pub written_bytes: AtomicU64,
+}
+
+/// A connection to a store, which clones share.
+#[derive(Debug, Clone)]
+pub struct Bucket {
+    shared: Arc<Shared>,
+    pace: Option<Arc<Pace>>,
+}
+
+#[derive(Debug)]
+struct Pace {
+    bytes_a_second: u64,
+    burst: Duration,
+    /// When all that has been moved would be through, at that rate.
+    through_at: Mutex<Instant>,
+}
+
+struct Shared {
+    location: Location,
+    store: Box<dyn ObjectStore>,
+    secrets: Vec<String>,
+    traffic: Arc<Traffic>,
+    /// Only `drop` takes it.
+    runtime: Option<Runtime>,
+}
+
+impl Bucket {
+    /// Sends no request. Its threads inherit the caller's priority.
+    pub fn open(location: &Location, traffic: Arc<Traffic>) -> io::Result<Self> {
+        let (store, secrets) = location.connect()?;
+        let mut runtime = Builder::new_multi_thread();
+        let runtime = Some(runtime.worker_threads(2).thread_name("bucket").enable_all().build()?);
+        let shared = Shared { location: location.clone(), store, secrets, traffic, runtime };
+        Ok(Self { shared: Arc::new(shared), pace: None })
+    }
+
+    /// A handle whose clones together stay under this rate, once they are `burst` ahead of it.
+    pub fn paced(&self, bytes_a_second: u64, burst: Duration) -> Self {
+        let pace = Pace { bytes_a_second, burst, through_at: Mutex::new(Instant::now()) };
+        Self { pace: Some(Arc::new(pace)), ..self.clone() }
+    }
+
+    pub fn location(&self) -> &Location {
+        &self.shared.location
+    }
+
+    /// The library logs the addresses of failed requests, so it runs with no log.
+    fn block_on<T>(&self, work: impl Future<Output = T>) -> T {
+        let runtime = self.shared.runtime.as_ref().expect("it is not dropped");
+        with_default(NoSubscriber::default(), || runtime.block_on(work))
+    }
+
+    async fn request<T>(
+        &self,
+        name: &str,
+        request: impl Future<Output = object_store::Result<T>>,
+    ) -> io::Result<T> {
+        self.shared.traffic.requests.fetch_add(1, Relaxed);
+        request.await.map_err(|error| self.explain(name, &error))
+    }
+
+    /// A store's refusal can quote the request with its credentials, so only its code is kept.
+    fn explain(&self, name: &str, error: &object_store::Error) -> io::Error {
+        let root = iter::successors(Some(error as &dyn Error), |&it| it.source()).last();
+        let text = root.expect("there is the error itself").to_string();
+        let code = text.split_once("<Code>").and_then(|(_, rest)| rest.split_once('<'));
+        let mut cause: String = code.map_or(&*text, |(code, _)| code).to_owned();
+        for secret in &self.shared.secrets {
+            cause = cause.replace(secret, "...");
+        }
+        let kind = match error {
+            object_store::Error::NotFound { .. } if cause != "NoSuchBucket" => return absent(name),
+            object_store::Error::AlreadyExists { .. } => io::ErrorKind::AlreadyExists,
+            _ => io::ErrorKind::Other,
+        };
+        io::Error::new(kind, format!("{name}: the store fails: {cause}"))
+    }
+
+    fn count(&self, counter: &AtomicU64, bytes: usize) {
+        counter.fetch_add(bytes as u64, Relaxed);
+        let Some(pace) = &self.pace else { return };
+        let (mut through_at, now) = (pace.through_at.lock(), Instant::now());
+        let takes = Duration::from_secs_f64(bytes as f64 / pace.bytes_a_second as f64);
+        *through_at = through_at.max(now) + takes;
+        let rest = (*through_at - now).saturating_sub(pace.burst);
+        drop(through_at);
+        thread::sleep(rest);
+    }
+
+    async fn fetch(&self, name: &str) -> io::Result<(u64, Bytes)> {
+        let fetch = async {
+            let found = self.shared.store.get(&name.into()).await?;
+            let size = found.meta.size;
+            Ok((size, if size <= READ_BYTES { found.bytes().await? } else { Bytes::new() }))
+        };
+        self.request(name, fetch).await
+    }
+
+    /// Makes many reads at once, and gives each one's result.
+    fn read_each(
+        &self,
+        reads: impl Iterator<Item = impl Future<Output = io::Result<Bytes>>>,
+    ) -> Vec<io::Result<Bytes>> {
+        let results: Vec<_> = self.block_on(stream::iter(reads).buffered(PARALLEL_READS).collect());
+        self.count(&self.shared.traffic.read_bytes, results.iter().flatten().map(Bytes::len).sum());
+        results
+    }
+
+    /// The object's size, and all of its bytes unless it is too long for one request.
+    pub(crate) fn open_object(&self, name: &str) -> io::Result<(u64, Bytes)> {
+        let (size, bytes) = self.block_on(self.fetch(name))?;
+        self.count(&self.shared.traffic.read_bytes, bytes.len());
+        Ok((size, bytes))
+    }
+
+    /// Objects that one request each can read.
+    pub(crate) fn get_each(&self, names: &[String]) -> Vec<io::Result<Bytes>> {
+        self.read_each(names.iter().map(async |name| match self.fetch(name).await? {
+            (size, bytes) if size == bytes.len() as u64 => Ok(bytes),
+            _ => Err(damaged(name, "it is too long")),
+        }))
+    }
+
+    pub(crate) fn get(&self, name: &str) -> io::Result<Bytes> {
+        self.get_each(&[name.to_owned()]).remove(0)
+    }
+
+    pub(crate) fn size(&self, name: &str) -> io::Result<Option<u64>> {
+        let found = self.block_on(self.request(name, self.shared.store.head(&name.into())));
+        Ok(if_present(found)?.map(|found| found.size))
+    }
+
+    pub(crate) fn read_ranges(&self, wanted: &[(String, Range<u64>)]) -> Vec<io::Result<Bytes>> {
+        self.read_each(wanted.iter().map(|(name, range)| self.read_range(name, range.clone())))
+    }
+
+    async fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+        let (store, path) = (&self.shared.store, name.into());
+        match self.request(name, store.get_range(&path, range.clone())).await {
+            Ok(bytes) if bytes.len() as u64 == range.end - range.start => Ok(bytes),
+            Ok(_) => Err(cut_short(name)),
+            Err(error) if is_loss(&error) => Err(error),
+            // A range that starts past the end fails as any other request does.
+            Err(error) => match self.request(name, store.head(&path)).await {
+                Ok(found) if found.size < range.end => Err(cut_short(name)),
+                _ => Err(error),
+            },
+        }
+    }
+
+    fn put(&self, name: &str, bytes: Bytes, mode: PutMode) -> io::Result<()> {
+        let (len, path) = (bytes.len(), name.into());
+        let put = self.shared.store.put_opts(&path, bytes.into(), mode.into());
+        self.block_on(self.request(name, put))?;
+        self.count(&self.shared.traffic.written_bytes, len);
+        Ok(())
+    }
+
+    /// Writes a whole object or none, unless there is one of that name.
+    pub(crate) fn create(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        match self.put(name, bytes, PutMode::Create) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+            result => result,
+        }
+    }
+
+    /// Writes over an object that is known to be wrong. The rest of it may be the last copy of
+    /// something, so it is first copied to `damaged/`.
+    pub(crate) fn replace(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        tracing::warn!(name, "replacing a damaged object of the archive");
+        let (from, to) = (name.into(), format!("damaged/{name}").into());
+        if_present(self.block_on(self.request(name, self.shared.store.copy(&from, &to))))?;
+        self.put(name, bytes, PutMode::Overwrite)
+    }
+
+    /// Sees to it that the object reads back as `bytes`, which every honest writer agrees on.
+    pub(crate) fn ensure(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        match if_present(self.open_object(name))? {
+            Some((_, found)) if found == bytes => return Ok(()),
+            Some(_) => self.replace(name, bytes.clone())?,
+            None => self.create(name, bytes.clone())?,
+        }
+        if self.get(name)? == bytes { Ok(()) } else { Err(damaged(name, "it reads back changed")) }
+    }
+
+    /// The objects of a folder, with their sizes. The library follows the pages of a long listing.
+    pub(crate) fn list(&self, folder: &str) -> io::Result<Vec<(String, u64)>> {
+        let path = folder.into();
+        let found = self.shared.store.list_with_delimiter(Some(&path));
+        let found = self.block_on(self.request(folder, found))?;
+        let name = |path: &object_store::path::Path| path.filename().unwrap_or_default().to_owned();
+        Ok(found.objects.iter().map(|it| (name(&it.location), it.size)).collect())
+    }
+}
+
+impl std::fmt::Debug for Shared {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        Display::fmt(&self.location, f)
+    }
+}
+
+impl Drop for Shared {
+    /// A plain drop would panic on the thread of another runtime.
+    fn drop(&mut self) {
+        self.runtime.take().expect("it is dropped once").shutdown_background();
+    }
+}

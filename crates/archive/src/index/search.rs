@@ -1,0 +1,291 @@
+//! Searches the indexes of a range of heights, many at once.
+
+use std::collections::VecDeque;
+use std::io;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use keyturn_chain::Height;
+use keyturn_crypto::Hash;
+
+use super::{Entry, Key, Page, ROOT_TAG, Root, Span, TOP_TIER};
+use crate::Archive;
+use crate::bucket::{damaged, is_loss};
+use crate::cache::Cache;
+
+/// A branch takes up to 16 KB.
+const CACHED_BRANCHES: usize = 2048;
+/// How many indexes a search reads at once, step by step. Most end in the first two.
+const WIDTHS: [usize; 3] = [2, 16, 64];
+/// No true index has more levels, or more pages with one key. A forged one could.
+const MAX_LEVELS: usize = 6;
+const MAX_PAGES: usize = 128;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Direction {
+    Rising,
+    Falling,
+}
+
+/// What the searcher knows by itself.
+pub trait Trusted {
+    /// The root that it has worked out from verified bodies.
+    fn root(&self, span: Span) -> Option<Root>;
+
+    /// Hears that the index under such a root is lost or damaged.
+    fn report(&self, span: Span, error: &io::Error);
+}
+
+#[derive(Debug)]
+pub struct Finder {
+    archive: Archive,
+    branches: Cache<Hash, Arc<Page>>,
+}
+
+/// The heights that may have a key, in order. Nothing after an error counts.
+pub struct Search<'a> {
+    finder: &'a Finder,
+    trusted: &'a dyn Trusted,
+    key: Key,
+    heights: RangeInclusive<Height>,
+    direction: Direction,
+    queue: VecDeque<Step>,
+    rounds: usize,
+    is_proved: bool,
+}
+
+enum Step {
+    Read(Span),
+    Found(Height),
+    /// What follows rests on a root that only the store vouches for.
+    Unproved,
+    Failed(io::Error),
+}
+
+/// One index on the way down: the pages to read next, and the offsets found so far.
+struct Descent {
+    span: Span,
+    is_proved: bool,
+    offsets: RangeInclusive<u32>,
+    pages: Vec<Root>,
+    found: io::Result<Vec<u32>>,
+}
+
+impl Finder {
+    pub fn new(archive: Archive) -> Self {
+        Self { archive, branches: Cache::new(CACHED_BRANCHES) }
+    }
+
+    pub fn search<'a>(
+        &'a self,
+        trusted: &'a dyn Trusted,
+        key: Key,
+        heights: RangeInclusive<Height>,
+        direction: Direction,
+    ) -> Search<'a> {
+        let (finder, queue) = (self, VecDeque::new());
+        let mut search =
+            Search { finder, trusted, key, heights, direction, queue, rounds: 0, is_proved: true };
+        if !search.heights.is_empty() {
+            let len = Span { tier: TOP_TIER, number: 0 }.epochs().end;
+            let (first, last) = search.epochs().into_inner();
+            let tops = (first / len..=last / len).map(|number| Span { tier: TOP_TIER, number });
+            search.queue = search.in_order(tops.flat_map(|top| search.cover(top))).into();
+        }
+        search
+    }
+
+    /// Takes each index one level down.
+    fn descend(&self, key: Key, descents: &mut [Descent]) {
+        let (mut wanted, mut pages) = (Vec::new(), Vec::new());
+        for (at, descent) in descents.iter_mut().enumerate() {
+            for root in std::mem::take(&mut descent.pages) {
+                let cached = self.branches.get(root.hash);
+                wanted.extend(cached.is_none().then(|| root.place(descent.span)));
+                pages.push((at, root, cached));
+            }
+        }
+        let mut fetched = self.archive.bucket().read_ranges(&wanted).into_iter();
+        for (at, root, cached) in pages {
+            let descent = &mut descents[at];
+            let mut fetch = || {
+                let bytes = fetched.next().expect("it was asked for")?;
+                let page = Arc::new(root.open(descent.span, &bytes)?);
+                if matches!(*page, Page::Branch(_)) {
+                    self.branches.insert(root.hash, page.clone());
+                }
+                Ok(page)
+            };
+            match cached.map_or_else(&mut fetch, Ok) {
+                Ok(page) => descent.visit(key, &page),
+                Err(error) => descent.found = Err(error),
+            }
+        }
+    }
+}
+
+impl Descent {
+    fn visit(&mut self, key: Key, page: &Page) {
+        let Ok(found) = &mut self.found else { return };
+        let [low, high] =
+            [self.offsets.start(), self.offsets.end()].map(|&offset| Entry { key, offset });
+        match page {
+            Page::Leaf(entries) => {
+                found.extend(
+                    entries.iter().filter(|it| (low..=high).contains(it)).map(|it| it.offset),
+                );
+            }
+            Page::Branch(children) => {
+                let from = children.partition_point(|(first, _)| *first <= low).saturating_sub(1);
+                let within = children[from..].iter().take_while(|(first, _)| *first <= high);
+                self.pages.extend(within.map(|(_, child)| child));
+            }
+        }
+        if self.pages.len() > MAX_PAGES {
+            self.give_up();
+        }
+    }
+
+    fn give_up(&mut self) {
+        self.pages.clear();
+        self.found = Err(damaged(&self.span.root_name(), "it leads to too many pages"));
+    }
+}
+
+impl Search<'_> {
+    /// Whether it has left out no height so far, by roots that the searcher trusts.
+    pub fn is_proved(&self) -> bool {
+        self.is_proved
+    }
+
+    fn epochs(&self) -> RangeInclusive<u64> {
+        let epochs = self.finder.archive.epochs();
+        epochs.of(*self.heights.start())..=epochs.of(*self.heights.end())
+    }
+
+    fn epochs_in(&self, span: Span) -> RangeInclusive<u64> {
+        let (wanted, own) = (self.epochs(), span.epochs());
+        own.start.max(*wanted.start())..=(own.end - 1).min(*wanted.end())
+    }
+
+    fn in_order(&self, rising: impl Iterator<Item = Step>) -> Vec<Step> {
+        let mut steps: Vec<_> = rising.collect();
+        if self.direction == Direction::Falling {
+            steps.reverse();
+        }
+        steps
+    }
+
+    /// The indexes to read for the wanted part of `span`, rising.
+    fn cover(&self, span: Span) -> Vec<Step> {
+        let epochs = self.epochs_in(span);
+        if span.tier == 0 || !self.key.is_in_tiers() || epochs.clone().nth(2).is_none() {
+            return epochs.map(Span::epoch).map(Step::Read).collect();
+        }
+        let is_known = |span| self.trusted.root(span).is_some();
+        // The store's own index of the span serves a node that has yet to check its epochs.
+        if is_known(span) || !epochs.map(Span::epoch).any(is_known) {
+            return vec![Step::Read(span)];
+        }
+        span.children().flat_map(|child| self.cover(child)).collect()
+    }
+
+    fn begin(&self, spans: &[Span]) -> Vec<Descent> {
+        let archive = &self.finder.archive;
+        let known: Vec<_> = spans.iter().map(|&span| (span, self.trusted.root(span))).collect();
+        let unknown = known.iter().filter(|it| it.1.is_none()).map(|it| it.0.root_name());
+        let mut claimed = archive.bucket().get_each(&Vec::from_iter(unknown)).into_iter();
+        let mut claim = |span: Span| {
+            let (name, bytes) = (span.root_name(), claimed.next().expect("it was asked for")?);
+            let (of, root): (Span, Root) = archive.unwrap(ROOT_TAG, &name, &bytes)?;
+            if of == span { Ok(root) } else { Err(damaged(&name, "it is of other epochs")) }
+        };
+        let descent = |(span, known): (Span, Option<Root>)| {
+            let (pages, found) = match known.map_or_else(|| claim(span), Ok) {
+                Ok(root) => (vec![root], Ok(Vec::new())),
+                Err(error) => (Vec::new(), Err(error)),
+            };
+            Descent { span, is_proved: known.is_some(), offsets: self.offsets(span), pages, found }
+        };
+        known.into_iter().map(descent).collect()
+    }
+
+    fn offsets(&self, span: Span) -> RangeInclusive<u32> {
+        let epochs = self.finder.archive.epochs();
+        let (base, (first, last)) = match span.tier {
+            0 => {
+                let last = epochs.last(span.number).min(*self.heights.end());
+                (epochs.start(span.number).0, (self.heights.start().0, last.0))
+            }
+            _ => (span.epochs().start, self.epochs_in(span).into_inner()),
+        };
+        first.saturating_sub(base) as u32..=(last - base) as u32
+    }
+
+    /// What takes the place of an index that has been read.
+    fn outcome(&self, Descent { span, is_proved, found, .. }: Descent) -> Vec<Step> {
+        let mut offsets = match found {
+            Ok(offsets) => offsets,
+            Err(error) => {
+                if is_proved && is_loss(&error) {
+                    self.trusted.report(span, &error);
+                }
+                if span.tier == 0 || !is_loss(&error) {
+                    return vec![Step::Failed(error)];
+                }
+                return self.in_order(span.children().flat_map(|child| self.cover(child)));
+            }
+        };
+        offsets.sort_unstable();
+        offsets.dedup();
+        let step = |offset: u32| match span.tier {
+            0 => Step::Found(self.finder.archive.epochs().start(span.number) + u64::from(offset)),
+            _ => Step::Read(Span::epoch(span.epochs().start + u64::from(offset))),
+        };
+        let doubt = (!is_proved).then_some(Step::Unproved);
+        doubt.into_iter().chain(self.in_order(offsets.into_iter().map(step))).collect()
+    }
+
+    /// Reads the next few indexes of the queue.
+    fn advance(&mut self) {
+        let width = WIDTHS[self.rounds.min(WIDTHS.len() - 1)];
+        self.rounds += 1;
+        let spans = self.queue.iter().filter_map(|step| match step {
+            Step::Read(span) => Some(*span),
+            _ => None,
+        });
+        let mut descents = self.begin(&Vec::from_iter(spans.take(width)));
+        for _ in 0..MAX_LEVELS {
+            self.finder.descend(self.key, &mut descents);
+        }
+        descents.iter_mut().filter(|it| !it.pages.is_empty()).for_each(Descent::give_up);
+        let mut descents = descents.into_iter();
+        for step in std::mem::take(&mut self.queue) {
+            match matches!(step, Step::Read(_)).then(|| descents.next()).flatten() {
+                Some(descent) => self.queue.extend(self.outcome(descent)),
+                None => self.queue.push_back(step),
+            }
+        }
+    }
+}
+
+impl Iterator for Search<'_> {
+    type Item = io::Result<Height>;
+
+    fn next(&mut self) -> Option<io::Result<Height>> {
+        loop {
+            match self.queue.pop_front()? {
+                Step::Found(height) => return Some(Ok(height)),
+                Step::Unproved => self.is_proved = false,
+                Step::Failed(error) => {
+                    self.is_proved = false;
+                    return Some(Err(error));
+                }
+                unread @ Step::Read(_) => {
+                    self.queue.push_front(unread);
+                    self.advance();
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,148 @@
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+
+use keyturn_archive::{Archive, Filled, Kind, Location, Tables};
+use keyturn_chain::{Genesis, HeaderRun, Height, encode};
+
+use crate::support::{Scratch, genesis};
+
+const FIRST: &str = "bodies/000000000001.bodies";
+
+fn value(key: u64, len: usize) -> Vec<u8> {
+    vec![key as u8; len]
+}
+
+/// Fills epoch 1 from a writer that holds the keys `held`.
+fn fill(archive: &Archive, held: Range<u64>, len: usize) -> Filled {
+    let supply = |key| Ok(held.contains(&key).then(|| value(key, len)));
+    let check = |key, bytes: &[u8]| match bytes == encode(&value(key, len)) {
+        true => Ok(()),
+        false => Err(io::Error::from(ErrorKind::InvalidData)),
+    };
+    archive.series(Kind::Bodies, 1).fill(10..20, supply, check).unwrap()
+}
+
+fn read(archive: &Archive) -> io::Result<Vec<Vec<u8>>> {
+    archive.series(Kind::Bodies, 1).items()?.collect()
+}
+
+fn whole(len: usize) -> Vec<Vec<u8>> {
+    (10..20).map(|key| value(key, len)).collect()
+}
+
+#[test]
+fn a_file_that_is_cut_at_any_byte_is_short_and_not_bad_and_a_writer_completes_it() {
+    let scratch = Scratch::new();
+    fill(&scratch.archive, 10..12, 3);
+    let bytes = fs::read(scratch.path(FIRST)).unwrap();
+    for cut in 0..bytes.len() {
+        let _ = fs::remove_dir_all(scratch.path("bodies/000000000001"));
+        fs::write(scratch.path(FIRST), &bytes[..cut]).unwrap();
+        match read(&scratch.archive) {
+            Ok(values) => assert!([value(10, 3)].starts_with(&values)),
+            Err(error) => assert_eq!(error.kind(), ErrorKind::UnexpectedEof),
+        }
+        fill(&scratch.archive, 10..20, 3);
+        assert_eq!(read(&scratch.archive).unwrap(), whole(3), "cut at {cut}");
+    }
+}
+
+#[test]
+fn a_flipped_byte_anywhere_is_reported_and_mended_once() {
+    let scratch = Scratch::new();
+    fill(&scratch.archive, 10..13, 3);
+    let bytes = fs::read(scratch.path(FIRST)).unwrap();
+    for at in 0..bytes.len() {
+        let _ = fs::remove_dir_all(scratch.path("bodies/000000000001"));
+        fs::write(scratch.path(FIRST), &bytes).unwrap();
+        scratch.flip(FIRST, at);
+        assert_eq!(read(&scratch.archive).unwrap_err().kind(), ErrorKind::InvalidData);
+        assert!(fill(&scratch.archive, 0..0, 3).damage.is_some());
+        assert!(fill(&scratch.archive, 10..20, 3).damage.is_some());
+        assert!(fill(&scratch.archive, 0..0, 3).damage.is_none());
+        assert_eq!(read(&scratch.archive).unwrap(), whole(3), "byte {at}");
+    }
+}
+
+#[test]
+fn a_false_part_with_true_checksums_is_replaced_and_kept_aside() {
+    let scratch = Scratch::new();
+    fill(&scratch.archive, 10..20, 4);
+    let false_part = fs::read(scratch.path(FIRST)).unwrap();
+    assert!(fill(&scratch.archive, 10..20, 3).places.iter().all(Option::is_some));
+    assert_eq!(read(&scratch.archive).unwrap(), whole(3));
+    assert_eq!(fs::read(scratch.path(&format!("damaged/{FIRST}"))).unwrap(), false_part);
+}
+
+#[test]
+fn writers_that_each_hold_a_piece_complete_an_epoch_between_them() {
+    let scratch = Scratch::new();
+    let held = |filled: Filled| filled.places.iter().flatten().count();
+    assert_eq!(held(fill(&scratch.archive, 16..20, 3)), 4);
+    assert_eq!(held(fill(&scratch.archive, 10..12, 3)), 6);
+    assert_eq!(held(fill(&scratch.archive, 11..18, 3)), 10);
+    assert_eq!(read(&scratch.archive).unwrap(), whole(3));
+}
+
+#[test]
+fn writers_that_race_leave_one_history_in_parts_and_each_body_can_be_read_alone() {
+    let (scratch, len) = (Scratch::new(), 3 << 20);
+    let (archive, series) = (&scratch.archive, scratch.archive.series(Kind::Bodies, 1));
+    let places = std::thread::scope(|scope| {
+        let writers = [(); 3].map(|()| scope.spawn(|| fill(archive, 10..20, len)));
+        writers.map(|it| Vec::from_iter(it.join().unwrap().places.into_iter().map(Option::unwrap)))
+    });
+    assert!(places.iter().all(|own| *own == places[0]));
+    assert!(read(archive).unwrap() == whole(len) && !series.looks_whole().unwrap());
+    series.put_table(&places[0]).unwrap();
+    assert!(series.looks_whole().unwrap());
+    let bodies = Tables::new(archive.clone()).bodies(&[Height(17), Height(12)]);
+    assert!(bodies.into_iter().map(Result::unwrap).eq([17, 12].map(|it| encode(&value(it, len)))));
+
+    fs::remove_file(scratch.path("bodies/000000000001/000000000013.bodies")).unwrap();
+    assert!(!series.looks_whole().unwrap() && read(archive).unwrap().len() == 3);
+    fill(archive, 10..20, len);
+    assert!(series.looks_whole().unwrap());
+}
+
+#[test]
+fn a_file_that_is_too_long_for_one_request_is_read_in_pieces() {
+    let (scratch, len) = (Scratch::new(), 35 << 20);
+    fill(&scratch.archive, 10..11, len);
+    assert!(read(&scratch.archive).unwrap() == [value(10, len)]);
+}
+
+#[test]
+fn an_open_epoch_grows_by_new_parts_and_only_with_its_own_history() {
+    let golden = Location::Directory(
+        concat!(env!("CARGO_MANIFEST_DIR"), "/../../golden/release-0.2/archive").into(),
+    );
+    let of_golden =
+        serde_json::from_str(include_str!("../../../../golden/release-0.2/genesis.json"));
+    let run = Archive::open(&golden, &of_golden.unwrap()).unwrap().run(0).unwrap();
+    let up_to = |last: usize| HeaderRun { headers: run.headers[..last].to_vec(), ..run.clone() };
+    let scratch = Scratch::new();
+    scratch.archive.put_run(&up_to(4)).unwrap();
+    let path = scratch.path("headers/000000000000.headers");
+    let first_bytes = fs::read(&path).unwrap();
+
+    let mut other = up_to(9);
+    other.headers[2].time_ms += 1;
+    assert!(scratch.archive.put_run(&other).unwrap_err().to_string().contains("another history"));
+
+    [9, 6].into_iter().for_each(|last| scratch.archive.put_run(&up_to(last)).unwrap());
+    assert_eq!(fs::read(&path).unwrap(), first_bytes);
+    assert_eq!(scratch.archive.run(0).unwrap(), up_to(9));
+
+    fs::write(&path, &first_bytes[..60]).unwrap();
+    scratch.archive.put_run(&up_to(9)).unwrap();
+    assert_eq!(scratch.archive.run(0).unwrap(), up_to(9));
+}
+
+#[test]
+fn an_archive_of_another_network_is_refused() {
+    let (scratch, other) = (Scratch::new(), Genesis { time_ms: 1, ..genesis() });
+    let refusal = Archive::create(scratch.archive.bucket().location(), &other).unwrap_err();
+    assert!(refusal.to_string().contains("another network"));
+}

@@ -1,0 +1,125 @@
+use std::fs;
+
+use keyturn_audit::Depth::{All, Certificates, Seals, Transfers};
+use keyturn_audit::Problem::{Bad, Missing};
+use keyturn_audit::{Depth, Options, Part, Report, Stretch, join};
+use keyturn_chain::{Amount, Checkpoint, Height};
+
+use crate::support::{Exported, Network, verdict};
+
+const LAST: Height = Height(45);
+
+/// The report as another machine reads it from a file.
+fn range(archive: &Exported, options: Options, range: Stretch) -> Report {
+    let report = archive.report(Options { range: Some(range), ..options });
+    serde_json::from_str(&serde_json::to_string(&report).unwrap()).unwrap()
+}
+
+fn between(archive: &Exported, depth: Depth, from: u64, to: u64) -> Report {
+    let stretch = Stretch { from: Height(from), to: Some(Height(to)) };
+    range(archive, Options { depth, ..Options::default() }, stretch)
+}
+
+fn parts(archive: &Exported, options: Options, count: u64) -> Vec<Report> {
+    let part = |number| format!("{number}/{count}").parse::<Part>().unwrap();
+    let stretch = |number| part(number).of(&archive.source(), options.depth, LAST).unwrap();
+    (1..=count).rev().map(|number| range(archive, options, stretch(number))).collect()
+}
+
+fn joined(archive: &Exported, reports: Vec<Report>) -> Report {
+    Report { seconds: 0.0, ..join(&archive.genesis, reports, LAST).unwrap() }
+}
+
+#[test]
+fn the_joined_report_equals_one_machines_wherever_the_ranges_meet() {
+    let mut network = Network::new(LAST.0);
+    let (archive, checkpoint) = (network.export(), Some(Checkpoint::of(&network.block(24).header)));
+    for depth in [Seals, Certificates, Transfers, All] {
+        let options = Options { depth, checkpoint, range: None };
+        let whole = Report { seconds: 0.0, ..archive.report(options) };
+        assert!(whole.ok && whole.anchored);
+        for count in [1, 2, 5, 16, 50] {
+            assert_eq!(joined(&archive, parts(&archive, options, count)), whole, "{count} parts");
+        }
+        for cut in (1..LAST.0).map(Height) {
+            let halves = [(Height(1), Some(cut)), (cut.next(), None)];
+            let halves = halves.map(|(from, to)| range(&archive, options, Stretch { from, to }));
+            assert_eq!(joined(&archive, halves.into()), whole, "{depth} cut at {cut}");
+        }
+    }
+}
+
+#[test]
+fn a_range_reads_no_body_before_its_snapshot() {
+    let archive = Network::new(LAST.0).export();
+    for (kind, number) in [("bodies", 0), ("bodies", 1), ("snapshots", 0), ("bodies", 4)] {
+        fs::remove_file(archive.path(kind, number)).unwrap();
+    }
+    let report = between(&archive, Transfers, 24, 39);
+    assert_eq!((verdict(&report), report.transfers_checked), (None, 16));
+}
+
+#[test]
+fn a_range_that_is_left_out_or_repeated_fails_the_join() {
+    let archive = Network::new(LAST.0).export();
+    let verdict_of = |ranges: &[(u64, u64)]| {
+        let reports = ranges.iter().map(|&(from, to)| between(&archive, Transfers, from, to));
+        verdict(&joined(&archive, reports.collect()))
+    };
+    assert_eq!(verdict_of(&[(1, 14), (15, 28), (29, 45)]), None);
+    assert_eq!(verdict_of(&[(15, 28), (29, 45)]), Some((Missing, 1)));
+    assert_eq!(verdict_of(&[(1, 14), (29, 45)]), Some((Missing, 15)));
+    assert_eq!(verdict_of(&[(1, 14), (15, 28)]), Some((Missing, 29)));
+    assert_eq!(verdict_of(&[(1, 20), (15, 45)]), Some((Bad, 21)));
+    assert_eq!(verdict_of(&[(1, 14), (15, 50)]), Some((Missing, 46)));
+    let mixed = vec![between(&archive, Transfers, 1, 14), between(&archive, Seals, 15, 45)];
+    assert!(join(&archive.genesis, mixed, LAST).unwrap_err().contains("depth"));
+}
+
+#[test]
+fn ranges_of_two_histories_do_not_join() {
+    let (archive, fork) = (Network::new(45).export(), Network::with(45, |_, it| it.clock_ms += 1));
+    let reports = vec![between(&archive, Seals, 1, 19), between(&fork.export(), Seals, 20, 45)];
+    assert!(reports.iter().all(|report| report.ok));
+    assert_eq!(verdict(&joined(&archive, reports)), Some((Bad, 20)));
+
+    // Only the join knows the roots of the epochs before a range.
+    let mut reports = vec![between(&archive, Seals, 1, 19), between(&archive, Seals, 20, 45)];
+    reports[0].range.as_mut().unwrap().epochs[1].root.0[0] ^= 1;
+    assert_eq!(verdict(&joined(&archive, reports)), Some((Bad, 20)));
+}
+
+#[test]
+fn a_damaged_object_fails_its_range_and_the_join() {
+    let archive = Network::new(LAST.0).export();
+    let mut bytes = fs::read(archive.path("bodies", 3)).unwrap();
+    bytes[500] ^= 1;
+    fs::write(archive.path("bodies", 3), bytes).unwrap();
+    let options = Options { depth: Transfers, ..Options::default() };
+    assert_eq!(verdict(&joined(&archive, parts(&archive, options, 4))), Some((Bad, 30)));
+}
+
+#[test]
+fn a_false_snapshot_fails_the_range_that_starts_from_it() {
+    let mut network = Network::new(LAST.0);
+    let options = Options { depth: Transfers, ..Options::default() };
+    // Other balances under the true manifest, and then a whole other state.
+    for false_from in [1, 0] {
+        let other = network.snapshots[2].1.clone();
+        network.snapshots[3].1[false_from..2].clone_from_slice(&other[false_from..2]);
+        let archive = network.export();
+        let report = joined(&archive, parts(&archive, options, 7));
+        assert_eq!(verdict(&report), Some((Bad, 22)));
+        assert!(report.to_string().contains("the snapshot at height 21"), "{report}");
+    }
+}
+
+#[test]
+fn a_report_has_the_supply_and_where_it_rests() {
+    let archive = Network::new(12).export();
+    let report = |depth| archive.report(Options { depth, ..Options::default() });
+    assert_eq!((report(Seals).supply, report(Seals).holdings), (Amount(2000), None));
+    let holding = &report(Transfers).holdings.unwrap()[0];
+    assert_eq!((holding.accounts, holding.balance), (2, Amount(2000)));
+    assert!(report(Seals).to_string().contains("Supply: 2000"));
+}
