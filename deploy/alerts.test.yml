@@ -246,3 +246,20 @@ tests:
         exp_samples:
           - {labels: '{alertname="KeyturnReadErrors"}', value: 1}
           - {labels: '{alertname="KeyturnEquivocation"}', value: 1}
+  - name: an archive that is away, and one that is slow and has lost an object
+    interval: 1m
+    input_series:
+      - {series: 'keyturn_archive_failing{instance="away"}', values: 1+0x70}
+      - {series: 'keyturn_archive_epochs_behind{instance="away"}', values: 5+0x70}
+      - {series: 'keyturn_archive_failing{instance="slow"}', values: 0+0x70}
+      - {series: 'keyturn_archive_epochs_behind{instance="slow"}', values: 5+0x70}
+      - {series: 'keyturn_archive_damage_total{instance="slow"}', values: 0+0x30 1+0x40}
+      - {series: 'keyturn_archive_gaps{instance="slow"}', values: 0+0x30 1+0x40}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 65m
+        exp_samples:
+          - {labels: '{alertname="KeyturnArchiveFailing"}', value: 1}
+          - {labels: '{alertname="KeyturnArchiveBehind"}', value: 1}
+          - {labels: '{alertname="KeyturnArchiveDamaged"}', value: 1}
+          - {labels: '{alertname="KeyturnArchiveHasGaps"}', value: 1}

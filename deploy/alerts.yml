@@ -144,6 +144,36 @@ groups:
           summary: "Rounds keep timing out on {{ $labels.instance }}"
           description: Some leaders are up but too slow, or this node hears them late.
 
+  - name: keyturn-archive
+    rules:
+      - alert: KeyturnArchiveFailing
+        expr: keyturn_archive_failing == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot read or write its archive"
+          description: "`keyturn status` has the cause. The node votes on and prunes nothing, so its disk fills."
+      - alert: KeyturnArchiveBehind
+        expr: keyturn_archive_epochs_behind > 2 and keyturn_archive_failing == 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "The archive of {{ $labels.instance }} is {{ $value }} epochs behind"
+          description: The store is slow, or `sync_mbit_s` is too low. This is normal while a long history moves in.
+      - alert: KeyturnArchiveDamaged
+        expr: increase(keyturn_archive_damage_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has found lost or changed objects in its archive"
+          description: Its log names them. Find out what writes to the store, or why that loses data.
+      - alert: KeyturnArchiveHasGaps
+        expr: keyturn_archive_gaps > 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "The archive of {{ $labels.instance }} lacks history that the node no longer has"
+          description: "`keyturn status` names the heights. Export them from a node that has them, or copy their objects from another archive."
+
   - name: keyturn-migration
     rules:
       - alert: KeyturnKeyNotRegistered

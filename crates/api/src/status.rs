@@ -41,6 +41,12 @@ pub struct Status {
     /// The newest gap in each kind of history that its retention keeps.
     #[serde(default)]
     pub history_gaps: Vec<HistoryGap>,
+    /// The last height that is safely in its archive. Null for a node that has none.
+    #[serde(default)]
+    pub archived: Option<Height>,
+    /// Why it cannot keep its archive, or what that has lost.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub archive_trouble: Option<String>,
     /// The free room where its data is.
     pub disk_free_bytes: Option<u64>,
     /// The whole days until that is used up, at the rate of the last day. Null while it does not shrink.
@@ -56,8 +62,11 @@ pub struct Earliest {
     pub headers: Height,
     /// Each block's own certificate.
     pub certificates: Height,
-    /// Bodies, with the index behind lookups of transfers and statements.
+    /// Bodies, with the index behind lookups of transfers and statements, on its disk or in its archive.
     pub bodies: Height,
+    /// Bodies on its own disk. Releases up to 0.2 leave it out.
+    #[serde(default)]
+    pub local_bodies: Height,
 }
 
 /// Heights of which a node should hold some kind of data, and does not.

@@ -13,6 +13,7 @@ use keyturn_store::ChainStore;
 use parking_lot::RwLock;
 use tokio::sync::{broadcast, watch};
 
+use crate::archive::ArchiveState;
 use crate::mesh::Board;
 use crate::runtime::{Command, DiskWatch, Inbox};
 use crate::{Config, Home};
@@ -51,6 +52,7 @@ pub struct Handle {
     pub ledger: Shared,
     pub reached: Arc<RwLock<Reached>>,
     pub store: ChainStore,
+    pub(crate) archive: Option<Arc<ArchiveState>>,
     pub view: watch::Receiver<View>,
     pub counters: Arc<Counters>,
     pub board: Arc<Board>,

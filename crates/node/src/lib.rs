@@ -1,6 +1,7 @@
 //! A Keyturn node: the sockets, disks, timers and HTTP API around the protocol's state machines.
 
 mod admission;
+mod archive;
 mod clock;
 mod damage;
 mod descriptors;
@@ -15,6 +16,7 @@ mod reader;
 mod runtime;
 pub mod signals;
 
+pub use archive::{Restored, restore};
 pub use handle::{Counters, Handle, View};
 pub use home::{Config, Home, HomeError};
 pub use key_scratch::spill_keys_into;

@@ -19,7 +19,7 @@ mod snapshots;
 mod staging;
 mod uncached;
 
-pub use chain::{ChainStore, Retention};
+pub use chain::{ChainStore, Released, Retention};
 pub use frame::{Framing, Head, Preamble};
 pub use probe::DiskProbe;
 pub use record::SigningRecord;

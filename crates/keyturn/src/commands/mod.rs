@@ -16,6 +16,7 @@ mod node;
 mod pay;
 mod payment;
 mod receipt;
+mod restore;
 mod schedule;
 mod signer;
 mod status;
@@ -69,6 +70,8 @@ pub enum Command {
     AuditJoin(audit::JoinArgs),
     /// Copy a node's history into an archive, which `audit` reads with no node
     Export(audit::ExportArgs),
+    /// Fill a new or wiped node's data directory from an archive, with no peer
+    Restore(restore::Args),
     /// Found a network with other operators
     #[command(subcommand)]
     Genesis(genesis::Command),
@@ -98,6 +101,7 @@ impl Command {
             Self::Audit(args) => args.run(),
             Self::AuditJoin(args) => args.run(),
             Self::Export(args) => args.run(),
+            Self::Restore(args) => args.run(),
             Self::Transfer(args) => args.run(),
             Self::Pay(args) => args.run(),
             Self::Payment(command) => command.run(),

@@ -100,6 +100,13 @@ impl Seen {
                 writeln!(out, "{url} is validator {id}, and does not vote: {why}")?
             }
         }
+        if let Some(archived) = self.node.archived {
+            writeln!(out, "Its archive reaches height {archived}")?;
+            self.node
+                .archive_trouble
+                .iter()
+                .try_for_each(|why| writeln!(out, "  Trouble: {why}"))?;
+        }
         if self.network.cut_off {
             writeln!(
                 out,

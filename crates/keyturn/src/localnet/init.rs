@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::Context;
+use keyturn_archive::Location;
 use keyturn_chain::{Amount, Founder, Genesis, ValidatorId};
 use keyturn_crypto::{Keys, ProtocolVersion, Scheme, SecretKey};
 use keyturn_ledger::State;
@@ -66,6 +67,10 @@ pub struct Init {
     /// on all interfaces
     #[arg(long, value_name = "FILE")]
     pub hosts: Option<PathBuf>,
+    /// The archive that all nodes share: a directory, or s3://BUCKET/PREFIX. With --body-blocks
+    /// they prune what it has, and serve that from it
+    #[arg(long, value_name = "URL")]
+    pub archive: Option<Location>,
     /// Keep every block's own certificate
     #[arg(long)]
     pub keep_certificates: bool,
@@ -81,6 +86,10 @@ pub struct Init {
 }
 
 impl Init {
+    fn absolute_archive(&self) -> Result<Option<Location>> {
+        self.archive.as_ref().map(|it| Ok(it.within(&std::env::current_dir()?))).transpose()
+    }
+
     /// Refuses options that an existing network does not have, rather than ignore them.
     pub(super) fn check_fits(&self, localnet: &Localnet) -> Result<()> {
         let genesis = localnet.genesis()?;
@@ -103,6 +112,11 @@ impl Init {
                     format!("{dir} has a network with {option} {actual}"),
                 ));
             }
+        }
+        if self.archive.is_some() && self.absolute_archive()? != localnet.home(0).config()?.archive
+        {
+            let dir = localnet.dir.display();
+            return Err(failure(BAD_INPUT, format!("{dir} has a network without that --archive")));
         }
         Ok(())
     }
@@ -135,10 +149,15 @@ pub(super) fn write(dir: &Path, init: &Init) -> Result<Network> {
     fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
     keyturn_store::write_genesis_accounts(&homes[0].data_dir(), &genesis, frozen.into_parts())?;
     let peers = seats.iter().map(Seat::p2p_address).collect::<Result<Vec<_>>>()?;
+    let archive = init.absolute_archive()?;
     homes.par_iter().zip(secrets).enumerate().try_for_each(|(index, (home, secret))| {
         let mut peers = peers.clone();
         peers.remove(index);
-        home.write_config(&Config { peers, ..config(init, index, &seats[index]) })?;
+        home.write_config(&Config {
+            peers,
+            archive: archive.clone(),
+            ..config(init, index, &seats[index])
+        })?;
         home.write_genesis(&genesis)?;
         home.keys()?.add(secret)?;
         SigningRecord::init(&home.data_dir())?;

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod anchors;
+mod archives;
 mod auditing;
 mod ceremony;
 mod current_state;

@@ -1,6 +1,7 @@
 //! Benchmarks.
 
 mod aged;
+mod archive;
 mod background;
 mod capacity;
 mod homes;
@@ -32,6 +33,8 @@ pub enum Command {
     Rejoin(rejoin::Args),
     /// Has real nodes continue an old chain under load, and times restarts and joins on it.
     Aged(aged::Args),
+    /// Times old look-ups from an S3 server on this machine, and the waits while nodes upload to it.
+    Archive(archive::Args),
     /// Times a fresh node that checks a long history's headers, which it fetches over sockets.
     Sync(sync::Args),
     /// Compares the waits in the calm with those while one validator sends garbage.
@@ -51,6 +54,7 @@ impl Command {
             Self::Ledger(args) => args.run(),
             Self::Rejoin(args) => args.run(),
             Self::Aged(args) => args.run(),
+            Self::Archive(args) => args.run(),
             Self::Sync(args) => args.run(),
             Self::Spam(args) => args.run(),
             Self::Signer(args) => args.run(),

@@ -5,6 +5,7 @@ use std::num::{NonZeroU32, NonZeroUsize};
 use std::thread::available_parallelism;
 use std::{fmt, str::FromStr};
 
+use keyturn_archive::Location;
 use keyturn_chain::{Checkpoint, ValidatorId};
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +42,9 @@ pub struct Config {
     /// each broadcast. It is off because the node cannot know its link's rate, and too low a rate
     /// delays votes. Set it where the link drops bursts (journal/thin-links.md).
     pub uplink_mbit_s: Option<NonZeroU32>,
+    /// Where it keeps its history: a directory, or `s3://BUCKET/PREFIX`. It prunes only what it has
+    /// read back from there, and serves that from there. A relative directory is inside the home.
+    pub archive: Option<Location>,
     pub retention: Retention,
 }
 
@@ -72,6 +76,7 @@ impl Default for Config {
             workers: available_parallelism().unwrap_or(NonZeroUsize::MIN).min(USUAL_WORKERS),
             sync_mbit_s: const { NonZeroU32::new(400).unwrap() },
             uplink_mbit_s: None,
+            archive: None,
             retention: Retention::default(),
         }
     }

@@ -92,6 +92,7 @@ impl Metrics {
         let mut scrape = Scrape(Registry::with_prefix("keyturn"));
         scrape.events(self);
         scrape.node(app);
+        scrape.archive(app);
         scrape.network(app);
         scrape.mesh(&app.handle.counters);
         scrape.api(app);
@@ -186,6 +187,36 @@ impl Scrape {
         let days_left = room.and_then(|room| room.days_left).unwrap_or(f64::INFINITY);
         let help = "Until that is used up, at the rate of the last day";
         self.seconds("disk_left_seconds", help, days_left * 86_400.0);
+    }
+
+    /// A node with no archive serves them too, as zeros.
+    fn archive(&mut self, app: &App) {
+        let (archive, epochs) = (app.handle.archive.as_ref(), app.handle.genesis.epochs());
+        let health = archive.map(|archive| archive.health(epochs)).unwrap_or_default();
+        let height = archive.map_or(health.archived, |_| app.handle.reached.read().height);
+        self.gauge(
+            "archived_height",
+            "The last height that is safely in the archive",
+            health.archived.0,
+        );
+        let behind = height.since(health.archived) / epochs.0;
+        self.gauge("archive_epochs_behind", "The ended epochs above that", behind);
+        self.gauge(
+            "archive_failing",
+            "1 while the archive cannot be read or written",
+            health.is_failing,
+        );
+        self.gauge(
+            "archive_gaps",
+            "Epochs or indexes that it lacks and this node cannot supply",
+            health.lacking,
+        );
+        let help = "Times that it was found damaged, mended or not";
+        self.counter("archive_damage", help, &health.damage_found.into());
+        let traffic = archive.map(|archive| archive.traffic.clone()).unwrap_or_default();
+        self.counter("archive_requests", "Requests to the archive", &traffic.requests);
+        self.counter("archive_read_bytes", "Bytes read from it", &traffic.read_bytes);
+        self.counter("archive_written_bytes", "Bytes written to it", &traffic.written_bytes);
     }
 
     fn network(&mut self, app: &App) {

@@ -52,7 +52,7 @@ struct App {
 pub fn serve(handle: Handle, api: TcpListener, admin: Option<TcpListener>) -> anyhow::Result<()> {
     let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
     let threads = read_threads()?;
-    let reader = Reader::new(handle.clone(), &threads);
+    let reader = Reader::new(handle.clone(), &threads)?;
     let descriptors = Descriptors::of_this_process();
     let app = Arc::new(App {
         started: Instant::now(),

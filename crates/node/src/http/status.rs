@@ -35,6 +35,8 @@ impl App {
         // The store is read second, since it is never behind the ledger.
         let Reached { height, hash, suite, time_ms, committee } = *self.handle.reached.read();
         let (extent, room) = (store.extent(), store.disk_room());
+        let (archive, local_bodies) = (self.handle.archive.as_ref(), extent.earliest_body(height));
+        let health = archive.map(|archive| archive.health(store.epochs()));
         Status {
             network: self.network,
             height,
@@ -56,8 +58,12 @@ impl App {
             earliest: Earliest {
                 headers: store.headers_from(),
                 certificates: store.earliest_certificate(),
-                bodies: extent.earliest_body(height),
+                bodies: archive
+                    .map_or(local_bodies, |it| it.earliest_body(store.epochs(), local_bodies)),
+                local_bodies,
             },
+            archived: health.as_ref().map(|health| health.archived),
+            archive_trouble: health.and_then(|health| health.trouble),
         }
     }
 }

@@ -1,17 +1,23 @@
 //! How the API reads the ledger and the chain without getting in the way of consensus.
 //!
 //! The newest blocks are in memory. All else is read on a few threads of low priority, on which
-//! clients take turns.
+//! clients take turns. What only the archive has is read on threads of its own.
 
 mod loaded;
 mod newest;
+mod old;
+mod past;
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use keyturn_api::{ApiError, ErrorCode};
-use keyturn_chain::{Ancestry, Body, Header, Height, TransferId, encode};
+use keyturn_archive::index::Key;
+use keyturn_chain::{
+    AccountId, Ancestry, Body, Header, Height, Order, Reference, TransferId, encode,
+};
 use keyturn_protocol::executor::{Applied, Committed};
 use keyturn_storage::{ChainReader, Proofs};
 use keyturn_store::ChainStore;
@@ -21,6 +27,8 @@ use tokio::sync::{Semaphore, watch};
 
 use self::loaded::{Loaded, LoadedBlock};
 use self::newest::{Newest, bytes_in_memory};
+use self::old::OldReads;
+pub use self::past::AccountBlocks;
 use crate::Handle;
 use crate::priority::Priority;
 
@@ -36,7 +44,19 @@ pub struct Reader {
     turn: Turn,
 }
 
-pub type Turn = Arc<tokio::sync::Mutex<()>>;
+pub type Turn = Arc<Turns>;
+
+#[derive(Debug)]
+pub struct Turns {
+    disk: tokio::sync::Mutex<()>,
+    archive: Semaphore,
+}
+
+impl Default for Turns {
+    fn default() -> Self {
+        Self { disk: Default::default(), archive: Semaphore::new(old::CLIENT_READS) }
+    }
+}
 
 struct Shared {
     handle: Handle,
@@ -46,6 +66,7 @@ struct Shared {
     /// Only its blocking pool is used.
     threads: runtime::Handle,
     free_threads: Arc<Semaphore>,
+    old: OldReads,
 }
 
 /// A new block. Many clients want its evidence at the same moment, so that is encoded once.
@@ -64,7 +85,7 @@ pub fn read_threads() -> io::Result<Runtime> {
 }
 
 impl Reader {
-    pub fn new(handle: Handle, threads: &Runtime) -> Self {
+    pub fn new(handle: Handle, threads: &Runtime) -> io::Result<Self> {
         let shared = Shared {
             handle,
             recent: Mutex::new(Newest::new(RECENT_BLOCKS, RECENT_BYTES)),
@@ -72,8 +93,9 @@ impl Reader {
             committed: watch::Sender::new(()),
             threads: threads.handle().clone(),
             free_threads: Arc::new(Semaphore::new(READ_THREADS)),
+            old: OldReads::new()?,
         };
-        Self { shared: Arc::new(shared), turn: Turn::default() }
+        Ok(Self { shared: Arc::new(shared), turn: Turn::default() })
     }
 
     /// A reader for the client whose turn is `turn`.
@@ -110,7 +132,7 @@ impl Reader {
         &self,
         work: impl FnOnce(&ChainStore) -> io::Result<T> + Send + 'static,
     ) -> Result<T, ApiError> {
-        let _turn = self.turn.lock().await;
+        let _turn = self.turn.disk.lock().await;
         // The permit goes with the work, so that clients who hang up leave no queue behind.
         let permit = self.shared.free_threads.clone().acquire_owned().await;
         let shared = self.shared.clone();
@@ -162,7 +184,10 @@ impl Reader {
     pub async fn body(&self, height: Height) -> Result<Arc<Body>, ApiError> {
         match self.recent(height) {
             Some(recent) => Ok(recent.block.body.clone()),
-            None => self.held("body", height, move |store| store.body(height)).await.map(Arc::new),
+            None => {
+                let held = self.held("body", height, move |store| store.body(height)).await;
+                self.or_from_archive(held, move |past| past.body(height)).await.map(Arc::new)
+            }
         }
     }
 
@@ -178,7 +203,9 @@ impl Reader {
             let held = store.header(height)?.zip(store.body(height)?);
             Ok(held.map(|(header, body)| LoadedBlock::new(header, body)))
         };
-        let loaded = self.held("body", height, load).await?;
+        let held = self.held("body", height, load).await;
+        let loaded =
+            self.or_from_archive(held, move |past| past.load(height, past.body(height)?)).await?;
         let block = loaded.block.clone();
         self.shared.loaded.lock().push(loaded);
         Ok(block)
@@ -200,25 +227,54 @@ impl Reader {
             return Ok(place);
         }
         let earliest = id.last_valid().back(self.shared.handle.genesis.window_blocks);
-        self.search(earliest, move |store| store.find_transfer(&id)).await
+        let matches = move |order: &Order| order.last_valid == id.last_valid() && order.id() == id;
+        let find = move |store: &ChainStore| store.find_transfer(&id);
+        self.search(earliest..=id.last_valid(), find, (Key::transfer(&id), true), matches).await
     }
 
-    /// Looks for a transfer in the blocks from `earliest` on. Only a node that holds them all says
-    /// "not found", since a client may take that to mean that it must pay again.
-    pub async fn search(
+    /// The same of the newest transfer in `heights` with this sender and reference.
+    pub async fn find_reference(
         &self,
-        earliest: Height,
-        find: impl FnOnce(&ChainStore) -> io::Result<Option<(Height, u32)>> + Send + 'static,
+        sender: AccountId,
+        reference: Reference,
+        heights: RangeInclusive<Height>,
     ) -> Result<(Height, u32), ApiError> {
-        let (earliest, tip) = (earliest.max(Height(1)), self.tip()?);
+        let matches = move |order: &Order| (order.sender, order.reference) == (sender, reference);
+        let (key, searched) = (Key::reference(&sender, &reference), heights.clone());
+        let find = move |store: &ChainStore| store.find_reference(&sender, &reference, searched);
+        self.search(heights, find, (key, false), matches).await
+    }
+
+    /// Looks for a transfer on the disk with `find`, and then in the archive. Only a node that has
+    /// seen all of `heights` says "not found", since a client may take that to mean that it must
+    /// pay again.
+    async fn search(
+        &self,
+        heights: RangeInclusive<Height>,
+        find: impl FnOnce(&ChainStore) -> io::Result<Option<(Height, u32)>> + Send + 'static,
+        key: (Key, bool),
+        matches: impl Fn(&Order) -> bool + Send + 'static,
+    ) -> Result<(Height, u32), ApiError> {
+        let (earliest, tip) = (Height(1).max(*heights.start()), self.tip()?);
+        let absent = || ErrorCode::NotFound.because(format!("no such transfer up to height {tip}"));
         // Pruning and backfill both move this bound, so it must hold before and after.
         let held_from = move |store: &ChainStore| store.extent().earliest_body(tip);
         let find = move |store: &_| Ok((held_from(store), find(store)?, held_from(store)));
-        match self.slowly(find).await? {
-            (_, Some(place), _) => Ok(place),
-            (before, None, after) if before.max(after) > earliest => Err(lacks("body", earliest)),
-            _ => Err(ErrorCode::NotFound.because(format!("no such transfer up to height {tip}"))),
-        }
+        let unseen = match self.slowly(find).await? {
+            (_, Some(place), _) => return Ok(place),
+            (before, None, after) if before.max(after) <= earliest => return Err(absent()),
+            (before, None, after) => earliest..=before.max(after).back(1).min(*heights.end()),
+        };
+        let found = self.or_from_archive(Err(lacks("body", earliest)), move |past| {
+            let found = past.find(key, unseen, matches)?;
+            found
+                .map(|(height, position, body)| Ok((past.load(height, body)?, position)))
+                .transpose()
+        });
+        let (loaded, position) = found.await?.ok_or_else(absent)?;
+        let height = loaded.block.header.height;
+        self.shared.loaded.lock().push(loaded);
+        Ok((height, position))
     }
 
     fn recent(&self, height: Height) -> Option<Arc<Recent>> {

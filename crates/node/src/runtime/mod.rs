@@ -25,7 +25,7 @@ use keyturn_crypto::Keyring;
 use keyturn_protocol::executor::{Executor, Settings as ExecutorSettings};
 use keyturn_protocol::{Replica, Settings};
 use keyturn_storage::{ChainReader, ChainWriter, Proofs};
-use keyturn_store::{ChainStore, DiskProbe, SigningRecord};
+use keyturn_store::{ChainStore, DiskProbe, Released, SigningRecord};
 use net::Net;
 use reload::Reload;
 use tokio::sync::broadcast;
@@ -34,7 +34,7 @@ use workers::{Parts, Workers};
 
 use crate::mesh::{Credentials, Mesh, RECENT_COMMITTEES};
 use crate::priority::Priority;
-use crate::{Config, Counters, Handle, Home, View, damage, descriptors, http};
+use crate::{Config, Counters, Handle, Home, View, archive, damage, descriptors, http};
 
 /// How far the API's thread may fall behind before it misses some.
 const FEED_BLOCKS: usize = 8;
@@ -108,6 +108,7 @@ fn start_and_run(home: &Home) -> Result<()> {
         ledger: executor.ledger(),
         reached: executor.reached(),
         store: store.clone(),
+        archive: config.archive.is_some().then(Arc::default),
         view: view.subscribe(),
         counters: counters.clone(),
         board: mesh.board(),
@@ -134,6 +135,13 @@ fn start_and_run(home: &Home) -> Result<()> {
     }
     let node = handle.clone();
     process::spawn("damage", Priority::Normal, &inbox, move |_| damage::stop_if_alone(&node))?;
+    if let Some((state, location)) = handle.archive.clone().zip(config.archive.as_ref()) {
+        store.release(Released::NOTHING);
+        let (node, location) = (handle.clone(), location.within(home.dir()));
+        process::spawn("archive", Priority::Low, &inbox, move |_| {
+            archive::upload(&node, &state, &location)
+        })?;
+    }
     process::spawn("api", Priority::Normal, &inbox, |_| http::serve(handle, api, admin))?;
     let (timed, lagging) =
         (DiskProbe::new(&home.data_dir()).context("cannot write to the disk")?, view.subscribe());

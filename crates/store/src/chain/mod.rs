@@ -27,7 +27,9 @@ use keyturn_storage::{
     Append, ChainReader, ChainWriter, Damage, EpochStart, EpochTree, Extent, Gap, GapWriter, Part,
     SnapshotDraft,
 };
+use parking_lot::Mutex;
 pub use retention::Retention;
+pub use upkeep::Released;
 
 pub(crate) use self::bodies::Bodies;
 use self::fence::Fence;
@@ -64,6 +66,7 @@ pub(crate) struct Parts {
     signatures: SignaturePruner,
     snapshots: Arc<Snapshots>,
     increments: Arc<Snapshots>,
+    released: Mutex<Released>,
     disk: RoomWatch,
     pub index: Index,
     _lock: std::fs::File,
@@ -103,6 +106,7 @@ impl ChainStore {
                 Folder::new(data, network, INCREMENTS),
                 headers.tip(),
             )?),
+            released: Mutex::new(Released::ALL),
             disk: RoomWatch::new(data),
             index: Index::open(data, network)?,
             home: home.to_owned(),

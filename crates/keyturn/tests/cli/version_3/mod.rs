@@ -77,8 +77,15 @@ fn after_the_window_old_keys_take_no_seat_and_laggards_return_by_one_proposal() 
     // With two others gone, no block commits without both laggards' votes.
     net.kill(&[3, 4]).unwrap();
     wait_blocks(&net, 0, 5);
-    sandbox
+    let report = sandbox
         .ok(&format!("audit --genesis net/genesis.json --node {} --depth transfers", api(&net, 6)));
+    let claims = report["claims"].as_array().unwrap();
+    assert_eq!(claims.len(), 2);
+    for claim in claims {
+        let text = |field: &str| claim[field].as_str().unwrap();
+        assert!(list.contains(&format!("{},,{}", claim["validator"], text("keys"))), "{claim}");
+        assert!(report["changes"].to_string().contains(text("grants_root")));
+    }
 }
 
 #[test]

@@ -48,7 +48,7 @@ pub async fn certificates(
     blocks: HeldBlocks,
 ) -> Answer {
     let read: Read = |store, height| Ok(store.certificate(Height(height))?.as_ref().map(encode));
-    by_height(app, blocks, span, "own certificate", read).await
+    by_height(app, blocks, span, ("own certificate", false), read).await
 }
 
 /// Each block's body.
@@ -60,7 +60,8 @@ pub async fn bodies(
     State(app): State<Arc<App>>,
     blocks: HeldBlocks,
 ) -> Answer {
-    by_height(app, blocks, span, "body", |store, height| store.body_bytes(Height(height))).await
+    let read: Read = |store, height| store.body_bytes(Height(height));
+    by_height(app, blocks, span, ("body", true), read).await
 }
 
 /// The parts of the snapshot at height 0, which holds the first accounts.
@@ -79,13 +80,34 @@ async fn by_height(
     app: Arc<App>,
     blocks: HeldBlocks,
     span: Span,
-    what: &str,
+    (what, is_body): (&str, bool),
     read: Read,
 ) -> Answer {
     let (reader, first) = (blocks.up_to(Height(span.to)).await?, Height(span.from));
     reader.require_committed(what, first)?;
     let span = clip(span, reader.tip()?.0)?;
+    let local = app.handle.store.extent().earliest_body(reader.tip()?);
+    if is_body && first < local && app.handle.archive.is_some() {
+        return old_bodies(reader, span, local).await;
+    }
     stream_of(app, reader, span, read, lacks(what, first)).await
+}
+
+/// The first bodies of `span` that only the archive has. The client asks again for the rest.
+async fn old_bodies(reader: Reader, span: Span, local: Height) -> Answer {
+    const MOST_BLOCKS: usize = 32;
+    const ENOUGH_BYTES: usize = 8 << 20;
+    let heights = (span.from..=span.to.min(local.0 - 1)).map(Height).take(MOST_BLOCKS).collect();
+    let read = reader.or_from_archive(Err(lacks("body", Height(span.from))), |past| {
+        let (mut bytes, mut bodies) = (Vec::new(), past.bodies(heights));
+        while bytes.len() < ENOUGH_BYTES
+            && let Some(body) = bodies.next()
+        {
+            bytes.extend(frames::frame(&body?.1));
+        }
+        Ok(bytes)
+    });
+    Ok(typed(BINARY, read.await?))
 }
 
 fn clip(Span { from, to }: Span, last: u64) -> Answer<Span> {

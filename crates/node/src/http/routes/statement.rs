@@ -12,13 +12,12 @@ use keyturn_chain::{
     AccountId, AccountProof, Anchor, Entry, Header, Height, StatementPage, encode,
 };
 use keyturn_crypto::Hash;
-use keyturn_storage::{ChainReader, Proofs, damaged};
-use keyturn_store::ChainStore;
+use keyturn_storage::{ChainReader, damaged};
 
 use super::accounts::prove;
 use crate::http::App;
 use crate::http::extract::{Answer, Form, Path, Query, malformed, typed};
-use crate::reader::Reader;
+use crate::reader::{AccountBlocks, Reader};
 
 /// A page ends early once its blocks hold this many transfers, which bounds the work of a request.
 const MAX_TRANSFERS_READ: usize = 200_000;
@@ -69,25 +68,31 @@ pub async fn statement(
     let (to, limit) = (query.to.unwrap_or(tip.height), limit.unwrap_or(MAX_STATEMENT_ENTRIES));
     let wanted =
         Wanted { account, from, to, limit: limit as usize, hash_before: query.hash_before };
-    let answer =
-        reader.slowly(move |store| Ok(wanted.answer(wanted.page(store, proof, tip)?, form)));
+    let (height, own) = (tip.height, (proof.clone(), tip.clone()));
+    let on_disk = reader.slowly(move |store| {
+        Ok(wanted.answer(wanted.page(AccountBlocks::on_disk(store, account), own)?, form))
+    });
     let lacking = "this node does not hold all the bodies that the statement needs; ask another";
-    Ok(answer.await?.ok_or_else(|| ErrorCode::Pruned.because(lacking))?)
+    let on_disk = on_disk.await?.ok_or_else(|| ErrorCode::Pruned.because(lacking));
+    let answer = reader.or_from_archive(on_disk, move |past| {
+        let page = wanted.page(AccountBlocks::with_past(past, account, height), (proof, tip))?;
+        wanted.answer(page, form).ok_or_else(|| damaged("the statement lacks a block"))
+    });
+    Ok(answer.await?)
 }
 
 impl Wanted {
     /// The page that the held bodies give. It is whole only if none that it needs is missing.
     fn page(
         self,
-        store: &ChainStore,
-        proof: AccountProof,
-        tip: Header,
+        blocks: AccountBlocks<'_>,
+        (proof, tip): (AccountProof, Header),
     ) -> io::Result<StatementPage> {
-        let (hash_before, mut entries) = self.lead_in(store)?;
-        let heights = store.account_heights(&self.account, self.from..=tip.height, self.limit)?;
+        let (hash_before, mut entries) = self.lead_in(blocks)?;
+        let bodies = blocks.within(self.from..=tip.height, self.to, self.limit)?;
         let (most_entries, mut transfers_read) = (entries.len() + self.limit, 0);
-        for (count, height) in (1..).zip(heights) {
-            let body = store.body(height)?.unwrap_or_default();
+        for (count, body) in (1..).zip(bodies) {
+            let (height, body) = body?;
             entries.extend(Entry::of_account(&self.account, height, &body));
             transfers_read += body.transfers.len();
             let is_full = entries.len() >= most_entries
@@ -96,7 +101,8 @@ impl Wanted {
             if (is_full || height >= self.to)
                 && let Some(anchor) = Anchor::in_body(&self.account, &body)
             {
-                let header = store.header(height)?.ok_or_else(|| damaged("a header is missing"))?;
+                let header =
+                    blocks.store().header(height)?.ok_or_else(|| damaged("a header is missing"))?;
                 return Ok(StatementPage { hash_before, entries, anchor, header });
             }
         }
@@ -104,19 +110,15 @@ impl Wanted {
     }
 
     /// The account's last entry before the range, if it has one, and the running hash before that.
-    fn lead_in(self, store: &ChainStore) -> io::Result<(Hash, Vec<Entry>)> {
+    fn lead_in(self, blocks: AccountBlocks<'_>) -> io::Result<(Hash, Vec<Entry>)> {
         if let Some(hash) = self.hash_before {
             return Ok((hash, Vec::new()));
         }
-        let last_before = |height: Height| {
-            let found = store.last_account_height(&self.account, Height(0)..=height.back(1))?;
-            found.map(|found| Ok((found, store.body(found)?.unwrap_or_default()))).transpose()
-        };
-        let Some((height, body)): Option<_> = last_before(self.from)? else {
+        let Some((height, body)) = blocks.last_before(self.from)? else {
             return Ok(Default::default());
         };
-        let earlier: io::Result<_> = last_before(height);
-        let hash = earlier?.and_then(|(_, body)| Some(body.posting(&self.account)?.1.entries_hash));
+        let earlier = blocks.last_before(height)?;
+        let hash = earlier.and_then(|(_, body)| Some(body.posting(&self.account)?.1.entries_hash));
         let mut entries = Entry::of_account(&self.account, height, &body);
         let folded = entries.drain(..entries.len().saturating_sub(1));
         Ok((folded.fold(hash.unwrap_or_default(), |hash, next| next.hash_after(&hash)), entries))

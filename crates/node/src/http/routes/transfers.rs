@@ -202,11 +202,7 @@ pub async fn reference(
     let (tip, held) = reader.ledger(|at| (at.height, at.state.find(&sender, &reference)))?;
     let (height, position) = match held.filter(|place| place.height >= from) {
         Some(place) => (place.height, place.position),
-        None => {
-            reader
-                .search(from, move |store| store.find_reference(&sender, &reference, from..=tip))
-                .await?
-        }
+        None => reader.find_reference(sender, reference, from..=tip).await?,
     };
     record(&reader, height, position).await
 }

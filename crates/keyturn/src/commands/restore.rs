@@ -1,0 +1,33 @@
+//! `keyturn restore`.
+
+use std::path::PathBuf;
+
+use keyturn_archive::Location;
+use keyturn_node::{Home, Restored};
+
+use crate::failure::{BAD_INPUT, Result, USAGE, WithCode, failure};
+use crate::output::{Report, progress};
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The home of a node that is stopped
+    #[arg(long, value_name = "H")]
+    home: PathBuf,
+    /// A directory, or s3://BUCKET/PREFIX [default: `archive` in config.toml]
+    #[arg(long, value_name = "URL")]
+    archive: Option<Location>,
+}
+
+impl Args {
+    pub fn run(self) -> Result<Report> {
+        let home = Home::new(self.home);
+        let own = home.config().code(BAD_INPUT)?.archive.map(|it| it.within(home.dir()));
+        let unnamed = || failure(USAGE, "give --archive URL, or set `archive` in config.toml");
+        let location = self.archive.or(own).ok_or_else(unnamed)?;
+        let tell = |what| progress(format_args!("Restoring {what}"));
+        let restored = keyturn_node::restore(&home, &location, &tell).code(BAD_INPUT)?;
+        let Restored { height, snapshot, .. } = restored;
+        let text = format!("Restored {height} blocks, with the state at height {snapshot}.");
+        Ok(Report::new(&restored, text))
+    }
+}

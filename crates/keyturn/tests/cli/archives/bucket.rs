@@ -1,0 +1,158 @@
+//! The same against a real S3 server, on loopback.
+
+use std::fs;
+use std::net::TcpStream;
+use std::process::{Child, Command};
+use std::time::Duration;
+
+use keyturn::localnet::free_ports;
+use keyturn_api::ErrorCode;
+use keyturn_chain::Height;
+use serde_json::Value;
+
+use super::gate::{Gate, Mode};
+use super::*;
+
+const KEY_ID: &str = "test-key-id";
+const SECRET: &str = "test-secret-key";
+
+struct Server {
+    process: Child,
+    gate: Gate,
+    archive: Location,
+}
+
+impl Server {
+    /// `KEYTURN_S3_SERVER` names another program with the arguments of `scripts/minio`.
+    fn start(sandbox: &Sandbox) -> Self {
+        let minio = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/minio");
+        let program = std::env::var("KEYTURN_S3_SERVER").unwrap_or(minio.to_owned());
+        let (port, mut command) = (free_ports(1).unwrap(), sandbox.command(&program));
+        let process =
+            with_keys(command.arg(sandbox.path("s3")).arg(port.to_string())).spawn().unwrap();
+        let archive = "s3://history/a/net".parse().unwrap();
+        let server = Self { process, gate: Gate::before(port), archive };
+        until("the server listens", || TcpStream::connect(("127.0.0.1", port)).is_ok());
+        server
+    }
+
+    fn ok(&self, sandbox: &Sandbox, words: &str) -> Value {
+        let (mut command, endpoint) =
+            (sandbox.keyturn(words), format!("http://127.0.0.1:{}", self.gate.port));
+        let output = with_keys(&mut command)
+            .env("AWS_ENDPOINT_URL", endpoint)
+            .env("KEYTURN_LOG", "info,object_store=debug");
+        let output = output.output().unwrap();
+        assert!(output.status.success(), "{words}: {}", String::from_utf8_lossy(&output.stdout));
+        serde_json::from_slice(&output.stdout).unwrap()
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        let _ = self.process.kill().and_then(|()| self.process.wait());
+    }
+}
+
+/// With none of the user's own settings, so that no request can leave this machine.
+fn with_keys(command: &mut Command) -> &mut Command {
+    for (name, _) in std::env::vars().filter(|(name, _)| name.starts_with("AWS_")) {
+        command.env_remove(name);
+    }
+    command
+        .env("AWS_ACCESS_KEY_ID", KEY_ID)
+        .env("AWS_SECRET_ACCESS_KEY", SECRET)
+        .env("NO_PROXY", "127.0.0.1")
+}
+
+#[test]
+#[ignore = "needs MinIO"]
+fn two_nodes_share_a_bucket_that_is_read_only_full_throttled_away_and_slow() {
+    let sandbox = Sandbox::new();
+    let server = Server::start(&sandbox);
+    let net = sandbox.stopped_network(&pruning(2, server.archive.clone()));
+    server.ok(&sandbox, "localnet up --dir net");
+    let (node, paid) = (net.node(0).unwrap(), sandbox.ok(&format!("{PAY} rent")));
+    await_status(&node, "it is archived", |now| now.archived >= Some(height_of(&paid)));
+    for (mode, words) in [
+        (Mode::Refusing(403, "AccessDenied"), "AccessDenied"),
+        (Mode::Refusing(507, "XMinioStorageFull"), "StorageFull"),
+        (Mode::Refusing(400, "ExpiredToken"), "ExpiredToken"),
+        (Mode::Refusing(503, "SlowDown"), "SlowDown"),
+        (Mode::Away, "genesis.json"),
+    ] {
+        server.gate.set(mode);
+        load(&sandbox);
+        await_status(&node, words, |now| {
+            now.archive_trouble.as_ref().is_some_and(|it| it.contains(words))
+        });
+        assert_eq!(metric(&node, "archive_failing"), 1.0);
+    }
+    load_until_a_snapshot(&sandbox, &net);
+    wait_blocks(&net, 0, 60);
+    let away = status(&node).unwrap();
+    assert_eq!((away.voting, away.earliest.local_bodies), (true, Height(1)));
+
+    server.gate.set(Mode::Slow(Duration::from_millis(30)));
+    await_pruning(&node, height_of(&paid) + 40);
+    server.gate.set(Mode::Away);
+    for path in paths_of(&paid).as_flattened() {
+        assert_eq!(look_up(&node, path), Err(Some(ErrorCode::Busy)));
+    }
+    server.gate.set(Mode::Open);
+    for index in [0, 1] {
+        let node = net.node(index).unwrap();
+        await_pruning(&node, height_of(&paid) + 40);
+        assert_served(&node, &paid);
+        assert_eq!(metric(&node, "archive_damage_total"), 0.0);
+        let log = fs::read_to_string(net.process(index).log).unwrap();
+        assert!(log.contains("AccessDenied"));
+        for secret in [KEY_ID, SECRET, &format!("127.0.0.1:{}", server.gate.port)] {
+            assert!(!log.contains(secret), "{secret} is in the log");
+        }
+    }
+    assert_eq!(sandbox.ok("account statement test:90")["debits"], "7");
+    let last =
+        await_status(&node, "it is archived", |now| now.archived > Some(away.height)).archived;
+    audit_in_parts(|words| server.ok(&sandbox, words), &sandbox, &server.archive, last.unwrap());
+
+    // An export to another prefix reads the pruned bodies through the node.
+    let copy = format!("--archive s3://history/copy --to {}", height_of(&paid));
+    server.ok(&sandbox, &format!("export --node {} {copy}", node.url()));
+    assert_eq!(server.ok(&sandbox, &format!("{AUDIT} {copy}"))["transfers_checked"], 1);
+}
+
+#[test]
+#[ignore = "needs MinIO"]
+fn a_node_that_is_killed_at_each_request_of_its_uploads_and_pruning_loses_nothing() {
+    let sandbox = Sandbox::new();
+    let server = Server::start(&sandbox);
+    let net = sandbox.stopped_network(&pruning(1, server.archive.clone()));
+    server.gate.set(Mode::Away);
+    server.ok(&sandbox, "localnet up --dir net");
+    let (node, paid) = (net.node(0).unwrap(), sandbox.ok(&format!("{PAY} rent")));
+    load_until_a_snapshot(&sandbox, &net);
+    wait_blocks(&net, 0, 60);
+    // Each life gets one request further than the last, until it has pruned the payment.
+    let oldest =
+        net.home(0).data_dir().join(format!("bodies/{:012}.bodies", height_of(&paid).0 / 10));
+    let mut lives = 0;
+    while oldest.exists() {
+        net.kill(&[0]).unwrap();
+        server.gate.set(Mode::Counting(lives));
+        server.ok(&sandbox, "localnet start --dir net 0");
+        until("a request hangs", || server.gate.mode() == Mode::Hanging);
+        lives += 1;
+    }
+    assert!(lives > 20, "an epoch takes more requests than {lives}");
+    net.kill(&[0]).unwrap();
+    server.gate.set(Mode::Open);
+    server.ok(&sandbox, "localnet start --dir net 0");
+    let now = await_pruning(&node, height_of(&paid) + 40);
+    assert_served(&node, &paid);
+    assert_eq!((now.earliest.bodies, metric(&node, "archive_damage_total")), (Height(1), 0.0));
+    server.ok(
+        &sandbox,
+        &format!("{AUDIT} --archive {} --to {}", server.archive, now.archived.unwrap()),
+    );
+}

@@ -1,0 +1,123 @@
+//! An archive that is away, foreign, or loses what it had.
+
+use std::fs;
+
+use keyturn::localnet::Init;
+use keyturn_api::{ErrorCode, Status};
+use keyturn_chain::Height;
+
+use super::*;
+use crate::history::copy;
+
+fn is_troubled(words: &str) -> impl Fn(&Status) -> bool {
+    move |now| now.archive_trouble.as_ref().is_some_and(|trouble| trouble.contains(words))
+}
+
+#[test]
+fn a_lost_damaged_or_swapped_object_gives_no_wrong_answer_and_is_mended() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&pruning(1, directory(&sandbox)));
+    let node = net.node(0).unwrap();
+    wait_blocks(&net, 0, 20);
+    let paid = sandbox.ok(&format!("{PAY} rent"));
+    new_home(&sandbox, "keeper", &[net.network.validators[0].p2p.clone()], "");
+    let (_, keeper) = start_home(&sandbox, &net, "keeper");
+    await_status(&keeper, "it has all", |now| {
+        now.height > height_of(&paid) + 10 && now.earliest.bodies == Height(1)
+    });
+    load_until_a_snapshot(&sandbox, &net);
+    await_pruning(&node, height_of(&paid) + 40);
+    let (epoch, [made, _]) = (height_of(&paid).0 / 10, paths_of(&paid));
+    let bodies = |epoch: u64| sandbox.path(&format!("history/bodies/{epoch:012}.bodies"));
+    // A look-up that succeeds leaves its block in memory, so each fault starts with a restart.
+    let restart = |fault: &dyn Fn()| {
+        net.stop(&[0]).unwrap();
+        fault();
+        net.start(&[0]).unwrap();
+        await_status(&node, "it votes", |now| now.voting && now.caught_up);
+    };
+
+    let flip = || {
+        let mut bytes = fs::read(bodies(epoch)).unwrap();
+        bytes.iter_mut().skip(80).step_by(16).for_each(|byte| *byte ^= 1);
+        fs::write(bodies(epoch), bytes).unwrap();
+    };
+    let lose = || fs::remove_file(bodies(epoch)).unwrap();
+    let swap = || _ = fs::copy(bodies(epoch - 1), bodies(epoch)).unwrap();
+    for fault in [&flip as &dyn Fn(), &lose, &swap] {
+        restart(fault);
+        assert_eq!(
+            made.each_ref().map(|path| look_up(&node, path)),
+            [Err(Some(ErrorCode::Pruned)); 2]
+        );
+        sandbox.fails("pruned", "account statement test:90");
+        let now = await_status(&node, "it shows the gap", is_troubled("gaps"));
+        assert!(now.earliest.bodies > height_of(&paid));
+        assert!(
+            metric(&node, "archive_gaps") >= 1.0 && metric(&node, "archive_damage_total") >= 1.0
+        );
+
+        let _ = fs::remove_file(bodies(epoch));
+        let heights = format!("--from {0} --to {0}", height_of(&paid));
+        sandbox.ok(&format!("export --node {} --archive history {heights}", keeper.url()));
+        await_status(&node, "it sees the mend", |now| now.archive_trouble.is_none());
+        assert_served(&node, &paid);
+    }
+
+    // The indexes follow from the bodies, so the node mends those by itself.
+    restart(&|| fs::remove_dir_all(sandbox.path("history/index")).unwrap());
+    for path in &made {
+        until("it finds the payment again", || match look_up(&node, path) {
+            Ok(height) => height == height_of(&paid),
+            Err(Some(ErrorCode::Pruned)) => false,
+            Err(code) => panic!("{path} gave {code:?}"),
+        });
+    }
+
+    // With no roots of its own, it says "cannot say" until it has worked them out again.
+    restart(&|| {
+        fs::remove_file(net.home(0).data_dir().join("archive.roots")).unwrap();
+        lose();
+    });
+    let [_, never_made] = paths_of(&paid);
+    await_status(&node, "it shows the gap", is_troubled("gaps"));
+    assert_eq!(never_made.map(|path| look_up(&node, &path)), [Err(Some(ErrorCode::Pruned)); 2]);
+}
+
+#[test]
+fn a_node_prunes_nothing_into_an_archive_that_is_foreign_or_has_gone_and_mends_what_that_lost() {
+    let sandbox = Sandbox::new();
+    // It first runs as a node of release 0.2 does, with no archive.
+    let net = sandbox.network(&Init { archive: None, ..pruning(1, directory(&sandbox)) });
+    let (node, paid) = (net.node(0).unwrap(), sandbox.ok(&format!("{PAY} rent")));
+    assert_eq!(status(&node).unwrap().archived, None);
+    net.stop(&[0]).unwrap();
+    sandbox.ok("localnet init --dir other");
+    fs::create_dir(sandbox.path("history")).unwrap();
+    copy(&sandbox, "other/genesis.json", "history");
+    set_archive(&sandbox, "net/node0", "../../history");
+    net.start(&[0]).unwrap();
+    await_status(&node, "it names the cause", is_troubled("another network"));
+    assert_eq!(fs::read_dir(sandbox.path("history")).unwrap().count(), 1);
+
+    fs::remove_file(sandbox.path("history/genesis.json")).unwrap();
+    await_status(&node, "it is archived", |now| now.archived > Some(height_of(&paid)));
+    fs::rename(sandbox.path("history"), sandbox.path("unmounted")).unwrap();
+    await_status(&node, "it names the cause", is_troubled("genesis.json"));
+    load_until_a_snapshot(&sandbox, &net);
+    wait_blocks(&net, 0, 100);
+    let now = status(&node).unwrap();
+    assert_eq!((now.voting, now.earliest.local_bodies), (true, Height(1)));
+    assert!(
+        metric(&node, "archive_failing") == 1.0 && metric(&node, "archive_epochs_behind") > 2.0
+    );
+
+    // It comes back without what the node had uploaded, and already counted as safe.
+    fs::remove_dir_all(sandbox.path("unmounted/bodies")).unwrap();
+    let _ = fs::remove_dir_all(sandbox.path("history"));
+    fs::rename(sandbox.path("unmounted"), sandbox.path("history")).unwrap();
+    let last = await_pruning(&node, height_of(&paid) + 40).archived.unwrap();
+    assert_served(&node, &paid);
+    assert!(metric(&node, "archive_damage_total") >= 1.0);
+    sandbox.ok(&format!("{AUDIT} --archive history --to {last}"));
+}

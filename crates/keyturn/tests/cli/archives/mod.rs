@@ -1,0 +1,184 @@
+//! Real nodes that keep their history in an archive.
+
+mod bucket;
+mod damage;
+mod gate;
+
+use std::fs;
+
+use keyturn::commands::block_on;
+use keyturn::localnet::{Init, Localnet};
+use keyturn_api::{ErrorCode, Status, paths};
+use keyturn_archive::Location;
+use keyturn_chain::{Height, TransferId};
+use keyturn_client::Node;
+use serde_json::{Value, json};
+
+use crate::history::{new_home, start_home, status};
+use crate::support::{Sandbox, quick, until, wait_blocks};
+
+const AUDIT: &str = "audit --genesis net/genesis.json --depth transfers";
+/// The load leaves these two accounts alone.
+const PAY: &str = "transfer --from test:90 --to test:91 --amount 7 --reference";
+
+fn pruning(validators: usize, archive: Location) -> Init {
+    Init {
+        window_blocks: Some(40),
+        body_blocks: Some(1),
+        archive: Some(archive),
+        ..quick(validators)
+    }
+}
+
+fn directory(sandbox: &Sandbox) -> Location {
+    Location::Directory(sandbox.path("history"))
+}
+
+fn set_archive(sandbox: &Sandbox, home: &str, archive: &str) {
+    let path = sandbox.path(home).join("config.toml");
+    let config = fs::read_to_string(&path).unwrap();
+    fs::write(path, format!("archive = {archive:?}\n{config}")).unwrap();
+}
+
+fn await_status(node: &Node, what: &str, holds: impl Fn(&Status) -> bool) -> Status {
+    let mut last = None;
+    until(what, || {
+        last = status(node);
+        last.as_ref().is_some_and(&holds)
+    });
+    last.unwrap()
+}
+
+fn load(sandbox: &Sandbox) {
+    let options = "--accounts 50 --bulk 64 --rate 25000 --seconds 2 --timeout 150";
+    sandbox.ok(&format!("load --network net/network.json {options}"));
+}
+
+/// Bodies go only once a snapshot stands in for them, and it takes work to make one due.
+fn load_until_a_snapshot(sandbox: &Sandbox, net: &Localnet) {
+    let snapshots = net.home(0).data_dir().join("snapshots");
+    until("a snapshot is taken", || {
+        load(sandbox);
+        fs::read_dir(&snapshots).unwrap().count() > 1
+    });
+}
+
+fn await_pruning(node: &Node, height: Height) -> Status {
+    await_status(node, "it has pruned that", |now| {
+        now.caught_up && now.earliest.local_bodies > height
+    })
+}
+
+fn height_of(paid: &Value) -> Height {
+    Height(paid["height"].as_u64().unwrap())
+}
+
+/// The height that the node gives for a path of a transfer, or its error.
+fn look_up(node: &Node, path: &str) -> Result<Height, Option<ErrorCode>> {
+    let answer = block_on(async { Ok(node.get::<Value>(path, &()).await) }).unwrap();
+    answer.map(|found| height_of(&found)).map_err(|error| error.api_code())
+}
+
+/// The paths of a payment by its id and by its reference, and of two like them that were never made.
+fn paths_of(paid: &Value) -> [[String; 2]; 2] {
+    let text = |field: &str| paid[field].as_str().unwrap();
+    let mut other: TransferId = text("id").parse().unwrap();
+    other.0[31] ^= 1;
+    let by_reference =
+        |reference| paths::fill(paths::REFERENCE, text("sender")).replace("{reference}", reference);
+    [
+        [paths::fill(paths::TRANSFER, text("id")), by_reference(text("reference"))],
+        [paths::fill(paths::TRANSFER, other), by_reference("00000000000000000000000000000001")],
+    ]
+}
+
+#[track_caller]
+fn assert_served(node: &Node, paid: &Value) {
+    let [made, never_made] = paths_of(paid);
+    assert_eq!(made.map(|path| look_up(node, &path)), [Ok(height_of(paid)); 2]);
+    assert_eq!(never_made.map(|path| look_up(node, &path)), [Err(Some(ErrorCode::NotFound)); 2]);
+}
+
+fn metric(node: &Node, name: &str) -> f64 {
+    let url = format!("{}{}", node.url(), paths::METRICS);
+    let text = block_on(async { Ok(reqwest::get(url).await?.text().await?) }).unwrap();
+    let value = text.lines().find_map(|line| line.strip_prefix(&format!("keyturn_{name} ")));
+    value.unwrap().parse().unwrap()
+}
+
+/// Audits `archive` up to `last` whole and in parts, and compares the reports.
+fn audit_in_parts(
+    run: impl Fn(&str) -> Value,
+    sandbox: &Sandbox,
+    archive: &Location,
+    last: Height,
+) -> Value {
+    let audit = format!("{AUDIT} --archive {archive} --to {last}");
+    for part in 1..=3 {
+        let report = run(&format!("{audit} --part {part}/3")).to_string();
+        fs::write(sandbox.path(&format!("{part}.json")), report).unwrap();
+    }
+    let join = format!("audit-join --genesis net/genesis.json --to {last}");
+    let (mut joined, mut whole) = (run(&format!("{join} 3.json 1.json 2.json")), run(&audit));
+    whole.as_object_mut().unwrap().remove("range");
+    joined["seconds"] = whole["seconds"].clone();
+    assert_eq!((&joined, &whole["blocks"]), (&whole, &json!(last)));
+    assert_eq!(sandbox.run(&format!("{join} 1.json 2.json")).1["problem"], "missing");
+    whole
+}
+
+#[test]
+fn with_every_node_pruning_clients_auditors_and_new_nodes_get_three_eras_from_the_archive() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&pruning(2, directory(&sandbox)));
+    let mut paid = vec![sandbox.ok(&format!("{PAY} classical"))];
+    for suite in ["hybrid", "lattice"] {
+        sandbox.ok(&format!("localnet migrate --dir net --suite {suite}"));
+        paid.push(sandbox.ok(&format!("{PAY} {suite}")));
+    }
+    wait_blocks(&net, 0, 10);
+    load_until_a_snapshot(&sandbox, &net);
+    for node in [0, 1].map(|index| net.node(index).unwrap()) {
+        let now = await_pruning(&node, height_of(&paid[2]));
+        assert_eq!((now.earliest.bodies, now.archive_trouble), (Height(1), None));
+        assert!(now.archived.unwrap().next() >= now.earliest.local_bodies);
+        paid.iter().for_each(|paid| assert_served(&node, paid));
+        assert_eq!(metric(&node, "archive_damage_total"), 0.0);
+    }
+
+    sandbox.forget_anchors();
+    let id = paid[0]["id"].as_str().unwrap();
+    sandbox.ok(&format!("receipt get {id} --out first.proof"));
+    sandbox.ok("receipt verify first.proof");
+    assert_eq!(sandbox.ok("account statement test:90")["debits"], "21");
+    let middle = format!("account statement test:90 --from {0} --to {0}", height_of(&paid[1]));
+    assert_eq!(sandbox.ok(&middle)["debits"], "7");
+    assert_eq!(sandbox.ok("account follow test:91 --cursor cursor --out incoming --once")["count"], 3);
+    assert_eq!(sandbox.ok(&format!("{PAY} classical"))["id"], id);
+    assert_eq!(sandbox.ok(&format!("{PAY} later"))["outcome"], "settled");
+    let node = net.node(0).unwrap();
+    sandbox.ok(&format!("{AUDIT} --node {} --to {}", node.url(), height_of(&paid[2])));
+
+    let tip = status(&node).unwrap().height;
+    let last =
+        await_status(&node, "it is archived", |now| now.archived > Some(tip)).archived.unwrap();
+    net.down().unwrap();
+    let report = audit_in_parts(|words| sandbox.ok(words), &sandbox, &directory(&sandbox), last);
+    assert_eq!(
+        [&report["eras"], &report["changes"]].map(|it| it.as_array().unwrap().len()),
+        [3, 2]
+    );
+
+    new_home(&sandbox, "new", &[net.network.validators[0].p2p.clone()], "");
+    set_archive(&sandbox, "new", "../history");
+    let restored = sandbox.ok("restore --home new");
+    assert!(height_of(&restored) >= last && restored["snapshot"] != 0);
+    assert_eq!(sandbox.ok("restore --home new"), restored);
+    let (_, new) = start_home(&sandbox, &net, "new");
+    await_status(&new, "it has the state, and has checked the past", |now| {
+        now.height == height_of(&restored) && now.earliest.bodies == Height(1)
+    });
+    assert_eq!(look_up(&new, &paths_of(&paid[0])[0][0]), Ok(height_of(&paid[0])));
+    net.start(&[0, 1]).unwrap();
+    await_status(&new, "it follows", |now| now.caught_up && now.height > height_of(&restored) + 20);
+}

@@ -1,0 +1,170 @@
+//! Sees to it that the archive has one epoch: whatever it lacks is uploaded, and all is read back
+//! and checked against this node's headers.
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+use borsh::BorshSerialize;
+use keyturn_archive::index::{EpochKeys, Root};
+use keyturn_archive::{Archive, Kind, Place, is_loss};
+use keyturn_chain::{Body, Handover, HeaderRun, Height, Schedule, Witnesses, decode};
+use keyturn_ledger::Manifest;
+use keyturn_storage::{ChainReader, Proofs, damaged};
+use keyturn_store::ChainStore;
+
+use super::verified_body;
+
+pub struct Copier {
+    pub archive: Archive,
+    pub store: ChainStore,
+    pub schedule: Schedule,
+    pub keeps_certificates: bool,
+    pub scratch: PathBuf,
+}
+
+/// Every body that the node holds of the epoch has been read back.
+#[derive(Default)]
+pub struct Copied {
+    /// If the epoch is whole, and its index was asked for.
+    pub root: Option<Root>,
+    /// The first body that neither the node nor the archive has.
+    pub lacks: Option<Height>,
+    pub damage: Option<io::Error>,
+}
+
+/// A value that is encoded already.
+struct Encoded(Vec<u8>);
+
+impl BorshSerialize for Encoded {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(&self.0)
+    }
+}
+
+fn wrong(what: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("it holds another {what}"))
+}
+
+impl Copier {
+    /// `epoch` has ended, and the node holds its headers.
+    pub fn copy_epoch(&self, epoch: u64, indexes: bool) -> io::Result<Copied> {
+        let run = self.store.header_run(epoch)?.ok_or_else(|| damaged("an epoch is missing"))?;
+        let (epochs, mut copied) = (self.store.epochs(), Copied::default());
+        let heights = epochs.first_header(epoch).0..epochs.start(epoch + 1).0;
+        let mut keys = indexes.then(|| EpochKeys::new(&self.archive, epoch, &self.scratch));
+        let mut places: Vec<Option<Place>> = vec![None; run.headers.len()];
+        for kind in [Kind::Bodies, Kind::Unsigned] {
+            let at = |height: u64| (height - heights.start) as usize;
+            let supply = |height| match places[at(height)] {
+                Some(_) => Ok(None),
+                None => self.own_body(Height(height), kind),
+            };
+            let check = |height, bytes: &[u8]| {
+                let body = verified_body(Height(height), &run.headers[at(height)].contents, bytes)?;
+                // Its header would pass this copy, and the signatures would then be pruned.
+                if kind == Kind::Bodies && matches!(body.witnesses, Witnesses::Pruned(_)) {
+                    return Err(wrong("body, which lacks its signatures"));
+                }
+                let keys = keys.as_mut().filter(|_| places[at(height)].is_none());
+                keys.map_or(Ok(()), |keys| {
+                    keys.add(Height(height), &body).map_err(io::Error::other)
+                })
+            };
+            let filled = self.archive.series(kind, epoch).fill(heights.clone(), supply, check)?;
+            places.iter_mut().zip(filled.places).for_each(|(old, new)| *old = old.or(new));
+            copied.damage = copied.damage.or(filled.damage);
+            copied.lacks = heights.clone().find(|&height| places[at(height)].is_none()).map(Height);
+            if copied.lacks.is_none() {
+                let places = Vec::from_iter(places.into_iter().flatten());
+                self.archive.series(Kind::Bodies, epoch).put_table(&places)?;
+                copied.root = keys.map(EpochKeys::put_index).transpose()?;
+                break;
+            }
+        }
+        if self.keeps_certificates {
+            self.copy_certificates(epoch)?;
+        }
+        // They go last, so an audit that finds an epoch's headers also finds the rest.
+        copied.damage = self.copy_headers(&run)?.or(copied.damage);
+        Ok(copied)
+    }
+
+    fn own_body(&self, height: Height, kind: Kind) -> io::Result<Option<Encoded>> {
+        let bytes = match self.store.body_bytes(height) {
+            // The store has forgotten it, and asks peers.
+            Err(error) if is_loss(&error) => None,
+            bytes => bytes?,
+        };
+        let fits = |bytes: &Vec<u8>| Body::is_pruned_encoding(bytes) == (kind == Kind::Unsigned);
+        Ok(bytes.filter(fits).map(Encoded))
+    }
+
+    /// The node never prunes these, so their checksums are all that it checks.
+    fn copy_certificates(&self, epoch: u64) -> io::Result<()> {
+        let (epochs, series) =
+            (self.store.epochs(), self.archive.series(Kind::Certificates, epoch));
+        let heights = epochs.first_header(epoch).0..epochs.last(epoch).0;
+        let filled =
+            series.fill(heights, |at| self.store.certificate(Height(at)), |_, _| Ok(()))?;
+        let places: Option<Vec<_>> = filled.places.into_iter().collect();
+        places.map_or(Ok(()), |places| series.put_table(&places))
+    }
+
+    /// Another node's seal has other signers, and stays if it is valid. Returns any damage found.
+    fn copy_headers(&self, own: &HeaderRun) -> io::Result<Option<io::Error>> {
+        let first = self.store.epochs().first_header(own.epoch);
+        let committee =
+            self.store.committee_at(first)?.ok_or_else(|| damaged("a committee is missing"))?;
+        let schedule = self.schedule.starting_with(&committee).map_err(damaged)?;
+        if own.next_committee != committee.hash()
+            && let Some(own) = self.store.handover(committee.number + 1)?
+        {
+            let check = |found: &Handover| {
+                let is_same = (&found.header, &found.committee) == (&own.header, &own.committee);
+                let is_right =
+                    is_same && schedule.verify_commit(&found.header, &found.seal).is_ok();
+                if is_right { Ok(()) } else { Err(wrong("handover")) }
+            };
+            self.archive.put_handover(&own, check)?;
+        }
+        let read_back = || {
+            let found = self.archive.run(own.epoch)?;
+            let is_same =
+                HeaderRun { certificate: own.certificate.clone(), ..found.clone() } == *own;
+            let is_right = is_same && (found == *own || found.verify(&schedule).is_ok());
+            if is_right { Ok(()) } else { Err(wrong("run of headers")) }
+        };
+        match self.archive.put_run(own).and_then(|()| read_back()) {
+            Err(error) if is_loss(&error) => {
+                self.archive.replace_run(own)?;
+                read_back().map(|()| Some(error))
+            }
+            result => result.map(|()| None),
+        }
+    }
+
+    /// All nodes have the same bytes for one height. It fails if the node prunes it meanwhile.
+    pub fn copy_snapshot(&self, height: Height) -> io::Result<()> {
+        let part = |index| {
+            let gone =
+                || io::Error::other(format!("the snapshot at {height} went during its upload"));
+            self.store.snapshot_part(height, index)?.ok_or_else(gone)
+        };
+        let chunks = decode::<Manifest>(&part(0)?).map_err(damaged)?.chunks();
+        let is_held = || {
+            let mut held = self.archive.series(Kind::Snapshots, height.0).items::<Vec<u8>>()?;
+            (0..=chunks).try_for_each(|index| {
+                match held.next().transpose()? == Some(part(index)?) {
+                    true => Ok(()),
+                    false => Err(wrong("snapshot")),
+                }
+            })
+        };
+        match is_held() {
+            Err(error) if is_loss(&error) => {
+                self.archive.put_snapshot(height, (0..=chunks).map(part))
+            }
+            result => result,
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! A node's archive: what it knows of it, and the thread that fills and checks it.
+//!
+//! The store is not trusted. The node keeps the root of each index that it has worked out from
+//! verified bodies, and lets bodies be pruned only just after it has read them back.
+
+mod epoch;
+mod restore;
+mod roots;
+mod uploader;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::{Arc, OnceLock};
+
+use keyturn_archive::index::{Finder, Root, Span, Trusted};
+use keyturn_archive::{Tables, Traffic};
+use keyturn_chain::{Body, Epochs, Height, decode};
+use keyturn_crypto::Hash;
+use keyturn_storage::{ChainReader, Proofs, damaged};
+use keyturn_store::ChainStore;
+use parking_lot::Mutex;
+use rangemap::RangeSet;
+
+pub use self::restore::{Restored, restore};
+pub use self::uploader::upload;
+
+/// What the uploader shares with the API.
+#[derive(Debug, Default)]
+pub struct ArchiveState {
+    known: Mutex<Known>,
+    /// Set once the archive could be opened.
+    readers: OnceLock<(Finder, Tables)>,
+    pub traffic: Arc<Traffic>,
+}
+
+#[derive(Debug, Default)]
+struct Known {
+    roots: BTreeMap<Span, Root>,
+    /// The epochs that have a root, and were whole when they were last read.
+    whole: RangeSet<u64>,
+    /// What the archive lacks and this node cannot supply, with the cause.
+    lacking: BTreeMap<Span, String>,
+    /// What a look-up has found damaged, until the uploader gets to it.
+    suspects: BTreeSet<Span>,
+    /// Why the uploader's last step failed.
+    failure: Option<String>,
+    /// A look-up could not reach the archive, so the uploader tries at once.
+    is_in_doubt: bool,
+    /// How often damage was found, mended or not.
+    damage_found: u64,
+}
+
+/// The archive's part of the status and the metrics.
+#[derive(Debug, Default)]
+pub struct ArchiveHealth {
+    pub archived: Height,
+    pub trouble: Option<String>,
+    pub is_failing: bool,
+    pub lacking: u64,
+    pub damage_found: u64,
+}
+
+impl ArchiveState {
+    pub fn readers(&self) -> Option<&(Finder, Tables)> {
+        self.readers.get()
+    }
+
+    pub fn doubt(&self) {
+        self.known.lock().is_in_doubt = true;
+    }
+
+    pub fn health(&self, epochs: Epochs) -> ArchiveHealth {
+        let known = self.known.lock();
+        let lacks = known.lacking.first_key_value().map(|(span, cause)| {
+            let (count, epoch) = (known.lacking.len(), span.epochs().start);
+            let (first, last) = (epochs.first_header(epoch), epochs.last(span.epochs().end - 1));
+            format!("the archive has {count} gaps, the first in heights {first} to {last}: {cause}")
+        });
+        ArchiveHealth {
+            archived: known.whole.last().map_or(Height::GENESIS, |run| epochs.last(run.end - 1)),
+            trouble: known.failure.clone().or(lacks),
+            is_failing: known.failure.is_some(),
+            lacking: known.lacking.len() as u64,
+            damage_found: known.damage_found,
+        }
+    }
+
+    /// The height from which on the node can serve every body, if its disk has them from `local` on.
+    pub fn earliest_body(&self, epochs: Epochs, local: Height) -> Height {
+        let run = self.known.lock().whole.get(&epochs.of(local.back(1))).cloned();
+        run.map_or(local, |run| epochs.first_header(run.start))
+    }
+}
+
+impl Trusted for ArchiveState {
+    fn root(&self, span: Span) -> Option<Root> {
+        self.known.lock().roots.get(&span).copied()
+    }
+
+    fn report(&self, span: Span, error: &io::Error) {
+        let mut known = self.known.lock();
+        // Clients can ask for a lost block again and again, and each check reads a whole epoch.
+        if known.roots.contains_key(&span)
+            && !known.lacking.contains_key(&span)
+            && known.suspects.insert(span)
+        {
+            known.damage_found += 1;
+            tracing::warn!(%error, "a look-up found the archive damaged");
+        }
+    }
+}
+
+/// The body in `bytes`, if it is the one whose contents have this hash.
+pub fn verified_body(height: Height, contents: &Hash, bytes: &[u8]) -> io::Result<Body> {
+    let body = decode::<Body>(bytes).ok().filter(|body| body.contents().hash() == *contents);
+    let cause = || format!("the archive's body of block {height} does not match its header");
+    body.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, cause()))
+}
+
+/// The hash of the contents of a block, by the node's own header, unless it has yet to check that.
+pub fn contents_hash(store: &ChainStore, height: Height) -> io::Result<Option<Hash>> {
+    if height < store.headers_from() {
+        return Ok(None);
+    }
+    let stored = store.stored_headers(height..=height)?.pop();
+    Ok(Some(stored.ok_or_else(|| damaged("a header is missing"))?.contents))
+}

@@ -1,0 +1,80 @@
+//! The limits on reads from the archive. They have their own threads and queue, so that a client
+//! which reads history delays no payment, and a store that hangs delays no read from the disk.
+
+use std::io;
+use std::sync::Arc;
+
+use keyturn_api::{ApiError, ErrorCode};
+use keyturn_archive::is_loss;
+use tokio::runtime::{self, Runtime};
+use tokio::sync::Semaphore;
+
+use super::Reader;
+use super::past::Past;
+use crate::priority::Priority;
+
+/// Each holds at most 16 MB of fetched bodies, or one that is longer.
+const THREADS: usize = 8;
+/// How many of those threads one connection may use at once.
+pub const CLIENT_READS: usize = 4;
+/// With this many running or waiting, the next is told that the node is busy.
+const QUEUE: usize = 256;
+
+pub struct OldReads {
+    /// Only its blocking pool is used, and only `drop` takes it.
+    threads: Option<Runtime>,
+    free_threads: Arc<Semaphore>,
+    queue: Semaphore,
+}
+
+impl OldReads {
+    pub fn new() -> io::Result<Self> {
+        let threads = runtime::Builder::new_current_thread()
+            .max_blocking_threads(THREADS)
+            .thread_name("api-archive")
+            .on_thread_start(|| Priority::Low.apply_to_this_thread())
+            .build()?;
+        let (free_threads, queue) = (Semaphore::new(THREADS).into(), Semaphore::new(QUEUE));
+        Ok(Self { threads: Some(threads), free_threads, queue })
+    }
+}
+
+impl Drop for OldReads {
+    fn drop(&mut self) {
+        self.threads.take().expect("it is dropped once").shutdown_background();
+    }
+}
+
+impl Reader {
+    /// `held`, unless that says that the disk lacks the data and the node has an archive.
+    pub async fn or_from_archive<T: Send + 'static>(
+        &self,
+        held: Result<T, ApiError>,
+        read: impl FnOnce(Past<'_>) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let (old, node) = (&self.shared.old, &self.shared.handle);
+        let (lacks, state) = match (held, node.archive.clone()) {
+            (Err(error), Some(state)) if error.code == ErrorCode::Pruned => (error, state),
+            (held, _) => return held,
+        };
+        let busy = |why: &str| ErrorCode::Busy.because(format!("{why}; try again, or ask another"));
+        let _place = old.queue.try_acquire().map_err(|_| busy("too many reads of old history"))?;
+        let _turn = self.turn.archive.acquire().await;
+        // The permit goes with the work, so that clients who hang up leave no queue behind.
+        let (permit, store) = (old.free_threads.clone().acquire_owned().await, node.store.clone());
+        let result = old.threads.as_ref().expect("it is not dropped").spawn_blocking(move || {
+            let _permit = permit;
+            read(Past::new(&store, &state)?)
+        });
+        result.await.map_err(io::Error::other).flatten().map_err(|error| {
+            tracing::debug!(%error, "a read from the archive failed");
+            match is_loss(&error) {
+                true => lacks.code.because(format!("{}: its archive cannot say", lacks.message)),
+                false => {
+                    node.archive.iter().for_each(|state| state.doubt());
+                    busy("this node cannot reach its archive")
+                }
+            }
+        })
+    }
+}
