@@ -153,7 +153,10 @@ fn with_every_node_pruning_clients_auditors_and_new_nodes_get_three_eras_from_th
     assert_eq!(sandbox.ok("account statement test:90")["debits"], "21");
     let middle = format!("account statement test:90 --from {0} --to {0}", height_of(&paid[1]));
     assert_eq!(sandbox.ok(&middle)["debits"], "7");
-    assert_eq!(sandbox.ok("account follow test:91 --cursor cursor --out incoming --once")["count"], 3);
+    assert_eq!(
+        sandbox.ok("account follow test:91 --cursor cursor --out incoming --once")["count"],
+        3
+    );
     assert_eq!(sandbox.ok(&format!("{PAY} classical"))["id"], id);
     assert_eq!(sandbox.ok(&format!("{PAY} later"))["outcome"], "settled");
     let node = net.node(0).unwrap();
