@@ -1,8 +1,10 @@
 use std::fs;
+use std::path::Path;
 
+use keyturn_archive::Location;
 use keyturn_audit::Depth::{All, Certificates, Seals, Transfers};
 use keyturn_audit::Problem::{Bad, Missing};
-use keyturn_audit::{Depth, Options, Part, Report, Stretch, join};
+use keyturn_audit::{ArchiveSource, Claimant, Depth, Options, Part, Report, Stretch, audit, join};
 use keyturn_chain::{Amount, Checkpoint, Height};
 
 use crate::support::{Exported, Network, verdict};
@@ -122,4 +124,27 @@ fn a_report_has_the_supply_and_where_it_rests() {
     let holding = &report(Transfers).holdings.unwrap()[0];
     assert_eq!((holding.accounts, holding.balance), (2, Amount(2000)));
     assert!(report(Seals).to_string().contains("Supply: 2000"));
+}
+
+#[test]
+fn changes_and_claims_of_a_real_history_are_reported_once_wherever_it_is_cut() {
+    let golden = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../golden/release-0.2");
+    let genesis = serde_json::from_slice(&fs::read(golden.join("genesis.json")).unwrap()).unwrap();
+    let source =
+        ArchiveSource::open(&Location::Directory(golden.join("archive")), &genesis).unwrap();
+    let report = |range| {
+        let options = Options { depth: Transfers, checkpoint: None, range };
+        Report { seconds: 0.0, ..audit(&genesis, &source, options, &drop) }
+    };
+    let (whole, grants) = (report(None), fs::read_to_string(golden.join("grants.csv")).unwrap());
+    let [claim] = &whole.claims.as_ref().unwrap()[..] else { panic!("{whole}") };
+    let Claimant::Account(account) = claim.holder else { panic!("{whole}") };
+    for granted in [account.to_string(), claim.keys.to_string()] {
+        assert!(grants.contains(&granted) && whole.to_string().contains(&granted));
+    }
+    for cut in (1..whole.blocks.0).map(Height) {
+        let halves = [(Height(1), Some(cut)), (cut.next(), None)];
+        let halves = halves.map(|(from, to)| report(Some(Stretch { from, to })));
+        assert_eq!(join(&genesis, halves.into(), whole.blocks).unwrap(), whole, "cut at {cut}");
+    }
 }

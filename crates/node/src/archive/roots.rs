@@ -46,3 +46,35 @@ impl RootFile {
         self.file.sync_data()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GOLDEN: &str =
+        concat!(env!("CARGO_MANIFEST_DIR"), "/../../golden/archive-0.3/archive.roots");
+    const NETWORK: Hash = Hash([7; 32]);
+
+    fn root(epoch: u64) -> (Span, Root) {
+        (Span::epoch(epoch), borsh::from_slice(&[epoch as u8; 44]).unwrap())
+    }
+
+    #[test]
+    fn the_file_keeps_its_bytes_and_damage_to_any_of_them_costs_at_most_one_root() {
+        let data = tempfile::tempdir().unwrap();
+        let (open, path) =
+            (|| RootFile::open(data.path(), NETWORK).unwrap(), data.path().join(FILE));
+        let all = BTreeMap::from([1, 2, 3].map(root));
+        all.iter().for_each(|(&span, &root)| open().0.add(span, root).unwrap());
+        let golden = std::fs::read(GOLDEN).unwrap();
+        assert_eq!(std::fs::read(&path).unwrap(), golden);
+        for at in 0..golden.len() {
+            let mut damaged = golden.clone();
+            damaged[at] ^= 1;
+            std::fs::write(&path, damaged).unwrap();
+            let found = open().1;
+            assert_eq!(found.len(), if at < Preamble::BYTES { 3 } else { 2 });
+            assert!(found.iter().all(|(span, root)| all[span] == *root));
+        }
+    }
+}
