@@ -1,6 +1,7 @@
 //! Times old receipts, sure misses and statements, one at a time, on a node that has just started.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -21,9 +22,9 @@ use super::{proxy, start, table};
 use crate::probe::{Reading, peak_rss_mb};
 
 const SLICE_SECONDS: f64 = 20.0;
-const STATEMENT_ENTRIES: usize = 100;
-/// A statement counts only if its entries are this scattered, since each block is one read.
-const STATEMENT_BLOCKS: usize = 80;
+/// A statement is read until its entries are in this many blocks, since each block is one read. One
+/// of 100 entries takes no longer.
+const STATEMENT_BLOCKS: usize = 100;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -150,13 +151,8 @@ impl Args {
             ensure!(found == expected, "{kind} gave {found:?}, not {expected:?}");
         }
         for Sample { height, account, .. } in &samples[4 * self.samples..] {
-            let (from, to, limit) = (Some(*height), Some(last), Some(STATEMENT_ENTRIES as u32));
-            let (query, began) =
-                (StatementQuery { from, to, limit, ..Default::default() }, Instant::now());
-            let page = node.statement_page(*account, &query).await?;
-            let entries = page.check(account, *height, last)?.entries;
-            let blocks = BTreeSet::from_iter(entries.iter().map(|entry| entry.height));
-            if entries.len() >= STATEMENT_ENTRIES && blocks.len() >= STATEMENT_BLOCKS {
+            let began = Instant::now();
+            if read_statement(node, *account, *height..=last).await? {
                 note("statement", began);
             }
         }
@@ -166,6 +162,29 @@ impl Args {
         };
         Ok(waits.into_iter().map(times).collect())
     }
+}
+
+/// Whether the account has entries in [`STATEMENT_BLOCKS`] blocks of `heights`, within a few pages.
+async fn read_statement(
+    node: &Node,
+    account: AccountId,
+    heights: RangeInclusive<Height>,
+) -> Result<bool> {
+    const MOST_PAGES: usize = 4;
+    let ((mut from, to), mut blocks) = (heights.into_inner(), BTreeSet::new());
+    for _ in 0..MOST_PAGES {
+        // A bulk gives its sender many entries in one block.
+        let limit = Some(2 * (STATEMENT_BLOCKS - blocks.len()) as u32 + 16);
+        let query = StatementQuery { from: Some(from), to: Some(to), limit, ..Default::default() };
+        let page = node.statement_page(account, &query).await?;
+        let proved = page.check(&account, from, to)?;
+        blocks.extend(proved.entries.iter().map(|entry| entry.height));
+        if blocks.len() >= STATEMENT_BLOCKS || proved.through == to {
+            break;
+        }
+        from = proved.through.next();
+    }
+    Ok(blocks.len() >= STATEMENT_BLOCKS)
 }
 
 /// A payment and an account of that block, unless it is empty.
