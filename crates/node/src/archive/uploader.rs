@@ -171,7 +171,7 @@ impl<'a> Uploader<'a> {
         let epochs = self.node.store.epochs();
         let is_wanted = |&height: &Height| match height {
             Height::GENESIS => !self.has_genesis_accounts,
-            _ => Some(epochs.of(height)) > self.snapshot_epoch && !epochs.is_last(height),
+            _ => Some(epochs.of(height)) > self.snapshot_epoch,
         };
         let Some(height) = self.node.store.snapshots().into_iter().find(is_wanted) else {
             return Ok(false);
