@@ -11,6 +11,7 @@ use keyturn_store::Preamble;
 
 use crate::bucket::{cut_short, damaged, if_present, is_loss};
 use crate::fill::PART_BYTES;
+use crate::index::EPOCH_INDEXES;
 use crate::{Bucket, Kind, Location, Series};
 
 const GENESIS: &str = "genesis.json";
@@ -26,7 +27,7 @@ pub struct Archive {
 /// What the names in an archive claim.
 #[derive(Debug, Clone)]
 pub struct Inventory {
-    /// The highest epoch that any object shows to have blocks.
+    /// The highest epoch that any object shows to have blocks, unless a node is still uploading it.
     pub last_epoch: Option<u64>,
     /// The epochs that start a committee, rising.
     pub handover_epochs: Vec<u64>,
@@ -113,8 +114,11 @@ impl Archive {
         let (certificates, bodies) = (last(Kind::Certificates)?, last(Kind::Bodies)?);
         let handover_epochs = self.numbers(Kind::Handovers)?;
         let handed_over = handover_epochs.last().map(|epoch| epoch.saturating_sub(1));
+        // Only nodes write indexes. They upload an epoch's headers last, and an export does so first.
+        let is_of_nodes = !self.bucket.list(EPOCH_INDEXES)?.is_empty();
+        let shown = certificates.max(bodies).max(handed_over).filter(|_| !is_of_nodes);
         Ok(Inventory {
-            last_epoch: last(Kind::Headers)?.max(certificates).max(bodies).max(handed_over),
+            last_epoch: last(Kind::Headers)?.max(shown),
             handover_epochs,
             has_certificates: certificates.is_some(),
             has_bodies: bodies.is_some(),

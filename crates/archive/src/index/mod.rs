@@ -4,7 +4,7 @@
 //! is therefore a function of its blocks, and a tree in which a page holds the hashes of its
 //! children. A node that has worked out the [`Root`] itself can prove that a key is absent.
 //!
-//! Each epoch has an index from keys to blocks. Above them are tiers: every [`FAN`] spans have one
+//! Each epoch has an index from keys to blocks. Above them are tiers: every 16 spans have one
 //! from references and accounts to epochs, so a search of five years reads a few dozen indexes.
 
 mod build;
@@ -20,6 +20,8 @@ use keyturn_crypto::{Domain, Hash};
 pub use self::search::{Direction, Finder, Search, Trusted};
 pub use self::sort::EpochKeys;
 
+/// The folder of tier 0.
+pub(crate) const EPOCH_INDEXES: &str = "index/0";
 const FAN: u64 = 16;
 /// A span of this tier has 4,096 epochs. One more would take two days to merge.
 const TOP_TIER: u8 = 3;

@@ -102,6 +102,13 @@ fn a_node_prunes_nothing_into_an_archive_that_is_foreign_or_has_gone_and_mends_w
 
     fs::remove_file(sandbox.path("history/genesis.json")).unwrap();
     await_status(&node, "it is archived", |now| now.archived > Some(height_of(&paid)));
+    // No client asks for this one, so only the scrub can find that it is gone.
+    let first = sandbox.path("history/bodies/000000000000.bodies");
+    fs::remove_file(&first).unwrap();
+    until("the scrub has mended it", || {
+        first.exists() && metric(&node, "archive_damage_total") >= 1.0
+    });
+    let damage = metric(&node, "archive_damage_total");
     fs::rename(sandbox.path("history"), sandbox.path("unmounted")).unwrap();
     await_status(&node, "it names the cause", is_troubled("genesis.json"));
     load_until_a_snapshot(&sandbox, &net);
@@ -118,6 +125,37 @@ fn a_node_prunes_nothing_into_an_archive_that_is_foreign_or_has_gone_and_mends_w
     fs::rename(sandbox.path("unmounted"), sandbox.path("history")).unwrap();
     let last = await_pruning(&node, height_of(&paid) + 40).archived.unwrap();
     assert_served(&node, &paid);
-    assert!(metric(&node, "archive_damage_total") >= 1.0);
+    assert!(metric(&node, "archive_damage_total") > damage);
     sandbox.ok(&format!("{AUDIT} --archive history --to {last}"));
+}
+
+#[test]
+fn a_node_that_has_dropped_signatures_moves_its_history_in_and_serves_it() {
+    let sandbox = Sandbox::new();
+    let init = Init {
+        signature_blocks: Some(1),
+        keep_certificates: true,
+        ..pruning(1, directory(&sandbox))
+    };
+    let net = sandbox.network(&Init { archive: None, body_blocks: None, ..init });
+    let (node, paid) = (net.node(0).unwrap(), sandbox.ok(&format!("{PAY} rent")));
+    load_until_a_snapshot(&sandbox, &net);
+    let signed = format!("{AUDIT} --node {} --to {}", node.url(), height_of(&paid));
+    until("the signatures are gone", || sandbox.run(&signed).1["problem"] == "missing");
+    net.stop(&[0]).unwrap();
+    let config = fs::read_to_string(net.home(0).config_path()).unwrap();
+    fs::write(net.home(0).config_path(), config.replace("signature_blocks", "body_blocks"))
+        .unwrap();
+    set_archive(&sandbox, "net/node0", "../../history");
+    sandbox.ok("node --accept-retention --home net/node0");
+    net.start(&[0]).unwrap();
+    let last = await_pruning(&node, height_of(&paid) + 40).archived.unwrap();
+    assert_served(&node, &paid);
+    let audit = |depth| {
+        sandbox.run(&format!(
+            "audit --genesis net/genesis.json --archive history --to {last} --depth {depth}"
+        ))
+    };
+    assert_eq!(audit("certificates").1["certificates_checked"], last.0);
+    assert_eq!(audit("transfers").1["problem"], "missing");
 }

@@ -172,6 +172,13 @@ fn with_every_node_pruning_clients_auditors_and_new_nodes_get_three_eras_from_th
         [3, 2]
     );
 
+    // An epoch whose upload is under way is not yet part of the history.
+    let end = sandbox.ok(&format!("{AUDIT} --archive history"))["blocks"].as_u64().unwrap();
+    let headers = sandbox.path(&format!("history/headers/{:012}.headers", end / 10));
+    fs::rename(&headers, sandbox.path("held-back")).unwrap();
+    assert_eq!(sandbox.ok(&format!("{AUDIT} --archive history"))["blocks"], end - 10);
+    fs::rename(sandbox.path("held-back"), headers).unwrap();
+
     new_home(&sandbox, "new", &[net.network.validators[0].p2p.clone()], "");
     set_archive(&sandbox, "new", "../history");
     let restored = sandbox.ok("restore --home new");
