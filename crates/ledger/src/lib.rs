@@ -48,5 +48,7 @@ pub use redo::Redo;
 pub use references::Place;
 pub use replay::{Audited, Mismatch, Unaudited};
 pub use rules::Capacity;
-pub use snapshot::{Frozen, Manifest, Part, PartFile, Rebuild, Restore, SnapshotError, StateSize};
+pub use snapshot::{
+    Frozen, Manifest, Outliner, Part, PartFile, Rebuild, Restore, SnapshotError, StateSize,
+};
 pub use state::State;

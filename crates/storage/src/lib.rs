@@ -21,7 +21,7 @@ use keyturn_chain::{
     TransferId, TrustAnchor,
 };
 use keyturn_crypto::Hash;
-pub use keyturn_ledger::{Part, PartFile};
+pub use keyturn_ledger::{Outliner, Part, PartFile};
 pub use memory::{MemoryChain, Pool, Traffic};
 pub use proofs::{Proofs, receipt_at};
 pub use record::{Log, Record, Recovered};
@@ -200,6 +200,11 @@ pub trait ChainWriter: ChainReader {
         Ok(self.snapshot_part(height, index)?.map(Part::from))
     }
 
+    /// In place of that part, its [outline](Outliner), if the store has made one.
+    fn load_snapshot_outline(&self, _height: Height, _index: u32) -> io::Result<Option<Part>> {
+        Ok(None)
+    }
+
     /// A hint that a load has no more use for the bodies up to `height`, so that their copies in
     /// memory can make room for the state.
     fn release_bodies(&self, _height: Height) {}
@@ -216,6 +221,11 @@ pub trait ChainWriter: ChainReader {
 
     /// As [`Self::load_snapshot_part`].
     fn load_increment_part(&self, height: Height, index: u32) -> io::Result<Option<Part>>;
+
+    /// As [`Self::load_snapshot_outline`].
+    fn load_increment_outline(&self, _height: Height, _index: u32) -> io::Result<Option<Part>> {
+        Ok(None)
+    }
 
     fn remove_increment(&mut self, height: Height) -> io::Result<()>;
 

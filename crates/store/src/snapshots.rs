@@ -1,23 +1,24 @@
-//! Snapshots and their increments: one file each, with a frame for each part.
+//! Snapshots and their increments: one file each, with a frame for each part, and one for each
+//! [outline](Outliner).
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use fs_err::File;
 use keyturn_chain::{Genesis, Height};
 use keyturn_crypto::Hash;
-use keyturn_storage::{Part, PartFile, SnapshotDraft};
+use keyturn_storage::{Outliner, Part, PartFile, SnapshotDraft};
 use parking_lot::Mutex;
 
 use crate::file_set::FileSet;
 use crate::frame::{damaged, is_damage};
 use crate::frame_file::{FrameFile, Frames, Place};
-use crate::layout::{Folder, SNAPSHOTS};
+use crate::layout::{Folder, INCREMENTS, SNAPSHOTS};
 use crate::{cache, durable};
 
 /// The newest snapshots are kept, so that a peer finds one that several nodes hold.
@@ -29,6 +30,8 @@ const SERVED_FOR: Duration = Duration::from_secs(60);
 const PARTS_AHEAD: u32 = 8;
 /// A part that goes around the cache costs a sync of its own, which a shorter one is not worth.
 const MIN_UNCACHED_BYTES: usize = 256 << 10;
+/// An outline's key is that of its part and this, so that no peer can ask for it.
+const OUTLINE: u64 = 1 << u32::BITS;
 
 #[derive(Debug)]
 pub(crate) struct Snapshots {
@@ -45,6 +48,8 @@ pub(crate) struct Snapshots {
 #[derive(Debug)]
 struct LoadedPart {
     place: Place,
+    snapshots: Weak<Snapshots>,
+    height: Height,
     _in_use: Arc<()>,
 }
 
@@ -52,6 +57,16 @@ impl PartFile for LoadedPart {
     fn read_at(&self, bytes: &mut [u8], offset: u32) -> io::Result<()> {
         // A part is stored as a list of bytes, after its length.
         self.place.read_at(bytes, size_of::<u32>() as u64 + u64::from(offset))
+    }
+
+    fn check(&self) {
+        let Some(error) = self.place.bytes().err() else { return };
+        tracing::error!(%error, "cannot read accounts' keys");
+        if let Some(snapshots) = self.snapshots.upgrade().filter(|_| is_damage(&error))
+            && let Err(error) = snapshots.set_aside(self.height)
+        {
+            tracing::error!(%error, "cannot set a snapshot aside");
+        }
     }
 
     fn name(&self) -> Cow<'_, str> {
@@ -106,7 +121,7 @@ impl Snapshots {
     /// It frees the system's copies of this snapshot and the older ones as it goes, and the state
     /// then grows into that memory. On a virtual machine, any other can cost ten times as much.
     /// That ends once the state keeps keys in a part, since it will read them from there.
-    pub fn load_part(&self, height: Height, index: u32) -> io::Result<Option<Part>> {
+    pub fn load_part(self: &Arc<Self>, height: Height, index: u32) -> io::Result<Option<Part>> {
         let place = |index: u32| self.files.place(height.0, index.into());
         if index == 0 {
             let older = self.heights().into_iter().filter(|&it| self.is_own(it) && it < height);
@@ -119,8 +134,28 @@ impl Snapshots {
         if Arc::strong_count(&self.in_use) == 1 && self.is_own(height) {
             place.evict_up_to_here();
         }
-        let file = Arc::new(LoadedPart { place, _in_use: self.in_use.clone() });
-        Ok(Some(Part { bytes, file: Some(file) }))
+        Ok(Some(self.loaded(height, place, bytes)))
+    }
+
+    /// The outline of a part. A damaged one is as good as none, since the part holds the same.
+    pub fn load_outline(self: &Arc<Self>, height: Height, index: u32) -> io::Result<Option<Part>> {
+        if !self.finished.lock().contains_key(&height) {
+            return Ok(None);
+        }
+        let place = |key: u64| self.files.place(height.0, key);
+        let key = OUTLINE + u64::from(index);
+        // Outlines are short, and far apart.
+        place(key + u64::from(4 * PARTS_AHEAD))?.inspect(Place::read_ahead);
+        let Some((outline, part)) = place(key)?.zip(place(index.into())?) else { return Ok(None) };
+        match outline.value() {
+            Err(error) if is_damage(&error) => Ok(None),
+            bytes => Ok(Some(self.loaded(height, part, bytes?))),
+        }
+    }
+
+    fn loaded(self: &Arc<Self>, height: Height, place: Place, bytes: Vec<u8>) -> Part {
+        let (snapshots, _in_use) = (Arc::downgrade(self), self.in_use.clone());
+        Part { bytes, file: Some(Arc::new(LoadedPart { place, snapshots, height, _in_use })) }
     }
 
     /// The nodes of a test network share one file of genesis accounts, by hard links.
@@ -137,12 +172,14 @@ impl Snapshots {
         // Two drafts of one height may exist at once: one taken, and one fetched.
         let path = self.files.folder.draft_path(height.0);
         let file = FrameFile::open(&path, self.files.folder.preamble, true)?;
+        let is_increment = self.files.folder.dir.ends_with(INCREMENTS.0);
         Ok(SnapshotWriter {
             snapshots: Arc::clone(self),
             height,
             path,
             file,
             parts: 0,
+            outliner: if is_increment { Outliner::of_increment() } else { Outliner::of_snapshot() },
             is_uncached,
         })
     }
@@ -198,11 +235,16 @@ pub(crate) struct SnapshotWriter {
     path: PathBuf,
     file: FrameFile,
     parts: u64,
+    outliner: Outliner,
     is_uncached: bool,
 }
 
 impl SnapshotDraft for SnapshotWriter {
     fn append(&mut self, part: &[u8]) -> io::Result<()> {
+        // It comes first, so that a file which is cut short lacks a part.
+        if let Some(outline) = self.outliner.outline(part) {
+            self.file.append(OUTLINE + self.parts, &outline)?;
+        }
         if self.is_uncached && part.len() >= MIN_UNCACHED_BYTES {
             self.file.append_uncached(self.parts, part)?;
         } else {

@@ -40,8 +40,14 @@ pub fn spill_keys_to(scratch: impl Scratch + 'static, memory_bytes: u64) {
     STORE.get_or_init(|| KeyStore::new(scratch, memory_bytes));
 }
 
+/// Whether keys of this many bytes are more than this process keeps in memory.
+pub fn exceeds_memory(bytes: u64) -> bool {
+    STORE.get().is_some_and(|store| bytes > store.most_memory_bytes)
+}
+
 pub struct KeyStore {
     scratch: Box<dyn Scratch>,
+    most_memory_bytes: u64,
     room: Mutex<Room>,
 }
 
@@ -74,7 +80,7 @@ pub enum Stored {
 impl KeyStore {
     fn new(scratch: impl Scratch + 'static, memory_bytes: u64) -> Self {
         let room = Room { memory_bytes, disk_end: 0, freed: BTreeMap::new() };
-        Self { scratch: Box::new(scratch), room: Mutex::new(room) }
+        Self { scratch: Box::new(scratch), most_memory_bytes: memory_bytes, room: Mutex::new(room) }
     }
 
     fn room(&self) -> MutexGuard<'_, Room> {
@@ -141,28 +147,40 @@ impl Stored {
         match *self {
             Self::Passing(ref keys) | Self::InMemory(ref keys, _) => keys.clone(),
             Self::OnDisk { store, offset, len, .. } => {
-                read(len, fingerprint, SCRATCH_NAME, |bytes| store.scratch.read_at(bytes, offset))
+                let keys = read(len, fingerprint, |bytes| store.scratch.read_at(bytes, offset));
+                keys.unwrap_or_else(|error| stop(error, SCRATCH_NAME))
             }
             Self::InSnapshot { ref file, offset, len, .. } => {
-                read(len, fingerprint, &file.name(), |bytes| file.read_at(bytes, offset))
+                let keys = read(len, fingerprint, |bytes| file.read_at(bytes, offset));
+                keys.unwrap_or_else(|error| {
+                    // Otherwise the next start would trust the same outline, and stop here again.
+                    file.check();
+                    stop(error, &file.name())
+                })
             }
         }
     }
 }
 
+/// It fails with no error if the keys were read, and are not those of `fingerprint`.
 fn read(
     len: u32,
     fingerprint: &Hash,
-    file: &str,
     fill: impl FnOnce(&mut [u8]) -> io::Result<()>,
-) -> Keys {
-    const REMEDY: &str = "Check the disk, and start the node again: it then loads the keys anew";
+) -> Result<Keys, Option<io::Error>> {
     let mut bytes = vec![0; len as usize];
-    if let Err(error) = fill(&mut bytes) {
-        panic!("{DISK_FAULT}failed to give an account's keys from {file}: {error}. {REMEDY}");
+    fill(&mut bytes)?;
+    decode(&bytes).ok().filter(|it: &Keys| it.fingerprint() == *fingerprint).ok_or(None)
+}
+
+fn stop(error: Option<io::Error>, file: &str) -> ! {
+    const REMEDY: &str = "Check the disk, and start the node again: it then loads the keys anew";
+    match error {
+        Some(error) => {
+            panic!("{DISK_FAULT}failed to give an account's keys from {file}: {error}. {REMEDY}")
+        }
+        None => panic!("{DISK_FAULT}damaged an account's keys in {file}. {REMEDY}"),
     }
-    let keys = decode(&bytes).ok().filter(|it: &Keys| it.fingerprint() == *fingerprint);
-    keys.unwrap_or_else(|| panic!("{DISK_FAULT}damaged an account's keys in {file}. {REMEDY}"))
 }
 
 impl Drop for Stored {

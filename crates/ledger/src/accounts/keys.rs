@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_crypto::{Hash, Keys, PublicKey, Scheme, Suite};
 
 use super::key_store::Stored;
-use crate::snapshot::PartFile;
+use crate::snapshot::{KeyPlace, PartFile};
 
 /// They are never empty, and encode as [`Keys`] do.
 #[derive(Debug, Clone)]
@@ -41,6 +41,13 @@ impl AccountKeys {
             Self::Long(suite, Arc::new(LongKeys { fingerprint, stored }))
         };
         Some(inline.map_or_else(long, Self::Ed25519))
+    }
+
+    /// Keys that have not been read yet.
+    pub(crate) fn left_in(file: Arc<dyn PartFile>, place: KeyPlace) -> Self {
+        let KeyPlace { suite, fingerprint, offset, len, width, .. } = place;
+        let stored = Stored::InSnapshot { file, offset, len, width };
+        Self::Long(suite, Arc::new(LongKeys { fingerprint, stored }))
     }
 
     #[inline]

@@ -16,6 +16,7 @@ pub(crate) use allocation::allocation_root;
 pub use allocation::{AllocationError, allocation};
 pub use holdings::Holding;
 use holdings::Holdings;
+pub(crate) use key_store::exceeds_memory;
 pub use key_store::{Scratch, spill_keys_to};
 pub(crate) use keys::AccountKeys;
 use keyturn_chain::merkle::Levels;
@@ -25,7 +26,7 @@ pub(crate) use pages::Pages;
 pub(crate) use record::{Leaf, Record};
 pub(crate) use tree::{GROUP_ACCOUNTS, Subtree, group_roots};
 use tree::{Group, Patch, group_of};
-pub(crate) use widths::{KeyWidths, STRETCH_ACCOUNTS};
+pub(crate) use widths::{ACCOUNT_OVERHEAD_BYTES, KeyWidths, STRETCH_ACCOUNTS};
 pub(crate) use written::Written;
 
 use crate::index::Index;

@@ -14,7 +14,7 @@ use super::{AccountKeys, Leaf, Record, Subtree};
 pub const STRETCH_ACCOUNTS: u32 = 8192;
 const MAX_CHUNK_BYTES: u32 = 1 << 20;
 /// The most that an account's encoding holds beside the bytes of its keys.
-const ACCOUNT_OVERHEAD_BYTES: u32 = 96;
+pub const ACCOUNT_OVERHEAD_BYTES: u32 = 96;
 
 /// Is added to the width of a stretch whose long keys stand in the tree as their fingerprints.
 const CONVERTED: u32 = 1 << 31;
@@ -55,6 +55,15 @@ impl KeyWidths {
         records: impl IntoIterator<Item = &'a Record>,
     ) -> impl Iterator<Item = Leaf<'a>> {
         records.into_iter().zip(first..).map(|(record, number)| self.leaf(number, record))
+    }
+
+    /// The most bytes of keys that stand in the tree as their fingerprints, among `count` accounts.
+    pub fn converted_key_bytes(&self, count: u32) -> u64 {
+        let stretches = (0..count).step_by(STRETCH_ACCOUNTS as usize).zip(&self.0);
+        let bytes = |(start, item): (u32, &u32)| {
+            u64::from(STRETCH_ACCOUNTS.min(count - start)) * u64::from(item & !CONVERTED)
+        };
+        stretches.filter(|(_, item)| *item & CONVERTED != 0).map(bytes).sum()
     }
 
     pub fn digest(&self) -> Hash {

@@ -3,7 +3,7 @@
 use keyturn_chain::{Format, encode};
 use keyturn_crypto::Hash;
 
-use super::{Manifest, encode_sized};
+use super::{Manifest, encode_accounts, encode_sized};
 use crate::State;
 use crate::accounts::{Pages, Written};
 use crate::references::{Held, Run};
@@ -86,7 +86,8 @@ impl Frozen {
             encode_sized(&runs[chunk].iter().map(|run| &*run.held).collect::<Vec<_>>())
         });
         let keys = manifest.key_chunks().into_iter().map(|chunk| encode(&chunk.keys()));
-        let accounts = accounts.map(|records| encode_sized(&records.iter().collect::<Vec<_>>()));
+        let accounts = accounts
+            .map(|records| encode_accounts(&Vec::from_iter(records.iter()), |it| Some(&it.keys)));
         accounts.chain(references).chain(keys)
     }
 }

@@ -11,14 +11,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{Genesis, Header, Height, Posting, decode, encode};
 
 use super::{
-    EndsWithKeys, Frozen, ListReader, Manifest, Part, Restore, SnapshotError, encode_sized,
+    EndsWithKeys, Frozen, ListReader, Manifest, Part, Restore, SnapshotError, encode_accounts,
+    encode_sized,
 };
 use crate::Redo;
 use crate::accounts::{AccountKeys, Pages, Record, Written};
 use crate::references::Held;
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Logged {
+pub(super) struct Logged {
     number: u32,
     posting: Posting,
     /// `None` if they are the base's.
@@ -46,7 +47,7 @@ impl Frozen {
                     let keys = written.keys.contains(number).then(|| keys.clone());
                     Logged { number, posting: *posting, keys }
                 };
-                encode_sized(&changed.map(log).collect::<Vec<_>>())
+                encode_accounts(&changed.map(log).collect::<Vec<_>>(), |it| it.keys.as_ref())
             });
         let references = manifest.run_chunks().into_iter().map(move |chunk| {
             let newer = runs[chunk].iter().filter(|run| run.digest.first.height > base);
@@ -99,6 +100,10 @@ impl Rebuild {
     /// As [`Restore::deferring_checks`].
     pub fn deferring_checks(self) -> Self {
         Self { restore: self.restore.deferring_checks(), ..self }
+    }
+
+    pub fn manifest(&self) -> &Manifest {
+        self.restore.manifest()
     }
 
     /// The chunk that [`Self::add`] takes next, unless it is complete.

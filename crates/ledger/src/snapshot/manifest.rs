@@ -9,7 +9,9 @@ use keyturn_crypto::Hash;
 
 use super::SnapshotError;
 use crate::Governance;
-use crate::accounts::{KeyWidths, Record, STRETCH_ACCOUNTS, Subtree, allocation_root};
+use crate::accounts::{
+    KeyWidths, Record, STRETCH_ACCOUNTS, Subtree, allocation_root, exceeds_memory,
+};
 use crate::clock::Clock;
 use crate::governance::KeyChunk;
 use crate::references::{MAX_RUN, RunDigest, Span};
@@ -51,6 +53,12 @@ impl Manifest {
 
     pub fn height(&self) -> Height {
         self.height
+    }
+
+    /// Whether its state is best loaded from [outlines](super::Outliner): the memory has no room for
+    /// all the long keys, and the state's root needs only their fingerprints.
+    pub fn suits_outlines(&self) -> bool {
+        exceeds_memory(self.key_widths.converted_key_bytes(self.accounts))
     }
 
     /// How many chunks there are: of accounts, then of references, then of used keys.

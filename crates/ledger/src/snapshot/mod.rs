@@ -3,6 +3,7 @@
 mod freeze;
 mod increment;
 mod manifest;
+mod outline;
 mod part;
 mod restore;
 mod transplant;
@@ -12,11 +13,14 @@ pub use freeze::{Frozen, StateSize};
 pub use increment::Rebuild;
 use keyturn_chain::Rejection;
 pub use manifest::Manifest;
+pub(crate) use outline::KeyPlace;
+pub use outline::Outliner;
 pub(crate) use part::{EndsWithKeys, ListReader};
 pub use part::{Part, PartFile};
 pub use restore::Restore;
 
 use crate::AllocationError;
+use crate::accounts::{ACCOUNT_OVERHEAD_BYTES, AccountKeys};
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum SnapshotError {
@@ -38,5 +42,17 @@ pub enum SnapshotError {
 pub(crate) fn encode_sized<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(borsh::object_length(value).expect("it has a length"));
     value.serialize(&mut bytes).expect("a vector takes every write");
+    bytes
+}
+
+/// [`encode_sized`], for items that have `keys`. To measure their encoding would read long keys from
+/// the disk a second time.
+fn encode_accounts<T: BorshSerialize>(
+    items: &[T],
+    keys: impl Fn(&T) -> Option<&AccountKeys>,
+) -> Vec<u8> {
+    let about = |item| (ACCOUNT_OVERHEAD_BYTES + keys(item).map_or(0, AccountKeys::width)) as usize;
+    let mut bytes = Vec::with_capacity(items.iter().map(about).sum());
+    items.serialize(&mut bytes).expect("a vector takes every write");
     bytes
 }

@@ -4,10 +4,14 @@
 //! No body is executed. Its recorded postings are written in, and a certified state root proves the
 //! result, as it does a snapshot's. The work goes in slices, so that peers are asked meanwhile.
 
+use std::cell::RefCell;
 use std::io;
+use std::sync::Arc;
 
 use keyturn_chain::{Body, Genesis, Header, Height, decode};
-use keyturn_ledger::{Part, Rebuild, Redo, Restore, SnapshotError, State, StateSize};
+use keyturn_ledger::{
+    Manifest, Part, PartFile, Rebuild, Redo, Restore, SnapshotError, State, StateSize,
+};
 
 use super::snapshots::{self, SinceFull, Snapshots};
 use super::{Chain, Failure, Stop};
@@ -22,6 +26,8 @@ pub(super) struct Loading {
     is_increment: bool,
     reach: Reach,
     stage: Stage,
+    /// The parts of which only the outlines were read.
+    unread: RefCell<Vec<Arc<dyn PartFile>>>,
 }
 
 /// Which bodies are redone.
@@ -64,7 +70,7 @@ impl Loading {
             chain.storage.increment().filter(|&at| at > full && chain.can_hold_state(at));
         let (from, is_increment) = (increment.unwrap_or(full), increment.is_some());
         chain.storage.release_bodies(from);
-        Some(Self { from, is_increment, reach, stage: Stage::Manifest })
+        Some(Self { from, is_increment, reach, stage: Stage::Manifest, unread: RefCell::default() })
     }
 
     /// The height and the size of the state so far, if it waits for a peer's body of the next height.
@@ -133,6 +139,15 @@ impl Loading {
         let defers_checks = matches!(self.reach, Reach::Missed(_));
         let part = |height, index| required(chain.storage.load_snapshot_part(height, index), index);
         let own_part = |index| required(chain.storage.load_increment_part(from, index), index);
+        let outlines = |manifest: &Manifest| defers_checks && manifest.suits_outlines();
+        let chunk = |is_outlined: bool, height, index| {
+            let outline = is_outlined.then(|| chain.storage.load_snapshot_outline(height, index));
+            note_unread(&self.unread, outline)?.map_or_else(|| part(height, index), Ok)
+        };
+        let own_chunk = |is_outlined: bool, index| {
+            let outline = is_outlined.then(|| chain.storage.load_increment_outline(from, index));
+            note_unread(&self.unread, outline)?.map_or_else(|| own_part(index), Ok)
+        };
         self.stage = match std::mem::replace(&mut self.stage, Stage::Manifest) {
             Stage::Manifest if self.is_increment => {
                 let since_full: SinceFull = decode(&own_part(0)?.bytes)?;
@@ -154,11 +169,13 @@ impl Loading {
                 let redo = restore.into_redo()?;
                 tracing::info!(height = from.0, "loaded a snapshot");
                 snapshots.resume(SinceFull::at(from));
+                snapshots.check_later(self.unread.take());
                 return Ok(self.go_on(redo.into(), chain)?);
             }
             Stage::Chunks(mut restore) => {
-                for chunk in restore.missing().take(CHUNKS_A_SLICE).collect::<Vec<_>>() {
-                    restore.add_part(chunk, &part(from, chunk + 1)?)?;
+                let is_outlined = outlines(restore.manifest());
+                for at in restore.missing().take(CHUNKS_A_SLICE).collect::<Vec<_>>() {
+                    restore.add_part(at, &chunk(is_outlined, from, at + 1)?)?;
                 }
                 Stage::Chunks(restore)
             }
@@ -166,13 +183,15 @@ impl Loading {
                 let redo = rebuild.into_redo()?;
                 tracing::info!(height = from.0, base = since_full.base.0, "loaded a snapshot");
                 snapshots.resume(since_full);
+                snapshots.check_later(self.unread.take());
                 return Ok(self.go_on(redo.into(), chain)?);
             }
             Stage::Increment(mut rebuild, since_full) => {
+                let is_outlined = outlines(rebuild.manifest());
                 for _ in 0..CHUNKS_A_SLICE {
-                    let Some(chunk) = rebuild.next_chunk() else { break };
-                    rebuild
-                        .add(&own_part(chunk + 2)?, |of_base| part(since_full.base, of_base + 1))?;
+                    let Some(at) = rebuild.next_chunk() else { break };
+                    let of_base = |at| chunk(is_outlined, since_full.base, at + 1);
+                    rebuild.add(&own_chunk(is_outlined, at + 2)?, of_base)?;
                 }
                 Stage::Increment(rebuild, since_full)
             }
@@ -260,6 +279,16 @@ fn proved(redo: Redo, chain: &Chain) -> Result<Option<State>, Stop> {
         );
     }
     Ok(state.ok())
+}
+
+/// The outline, if one was asked for and found.
+fn note_unread(
+    unread: &RefCell<Vec<Arc<dyn PartFile>>>,
+    outline: Option<io::Result<Option<Part>>>,
+) -> Result<Option<Part>, Failure> {
+    let outline = outline.transpose().map_err(damage_or_stop)?.flatten();
+    unread.borrow_mut().extend(outline.as_ref().and_then(|part| part.file.clone()));
+    Ok(outline)
 }
 
 fn required(part: io::Result<Option<Part>>, index: u32) -> Result<Part, Failure> {

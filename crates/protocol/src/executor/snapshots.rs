@@ -8,7 +8,7 @@ use std::{io, iter};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{Body, Height, encode};
-use keyturn_ledger::{Frozen, State, StateSize};
+use keyturn_ledger::{Frozen, PartFile, State, StateSize};
 
 use super::{Chain, Job};
 use keyturn_storage::SnapshotDraft;
@@ -67,12 +67,22 @@ pub(crate) struct Snapshots {
     due: Option<(Height, Due)>,
     /// Every unfinished job holds a clone.
     writing: Arc<()>,
+    /// Parts whose keys the state relies on, and which the start has not read.
+    unread: Vec<Arc<dyn PartFile>>,
 }
 
 impl Snapshots {
     pub fn new(least_work: u64) -> Self {
         let since_full = SinceFull::at(Height::GENESIS);
-        Self { least_work, work: 0, blocks: 0, since_full, due: None, writing: Arc::default() }
+        Self {
+            least_work,
+            work: 0,
+            blocks: 0,
+            since_full,
+            due: None,
+            writing: Arc::default(),
+            unread: Vec::new(),
+        }
     }
 
     /// The work that costs about as much as fetching a snapshot.
@@ -149,13 +159,27 @@ impl Snapshots {
         (self.work, self.blocks, self.since_full) = (0, 0, since_full);
     }
 
+    pub(super) fn check_later(&mut self, unread: Vec<Arc<dyn PartFile>>) {
+        self.unread = unread;
+    }
+
     fn is_idle(&self) -> bool {
         Arc::strong_count(&self.writing) == 1
     }
 
-    /// The job for a snapshot that has fallen due. Its block must be durable.
+    /// The job for a snapshot that has fallen due. Its block must be durable. With none due, it is
+    /// the job that reads what the start has not, to find damage early and to fill the system's cache.
     pub(super) fn next_job(&mut self, chain: &mut Chain) -> io::Result<Option<Job>> {
-        let Some((height, due)) = self.due.take() else { return Ok(None) };
+        let Some((height, due)) = self.due.take() else {
+            let unread = std::mem::take(&mut self.unread);
+            return Ok((!unread.is_empty()).then(|| {
+                Job::new("read accounts' keys", move || {
+                    unread.iter().for_each(|part| part.check());
+                    tracing::debug!("has read all accounts' keys");
+                    Ok(())
+                })
+            }));
+        };
         let (draft, parts): (_, Parts) = match due {
             Due::Full(frozen) => {
                 (chain.storage.draft_snapshot(height)?, Box::new(frozen.into_parts()))

@@ -311,6 +311,10 @@ impl ChainWriter for ChainStore {
         self.0.snapshots.load_part(height, index)
     }
 
+    fn load_snapshot_outline(&self, height: Height, index: u32) -> io::Result<Option<Part>> {
+        self.0.snapshots.load_outline(height, index)
+    }
+
     fn release_bodies(&self, height: Height) {
         self.0.bodies.evict_up_to(height);
     }
@@ -329,6 +333,10 @@ impl ChainWriter for ChainStore {
 
     fn load_increment_part(&self, height: Height, index: u32) -> io::Result<Option<Part>> {
         self.0.increments.load_part(height, index)
+    }
+
+    fn load_increment_outline(&self, height: Height, index: u32) -> io::Result<Option<Part>> {
+        self.0.increments.load_outline(height, index)
     }
 
     fn remove_increment(&mut self, height: Height) -> io::Result<()> {
