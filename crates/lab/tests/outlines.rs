@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_chain::{
-    AccountId, Action, Amount, Ballot, Certificate, Founder, Genesis, Order, Reference,
-    Round, Schedule, Statement, ValidatorId, Vote, Weight,
+    AccountId, Action, Amount, Ballot, Certificate, Founder, Genesis, Order, Reference, Round,
+    Schedule, Statement, ValidatorId, Vote, Weight,
 };
 use keyturn_crypto::{Hash, Keys, ProtocolVersion, PublicKey, Scheme, SecretKey, Signer};
 use keyturn_ledger::{Batch, Bundle, Outliner, Restore, Scratch, State, allocation, spill_keys_to};
@@ -72,7 +72,11 @@ impl Node {
         let store = ChainStore::open(data, genesis).unwrap();
         let executor = Executor::new(genesis, settings, store).unwrap();
         let mut node = Self { genesis: genesis.clone(), executor, jobs: Vec::new() };
-        node.perform(Task::PreVerify(Arc::new(Batch::new(ValidatorId(0), Default::default(), Bundle::default()))));
+        node.perform(Task::PreVerify(Arc::new(Batch::new(
+            ValidatorId(0),
+            Default::default(),
+            Bundle::default(),
+        ))));
         node
     }
 
@@ -159,7 +163,9 @@ fn a_start_from_outlines_has_every_key_of_the_snapshot_and_of_the_increment() {
     let mut node = Node::start(&genesis, data.path());
     assert_eq!((node.with_state(State::root), node.jobs.len()), (root, 1));
     node.run_jobs();
-    assert!((0..FIRST_ACCOUNTS + OPENED_ACCOUNTS).all(|number| node.keys_of(number) == keys(number)));
+    assert!(
+        (0..FIRST_ACCOUNTS + OPENED_ACCOUNTS).all(|number| node.keys_of(number) == keys(number))
+    );
     assert_eq!(files(data.path(), SNAPSHOT).len(), 1);
 }
 

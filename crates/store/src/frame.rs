@@ -123,6 +123,25 @@ impl Head {
     }
 }
 
+/// Works out the head of a payload that comes in pieces.
+#[derive(Default)]
+pub(crate) struct Payload {
+    len: usize,
+    checksum: crc32fast::Hasher,
+}
+
+impl Payload {
+    pub fn add(&mut self, bytes: &[u8]) {
+        self.len += bytes.len();
+        self.checksum.update(bytes);
+    }
+
+    pub fn head(self, key: u64) -> io::Result<Head> {
+        let len = self.len.try_into().map_err(|_| io::Error::other("a frame is over 4 GiB"))?;
+        Ok(Head { key, len, payload_checksum: self.checksum.finalize() })
+    }
+}
+
 /// Writes and reads heads. Their checksums start from the preamble's, so a frame is valid only in
 /// a file of its own kind and owner.
 #[derive(Debug, Clone, Copy)]
@@ -144,10 +163,10 @@ impl Framing {
         let start = buffer.len();
         buffer.extend([0; Head::BYTES]);
         value.serialize(buffer)?;
-        let (head, payload) = buffer[start..].split_at_mut(Head::BYTES);
-        let len =
-            payload.len().try_into().map_err(|_| io::Error::other("a frame is over 4 GiB"))?;
-        let fields = Head { key, len, payload_checksum: checksum(0, payload) };
+        let ((head, bytes), mut payload) =
+            (buffer[start..].split_at_mut(Head::BYTES), Payload::default());
+        payload.add(bytes);
+        let fields = payload.head(key)?;
         head.copy_from_slice(&self.head_bytes(fields));
         Ok(fields)
     }

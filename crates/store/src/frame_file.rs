@@ -262,7 +262,7 @@ impl FrameFile {
 
     /// Adds a frame, unless the file has just that one, intact.
     pub fn append(&mut self, key: u64, value: &(impl BorshSerialize + ?Sized)) -> io::Result<()> {
-        self.append_by(key, value, |file, bytes, offset| file.write_all_at(&bytes, offset))
+        self.append_by(key, value, File::write_all_at)
     }
 
     /// [`Self::append`], for a large frame that is to stay [out of the cache](uncached::write).
@@ -274,7 +274,7 @@ impl FrameFile {
         &mut self,
         key: u64,
         value: &(impl BorshSerialize + ?Sized),
-        write: impl FnOnce(&File, Vec<u8>, u64) -> io::Result<()>,
+        write: impl FnOnce(&File, &[u8], u64) -> io::Result<()>,
     ) -> io::Result<()> {
         self.prepare_end()?;
         let mut bytes = Vec::with_capacity(self.likely_bytes());
@@ -288,7 +288,7 @@ impl FrameFile {
             return Ok(());
         }
         let len = bytes.len() as u64;
-        write(&self.file, bytes, self.end)?;
+        write(&self.file, &bytes, self.end)?;
         self.add(Place { file: Arc::clone(&self.file), start, head }, len);
         Ok(())
     }
@@ -303,7 +303,7 @@ impl FrameFile {
         }
         self.tail = Tail::Staged;
         let (file, framing) = (Arc::clone(&self.file), self.preamble.framing());
-        Ok(Stage { file, start: self.end, framing, likely_bytes: self.likely_bytes() })
+        Ok(Stage { file, start: self.end, framing })
     }
 
     /// Whether `stage` is its own, and not from before the file was opened afresh.
@@ -312,11 +312,7 @@ impl FrameFile {
     }
 
     /// Adds the frame that was last staged.
-    pub fn keep(
-        &mut self,
-        Stage { file, start, framing, .. }: Stage,
-        head: Head,
-    ) -> io::Result<()> {
+    pub fn keep(&mut self, Stage { file, start, framing }: Stage, head: Head) -> io::Result<()> {
         assert_eq!((self.tail, self.end), (Tail::Staged, start), "nothing came between");
         file.write_all_at(&framing.head_bytes(head), start)?;
         self.tail = Tail::None;

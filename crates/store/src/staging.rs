@@ -3,14 +3,14 @@
 //! It goes to the end of its file behind a [provisional](crate::frame::Framing::provisional) head,
 //! so it counts as a torn tail until the real head replaces that. A crash leaves nothing of it.
 
-use std::io;
+use std::io::{self, Write};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use borsh::BorshSerialize;
 use fs_err::File;
 
-use crate::frame::{Framing, Head};
+use crate::frame::{Framing, Head, Payload};
 use crate::uncached;
 
 /// The end of a file, to which nothing else is appended while a frame is staged there.
@@ -19,8 +19,6 @@ pub(crate) struct Stage {
     pub file: Arc<File>,
     pub start: u64,
     pub framing: Framing,
-    /// About how long the frame will be.
-    pub likely_bytes: usize,
 }
 
 /// A frame that is being staged. Dropping it waits for the thread.
@@ -44,9 +42,13 @@ impl Stage {
     }
 
     fn write(&self, key: u64, value: &impl BorshSerialize) -> io::Result<Head> {
-        let mut bytes = Vec::with_capacity(self.likely_bytes);
-        let head = self.framing.provisional().push(&mut bytes, key, value)?;
-        uncached::write(&self.file, bytes, self.start).map(|()| head)
+        let (mut payload, mut head_bytes) = (Payload::default(), Head::BYTES);
+        let inspect = |step: &[u8]| payload.add(&step[std::mem::take(&mut head_bytes)..]);
+        let mut writer = uncached::Writer::new(&self.file, self.start, inspect);
+        // A provisional head only marks the place, so it need not wait for the payload.
+        writer.write_all(&self.framing.provisional().head_bytes(Payload::default().head(key)?))?;
+        value.serialize(&mut writer)?;
+        writer.finish().and_then(|()| payload.head(key))
     }
 }
 

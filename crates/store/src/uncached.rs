@@ -1,6 +1,6 @@
 //! Durable writes that bypass the system's [page cache](crate::cache).
 
-use std::io;
+use std::io::{self, Write};
 
 use fs_err::File;
 use fs_err::os::unix::fs::FileExt;
@@ -10,38 +10,101 @@ use crate::frame::Head;
 
 /// Direct writes are aligned to this, in memory and in the file.
 const PAGE_BYTES: usize = 4096;
+const STEP_BYTES: usize = MAX_UNSYNCED_BYTES as usize;
 
-/// Writes and syncs `bytes` at `offset`, in rising order and a little at a time. Whole pages go
-/// straight to the disk where the file system can, since the cache would need a fresh page and a
-/// copy for each.
-pub(crate) fn write(file: &File, mut bytes: Vec<u8>, offset: u64) -> io::Result<()> {
-    let len = bytes.len();
-    // A frame's head is never split between two writes.
-    let start =
-        ((offset + Head::BYTES as u64).next_multiple_of(PAGE_BYTES as u64) - offset) as usize;
-    let start = start.min(len);
-    bytes.resize(len + PAGE_BYTES, 0);
-    let shift = bytes[start..].as_ptr().addr().wrapping_neg() % PAGE_BYTES;
-    bytes.copy_within(..len, shift);
-    let (first, rest) = bytes[shift..][..len].split_at(start);
-    let (pages, last) = rest.split_at(rest.len() / PAGE_BYTES * PAGE_BYTES);
-    file.write_all_at(first, offset)?;
-    let (direct, mut at) = (open_direct(file), offset + start as u64);
-    for (index, step) in pages.chunks(MAX_UNSYNCED_BYTES as usize).enumerate() {
-        if index > 0 {
-            file.sync_data()?;
+/// Writes and syncs `bytes` at `offset`, as a [`Writer`] does.
+pub(crate) fn write(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
+    let mut writer = Writer::new(file, offset, |_| {});
+    writer.write_all(bytes).and_then(|()| writer.finish())
+}
+
+/// Writes in rising order, and syncs after each step. Whole pages go straight to the disk where the
+/// file system can, since the cache would need a fresh page and a copy for each. All steps pass
+/// through one buffer, so a long value takes no fresh memory either.
+pub(crate) struct Writer<'a, F> {
+    file: &'a File,
+    direct: Option<File>,
+    /// Is shown each step's bytes, while the processor's cache still has them.
+    inspect: F,
+    buffer: Vec<u8>,
+    /// Where the step's bytes start in the buffer, and in the file.
+    start: usize,
+    offset: u64,
+    /// Where its whole pages start in the buffer.
+    pages_start: usize,
+}
+
+impl<'a, F: FnMut(&[u8])> Writer<'a, F> {
+    pub fn new(file: &'a File, offset: u64, inspect: F) -> Self {
+        // A frame's head is never split between two writes.
+        let lead = (offset + Head::BYTES as u64).next_multiple_of(PAGE_BYTES as u64) - offset;
+        let mut buffer: Vec<u8> = Vec::with_capacity(STEP_BYTES + 3 * PAGE_BYTES);
+        let start = (buffer.as_ptr().addr() + lead as usize).wrapping_neg() % PAGE_BYTES;
+        buffer.resize(start, 0);
+        let (direct, pages_start) = (open_direct(file), start + lead as usize);
+        Self { file, direct, inspect, buffer, start, offset, pages_start }
+    }
+
+    pub fn finish(mut self) -> io::Result<()> {
+        self.write_step()
+    }
+
+    #[inline]
+    fn room(&self) -> usize {
+        self.pages_start + STEP_BYTES - self.buffer.len()
+    }
+
+    #[cold]
+    fn write_in_steps(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        while bytes.len() > self.room() {
+            let fitting = bytes.split_off(..self.room()).expect("there are more");
+            self.buffer.extend_from_slice(fitting);
+            self.write_step()?;
         }
-        match direct.as_ref().unwrap_or(file).write_all_at(step, at) {
+        self.buffer.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn write_step(&mut self) -> io::Result<()> {
+        let (file, step) = (self.file, &self.buffer[self.start..]);
+        (self.inspect)(step);
+        let (lead, rest) = step.split_at(step.len().min(self.pages_start - self.start));
+        let (pages, last) = rest.split_at(rest.len() / PAGE_BYTES * PAGE_BYTES);
+        file.write_all_at(lead, self.offset)?;
+        let at = self.offset + lead.len() as u64;
+        match self.direct.as_ref().unwrap_or(file).write_all_at(pages, at) {
             // The disk's blocks are larger than a page.
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
-                file.write_all_at(step, at)?
+                file.write_all_at(pages, at)?
             }
             written => written?,
         }
-        at += step.len() as u64;
+        file.write_all_at(last, at + pages.len() as u64)?;
+        self.offset += step.len() as u64;
+        self.start = self.pages_start;
+        self.buffer.truncate(self.start);
+        file.sync_data()
     }
-    file.write_all_at(last, at)?;
-    file.sync_data()
+}
+
+impl<F: FnMut(&[u8])> Write for Writer<'_, F> {
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_all(bytes).map(|()| bytes.len())
+    }
+
+    #[inline]
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        if bytes.len() > self.room() {
+            return self.write_in_steps(bytes);
+        }
+        self.buffer.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// A second handle on `file`, for direct writes. `None` if the file system has none, or if the
@@ -69,6 +132,25 @@ mod tests {
     use super::*;
 
     #[test]
+    fn pieces_of_any_length_land_in_order_from_any_offset() {
+        let dir =
+            tempfile::tempdir_in(std::env::current_exe().unwrap().with_file_name("")).unwrap();
+        let all = Vec::from_iter((0..2 * STEP_BYTES + 9000).map(|at| (at % 251) as u8));
+        for offset in [0, 50, 4076, 4090] {
+            let lead = (offset + Head::BYTES).next_multiple_of(PAGE_BYTES) - offset;
+            for len in [0, 30, lead, lead + STEP_BYTES, lead + STEP_BYTES + 1, all.len()] {
+                let (file, mut seen) = (File::create(dir.path().join("file")).unwrap(), Vec::new());
+                let mut writer =
+                    Writer::new(&file, offset as u64, |step| seen.extend_from_slice(step));
+                all[..len].chunks(1 + 7 * offset).for_each(|some| writer.write_all(some).unwrap());
+                writer.finish().unwrap();
+                let stored = fs_err::read(file.path()).unwrap();
+                assert!(seen == all[..len] && stored[offset.min(stored.len())..] == seen);
+            }
+        }
+    }
+
+    #[test]
     fn all_bytes_go_to_the_open_file_even_if_its_name_is_gone_or_has_passed_to_another() {
         // The temporary directory may be in memory, where no write is direct.
         let beside_the_test = std::env::current_exe().unwrap().with_file_name("");
@@ -81,7 +163,7 @@ mod tests {
                 fs_err::write(&name, "another").unwrap();
             }
             let bytes = Vec::from_iter((0..5_000_000).map(|at| (at % 251) as u8));
-            write(&file, bytes.clone(), 0).unwrap();
+            write(&file, &bytes, 0).unwrap();
             assert!(fs_err::read(&moved).unwrap() == bytes);
             assert!(!is_replaced || fs_err::read(&name).unwrap() == b"another");
         }

@@ -103,7 +103,8 @@ impl RunWriter {
         self.page.clear();
         if (number + 1).is_multiple_of(PAGES_A_WRITE) || number + 1 == self.pages {
             let start = listed_at(self.pages) + (number - number % PAGES_A_WRITE) * PAGE_BYTES;
-            uncached::write(&self.file, std::mem::take(&mut self.unwritten), start)?;
+            uncached::write(&self.file, &self.unwritten, start)?;
+            self.unwritten.clear();
         }
         Ok(())
     }
