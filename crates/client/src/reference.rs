@@ -44,14 +44,15 @@ impl ReferenceText {
     /// any text, and its Python client also hashed the white space around a text.
     pub fn former(&self) -> Vec<Reference> {
         let text = self.as_str();
-        let mut spellings = vec![self.0.to_string(), text.to_owned()];
-        spellings.extend(PADDINGS.map(|(before, after)| [before, text, after].concat()));
-        spellings.extend(self.literal().into_iter().flat_map(uuid_spellings));
-        // No release has hashed 32 bare hex digits.
-        let is_hashed = |spelling: &&String| spelling.parse::<Reference>().is_err();
-        let mut former: Vec<_> = spellings.iter().filter(is_hashed).map(|it| hashed(it)).collect();
-        let current = self.reference();
-        former.retain(|&reference| reference != current);
+        let mut spellings =
+            Vec::from(PADDINGS.map(|(before, after)| [before, text, after].concat()));
+        spellings.extend((*self.0 != *text).then(|| self.0.to_string()));
+        if let Some(literal) = self.literal() {
+            spellings.extend(uuid_spellings(literal));
+            // No release has hashed 32 bare hex digits.
+            spellings.extend(text.parse::<Reference>().is_err().then(|| text.to_owned()));
+        }
+        let mut former: Vec<_> = spellings.iter().map(|it| hashed(it)).collect();
         former.sort_unstable();
         former.dedup();
         former

@@ -78,10 +78,12 @@ impl<'a> Tally<'a> {
         to: Height,
         on_result: &mut impl FnMut(usize, &Paid),
     ) -> Result<()> {
-        let found = light.search(self.sender, &self.wanted, search, to).await?;
+        let mut found = light.search(self.sender, &self.wanted, search, to).await?;
+        // In this order, look-ups among millions of references stay in the processor's cache.
+        found.sort_unstable_by_key(|sent| sent.reference);
         let places = |sent: Sent| self.wanted.places(sent.reference).map(move |at| (at, sent));
         let mut found: Vec<_> = found.into_iter().flat_map(places).collect();
-        found.sort_by_key(|&(place, _)| place);
+        found.sort_unstable_by_key(|&(place, sent)| (place, sent.record.height, sent.record.id));
         for outcomes in found.chunk_by(|one, next| one.0 == next.0) {
             let place = outcomes[0].0;
             let judged = outcomes.iter().map(|(_, sent)| self.judge(place, sent));

@@ -107,7 +107,8 @@ impl Light {
         to: Height,
     ) -> Result<Vec<Sent>> {
         let found = self.scan(sender, wanted, search, search.since, to).await?;
-        let Some(dir) = &search.signed else { return Ok(found) };
+        let may_miss = search.since > Height::GENESIS;
+        let Some(dir) = search.signed.as_ref().filter(|_| may_miss) else { return Ok(found) };
         let known: HashSet<_> = found.iter().map(|sent| sent.reference).collect();
         let open = wanted.0.iter().map(|it| it.0).filter(|reference| !known.contains(reference));
         let missed = Signed::new(dir, self.network()).missed(open, search.since)?;
