@@ -6,9 +6,9 @@ from contextlib import suppress
 
 from .deadline import Deadline
 from .errors import Invalid, NodeError, Timeout
-from .parallel import for_each
+from .parallel import THREADS, for_each
 from .queries import Queries
-from .reader import Account
+from .reader import Account, Reader
 
 # A warning must not hold up a payment.
 _PATIENCE_S = 5
@@ -18,30 +18,37 @@ _log = logging.getLogger("keyturn")
 
 def require_known(queries: Queries, receivers: Collection[bytes]) -> None:
     """Raises `Invalid` for one that most nodes do not know, and warns of those that are frozen."""
-    deadline = queries.deadline()
+    deadline, listed, known = queries.deadline(), list(receivers), set[bytes]()
 
-    def check(receiver: bytes) -> None:
+    def check(share: list[bytes]) -> None:
+        # An attempt costs more than a request, so each makes many, and the next goes on from there.
+        def look_up_rest(reader: Reader) -> None:
+            for receiver in share:
+                if receiver not in known:
+                    _look_up(reader, receiver)
+                    known.add(receiver)
+                    reader.node.note_progress()
+
         try:
-            _look_up(queries, receiver, deadline)
+            queries.ask(look_up_rest, deadline)
         except NodeError as error:
-            if error.code != "not_found":
+            unknown = next((receiver for receiver in share if receiver not in known), None)
+            if error.code != "not_found" or unknown is None:
                 raise
             remedy = "correct its payments, or leave them out"
-            raise Invalid(f"the receiver {receiver.hex()} has no account; {remedy}") from None
-        deadline.restart()
+            raise Invalid(f"the receiver {unknown.hex()} has no account; {remedy}") from None
 
-    for_each(list(receivers), check, deadline)
+    for_each([listed[at::THREADS] for at in range(min(THREADS, len(listed)))], check, deadline)
 
 
 def warn_if_frozen(queries: Queries, sender: Account, receiver: bytes) -> None:
     # Under a freeze, a sender with classical keys pays nobody.
     if queries.trust.committee.version >= 3 and sender.keys.suite.strength > 0:
         with suppress(NodeError, Timeout):
-            _look_up(queries, receiver, Deadline(_PATIENCE_S))
+            queries.ask(lambda reader: _look_up(reader, receiver), Deadline(_PATIENCE_S))
 
 
-def _look_up(queries: Queries, receiver: bytes, deadline: Deadline) -> None:
-    path = f"/v1/accounts/{receiver.hex()}"
-    if queries.ask(lambda reader: reader.node.get(path), deadline).get("frozen"):
+def _look_up(reader: Reader, receiver: bytes) -> None:
+    if reader.node.get(f"/v1/accounts/{receiver.hex()}").get("frozen"):
         cost = "its owner cannot spend this payment before it has claimed new keys"
         _log.warning("the receiver %s is frozen: %s", receiver.hex(), cost)
