@@ -63,7 +63,8 @@ fn a_leader_leaves_out_batches_of_forgeries_and_names_the_rest() {
         )),
         slightly_stale.clone(),
     ];
-    assert_eq!(network.build(&candidates).batches, BatchRef::list(&[honest, slightly_stale]));
+    // The lane that takes less of the block executes first.
+    assert_eq!(network.build(&candidates).batches, BatchRef::list(&[slightly_stale, honest]));
 }
 
 #[test]
