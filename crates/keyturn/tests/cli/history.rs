@@ -13,14 +13,14 @@ use keyturn_client::Node;
 use keyturn_crypto::Suite;
 use keyturn_node::Home;
 
-use crate::support::{BINARY, Sandbox, height, quick, start_until_voting, until, wait_blocks};
+use crate::support::{BINARY, Sandbox, ask, height, quick, start_until_voting, until, wait_blocks};
 
 pub fn copy(sandbox: &Sandbox, from: &str, to: &str) {
     assert!(sandbox.command("cp").args(["-a", from, to]).status().unwrap().success());
 }
 
 pub fn status(node: &Node) -> Option<Status> {
-    block_on(async { Ok(node.status().await?) }).ok()
+    ask(async { Ok(node.status().await?) }).ok()
 }
 
 fn log(net: &Localnet, index: usize) -> String {
@@ -151,7 +151,7 @@ fn damage_to_any_old_data_is_mended_from_peers() {
         file.unwrap().write_all_at(&[byte ^ 1], at as u64).unwrap();
     };
     // A handover is mended from the epoch that it ends, so that one is damaged too.
-    let handover = block_on(async { Ok(net.node(3)?.handovers(0).await?) }).unwrap().0.remove(0);
+    let handover = ask(async { Ok(net.node(3)?.handovers(0).await?) }).unwrap().0.remove(0);
     let (sealed, seal) = ("sealed/000000000000.sealed", encode(&handover.seal));
     let held = fs::read(data.join(sealed)).unwrap();
     spoil(sealed, held.windows(seal.len()).position(|bytes| bytes == seal).unwrap());

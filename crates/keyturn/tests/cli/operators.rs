@@ -8,7 +8,7 @@ use keyturn::load::{Load, Monitor, Plan, Summary};
 use keyturn::localnet::Localnet;
 use serde_json::Value;
 
-use crate::support::{DEADLINE, Sandbox, until};
+use crate::support::{DEADLINE, Sandbox, ask, until};
 
 /// The `--home` options of these validators.
 pub fn homes(indexes: Range<usize>) -> String {
@@ -21,7 +21,7 @@ pub fn api(net: &Localnet, index: usize) -> &str {
 
 /// A node's JSON answer, or null if it gives none.
 pub fn get(net: &Localnet, index: usize, path: &str) -> Value {
-    block_on(async { Ok(net.node(index)?.get(path, &()).await?) }).unwrap_or_default()
+    ask(async { Ok(net.node(index)?.get(path, &()).await?) }).unwrap_or_default()
 }
 
 /// Has validator 0 propose with `options`, and the others of `indexes` approve.

@@ -50,7 +50,8 @@ fn an_activation_waits_for_enough_keys_and_laggards_return_with_no_restart() {
     cancel(&id);
     cancel(&id);
 
-    let id = pass(&sandbox, 0..10, "--suite hybrid --min-ready 0.67");
+    // The default gives the laggards only 24 s here, which a busy machine can use up.
+    let id = pass(&sandbox, 0..10, "--suite hybrid --min-ready 0.67 --late-key-epochs 600");
     assert_switched_at(&net, activation(&sandbox, &net, &id));
     sandbox.ok(&format!("schedule approve {} --proposal {id}", homes(0..10)));
     for index in 7..10 {

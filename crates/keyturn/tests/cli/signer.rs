@@ -18,7 +18,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use crate::docs::run_page;
 use crate::operators::{Traffic, api};
-use crate::support::{BINARY, DEADLINE, Sandbox, quick, reason, until, wait_blocks};
+use crate::support::{BINARY, DEADLINE, Sandbox, ask, quick, reason, until, wait_blocks};
 
 /// A running `keyturn signer`, which is killed when this is dropped.
 pub struct Signer(pub Child);
@@ -123,7 +123,7 @@ impl Twin {
     }
 
     pub fn is(&self, voting: bool) -> bool {
-        let status = block_on(async { Ok(self.api.status().await?) });
+        let status = ask(async { Ok(self.api.status().await?) });
         status.is_ok_and(|status| status.voting == voting)
     }
 }

@@ -139,9 +139,14 @@ pub fn start_until_voting(net: &Localnet) {
     block_on(net.start_until_voting()).unwrap();
 }
 
+/// Runs one request. [`block_on`] starts a thread for each core, which is too dear for polling.
+pub fn ask<T>(request: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(request)
+}
+
 /// The height of validator `index`, or 0 if it does not answer.
 pub fn height(net: &Localnet, index: usize) -> u64 {
-    block_on(async { Ok(net.node(index)?.status().await?.height.0) }).unwrap_or(0)
+    ask(async { Ok(net.node(index)?.status().await?.height.0) }).unwrap_or(0)
 }
 
 /// Waits until validator `index` has committed `blocks` more blocks.
@@ -152,6 +157,6 @@ pub fn wait_blocks(net: &Localnet, index: usize, blocks: u64) {
 
 /// Why validator `index` is not voting, if it is not.
 pub fn reason(net: &Localnet, index: usize) -> Option<String> {
-    let status = block_on(async { Ok(net.node(index)?.status().await?) });
+    let status = ask(async { Ok(net.node(index)?.status().await?) });
     status.map_or_else(|error| Some(error.to_string()), |status| status.reason)
 }

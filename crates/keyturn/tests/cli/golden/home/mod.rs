@@ -8,14 +8,13 @@ use std::fs;
 use std::path::Path;
 use std::process::{Child, Stdio};
 
-use keyturn::commands::block_on;
 use keyturn::localnet::free_ports;
 use keyturn_api::Status;
 use keyturn_chain::Height;
 use keyturn_client::Node;
 use keyturn_node::{Config, Home};
 
-use crate::support::{Sandbox, until};
+use crate::support::{Sandbox, ask, until};
 
 /// A node's process, which ends when this is dropped.
 struct Running {
@@ -52,8 +51,8 @@ impl Running {
 
     /// Only a node that has said that it listens is asked.
     fn status(&self) -> Option<Status> {
-        let ask = || block_on(async { Ok(self.api.status().await?) }).ok();
-        self.log().contains("starting").then(ask)?
+        let status = || ask(async { Ok(self.api.status().await?) }).ok();
+        self.log().contains("starting").then(status)?
     }
 
     /// Its error, if it has stopped.
