@@ -2,6 +2,7 @@
 
 import signal
 import threading
+import time
 
 import httpx
 import pytest
@@ -25,6 +26,16 @@ class Interrupter(httpx.HTTPTransport):
         return super().handle_request(request)
 
 
+def join(thread):
+    """An interrupt within `start` leaves a thread that is listed, and starts late or never."""
+    for _ in range(1000):
+        try:
+            return thread.join(300)
+        except RuntimeError:
+            time.sleep(0.01)
+    return None
+
+
 @pytest.mark.parametrize("rows", [1, 4000])
 def test_an_interrupt_sends_nothing_more_and_says_what_is_in_doubt(network, client, shop, rows):
     payer = Wallet.load_test(network.directory / "net", 2)
@@ -37,7 +48,7 @@ def test_an_interrupt_sends_nothing_more_and_says_what_is_in_doubt(network, clie
         signal.signal(signal.SIGINT, handler)
         transport.opened.set()
         for thread in set(threading.enumerate()) - threads:
-            thread.join(300)
+            join(thread)
     assert client.account(payer.account).balance == balance
     (note,) = interrupt.value.__notes__
     assert "with an outcome: 0." in note

@@ -55,8 +55,10 @@ def test_a_wallet_never_repeats_what_it_has_sent_whatever_since_says(
             loaded = Wallet.load(wallet.directory) if wallet.directory else wallet
             with pytest.raises(NodeError, match="pruned"):
                 other.pay(loaded, shop, 1, name, since=other.tip().height + 1)
+    # A search from a committed height starts with the entry before it, which the node must hold.
+    network.run("transfer", "--from=test:0", "--to", stored.directory, "--amount=10")
     assert client.pay(stored, shop, 1, "NEW", since=client.tip().height + 1).settled
-    assert [client.account(it.account).balance for it in (stored, old)] == [998, 998]
+    assert [client.account(it.account).balance for it in (stored, old)] == [1008, 998]
 
 
 def test_a_quiet_account_is_followed_after_its_last_entry_is_pruned(network, client, tmp_path):
