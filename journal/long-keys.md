@@ -38,7 +38,7 @@ Only keys that come later go to the scratch file. One start each, until the stat
 | Written | 1,704 MB | none |
 
 What is left is reading 2 GB and hashing it, to learn each fingerprint. A start of a second would need the fingerprints stored apart, in a
-second form of snapshot. That was not built.
+second form of snapshot. That was [built later](cores.md#a-start-from-outlines).
 
 ## Wrong guesses
 
