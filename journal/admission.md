@@ -1,5 +1,7 @@
 # When a node says "busy"
 
+This describes release 0.2. [broadcast.md](broadcast.md) has what replaced much of it.
+
 ## The problem
 
 Past saturation, a late block lets more transfers pile up for the next, which is later still. With no

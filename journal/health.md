@@ -1,5 +1,7 @@
 # One measure of health
 
+This describes release 0.2. [broadcast.md](broadcast.md) has what replaced much of it.
+
 **Problem.** With 29% of the weight on thin, lossy links, the p99 wait was 1.9 to 3.0 s in every ten seconds, though the
 healthy weight was a quorum. A limping validator still led rounds, still sent its batch to 149 peers over its thin link,
 and was still asked for pulls. Each of the three had a rule of its own, and a validator that is slow but alive passed them all.

@@ -5,7 +5,7 @@ honest validators did not lead and payments did not settle. P7 makes that a prom
 
 | Attack | Before | Rule now | After |
 |---|---|---|---|
-| 21 of 64 complain of everyone, and relay votes late | Honest validators led 0 of 100 blocks | The limping and the benched weigh at most half, or nobody limps | At least 50 of any 100 |
+| 21 of 64 complain of everyone, and relay votes late | Honest validators led 0 of 100 blocks | Nobody limps any more ([broadcast.md](broadcast.md)), and the benched weigh at most half | At least 50 of any 100 |
 | Many small batches of unsigned control messages | The cheapest batches took all room for waste | Lanes share that room by weight | A ruling within 2 honest blocks |
 | Lanes full of valid bulks | A payment was left out by 99 honest leaders | Batches execute in order of their lane's use for its weight | Within 2 honest blocks |
 | Lanes full of rekeys of unknown accounts | A timeout of 11.0 s, against 0.7 s | The median lane by weight, and at most 2 s | Under 0.5 s more |

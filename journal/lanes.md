@@ -1,5 +1,7 @@
 # Busy lanes and batch timing
 
+This describes release 0.2. [broadcast.md](broadcast.md) has what replaced much of it.
+
 **Problem.** A lane sends its batch to every peer. The busiest entry node takes a fifth of the traffic,
 so at 3,000 transfers/s and 150 validators it would push 7.6 MB a block, which is 61 ms of a 1 Gbit/s
 link, and ten times that at 30,000. Its own votes queue behind that.

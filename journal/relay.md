@@ -1,5 +1,7 @@
 # Relaying votes
 
+This describes release 0.2. [broadcast.md](broadcast.md) has what replaced much of it.
+
 **Problem.** Each validator sent each vote to every peer. On 150 machines, sending one message and receiving one cost about
 340 µs outside the node's process, half of it for acknowledgements. That is five times an ML-DSA verification. In a calm hybrid
 era 45% of the core was busy, and the node itself took 14%. 300 validators made 1.7 blocks a second, and 500 made 0.9.

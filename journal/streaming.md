@@ -1,5 +1,7 @@
 # Streaming and pooling batches
 
+This describes release 0.2. [broadcast.md](broadcast.md) has what replaced much of it.
+
 **Problem.** In release 0.1 every lane sent one batch at the cut. So all of a block's transfers were received and verified
 between the cut and the proposal, while the core had been idle for the 250 ms before. And 150 batches are 149 more messages in and out
 for each node, at [125 µs each](timeline.md).

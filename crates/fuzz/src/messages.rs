@@ -9,7 +9,7 @@ use keyturn_chain::{
 };
 use keyturn_crypto::{Hash, ProtocolVersion, Scheme, SecretKey, Signer};
 use keyturn_ledger::{Batch, Bundle, State};
-use keyturn_protocol::{Consensus, Message};
+use keyturn_protocol::{Consensus, Draft, Feed, Item, Message, Want};
 
 fn keys() -> Signer {
     SecretKey::from_seed(Scheme::ED25519, &[1; 32]).into()
@@ -29,7 +29,15 @@ static NETWORK: LazyLock<(Genesis, State)> = LazyLock::new(|| {
 pub fn check(input: &[u8]) {
     let Ok(message) = decode::<Message>(input) else { return };
     assert_eq!(encode(&message), input, "a second spelling");
-    if let Message::Consensus(Consensus::Batch(batch)) = message {
+    let batch_of = |item: &Item| if let Item::Batch(it) = item { Some(it.clone()) } else { None };
+    let batches = match message {
+        Message::Consensus(Consensus::Batch(batch)) => vec![batch],
+        Message::Consensus(Consensus::Relayed(items)) => {
+            items.iter().filter_map(batch_of).collect()
+        }
+        _ => Vec::new(),
+    };
+    for batch in batches {
         let mut state = NETWORK.1.clone();
         let batches = state.pre_verify(&[batch]);
         // Applying asserts that the supply has not changed.
@@ -49,16 +57,18 @@ pub fn seeds() -> Vec<Vec<u8>> {
         (vec![author.sign(Request::Propose(proposal))], vec![order.sign(&network, &keys())]);
     let bundle = Bundle { controls, transfers };
     let statement = Statement { height: Height(1), round: Round(0), ballot: Ballot::Skip };
+    let vote = Vote::sign(&network, genesis.committee().hash(), statement, validator, &keys());
+    let batch = Arc::new(Batch::new(validator, Height(1), bundle.clone()));
+    let draft = Draft { height: Height(1), round: Round(0), batches: vec![7], late_us: 0 };
     let messages = [
-        Consensus::Vote(Vote::sign(
-            &network,
-            genesis.committee().hash(),
-            statement,
-            validator,
-            &keys(),
-        )),
-        Consensus::Batch(Arc::new(Batch::new(validator, Height(1), bundle.clone()))),
+        Consensus::Vote(vote.clone()),
+        Consensus::Batch(batch.clone()),
         Consensus::Forward(bundle),
+        Consensus::Relayed(vec![Item::Batch(batch)].into()),
+        Consensus::Relayed(vec![Item::Draft(validator, draft), Item::Vote(vote)].into()),
+        Consensus::Feed(Feed::Column { from: Height(1), but: vec![7] }),
+        Consensus::Vouch(vec![7]),
+        Consensus::Want(Want::Drafted(vec![7])),
     ];
     messages.map(|message| encode(&Message::Consensus(message))).into()
 }

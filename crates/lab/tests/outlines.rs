@@ -72,11 +72,10 @@ impl Node {
         let store = ChainStore::open(data, genesis).unwrap();
         let executor = Executor::new(genesis, settings, store).unwrap();
         let mut node = Self { genesis: genesis.clone(), executor, jobs: Vec::new() };
-        node.perform(Task::PreVerify(Arc::new(Batch::new(
+        node.perform(Task::PreVerify(
+            Arc::new(Batch::new(ValidatorId(0), Default::default(), Bundle::default())),
             ValidatorId(0),
-            Default::default(),
-            Bundle::default(),
-        ))));
+        ));
         node
     }
 
@@ -85,12 +84,14 @@ impl Node {
         let (mut inputs, mut done) = (vec![Input::Task(task)], Vec::new());
         while !inputs.is_empty() || executor.is_working() || executor.is_reading_disk() {
             let now = Now { monotonic: Duration::ZERO, wall_ms: 0 };
+            let given = std::mem::take(&mut inputs);
             let mut out = |output| match output {
+                Output::Verify(slice) => inputs.push(Input::Verified(slice.run())),
                 Output::Done(it) => done.push(it),
                 Output::Job(job) => jobs.push(job),
                 _ => {}
             };
-            executor.handle(now, std::mem::take(&mut inputs), &mut out).unwrap();
+            executor.handle(now, given, &mut out).unwrap();
         }
         done
     }

@@ -43,7 +43,7 @@ pub use execute::Execution;
 pub use gate::Refusal;
 pub use governance::{DeadEnd, Governance, Reporter};
 pub use leaders::Leaders;
-pub use pre_verify::PreVerified;
+pub use pre_verify::{PreVerified, Verdicts, Verifying};
 pub use redo::Redo;
 pub use references::Place;
 pub use replay::{Audited, Mismatch, Unaudited};

@@ -8,9 +8,12 @@ use keyturn_chain::Transfer;
 use keyturn_crypto::Hash;
 
 use crate::clear::{Cleared, Judged};
-use crate::gate::Sender;
-use crate::verify::Verdict;
-use crate::{Batch, State, cost};
+use crate::gate::{Gated, Sender};
+use crate::verify::{Verdict, Verifier};
+use crate::{Batch, State, cost, parallel};
+
+/// The least work that is worth handing to another core.
+const LEAST_SHARE: Duration = Duration::from_millis(2);
 
 /// A batch with verdicts on none, some or all of its transfers. Execution checks the rest, so its
 /// result never depends on whether, or at which height, a batch was pre-verified.
@@ -88,15 +91,12 @@ impl PreVerified {
     }
 
     /// The positions of the next transfers, until they have used up `budget`.
-    fn take(&mut self, budget: &mut Duration) -> Range<usize> {
-        let first = self.seen;
-        while let Some(transfer) = self.batch.transfers.get(self.seen).filter(|_| !budget.is_zero())
-        {
-            let cost = cost::of_transfer(transfer);
-            (*budget, self.cost_left) = (budget.saturating_sub(cost), self.cost_left - cost);
-            self.seen += 1;
-        }
-        first..self.seen
+    fn next(&self, budget: &mut Duration) -> Range<usize> {
+        let fits = |transfer: &&Transfer| {
+            let left = budget.saturating_sub(cost::of_transfer(transfer));
+            !std::mem::replace(budget, left).is_zero()
+        };
+        self.seen..self.seen + self.batch.transfers[self.seen..].iter().take_while(fits).count()
     }
 
     /// Whether the transfer at `position` has a verdict under `sender`'s keys.
@@ -104,27 +104,73 @@ impl PreVerified {
         matches!(self.verdicts.get(position), Some(Some(known)) if known.stands_for(sender))
     }
 
-    /// Notes for each transfer at `positions` whether it has a sender, and any new verdict.
-    fn note(
-        &mut self,
-        positions: Range<usize>,
-        found: impl Iterator<Item = (bool, Option<Verdict>)>,
-    ) {
+    /// Keeps the new verdicts on the transfers from `first` on. They stand in any state.
+    fn learn(&mut self, first: usize, fresh: impl Iterator<Item = Option<Verdict>>) {
         let verdicts = Arc::make_mut(&mut self.verdicts);
         verdicts.resize(self.batch.transfers.len(), None);
-        for (position, (has_sender, fresh)) in positions.zip(found) {
-            let (transfer, verdict) = (&self.batch.transfers[position], &mut verdicts[position]);
+        for (fresh, verdict) in fresh.zip(&mut verdicts[first..]) {
             *verdict = fresh.or(verdict.take());
-            if !has_sender {
+        }
+    }
+
+    /// Counts the next transfers as looked at, with what the gate made of each.
+    fn count(&mut self, gated: &[Gated]) {
+        for Gated { sender, .. } in gated {
+            let (transfer, verdict) = (&self.batch.transfers[self.seen], &self.verdicts[self.seen]);
+            if sender.is_err() {
                 self.waste += cost::of_dropping(transfer);
             } else if verdict.as_ref().is_some_and(|verdict| verdict.signed.is_err()) {
                 self.waste += cost::of_forgery(transfer);
-                self.badly_signed.push(position);
+                self.badly_signed.push(self.seen);
             } else {
                 self.useful += cost::of_transfer(transfer);
             }
+            self.cost_left -= cost::of_transfer(transfer);
+            self.seen += 1;
         }
     }
+}
+
+/// Signatures that wait to be verified. That needs no state, so any thread may do it.
+#[derive(Debug)]
+pub struct Verifying {
+    verifier: Arc<Verifier>,
+    /// That of the state whose gate they have passed.
+    root: Hash,
+    parts: Vec<(Arc<Batch>, Range<usize>)>,
+    /// For each transfer of each part: what the gate made of it, and whether it still needs a verdict.
+    gated: Vec<Gated>,
+    is_unknown: Vec<bool>,
+}
+
+/// What a [`Verifying`] has found, for [`State::take_verdicts`].
+#[derive(Debug)]
+pub struct Verdicts(Verifying, Vec<Option<Verdict>>);
+
+impl Verifying {
+    /// Whether every signature has a verdict already, so that [`Self::run`] takes no time.
+    pub fn is_known(&self) -> bool {
+        !self.is_unknown.contains(&true)
+    }
+
+    /// Shares the work among as many of rayon's threads as it is worth, up to `cores`.
+    pub fn run(self, cores: usize) -> Verdicts {
+        let senders = self.gated.iter().zip(&self.is_unknown);
+        let senders =
+            senders.map(|(it, is_unknown)| it.sender.as_ref().ok().filter(|_| *is_unknown));
+        let jobs = Vec::from_iter(transfers_of(&self.parts).zip(senders));
+        let work: Duration =
+            jobs.iter().filter_map(|(it, by)| by.map(|_| cost::of_transfer(it))).sum();
+        let shares = (work.div_duration_f64(LEAST_SHARE) as usize).clamp(1, cores);
+        let verdicts = parallel::flat_map(&jobs, jobs.len().div_ceil(shares), |share| {
+            self.verifier.verify(share.iter().copied())
+        });
+        Verdicts(self, verdicts)
+    }
+}
+
+fn transfers_of(parts: &[(Arc<Batch>, Range<usize>)]) -> impl Iterator<Item = &Transfer> {
+    parts.iter().flat_map(|(batch, positions)| &batch.transfers[positions.clone()])
 }
 
 impl From<Arc<Batch>> for PreVerified {
@@ -165,39 +211,67 @@ impl State {
     pub fn pre_verify_next<'a>(
         &self,
         batches: impl IntoIterator<Item = &'a mut PreVerified>,
-        mut budget: Duration,
+        budget: Duration,
     ) {
-        let parts = batches.into_iter().map(|batch| (batch.take(&mut budget), batch));
-        let mut parts: Vec<_> = parts.filter(|(positions, _)| !positions.is_empty()).collect();
-        if parts.is_empty() {
-            return;
+        let mut batches = Vec::from_iter(batches);
+        batches.retain(|it| it.seen < it.batch.transfers.len());
+        if let Some(verifying) = self.start_verifying(batches.iter().map(|it| &**it), budget) {
+            self.take_verdicts(verifying.run(1), batches.into_iter().map(Some));
         }
-        let taken: Vec<_> = parts.iter().map(|(all, it)| (all.clone(), it.batch.clone())).collect();
-        let transfers =
-            taken.iter().flat_map(|(positions, batch)| &batch.transfers[positions.clone()]);
-        let transfers: Vec<_> = transfers.collect();
-        let gated = self.gate(&transfers);
-        let senders = gated.iter().map(|gated| gated.sender.as_ref().ok());
-        let unknown = places(&parts)
-            .zip(senders.clone())
-            .map(|((batch, at), sender)| sender.filter(|sender| !batch.knows(at, sender)));
-        let verdicts = self.verifier.verify(transfers.iter().copied().zip(unknown));
-        let mut found = senders.map(|sender| sender.is_some()).zip(verdicts);
-        parts.iter_mut().for_each(|(positions, batch)| batch.note(positions.clone(), &mut found));
-        let proved =
-            places(&parts).map(|(batch, at)| batch.verdicts[at].as_ref()?.proved_if_signed());
-        let each = transfers.iter().zip(&gated).zip(proved.collect::<Vec<_>>());
-        let root = self.root();
-        self.clear(
-            each.map(|((Transfer { order, .. }, gated), proved)| Judged { order, gated, proved }),
-            parts.into_iter().flat_map(|(positions, batch)| batch.places_to_clear(positions, root)),
-        );
+    }
+
+    /// Has the next transfers of `batches` pass the gate, in order, until they have used up `budget`.
+    pub fn start_verifying<'a>(
+        &self,
+        batches: impl IntoIterator<Item = &'a PreVerified>,
+        mut budget: Duration,
+    ) -> Option<Verifying> {
+        let taken = batches.into_iter().map(|batch| (batch, batch.next(&mut budget)));
+        let taken = Vec::from_iter(taken.filter(|(_, positions)| !positions.is_empty()));
+        let parts = Vec::from_iter(taken.iter().map(|(it, all)| (it.batch.clone(), all.clone())));
+        let gated = self.gate(&Vec::from_iter(transfers_of(&parts)));
+        let places = taken.into_iter().flat_map(|(batch, all)| all.map(move |at| (batch, at)));
+        let is_unknown = places.zip(&gated).map(|((batch, at), gated)| {
+            gated.sender.as_ref().is_ok_and(|sender| !batch.knows(at, sender))
+        });
+        let (verifier, root, is_unknown) =
+            (self.verifier.clone(), self.root(), is_unknown.collect());
+        (!parts.is_empty()).then_some(Verifying { verifier, root, parts, gated, is_unknown })
+    }
+
+    /// Gives the verdicts to their `batches`, which come in the order of [`Verdicts::batches`]. If the
+    /// state has moved on meanwhile, their transfers will pass its gate anew.
+    pub fn take_verdicts<'a>(
+        &self,
+        Verdicts(Verifying { root, parts, gated, .. }, verdicts): Verdicts,
+        batches: impl Iterator<Item = Option<&'a mut PreVerified>>,
+    ) {
+        let (mut verdicts, mut gated) = (verdicts.into_iter(), &gated[..]);
+        let (mut judged, mut places) = (Vec::with_capacity(gated.len()), Vec::new());
+        for ((batch, positions), known) in parts.iter().zip(batches) {
+            let own = gated.split_off(..positions.len()).expect("each transfer was gated");
+            let fresh = verdicts.by_ref().take(positions.len());
+            let Some(known) = known else {
+                fresh.for_each(drop);
+                continue;
+            };
+            known.learn(positions.start, fresh);
+            if root == self.root() && known.seen == positions.start {
+                known.count(own);
+                judged.extend(positions.clone().zip(own).map(|(at, gated)| {
+                    let proved = known.verdicts[at].as_ref().and_then(Verdict::proved_if_signed);
+                    Judged { order: &batch.transfers[at].order, gated, proved }
+                }));
+                places.push(known.places_to_clear(positions.clone(), root));
+            }
+        }
+        self.clear(judged.into_iter(), places.into_iter().flatten());
     }
 }
 
-/// Each position of each part, with its batch.
-fn places<'a>(
-    parts: &'a [(Range<usize>, &mut PreVerified)],
-) -> impl Iterator<Item = (&'a PreVerified, usize)> {
-    parts.iter().flat_map(|(positions, batch)| positions.clone().map(move |at| (&**batch, at)))
+impl Verdicts {
+    /// The hashes of the batches that they are on.
+    pub fn batches(&self) -> impl Iterator<Item = Hash> {
+        self.0.parts.iter().map(|(batch, _)| batch.hash())
+    }
 }

@@ -4,6 +4,8 @@
 //! does nothing slow. The [`executor`] owns the ledger and the chain: it executes, commits and syncs.
 //! They talk through [`Task`] and [`Done`].
 
+mod broadcast;
+mod effects;
 pub mod executor;
 mod mempool;
 mod message;
@@ -12,9 +14,10 @@ mod replica;
 pub mod sync;
 mod task;
 
+pub use broadcast::Item;
 pub use keyturn_ledger::{BatchRef, Block};
 pub use keyturn_storage::{Log, Record, Recovered};
-pub use mempool::admission;
+pub use mempool::{Limits, REOFFER_BLOCKS, admission};
 pub use message::{Cargo, Consensus, Draft, Feed, Message, Outgoing, Peer, Proposal, To, Want};
 pub use ready::{Gated, Ready, Released};
 pub use replica::*;

@@ -7,7 +7,12 @@ use keyturn_chain::{Certificate, Height, Round, ValidatorId, Vote};
 use keyturn_crypto::Hash;
 use keyturn_ledger::{Batch, Bundle};
 
-use crate::{Answer, Block, Inquiry, sync};
+use crate::{Answer, Block, Inquiry, Item, sync};
+
+/// Enough of a batch's hash to tell it from the others of a height.
+pub fn short(hash: Hash) -> u64 {
+    u64::from_le_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes"))
+}
 
 /// The other end of a link. Safety never rests on it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -48,7 +53,7 @@ pub enum Message {
 pub enum Consensus {
     Vote(Vote),
     Proposal(Proposal),
-    /// Pushed by its own lane, or sent by anyone in answer to [`Want::Batches`].
+    /// Pushed by its own lane, or sent by anyone in answer to a [`Want`].
     Batch(Arc<Batch>),
     /// Asks the receiver to put these in its own lane.
     Forward(Bundle),
@@ -68,29 +73,32 @@ pub enum Consensus {
         voting: bool,
     },
     Draft(Draft),
-    /// The receiver's votes keep reaching the sender late.
+    /// Release 0.2 sends these two about slow validators. They are ignored.
     Complaint,
-    /// The sender asks to be passed over as a leader for some blocks, from this height on.
     Limping {
         from: Height,
     },
     Feed(Feed),
-    /// Votes of the sender's column, which it has not verified.
-    Relayed(Arc<Vec<Vote>>),
-    /// What a leader in the sender's column has sent it.
-    RelayedDraft(ValidatorId, Draft),
-    RelayedProposal(Proposal),
+    /// Items of the sender's column, all of one kind.
+    Relayed(Arc<Vec<Item>>),
+    /// Tells a coming leader which batches wait in the sender's lane, by the first bytes of their hashes.
+    Vouch(Vec<u64>),
 }
 
-/// Which votes, drafts and proposals the sender wants from the receiver, from now on.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// Which items the sender wants from the receiver, from now on.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Feed {
+    /// Release 0.2 opens a link with this. It hears no feed in return, so it sends everything directly.
+    Release2,
     /// As `Own`, on a new link. It also says that the sender can relay.
     Start,
-    /// The receiver's own, with those that it has cast at its open height and its last commit.
+    /// The receiver's own, with the votes that it has cast at its open height and its last commit.
     Own,
-    /// Those of the receiver's whole column, its own among them, from this height on.
-    Column(Height),
+    /// As `Own`, but a relay goes on bringing the batches.
+    Votes,
+    /// Those of the receiver's whole column, its own among them, for the block at `from` and later
+    /// ones. The sender holds the batches `but` already.
+    Column { from: Height, but: Vec<u64> },
     /// None, since a relay brings them.
     Nothing,
 }
@@ -128,6 +136,8 @@ pub enum Want {
     /// With those of its batches that a draft named by these first bytes, and the asker lacks.
     Block(Hash, Vec<u64>),
     Batches(Vec<Hash>),
+    /// Those of these batches of a draft that are of the receiver's column.
+    Drafted(Vec<u64>),
 }
 
 /// The kinds of message that have a longest length of their own.
@@ -135,7 +145,7 @@ pub enum Want {
 pub enum Cargo {
     /// A batch, or a bundle for one.
     Transfers,
-    /// A certificate, an answer, or relayed votes.
+    /// A certificate, an answer, or relayed items.
     Signatures,
     /// A response of sync.
     History,
@@ -156,22 +166,18 @@ impl Cargo {
 }
 
 impl Message {
-    /// Release 0.1 closes a link on a message that it does not know, so its links go without those.
+    /// A release closes a link on a message that it does not know, so its links go without those.
     pub fn is_understood_by_release_1(&self) -> bool {
         match self {
             Self::Request(request) => request.ask.is_understood_by_release_1(),
-            _ => !matches!(
-                self,
-                Self::Consensus(
-                    Consensus::Complaint
-                        | Consensus::Limping { .. }
-                        | Consensus::Feed(_)
-                        | Consensus::Relayed(_)
-                        | Consensus::RelayedDraft(..)
-                        | Consensus::RelayedProposal(_)
-                )
-            ),
+            _ => self.is_understood_by_release_2(),
         }
+    }
+
+    pub fn is_understood_by_release_2(&self) -> bool {
+        use Consensus::{Feed, Relayed, Vouch};
+        let Self::Consensus(message) = self else { return true };
+        !matches!(message, Feed(_) | Relayed(_) | Vouch(_) | Consensus::Want(Want::Drafted(_)))
     }
 
     /// Whether it is large and can wait, so that a link lets votes overtake it.

@@ -13,8 +13,9 @@ use crate::{BatchRef, Block, Peer};
 /// From the replica to the executor. A task for a height that is not the open one is ignored.
 #[derive(Debug, Clone)]
 pub enum Task {
-    /// Verify this batch's signatures now, since a block will probably name it. Its own lane sent it.
-    PreVerify(Arc<Batch>),
+    /// Verify this batch's signatures now, since a block will probably name it. That validator has
+    /// brought it: its own lane, or a relay.
+    PreVerify(Arc<Batch>, ValidatorId),
     /// Drop from a peer's forwarded bundle all that this node would not admit from a client.
     CheckForwarded(Peer, Bundle),
     /// Execute those of `candidates` that can be verified in time, and waste little, into a new block
@@ -101,6 +102,8 @@ pub struct Tip {
     /// It holds the open height's committee.
     pub schedule: Arc<Schedule>,
     pub leaders: Leaders,
+    /// Those of the height after, unless the open one changes the bench or the committee.
+    pub next_leaders: Leaders,
     /// The accounts that have got new keys since the last tip.
     pub rekeyed: BTreeSet<AccountId>,
 }

@@ -13,7 +13,7 @@ use keyturn_chain::{
 use keyturn_crypto::{Hash, Signatures};
 use keyturn_ledger::{Batch, Bundle};
 use keyturn_node::mesh::{Allowance, Credentials, Encoded};
-use keyturn_protocol::{Cargo, Consensus, Message, To, Want, sync};
+use keyturn_protocol::{Cargo, Consensus, Feed, Item, Message, To, Want, sync};
 
 use crate::peer::TestPeer;
 use crate::support::{Sandbox, height, quick, until, wait_blocks};
@@ -102,8 +102,15 @@ fn a_validator_that_floods_small_messages_stops_nothing() {
             let (height, round) = (Height(open + turn % 500), Round(turn as u32));
             let statement = Statement { height, round, ballot: Ballot::Skip };
             let signatures = Signatures(vec![1; 64]);
+            let vote = Vote { signer: ValidatorId(3), statement, signatures };
+            let others = Item::Vote(Vote { signer: ValidatorId(1), ..vote.clone() });
             for message in [
-                consensus(Consensus::Vote(Vote { signer: ValidatorId(3), statement, signatures })),
+                consensus(Consensus::Vote(vote)),
+                consensus(Consensus::Relayed(vec![others].into())),
+                consensus(Consensus::Feed(Feed::Column { from: height, but: vec![turn; 8] })),
+                consensus(Consensus::Feed(Feed::Votes)),
+                consensus(Consensus::Vouch(vec![turn; 8])),
+                consensus(Consensus::Want(Want::Drafted(vec![turn; 8]))),
                 consensus(Consensus::Presence { height: Height(turn << 20), voting: true }),
                 consensus(Consensus::Want(Want::Batches(vec![Hash([turn as u8; 32]); 8]))),
                 consensus(Consensus::Holding { height, batches: vec![turn; 8] }),
@@ -126,6 +133,7 @@ fn largest_messages(net: &Localnet, last_valid: Height) -> impl FnMut() + use<> 
     let messages = [
         consensus(Consensus::Batch(batch(longest).into())),
         consensus(Consensus::Batch(batch(4 << 20).into())),
+        consensus(Consensus::Relayed(vec![Item::Batch(batch(2 << 20).into())].into())),
         Encoded::of(&Message::Consensus(Consensus::Forward(bundle(longest))), true),
     ];
     let mut turns = messages.into_iter().cycle();

@@ -54,9 +54,9 @@ impl<T: Clone> AdmissionShell<T> {
         self.requests.insert(request, name);
     }
 
-    pub fn commit(&mut self, now: Duration, block: Arc<Committed>, delay: Option<Duration>) {
+    pub fn commit(&mut self, now: Duration, block: Arc<Committed>) {
         let census = self.ledger.read().as_ref().map(|applied| Census::of(&applied.state));
-        self.admission.commit(now, &block, delay, census);
+        self.admission.commit(now, &block, census);
         self.blocks.insert(block.header.height, block);
         if self.blocks.len() > CACHED_BLOCKS {
             self.blocks.pop_first();

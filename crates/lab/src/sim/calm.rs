@@ -46,7 +46,7 @@ impl Simulation {
         let lost = self.clients.expired.iter().find(|&&first_signed| first_signed >= steady_from);
         require!(lost.is_none(), Progress, "a payment of height {lost:?} expired in the calm")?;
         if !self.needs_liars() {
-            self.draw_trial()?;
+            self.judge.tried = self.draw_trial()?;
         }
         self.return_to_broken_era()?;
         let tip = self.judge.height();

@@ -14,7 +14,7 @@ use keyturn_crypto::ProtocolVersion;
 use parking_lot::Mutex;
 use serde::Serialize;
 
-use super::{Finding, Promise, Schemes, Seed, Simulation, Trace};
+use super::{Finding, Inclusion, Promise, Schemes, Seed, Simulation, Trace};
 
 /// The most violations that a report lists.
 const MAX_LISTED: usize = 20;
@@ -48,6 +48,11 @@ pub struct Run {
     /// How often a validator, and an account, took up keys that a proposal had granted.
     pub claimed_seats: u64,
     pub claimed_accounts: u64,
+    /// In the trial of P7: the most blocks of honest leaders that anything took, the transfers, and
+    /// how often one had to be sent again.
+    pub longest_wait: u64,
+    pub tried: u64,
+    pub resends: u64,
     /// Depends on the time and order of every event, and on the chain.
     pub fingerprint: u64,
 }
@@ -69,6 +74,9 @@ pub struct Summary {
     pub handovers: u64,
     pub acknowledged: u64,
     pub simulated_seconds: u64,
+    pub longest_wait: u64,
+    pub tried: u64,
+    pub resends: u64,
     pub fingerprint: String,
     pub failures: Vec<Failure>,
 }
@@ -110,8 +118,12 @@ impl Run {
         let bodies = || blocks.clone().map(|(_, body)| body);
         let requests = bodies().flat_map(|body| &body.controls).map(|(it, _)| &it.request);
         let actions = bodies().flat_map(|body| &body.transfers).map(|(it, _)| &it.order.action);
+        let Inclusion { transfer_waits, control_waits, resends, .. } = &world.judge.tried;
         Self {
             finding: verdict.err(),
+            longest_wait: transfer_waits.iter().chain(control_waits).copied().max().unwrap_or(0),
+            tried: transfer_waits.len() as u64,
+            resends: *resends,
             claimed_seats: requests.filter(|it| matches!(it, Request::Claim(..))).count() as u64,
             claimed_accounts: actions.filter(|it| matches!(it, Action::Claim { .. })).count()
                 as u64,
@@ -169,6 +181,9 @@ impl Summary {
         self.handovers += run.handovers;
         self.acknowledged += run.acknowledged;
         self.simulated_seconds += run.simulated_seconds;
+        self.longest_wait = self.longest_wait.max(run.longest_wait);
+        self.tried += run.tried;
+        self.resends += run.resends;
         match run.finding {
             None => {}
             Some(Finding::BeyondBound(_)) => self.beyond_fault_bound += 1,
@@ -206,6 +221,11 @@ impl std::fmt::Display for Summary {
         writeln!(
             f,
             "{blocks} blocks, {handovers} handovers and {acknowledged} acknowledgements in {simulated_seconds} simulated seconds."
+        )?;
+        let Self { longest_wait, tried, resends, .. } = self;
+        writeln!(
+            f,
+            "In the trials of P7 the longest wait was {longest_wait} honest blocks, and {tried} transfers needed {resends} resends."
         )?;
         writeln!(f, "Fingerprint {fingerprint}.")
     }

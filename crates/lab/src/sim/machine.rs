@@ -53,6 +53,7 @@ pub enum Thread {
     Checks,
     Log,
     Executor,
+    Verifier,
     Serve,
     Background,
     Api,
@@ -95,6 +96,7 @@ pub struct Queues {
     pub log: Option<Gated>,
     pub executor: Vec<executor::Input>,
     pub serve: Vec<(Peer, sync::Request)>,
+    pub slice: Option<executor::Slice>,
     pub background: Vec<Job>,
     pub submitted: Vec<Transfer>,
     pub commits: Vec<Arc<Committed>>,
@@ -149,11 +151,12 @@ impl Clock {
 }
 
 impl Thread {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Net,
         Self::Checks,
         Self::Log,
         Self::Executor,
+        Self::Verifier,
         Self::Serve,
         Self::Background,
         Self::Api,
@@ -162,7 +165,7 @@ impl Thread {
     pub fn usual_delay(self) -> Duration {
         Duration::from_micros(match self {
             Self::Net => 500,
-            Self::Checks | Self::Api => 3_000,
+            Self::Checks | Self::Verifier | Self::Api => 3_000,
             Self::Log | Self::Executor | Self::Serve => 8_000,
             Self::Background => 400_000,
         })

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use keyturn_chain::{Ballot, Statement};
 use keyturn_protocol::sync::{Reply, Response};
-use keyturn_protocol::{Consensus, Message};
+use keyturn_protocol::{Consensus, Item, Message};
 
 use super::Group;
 use super::rng::SimRng;
@@ -71,9 +71,12 @@ impl Kind {
         let Message::Consensus(message) = message else { return Self::Sync };
         match message {
             Consensus::Vote(vote) => Self::of_ballot(vote.statement),
-            Consensus::Proposal(_) | Consensus::RelayedProposal(_) | Consensus::Block(_) => {
-                Self::Proposal
-            }
+            Consensus::Proposal(_) | Consensus::Block(_) => Self::Proposal,
+            Consensus::Relayed(items) => match items.first() {
+                Some(Item::Batch(_)) => Self::Batch,
+                Some(Item::Proposal(_)) => Self::Proposal,
+                _ => Self::Other,
+            },
             Consensus::Certificate(_) => Self::Certificate,
             Consensus::Batch(_) => Self::Batch,
             Consensus::Inquiry(_) | Consensus::Answer(_) => Self::Recovery,

@@ -7,7 +7,7 @@ use keyturn_chain::control::ClassicalAccounts::{Closed, Frozen, Open};
 use keyturn_chain::control::Share;
 use keyturn_chain::{Committee, Height};
 use keyturn_crypto::{ProtocolVersion, Scheme, Suite};
-use keyturn_protocol::Standing;
+use keyturn_protocol::{Standing, Tuning};
 use keyturn_storage::{ChainReader, MemoryChain};
 
 use super::judge::{Finding, Verdict, is_under_a_third};
@@ -29,7 +29,7 @@ impl Simulation {
         let mut rng = SimRng::new(seed).fork();
         let validators = rng.one_of([4, 4, 4, 5, 6, 7, 7, 10]);
         let heaviest = rng.one_of([1, 1, 3, 7]);
-        let mut setup = Setup {
+        let setup = Setup {
             weights: (0..validators).map(|_| rng.number(1..=heaviest)).collect(),
             operators: rng.one_of([validators, validators, validators.div_ceil(2)]),
             epoch_blocks: rng.one_of([10, 10, 10, 11, 14]),
@@ -43,12 +43,15 @@ impl Simulation {
             },
             latency: Duration::from_millis(rng.one_of([2, 20, 40, 40, 120])),
             outliers: true,
-            relays_from: None,
+            tuning: Tuning {
+                columns: Some(rng.one_of([1, 1, 2, 3, 3, 4])),
+                ticks: Some(rng.one_of([1, 2, 2, 4])),
+                keeps: rng.one_of([None, Some(1), Some(400)]),
+                reach: rng.one_of([None, Some(Duration::MAX), Some(Duration::MAX)]),
+            },
             piles_up: rng.percent(25),
             trace,
         };
-        // Only near peers serve as relays.
-        setup.relays_from = (setup.latency < Duration::from_millis(5)).then_some(0);
         let mut world = Self::found(seed, setup);
         trace!(world, Story, "{:?}", world.setup);
         if world.rng.percent(world.chance(25, 80)) {

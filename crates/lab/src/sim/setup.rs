@@ -5,7 +5,7 @@ use std::time::Duration;
 use keyturn_chain::{Amount, Founder, Genesis, Weight};
 use keyturn_crypto::{Keys, ProtocolVersion, Scheme, SecretKey, Signer};
 use keyturn_ledger::{State, allocation};
-use keyturn_protocol::executor;
+use keyturn_protocol::{Tuning, executor};
 
 use super::Schemes;
 use super::rng::SimRng;
@@ -31,8 +31,7 @@ pub struct Setup {
     pub latency: Duration,
     /// Whether a message or a thread now and then takes several times as long as usual.
     pub outliers: bool,
-    /// The least committee that relays its votes, if not the product's own.
-    pub relays_from: Option<usize>,
+    pub tuning: Tuning,
     /// Whether a seeded run draws a standby, pruning, lost disks and lost keys together.
     pub piles_up: bool,
     pub trace: Trace,
@@ -77,7 +76,7 @@ impl Setup {
             schemes: Schemes::StandIn,
             latency: Duration::from_millis(40),
             outliers: true,
-            relays_from: None,
+            tuning: Tuning::default(),
             piles_up: false,
             trace: Trace::Nothing,
         }

@@ -230,9 +230,7 @@ impl Simulation {
         if (self.machines_that(|it| it.keeps_history(lately)) - machine.into()).is_empty() {
             return;
         }
-        let doubtful = self.machines_that(|it| {
-            !it.is_honest() || it.disk.log.held.lost || self.judge.has_forgotten(it.validator)
-        });
+        let doubtful = self.doubtful();
         // A standby counts as faulty only for progress, so runs that pile up faults leave it out.
         let guarded = self.guarded();
         let doubtful = if self.setup.piles_up { doubtful - guarded } else { doubtful | guarded };

@@ -42,7 +42,12 @@ fn perform(executor: &mut Executor, task: Task) -> Vec<Output> {
     let (now, mut outputs) = (Now { monotonic: Duration::ZERO, wall_ms: 0 }, Vec::new());
     let mut inputs = vec![Input::Task(task)];
     while !inputs.is_empty() || executor.is_working() {
-        executor.handle(now, std::mem::take(&mut inputs), &mut |it| outputs.push(it)).unwrap();
+        let result =
+            executor.handle(now, std::mem::take(&mut inputs), &mut |output| match output {
+                Output::Verify(slice) => inputs.push(Input::Verified(slice.run())),
+                other => outputs.push(other),
+            });
+        result.unwrap();
     }
     outputs
 }
@@ -52,7 +57,7 @@ fn commit(genesis: &Genesis, store: ChainStore, batch: Batch, signers: &[Signer]
     let mut executor = Executor::new(genesis, Settings::default(), store).unwrap();
     let (round, batches) = (Round(0), vec![Arc::new(batch)]);
     // An executor opens its first height only after a first round of work.
-    perform(&mut executor, Task::PreVerify(batches[0].clone()));
+    perform(&mut executor, Task::PreVerify(batches[0].clone(), ValidatorId(0)));
     let build = Task::Build { height: FIRST, round, candidates: batches.clone() };
     let Output::Done(Done::Built(block)) = perform(&mut executor, build).remove(1) else {
         panic!("the executor drafts and then builds the block");

@@ -1,95 +1,70 @@
-//! Committees that are large enough to pool their lanes, with members that limp, die or drop loans.
+//! Large committees with members that are slow, or that drop what they are passed.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use keyturn_chain::{Round, ValidatorId};
+use keyturn_chain::Round;
 use keyturn_lab::sim::{Effect, Group, Kind, Rule, Setup, Simulation};
-use keyturn_protocol::{Consensus, Message};
+use keyturn_protocol::{Consensus, Message, Tuning};
 
-use crate::{ALL, running_with, tap};
+use crate::{ALL, running_with};
 
 const VALIDATORS: usize = 33;
 
-fn pooling(seed: u64) -> Simulation {
+fn in_one_room(seed: u64, tuning: Tuning) -> Simulation {
     let latency = Duration::from_millis(2);
     let mut network =
-        running_with(seed, Setup { latency, outliers: false, ..Setup::new(VALIDATORS) });
+        running_with(seed, Setup { latency, tuning, outliers: false, ..Setup::new(VALIDATORS) });
     network.run_until(network.height() + 3);
     network
 }
 
-/// Pays at each of `entries`. Returns the lanes that sent a batch for the next block, and how many
-/// payments that block lacks.
-fn pay_at_each(
-    network: &mut Simulation,
-    entries: impl Iterator<Item = usize>,
-) -> (BTreeSet<usize>, usize) {
-    let (sent, open) = (tap(network), network.height().next());
+/// Pays at each of `entries`. Returns how many payments the next block lacks.
+fn pay_at_each(network: &mut Simulation, entries: impl Iterator<Item = usize>) -> usize {
+    let open = network.height().next();
     let payments: Vec<_> = entries.map(|entry| network.pay_at(entry)).collect();
     network.run_until(open);
-    let lane = |message: &Message| match message {
-        Message::Consensus(Consensus::Batch(batch)) => Some(batch.lane()),
-        _ => None,
-    };
-    let lanes = sent.take().iter().filter_map(lane).map(|ValidatorId(id)| id as usize).collect();
-    (lanes, payments.iter().filter(|&&payment| network.outcome_of(payment).is_none()).count())
+    payments.iter().filter(|&&payment| network.outcome_of(payment).is_none()).count()
 }
 
 #[test]
-fn neighbours_pool_their_transfers_and_the_leader_carries_none() {
-    let mut network = pooling(1);
-    let leader = network.leader(Round(0));
-    let (lanes, late) = pay_at_each(&mut network, 0..VALIDATORS);
-    assert_eq!(late, 0);
-    assert!(lanes.len() <= VALIDATORS / 2 + 1 && !lanes.contains(&leader), "{lanes:?}");
-}
-
-#[test]
-fn validators_whose_votes_come_late_neither_lead_nor_carry_until_they_are_well() {
-    let mut network = pooling(2);
-    let slow = 0..10;
-    let delay =
-        network.impose(Rule::new(slow.clone(), ALL, Effect::Delay(Duration::from_millis(250))));
+fn validators_whose_messages_come_late_cost_no_timeout_and_delay_only_their_own_payments() {
+    let mut network = in_one_room(2, Tuning::default());
+    network.impose(Rule::new(0..10, ALL, Effect::Delay(Duration::from_millis(250))));
     network.run_until(network.height() + 7);
 
+    let (timeouts, mut of_the_late) = (network.counts().timeouts, Vec::new());
     for _ in 0..20 {
-        let (leader, timeouts) = (network.leader(Round(0)), network.counts().timeouts);
-        let (lanes, late) = pay_at_each(&mut network, 0..VALIDATORS);
-        assert_eq!((late, network.counts().timeouts), (0, timeouts));
-        assert!(lanes.iter().all(|lane| !slow.contains(lane)), "{lanes:?}");
-        assert_eq!(network.header_at(network.height()).round > Round(0), slow.contains(&leader));
+        let open = network.height().next();
+        of_the_late.extend((0..10).map(|at| (open, network.pay_at(at))));
+        assert_eq!(pay_at_each(&mut network, 10..VALIDATORS), 0);
     }
-
-    network.lift(delay);
-    network.run_until(network.height() + 40);
-    let (lanes, _) = pay_at_each(&mut network, 0..VALIDATORS);
-    assert!(lanes.iter().any(|lane| slow.contains(lane)), "{lanes:?}");
+    network.run_until(network.height() + 2);
+    assert_eq!(network.counts().timeouts, timeouts);
+    let lost = |(open, payment)| network.outcome_of(payment).unwrap().0.since(open);
+    let over_one = Vec::from_iter(of_the_late.into_iter().map(lost).filter(|lost| *lost > 1));
+    assert!(over_one.len() <= 10 && over_one.iter().all(|lost| *lost == 2), "{over_one:?}");
 }
 
 #[test]
-fn complaints_of_under_a_third_cost_a_validator_no_turn() {
-    let mut network = pooling(3);
+fn a_validator_that_seems_slow_to_under_a_third_loses_no_turn() {
+    let mut network = in_one_room(3, Tuning::default());
     let late = Effect::Delay(Duration::from_millis(250));
     network.impose(Rule::new(0, 1..11, late).of_kinds([Kind::Prepare, Kind::Commit]));
-    let sent = tap(&mut network);
     network.run_until(network.height() + 12);
-    let count = |is: fn(&Consensus) -> bool| {
-        sent.borrow().iter().filter(|it| matches!(it, Message::Consensus(it) if is(it))).count()
-    };
-    assert!(count(|it| matches!(it, Consensus::Complaint)) >= 10);
-    assert_eq!(count(|it| matches!(it, Consensus::Limping { .. })), 0);
+    while network.leader(Round(0)) != 0 {
+        network.run_until(network.height().next());
+    }
+    network.run_until(network.height().next());
+    assert_eq!(network.header_at(network.height()).round, Round(0));
 }
 
 #[test]
-fn a_carrier_that_drops_its_loans_gets_no_more() {
-    let mut network = pooling(4);
-    let (carriers, _) = pay_at_each(&mut network, 0..VALIDATORS);
-    let censors: Group = carriers.iter().copied().take(4).collect();
-    let is_loan = |it: &Message| matches!(it, Message::Consensus(Consensus::Forward(_)));
-    network.impose(Rule::lose(ALL, censors).only(is_loan));
+fn peers_that_drop_what_they_are_passed_get_no_more() {
+    let mut network = in_one_room(4, Tuning { keeps: Some(400), ..Tuning::default() });
+    let is_pass = |it: &Message| matches!(it, Message::Consensus(Consensus::Forward(_)));
+    network.impose(Rule::lose(ALL, Group::from(1..5)).only(is_pass));
 
-    let late: Vec<_> = (0..30).map(|_| pay_at_each(&mut network, 0..VALIDATORS).1).collect();
+    let late: Vec<_> = (0..30).map(|_| pay_at_each(&mut network, [0; 60].into_iter())).collect();
     let (first, last) = (late[..3].iter().sum::<usize>(), late[20..].iter().sum::<usize>());
-    assert!(first >= 9 && last < first, "{late:?}");
+    assert!(first >= 9 && last == 0, "{late:?}");
 }

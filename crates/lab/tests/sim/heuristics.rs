@@ -11,7 +11,7 @@ use keyturn_lab::sim::{Effect, Group, Kind, Rule, Simulation};
 use keyturn_protocol::{Consensus, Message};
 
 use crate::predictions::scenario;
-use crate::{ALL, steady, tap, vote_in};
+use crate::{ALL, passing, steady, tap, vote_in};
 
 fn delay(from: impl Into<Group>, to: impl Into<Group>, most_ms: u64) -> Rule {
     Rule::new(from, to, Effect::Delay(Duration::from_millis(most_ms)))
@@ -102,10 +102,18 @@ fn a_batch_that_trails_its_proposal_a_little_is_not_pulled() {
 
 #[test]
 fn a_lane_that_keeps_reaching_only_some_is_no_longer_named_and_pulled() {
-    let mut network = steady(1, 7);
-    network.impose(Rule::lose(0, 3..7).of_kinds([Kind::Batch]));
-    pay_each_block(&mut network, 0, 1, 30);
-    assert!(network.counts().pulled_batches < 25, "{:?}", network.counts());
+    for seed in 0..5 {
+        let mut network = steady(seed, 7);
+        network.impose(Rule::lose(0, 3..7).of_kinds([Kind::Batch]));
+        // It names its own batches whenever it leads. The two others that hold them do so only once.
+        let is_pulled_from_another = |_: &usize| {
+            let (leader, before) = (network.leader(Round(0)), network.counts().pulled_batches);
+            pay_each_block(&mut network, 0, 1, 1);
+            leader != 0 && network.counts().pulled_batches > before
+        };
+        let blocks = (0..30).filter(is_pulled_from_another).count();
+        assert!(blocks <= 2, "seed {seed}: {blocks} blocks");
+    }
 }
 
 #[test]
@@ -121,9 +129,9 @@ fn after_a_timeout_a_leader_names_no_batch_that_only_it_holds() {
 }
 
 #[test]
-fn a_carrier_that_drops_what_it_is_lent_is_lent_no_more() {
+fn a_peer_that_drops_what_it_is_passed_is_passed_no_more() {
     for seed in 0..3 {
-        let (mut network, loans) = (steady(seed, 7), Rc::new(Cell::new(0)));
+        let (mut network, loans) = (passing(seed, 7, 12_000), Rc::new(Cell::new(0)));
         let counted = loans.clone();
         network.impose(Rule::lose(0, 1).only(move |sent| {
             let is_forward = matches!(sent, Message::Consensus(Consensus::Forward(_)));
@@ -180,24 +188,6 @@ fn a_node_does_not_take_a_slow_network_for_a_lossy_one_while_votes_still_trickle
 }
 
 #[test]
-fn a_node_that_is_a_block_behind_trails_only_while_blocks_are_large() {
-    let mut network = steady(1, 4);
-    let late = network.impose(delay(ALL, 0, 1500).of_kinds([Kind::Commit]));
-    let blocks_trailed = |network: &mut Simulation, payments| {
-        let trails = |_: &usize| {
-            pay_each_block(network, 1, payments, 1);
-            network.status(0).trails
-        };
-        (0..20).filter(trails).count()
-    };
-    assert_eq!(blocks_trailed(&mut network, 10), 0);
-    assert!(blocks_trailed(&mut network, 600) > 0);
-    network.lift(late);
-    network.run_until(network.height() + 5);
-    assert_eq!(blocks_trailed(&mut network, 600), 0);
-}
-
-#[test]
 fn a_node_that_has_just_caught_up_sends_its_first_batch_in_time() {
     let (mut chances, mut late) = (0, 0);
     for seed in 0..40 {
@@ -244,9 +234,9 @@ fn votes_and_small_batches_are_verified_in_groups_and_spare_votes_not_at_all() {
 }
 
 #[test]
-fn validators_on_thin_links_give_up_their_turns_and_are_not_waited_for() {
+fn validators_on_thin_links_are_not_waited_for() {
     let mut thin = scenario(Name::ThinLinks, 10, 24);
     thin.rate = 500;
     let prediction = thin.predict(1);
-    assert!(prediction.eras[0].later_rounds > 0 && prediction.wait.p99 < 890.0, "{prediction}");
+    assert!(prediction.unanswered == 0 && prediction.wait.p99 < 890.0, "{prediction}");
 }

@@ -6,7 +6,7 @@ use keyturn_chain::{Height, Round};
 use keyturn_lab::sim::{Group, Kind, Rule, Seed, Setup, Simulation, Tactic};
 use keyturn_protocol::{Consensus, Message};
 
-use crate::{ALL, running, seconds, steady, tap};
+use crate::{ALL, passing, running, seconds, steady, tap};
 
 #[test]
 fn a_lane_sends_its_batch_to_everyone_so_that_nobody_pulls_from_the_leader() {
@@ -131,13 +131,14 @@ fn a_busy_entry_node_spreads_its_excess_and_loses_nothing() {
 }
 
 #[test]
-fn what_was_spread_to_a_lane_that_falls_silent_is_in_the_next_block() {
-    let mut network = running(4, 7);
+fn what_was_passed_to_a_lane_that_falls_silent_is_in_the_next_block() {
+    let mut network = passing(4, 7, 12_000);
     let height = network.height();
     let next_leaders = [0, 1].map(|round| network.leader(Round(round)));
     let mut others = (0..7).filter(|node| !next_leaders.contains(node));
     let (entry, helper) = (others.next().unwrap(), others.next().unwrap());
     network.impose(Rule::lose(entry, helper).only(is_forward));
+    network.impose(Rule::lose(helper, ALL).of_kinds([Kind::Batch]));
     let sent = tap(&mut network);
     let payments: Vec<_> = (0..600).map(|_| network.pay_at(entry)).collect();
 
@@ -148,23 +149,15 @@ fn what_was_spread_to_a_lane_that_falls_silent_is_in_the_next_block() {
 }
 
 #[test]
-fn only_after_a_dear_block_does_a_transfer_travel_before_the_cut() {
-    for (payments, is_early) in [(40, false), (600, true)] {
-        let setup = Setup { outliers: false, ..Setup::new(4) };
-        let mut network = Simulation::with(Seed(5), setup);
-        network.run_until(Height(5));
-        network.wait_until_voting(0..4);
-        let block: Vec<_> = (0..payments).map(|turn| network.pay_at(turn % 4)).collect();
-        network.wait_for(|network| network.outcome_of(block[0]).is_some());
-        let (last, sent) = (network.height(), tap(&mut network));
-        let payment = network.pay_at(0);
+fn a_transfer_travels_before_the_cut_however_light_the_last_block_was() {
+    let mut network = steady(5, 4);
+    let (last, sent) = (network.height(), tap(&mut network));
+    let payment = network.pay_at(0);
 
-        network.run_until(last + 1);
-        assert_eq!(network.outcome_of(payment).map(|(height, _)| height), Some(last + 1));
-        // A batch carries the height of its lane's last cut.
-        let first = sent.borrow().iter().find_map(loaded_batch_height);
-        assert_eq!(first, Some(if is_early { last } else { last + 1 }));
-    }
+    network.run_until(last + 1);
+    assert_eq!(network.outcome_of(payment).map(|(height, _)| height), Some(last + 1));
+    // A batch carries the height of its lane's last cut.
+    assert_eq!(sent.borrow().iter().find_map(loaded_batch_height), Some(last));
 }
 
 fn loaded_batch_height(message: &Message) -> Option<Height> {

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use keyturn_chain::Round;
-use keyturn_lab::sim::{Group, Kind, Rule, Setup, Simulation};
+use keyturn_lab::sim::{Effect, Group, Kind, Rule, Setup, Simulation};
 
 use crate::{ALL, running_with, steady, vote_in};
 
@@ -59,14 +59,10 @@ fn where_rounds_are_slow_a_leader_whose_last_vote_trails_a_little_keeps_its_turn
             holding.borrow_mut().extend(vote_in(sent).map(|_| sent.clone()));
             vote_in(sent).is_some()
         }));
-        network.wait_for(|network| {
-            let mut signed = (0..4).flat_map(|node| network.signed_by(node, open));
-            signed.any(|statement| Kind::of_ballot(statement) != Kind::Proposal)
-        });
-        network.pause(0..4);
-        network.run_for(ms(350));
-        network.resume(0..4);
+        let slow =
+            network.impose(Rule::new(ALL, ALL, Effect::Lag(ms(350))).of_kinds([Kind::Prepare]));
         network.run_until(open);
+        network.lift(slow);
         assert_eq!(network.header_at(open).round, Round(0), "block {block}");
 
         network.run_for(ms(60));

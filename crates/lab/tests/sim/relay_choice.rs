@@ -9,10 +9,8 @@ use keyturn_chain::{Ballot, Round};
 use keyturn_lab::sim::{Effect, Group, Kind, Rule, Simulation};
 use keyturn_protocol::{Consensus, Feed, Message};
 
-use crate::relays::{VALIDATORS, is_bundle, relaying};
-use crate::{ALL, is_commit, tap, vote_in};
-
-const COLUMNS: usize = 5;
+use crate::relays::{COLUMNS, VALIDATORS, column, is_bundle, is_relayed_lead, relaying};
+use crate::{ALL, is_commit, relay_votes, relayed_votes, tap, vote_in};
 
 /// The peers to which `from` sends a `noted` message from now on, in order.
 fn receivers(
@@ -32,16 +30,11 @@ fn receivers(
 }
 
 fn asks_to_relay(message: &Message) -> bool {
-    matches!(message, Message::Consensus(Consensus::Feed(Feed::Column(_))))
+    matches!(message, Message::Consensus(Consensus::Feed(Feed::Column { .. })))
 }
 
 fn asks_signer(message: &Message) -> bool {
-    matches!(message, Message::Consensus(Consensus::Feed(Feed::Own)))
-}
-
-fn is_relayed_lead(message: &Message) -> bool {
-    use Consensus::{RelayedDraft, RelayedProposal};
-    matches!(message, Message::Consensus(RelayedDraft(..) | RelayedProposal(_)))
+    matches!(message, Message::Consensus(Consensus::Feed(Feed::Own | Feed::Votes)))
 }
 
 /// Those of `senders` that relay votes to `listeners` during the next block.
@@ -62,10 +55,6 @@ fn relays_among(
     network.run_until(network.height().next());
     rules.into_iter().for_each(|rule| network.lift(rule));
     relays.take().into_iter().collect()
-}
-
-fn column(index: usize) -> impl Iterator<Item = usize> + Clone {
-    (index % COLUMNS..VALIDATORS).step_by(COLUMNS)
 }
 
 /// Kills as many as a quorum can do without. Returns the relay of column 1 for machine 0.
@@ -102,7 +91,7 @@ fn validators_that_return_take_their_share_of_relaying_within_a_term() {
 fn a_validator_whose_votes_come_late_is_no_relay() {
     let mut network = relaying(1);
     let late = Effect::Lag(Duration::from_millis(100));
-    network.impose(Rule::new(1, ALL, late).of_kinds([Kind::Prepare, Kind::Commit]));
+    network.impose(Rule::new(1, ALL, late).only(|it| is_bundle(it) || vote_in(it).is_some()));
     network.run_until(network.height() + 8);
     assert!(!relays_among(&mut network, 1..2, ALL).contains(1));
 }
@@ -147,19 +136,18 @@ fn a_relay_that_falls_silent_after_its_first_vote_is_replaced_in_mid_phase() {
     let sent = Rc::new(RefCell::new(Vec::new()));
     let held = sent.clone();
     let holding = network.impose(Rule::lose(relay, 0).only(move |message| {
-        let Message::Consensus(Consensus::Relayed(votes)) = message else { return false };
-        held.borrow_mut().push(votes[0].clone());
-        true
+        held.borrow_mut().extend(relayed_votes(message).into_iter().take(1));
+        is_bundle(message)
     }));
     let signers = receivers(&mut network, 0, asks_signer);
     network.wait_for(|_| !sent.borrow().is_empty());
     network.lift(holding);
-    network.transmit(relay, 0, &Message::Consensus(Consensus::Relayed(sent.take().into())));
+    network.transmit(relay, 0, &relay_votes(sent.take()));
     network.impose(Rule::lose(relay, 0).only(is_bundle));
     // Its silence in the next phase would give it away too.
     network.impose(Rule::lose(ALL, ALL).of_kinds([Kind::Commit]));
     network.impose(Rule::lose(ALL, 0).only(|message| {
-        matches!(message, Message::Consensus(Consensus::Relayed(votes)) if is_commit(&votes[0].statement))
+        relayed_votes(message).first().is_some_and(|vote| is_commit(&vote.statement))
     }));
     let open = network.height().next();
     network.wait_for(|network| network.signed_by(0, open).iter().any(is_commit));
@@ -186,7 +174,7 @@ fn a_stand_in_brings_the_proposal_that_a_relay_has_lost() {
 }
 
 #[test]
-fn a_leader_that_sees_many_lanes_fall_silent_writes_to_every_peer_itself() {
+fn nobody_skips_a_live_leader_when_many_lanes_and_relays_fall_silent() {
     let mut network = relaying(1);
     let pay = |network: &mut Simulation| {
         (0..8 * VALIDATORS).for_each(|turn| _ = network.pay_at(turn % VALIDATORS));
@@ -196,13 +184,12 @@ fn a_leader_that_sees_many_lanes_fall_silent_writes_to_every_peer_itself() {
     let leader = network.leader(Round(0));
     network.cut_power((1..=14).map(|step| (leader + step) % VALIDATORS).collect::<Group>());
     pay(&mut network);
-    let is_draft = |it: &Message| matches!(it, Message::Consensus(Consensus::Draft(_)));
-    let (hearers, sent) = (receivers(&mut network, leader, is_draft), tap(&mut network));
+    let sent = tap(&mut network);
     network.run_until(network.height().next());
     let skips = sent.take();
     let skips = skips.iter().filter_map(vote_in).filter(|it| it.statement.ballot == Ballot::Skip);
     let skips = skips.filter(|it| it.statement.round == Round(0)).count();
-    assert_eq!((hearers.borrow().len(), skips), (VALIDATORS - 1, 0));
+    assert_eq!((network.header_at(network.height()).round, skips), (Round(0), 0));
 }
 
 #[test]
@@ -213,9 +200,8 @@ fn a_relay_that_keeps_leaving_one_vote_out_is_given_up() {
     let rest = Rc::new(RefCell::new(Vec::new()));
     let held = rest.clone();
     network.impose(Rule::lose(relay, 0).only(move |message| {
-        let Message::Consensus(Consensus::Relayed(votes)) = message else { return false };
         let (lost, kept): (Vec<_>, _) =
-            votes.iter().cloned().partition(|vote| vote.signer.0 == left_out);
+            relayed_votes(message).into_iter().partition(|vote| vote.signer.0 == left_out);
         held.borrow_mut().extend((!lost.is_empty()).then_some(kept));
         !lost.is_empty()
     }));
@@ -225,7 +211,7 @@ fn a_relay_that_keeps_leaving_one_vote_out_is_given_up() {
         while network.height() < open {
             network.wait_for(|network| network.height() >= open || !rest.borrow().is_empty());
             for votes in rest.take() {
-                network.transmit(relay, 0, &Message::Consensus(Consensus::Relayed(votes.into())));
+                network.transmit(relay, 0, &relay_votes(votes));
             }
         }
         signers.take().len()

@@ -1,33 +1,39 @@
 //! Committees that are large enough to relay their votes, with relays that die or lie.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_chain::{Ballot, Height, Round};
 use keyturn_lab::sim::timed::{Moment, Name, Thread};
 use keyturn_lab::sim::{Group, Kind, Rule, Setup, Simulation};
-use keyturn_protocol::{Attendance, Consensus, Feed, Message};
+use keyturn_protocol::{Attendance, Consensus, Feed, Item, Message};
 
 use crate::predictions::scenario;
-use crate::{ALL, is_commit, running_with, tap, vote_in};
+use crate::{ALL, is_commit, items_in, relay_votes, relayed_votes, running_with, tap, vote_in};
 
 pub const VALIDATORS: usize = 49;
+pub const COLUMNS: usize = 5;
 /// Just under a third, so that a quorum needs every other vote.
-const FAULTY: std::ops::Range<usize> = 0..16;
+pub const FAULTY: std::ops::Range<usize> = 0..16;
 
 /// All are near each other, and have had time to choose their relays.
 pub fn relaying(seed: u64) -> Simulation {
     let latency = Duration::from_millis(4);
-    let mut network = running_with(
-        seed,
-        Setup { latency, relays_from: Some(VALIDATORS), outliers: false, ..Setup::new(VALIDATORS) },
-    );
+    let mut network =
+        running_with(seed, Setup { latency, outliers: false, ..Setup::new(VALIDATORS) });
     network.run_until(network.height() + 3);
     network
 }
 
+pub fn column(index: usize) -> impl Iterator<Item = usize> + Clone {
+    (index % COLUMNS..VALIDATORS).step_by(COLUMNS)
+}
+
 pub fn is_bundle(message: &Message) -> bool {
-    matches!(message, Message::Consensus(Consensus::Relayed(_)))
+    matches!(items_in(message), [Item::Vote(_), ..])
+}
+
+pub fn is_relayed_lead(message: &Message) -> bool {
+    matches!(items_in(message), [Item::Draft(..) | Item::Proposal(_), ..])
 }
 
 fn is_request(message: &Message) -> bool {
@@ -86,7 +92,8 @@ fn a_neighbour_stands_in_for_a_silent_relay_and_no_signer_is_asked() {
         _ => None,
     };
     let feeds: Vec<_> = sent.take().into_iter().filter_map(feed).collect();
-    assert!(!feeds.is_empty() && !feeds.contains(&Feed::Own), "{feeds:?}");
+    let asks_signer = |feed: &Feed| matches!(feed, Feed::Own | Feed::Votes);
+    assert!(!feeds.is_empty() && !feeds.iter().any(asks_signer), "{feeds:?}");
 }
 
 #[test]
@@ -101,12 +108,7 @@ fn a_leader_writes_to_its_own_column_alone() {
 #[test]
 fn a_proposal_that_no_relay_passes_on_is_asked_of_its_leader() {
     let mut network = relaying(10);
-    network.impose(Rule::lose(ALL, ALL).only(|message| {
-        matches!(
-            message,
-            Message::Consensus(Consensus::RelayedDraft(..) | Consensus::RelayedProposal(_))
-        )
-    }));
+    network.impose(Rule::lose(ALL, ALL).only(is_relayed_lead));
     for _ in 0..6 {
         assert!(longest_gap(&mut network, 1) < Duration::from_millis(700));
         assert_eq!(network.header_at(network.height()).round, Round(0));
@@ -143,11 +145,9 @@ fn blocks_keep_their_pace_even_if_no_relay_delivers() {
 #[test]
 fn a_node_whose_relays_fail_gets_the_commits_of_peers_that_have_moved_on() {
     let mut network = relaying(7);
-    network.impose(Rule::lose(ALL, 0).only(|message| match message {
-        Message::Consensus(Consensus::Relayed(votes)) => {
-            votes.iter().any(|it| is_commit(&it.statement))
-        }
-        other => matches!(Kind::of(other), Kind::Sync | Kind::Certificate),
+    network.impose(Rule::lose(ALL, 0).only(|message| {
+        relayed_votes(message).iter().any(|it| is_commit(&it.statement))
+            || matches!(Kind::of(message), Kind::Sync | Kind::Certificate)
     }));
     let next = network.height() + 2;
     network.run_until(next);
@@ -174,8 +174,7 @@ fn a_relay_that_forges_votes_gets_no_honest_signer_blamed() {
     while network.height() < end {
         // Its copies, a height early, are there before the true ones.
         for message in sent.take().into_iter().step_by(50) {
-            let Message::Consensus(Consensus::Relayed(votes)) = message else { continue };
-            let mut votes = Arc::unwrap_or_clone(votes);
+            let mut votes = relayed_votes(&message);
             votes.retain(|vote| {
                 !FAULTY.contains(&(vote.signer.0 as usize)) && vote.signatures.0[0] != 0
             });
@@ -186,7 +185,7 @@ fn a_relay_that_forges_votes_gets_no_honest_signer_blamed() {
                 (vote.statement.height, vote.signatures.0[0]) = (network.height() + 2, 0);
             }
             forged += votes.len();
-            let bundle = Message::Consensus(Consensus::Relayed(Arc::new(votes)));
+            let bundle = relay_votes(votes);
             FAULTY.for_each(|liar| network.transmit(liar, FAULTY.end..VALIDATORS, &bundle));
         }
         network.run_for(Duration::from_millis(250));

@@ -135,7 +135,12 @@ impl Governance {
 
     /// The leaders of the next height.
     pub fn leaders(&self) -> Leaders {
-        Leaders::new(&self.committee, &self.bench, self.height.next())
+        self.leaders_at(self.height.next())
+    }
+
+    /// Who would lead at `height` with the present committee and bench.
+    pub(crate) fn leaders_at(&self, height: Height) -> Leaders {
+        Leaders::new(&self.committee, &self.bench, height)
     }
 
     /// The sequence number of `validator`'s next control message.

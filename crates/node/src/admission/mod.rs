@@ -71,10 +71,10 @@ impl AdmissionShell {
         self.act(&mut inner);
     }
 
-    /// Takes in the next block, with the time from when it was due to its commit, if that is known.
-    pub fn commit(self: &Arc<Self>, block: &Committed, delay: Option<Duration>) {
+    /// Takes in the next block.
+    pub fn commit(self: &Arc<Self>, block: &Committed) {
         let census = self.reader.ledger(|ledger| Census::of(&ledger.state)).ok();
-        self.drive(|admission, now| admission.commit(now, block, delay, census));
+        self.drive(|admission, now| admission.commit(now, block, census));
     }
 
     /// Judges new transfers for ever, on the calling thread.

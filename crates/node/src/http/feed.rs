@@ -24,7 +24,8 @@ pub struct Seen {
     height: Height,
     /// The first of each validator, which bounds the list and is all the proof that anyone needs.
     pub equivocations: BTreeMap<ValidatorId, Equivocation>,
-    pub decided: Option<(Height, Duration)>,
+    /// Whether this process has seen a commit certificate form.
+    pub has_decided: bool,
 }
 
 impl Seen {
@@ -54,7 +55,7 @@ pub async fn follow(app: &App) {
     let mut milestones = Milestones::default();
     let mut clock = tokio::time::interval(TICK);
     loop {
-        // Biased, since a block's delay must be known by the time that the block is.
+        // Biased, since the decision on a block must be known by the time that the block is.
         tokio::select! {
             biased;
             event = events.recv() => event.into_iter().for_each(|event| note(app, event)),
@@ -78,7 +79,7 @@ fn note(app: &App, event: Event) {
     app.metrics.count_event(&event);
     let mut seen = app.seen.lock();
     match event {
-        Event::Decided { height, delay, .. } => seen.decided = Some((height, delay)),
+        Event::Decided { .. } => seen.has_decided = true,
         Event::Equivocation(votes) if !seen.equivocations.contains_key(&votes[0].signer) => {
             let (validator, Statement { height, round, .. }) =
                 (votes[0].signer, votes[0].statement);
@@ -96,12 +97,8 @@ fn note(app: &App, event: Event) {
 }
 
 fn commit(app: &App, block: Arc<Committed>) {
-    let mut seen = app.seen.lock();
-    seen.note_commit(block.header.height);
-    // An executor that runs behind consensus gets the newest delay, which is the one that matters.
-    let decided = seen.decided.filter(|(height, _)| *height >= block.header.height);
-    drop(seen);
-    app.admission.commit(&block, decided.map(|(_, delay)| delay));
+    app.seen.lock().note_commit(block.header.height);
+    app.admission.commit(&block);
     app.metrics.count_block(&block);
     app.shared_commits.advance(block.header.height);
     app.reader.push(block);

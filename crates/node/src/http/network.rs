@@ -33,7 +33,7 @@ impl App {
     /// The time since the last commit. For a block from before this process, its own time tells.
     pub fn quiet(&self) -> Duration {
         let (reached, seen) = (*self.handle.reached.read(), self.seen.lock());
-        let is_witnessed = reached.height.0 == 0 || seen.decided.is_some();
+        let is_witnessed = reached.height.0 == 0 || seen.has_decided;
         let age = (SystemTime::UNIX_EPOCH + Duration::from_millis(reached.time_ms)).elapsed().ok();
         let age = age.filter(|age| !is_witnessed && *age > self.started.elapsed());
         age.unwrap_or_else(|| seen.last_commit.unwrap_or(self.started).elapsed())

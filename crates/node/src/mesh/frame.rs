@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use keyturn_chain::{Format, ValidatorId, decode};
 use keyturn_crypto::Hash;
-use keyturn_protocol::{Cargo, Consensus, Message, Want};
+use keyturn_protocol::{Cargo, Consensus, Item, Message, Want};
 
 use super::board::Condition;
 use super::directory::Announcement;
@@ -107,14 +107,22 @@ impl Encoded {
     pub fn new(message: &Message) -> Self {
         let precedence = match message {
             _ if message.is_bulk() => Precedence::Bulk,
-            Message::Consensus(Consensus::Vote(_) | Consensus::Relayed(_)) => Precedence::Vote,
+            Message::Consensus(Consensus::Vote(_)) => Precedence::Vote,
+            Message::Consensus(Consensus::Relayed(items)) => match items.first() {
+                Some(Item::Vote(_)) => Precedence::Vote,
+                Some(Item::Batch(_)) => Precedence::Transfers,
+                _ => Precedence::InTurn,
+            },
             Message::Consensus(Consensus::Batch(_) | Consensus::Forward(_)) => {
                 Precedence::Transfers
             }
             _ => Precedence::InTurn,
         };
-        let dialect =
-            if message.is_understood_by_release_1() { Dialect::First } else { Dialect::Second };
+        let dialect = match message {
+            _ if message.is_understood_by_release_1() => Dialect::First,
+            _ if message.is_understood_by_release_2() => Dialect::Second,
+            _ => Dialect::Third,
+        };
         let is_request = matches!(
             message,
             Message::Request(_)

@@ -15,12 +15,16 @@ use super::identity::End;
 pub enum Dialect {
     /// That of release 0.1, which offers no ALPN name and closes a link on an unknown message.
     First,
+    /// That of release 0.2.
     Second,
+    Third,
 }
 
 impl Dialect {
-    pub const NEWEST: Self = Self::Second;
-    pub(super) const SECOND_NAME: &[u8] = b"keyturn/2";
+    pub const NEWEST: Self = Self::Third;
+    /// The newest comes first, since the acceptor takes the first of its own that the dialer offers.
+    pub(super) const NAMES: [(Self, &[u8]); 2] =
+        [(Self::Third, b"keyturn/3"), (Self::Second, b"keyturn/2")];
 }
 
 /// Names one run of one process.

@@ -79,7 +79,7 @@ impl Mesh {
         let hello = Hello { format: Format, network, port: self.address.port(), proof };
         link.signal(&match dialect {
             Dialect::First => Signal::Hello(hello),
-            Dialect::Second => {
+            Dialect::Second | Dialect::Third => {
                 let process = self.process_key.prove(&network, own_end);
                 Signal::Introduction(hello, Introduction { process, is_loading: self.is_loading })
             }

@@ -47,7 +47,10 @@ impl DiskWatch {
             let status = view.borrow().status.clone();
             let started = Instant::now();
             // A slow node catches up now and then, so a test that was slow is followed by another.
-            if !status.caught_up || status.stalled || status.trails || self.0.lock().last[1] >= SLOW
+            if !status.caught_up
+                || status.stalled
+                || status.backlogged
+                || self.0.lock().last[1] >= SLOW
             {
                 self.0.lock().running_since = Some(started);
                 // A disk that fails stops the node elsewhere, with the cause.

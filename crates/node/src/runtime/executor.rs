@@ -7,7 +7,7 @@ use std::sync::mpsc::{Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use keyturn_protocol::executor::{self, Committed, Executor, Now, Output};
+use keyturn_protocol::executor::{self, Committed, Executor, Now, Output, Slice};
 use keyturn_protocol::{Input, Message, To};
 use keyturn_storage::Proofs;
 use keyturn_store::ChainStore;
@@ -24,6 +24,7 @@ pub struct ExecutorShell {
     pub store: ChainStore,
     /// The number of the newest committee that the mesh has.
     pub committee: u32,
+    pub verifier: Sender<Slice>,
     pub upkeep: Sender<Chore>,
     pub commits: broadcast::Sender<Arc<Committed>>,
     pub backlog_bytes: Arc<AtomicUsize>,
@@ -78,6 +79,7 @@ impl ExecutorShell {
                 let _ = self.commits.send(committed);
                 let _ = self.upkeep.send(Chore::Maintain);
             }
+            Output::Verify(slice) => drop(self.verifier.send(slice)),
             Output::Job(job) => drop(self.upkeep.send(Chore::Snapshot(job))),
         }
     }

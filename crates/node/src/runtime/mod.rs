@@ -74,6 +74,7 @@ fn start_and_run(home: &Home) -> Result<()> {
         archive: config.retention.keep_certificates,
         body_blocks: config.retention.body_blocks,
         checkpoint: config.checkpoint,
+        workers: config.workers,
         ..ExecutorSettings::default()
     };
     let executor = Executor::new(&genesis, settings, store.clone())?;

@@ -67,8 +67,8 @@ impl Net {
             News::Linked(peer, round_trip) => Input::Linked(peer, round_trip),
             News::Unlinked(peer) => Input::Unlinked(peer),
             News::Message(peer, Message::Consensus(message), _) => {
-                if let (Peer::Validator(_), Consensus::Relayed(votes)) = (peer, &message) {
-                    votes.iter().for_each(|vote| self.mesh.hear_of(vote.signer));
+                if let (Peer::Validator(_), Consensus::Relayed(items)) = (peer, &message) {
+                    items.iter().for_each(|item| self.mesh.hear_of(item.origin()));
                 }
                 Input::Message(peer, message)
             }
@@ -111,7 +111,7 @@ impl Net {
     fn dispatch(&mut self, ready: Ready) {
         let Ready { gated, outbox, checks, tasks, events } = ready;
         let now = self.origin.elapsed();
-        for alike in outbox.chunk_by(|a, b| is_same_bundle(&a.message, &b.message)) {
+        for alike in outbox.chunk_by(|a, b| is_same_cargo(&a.message, &b.message)) {
             self.timeline.sent(now, &alike[0].message);
             let encoded = Encoded::new(&alike[0].message);
             alike.iter().for_each(|outgoing| self.mesh.send(outgoing.to, &encoded));
@@ -157,10 +157,15 @@ impl Net {
     }
 }
 
-/// A relay sends one bundle of votes to each of its subscribers in turn.
-fn is_same_bundle(a: &Message, b: &Message) -> bool {
-    use Consensus::Relayed;
-    matches!((a, b), (Message::Consensus(Relayed(a)), Message::Consensus(Relayed(b))) if Arc::ptr_eq(a, b))
+/// A lane sends one batch to each member of its column in turn, and a relay one bundle to each of its
+/// subscribers.
+fn is_same_cargo(a: &Message, b: &Message) -> bool {
+    use Consensus::{Batch, Relayed};
+    match (a, b) {
+        (Message::Consensus(Batch(a)), Message::Consensus(Batch(b))) => Arc::ptr_eq(a, b),
+        (Message::Consensus(Relayed(a)), Message::Consensus(Relayed(b))) => Arc::ptr_eq(a, b),
+        _ => false,
+    }
 }
 
 fn log(event: &Event) {

@@ -6,7 +6,7 @@ use std::fmt::Write;
 use std::time::Duration;
 
 use keyturn_chain::Ballot;
-use keyturn_protocol::{Consensus, Done, Event, Input, Message, Peer};
+use keyturn_protocol::{Consensus, Done, Event, Input, Item, Message, Peer};
 use tracing::Level;
 
 #[derive(Default)]
@@ -31,9 +31,15 @@ impl Timeline {
                 }
             }
             Input::Message(_, Consensus::Batch(_)) => "last_batch",
-            Input::Message(_, Consensus::Draft(_) | Consensus::RelayedDraft(..)) => "draft",
+            Input::Message(_, Consensus::Relayed(items)) => match items.first() {
+                Some(Item::Batch(_)) => "last_batch",
+                Some(Item::Draft(..)) => "draft",
+                Some(Item::Proposal(_)) => "proposal",
+                _ => return,
+            },
+            Input::Message(_, Consensus::Draft(_)) => "draft",
             Input::Message(_, Consensus::Proposal(_)) if own => "sent_proposal",
-            Input::Message(_, Consensus::Proposal(_) | Consensus::RelayedProposal(_)) => "proposal",
+            Input::Message(_, Consensus::Proposal(_)) => "proposal",
             Input::Done(Done::Drafted { .. }) => "sent_draft",
             Input::Done(Done::Speculated { .. }) => "speculated",
             Input::Done(Done::Executed { .. }) => "executed",

@@ -8,7 +8,7 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use keyturn_protocol::executor::{self, Committed, Executor};
+use keyturn_protocol::executor::{self, Committed, Executor, Slice};
 use keyturn_protocol::{Check, Gated, Peer, Task, sync};
 use keyturn_store::{ChainStore, DiskProbe, Retention, SigningRecord};
 use tokio::sync::broadcast;
@@ -57,7 +57,16 @@ impl Workers {
             upkeep::run(&tended, retention, &probe, &ended, &chores)
         })?;
         let backlog_bytes = Arc::<AtomicUsize>::default();
+        let (to_executor, inputs) = mpsc::channel();
+        let verdicts = to_executor.clone();
+        let verifier = worker("verifier", Priority::Normal, inbox, move |slices, _| {
+            for slice in slices {
+                let _ = verdicts.send((executor::Input::Verified(Slice::run(slice)), 0));
+            }
+            Ok(())
+        })?;
         let shell = ExecutorShell {
+            verifier,
             home: home.clone(),
             store,
             committee,
@@ -66,14 +75,15 @@ impl Workers {
             backlog_bytes: backlog_bytes.clone(),
             origin,
         };
+        process::spawn("executor", Priority::Normal, inbox, move |inbox| {
+            shell.run(executor, &inputs, inbox)
+        })?;
         Ok(Self {
             log: worker("log", Priority::Normal, inbox, move |requests, inbox| {
                 run_log(record, &counters, &requests, inbox)
             })?,
             checks: worker("checks", Priority::Normal, inbox, run_checks)?,
-            executor: worker("executor", Priority::Normal, inbox, move |inputs, inbox| {
-                shell.run(executor, &inputs, inbox)
-            })?,
+            executor: to_executor,
             backlog_bytes,
             head_start: Some(head_start),
             serve: worker("serve", Priority::Low, inbox, move |requests, inbox| {

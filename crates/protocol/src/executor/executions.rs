@@ -17,9 +17,10 @@ use crate::{BatchRef, Block, Done, Verdict};
 
 /// Rounds of one height seldom have more different blocks.
 const MAX_EXECUTIONS: usize = 3;
-/// A leader goes on verifying for this long, and half of the last block's cost, and then leaves the
-/// rest for the next block. So a backlog drains in blocks that arrive on time.
+/// A leader goes on verifying for this long, and for as long as the last block took to verify, up to
+/// the limit. It leaves the rest for the next block, so a backlog drains in blocks of the usual work.
 const BUILD_PATIENCE: Duration = Duration::from_millis(25);
+const MAX_BUILD_PATIENCE: Duration = Duration::from_millis(200);
 
 /// The state before the open height, and the position after it.
 pub(super) type Open<'a> = (&'a State, &'a EpochCursor);
@@ -55,8 +56,8 @@ pub(super) struct Executions {
 }
 
 impl Executions {
-    pub fn new(genesis: &Genesis) -> Self {
-        let pre_verifier = PreVerifier::new(genesis);
+    pub fn new(genesis: &Genesis, cores: usize) -> Self {
+        let pre_verifier = PreVerifier::new(genesis, cores);
         Self {
             pre_verifier,
             height: Height::GENESIS,
@@ -69,6 +70,12 @@ impl Executions {
     /// The height at which work waits, if any does.
     pub fn working_at(&self) -> Option<Height> {
         (!self.work.is_empty()).then_some(self.height)
+    }
+
+    /// When a leader stops waiting for the verifier.
+    pub fn deadline(&self) -> Duration {
+        let Some(Work::Build { since, .. }) = self.work.last() else { return Duration::MAX };
+        *since + MAX_BUILD_PATIENCE.min(BUILD_PATIENCE + self.pre_verifier.last_block_cost())
     }
 
     /// Queues work for the open `height`, and drops that for earlier rounds.
@@ -87,14 +94,14 @@ impl Executions {
 
     /// Does one slice of the newest work, and finishes it if it needs no more.
     pub fn step(&mut self, open: Open<'_>, now: Now, out: &mut dyn FnMut(Done)) {
+        let deadline = self.deadline();
         let Some(work) = self.work.pop() else { return };
         let (state, height) = (open.0, self.height);
         let pre_verifier = &mut self.pre_verifier;
         let readiness = match &work {
-            Work::Build { candidates, since, .. } => {
-                let deadline = *since + BUILD_PATIENCE + pre_verifier.last_block_cost() / 2;
+            Work::Build { candidates, .. } => {
                 let is_over =
-                    now.monotonic > deadline || pre_verifier.verify_candidates(state, candidates);
+                    now.monotonic >= deadline || pre_verifier.verify_candidates(state, candidates);
                 if is_over { Readiness::Verified } else { Readiness::Unfinished }
             }
             Work::Speculate { batches, .. } => pre_verifier.verify_named(state, batches, true),

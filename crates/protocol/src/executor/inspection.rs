@@ -4,15 +4,16 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyturn_chain::AccountId;
+use keyturn_chain::{AccountId, ValidatorId};
 use keyturn_ledger::{Batch, PreVerified, cost};
 
 use super::key_changes::KeyChanges;
 
 pub(super) struct Inspection {
     pub verdicts: PreVerified,
-    /// Whether its own lane sent it. Batches are unsigned, so a leader can make up one of any lane.
-    pub is_from_lane: bool,
+    /// The lane or relay that has brought it, unless it was pulled. Batches are unsigned, so a relay or
+    /// a leader can make up one of any lane.
+    pub link: Option<ValidatorId>,
     pub is_reported: bool,
     /// The sender of each bad signature that no change of keys explains.
     forged: Vec<AccountId>,
@@ -25,7 +26,7 @@ impl Inspection {
     pub fn new(batch: Arc<Batch>) -> Self {
         Self {
             verdicts: batch.into(),
-            is_from_lane: false,
+            link: None,
             is_reported: false,
             forged: Vec::new(),
             excused: Duration::ZERO,
@@ -34,6 +35,15 @@ impl Inspection {
 
     pub fn batch(&self) -> &Arc<Batch> {
         self.verdicts.batch()
+    }
+
+    pub fn is_from_lane(&self) -> bool {
+        self.link == Some(self.batch().lane())
+    }
+
+    /// Its lane on the link that has brought it. Each such pair answers for its own waste.
+    pub fn account(&self) -> (ValidatorId, Option<ValidatorId>) {
+        (self.batch().lane(), self.link)
     }
 
     pub fn is_finished(&self) -> bool {

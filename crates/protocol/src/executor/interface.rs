@@ -1,6 +1,7 @@
 //! What a shell gives the executor, and what it gets back.
 
 use std::io;
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use keyturn_crypto::{Hash, Keyring, ProtocolVersion, Suite};
 use keyturn_ledger::{Mismatch, State};
 use parking_lot::RwLock;
 
-use super::Job;
+use super::{Job, Slice, VerifiedSlice};
 use crate::{Done, Peer, Task, sync};
 
 #[derive(Debug, Clone)]
@@ -35,6 +36,8 @@ pub struct Settings {
     /// A node that is this far behind skips to the tip, and checks the blocks before it afterwards.
     /// The default is about what it checks in the time of the two round trips that a skip costs.
     pub skip_blocks: u64,
+    /// The threads that share the verifying of transfers.
+    pub workers: NonZeroUsize,
 }
 
 impl Default for Settings {
@@ -48,6 +51,7 @@ impl Default for Settings {
             snapshot_work: 200_000,
             checkpoint: None,
             skip_blocks: 200_000,
+            workers: NonZeroUsize::MIN,
         }
     }
 }
@@ -64,6 +68,8 @@ pub struct Now {
 pub enum Input {
     Task(Task),
     Response(Peer, sync::Response),
+    /// What came of an [`Output::Verify`].
+    Verified(VerifiedSlice),
     /// The key files changed.
     Keys(Keyring),
 }
@@ -75,6 +81,8 @@ pub enum Output {
     Send(Peer, sync::Request),
     /// A new block is durable. Heights rise, and jump where the node takes a snapshot.
     Committed(Arc<Committed>),
+    /// For the verifier.
+    Verify(Slice),
     /// For a background thread.
     Job(Job),
 }

@@ -1,7 +1,7 @@
 //! Owns the ledger and the chain: executes proposals, commits blocks and catches up.
 //!
 //! Consensus waits for its answers, so it does all else in slices: each call to [`Executor::handle`]
-//! takes the inputs first, and then does one slice of sync and one of verifying.
+//! takes the inputs first, and then does one slice of sync and hands out one of verifying.
 
 mod applied_state;
 mod chain;
@@ -13,6 +13,7 @@ mod job;
 mod key_changes;
 mod loading;
 mod pre_verifier;
+mod slice;
 mod snapshots;
 mod trusted;
 
@@ -31,6 +32,7 @@ use keyturn_chain::{Certificate, Genesis, Height, Verified};
 use keyturn_crypto::ProtocolVersion;
 use keyturn_ledger::{Batch, Mismatch, Reporter};
 use parking_lot::RwLock;
+pub use slice::{Slice, VerifiedSlice};
 pub(crate) use snapshots::BLOCK_WORK;
 pub(crate) use trusted::RequiredBlock;
 
@@ -68,7 +70,7 @@ impl Executor {
         applied_state.load(&chain);
         Ok(Self {
             applied_state,
-            executions: Executions::new(genesis),
+            executions: Executions::new(genesis, settings.workers.get()),
             forwarded: Forwarded::new(genesis),
             client: Client::new(genesis, &settings, &chain)?,
             reporter: Reporter::default(),
@@ -103,11 +105,11 @@ impl Executor {
 
     /// When [`Self::handle`] is next due, if no input comes first. It may be in the past.
     pub fn wake_at(&self) -> Duration {
-        let is_busy = self.applied_state.is_loading()
-            || self.is_working()
-            || self.executions.pre_verifier.has_work()
-            || self.forwarded.has_work();
-        if is_busy { Duration::ZERO } else { self.client.wake_at() }
+        let pre_verifier = &self.executions.pre_verifier;
+        let can_go_on =
+            !pre_verifier.is_verifying() && (self.is_working() || pre_verifier.has_work());
+        let is_busy = self.applied_state.is_loading() || can_go_on || self.forwarded.has_work();
+        if is_busy { Duration::ZERO } else { self.client.wake_at().min(self.executions.deadline()) }
     }
 
     /// Takes all inputs that have queued up, and calls `out` with each result as soon as it exists.
@@ -123,6 +125,10 @@ impl Executor {
             match input {
                 Input::Task(task) => self.perform(now, task, out)?,
                 Input::Response(peer, response) => responses.push((peer, response)),
+                Input::Verified(slice) => {
+                    let state = self.applied_state.state();
+                    self.executions.pre_verifier.on_verified(state.as_deref(), slice);
+                }
                 Input::Keys(keyring) => self.settings.keyring = keyring,
             }
         }
@@ -133,24 +139,34 @@ impl Executor {
         self.announce(&[], out)?;
         self.announce_certificate(out)?;
         self.work_a_slice(now, &mut |done| out(Output::Done(done)));
+        self.executions
+            .pre_verifier
+            .take_slice()
+            .map(Output::Verify)
+            .into_iter()
+            .for_each(&mut *out);
         if let Some((height, body)) = self.executions.valid_body.take() {
             self.chain.storage.stage_body(height, body)?;
         }
         Ok(())
     }
 
-    /// Nothing else is done while consensus waits for a block.
+    /// What consensus waits for goes first. Passed transfers are few, and a tick may be near.
     fn work_a_slice(&mut self, now: Now, out: &mut dyn FnMut(Done)) {
-        let Some(height) = self.executions.working_at() else {
-            let state = self.applied_state.state();
-            let pre_verifier = &mut self.executions.pre_verifier;
-            self.forwarded.check_some(state.as_deref(), &pre_verifier.key_changes, out);
+        if let Some(height) = self.executions.working_at() {
+            match self.applied_state.open(height) {
+                Some((state, cursor)) => self.executions.step((&state, cursor), now, out),
+                None => self.executions.abandon(),
+            }
+        }
+        let (state, is_working) = (self.applied_state.state(), self.is_working());
+        let pre_verifier = &mut self.executions.pre_verifier;
+        if !is_working {
             pre_verifier.verify_pending(state.as_deref());
-            return pre_verifier.report(out);
-        };
-        match self.applied_state.open(height) {
-            Some((state, cursor)) => self.executions.step((&state, cursor), now, out),
-            None => self.executions.abandon(),
+            pre_verifier.report(out);
+        }
+        if self.forwarded.has_work() {
+            self.forwarded.check_some(state.as_deref(), &pre_verifier.key_changes, out);
         }
     }
 
@@ -168,7 +184,7 @@ impl Executor {
             self.applied_state.load_some(&mut self.chain)?;
         }
         match task {
-            Task::PreVerify(batch) => self.executions.pre_verifier.hint(&batch),
+            Task::PreVerify(batch, link) => self.executions.pre_verifier.hint(&batch, link),
             Task::CheckForwarded(from, bundle) => self.forwarded.push(from, bundle),
             Task::Build { height, round, candidates } => {
                 self.queue(height, Work::Build { round, candidates, since: now.monotonic }, out);
@@ -262,7 +278,8 @@ impl Executor {
         if let Some(Applied { state, height, hash, schedule, .. }) = &*self.ledger().read() {
             let (height, hash, schedule) = (*height, *hash, schedule.clone());
             self.executions.pre_verifier.key_changes.skip_to(height);
-            let tip = Tip { height, hash, schedule, leaders: state.leaders(), rekeyed };
+            let (leaders, next_leaders) = (state.leaders(), state.likely_next_leaders());
+            let tip = Tip { height, hash, schedule, leaders, next_leaders, rekeyed };
             out(Output::Done(Done::Advanced(Arc::new(tip))));
             tracing::trace!(height = height.0, "advanced");
             let max_block_bytes = state.governance().block_settings().max_block_bytes;

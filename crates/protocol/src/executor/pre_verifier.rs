@@ -10,10 +10,11 @@ use std::time::Duration;
 
 use keyturn_chain::{Action, Committee, Genesis, Height, Round, ValidatorId};
 use keyturn_crypto::Hash;
-use keyturn_ledger::{Batch, PreVerified, State};
+use keyturn_ledger::{Batch, PreVerified, State, Verifying};
 
 use super::inspection::Inspection;
 use super::key_changes::KeyChanges;
+use super::slice::{Slice, VerifiedSlice};
 use crate::{BatchRef, Done};
 
 /// The most that the batches of a new block may waste together. It holds the dearest control message.
@@ -26,7 +27,7 @@ const MAX_BLOCKS_OF_BATCHES: u64 = 2;
 const MAX_BATCHES: usize = 16_384;
 /// A batch that no block has named this many heights after its own probably never will be.
 const BATCH_LIFE_BLOCKS: u64 = 4;
-/// How long a task may have to wait behind a slice. After a large block it is twice this.
+/// How long a named batch may have to wait behind a slice. After a large block it is twice this.
 const SLICE: Duration = Duration::from_millis(8);
 /// One bad signature makes its whole slice be checked twice and one at a time, so a batch with many
 /// gets small slices of its own.
@@ -34,11 +35,15 @@ pub(super) const MANY_FORGERIES: usize = 16;
 const FORGER_SLICE: Duration = Duration::from_micros(500);
 
 pub(super) struct PreVerifier {
+    cores: usize,
     max_block_bytes: u32,
     bytes: u64,
     held: BTreeMap<Hash, Inspection>,
     /// The held batches that are to be verified further when nothing else is wanted.
     pending: BTreeSet<Hash>,
+    /// The slice that the verifier has yet to take, and whether it has one.
+    slice: Option<Slice>,
+    is_verifying: bool,
     pub key_changes: KeyChanges,
     /// The cost of the last block's transfers.
     last_block: Duration,
@@ -54,12 +59,15 @@ pub(super) enum Readiness {
 }
 
 impl PreVerifier {
-    pub fn new(genesis: &Genesis) -> Self {
+    pub fn new(genesis: &Genesis, cores: usize) -> Self {
         Self {
+            cores,
             max_block_bytes: genesis.max_block_bytes,
             bytes: 0,
             held: BTreeMap::new(),
             pending: BTreeSet::new(),
+            slice: None,
+            is_verifying: false,
             key_changes: KeyChanges::new(genesis),
             last_block: Duration::ZERO,
         }
@@ -69,11 +77,11 @@ impl PreVerifier {
         self.last_block
     }
 
-    /// Queues a batch that its own lane has sent for [`Self::verify_pending`], if there is room.
-    pub fn hint(&mut self, batch: &Arc<Batch>) {
+    /// Queues a batch that `link` has brought for [`Self::verify_pending`], if there is room.
+    pub fn hint(&mut self, batch: &Arc<Batch>, link: ValidatorId) {
         let max_bytes = MAX_BLOCKS_OF_BATCHES * u64::from(self.max_block_bytes);
         if self.bytes < max_bytes && self.held.len() < MAX_BATCHES {
-            self.hold(batch).is_from_lane = true;
+            self.hold(batch).link = Some(link);
             self.pending.insert(batch.hash());
         }
     }
@@ -89,6 +97,31 @@ impl PreVerifier {
         !self.pending.is_empty()
     }
 
+    /// Whether it waits for the verdicts on a slice.
+    pub fn is_verifying(&self) -> bool {
+        self.is_verifying
+    }
+
+    pub fn take_slice(&mut self) -> Option<Slice> {
+        self.slice.take()
+    }
+
+    pub fn on_verified(&mut self, state: Option<&State>, VerifiedSlice(parts): VerifiedSlice) {
+        self.is_verifying = false;
+        let Some(state) = state else { return };
+        for verdicts in parts {
+            let mut held = Vec::from_iter(verdicts.batches().map(|hash| self.held.remove(&hash)));
+            state.take_verdicts(
+                verdicts,
+                held.iter_mut().map(|it| Some(&mut it.as_mut()?.verdicts)),
+            );
+            for mut held in held.into_iter().flatten() {
+                held.excuse(&self.key_changes);
+                self.held.insert(held.batch().hash(), held);
+            }
+        }
+    }
+
     /// Verifies a slice of what was hinted. With no state, there is nothing to verify against.
     pub fn verify_pending(&mut self, state: Option<&State>) {
         let Some(state) = state else {
@@ -102,7 +135,7 @@ impl PreVerifier {
     /// Tells of the lanes whose batches newly look like garbage. Repeats do not count, since clients
     /// resend.
     pub fn report(&mut self, out: &mut dyn FnMut(Done)) {
-        for held in self.held.values_mut().filter(|it| it.is_from_lane && !it.is_reported) {
+        for held in self.held.values_mut().filter(|it| it.is_from_lane() && !it.is_reported) {
             let lane = held.batch().lane();
             if let Some(senders) = held.forged().get(..MANY_FORGERIES)
                 && self.key_changes.is_complete()
@@ -118,7 +151,7 @@ impl PreVerifier {
 
     /// Verifies a slice of a leader's `candidates`, and says whether that was the last worth doing.
     pub fn verify_candidates(&mut self, state: &State, candidates: &[Arc<Batch>]) -> bool {
-        candidates.iter().for_each(|batch| self.hold(batch).is_from_lane = true);
+        candidates.iter().for_each(|batch| self.hold(batch).link = Some(batch.lane()));
         let wanted = candidates.iter().map(|batch| batch.hash()).collect();
         let left = self.verify_slice(state, self.without_wasteful_lanes(wanted));
         self.without_wasteful_lanes(left).is_empty()
@@ -197,34 +230,38 @@ impl PreVerifier {
 
     /// Leaves out the lanes whose batches have wasted more than a whole block may.
     fn without_wasteful_lanes(&self, mut batches: BTreeSet<Hash>) -> BTreeSet<Hash> {
-        let mut wasted: BTreeMap<ValidatorId, Duration> = BTreeMap::new();
-        for held in self.held.values().filter(|it| it.is_from_lane && !it.forged().is_empty()) {
-            *wasted.entry(held.batch().lane()).or_default() += held.waste();
+        let mut wasted: BTreeMap<_, Duration> = BTreeMap::new();
+        for held in self.held.values().filter(|it| it.link.is_some() && !it.forged().is_empty()) {
+            *wasted.entry(held.account()).or_default() += held.waste();
         }
         batches.retain(|hash| {
             let held = &self.held[hash];
             held.waste() <= BLOCK_WASTE
-                && wasted.get(&held.batch().lane()).is_none_or(|waste| *waste <= BLOCK_WASTE)
+                && wasted.get(&held.account()).is_none_or(|waste| *waste <= BLOCK_WASTE)
         });
         batches
     }
 
-    /// Verifies a slice of the `wanted` batches, and returns those that are still unfinished. The
-    /// shortest go first, so that a lane which sends too much delays only itself.
+    /// Starts on a slice of the `wanted` batches, unless one is being verified, and returns those that
+    /// are unfinished. The shortest go first, so that a lane which sends too much delays only itself.
     fn verify_slice(&mut self, state: &State, mut wanted: BTreeSet<Hash>) -> BTreeSet<Hash> {
-        let mut batches: Vec<_> = (self.held.iter_mut())
-            .filter(|(hash, held)| !held.is_finished() && wanted.contains(hash))
-            .map(|(_, held)| held)
-            .collect();
-        batches.sort_by_key(|held| held.verdicts.cost_left());
-        let (mut apart, mut together): (Vec<_>, Vec<_>) = batches
-            .into_iter()
-            .partition(|held| held.verdicts.badly_signed().len() >= MANY_FORGERIES);
-        // A signature costs a third less among thousands than among hundreds.
-        let slice = (self.last_block / 4).clamp(SLICE, 2 * SLICE);
-        state.pre_verify_next(together.iter_mut().map(|held| &mut held.verdicts), slice);
-        state.pre_verify_next(apart.iter_mut().map(|held| &mut held.verdicts), FORGER_SLICE);
-        together.into_iter().chain(apart).for_each(|held| held.excuse(&self.key_changes));
+        if !self.is_verifying {
+            let mut batches = Vec::from_iter(wanted.iter().map(|hash| &self.held[hash].verdicts));
+            batches.sort_by_key(|batch| batch.cost_left());
+            let (apart, together): (Vec<_>, Vec<_>) =
+                batches.into_iter().partition(|it| it.badly_signed().len() >= MANY_FORGERIES);
+            // A signature costs a third less among thousands than among hundreds.
+            let least = SLICE * self.cores as u32;
+            let slice = (self.last_block / 4).clamp(least, 2 * least);
+            let parts = [(together, slice), (apart, FORGER_SLICE)].into_iter();
+            let parts = parts.filter_map(|(all, most)| state.start_verifying(all, most)).collect();
+            let slice = Slice { parts, cores: self.cores };
+            if slice.parts.iter().all(Verifying::is_known) {
+                self.on_verified(Some(state), slice.run());
+            } else {
+                (self.slice, self.is_verifying) = (Some(slice), true);
+            }
+        }
         wanted.retain(|hash| !self.held[hash].is_finished());
         wanted
     }
@@ -243,7 +280,7 @@ impl PreVerifier {
             // What has proved wasteful stays so. For the rest, the new state may give other verdicts.
             if is_explained || held.waste() <= BLOCK_WASTE {
                 held.reopen();
-                self.pending.extend(held.is_from_lane.then_some(*hash));
+                self.pending.extend(held.link.map(|_| *hash));
             }
         }
         self.bytes = self.held.values().map(|held| u64::from(held.batch().bytes())).sum();

@@ -8,32 +8,47 @@ use keyturn_chain::{Committee, Height, ValidatorId};
 use keyturn_crypto::Hash;
 use keyturn_ledger::Batch;
 
-use super::{Limits, Load};
+use super::{Limits, REOFFER_BLOCKS};
+use crate::message::short;
 use crate::{BatchRef, Block};
 
 /// A batch that no block has named this many heights after its own is dropped.
-const BATCH_LIFE: u64 = 2;
-/// A lane sends at most six batches a height, and a peer may be a height ahead.
+const BATCH_LIFE: u64 = REOFFER_BLOCKS - 1;
+/// What waits of one lane from one link: the ticks of a batch's life, and control messages.
 const MAX_WAITING: usize = 16;
-/// Release 0.1 holds no more of one lane, so a lane never has more outstanding.
-const MAX_OUTSTANDING: usize = 8;
-/// A lane that sent this many transfers for one block will almost surely send some for the next.
-const BUSY_TRANSFERS: usize = 5;
 
-/// Enough of a batch's hash to tell it from the others of a height.
-pub fn short(hash: Hash) -> u64 {
-    u64::from_le_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes"))
+/// A batch that no committed block names.
+#[derive(Debug)]
+struct Waiting {
+    batch: Arc<Batch>,
+    /// The peer that brought it: its lane, or a relay.
+    link: ValidatorId,
+    since: Duration,
 }
 
 #[derive(Debug, Default)]
 struct Lane {
-    /// Batches that no committed block names, oldest first.
-    waiting: Vec<Arc<Batch>>,
-    /// The height of its latest batch, and the last height at which it was busy.
-    sent_at: Height,
-    busy_at: Option<Height>,
-    /// What the last block held of it.
-    carried_bytes: usize,
+    /// Oldest first.
+    waiting: Vec<Waiting>,
+    /// The height of its latest cut.
+    cut: Height,
+    /// The batches that it last said are its own.
+    vouched: Vec<u64>,
+    /// The bytes that the last block held of it.
+    carried: usize,
+}
+
+impl Lane {
+    fn is_own(&self, Waiting { batch, link, .. }: &Waiting) -> bool {
+        *link == batch.lane() || self.vouched.contains(&short(batch.hash()))
+    }
+
+    /// Whether the allowance of this lane on `link` takes `more` batches.
+    fn has_room(&self, link: ValidatorId, more: usize, limits: Limits) -> bool {
+        let brought = || self.waiting.iter().filter(|it| it.link == link);
+        brought().count() + more <= MAX_WAITING
+            && brought().map(|it| it.batch.bytes() as usize).sum::<usize>() <= limits.lane()
+    }
 }
 
 #[derive(Debug, Default)]
@@ -44,14 +59,16 @@ pub struct BatchStore {
     /// The batches that justified proposals of the open height name, with their sizes. No cap
     /// applies to those but the block's.
     named: BTreeSet<(Hash, u32)>,
+    /// Those of the leader's draft that this node has asked for.
+    drafted: BTreeSet<u64>,
     lanes: BTreeMap<ValidatorId, Lane>,
-    /// The held batches that their own lanes sent, as drafts name them. Unlike a lane's waiting ones
-    /// they outlast a jump, or a node that fell behind once would need sync for every block.
+    /// The held batches, as drafts name them. Unlike a lane's waiting ones they outlast a jump, or a
+    /// node that fell behind once would need sync for every block.
     by_short: HashMap<u64, Arc<Batch>>,
     /// What peers say that they hold.
     holders: BTreeMap<ValidatorId, BTreeSet<u64>>,
     /// The batches of the last committed block.
-    pub last_block: Load,
+    pub last_block_bytes: usize,
 }
 
 impl BatchStore {
@@ -67,46 +84,70 @@ impl BatchStore {
         block.batches.iter().map(|named| held(named).cloned()).collect()
     }
 
-    fn is_named(&self, batch: &Batch) -> bool {
-        self.named.contains(&(batch.hash(), batch.bytes()))
-    }
-
-    /// Takes a batch from its own lane, within the lane's caps. Returns whether it is new here.
-    pub fn push(&mut self, batch: &Arc<Batch>, limits: Limits) -> bool {
-        if self.held.contains_key(&batch.hash()) || batch.height() + BATCH_LIFE < self.open {
+    /// Takes a batch that `link` has broadcast or relayed, within the allowance of its lane on that
+    /// link. Returns whether it is news. An empty one only marks its lane's cut.
+    pub fn push(
+        &mut self,
+        batch: &Arc<Batch>,
+        link: ValidatorId,
+        limits: Limits,
+        now: Duration,
+    ) -> bool {
+        let (height, is_direct) = (batch.height(), link == batch.lane());
+        if height.0.abs_diff(self.open.0) > BATCH_LIFE || batch.bytes() as usize > limits.batch() {
             return false;
         }
         let lane = self.lanes.entry(batch.lane()).or_default();
-        lane.sent_at = batch.height();
-        if batch.transfers.len() >= BUSY_TRANSFERS && batch.height() >= self.open {
-            lane.busy_at = Some(batch.height());
+        let is_later = height > lane.cut;
+        lane.cut = lane.cut.max(height);
+        if batch.transfers.is_empty() && batch.controls.is_empty() {
+            // A leader of release 0.2 names it. A lane has only one such batch a height.
+            self.hold(batch.clone(), height + BATCH_LIFE);
+            return is_later;
         }
-        let stored: usize = lane.waiting.iter().map(|held| held.bytes() as usize).sum();
-        if lane.waiting.len() >= MAX_WAITING
-            || batch.bytes() as usize > limits.batch()
-            || stored > 2 * limits.batch()
-            || batch.height() > self.open + BATCH_LIFE
-        {
-            return self.fill(batch);
+        if self.held.contains_key(&batch.hash()) {
+            let copy = lane.waiting.iter_mut().find(|it| it.batch.hash() == batch.hash());
+            copy.filter(|_| is_direct).into_iter().for_each(|it| it.link = link);
+            return false;
         }
-        lane.waiting.push(batch.clone());
-        self.by_short.insert(short(batch.hash()), batch.clone());
-        self.held.insert(batch.hash(), (batch.clone(), batch.height() + BATCH_LIFE));
+        if !lane.has_room(link, 1, limits) {
+            return false;
+        }
+        lane.waiting.push(Waiting { batch: batch.clone(), link, since: now });
+        self.hold(batch.clone(), height + BATCH_LIFE);
         true
     }
 
-    /// Takes a batch from anyone, if a proposal names it. Returns whether it is new here.
-    pub fn fill(&mut self, batch: &Arc<Batch>) -> bool {
-        let wanted = self.is_named(batch) && !self.held.contains_key(&batch.hash());
-        if wanted {
+    pub fn vouch(&mut self, lane: ValidatorId, mut batches: Vec<u64>) {
+        batches.truncate(MAX_WAITING);
+        self.lanes.entry(lane).or_default().vouched = batches;
+    }
+
+    /// Takes a batch from anyone, if this node has asked for it. Returns whether it is new here.
+    pub fn fill(&mut self, batch: &Arc<Batch>, limits: Limits) -> bool {
+        let is_asked = self.named.contains(&(batch.hash(), batch.bytes()))
+            || (batch.bytes() as usize <= limits.batch()
+                && self.drafted.remove(&short(batch.hash())));
+        let is_new = is_asked && !self.held.contains_key(&batch.hash());
+        if is_new {
             self.restore(batch.clone());
         }
-        wanted
+        is_new
     }
 
     /// Holds a batch until the open height commits.
     pub fn restore(&mut self, batch: Arc<Batch>) {
-        self.held.entry(batch.hash()).or_insert((batch, self.open));
+        self.hold(batch, self.open);
+    }
+
+    fn hold(&mut self, batch: Arc<Batch>, until: Height) {
+        self.by_short.insert(short(batch.hash()), batch.clone());
+        self.held.entry(batch.hash()).or_insert((batch, until));
+    }
+
+    /// From now on these batches of a draft are taken from anyone.
+    pub fn await_drafted(&mut self, lacking: &[u64]) {
+        self.drafted = lacking.iter().copied().collect();
     }
 
     /// The batches of `block` that are not here. From now on they are taken from anyone.
@@ -119,19 +160,16 @@ impl BatchStore {
     pub fn advance(&mut self, open: Height, committed: Option<&Block>) {
         self.open = open;
         self.named.clear();
+        self.drafted.clear();
         self.holders.clear();
         let done: BTreeSet<_> =
             committed.iter().flat_map(|block| &block.batches).map(|named| named.hash).collect();
-        self.lanes.values_mut().for_each(|lane| lane.carried_bytes = 0);
         if let Some(block) = committed {
+            self.last_block_bytes = block.batches.iter().map(|named| named.bytes as usize).sum();
+            self.lanes.values_mut().for_each(|lane| lane.carried = 0);
             for named in &block.batches {
-                self.lanes
-                    .entry(named.lane)
-                    .and_modify(|it| it.carried_bytes += named.bytes as usize);
+                self.lanes.entry(named.lane).and_modify(|it| it.carried += named.bytes as usize);
             }
-            let held = block.batches.iter().filter_map(|named| self.get(&named.hash));
-            let bytes = block.batches.iter().map(|named| named.bytes as usize).sum();
-            self.last_block = Load { bytes, cost: held.map(|batch| batch.cost()).sum() };
         }
         // Peers that are a little behind may still pull these, and a late copy must not wait anew.
         for hash in &done {
@@ -142,26 +180,34 @@ impl BatchStore {
         // After a jump there is no telling which of the older batches the skipped blocks named.
         let oldest = if committed.is_some() { open.back(BATCH_LIFE) } else { open };
         for lane in self.lanes.values_mut() {
-            lane.waiting.retain(|batch| batch.height() >= oldest && !done.contains(&batch.hash()));
+            lane.waiting
+                .retain(|it| it.batch.height() >= oldest && !done.contains(&it.batch.hash()));
         }
     }
 
     pub fn waiting(&self) -> impl Iterator<Item = &Arc<Batch>> {
-        self.lanes.values().flat_map(|lane| &lane.waiting)
+        self.lanes.values().flat_map(|lane| &lane.waiting).map(|it| &it.batch)
     }
 
-    pub fn carried_bytes(&self, lane: ValidatorId) -> usize {
-        self.lanes.get(&lane).map_or(0, |lane| lane.carried_bytes)
+    pub fn waiting_in(&self, lane: ValidatorId) -> impl Iterator<Item = &Arc<Batch>> {
+        self.lanes.get(&lane).into_iter().flat_map(|lane| &lane.waiting).map(|it| &it.batch)
     }
 
-    pub fn waiting_in(&self, lane: ValidatorId) -> &[Arc<Batch>] {
-        self.lanes.get(&lane).map_or(&[], |lane| &lane.waiting)
+    /// Whether the open height's block is the last that may name `batch`.
+    pub fn is_on_last_try(&self, batch: &Batch) -> bool {
+        batch.height() + BATCH_LIFE <= self.open
+    }
+
+    /// The batches that have waited for a block since before `time`.
+    pub fn waiting_since(&self, time: Duration) -> impl Iterator<Item = &Arc<Batch>> {
+        let waiting = self.lanes.values().flat_map(|lane| &lane.waiting);
+        waiting.filter(move |it| it.since < time).map(|it| &it.batch)
     }
 
     /// About what the next block will cost. It goes by the median lane by weight, which lies between
     /// two honest ones.
     pub fn waiting_cost(&self, committee: &Committee) -> Duration {
-        let cost = |id| self.waiting_in(id).iter().map(|batch| batch.cost()).sum::<Duration>();
+        let cost = |id| self.waiting_in(id).map(|batch| batch.cost()).sum::<Duration>();
         let mut costs =
             Vec::from_iter(committee.members.iter().map(|it| (cost(it.id), it.weight.0)));
         costs.sort_unstable();
@@ -173,12 +219,10 @@ impl BatchStore {
         median.map_or(Duration::ZERO, |(cost, _)| *cost * costs.len() as u32)
     }
 
-    /// Whether peers would still take a flush from this node's `lane`. An earlier one leaves room
-    /// for the cut, and the cut for its control messages.
-    pub fn has_room(&self, lane: ValidatorId, is_cut: bool, limits: Limits) -> bool {
-        let waiting = self.waiting_in(lane);
-        let bytes: usize = waiting.iter().map(|batch| batch.bytes() as usize).sum();
-        waiting.len() + if is_cut { 2 } else { 3 } <= MAX_OUTSTANDING && bytes <= 2 * limits.batch()
+    /// Whether peers would still take a tick's batches from this node's `lane`, even if they are a
+    /// block behind.
+    pub fn has_room(&self, lane: ValidatorId, limits: Limits) -> bool {
+        self.lanes.get(&lane).is_none_or(|it| it.has_room(lane, MAX_WAITING / 4, limits))
     }
 
     /// Whether a leader may be leaving a batch out until it hears who holds it.
@@ -190,16 +234,31 @@ impl BatchStore {
         self.by_short.get(&short)
     }
 
-    /// The lanes that were busy a block ago and have sent nothing for this one.
-    pub fn awaited(&self) -> impl Iterator<Item = ValidatorId> {
-        let late =
-            |lane: &Lane| lane.busy_at == Some(self.open.back(1)) && lane.sent_at < self.open;
-        self.lanes.iter().filter(move |(_, lane)| late(lane)).map(|(id, _)| *id)
+    pub fn has_cut(&self, lane: ValidatorId, height: Height) -> bool {
+        self.lanes.get(&lane).is_some_and(|lane| lane.cut >= height)
     }
 
-    /// The lanes that have sent a batch for this block.
+    /// The lanes that cut for the last block, and have not for this one.
+    pub fn silent(&self) -> impl Iterator<Item = ValidatorId> {
+        self.lanes.iter().filter(|(_, lane)| lane.cut.next() == self.open).map(|(id, _)| *id)
+    }
+
+    /// The lanes that have cut for this block.
     pub fn heard(&self) -> impl Iterator<Item = ValidatorId> {
-        self.lanes.iter().filter(|(_, lane)| lane.sent_at >= self.open).map(|(id, _)| *id)
+        self.lanes.iter().filter(|(_, lane)| lane.cut >= self.open).map(|(id, _)| *id)
+    }
+
+    /// The part of the next block that a leader still lacks, of the lanes that are `worth_waiting` for:
+    /// their cuts, or their word on a relayed batch. Each lane counts for what it carried last, and
+    /// for the mean on top, since an idle one may have transfers now.
+    pub fn awaited_part(&self, worth_waiting: impl Fn(ValidatorId) -> bool) -> f64 {
+        let mean = 1 + self.last_block_bytes / self.lanes.len().max(1);
+        let is_late = |lane: &Lane| {
+            lane.cut.next() == self.open || !lane.waiting.iter().all(|it| lane.is_own(it))
+        };
+        let late = self.lanes.iter().filter(|(id, lane)| is_late(lane) && worth_waiting(**id));
+        let all = self.last_block_bytes + mean * self.lanes.len();
+        late.map(|(_, lane)| lane.carried + mean).sum::<usize>() as f64 / all.max(1) as f64
     }
 
     pub fn note_holder(&mut self, holder: ValidatorId, batches: Vec<u64>) {
@@ -226,7 +285,7 @@ impl BatchStore {
         2 * weight.0 > among.0
     }
 
-    /// The batches for a new block. Every lane gets its oldest in before any gets a second. Those of
+    /// The batches for a new block, which their lanes have vouched for. Every lane gets its oldest in before any gets a second. Those of
     /// a distrusted lane, or with `careful` all batches, must be known to be widely held.
     pub fn choose(
         &self,
@@ -243,7 +302,8 @@ impl BatchStore {
                 !(careful || is_distrusted)
                     || self.is_widely_held(batch, is_distrusted, me, committee)
             };
-            candidates.extend(lane.waiting.iter().filter(sure).enumerate());
+            let own = lane.waiting.iter().filter(|it| lane.is_own(it)).map(|it| &it.batch);
+            candidates.extend(own.filter(sure).enumerate());
         }
         // Starting after the leader's own lane, a full block leaves out different lanes each time.
         candidates.sort_by_key(|(place, batch)| (*place, batch.lane().0.wrapping_sub(me.0)));
@@ -277,7 +337,7 @@ mod tests {
         };
         let mut batch_store = BatchStore::default();
         batch_store.await_missing(&block);
-        assert!(!batch_store.fill(&batch));
+        assert!(!batch_store.fill(&batch, Limits::default()));
         batch_store.restore(batch);
         assert_eq!(batch_store.all_of(&block), None);
     }

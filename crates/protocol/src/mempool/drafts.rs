@@ -65,7 +65,7 @@ mod tests {
     use keyturn_ledger::Bundle;
 
     use super::*;
-    use crate::mempool::short;
+    use crate::message::short;
 
     const LEADER: ValidatorId = ValidatorId(3);
     const AT: (Height, Round) = (Height(1), Round(0));
@@ -83,7 +83,7 @@ mod tests {
         let limits = Limits { block: 2 * batch.bytes() as usize, share: 0 };
         let (drafts, mut batch_store) = (drafted(&batch, 1), BatchStore::default());
         assert_eq!(drafts.batches(LEADER, AT, &batch_store, limits), None);
-        batch_store.push(&batch, limits);
+        batch_store.push(&batch, batch.lane(), limits, Duration::ZERO);
         assert_eq!(drafts.batches(LEADER, AT, &batch_store, limits), Some(vec![batch.clone()]));
         assert_eq!(drafts.batches(ValidatorId(2), AT, &batch_store, limits), None);
         assert_eq!(drafts.batches(LEADER, (AT.0, Round(1)), &batch_store, limits), None);

@@ -1,12 +1,10 @@
-//! Lanes: each validator sends its own batch to every peer, and proposals name batches by hash.
+//! Lanes: each validator broadcasts its own batches, and proposals name batches by hash.
 
 pub mod admission;
 mod batch_store;
-mod carriers;
 mod drafts;
-mod loans;
 mod own_lane;
-mod plan;
+mod passes;
 mod pre_verifying;
 mod queue;
 mod ration;
@@ -14,14 +12,16 @@ mod ration;
 use keyturn_chain::control::Control;
 use keyturn_chain::{Committee, Transfer};
 
-pub use batch_store::{BatchStore, short};
-pub use carriers::{Carriers, Helpers, Role};
+pub use batch_store::BatchStore;
 pub use drafts::Drafts;
-pub use loans::Loans;
 pub use own_lane::OwnLane;
-pub use plan::{Flush, LEAST_CARRIERS, Load, plan};
+pub use passes::Passes;
 pub use pre_verifying::PreVerifying;
 pub use ration::ration;
+
+/// The number of commits after which an offer with no outcome counts as lost. By then its batch has
+/// been dropped everywhere.
+pub const REOFFER_BLOCKS: u64 = 3;
 
 /// The size limits of one height, all derived from genesis and the committee.
 #[derive(Debug, Clone, Copy, Default)]
@@ -44,5 +44,10 @@ impl Limits {
     /// The largest batch that an honest lane sends: each part may run over by its last item.
     pub fn batch(self) -> usize {
         2 * self.share + Transfer::MAX_BYTES + Control::MAX_BYTES + 64
+    }
+
+    /// A lane sends no further batch while more than this of its bytes wait for a block.
+    pub fn lane(self) -> usize {
+        2 * self.batch()
     }
 }

@@ -1,66 +1,63 @@
-//! This node's own lane: what waits for its next batch, and what it passes on to other lanes.
-//!
-//! A batch goes to every peer, so a large one clogs this node's link and misses its block. Its
-//! transfers are then offered again. So nothing may make a lane's batch much larger than the mean,
-//! and least of all a late block.
+//! What waits for this node's next batch.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_chain::control::Control;
 use keyturn_chain::{AccountId, Transfer, ValidatorId};
-use keyturn_ledger::{Bundle, cost};
+use keyturn_ledger::{Batch, Bundle, cost};
 
+use super::Limits;
 use super::queue::{Queue, size};
-use super::{Carriers, Flush, Limits};
-use crate::{Peer, REOFFER_BLOCKS};
+use crate::Peer;
 
-/// The least that is worth a message of its own to another lane.
-const MIN_PORTION_BYTES: usize = 4096;
 /// A batch takes control messages until they cost this much. A leader may leave it for a later block.
 const CONTROLS_COST: Duration = Duration::from_millis(2);
 
 #[derive(Debug, Default)]
 pub struct OwnLane {
     controls: Queue<Control>,
-    /// From this node's clients. These may go to another lane.
+    /// From this node's clients. Only these may be passed to another lane.
     fresh: Queue<Transfer>,
-    /// Forwarded by a peer, so that nothing circles, or lost once, so that no helper can censor.
-    staying: Queue<Transfer>,
-    /// The bytes that each peer has forwarded at this height. All guests share one entry.
-    forwarded: BTreeMap<Option<ValidatorId>, usize>,
+    /// From its clients, and lost once. They stay here, so that no peer can censor them.
+    again: Queue<Transfer>,
+    /// What peers have passed. It stays too, so that nothing circles.
+    passed: Queue<Transfer>,
+    /// The bytes that each peer has passed at this height. All guests share one entry.
+    passed_by: BTreeMap<Option<ValidatorId>, usize>,
 }
 
 impl OwnLane {
-    /// Takes what this node's clients send.
+    /// Takes what this node's clients send. Admission bounds it.
     pub fn offer(&mut self, bundle: Bundle, limits: Limits) {
         self.queue_controls(bundle.controls, limits);
-        // Admission takes a quarter of a block, and as much again from clients that are owed room.
-        self.fresh.extend(bundle.transfers, limits.block / 2);
+        self.fresh.extend(bundle.transfers, limits.block);
     }
 
-    /// Takes what was lost once, unless it still waits here. This lane carries up to `own_bytes` of
-    /// it itself.
-    pub fn offer_again(&mut self, bundle: Bundle, own_bytes: usize, limits: Limits) {
+    /// Takes what was lost once, unless it still waits here or in a batch that this lane has `sent`.
+    pub fn offer_again<'a>(
+        &mut self,
+        bundle: Bundle,
+        sent: impl Iterator<Item = &'a Arc<Batch>>,
+        limits: Limits,
+    ) {
         self.queue_controls(bundle.controls, limits);
         if bundle.transfers.is_empty() {
             return;
         }
         let name = |it: &Transfer| (it.order.sender, it.order.reference, it.order.last_valid);
-        let queued: HashSet<_> = self.fresh.iter().chain(self.staying.iter()).map(name).collect();
-        for transfer in bundle.transfers.into_iter().filter(|it| !queued.contains(&name(it))) {
-            let stays = self.staying.bytes() < own_bytes;
-            let queue = if stays { &mut self.staying } else { &mut self.fresh };
-            queue.extend([transfer], limits.block / 4);
-        }
+        let mut waiting: HashSet<_> =
+            self.fresh.iter().chain(self.again.iter()).map(name).collect();
+        waiting.extend(sent.flat_map(|batch| &batch.transfers).map(name));
+        let lost = bundle.transfers.into_iter().filter(|it| !waiting.contains(&name(it)));
+        self.again.extend(lost, limits.block);
     }
 
-    /// Takes what only this lane is to carry, which sends up to `block_bytes` a block. It drops what it
-    /// could not send before its sender offers it again, since that would only wait here.
-    pub fn carry(&mut self, bundle: Bundle, block_bytes: usize, limits: Limits) {
+    /// Takes what a peer has passed. It drops what it could not send before that peer sends it again.
+    pub fn carry(&mut self, bundle: Bundle, limits: Limits) {
         self.queue_controls(bundle.controls, limits);
-        let room = (REOFFER_BLOCKS as usize * block_bytes).max(limits.share);
-        self.staying.extend(bundle.transfers, room.min(limits.block / 4));
+        self.passed.extend(bundle.transfers, limits.lane());
     }
 
     /// Of a validator's messages with one sequence number a block takes one, so copies cannot crowd
@@ -74,14 +71,15 @@ impl OwnLane {
         }
     }
 
-    /// Whether a peer may still have this lane check and carry `bundle` at this height.
+    /// Whether a peer may still have this lane check and carry `bundle` at this height. A peer passes
+    /// a share a height, and its heights begin at other moments.
     pub fn admits(&mut self, from: Peer, bundle: &Bundle, limits: Limits) -> bool {
         let sender = match from {
             Peer::Validator(id) => Some(id),
             Peer::Guest(_) => None,
         };
-        let (used, bytes) = (self.forwarded.entry(sender).or_default(), size(bundle));
-        let admits = *used < limits.share && bytes <= limits.batch();
+        let (used, bytes) = (self.passed_by.entry(sender).or_default(), size(bundle));
+        let admits = *used < 2 * limits.share && bytes <= limits.batch();
         *used += if admits { bytes } else { 0 };
         admits
     }
@@ -89,19 +87,21 @@ impl OwnLane {
     /// Opens a height. What the `rekeyed` accounts signed before is now worthless, and dear
     /// to verify. Admission verifies it anew and offers it again.
     pub fn advance(&mut self, rekeyed: &BTreeSet<AccountId>) {
-        self.forwarded.clear();
+        self.passed_by.clear();
         if !rekeyed.is_empty() {
-            self.fresh.retain(|transfer| !rekeyed.contains(&transfer.order.sender));
-            self.staying.retain(|transfer| !rekeyed.contains(&transfer.order.sender));
+            for queue in [&mut self.fresh, &mut self.again, &mut self.passed] {
+                queue.retain(|transfer| !rekeyed.contains(&transfer.order.sender));
+            }
         }
     }
 
-    pub fn has_fresh(&self) -> bool {
-        self.fresh.bytes() > 0
+    /// The bytes that may be passed, if the lane sends `keeps` of its clients' transfers itself.
+    pub fn excess(&self, keeps: usize) -> usize {
+        self.fresh.bytes().saturating_sub(keeps.saturating_sub(self.again.bytes()))
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.fresh.bytes() + self.staying.bytes() + self.controls.bytes() == 0
+    pub fn has_controls(&self) -> bool {
+        self.controls.bytes() > 0
     }
 
     /// The control messages of the next batch that holds any.
@@ -116,43 +116,26 @@ impl OwnLane {
         taken
     }
 
-    /// The transfers of the next batch, with up to `own_bytes` from this node's own clients.
-    pub fn take_transfers(&mut self, most: usize, own_bytes: usize) -> Vec<Transfer> {
-        // Half of the room is kept for this node's own clients, whatever peers forward.
-        let kept = self.fresh.bytes().min(own_bytes).min(most / 2);
-        let mut room = most - kept;
-        let mut transfers = self.staying.take(&mut room);
-        if transfers.iter().map(size).sum::<usize>() <= most {
-            transfers.extend(self.fresh.take(&mut own_bytes.min(room + kept)));
-        }
+    /// Whether the next batch holds transfers that were lost before.
+    pub fn has_lost(&self) -> bool {
+        self.again.bytes() > 0
+    }
+
+    /// The transfers of the next batch, until they take `room` bytes. This node's own go first, but
+    /// leave half of the room to what peers have passed.
+    pub fn take_transfers(&mut self, room: usize) -> Vec<Transfer> {
+        let mut own_room = room - self.passed.bytes().min(room / 2);
+        let mut transfers = self.again.take(&mut own_room);
+        transfers.extend(self.fresh.take(&mut own_room));
+        let taken: usize = transfers.iter().map(size).sum();
+        transfers.extend(self.passed.take(&mut room.saturating_sub(taken)));
         transfers
     }
 
-    /// Splits what this lane will not carry in `flush` among the carriers, and if those have too
-    /// little room, among further lanes.
-    pub fn lend(&mut self, flush: Flush, carriers: &Carriers) -> Vec<(ValidatorId, Vec<Transfer>)> {
-        // A carrier passes on more than its excess, to leave room for what comes in meanwhile.
-        let keeps = match carriers.includes_me {
-            true if self.fresh.bytes() <= flush.fair_bytes => return Vec::new(),
-            true => flush.fair_bytes / 2,
-            false => 0,
-        };
-        let even = (self.fresh.bytes() - keeps).div_ceil(carriers.others.len().max(1));
-        let least = if flush.pool > 1 { flush.fair_bytes / 3 } else { MIN_PORTION_BYTES };
-        let portion = even.max(least).min(flush.most_bytes / 4);
-        let mut lend = |helper: &ValidatorId| {
-            let mut room = portion.min(self.fresh.bytes().saturating_sub(keeps));
-            Some((*helper, self.fresh.take(&mut room))).filter(|(_, lent)| !lent.is_empty())
-        };
-        carriers.others.iter().map_while(&mut lend).collect()
-    }
-
-    /// For a node with no lane: the next portion for a validator.
-    pub fn hand_over(&mut self, limits: Limits) -> Bundle {
-        Bundle {
-            controls: self.take_controls(),
-            transfers: self.take_transfers(limits.share / 4, usize::MAX),
-        }
+    /// The oldest transfers that may be passed, until they take `bytes`. The newest stay, since a tick
+    /// may be too near for another hop.
+    pub fn take_to_pass(&mut self, mut bytes: usize) -> Vec<Transfer> {
+        self.fresh.take(&mut bytes)
     }
 }
 
@@ -164,8 +147,6 @@ mod tests {
     use super::*;
 
     const LIMITS: Limits = Limits { block: 32 << 20, share: 100_000 };
-    const FLUSH: Flush =
-        Flush { before_cut: Duration::ZERO, pool: 1, fair_bytes: 2000, most_bytes: 30_000 };
 
     fn payments(sender: u8, count: usize) -> Bundle {
         let (sender, reference) = (AccountId([sender; 32]), Reference([2; 16]));
@@ -175,67 +156,49 @@ mod tests {
         Bundle { controls: Vec::new(), transfers: vec![transfer; count] }
     }
 
-    fn carriers(includes_me: bool) -> Carriers {
-        Carriers { others: (1..150).map(ValidatorId).collect(), includes_me }
-    }
-
-    fn lent(lane: &mut OwnLane, includes_me: bool) -> Vec<usize> {
-        lane.lend(FLUSH, &carriers(includes_me)).iter().map(|(_, lent)| lent.len()).collect()
+    fn count_of(sender: u8, transfers: &[Transfer]) -> usize {
+        transfers.iter().filter(|it| it.order.sender == AccountId([sender; 32])).count()
     }
 
     #[test]
-    fn a_small_lane_goes_whole_to_one_carrier_and_a_carrier_keeps_its_own() {
+    fn what_peers_have_passed_and_what_was_lost_once_is_never_passed_on() {
         let mut lane = OwnLane::default();
-        lane.offer(payments(1, 10), LIMITS);
-        assert!(lent(&mut lane, true).is_empty());
-        assert_eq!(lent(&mut lane, false), [10]);
+        lane.carry(payments(1, 500), LIMITS);
+        lane.offer_again(payments(2, 500), [].into_iter(), LIMITS);
+        assert_eq!((lane.excess(0), lane.take_to_pass(usize::MAX)), (0, Vec::new()));
     }
 
     #[test]
-    fn however_much_is_offered_again_a_batch_stays_small_and_the_rest_is_lent() {
-        let mut lane = OwnLane::default();
-        lane.offer_again(payments(1, 5000), FLUSH.most_bytes / 2, LIMITS);
-        let lent: usize = lent(&mut lane, true).iter().sum();
-        let kept = lane.take_transfers(FLUSH.most_bytes, usize::MAX);
-        assert!(size(&kept) <= FLUSH.most_bytes && !kept.is_empty());
-        assert_eq!(lent + kept.len(), 5000);
-    }
-
-    #[test]
-    fn what_peers_forward_is_never_lent_on_and_leaves_room_for_clients() {
-        let mut lane = OwnLane::default();
-        lane.carry(payments(1, 5000), FLUSH.most_bytes, LIMITS);
-        assert!(lent(&mut lane, false).is_empty());
-        lane.offer(payments(2, 10), LIMITS);
-        let batch = lane.take_transfers(FLUSH.most_bytes, usize::MAX);
-        assert_eq!(batch.iter().filter(|it| it.order.sender == AccountId([2; 32])).count(), 10);
-    }
-
-    #[test]
-    fn a_carrier_holds_only_what_it_can_send_before_that_is_offered_again() {
-        let (mut lane, block_bytes) = (OwnLane::default(), LIMITS.share);
-        lane.carry(payments(1, 5000), block_bytes, LIMITS);
-        for _ in 0..REOFFER_BLOCKS {
-            assert!(!lane.take_transfers(block_bytes, 0).is_empty());
+    fn a_flood_from_clients_or_from_peers_leaves_room_for_the_other() {
+        for (own, passed) in [(5000, 10), (10, 5000)] {
+            let mut lane = OwnLane::default();
+            lane.offer(payments(1, own), LIMITS);
+            lane.carry(payments(2, passed), LIMITS);
+            let batch = lane.take_transfers(LIMITS.share);
+            assert_eq!(count_of(1, &batch).min(count_of(2, &batch)), 10);
+            assert!(size(&batch) < LIMITS.share + 400);
         }
-        assert!(lane.is_empty());
     }
 
     #[test]
     fn a_rekey_drops_what_its_account_signed_before() {
         let mut lane = OwnLane::default();
         lane.offer(payments(1, 3), LIMITS);
-        lane.carry(payments(1, 3), FLUSH.most_bytes, LIMITS);
+        lane.carry(payments(1, 3), LIMITS);
         lane.offer(payments(2, 4), LIMITS);
         lane.advance(&[AccountId([1; 32])].into());
-        assert_eq!(lane.take_transfers(FLUSH.most_bytes, usize::MAX), payments(2, 4).transfers);
+        assert_eq!(lane.take_transfers(LIMITS.share), payments(2, 4).transfers);
     }
 
     #[test]
-    fn what_still_waits_here_is_not_queued_twice() {
+    fn what_still_waits_here_or_in_a_batch_is_not_queued_twice() {
         let mut lane = OwnLane::default();
+        let sent = Arc::new(Batch::new(ValidatorId(0), Height(1), payments(2, 1)));
         lane.offer(payments(1, 1), LIMITS);
-        lane.offer_again(payments(1, 1), FLUSH.most_bytes, LIMITS);
-        assert_eq!(lane.take_transfers(FLUSH.most_bytes, usize::MAX).len(), 1);
+        for sender in 1..=3 {
+            lane.offer_again(payments(sender, 1), [&sent].into_iter(), LIMITS);
+        }
+        let batch = lane.take_transfers(LIMITS.share);
+        assert_eq!([1, 2, 3].map(|sender| count_of(sender, &batch)), [1, 0, 1]);
     }
 }

@@ -4,18 +4,20 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use keyturn_chain::ValidatorId;
 use keyturn_ledger::Batch;
 
 use super::BatchStore;
 use crate::Task;
-use crate::replica::effects::Effects;
+use crate::effects::Effects;
 
 /// About 400 Ed25519 transfers, or 40 of ML-DSA.
 const GROUP_COST: Duration = Duration::from_millis(3);
 
 #[derive(Debug, Default)]
 pub struct PreVerifying {
-    batches: Vec<Arc<Batch>>,
+    /// Each with the peer that brought it.
+    batches: Vec<(Arc<Batch>, ValidatorId)>,
     cost: Duration,
 }
 
@@ -23,15 +25,16 @@ impl PreVerifying {
     /// Forgets the batches that no longer wait for a block.
     pub fn advance(&mut self, store: &BatchStore) {
         self.batches
-            .retain(|batch| store.waiting_in(batch.lane()).iter().any(|it| Arc::ptr_eq(it, batch)));
-        self.cost = self.batches.iter().map(|batch| batch.cost()).sum();
+            .retain(|(batch, _)| store.waiting_in(batch.lane()).any(|it| Arc::ptr_eq(it, batch)));
+        self.cost = self.batches.iter().map(|(batch, _)| batch.cost()).sum();
     }
 
-    pub fn add(&mut self, batch: Arc<Batch>, fx: &mut Effects) {
+    pub fn add(&mut self, batch: Arc<Batch>, link: ValidatorId, fx: &mut Effects) {
         self.cost += batch.cost();
-        self.batches.push(batch);
+        self.batches.push((batch, link));
         if self.cost >= GROUP_COST {
-            fx.ready.tasks.extend(std::mem::take(self).batches.into_iter().map(Task::PreVerify));
+            let group = std::mem::take(self).batches.into_iter();
+            fx.ready.tasks.extend(group.map(|(batch, link)| Task::PreVerify(batch, link)));
         }
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 /// It covers a peer's votes and certificates, and a lane's batches after an idle block.
 const LEAST_BYTES_A_SECOND: usize = 4 << 20;
-/// A lane carries at most three times the mean, and lends less than all.
+/// A relay brings one column, and a lane of a small committee a few times the mean.
 const BLOCKS_A_BLOCK_TIME: f64 = 2.0;
 
 /// The bytes a second, after a block of `last_block_bytes` of batches.

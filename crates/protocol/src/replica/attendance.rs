@@ -9,8 +9,8 @@ use keyturn_chain::{Height, ValidatorId};
 use keyturn_consensus::VoteSet;
 
 use super::Context;
-use super::effects::to;
 use super::tuning::{PING_AFTER, ROLL_CALL_EVERY, VOTED_LATELY_BLOCKS, stall_after};
+use crate::effects::to;
 use crate::{Consensus, Want};
 
 /// Whether a member of the committee votes, and if not, what this node sees of it.

@@ -11,8 +11,8 @@ use keyturn_crypto::Hash;
 use keyturn_ledger::Batch;
 
 use super::Context;
-use super::effects::to;
-use super::tuning::{OUTLINE_GRACE, PULL_GRACE, PULL_RETRY};
+use super::tuning::{DRAFT_GRACE, PULL_GRACE, PULL_RETRY};
+use crate::effects::to;
 use crate::mempool::Limits;
 use crate::{BatchRef, Block, Consensus, Event, Record, Task, Verdict, Want};
 
@@ -41,6 +41,8 @@ pub struct Blocks {
     /// The last round whose leader's draft was taken up, and when the executor was done with it.
     /// Each round gets one.
     speculated: Option<(Round, Duration)>,
+    /// A round whose draft names batches that are not here, how many, and when stand-ins are asked.
+    incomplete: Option<(Round, usize, Duration)>,
     committing: bool,
 }
 
@@ -143,6 +145,9 @@ impl Blocks {
         cx: &mut Context,
     ) -> Option<(Arc<Block>, Vec<Arc<Batch>>)> {
         self.fill_in(hash, vote_set, cx);
+        if let Some(KnownBlock { outline: Some((block, leader)), .. }) = self.known.get(&hash) {
+            self.complete_draft(*leader, (vote_set.height, block.header.round), cx);
+        }
         let known = self.known.entry(hash).or_default();
         if let Some(block) = &known.block
             && let Some(batches) = cx.batch_store.all_of(block)
@@ -162,7 +167,7 @@ impl Blocks {
             known.pull_at = None;
         }
         let grace = || match known.outline {
-            Some(_) => OUTLINE_GRACE.max(cx.batch_store.waiting_cost(&vote_set.committee) / 2),
+            Some(_) => PULL_GRACE.max(cx.batch_store.waiting_cost(&vote_set.committee) / 2),
             None => PULL_GRACE.max(cx.pacemaker.to_proposal.typical()) * u32::from(on_its_way),
         };
         let pull_at = *known.pull_at.get_or_insert_with(|| cx.fx.now + grace());
@@ -177,7 +182,11 @@ impl Blocks {
         let retry = round_trip.unwrap_or_default() + PULL_RETRY * (known.pulls / 2).clamp(1, 10);
         cx.fx.reached(*known.pull_at.insert(cx.fx.now + retry));
         let want = match known.block {
-            None => Want::Block(hash, lacking),
+            None => {
+                // The source sends each batch only once, and one may overtake the block.
+                cx.batch_store.await_drafted(&lacking);
+                Want::Block(hash, lacking)
+            }
             Some(_) => Want::Batches(missing.iter().map(|named| named.hash).collect()),
         };
         cx.fx.send(to(source?), Consensus::Want(want));
@@ -234,16 +243,38 @@ impl Blocks {
         cx: &mut Context,
     ) {
         let height = vote_set.height;
-        if self.speculated.is_none_or(|(last, _)| last < round)
-            && let Some(batches) =
-                cx.drafts.batches(leader, (height, round), &cx.batch_store, cx.limits)
-        {
-            self.speculated = Some((round, Duration::MAX));
-            if votes {
-                self.record_batches(&batches, vote_set, cx);
-            }
-            cx.fx.task(Task::Speculate { height, round, batches });
+        if self.speculated.is_some_and(|(last, _)| last >= round) {
+            return;
         }
+        let Some(batches) = cx.drafts.batches(leader, (height, round), &cx.batch_store, cx.limits)
+        else {
+            return self.complete_draft(leader, (height, round), cx);
+        };
+        self.speculated = Some((round, Duration::MAX));
+        if votes {
+            self.record_batches(&batches, vote_set, cx);
+        }
+        cx.fx.task(Task::Speculate { height, round, batches });
+    }
+
+    /// Asks a near member of each relayed column, once, for what `leader`'s draft names and has stopped
+    /// coming. A relay that drops batches then costs a near hop, and nothing of the leader's link.
+    fn complete_draft(&mut self, leader: ValidatorId, at: (Height, Round), cx: &mut Context) {
+        let last = self.incomplete.filter(|(round, ..)| *round == at.1);
+        if !cx.columns.has_relays() || last.is_some_and(|(.., ask_at)| ask_at == Duration::MAX) {
+            return;
+        }
+        let lacking = cx.drafts.lacking(leader, at, &cx.batch_store);
+        let unchanged = last.filter(|(_, count, _)| *count == lacking.len());
+        let mut ask_at = unchanged.map_or(cx.fx.now + DRAFT_GRACE, |(.., ask_at)| ask_at);
+        if !lacking.is_empty() && cx.fx.reached(ask_at) {
+            ask_at = Duration::MAX;
+            cx.batch_store.await_drafted(&lacking);
+            for stand_in in Vec::from_iter(cx.sources.stand_ins()) {
+                cx.fx.send(to(stand_in), Consensus::Want(Want::Drafted(lacking.clone())));
+            }
+        }
+        self.incomplete = Some((at.1, lacking.len(), ask_at));
     }
 
     pub fn on_speculated(&mut self, round: Round, now: Duration) {

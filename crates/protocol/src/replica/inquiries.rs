@@ -7,12 +7,12 @@ use keyturn_chain::{Height, ValidatorId};
 use keyturn_consensus::{Answer, Report, VerifiedAnswer, VoteSet};
 
 use super::Context;
-use super::effects::to;
 use super::tuning::{
     INQUIRE_EVERY, INQUIRE_WHILE_VOTING_EVERY, INQUIRY_TIME, MAX_ANSWERS_OWED,
     MAX_SHOWN_ONCE_SETTLED, TWIN_PROBE_BLOCKS,
 };
 use crate::Consensus;
+use crate::effects::to;
 
 #[derive(Debug, Default)]
 pub struct Inquiries {

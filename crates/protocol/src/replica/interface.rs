@@ -34,7 +34,7 @@ pub enum Input {
     Checked(Checked),
     Done(Done),
     /// Clients' transfers and control messages. Lanes may lose them, so whoever waits for an outcome
-    /// offers them `again` after [`REOFFER_BLOCKS`]. This node's own lane prefers those.
+    /// offers them `again` after [`REOFFER_BLOCKS`](crate::REOFFER_BLOCKS). This node's own lane prefers those.
     Offer {
         bundle: Bundle,
         again: bool,
@@ -46,10 +46,6 @@ pub enum Input {
     /// A clean stop: sign nothing more, and say goodbye.
     Goodbye,
 }
-
-/// The number of commits after which an offer with no outcome counts as lost. One that comes after
-/// a cut needs two. With none to spare, each late batch would be sent twice, and make the next late.
-pub const REOFFER_BLOCKS: u64 = 3;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Status {
@@ -71,8 +67,9 @@ pub struct Status {
     pub cut_off: bool,
     /// Every member of the open height's committee, at most half a second old.
     pub attendance: Arc<BTreeMap<ValidatorId, Attendance>>,
-    /// Whether blocks are large and this node has lately been a block behind most of its peers.
-    pub trails: bool,
+    /// Whether batches have lately waited here for two block times, in a third of the weight's lanes.
+    /// Blocks are then full or late, or this node is slow.
+    pub backlogged: bool,
     pub record_lost: bool,
     pub open_height: Height,
     pub round: Round,

@@ -4,11 +4,9 @@
 //! missing, and has signatures and blocks checked. Its constants are in [`tuning`].
 
 mod attendance;
-mod batch_timer;
 mod blocks;
 mod check;
 mod early;
-pub(crate) mod effects;
 mod health;
 mod inquiries;
 mod interface;
@@ -17,44 +15,45 @@ mod opening;
 mod pacemaker;
 mod peers;
 mod receive;
-mod relay;
+mod relayed;
 mod repair;
 mod rounds;
 mod suspects;
+mod ticks;
 mod tuning;
 mod vote_batcher;
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 pub use attendance::Attendance;
 pub use check::{Check, Checked};
-pub use interface::{Event, Input, REOFFER_BLOCKS, Settings, Status};
+pub use interface::{Event, Input, Settings, Status};
 use keyturn_chain::control::BlockSettings;
 use keyturn_chain::{Genesis, Height, ValidatorId};
 pub use keyturn_consensus::{Answer, Inquiry, Report, Standing};
 use keyturn_consensus::{Core, Input as CoreInput, Start, VoteSet};
-use keyturn_ledger::Bundle;
+use keyturn_crypto::Hash;
+use keyturn_ledger::{Batch, Bundle};
+pub use tuning::Tuning;
 
 use self::attendance::RollCall;
-use self::batch_timer::BatchTimer;
 use self::early::Early;
-use self::effects::{EVERYONE, Effects};
 use self::health::Health;
 use self::inquiries::Inquiries;
 use self::last_votes::LastVotes;
 use self::pacemaker::Pacemaker;
 use self::peers::Peers;
-use self::relay::{Sources, Subscribers};
 use self::repair::Repair;
 use self::rounds::Rounds;
 use self::suspects::Suspects;
-use self::tuning::{
-    FAR_BEHIND_BLOCKS, LARGE_BLOCK_PART, LEAST_TO_RELAY, TRAILING_BLOCKS, stall_after,
-};
-pub use crate::mempool::Limits;
-use crate::mempool::{BatchStore, Drafts, OwnLane, PreVerifying};
+use self::ticks::Ticks;
+use self::tuning::{BACKLOG_BLOCK_TIMES, BACKLOG_MEMORY_BLOCKS, FAR_BEHIND_BLOCKS, stall_after};
+use crate::broadcast::{Columns, Haste, Item, Phase, Sources, Subscribers};
+use crate::effects::{EVERYONE, Effects, to};
+use crate::mempool::{BatchStore, Drafts, Limits, OwnLane, PreVerifying};
 use crate::{Consensus, Done, Feed, Peer, Ready, Record, Recovered, Task, To};
 
 /// What outlasts a height and is shared by the replica's parts.
@@ -72,10 +71,11 @@ struct Context {
     own_lane: OwnLane,
     pre_verifying: PreVerifying,
     limits: Limits,
-    /// How long before the open height's due time batches are sent.
+    tuning: Tuning,
+    columns: Columns,
+    /// How long before the open height's due time the lanes cut.
     lead: Duration,
-    /// How long before the cut the lanes last sent any.
-    cut_span: Duration,
+    backlogged_until: Height,
 }
 
 impl Context {
@@ -84,14 +84,47 @@ impl Context {
         self.me.filter(|_| self.core.holds_registered_keys())
     }
 
-    /// Leaders leave out the batches of a lane that sends garbage, so what it is lent would be lost.
+    /// Leaders leave out the batches of a lane that sends garbage, so what it is passed would be lost.
     fn convict(&mut self, lane: ValidatorId) {
-        self.health.on_lost_loan(lane);
+        self.health.on_withheld(lane);
         self.fx.event(Event::Wasteful(lane));
     }
 
-    fn follows_large_block(&self) -> bool {
-        self.batch_store.last_block.bytes >= self.limits.block / LARGE_BLOCK_PART
+    /// After a halt or in an overload. Batches then go missing through no fault of their lanes.
+    fn is_backlogged(&self) -> bool {
+        self.core.height() < self.backlogged_until
+    }
+
+    /// The peers to which this node writes its own item of `phase`, farthest first.
+    fn hearers(&self, phase: Phase) -> Vec<To> {
+        let is_direct = |(id, _): &(ValidatorId, _)| self.subscribers.is_direct(*id, phase);
+        if self.peers.validators().all(|peer| is_direct(&peer)) {
+            return vec![EVERYONE];
+        }
+        let mut direct: Vec<_> = self.peers.validators().filter(is_direct).collect();
+        direct.sort_by_key(|(_, link)| Reverse(link.round_trip));
+        direct.into_iter().map(|(id, _)| to(id)).collect()
+    }
+
+    /// Takes a batch that `link` has broadcast or relayed. Returns whether it is news.
+    fn take_batch(&mut self, link: ValidatorId, batch: Arc<Batch>) -> bool {
+        if !self.batch_store.push(&batch, link, self.limits, self.fx.now) {
+            return false;
+        }
+        let item = Item::Batch(batch.clone());
+        self.sources.holds(&item);
+        if link == batch.lane() {
+            let is_cut = batch.height() >= self.core.height();
+            self.subscribers.offer(
+                item,
+                if is_cut { Haste::Soon } else { Haste::Spare },
+                self.fx.now,
+            );
+        }
+        if !batch.cost().is_zero() {
+            self.pre_verifying.add(batch, link, &mut self.fx);
+        }
+        true
     }
 }
 
@@ -105,7 +138,7 @@ pub struct Replica {
     rounds: Option<Rounds>,
     previous: Option<Rounds>,
     repair: Repair,
-    batch_timer: BatchTimer,
+    ticks: Ticks,
     early: Early,
     last_votes: LastVotes,
     roll_call: RollCall,
@@ -113,9 +146,6 @@ pub struct Replica {
     /// The part of the signing record that is for heights that are not open yet.
     recorded: Vec<Record>,
     was_voting: bool,
-    trails_until: Height,
-    /// The least committee in which it uses relays.
-    relays_from: usize,
 }
 
 impl Replica {
@@ -151,10 +181,11 @@ impl Replica {
             own_lane: OwnLane::default(),
             pre_verifying: PreVerifying::default(),
             limits: Limits::new(genesis.max_block_bytes, &genesis.committee()),
+            tuning: Tuning::default(),
+            columns: Columns::default(),
             lead: Duration::ZERO,
-            cut_span: block,
+            backlogged_until: Height::GENESIS,
         };
-        let batch_timer = BatchTimer::new(block, cx.limits);
         Self {
             cx,
             first_settings: genesis.first_block_settings(),
@@ -162,21 +193,18 @@ impl Replica {
             rounds: None,
             previous: None,
             repair: Repair::default(),
-            batch_timer,
+            ticks: Ticks::default(),
             early: Early::default(),
             last_votes: LastVotes::default(),
             roll_call: RollCall::default(),
             suspects: Suspects::default(),
             recorded,
             was_voting: false,
-            trails_until: Height::GENESIS,
-            relays_from: LEAST_TO_RELAY,
         }
     }
 
-    /// Has it use relays in any committee of this many members, so that a simulator can try them on few.
-    pub fn relaying_from(mut self, members: Option<usize>) -> Self {
-        self.relays_from = members.unwrap_or(LEAST_TO_RELAY);
+    pub fn tuned(mut self, tuning: Tuning) -> Self {
+        self.cx.tuning = tuning;
         self
     }
 
@@ -188,7 +216,7 @@ impl Replica {
             Input::Unlinked(peer) => {
                 self.cx.peers.unlink(peer);
                 if let Peer::Validator(id) = peer {
-                    self.cx.subscribers.set(id, Feed::Own, &mut self.cx.fx);
+                    self.cx.subscribers.set(id, &Feed::Own, &mut self.cx.fx);
                     self.cx.sources.on_unlinked(id, &mut self.cx.fx);
                 }
                 self.cx.fx.task(Task::PeerGone(peer));
@@ -196,9 +224,7 @@ impl Replica {
             Input::Checked(checked) => self.on_checked(checked),
             Input::Done(done) => self.on_done(done),
             Input::Offer { bundle, again: false } => self.cx.own_lane.offer(bundle, self.cx.limits),
-            Input::Offer { bundle, again: true } => {
-                self.batch_timer.offer_again(bundle, &mut self.cx)
-            }
+            Input::Offer { bundle, again: true } => self.ticks.offer_again(bundle, &mut self.cx),
             Input::Keys(keyring) => self.step(CoreInput::Keys(Arc::new(keyring))),
             Input::Resume => self.step(CoreInput::Resume),
             Input::Goodbye => self.step(CoreInput::Stop),
@@ -226,9 +252,6 @@ impl Replica {
             self.step(CoreInput::Answer(answer));
         }
         if let Some(rounds) = &self.rounds {
-            if self.cx.follows_large_block() && self.most_have_committed(&rounds.vote_set) {
-                self.trails_until = rounds.vote_set.height + TRAILING_BLOCKS;
-            }
             // A node that stays behind would otherwise have all its peers sign answers for nothing.
             if !(is_far_behind && self.cx.core.is_caught_up()) {
                 self.inquiries.act(&rounds.vote_set, stalled, &mut self.cx);
@@ -241,6 +264,9 @@ impl Replica {
         self.act();
         if let Some(rounds) = &self.rounds {
             self.roll_call.act(&rounds.vote_set, &mut self.cx);
+        }
+        if self.cx.fx.now >= self.cx.peers.opened + self.cx.pacemaker.block * BACKLOG_BLOCK_TIMES {
+            self.look_for_backlog(None);
         }
         std::mem::take(&mut self.cx.fx.ready)
     }
@@ -270,7 +296,7 @@ impl Replica {
             claimed,
             follows,
             stranded: follows && !self.cx.peers.validators().any(|(_, link)| link.voting),
-            trails: open_height < self.trails_until,
+            backlogged: self.cx.is_backlogged(),
             record_lost: self.cx.core.is_record_lost(),
             open_height,
             round: self.cx.core.round(),
@@ -326,8 +352,23 @@ impl Replica {
         ahead.get(too_few).map_or(vote_set.height.back(1), |(_, claimed)| *claimed)
     }
 
-    fn most_have_committed(&self, VoteSet { committee, height, .. }: &VoteSet) -> bool {
-        2 * committee.weight_of(self.cx.peers.claiming(*height)).0 > committee.total_weight().0
+    /// A third of the weight has an honest lane, so lying lanes can neither fake nor hide a backlog. A
+    /// relay can invent batches, so unless the block is overdue only those count that the `committed`
+    /// one names.
+    fn look_for_backlog(&mut self, committed: Option<Hash>) {
+        let Some(Rounds { vote_set: VoteSet { committee, height, .. }, blocks, .. }) = &self.rounds
+        else {
+            return;
+        };
+        let named = committed.iter().filter_map(|hash| blocks.get(hash)).flat_map(|it| &it.batches);
+        let named = BTreeSet::from_iter(named.map(|batch| batch.hash));
+        let long_ago = self.cx.fx.now.saturating_sub(self.cx.pacemaker.block * BACKLOG_BLOCK_TIMES);
+        let old = self.cx.batch_store.waiting_since(long_ago);
+        let old = old.filter(|batch| committed.is_none() || named.contains(&batch.hash()));
+        let waiting = committee.weight_of(BTreeSet::from_iter(old.map(|batch| batch.lane())));
+        if !waiting.is_under_a_third_of(committee.total_weight()) {
+            self.cx.backlogged_until = *height + BACKLOG_MEMORY_BLOCKS;
+        }
     }
 
     fn open_height(&self) -> Height {
@@ -341,12 +382,9 @@ impl Replica {
             return cx.peers.tell_executor(open, Duration::ZERO, &mut cx.fx);
         };
         let lane = cx.lane();
-        match lane {
-            Some(lane) => self.batch_timer.act(lane, rounds, cx),
-            None => self.batch_timer.hand_over(open, cx),
-        }
+        self.ticks.act(rounds, cx);
         rounds.act(cx);
-        cx.health.act(&cx.peers, lane.is_some(), &mut cx.fx);
+        cx.health.act(&cx.peers, &mut cx.fx);
         // The executor drops a commit that a superseded committee has forged.
         if !rounds.blocks.is_committing() || cx.core.is_superseded() {
             let takes_part = lane.is_some() && has_caught_up;
@@ -354,7 +392,7 @@ impl Replica {
             cx.peers.tell_executor(open, patience, &mut cx.fx);
         }
         cx.subscribers.act(&mut cx.fx);
-        cx.sources.act(rounds, &mut cx.fx);
+        cx.sources.act(|phase| rounds.lacks(phase), &mut cx.fx);
         let batched = rounds.vote_batcher.take(&rounds.vote_set, &mut cx.fx);
         let repeats = self.repair.act(rounds, cx);
         for vote in batched {
@@ -388,7 +426,7 @@ impl Replica {
         let Some(rounds) = self.rounds.as_ref().filter(|_| self.repeats_votes()) else { return };
         for vote in self.cx.core.signed() {
             let (me, message) = (vote.signer, rounds.message(vote.clone(), &self.cx));
-            self.cx.fx.publish(me, None, message);
+            self.cx.fx.publish(me, vec![EVERYONE], message);
         }
     }
 
@@ -420,7 +458,7 @@ impl Replica {
         let Some(rounds) = self.rounds.as_ref().filter(|_| self.repeats_votes()) else { return };
         for vote in self.cx.core.signed() {
             let message = rounds.message(vote.clone(), &self.cx);
-            self.cx.fx.send_after_sync(effects::to(peer), message);
+            self.cx.fx.send_after_sync(to(peer), message);
         }
     }
 
@@ -429,13 +467,13 @@ impl Replica {
         match (done, &mut self.rounds) {
             (Done::Advanced(tip), _) => self.advance(tip),
             (Done::LaterCommittee(first), _) => self.step(CoreInput::LaterCommittee(first)),
-            (Done::Carry(bundle), _) => self.batch_timer.carry(bundle, cx),
+            (Done::Carry(bundle), _) => cx.own_lane.carry(bundle, cx.limits),
             (Done::Forgeries(peer, _) | Done::ControlFlood(peer), _) if Some(peer) == cx.me => {}
             (Done::Forgeries(peer, senders), _) => self.suspects.add(peer, senders),
             (Done::ControlFlood(peer), _) => cx.convict(peer),
             (Done::Offer(control), _) => {
                 let bundle = Bundle { controls: vec![control], transfers: Vec::new() };
-                self.batch_timer.carry(bundle, cx);
+                cx.own_lane.carry(bundle, cx.limits);
             }
             (Done::Drafted { height, round, batches }, Some(rounds))
                 if height == rounds.vote_set.height =>

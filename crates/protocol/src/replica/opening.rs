@@ -6,10 +6,10 @@ use keyturn_consensus::Input as CoreInput;
 
 use super::Replica;
 use super::check::Unchecked;
-use super::relay::Columns;
 use super::repair::Repair;
 use super::rounds::Rounds;
-use super::tuning::{REMIND_BLOCKS, relay_wait};
+use super::tuning::{BATCH_MARGIN, REMIND_BLOCKS, relay_wait};
+use crate::broadcast::Neighbour;
 use crate::mempool::Limits;
 use crate::{Peer, Record, Tip, To};
 
@@ -21,13 +21,12 @@ impl Replica {
         if blocks == 0 {
             return;
         }
+        self.look_for_backlog(Some(tip.hash));
         let cx = &mut self.cx;
         let closed = self.rounds.take().filter(|_| blocks == 1);
         let committed = closed.as_ref().and_then(|closed| closed.blocks.get(&tip.hash));
-        let batches = committed.and_then(|block| cx.batch_store.all_of(block));
-        self.batch_timer.loans.saw_committed(batches.as_deref().unwrap_or_default());
         cx.batch_store.advance(open, committed.map(Arc::as_ref));
-        let took = cx.fx.now - std::mem::replace(&mut cx.peers.opened, cx.fx.now);
+        cx.peers.opened = cx.fx.now;
         cx.pre_verifying.advance(&cx.batch_store);
         if open.0 % REMIND_BLOCKS < blocks {
             cx.peers.remind_executor(open, &mut cx.fx);
@@ -43,22 +42,23 @@ impl Replica {
         if ahead.is_under_a_third_of(committee.total_weight()) {
             self.suspects.convict().for_each(|lane| cx.convict(lane));
         }
-        cx.health.advance(open, committee, tip.leaders.benched());
-        self.batch_timer.advance(open, took, cx);
-        cx.lead = self.batch_timer.lead(cx.peers.one_way(), cx.pacemaker.block);
-        cx.cut_span = self.batch_timer.cut_span().unwrap_or(cx.pacemaker.block);
+        cx.health.advance(open, committee);
+        cx.columns = cx.tuning.columns(committee.members.len());
+        let wait = relay_wait(cx.pacemaker.to_prepared.typical());
+        cx.subscribers.advance((open, cx.columns), cx.me, wait);
+        let way = cx.peers.one_way() + cx.subscribers.longest_wait();
+        cx.lead = (way + BATCH_MARGIN).min(cx.pacemaker.block / 2);
         cx.pacemaker.advance(cx.fx.now, open, blocks, cx.lead);
-        let columns = Columns::of(tip.schedule.committee_at(open), self.relays_from);
-        let leaders = tip.leaders.clone();
         let opened = CoreInput::Open(open, tip.schedule.clone());
         self.rounds.insert(Rounds::new(tip, cx)).step(opened, cx);
         self.previous = closed;
         self.last_votes.advance(open);
-        let wait = relay_wait(cx.pacemaker.to_prepared.typical());
-        cx.subscribers.advance((open, columns), cx.me, wait);
-        cx.subscribers.set_leaders(leaders, &mut cx.fx);
+        self.ticks.advance(open, cx);
+        let reach = cx.tuning.reach(cx.peers.one_way());
+        let near = cx.peers.live(open).filter(|(_, round_trip)| *round_trip <= reach);
+        let near = near.map(|(id, _)| Neighbour { id, is_prompt: cx.health.is_prompt(id) });
         let voter = cx.me.filter(|_| cx.core.is_voting());
-        cx.sources.advance((open, columns), voter, (&cx.peers, &cx.health), &mut cx.fx);
+        cx.sources.advance((open, cx.columns), voter, &Vec::from_iter(near), &mut cx.fx);
         self.roll_call.outdate();
         self.repair = Repair::default();
         self.restore_record();

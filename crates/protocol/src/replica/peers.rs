@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use keyturn_chain::{Height, ValidatorId};
 
-use super::effects::Effects;
 use super::tuning::{ANSWER_GAP, MAX_CHECKS, MAX_ROUND_TRIP, NEAR_BLOCKS};
+use crate::effects::Effects;
 use crate::mempool::ration;
 use crate::{Peer, Task};
 
@@ -47,8 +47,8 @@ impl super::Replica {
     /// The bytes a second that the shell should read from a peer of which this node has asked
     /// nothing. One that does not vote may be far behind, and cannot tell what lanes need.
     pub fn ration(&self) -> Option<usize> {
-        let (last_block, block_time) = (self.cx.batch_store.last_block, self.cx.pacemaker.block);
-        (self.was_voting && !self.is_far_behind()).then(|| ration(last_block.bytes, block_time))
+        let (bytes, block_time) = (self.cx.batch_store.last_block_bytes, self.cx.pacemaker.block);
+        (self.was_voting && !self.is_far_behind()).then(|| ration(bytes, block_time))
     }
 }
 

@@ -8,10 +8,11 @@ use keyturn_ledger::Batch;
 
 use super::Replica;
 use super::check::{Check, Checked, Proposed, Unchecked, Valid};
-use super::effects::to;
 use super::peers::Costly;
 use super::repair::send_certificates;
 use super::tuning::{MAX_SIGNATURE_BYTES, STEADY_LINK};
+use crate::broadcast::{Haste, Item, Phase};
+use crate::effects::to;
 use crate::mempool::Limits;
 use crate::{Block, Consensus, Draft, Event, Peer, Proposal, Task, To, Want};
 
@@ -60,32 +61,17 @@ impl Replica {
         match (message, &mut self.rounds) {
             (Consensus::Vote(vote), _) => self.receive_vote(id, vote),
             (Consensus::Proposal(proposal), _) => self.receive_proposal(id, proposal),
-            (Consensus::Relayed(votes), _) => {
-                self.receive_relayed_votes(id, Arc::unwrap_or_clone(votes))
+            (Consensus::Relayed(items), _) => self.receive_relayed(id, &items),
+            (Consensus::Feed(feed), _) => self.receive_feed(id, &feed),
+            (Consensus::Batch(batch), _) => self.receive_batch(id, batch.lane() == id, batch),
+            (Consensus::Vouch(batches), _) => {
+                self.cx.sources.remind(id, &mut self.cx.fx);
+                self.cx.batch_store.vouch(id, batches);
             }
-            (Consensus::RelayedDraft(leader, draft), _) => {
-                self.receive_relayed_draft(id, leader, draft);
-            }
-            (Consensus::RelayedProposal(proposal), _) => {
-                self.receive_relayed_proposal(id, proposal);
-            }
-            (Consensus::Feed(feed), _) => self.receive_feed(id, feed),
-            (Consensus::Batch(batch), _) => self.receive_batch(id, batch),
             (Consensus::Draft(draft), _) => {
-                self.cx.subscribers.offer_draft(id, &draft, &mut self.cx.fx);
+                self.relay_lead(Item::Draft(id, draft.clone()));
                 self.note_draft(id, draft);
             }
-            (Consensus::Complaint, Some(rounds)) => {
-                if let Some(me) = self.cx.lane() {
-                    self.cx.health.on_complaint(
-                        id,
-                        me,
-                        &rounds.vote_set.committee,
-                        &mut self.cx.fx,
-                    );
-                }
-            }
-            (Consensus::Limping { from }, _) => self.cx.health.on_limping(id, from),
             (Consensus::Answer(answer), _) => self.receive_answer(id, answer),
             (Consensus::Holding { height, batches }, _) if height == open => {
                 self.cx.batch_store.note_holder(id, batches);
@@ -102,6 +88,9 @@ impl Replica {
                 for hash in hashes.into_iter().take(Limits::BATCHES) {
                     self.repair.send_batch(id, hash, rounds, &mut self.cx);
                 }
+            }
+            (Consensus::Want(Want::Drafted(lacking)), Some(rounds)) => {
+                self.repair.send_drafted(id, lacking, rounds, &mut self.cx);
             }
             (Consensus::Want(Want::Certificates { height, prepared, skipped }), Some(rounds)) => {
                 send_certificates(id, height, &prepared, &skipped, rounds, &mut self.cx);
@@ -127,7 +116,10 @@ impl Replica {
                 vote.statement.height <= rounds.vote_set.height
                     && !rounds.lacks_votes(&vote.statement)
             });
-            self.cx.subscribers.offer_vote(&vote, is_spare, self.cx.fx.now);
+            let haste = if is_spare { Haste::Spare } else { Haste::Soon };
+            if !matches!(vote.statement.ballot, Ballot::Propose { .. }) {
+                self.cx.subscribers.offer(Item::Vote(vote.clone()), haste, self.cx.fx.now);
+            }
             self.note_voter(&vote, None);
             self.consider(vote, None);
         }
@@ -135,7 +127,9 @@ impl Replica {
 
     fn receive_proposal(&mut self, id: ValidatorId, proposal: Proposal) {
         if self.is_its_own(id, &proposal.vote, Some(&proposal.block)) {
-            self.cx.subscribers.offer_proposal(&proposal, &mut self.cx.fx);
+            if matches!(proposal.vote.statement.ballot, Ballot::Propose { .. }) {
+                self.relay_lead(Item::Proposal(proposal.clone()));
+            }
             let (vote, proposed) = self.time_proposal(proposal);
             self.cx.pacemaker.glimpse(vote.statement.height, proposed.due);
             self.note_voter(&vote, None);
@@ -167,7 +161,9 @@ impl Replica {
     /// Takes an unverified vote as a sign of life.
     pub(super) fn note_voter(&mut self, vote: &Vote, relay: Option<ValidatorId>) {
         let (cx, Vote { signer, statement, .. }) = (&mut self.cx, vote);
-        cx.sources.saw_vote(*signer, statement, relay);
+        if relay.is_none() {
+            cx.sources.saw_direct(*signer, Phase::of(statement));
+        }
         // A few lying relays could otherwise make it seem that the chain is far ahead.
         if relay.is_none() || statement.height <= cx.core.height().next() {
             cx.peers.saw_vote(Peer::Validator(*signer), statement.height, cx.fx.now);
@@ -204,27 +200,27 @@ impl Replica {
         self.check(from, Unchecked::Vote(vote, proposed))
     }
 
-    fn receive_batch(&mut self, from: ValidatorId, batch: Arc<Batch>) {
-        let (cx, Some(rounds)) = (&mut self.cx, &self.rounds) else { return };
-        let lane = batch.lane();
+    /// A batch `is_pushed` if it comes from its lane or that lane's relay, and else it was pulled.
+    pub(super) fn receive_batch(&mut self, from: ValidatorId, is_pushed: bool, batch: Arc<Batch>) {
+        let (cx, Some(rounds)) = (&mut self.cx, &mut self.rounds) else { return };
+        let (lane, committee) = (batch.lane(), &rounds.vote_set.committee);
         // A block that names it is invalid, since a build that knows only this version cannot read it.
-        if !batch.is_usable_in(rounds.vote_set.committee.version) {
+        if !batch.is_usable_in(committee.version) {
             return;
         }
-        let is_pushed = from == lane && rounds.vote_set.committee.member(lane).is_some();
-        if !(if is_pushed {
-            cx.batch_store.push(&batch, cx.limits)
-        } else {
-            cx.batch_store.fill(&batch)
-        }) {
+        if is_pushed && committee.member(lane).is_some() && cx.take_batch(from, batch.clone()) {
+            return rounds.on_cut(cx);
+        }
+        if !cx.batch_store.fill(&batch, cx.limits) || is_pushed {
             return;
         }
-        if is_pushed {
-            self.batch_timer.loans.saw_batch(lane);
-            return cx.pre_verifying.add(batch, &mut cx.fx);
+        // The lane or its relay has withheld it. If a stand-in had it, then it was the relay.
+        if cx.sources.stand_ins().any(|id| id == from && cx.columns.is_shared(id, lane)) {
+            let relay = cx.sources.relay_of(lane).expect("a stand-in stands in for a relay");
+            return cx.sources.drop_relay(relay, &mut cx.fx);
         }
         let steady = cx.peers.validator(lane).is_some_and(|l| l.since + STEADY_LINK < cx.fx.now);
-        if steady && rounds.blocks.blames(lane, &rounds.vote_set) {
+        if steady && !cx.is_backlogged() && rounds.blocks.blames(lane, &rounds.vote_set) {
             cx.health.on_pulled(lane);
         }
     }

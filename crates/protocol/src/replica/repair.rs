@@ -9,14 +9,15 @@ use keyturn_consensus::Certified;
 use keyturn_crypto::Hash;
 
 use super::Context;
-use super::effects::to;
 use super::peers::Costly;
 use super::rounds::Rounds;
 use super::tuning::{
     ASK_CERTIFICATES_EVERY, BEHIND_GRACE, MAX_CERTIFICATES, MAX_REPEAT_PERIOD, MAX_TRICKLE,
     REPEAT_EVERY,
 };
-use crate::mempool::{Limits, short};
+use crate::effects::to;
+use crate::mempool::Limits;
+use crate::message::short;
 use crate::{Block, Consensus, To, Want};
 
 #[derive(Debug, Default)]
@@ -97,6 +98,22 @@ impl Repair {
         }
     }
 
+    /// Sends those of a draft's `lacking` batches that are of this node's column.
+    pub fn send_drafted(
+        &mut self,
+        asker: ValidatorId,
+        lacking: Vec<u64>,
+        rounds: &Rounds,
+        cx: &mut Context,
+    ) {
+        for named in lacking.into_iter().take(Limits::BATCHES) {
+            let is_near = |lane| cx.me.is_some_and(|me| cx.columns.is_shared(me, lane));
+            if let Some(batch) = cx.batch_store.get_short(named).filter(|it| is_near(it.lane())) {
+                self.send_batch(asker, batch.hash(), rounds, cx);
+            }
+        }
+    }
+
     pub fn send_batch(
         &mut self,
         asker: ValidatorId,
@@ -110,8 +127,8 @@ impl Repair {
             // More than a third cannot all be lying, so the lane did not send it to everyone.
             let committee = &rounds.vote_set.committee;
             let askers = committee.weight_of(served.iter().copied());
-            if !askers.is_under_a_third_of(committee.total_weight()) && Some(batch.lane()) != cx.me
-            {
+            let is_withheld = !askers.is_under_a_third_of(committee.total_weight());
+            if is_withheld && Some(batch.lane()) != cx.me && !cx.is_backlogged() {
                 cx.health.on_withheld(batch.lane());
             }
             cx.fx.send(to(asker), Consensus::Batch(batch));

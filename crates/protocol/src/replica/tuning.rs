@@ -3,6 +3,56 @@
 
 use std::time::Duration;
 
+use crate::broadcast::Columns;
+
+/// The values that follow from the committee and the links. A simulator sets them, so that a network
+/// of a few validators meets the paths of a large one.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Tuning {
+    pub columns: Option<u32>,
+    /// The batches that a lane sends a block, from 1 to 4.
+    pub ticks: Option<u32>,
+    /// The bytes of its clients' transfers that a lane sends itself in one tick.
+    pub keeps: Option<usize>,
+    /// The longest round trip to a near peer.
+    pub reach: Option<Duration>,
+}
+
+impl Tuning {
+    /// A node exchanges a message an item with its own column, and about three a phase with a relay
+    /// of each other one. Their sum is least with this many columns. The number is odd, since ids are
+    /// often dealt to two or four regions in turn.
+    pub(super) fn columns(self, members: usize) -> Columns {
+        let best = if members < LEAST_TO_RELAY { 1 } else { (members / 3).isqrt() as u32 | 1 };
+        Columns::new(self.columns.unwrap_or(best), members)
+    }
+
+    /// How long before the cut each tick is, in parts of a block time, earliest first. What the cut
+    /// brings is verified while the block waits, so ticks come closer as it nears. But each costs as
+    /// many messages as a phase of votes.
+    pub(super) fn ticks(self, columns: Columns) -> &'static [f64] {
+        match self.ticks.unwrap_or(if columns.has_relays() { 2 } else { 4 }) {
+            1 => &[0.0],
+            2 => &[0.45, 0.0],
+            3 => &[0.5, 0.2, 0.0],
+            _ => &[0.6, 0.3, 0.1, 0.0],
+        }
+    }
+
+    /// As much as its link soon carries to a column. If most lanes have more than half of that,
+    /// passing would only move transfers around, so it is at least twice the mean: that of the last
+    /// block, for the `part` of a block time that the tick covers.
+    pub(super) fn keeps(self, columns: Columns, last_block_bytes: usize, part: f64) -> usize {
+        let mean = (last_block_bytes as f64 * part) as usize / columns.members();
+        self.keeps.unwrap_or((TICK_EGRESS_BYTES / columns.length()).max(2 * mean))
+    }
+
+    /// A far relay would add a second long hop to each item.
+    pub(super) fn reach(self, one_way: Duration) -> Duration {
+        self.reach.unwrap_or((one_way / 2).max(ms(10)))
+    }
+}
+
 pub const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }
@@ -48,10 +98,10 @@ pub const REMIND_BLOCKS: u64 = 16;
 
 /// A node that a third of the weight has left this far behind is catching up again.
 pub const FAR_BEHIND_BLOCKS: u64 = 4;
-/// A node that was behind at one height trails until it has opened this many more.
-pub const TRAILING_BLOCKS: u64 = 2;
-/// A block is large from this part of the limit on. By default that is about 6,000 transfers.
-pub const LARGE_BLOCK_PART: usize = 32;
+/// Lanes have a backlog once their batches wait for this many block times. One is the usual wait.
+pub const BACKLOG_BLOCK_TIMES: u32 = 2;
+/// A backlog is remembered for this long, since an overload would come back as soon as it is forgotten.
+pub const BACKLOG_MEMORY_BLOCKS: u64 = 8;
 
 // Pace and timeouts
 
@@ -90,16 +140,10 @@ pub const NEWCOMER_BLOCKS: u32 = 3;
 
 // Leading
 
-/// The longest that a leader waits past the due time for the batches of busy lanes.
-pub const LANE_PATIENCE: Duration = ms(50);
-/// How long it waits if this `part` of the lanes is late, and their last batches hold the transfers
-/// of `span`. Waiting delays every transfer a little. Going on delays those of the late batches by
-/// a block. At this wait, both lengthen the tail alike.
-pub fn lane_patience(part: f64, span: Duration) -> Duration {
-    span.mul_f64(part.sqrt()).min(LANE_PATIENCE)
-}
-/// A round that starts this long after the block was due follows a timeout.
-pub const AFTER_TIMEOUT: Duration = ms(100);
+/// The longest that a leader waits past the due time for the lanes' cuts.
+pub const LANE_PATIENCE: Duration = ms(35);
+/// It does not wait for this last part of a block, which is too small to lengthen the tail.
+pub const STRAGGLERS: f64 = 0.015;
 
 // Skipping
 
@@ -111,9 +155,8 @@ pub fn silence(to_prepared: Duration) -> Duration {
 const LEAST_SILENCE: Duration = ms(30);
 /// How long a draft may take while many lanes are silent. It is more than the usual time, which half
 /// of all leaders exceed, and covers the leader's own wait for those lanes.
-pub fn draft_patience(to_proposal: Duration, lead: Duration, lanes: usize) -> Duration {
-    // With more lanes, batches that are merely on their way look like silence for longer.
-    (to_proposal * 3 / 2).max(for_lanes(LANE_PATIENCE + lead + LEAST_SILENCE, lanes))
+pub fn draft_patience(to_proposal: Duration, lead: Duration) -> Duration {
+    (to_proposal * 3 / 2).max(LANE_PATIENCE + lead + LEAST_SILENCE)
 }
 
 // Taking in votes
@@ -140,54 +183,19 @@ pub const MAX_WAITING_A_SIGNER: usize = 8;
 /// Only a flood makes this many. Forgetting the counts then costs a few checks and no vote.
 pub const MAX_STATEMENTS: usize = 4096;
 
-// Relaying votes
+// Relays
 
-/// From here on relays at least halve the messages of a phase. At 150 validators they shorten a block
-/// by 16 ms, and under load by far more (journal/relay.md).
-pub const LEAST_TO_RELAY: usize = 64;
-/// A node exchanges a message a vote with its own column, and about three with a relay of each
-/// other one. Their sum is least with this many columns. The number is odd, since ids are often dealt
-/// to two or four regions in turn.
-pub fn column_count(members: usize) -> u32 {
-    (members / 3).isqrt() as u32 | 1
-}
-/// A relay sends once it has gathered this part of its column's votes.
-pub const BUNDLES_A_PHASE: usize = 3;
-/// The longest that it gathers for one message. It grows with the load, or a slow network would
+/// From here on relays at least halve the messages of a phase (journal/broadcast.md).
+const LEAST_TO_RELAY: usize = 32;
+/// The longest that a relay gathers for one message. It grows with the load, or a slow network would
 /// send each vote by itself, and get slower still.
 pub fn relay_wait(to_prepared: Duration) -> Duration {
     (to_prepared / 12).clamp(ms(4), ms(50))
 }
-/// Votes that come after a quorum's are gathered for this many times as long. They are hardly ever
-/// needed, so those of the prepare phase can share a message with the first commits.
-pub const SPARE_WAITS: u32 = 4;
 /// How long a relay may stay silent once a third of the weight's votes have come through others.
 pub fn relay_silence(to_prepared: Duration) -> Duration {
     (to_prepared / 5).max(ms(10))
 }
-/// How often silent relays are looked for in one phase. By then the signers have been asked.
-pub const RELAY_LOOKS: u32 = 8;
-/// How many neighbours are tried in a silent relay's place. With 30% down, all three are dead for one
-/// column in forty.
-pub const STAND_INS: usize = 2;
-/// A change of relay costs two messages, and the new one sends again what the old one has sent.
-pub const RELAY_TERM_BLOCKS: u64 = 32;
-/// A silent relay is passed over until it would no longer seem to be alive.
-pub const SILENT_BLOCKS: u64 = 3;
-/// The longest round trip to a relay. A far one would add a second long hop to each vote.
-pub fn near_relay(one_way: Duration) -> Duration {
-    (one_way / 2).max(ms(10))
-}
-/// A relay has as many subscribers as there are columns on average. Many more would make it late.
-pub fn max_subscribers(columns: u32) -> usize {
-    2 * columns as usize + 2
-}
-/// Two votes a round for a few rounds of three heights. It bounds what a liar can make a relay send.
-pub const MAX_RELAYED_A_SIGNER: usize = 16;
-/// A relayed vote for a height further ahead is dropped, so that a forged one is soon found out.
-pub const RELAYED_AHEAD_BLOCKS: u64 = 4;
-/// A relay that has held back a vote costs a wait each time that it is tried again.
-pub const SHUN_BLOCKS: u64 = 200;
 /// How long after its own vote a node waits for relays. Preparing takes two hops and this only one,
 /// so it is ample, and it grows with the load: asking for all votes directly would only add to that.
 pub fn relay_patience(to_prepared: Duration) -> Duration {
@@ -214,33 +222,19 @@ pub const MAX_CERTIFICATES: usize = 4;
 
 /// How long a batch may trail its proposal, at the least, before it is pulled.
 pub const PULL_GRACE: Duration = ms(30);
-/// The same for an outline, which does not tell whose batches are missing.
-pub const OUTLINE_GRACE: Duration = ms(15);
+/// How long no batch of a draft may come before stand-ins are asked. That is only a near hop.
+pub const DRAFT_GRACE: Duration = ms(10);
 /// How long a pull may take, beyond the way there and back, before another peer is asked.
 pub const PULL_RETRY: Duration = ms(100);
 
 // Sending batches
 
-/// How long before it is needed a batch should arrive. It covers the nodes' differing due times.
-pub const BATCH_MARGIN: Duration = ms(20);
-/// The same for transfers that go to a carrier, which also verifies them.
-pub const LEND_MARGIN: Duration = ms(15);
-/// After an earlier flush, only the last few transfers can miss their block, and they have waited
-/// least. So both margins are then halved, which shortens every other wait.
-pub fn margin(full: Duration, flushes: usize) -> Duration {
-    if flushes > 1 { full / 2 } else { full }
-}
-/// After a block this small, sending some transfers twice costs little, so a loan is taken back on
-/// a mere suspicion. It holds about 3,500 Ed25519 transfers.
-pub const LIGHT_BLOCK_BYTES: usize = 500_000;
-/// A carrier that has sent no batch this long after a loan has probably died.
-pub const LOAN_PATIENCE: Duration = ms(55);
-/// The margins, and the patience for loans and drafts, suit up to this many lanes. With more, a carrier takes
-/// longer to write to them all, and they are further out of step.
-const TUNED_LANES: u32 = 150;
-pub fn for_lanes(time: Duration, lanes: usize) -> Duration {
-    time.max(time * lanes as u32 / TUNED_LANES)
-}
+/// How long before it is needed a cut should arrive. It covers the nodes' differing due times.
+pub const BATCH_MARGIN: Duration = ms(12);
+/// What a lane may always write in one tick. It takes 8 ms at 1 Gbit/s.
+const TICK_EGRESS_BYTES: usize = 1 << 20;
+/// A node passes this part of what it keeps to one peer at a time.
+pub const PORTIONS_A_BATCH: usize = 3;
 
 // Health
 
@@ -250,14 +244,8 @@ pub fn lateness(block: Duration, to_prepared: Duration) -> Duration {
 }
 /// A validator is slow if it was late at this many of the last so many heights.
 pub const LATE_OF_LAST: (u32, u32) = (3, 4);
-/// A complaint, and a declaration of limping, lapse after this long unless they are renewed.
-pub const COMPLAINT_BLOCKS: u64 = 16;
-/// A declaration takes effect this far ahead, so that everyone has it by then.
-pub const LIMPING_NOTICE_BLOCKS: u64 = 2;
 /// Two pulls within this many blocks make a lane distrusted for as many more.
 pub const WITHHOLDING_BLOCKS: u64 = 32;
-/// A carrier that has lost a loan is lent nothing for this long.
-pub const LOST_LOAN_BLOCKS: u64 = 256;
 
 // Peers
 

@@ -11,8 +11,8 @@ use std::time::Duration;
 use keyturn_chain::{Ballot, Committee, Statement, ValidatorId, Vote, Weight};
 use keyturn_consensus::VoteSet;
 
-use super::effects::Effects;
 use super::tuning::{MAX_GROUP_WAIT, MAX_STATEMENTS, MAX_WAITING_A_SIGNER, VOTE_GROUP};
+use crate::effects::Effects;
 
 #[derive(Debug, Default)]
 struct Signers {
@@ -88,6 +88,11 @@ impl VoteBatcher {
         };
         vote_set.lacks_certificate(statement)
             && (self.distrusts || !self.tallies.get(statement).is_some_and(is_covered))
+    }
+
+    /// Every statement that has been sent, verified or not, in no order.
+    pub fn statements(&self) -> impl Iterator<Item = &Statement> {
+        self.tallies.keys()
     }
 
     /// The weight that has sent `statement`, verified or not.

@@ -25,7 +25,7 @@ fn another_node_executes_and_commits_a_built_block() {
     let batches = vec![network.batch(Vec::new(), 3), network.batch(Vec::new(), 2)];
     let block = network.build(&batches);
 
-    voter.perform(Task::PreVerify(batches[0].clone()));
+    voter.perform(Task::PreVerify(batches[0].clone(), ValidatorId(0)));
     let executed = voter.perform(Task::Execute {
         block: block.clone(),
         batches: batches.clone(),

@@ -119,7 +119,7 @@ impl Network {
             .perform(Task::Build { height, round: Round(0), candidates: batches })
             .as_slice()
         {
-            [Done::Drafted { .. }, Done::Built(block)] => block.clone(),
+            [Done::Drafted { .. }, Done::Built(block), ..] => block.clone(),
             other => panic!("a build gave {other:?}"),
         }
     }

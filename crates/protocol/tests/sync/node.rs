@@ -25,6 +25,8 @@ pub struct Node {
     executor: Executor,
     peers: Vec<(MemoryChain, Conduct)>,
     responses: VecDeque<(Duration, Input)>,
+    /// What the verifier has found, for the next call.
+    verified: Option<Input>,
 }
 
 pub fn peer(index: usize) -> Peer {
@@ -52,6 +54,7 @@ impl Node {
             tips: Vec::new(),
             peers: Vec::new(),
             responses: VecDeque::new(),
+            verified: None,
         }
     }
 
@@ -104,6 +107,7 @@ impl Node {
         let now = Now { monotonic: self.now, wall_ms: self.now.as_millis() as u64 };
         let mut dones = Vec::new();
         let is_durable = |disk: &MemoryChain, height| disk.backup().extent().headers >= height;
+        let inputs = self.verified.take().into_iter().chain(inputs).collect();
         self.executor.handle(now, inputs, &mut |output| match output {
             Output::Done(done) => {
                 if let Done::Advanced(tip) = &done {
@@ -116,6 +120,7 @@ impl Node {
                 assert!(self.disk.backup().body(block.header.height).unwrap().is_some());
                 self.committed.push(block);
             }
+            Output::Verify(slice) => self.verified = Some(Input::Verified(slice.run())),
             Output::Job(job) => job.run().unwrap(),
             Output::Send(to, request) => {
                 self.asked.push((to, request.ask));
@@ -132,7 +137,8 @@ impl Node {
     /// Moves to the next event, and says whether there was one.
     pub fn step(&mut self) -> Result<bool, Stop> {
         let arrival = self.responses.front().map_or(Duration::MAX, |(at, _)| *at);
-        let next = arrival.min(self.executor.wake_at());
+        let next =
+            if self.verified.is_some() { self.now } else { arrival.min(self.executor.wake_at()) };
         if next == Duration::MAX {
             return Ok(false);
         }

@@ -172,7 +172,7 @@ fn what_a_rekey_has_overtaken_is_no_forgery_and_keeps_nothing_out_of_a_block() {
     let mixed = [rekey.before, vec![network.transfer()]].concat();
     let mixed_batch = [of_lane(LIAR, OPEN, mixed.clone())];
 
-    assert!(!accuses(&work_off(&mut network.node, Task::PreVerify(mixed_batch[0].clone()))));
+    assert!(!accuses(&work_off(&mut network.node, Task::PreVerify(mixed_batch[0].clone(), LIAR))));
     assert_eq!(network.build(&mixed_batch).batches, BatchRef::list(&mixed_batch));
     let dones = work_off(&mut network.node, forward(&mixed));
     assert!(!accuses(&dones));
@@ -184,7 +184,7 @@ fn what_came_a_block_before_its_keys_is_carried_and_named_once_they_are_here() {
     let mut network = Network::new();
     let rekey = Rekey::new(&mut network);
     let early = [of_lane(LIAR, OPEN, rekey.after.clone())];
-    work_off(&mut network.node, Task::PreVerify(early[0].clone()));
+    work_off(&mut network.node, Task::PreVerify(early[0].clone(), LIAR));
     assert_eq!(carried(work_off(&mut network.node, forward(&rekey.after))), []);
 
     assert_eq!(carried(rekey.commit(&mut network)).len(), rekey.after.len());
@@ -198,7 +198,7 @@ fn bad_signatures_are_verified_a_few_at_a_time_so_that_no_task_waits_long_behind
         let rekey = Rekey::new(&mut network);
         is_overtaken.then(|| rekey.commit(&mut network));
         let batch = of_lane(LIAR, OPEN, [&rekey.before[..]; 3].map(<[_]>::to_vec).concat());
-        network.node.tell(Task::PreVerify(batch));
+        network.node.tell(Task::PreVerify(batch, LIAR));
         std::iter::from_fn(|| network.node.step().unwrap().then_some(())).count()
     };
     assert!(steps(true) > 5 * steps(false));
@@ -213,7 +213,7 @@ fn a_node_accuses_nobody_until_it_has_seen_a_window_of_blocks() {
         network.grow_to(height);
         let forged = forged_transfers(&mut network, 20).transfers.clone();
         let batch = of_lane(LIAR, Height(height), forged.clone());
-        for task in [Task::PreVerify(batch), forward(&forged)] {
+        for task in [Task::PreVerify(batch, LIAR), forward(&forged)] {
             assert_eq!(accuses(&work_off(&mut network.node, task)), is_sure, "at {height}");
         }
     }
@@ -223,7 +223,7 @@ fn a_node_accuses_nobody_until_it_has_seen_a_window_of_blocks() {
 fn copies_of_one_control_message_prove_nothing_against_a_lane() {
     let mut network = Network::new();
     let copies = forged_controls(&network, 1000);
-    assert!(!accuses(&work_off(&mut network.node, Task::PreVerify(copies))));
+    assert!(!accuses(&work_off(&mut network.node, Task::PreVerify(copies, LIAR))));
 }
 
 #[test]
@@ -251,5 +251,6 @@ fn a_lane_gets_little_more_into_a_block_than_is_of_use() {
         of_lane(LIAR, OPEN, each.collect())
     };
     let candidates = [expired(8000), expired(8001)];
+    // The lane that takes fewer places goes first.
     assert_eq!(network.build(&candidates).batches, BatchRef::list(&candidates[..1]));
 }

@@ -144,8 +144,7 @@ fn a_node_that_is_killed_at_each_request_of_its_uploads_and_pruning_loses_nothin
         until("a request hangs", || server.gate.mode() == Mode::Hanging);
         lives += 1;
     }
-    // It takes 17, and more whenever a life ends between the last of them and the deletion.
-    assert!(lives > 15, "an epoch takes more requests than {lives}");
+    assert!(lives > 20, "an epoch takes more requests than {lives}");
     net.kill(&[0]).unwrap();
     server.gate.set(Mode::Open);
     server.ok(&sandbox, "localnet start --dir net 0");

@@ -14,13 +14,14 @@ const RESEND_AFTER: Duration = Duration::from_millis(100);
 
 impl Simulation {
     /// Gives `machine` a payment that its client sends again only if a node tells it to.
-    pub(in crate::sim) fn pay_once_at(&mut self, machine: usize) {
+    pub fn pay_once_at(&mut self, machine: usize) -> Reference {
         let owner = self.draw_owner();
         let order = self.empty_payment(owner);
         let Order { reference, last_valid, .. } = order;
         self.judge.accepted(Accepted::Transfer { reference, last_valid });
         let transfer = self.sign_order(owner, order);
         self.queue(machine, Thread::Api, |queues| queues.submitted.push(transfer));
+        reference
     }
 
     /// A node has answered `transfer` with an error. The judge goes on counting while it is resent.

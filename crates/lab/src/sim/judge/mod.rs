@@ -55,6 +55,8 @@ pub struct Judge {
     pub checks: usize,
     /// It is set while the conditions of P7 hold.
     pub inclusion: Option<Inclusion>,
+    /// What the trial of a seed has shown.
+    pub tried: Inclusion,
     mandates: Mandates,
     conduct: Conduct,
     waste: waste::Waste,
@@ -90,6 +92,7 @@ impl Judge {
             counts: Counts::default(),
             checks: 0,
             inclusion: None,
+            tried: Inclusion::default(),
             mandates: Mandates::new(genesis),
             conduct: Conduct::default(),
             waste: waste::Waste::default(),

@@ -60,6 +60,9 @@ impl Simulation {
                 Consensus::Batch(batch) if self.tries(from, Tactic::ForgeTransfers, 50) => {
                     Consensus::Batch(Arc::new(self.forged_batch(batch)))
                 }
+                Consensus::Vouch(own) if self.tries(from, Tactic::VouchFalsely, 80) => {
+                    Consensus::Vouch(self.false_vouch(own))
+                }
                 _ => return None,
             },
         };
@@ -123,7 +126,7 @@ impl Simulation {
         Some(())
     }
 
-    fn forged_batch(&mut self, batch: &Batch) -> Batch {
+    pub(super) fn forged_batch(&mut self, batch: &Batch) -> Batch {
         let mut bundle = Bundle::clone(batch);
         let earlier = Height(self.rng.number(0..=self.judge.height().0));
         if let Some((_, body)) = self.judge.block(earlier) {

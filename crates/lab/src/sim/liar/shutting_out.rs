@@ -25,9 +25,6 @@ const SMALL_BATCHES: usize = 15;
 impl Simulation {
     /// What `liar` sends of its own accord, once a height.
     pub(in crate::sim) fn shut_out(&mut self, liar: usize) {
-        if self.uses(liar, Tactic::Slander) && self.judge.height().0.is_multiple_of(4) {
-            self.tell_honest(liar, Consensus::Complaint);
-        }
         if self.uses(liar, Tactic::FillBlocks) {
             let transfers = self.block_of_bulks(self.limits().batch());
             self.send_batch(liar, Bundle { controls: Vec::new(), transfers });
@@ -44,7 +41,7 @@ impl Simulation {
             return false;
         }
         let (own, honest): (Vec<_>, Vec<_>) =
-            votes.iter().cloned().partition(|vote| self.judge.is_liar(vote.signer));
+            votes.iter().cloned().partition(|item| self.judge.is_liar(item.origin()));
         let [own, honest] =
             [own, honest].map(|votes| Message::Consensus(Consensus::Relayed(Arc::new(votes))));
         self.transmit(from, to, &own);
@@ -54,11 +51,7 @@ impl Simulation {
 
     /// Whether a liar keeps `message` from its own node.
     pub(super) fn ignores(&self, liar: usize, message: &Consensus) -> bool {
-        match message {
-            Consensus::Complaint => self.uses(liar, Tactic::Slander),
-            Consensus::Forward(_) => self.uses(liar, Tactic::Censor),
-            _ => false,
-        }
+        matches!(message, Consensus::Forward(_)) && self.uses(liar, Tactic::Censor)
     }
 
     pub(in crate::sim) fn empty_own_block(&self, machine: usize, task: &mut Task) {

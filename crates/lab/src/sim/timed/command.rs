@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use keyturn::failure::Result;
 use keyturn::output::Report;
 use keyturn_crypto::{ProtocolVersion, Suite};
+use keyturn_protocol::Tuning;
 
 use super::{Garbage, Name, Scenario};
 
@@ -46,10 +47,18 @@ pub struct Args {
     #[arg(long, value_name = "PERCENT", default_value_t = 20)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=400))]
     steal: u64,
-    /// Relay votes in committees of at least this many, and send them directly in smaller ones
-    /// [default: as a node does]
+    /// Use no relays in a committee that is smaller than this
     #[arg(long, value_name = "N")]
     relays_from: Option<usize>,
+    /// The columns of the broadcast [default: as a node chooses]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    columns: Option<u32>,
+    /// The batches that a lane sends a block [default: as a node chooses]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=4))]
+    ticks: Option<u32>,
+    /// What a lane sends itself in a tick before it passes transfers on [default: as a node chooses]
+    #[arg(long, value_name = "BYTES")]
+    keeps: Option<std::num::NonZeroUsize>,
     #[arg(long, value_name = "K", default_value_t = 1)]
     seed: u64,
     /// How many threads simulate each of the four regions. More than one pays only on idle cores
@@ -74,7 +83,15 @@ impl Args {
             account_suite: self.accounts.unwrap_or(usual.account_suite),
             mbit_s: self.mbit_s,
             steal_percent: self.steal,
-            relays_from: self.relays_from,
+            tuning: Tuning {
+                columns: self
+                    .relays_from
+                    .filter(|least| usual.validators() < *least)
+                    .map_or(self.columns, |_| Some(1)),
+                ticks: self.ticks,
+                keeps: self.keeps.map(usize::from),
+                reach: None,
+            },
             traced: self.trace,
             bulk: self.bulk.into(),
             version: self.protocol_version.map_or(usual.version, ProtocolVersion),

@@ -13,14 +13,23 @@ pub enum Thread {
     Checks,
     Log,
     Executor,
+    Verifier,
     Api,
     Serve,
     Upkeep,
 }
 
 impl Thread {
-    pub const ALL: [Self; 7] =
-        [Self::Net, Self::Checks, Self::Log, Self::Executor, Self::Api, Self::Serve, Self::Upkeep];
+    pub const ALL: [Self; 8] = [
+        Self::Net,
+        Self::Checks,
+        Self::Log,
+        Self::Executor,
+        Self::Verifier,
+        Self::Api,
+        Self::Serve,
+        Self::Upkeep,
+    ];
 
     /// Such a thread runs only while no other wants to.
     fn is_low_priority(self) -> bool {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use keyturn::failure::Result;
 use keyturn_crypto::{ProtocolVersion, Suite};
+use keyturn_protocol::Tuning;
 
 use super::Garbage;
 use crate::bench::migration::topology::Topology;
@@ -68,8 +69,7 @@ pub struct Scenario {
     pub mbit_s: u32,
     /// The time that a host withholds the core, in percent of the time that it is used.
     pub steal_percent: u64,
-    /// The least committee that relays its votes, if not as in a node.
-    pub relays_from: Option<usize>,
+    pub tuning: Tuning,
     pub traced: Option<usize>,
 }
 
@@ -176,7 +176,7 @@ impl Scenario {
             faults,
             mbit_s: 1000,
             steal_percent: 20,
-            relays_from: None,
+            tuning: Tuning::default(),
             traced: None,
         })
     }

@@ -53,7 +53,7 @@ impl Simulation {
         };
         let settings = Settings { validator, keyring, nonce: self.rng.bytes(), is_guarded };
         let replica = Replica::new(&self.genesis, settings, host.disk.log.held.clone())
-            .relaying_from(self.setup.relays_from);
+            .tuned(self.setup.tuning);
         host.process = Some(Process {
             life,
             started: self.now,

@@ -8,7 +8,7 @@ use keyturn_storage::ChainReader;
 
 use super::{Simulation, trace};
 use crate::sim::Group;
-use crate::sim::judge::{is_quorum, is_under_a_third, require};
+use crate::sim::judge::{Finding, is_quorum, is_under_a_third, require};
 use crate::sim::machine::Machine;
 
 /// The longest that a fit quorum may go without a new block. It covers new links, catching up, a
@@ -56,6 +56,9 @@ impl Simulation {
             return;
         }
         self.watch.steady = steady;
+        if self.now >= self.watch.since + PATIENCE && self.standby_passes_the_bound() {
+            return self.check(Err(Finding::BeyondBound(height)));
+        }
         let verdict = require!(
             self.now < self.watch.since + PATIENCE,
             Progress,
@@ -63,6 +66,21 @@ impl Simulation {
             self.standings()
         );
         self.check(verdict);
+    }
+
+    /// The liars, and the machines that have lost their records or forgotten statements.
+    pub(in crate::sim) fn doubtful(&self) -> Group {
+        self.machines_that(|it| {
+            !it.is_honest() || it.disk.log.held.lost || self.judge.has_forgotten(it.validator)
+        })
+    }
+
+    /// A lost record behind a signer counts as faulty for P5 alone. Runs that pile up faults test
+    /// safety beyond that bound.
+    fn standby_passes_the_bound(&self) -> bool {
+        let committee = self.judge.committee();
+        let is_within = |group| is_under_a_third(self.weight_of(group, committee), committee);
+        !is_within(self.doubtful()) && is_within(self.doubtful() - self.guarded())
     }
 
     /// Operators resume nodes that are held back, if those have a reason to be: liars may claim to

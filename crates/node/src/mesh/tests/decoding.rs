@@ -7,7 +7,7 @@ use keyturn_chain::{
 };
 use keyturn_crypto::Hash;
 use keyturn_ledger::{Batch, Bundle};
-use keyturn_protocol::{Cargo, Inquiry, Record, Report, Want, sync};
+use keyturn_protocol::{Cargo, Feed, Inquiry, Item, Record, Report, Want, sync};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -64,6 +64,11 @@ fn messages() -> Vec<Message> {
         Consensus::Forward(Bundle { controls: Vec::new(), transfers }),
         Consensus::Certificate(certificate(3, Suite::CLASSICAL).into()),
         Consensus::Want(want),
+        Consensus::Want(Want::Drafted(vec![7, 8])),
+        Consensus::Relayed(vec![Item::Batch(batch(600).into())].into()),
+        Consensus::Relayed(vec![Item::Vote(vote(0, Suite::CLASSICAL))].into()),
+        Consensus::Feed(Feed::Column { from: Height(3), but: vec![7] }),
+        Consensus::Vouch(vec![7, 8]),
         Consensus::Answer(Box::new(report.sign(&Hash([5; 32]), &signer(0, Suite::CLASSICAL)))),
     ];
     let (headers, next_committee) = (Vec::new(), Hash([4; 32]));
@@ -218,9 +223,9 @@ fn the_first_bytes_of_a_message_tell_its_cargo() {
     for message in messages() {
         let cargo = match message {
             Message::Consensus(Consensus::Batch(_) | Consensus::Forward(_)) => Cargo::Transfers,
-            Message::Consensus(Consensus::Certificate(_) | Consensus::Answer(_)) => {
-                Cargo::Signatures
-            }
+            Message::Consensus(
+                Consensus::Certificate(_) | Consensus::Answer(_) | Consensus::Relayed(_),
+            ) => Cargo::Signatures,
             Message::Response(_) => Cargo::History,
             _ => Cargo::Other,
         };

@@ -34,7 +34,7 @@ impl BlockShare {
             *most = if used < limit { grown } else { (limit / 2).div_ceil(lanes) };
             is_full |= used >= limit;
         }
-        self.most.bytes = capacity.bytes / 4;
+        self.most.bytes = capacity.bytes / 2;
         is_full
     }
 }

@@ -1,7 +1,7 @@
 //! When to check the transfers that have come in.
 //!
 //! A signature costs four times as much alone as among hundreds, and each check wakes two threads.
-//! But the lane takes transfers only at its flushes, so until one is near they lose nothing by
+//! But the lane takes transfers only at its ticks, so until one is near they lose nothing by
 //! gathering (journal/entry-node.md).
 
 use std::time::Duration;

@@ -27,10 +27,9 @@ use self::delivery::{Delivery, Moment};
 use self::gathering::Gathering;
 pub use self::openings::{Census, OpeningRation};
 pub use self::reply::Reply;
-pub use self::shares::Client;
+pub use self::shares::{Client, Places};
 use self::waiting::Waiting;
 pub use self::waiting::{Member, RequestId, Ticket};
-use self::window::{Load, Window};
 use crate::executor::Committed;
 use crate::{Standing, Status};
 
@@ -70,9 +69,8 @@ pub struct Admission {
 
 impl Admission {
     pub fn new(genesis: &Genesis) -> Self {
-        let block_time = Duration::from_millis(genesis.block_ms.into());
         Self {
-            waiting: Waiting::new(Window::new(block_time)),
+            waiting: Waiting::default(),
             delivery: Delivery::default(),
             gathering: Gathering::default(),
             openings: OpeningRation::new(genesis),
@@ -87,7 +85,7 @@ impl Admission {
 
     /// The payments that are outstanding, and how many may be.
     pub fn occupancy(&self) -> (usize, usize) {
-        (self.waiting.window.outstanding(), self.waiting.window.size())
+        (self.waiting.window.outstanding().transfers, self.waiting.window.size())
     }
 
     /// Fails if this node cannot get transfers into blocks, whoever sends them.
@@ -190,27 +188,17 @@ impl Admission {
         self.waiting.refuse(refusals);
     }
 
-    /// Takes in the next block. `delay` is the time from when it was due to its commit, if this node
-    /// saw that. `census` is of the ledger at that block or later, if it is loaded.
-    pub fn commit(
-        &mut self,
-        now: Duration,
-        block: &Committed,
-        delay: Option<Duration>,
-        census: Option<Census>,
-    ) {
+    /// Takes in the next block. `census` is of the ledger at that block or later, if it is loaded.
+    pub fn commit(&mut self, now: Duration, block: &Committed, census: Option<Census>) {
+        let held = self.waiting.window.outstanding();
         let classical = census.map_or(self.classical, |census| census.classical);
         let front = self.waiting.commit(block, classical != self.classical);
         self.classical = classical;
-        let (mut is_backlog, mut is_full) = (false, false);
+        let mut is_full = false;
         if let Some(census) = census {
-            self.waiting.window.block_time = census.block_time;
-            let load = Load::of(&block.body, census.lanes);
-            let waited = front.map_or(0, |front| block.header.height.since(front));
-            self.waiting.window.adapt(load, delay);
-            self.waiting.window.limit_unused(load, now);
-            is_backlog = self.waiting.window.limit_backlog(load, waited);
-            is_full = self.waiting.window.block_share.adapt(&block.body, census);
+            let window = &mut self.waiting.window;
+            window.note_block(now, held - window.outstanding(), census.block_time, census.share());
+            is_full = window.block_share.adapt(&block.body, census);
             self.openings.observe(census);
         }
         // A full block is no sign of being unheard, so it counts as if it held the oldest offer.
@@ -222,14 +210,14 @@ impl Admission {
         if self.delivery.is_failing() {
             self.waiting.give_up(Duration::MAX, delivery::UNHEARD);
         }
-        self.waiting.offer_again(front.filter(|_| is_backlog));
+        self.waiting.offer_again(front.filter(|_| self.waiting.window.is_backlogged));
     }
 
     /// Takes the replica's status whenever that changes. A node that cannot answer soon sends every
     /// waiting client on its way, since another node will. In a plain halt it keeps them: no node
     /// can do better, and what it holds goes into the first block after.
     pub fn set_status(&mut self, status: &Status) {
-        self.waiting.window.trail(status.trails);
+        self.waiting.window.is_backlogged = status.backlogged;
         self.unfit = unfitness(status);
         if let Some(error) = &self.unfit {
             self.waiting.give_up(Duration::MAX, &error.message);

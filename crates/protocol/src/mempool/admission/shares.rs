@@ -29,7 +29,32 @@ pub struct Places {
     pub openings: usize,
 }
 
+impl std::ops::Add for Places {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        self.zip(other, usize::saturating_add)
+    }
+}
+
+impl std::ops::Sub for Places {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        self.zip(other, |held, released| held - released)
+    }
+}
+
 impl Places {
+    /// Combines each measure with the other's.
+    pub fn zip(self, other: Self, combine: impl Fn(usize, usize) -> usize) -> Self {
+        Self {
+            transfers: combine(self.transfers, other.transfers),
+            bytes: combine(self.bytes, other.bytes),
+            openings: combine(self.openings, other.openings),
+        }
+    }
+
     #[cfg(test)]
     pub fn one(bytes: usize) -> Self {
         Self { transfers: 1, bytes, openings: 0 }
@@ -65,18 +90,14 @@ impl Shares {
 
     pub fn take(&mut self, client: Client, taken: Places) {
         for places in [&mut self.total, self.each.entry(client).or_default()] {
-            places.transfers += taken.transfers;
-            places.bytes += taken.bytes;
-            places.openings += taken.openings;
+            *places = *places + taken;
         }
     }
 
     pub fn release(&mut self, client: Client, taken: Places) {
         let own = self.each.get_mut(&client).expect("only what was taken is released");
         for places in [&mut self.total, &mut *own] {
-            places.transfers -= taken.transfers;
-            places.bytes -= taken.bytes;
-            places.openings -= taken.openings;
+            *places = *places - taken;
         }
         if own.transfers == 0 {
             self.each.remove(&client);

@@ -31,7 +31,7 @@ struct Call {
 }
 
 fn status() -> Status {
-    let (stalled, cut_off, trails, record_lost, attendance, open_height, round) =
+    let (stalled, cut_off, backlogged, record_lost, attendance, open_height, round) =
         Default::default();
     let (standing, caught_up) = (Standing::Voting, true);
     Status {
@@ -43,7 +43,7 @@ fn status() -> Status {
         stalled,
         cut_off,
         attendance,
-        trails,
+        backlogged,
         record_lost,
         open_height,
         round,
@@ -132,7 +132,7 @@ impl Entry {
         (self.census.height, self.now) = (self.census.height.next(), self.now + BLOCK_TIME);
         self.census.accounts += transfers.iter().filter(|it| is_opening(it)).count() as u64;
         let block = block(self.census.height, transfers);
-        self.admission.commit(self.now, &block, None, Some(self.census));
+        self.admission.commit(self.now, &block, Some(self.census));
         self.take_offers()
     }
 
@@ -273,7 +273,7 @@ fn a_long_backlog_behind_large_blocks_makes_the_node_busy_and_is_not_offered_aga
     let (own, others): (Vec<_>, Vec<_>) =
         ((0..5000).map(numbered).collect(), (5000..8000).map(numbered).collect());
     let mut entry = Entry::new();
-    entry.census.lanes = 150;
+    (entry.census.lanes, entry.census.capacity.outcomes) = (150, 131_072);
     entry.send(&own.iter().collect::<Vec<_>>());
     entry.admit_all();
     let mut parts = own.chunks(300);
@@ -281,8 +281,10 @@ fn a_long_backlog_behind_large_blocks_makes_the_node_busy_and_is_not_offered_aga
         entry.commit(&parts.next().unwrap().iter().chain(&others).collect::<Vec<_>>())
     };
 
-    (0..4).for_each(|_| _ = next_block(&mut entry));
+    (0..2).for_each(|_| _ = next_block(&mut entry));
     assert_eq!(entry.refusal(), None);
+    entry.admission.set_status(&Status { backlogged: true, ..status() });
+    (0..2).for_each(|_| _ = next_block(&mut entry));
     assert_eq!((next_block(&mut entry), next_block(&mut entry)), (0, 0));
     assert_eq!((entry.refusal(), entry.admission.occupancy().1), (Some(ErrorCode::Busy), 900));
 }

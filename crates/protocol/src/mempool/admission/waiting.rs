@@ -72,6 +72,7 @@ struct Attempt {
     waiters: SmallVec<[Waiter; 1]>,
 }
 
+#[derive(Default)]
 pub struct Waiting {
     pub window: Window,
     pub outputs: Vec<Output>,
@@ -90,12 +91,6 @@ pub struct Waiting {
 type Results<T> = BTreeMap<RequestId, Vec<(u32, T)>>;
 
 impl Waiting {
-    pub fn new(window: Window) -> Self {
-        let (outputs, requests, attempts, holders, unchecked) = Default::default();
-        let height = Height::GENESIS;
-        Self { window, outputs, requests, attempts, holders, unchecked, height, last_number: 0 }
-    }
-
     /// Registers waiters while the window has room, and tells the rest "busy". That comes before
     /// any check, so no commit can fall between the two. With a `refusal`, it takes nothing.
     pub fn register(

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use keyturn_chain::{Round, ValidatorId};
+use keyturn_chain::Round;
 use keyturn_consensus::{Input as CoreInput, Proposal};
 
 use super::Rounds;
-use super::skipping::silent_lanes;
-use crate::mempool::short;
-use crate::replica::tuning::{AFTER_TIMEOUT, lane_patience};
-use crate::replica::{Context, effects};
+use crate::broadcast::{Haste, Item};
+use crate::message::short;
+use crate::replica::Context;
+use crate::replica::tuning::{LANE_PATIENCE, STRAGGLERS};
 use crate::{BatchRef, Block, Consensus, Draft, Record, Task};
 
 impl Rounds {
@@ -32,7 +32,7 @@ impl Rounds {
         if let Some((earlier, block)) = again {
             self.sign_proposal(block, Some(earlier), cx);
         } else if held.skips_between(None, round) && has_waited_for_lanes(cx) {
-            let careful = round > Round(0) && self.entered > cx.pacemaker.due + AFTER_TIMEOUT;
+            let careful = round > Round(0) && self.entered > cx.pacemaker.due + 2 * LANE_PATIENCE;
             let candidates = cx.batch_store.choose(
                 leader,
                 &self.vote_set.committee,
@@ -41,18 +41,8 @@ impl Rounds {
                 |lane| cx.health.is_distrusted(lane),
             );
             self.building = Some(round);
-            // In a large committee a few lanes are always late, and writing to all takes long.
-            self.leads_directly =
-                silent_lanes(cx) > (self.vote_set.committee.members.len() / 100).max(1);
             cx.fx.task(Task::Build { height, round, candidates });
         }
-    }
-
-    /// The peers to which this node writes its draft and proposal itself, unless that is all. When
-    /// lanes have fallen silent, relays have died with them, and their subscribers would take this
-    /// leader for dead too.
-    pub(super) fn hearers_of_lead(&self, round: Round, cx: &Context) -> Option<Vec<ValidatorId>> {
-        cx.subscribers.direct(round, &cx.peers).filter(|_| !self.leads_directly)
     }
 
     /// Tells the peers which batches the block will name, so that they execute it while this node does.
@@ -61,10 +51,11 @@ impl Rounds {
             let (height, late_us) = (self.vote_set.height, cx.pacemaker.late_us(cx.fx.now));
             let batches = batches.iter().map(|named| short(named.hash)).collect();
             let draft = Draft { height, round, batches, late_us };
-            for to in effects::each(self.hearers_of_lead(round, cx)) {
+            let item = Item::Draft(self.leader(round), draft.clone());
+            for to in cx.hearers(item.phase()) {
                 cx.fx.send(to, Consensus::Draft(draft.clone()));
             }
-            cx.subscribers.offer_draft(self.leader(round), &draft, &mut cx.fx);
+            cx.subscribers.offer(item, Haste::AtOnce, cx.fx.now);
         }
     }
 
@@ -87,10 +78,9 @@ impl Rounds {
     }
 }
 
-/// Whether each busy lane has sent its last batch, or has had its time.
+/// Whether nearly all lanes have cut, or have had their time.
 fn has_waited_for_lanes(cx: &mut Context) -> bool {
-    let is_worth_it = |lane: &_| cx.peers.validator(*lane).is_some() && cx.health.is_sound(*lane);
-    let late = cx.batch_store.awaited().filter(is_worth_it).count();
-    let part = || late as f64 / (late + cx.batch_store.heard().count()) as f64;
-    late == 0 || cx.fx.reached(cx.pacemaker.due + lane_patience(part(), cx.cut_span))
+    let is_worth_it = |lane| cx.peers.validator(lane).is_some() && cx.health.is_sound(lane);
+    cx.batch_store.awaited_part(is_worth_it) <= STRAGGLERS
+        || cx.fx.reached(cx.pacemaker.due + LANE_PATIENCE)
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyturn_chain::{Ballot, Certificate, Round, Statement, ValidatorId, Verified, Vote};
+use keyturn_chain::{Ballot, Certificate, Height, Round, Statement, ValidatorId, Verified, Vote};
 use keyturn_consensus::{Action, Certified, Input as CoreInput, Proposal, VoteSet};
 use keyturn_crypto::Hash;
 
@@ -16,6 +16,7 @@ use super::Context;
 use super::blocks::Blocks;
 use super::check::Proposed;
 use super::vote_batcher::VoteBatcher;
+use crate::broadcast::{Phase, Step};
 use crate::replica::tuning::{ROUNDS_AHEAD, lateness, relay_patience, relay_silence, stall_after};
 use crate::{Consensus, Event, Record, Tip};
 
@@ -54,8 +55,8 @@ pub struct Rounds {
     /// The first valid proposal of each round.
     proposals: BTreeMap<Round, Offered>,
     building: Option<Round>,
-    /// Whether it bypasses the relays with what it builds.
-    leads_directly: bool,
+    /// Whether a third of the lanes have cut.
+    has_cuts: bool,
     /// The last round in which a peer's prepare vote came before the proposal.
     prepared_elsewhere: Option<Round>,
     gave_up: Option<Round>,
@@ -75,7 +76,7 @@ impl Rounds {
             expects_commit: false,
             proposals: BTreeMap::new(),
             building: None,
-            leads_directly: false,
+            has_cuts: false,
             prepared_elsewhere: None,
             gave_up: None,
         }
@@ -83,6 +84,15 @@ impl Rounds {
 
     pub fn leader(&self, round: Round) -> ValidatorId {
         self.tip.leaders.of(round)
+    }
+
+    /// The leader of a round of this height, or most likely of the next.
+    pub fn likely_leader(&self, height: Height, round: Round) -> ValidatorId {
+        if height > self.vote_set.height {
+            self.tip.next_leaders.of(round)
+        } else {
+            self.leader(round)
+        }
     }
 
     /// All that this node holds of `signer`'s statements, verified or not.
@@ -227,6 +237,33 @@ impl Rounds {
             && !self.vote_batcher.has_enough(statement, &self.vote_set.committee)
     }
 
+    /// Whether the height waits for more items of `phase` than have come.
+    pub fn lacks(&self, phase: Phase) -> bool {
+        match phase.step {
+            Step::Batch => self.proposals.is_empty(),
+            Step::Draft | Step::Propose => !self.has_proposal(phase.round),
+            Step::Prepare | Step::CommitOrSkip => {
+                let mut sent = self.vote_batcher.statements().filter(|it| Phase::of(it) == phase);
+                sent.all(|statement| self.lacks_votes(statement))
+            }
+        }
+    }
+
+    /// A batch has come. Once a third of the lanes have cut, each relay should bring some cuts by the
+    /// time that the block is due. One that has died is so replaced before the draft needs it.
+    pub fn on_cut(&mut self, cx: &mut Context) {
+        let members = self.vote_set.committee.members.len();
+        if cx.columns.has_relays()
+            && !self.has_cuts
+            && 3 * cx.batch_store.heard().count() >= members
+        {
+            self.has_cuts = true;
+            let patience = relay_silence(cx.pacemaker.to_prepared.typical());
+            let by = cx.pacemaker.due.max(cx.fx.now + patience);
+            cx.sources.expect(Phase::cut(self.vote_set.height), by, patience);
+        }
+    }
+
     /// Takes a vote that is not verified yet.
     pub fn add_unverified(&mut self, vote: Vote, cx: &mut Context) {
         let (statement, total) = (vote.statement, self.vote_set.committee.total_weight());
@@ -239,7 +276,7 @@ impl Rounds {
             cx.subscribers.hurry(cx.fx.now);
         }
         if was_few && !is_few(&self.vote_batcher) {
-            cx.sources.expect(statement, silence(cx), cx.fx.now);
+            cx.sources.expect(Phase::of(&statement), cx.fx.now + silence(cx), silence(cx));
         }
         let is_prepare = matches!(statement.ballot, Ballot::Prepare(_));
         let lacks_proposal = statement.round == self.round && !self.has_proposal(self.round);
@@ -249,7 +286,8 @@ impl Rounds {
         {
             // A liar can send that vote at any time, and would have everyone fall on the leader.
             let usual = self.starts + cx.pacemaker.to_proposal.typical();
-            cx.sources.expect_proposal(self.round, usual.max(cx.fx.now) + silence(cx));
+            let by = usual.max(cx.fx.now) + silence(cx);
+            cx.sources.expect_proposal(self.round, self.leader(self.round), by);
         }
     }
 
@@ -319,16 +357,12 @@ impl Rounds {
     fn cast(&self, vote: Vote, cx: &mut Context) {
         cx.fx.record(Record::Signed(vote.clone()));
         let (me, ballot) = (vote.signer, vote.statement.ballot);
-        let (round, is_proposal) = (vote.statement.round, matches!(ballot, Ballot::Propose { .. }));
-        let direct = match is_proposal {
-            true => self.hearers_of_lead(round, cx),
-            false => cx.subscribers.direct(round, &cx.peers),
-        };
-        if !is_proposal {
+        let phase = Phase::of(&vote.statement);
+        if phase.step != Step::Propose {
             // An early skip may be this node's alone, and the round has yet to take its course.
             let patience = relay_patience(cx.pacemaker.to_prepared.typical());
             let from = if ballot == Ballot::Skip { self.starts } else { Duration::ZERO };
-            cx.sources.await_certificate(vote.statement, cx.fx.now.max(from) + patience);
+            cx.sources.await_certificate(phase, cx.fx.now.max(from) + patience);
         }
         let mut message = self.message(vote, cx);
         if let (Consensus::Proposal(drafted), Ballot::Propose { prepared: None, .. }) =
@@ -336,7 +370,8 @@ impl Rounds {
         {
             drafted.block = Arc::new(drafted.block.with_batches(Vec::new()));
         }
-        cx.fx.publish(me, direct, message);
+        let hearers = cx.hearers(phase);
+        cx.fx.publish(me, hearers, message);
     }
 
     /// This node's own statement as a message. A proposal goes with its block, if that is at hand.

@@ -7,9 +7,9 @@ use keyturn_consensus::Input as CoreInput;
 use keyturn_ledger::Leaders;
 
 use super::{Outlook, Rounds};
-use crate::mempool::short;
+use crate::effects::to;
+use crate::message::short;
 use crate::replica::Context;
-use crate::replica::effects::to;
 use crate::replica::tuning::{draft_patience, silence, work_allowance};
 use crate::{Consensus, Event};
 
@@ -48,8 +48,8 @@ impl Rounds {
         if self.expects_commit && !cx.fx.reached(self.starts) {
             return false;
         }
-        if cx.health.is_limping(leader) || Some(leader) == cx.me {
-            return cx.health.is_limping(leader);
+        if Some(leader) == cx.me {
+            return false;
         }
         let Some(link) = cx.peers.validator(leader).filter(|link| link.voting) else {
             return true;
@@ -68,12 +68,12 @@ impl Rounds {
     /// Whether the leader's draft is overdue just as many lanes have fallen silent, while others have
     /// not. A late draft alone is more likely a hiccup, and a skip that only some send costs a round.
     fn fell_with_many(&self, leader: ValidatorId, cx: &mut Context) -> bool {
-        let lanes = self.vote_set.committee.members.len();
-        let patience = draft_patience(cx.pacemaker.to_proposal.typical(), cx.lead, lanes);
+        let patience = draft_patience(cx.pacemaker.to_proposal.typical(), cx.lead);
         if !self.is_overdue(self.starts + patience, cx) {
             return false;
         }
-        let (silent, heard) = (silent_lanes(cx), cx.batch_store.heard().count());
+        let silent = cx.batch_store.silent().filter(|lane| cx.health.is_sound(*lane)).count();
+        let heard = cx.batch_store.heard().count();
         cx.drafts.due(leader, (self.vote_set.height, self.round)).is_none()
             && self.prepared_elsewhere != Some(self.round)
             && silent > ((silent + heard) / 10).max(1)
@@ -109,9 +109,4 @@ impl Rounds {
             cx.fx.send(to(self.leader(round)), holding);
         }
     }
-}
-
-/// How many sound lanes were busy a block ago, and have sent nothing for this one.
-pub(super) fn silent_lanes(cx: &Context) -> usize {
-    cx.batch_store.awaited().filter(|lane| cx.health.is_sound(*lane)).count()
 }

@@ -74,9 +74,7 @@ impl Node<'_> {
             let commit = Reply::Commit(height, certificate.signers.len());
             self.reply(vec![commit], length(&***certificate));
         }
-        let moment = |moment| self.diary.moments.get(&(height, moment));
-        let delay = moment(Moment::Decided).zip(moment(Moment::Due)).map(|(at, due)| *at - *due);
-        self.live().admission.commit(now, block, delay);
+        self.live().admission.commit(now, block);
         self.send_outcomes();
     }
 

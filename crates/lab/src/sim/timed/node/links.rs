@@ -191,7 +191,7 @@ impl Node<'_> {
         }
     }
 
-    /// A relayed vote spares its signer's link a ping.
+    /// A relayed item spares its origin's link a ping.
     fn hear_of(&mut self, far: usize) {
         let now = self.now;
         if let Some(Link::Open(link)) = self.live().links.get_mut(far)
@@ -207,8 +207,8 @@ impl Node<'_> {
         }
         match message {
             Message::Consensus(message) => {
-                if let Consensus::Relayed(votes) = &message {
-                    votes.iter().for_each(|vote| self.hear_of(vote.signer.0 as usize));
+                if let Consensus::Relayed(items) = &message {
+                    items.iter().for_each(|item| self.hear_of(item.origin().0 as usize));
                 }
                 self.live().queues.inputs.push(Input::Message(peer, message))
             }

@@ -80,6 +80,7 @@ struct Queues {
     calls: Vec<(Call, usize)>,
     commits: Vec<Arc<Committed>>,
     serve: Vec<(Peer, sync::Request)>,
+    slice: Option<executor::Slice>,
     jobs: Vec<Job>,
     unindexed_bytes: usize,
 }
@@ -169,7 +170,7 @@ impl<'a> Node<'a> {
         let executor = executor.unwrap_or_else(|stop| panic!("m{} stops: {stop}", self.me));
         let settings = Settings { validator, keyring, nonce: self.rng.bytes(), is_guarded: false };
         let replica = Replica::new(genesis, settings, self.log.held.clone())
-            .relaying_from(self.stage.scenario.relays_from);
+            .tuned(self.stage.scenario.tuning);
         self.has_power = true;
         self.process = Some(Box::new(Process {
             started: self.now,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_chain::{Ballot, Height};
-use keyturn_protocol::executor::{self, Committed, Now, Output};
+use keyturn_protocol::executor::{self, Committed, Now, Output, VerifiedSlice};
 use keyturn_protocol::{
     Check, Event, Gated, Input, Log, Message, Outgoing, Ready, Record, Standing, Task, To, sync,
 };
@@ -36,6 +36,7 @@ pub enum Effect {
     Post(Vec<Outgoing>, Vec<Input>),
     Output(Output),
     EndOfExecution,
+    Verified(VerifiedSlice),
 }
 
 /// A signing record that measures what it is given.
@@ -91,6 +92,10 @@ impl Node<'_> {
             }
             Thread::Log => self.run_log(),
             Thread::Executor => self.run_executor(),
+            Thread::Verifier => {
+                let verified = self.live().queues.slice.take().map(|slice| slice.run());
+                self.work(thread, Duration::ZERO, verified.map(Effect::Verified));
+            }
             Thread::Api => self.run_api(),
             Thread::Serve => self.run_server(),
             Thread::Upkeep => self.run_upkeep(),
@@ -115,6 +120,7 @@ impl Node<'_> {
             Effect::Write(to, payload, bytes) => self.wire.send(self.now, to, payload, bytes),
             Effect::Post(outbox, inputs) => self.post(outbox, inputs),
             Effect::Output(output) => self.route_output(output),
+            Effect::Verified(slice) => self.tell_executor(executor::Input::Verified(slice)),
             Effect::EndOfExecution => {
                 self.trace(format_args!("executor ends"));
                 self.learn_committees();
@@ -261,6 +267,10 @@ impl Node<'_> {
                 self.post(vec![outgoing], Vec::new());
             }
             Output::Committed(block) => self.note_commit(block),
+            Output::Verify(slice) => {
+                self.live().queues.slice = Some(slice);
+                self.core.wake(Thread::Verifier);
+            }
             Output::Job(job) => {
                 self.live().queues.jobs.push(job);
                 self.core.wake(Thread::Upkeep);

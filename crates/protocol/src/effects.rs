@@ -12,11 +12,6 @@ pub fn to(validator: ValidatorId) -> To {
     To::One(Peer::Validator(validator))
 }
 
-/// Everyone, or `only` these.
-pub fn each(only: Option<Vec<ValidatorId>>) -> Vec<To> {
-    only.map_or(vec![EVERYONE], |peers| peers.into_iter().map(to).collect())
-}
-
 #[derive(Debug, Default)]
 pub struct Effects {
     pub now: Duration,
@@ -52,15 +47,10 @@ impl Effects {
         self.gated().outbox.push(Outgoing { to, message: Message::Consensus(message) });
     }
 
-    /// Sends a recorded statement of `me` to everyone, or to `only` these. This node too counts it
-    /// only once it is on disk, or it could leave inside a certificate before that.
-    pub fn publish(
-        &mut self,
-        me: ValidatorId,
-        only: Option<Vec<ValidatorId>>,
-        statement: Consensus,
-    ) {
-        for to in each(only) {
+    /// Sends a recorded statement of `me` to `hearers`. This node too counts it only once it is on
+    /// disk, or it could leave inside a certificate before that.
+    pub fn publish(&mut self, me: ValidatorId, hearers: Vec<To>, statement: Consensus) {
+        for to in hearers {
             self.send_after_sync(to, statement.clone());
         }
         self.gated().own.push(Input::Message(Peer::Validator(me), statement));

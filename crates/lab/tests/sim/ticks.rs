@@ -1,11 +1,10 @@
-//! When lanes lend and send, and how long their batches are waited for. Each story fails without one
-//! rule (journal/heuristics.md).
+//! When lanes pass and send, and how long their batches are waited for.
 
 use std::time::Duration;
 
 use keyturn_chain::Round;
 use keyturn_lab::sim::timed::{Name, Scenario};
-use keyturn_lab::sim::{Effect, Group, Kind, Rule, Setup, Simulation};
+use keyturn_lab::sim::{Effect, Kind, Rule, Setup, Simulation};
 use keyturn_protocol::{Consensus, Message};
 
 use crate::predictions::scenario;
@@ -45,7 +44,7 @@ fn one_late_lane_of_many_holds_a_block_up_only_briefly() {
 }
 
 #[test]
-fn a_busy_entry_node_that_is_late_with_each_block_still_lends_in_time_for_the_next() {
+fn a_busy_entry_node_that_is_late_with_each_block_still_passes_in_time_for_the_next() {
     let mut network = in_one_room(1, 7);
     network.impose(Rule::new(ALL, 0, Effect::Lag(48 * STEP)).of_kinds([Kind::Commit]));
     let late = |_| {
@@ -59,30 +58,10 @@ fn a_busy_entry_node_that_is_late_with_each_block_still_lends_in_time_for_the_ne
 }
 
 #[test]
-fn early_flushes_pool_more_than_the_cut_so_dear_blocks_take_fewer_batches() {
+fn a_validator_sends_few_batch_messages_for_a_block_of_dear_transfers() {
     let prediction = Scenario { rate: 2000, ..scenario(Name::LatticeAccounts, 64, 3) }.predict(1);
     let batches = prediction.eras[0].sent_by_kind["batch"].0;
     assert!(batches < 83.0, "{prediction}");
-}
-
-#[test]
-fn what_was_lent_early_to_a_carrier_that_has_just_died_still_makes_its_block() {
-    let mut network = in_one_room(1, 33);
-    let pay_at_once = |network: &mut Simulation, entries: &[usize]| {
-        let open = network.height().next();
-        let entries = entries.iter().cycle().take(990);
-        let payments: Vec<_> = entries.map(|&entry| network.pay_at(entry)).collect();
-        network.run_until(open);
-        payments.into_iter().filter(|&payment| network.outcome_of(payment).is_none()).count()
-    };
-    let all: Vec<_> = (0..33).collect();
-    (0..3).for_each(|_| _ = pay_at_once(&mut network, &all));
-    network.run_for(10 * STEP);
-    let leader = network.leader(Round(0));
-    let (dead, live): (Vec<_>, Vec<_>) = all.iter().partition(|&&id| id != leader && id < 8);
-    network.cut_power(Group::from_iter(dead));
-    let late = pay_at_once(&mut network, &live);
-    assert_eq!(late, 0);
 }
 
 #[test]

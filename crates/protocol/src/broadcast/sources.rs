@@ -1,0 +1,389 @@
+//! From whom this node gets each validator's items, and what it does when they do not come.
+//!
+//! With 30% down a quorum needs nearly every live vote, and a relay that has lost power gives no sign.
+//! So there are two remedies. A relay that is silent while the others bring items is replaced by a
+//! *stand-in*, which costs one near message. If a certificate is overdue even so, the node asks the
+//! signers themselves, which costs hundreds of far ones.
+
+use std::cmp::Ordering;
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::discriminant;
+use std::time::Duration;
+
+use keyturn_chain::{Height, Round, ValidatorId};
+
+use super::{Columns, Item, Phase, Step, is_relayed};
+use crate::effects::{Effects, to};
+use crate::{Consensus, Feed};
+
+/// How often silent relays are looked for in one phase. By then the signers have been asked.
+const LOOKS: u32 = 8;
+/// With 30% down, a relay and this many stand-ins are all dead for one column in forty.
+const STAND_INS: usize = 2;
+/// Relays are dealt anew this seldom, and one that has held back or spoiled a vote sits out as long.
+const TERM_BLOCKS: u64 = 128;
+/// A silent relay is passed over until it would no longer seem to be alive.
+const SILENT_BLOCKS: u64 = 3;
+
+/// A live validator that is near.
+#[derive(Debug, Clone, Copy)]
+pub struct Neighbour {
+    pub id: ValidatorId,
+    pub is_prompt: bool,
+}
+
+#[derive(Debug)]
+struct Relay {
+    id: ValidatorId,
+    /// The latest phase of which it has brought votes, and how many.
+    brought: (Phase, usize),
+    /// The latest cut that it has brought. Lanes do not wait for consensus, so that says nothing of votes.
+    cut: Height,
+    /// Who takes its place if it fails at this height, the last one first.
+    stand_ins: Vec<ValidatorId>,
+}
+
+/// A vote that was asked of its signer, since its relay had not brought it.
+#[derive(Debug)]
+struct Overdue {
+    phase: Phase,
+    relay: ValidatorId,
+    has_come_directly: bool,
+}
+
+/// A phase that a third of the weight has reached, so that every relay should bring some of it.
+#[derive(Debug)]
+struct Expected {
+    phase: Phase,
+    patience: Duration,
+    by: Duration,
+    looks: u32,
+}
+
+#[derive(Debug, Default)]
+pub struct Sources {
+    columns: Columns,
+    open: Height,
+    /// The peers that can relay, each with what it was last asked for.
+    asked: BTreeMap<ValidatorId, Feed>,
+    /// Each column's relay.
+    relays: BTreeMap<u32, Relay>,
+    /// Those that were relays at this height or the last, whose messages may still be on their way.
+    former: BTreeSet<ValidatorId>,
+    /// The peers that were told again at this height to send directly.
+    reminded: BTreeSet<ValidatorId>,
+    /// Relays that have fallen silent, or held back or spoiled an item, and until when they sit out.
+    shunned: BTreeMap<ValidatorId, Height>,
+    /// The last vote that has come of each signer.
+    latest: BTreeMap<ValidatorId, Phase>,
+    /// The highest height at which a relay has brought a vote in each signer's name, and that relay.
+    relayed: BTreeMap<ValidatorId, (Height, ValidatorId)>,
+    /// The recent batches that this node holds, by column, so that a new relay leaves them out.
+    batches: BTreeSet<(u32, Height, u64)>,
+    overdue: BTreeMap<ValidatorId, Overdue>,
+    expected: Vec<Expected>,
+    /// A proposal that a peer has prepared, its leader, and when that is asked for it.
+    expected_proposal: Option<(Phase, ValidatorId, Duration)>,
+    /// The phase of this node's last vote, and when it goes to the signers if that has no certificate.
+    awaited: Option<(Phase, Duration)>,
+}
+
+impl Sources {
+    /// Whoever asks for a feed can also give one. A peer that starts anew has forgotten what it was
+    /// asked for, so it is asked again at the next height.
+    pub fn on_feed(&mut self, peer: ValidatorId, feed: &Feed, fx: &mut Effects) {
+        if matches!(feed, Feed::Start | Feed::Release2) {
+            self.on_unlinked(peer, fx);
+        }
+        if *feed != Feed::Release2 {
+            self.asked.entry(peer).or_insert(Feed::Start);
+        }
+    }
+
+    pub fn on_unlinked(&mut self, peer: ValidatorId, fx: &mut Effects) {
+        self.asked.remove(&peer);
+        self.drop_relay(peer, fx);
+    }
+
+    /// If `peer` is a relay, turns to its next stand-in. With none left, its column's members send
+    /// their own items until the next height.
+    pub fn drop_relay(&mut self, peer: ValidatorId, fx: &mut Effects) {
+        let column = self.columns.column(peer);
+        let Some(relay) = self.relays.get_mut(&column).filter(|relay| relay.id == peer) else {
+            return;
+        };
+        self.former.insert(peer);
+        relay.stand_ins.retain(|id| self.asked.contains_key(id));
+        match relay.stand_ins.pop() {
+            Some(id) => (relay.id, (relay.brought, relay.cut)) = (id, Default::default()),
+            None => drop(self.relays.remove(&column)),
+        }
+        self.ask_for_plan(|id| id == column, fx);
+    }
+
+    /// The relay that brings the items of `origin`, if they do not come directly.
+    pub fn relay_of(&self, origin: ValidatorId) -> Option<ValidatorId> {
+        self.relays.get(&self.columns.column(origin)).map(|relay| relay.id)
+    }
+
+    /// For each relayed column, a near member other than its relay.
+    pub fn stand_ins(&self) -> impl Iterator<Item = ValidatorId> {
+        self.relays.values().filter_map(|relay| relay.stand_ins.last().copied())
+    }
+
+    fn shun(&mut self, relay: ValidatorId, blocks: u64) {
+        let until = self.shunned.entry(relay).or_default();
+        *until = (self.open + blocks).max(*until);
+    }
+
+    /// Chooses the relays for a height. With no `voter` it takes all directly, since a node that is
+    /// catching up has to hear how far each of its peers is.
+    pub fn advance(
+        &mut self,
+        (open, columns): (Height, Columns),
+        voter: Option<ValidatorId>,
+        near: &[Neighbour],
+        fx: &mut Effects,
+    ) {
+        (self.open, self.columns, self.awaited) = (open, columns, None);
+        (self.expected, self.expected_proposal, self.reminded) = Default::default();
+        self.batches.retain(|(_, height, _)| height.next() >= open);
+        // By now an honest relay has passed on whatever it got.
+        for (_, vote) in self.overdue.extract_if(.., |_, vote| vote.phase.height.next() < open) {
+            if vote.has_come_directly {
+                self.shunned.insert(vote.relay, open + TERM_BLOCKS);
+            }
+        }
+        self.shunned.retain(|_, until| *until > open);
+        let relays = voter.map(|me| self.choose(me, near)).unwrap_or_default();
+        let last = std::mem::replace(&mut self.relays, relays);
+        self.former = last.into_values().map(|relay| relay.id).collect();
+        self.ask_for_plan(|_| true, fx);
+    }
+
+    /// Neighbours take a column's members among them in turn, so that each has as many to serve. Their
+    /// views of each other keep changing, so they deal the relays anew only now and then.
+    fn choose(&self, me: ValidatorId, near: &[Neighbour]) -> BTreeMap<u32, Relay> {
+        let mut fit = BTreeMap::<_, Vec<_>>::new();
+        for &Neighbour { id, is_prompt } in near {
+            let can_relay = self.asked.contains_key(&id) && !self.shunned.contains_key(&id);
+            if is_prompt && can_relay && !self.columns.is_shared(id, me) {
+                fit.entry(self.columns.column(id)).or_default().push(id);
+            }
+        }
+        let place = near.iter().filter(|it| it.id < me).count();
+        // If a column has too few members here, other neighbours go without for each such column.
+        let turn = |column: u32| {
+            (place + near.len() * column as usize / self.columns.count as usize) % (near.len() + 1)
+        };
+        let choice = |(column, mut fit): (u32, Vec<ValidatorId>)| {
+            let (turn, count) = (turn(column), fit.len());
+            let has_room = turn / count < self.columns.max_subscribers() - STAND_INS;
+            let is_dealt = self.open.0.is_multiple_of(TERM_BLOCKS / 4);
+            let last = self.relays.get(&column).filter(|_| !is_dealt);
+            let kept = last.and_then(|last| fit.iter().position(|id| *id == last.id));
+            let id = fit.remove(kept.unwrap_or(turn % count));
+            // One relay's subscribers spread over the rest. Neighbours by id tend to have one
+            // operator and to die together, so each stand-in is far from the last.
+            let stand_in = |step: usize| {
+                let at = (turn / count + step * count / STAND_INS).checked_rem(fit.len())?;
+                Some(fit.remove(at))
+            };
+            let stand_ins = (0..STAND_INS).filter_map(stand_in).collect();
+            let same = self.relays.get(&column).filter(|it| it.id == id);
+            let (brought, cut) = same.map(|it| (it.brought, it.cut)).unwrap_or_default();
+            let relay = Relay { id, brought, cut, stand_ins };
+            (has_room || kept.is_some()).then_some((column, relay))
+        };
+        fit.into_iter().filter_map(choice).collect()
+    }
+
+    fn column_feed(&self, column: u32) -> Feed {
+        let held = self.batches.iter().filter(|(of, ..)| *of == column);
+        Feed::Column { from: self.open, but: held.map(|(.., short)| *short).collect() }
+    }
+
+    fn ask_for_plan(&mut self, columns: impl Fn(u32) -> bool, fx: &mut Effects) {
+        let mut all = std::mem::take(&mut self.asked);
+        for (&peer, asked) in all.iter_mut().filter(|(id, _)| columns(self.columns.column(**id))) {
+            let feed = match self.relay_of(peer) {
+                Some(relay) if relay == peer => self.column_feed(self.columns.column(peer)),
+                Some(_) => Feed::Nothing,
+                None => Feed::Own,
+            };
+            if discriminant(asked) != discriminant(&feed) {
+                *asked = feed.clone();
+                fx.send(to(peer), Consensus::Feed(feed));
+            }
+        }
+        self.asked = all;
+    }
+
+    /// Tells each peer again what it was asked for. One that has missed a request would otherwise
+    /// go on with the feed before it, and this node would lack its items at every height.
+    pub fn repeat(&self, fx: &mut Effects) {
+        for (&peer, asked) in self.asked.iter().filter(|_| self.columns.has_relays()) {
+            let feed = match asked {
+                Feed::Start => continue,
+                Feed::Column { .. } => self.column_feed(self.columns.column(peer)),
+                _ => asked.clone(),
+            };
+            fx.send(to(peer), Consensus::Feed(feed));
+        }
+    }
+
+    /// `peer` acts as if this node had a relay for it. If it has none, the peer has missed a request, and
+    /// this node would lack its batches at every height.
+    pub fn remind(&mut self, peer: ValidatorId, fx: &mut Effects) {
+        let is_settled = !self.former.iter().any(|former| self.columns.is_shared(*former, peer));
+        if is_settled && self.asked.get(&peer) == Some(&Feed::Own) && self.reminded.insert(peer) {
+            fx.send(to(peer), Consensus::Feed(Feed::Own));
+        }
+    }
+
+    /// Whether `relay` has been asked for the items of `origin`.
+    pub fn accepts(&self, relay: ValidatorId, origin: ValidatorId) -> bool {
+        self.relay_of(origin) == Some(relay)
+            || (self.former.contains(&relay) && self.columns.is_shared(relay, origin))
+    }
+
+    /// Notes an item that `relay` has brought.
+    pub fn saw_relayed(&mut self, item: &Item, relay: ValidatorId) {
+        let (origin, phase) = (item.origin(), item.phase());
+        let current = self.relays.get_mut(&self.columns.column(origin));
+        if let Some(current) = current.filter(|current| current.id == relay) {
+            let (last, count) = current.brought;
+            if phase.step == Step::Batch {
+                current.cut = current.cut.max(phase.height);
+            } else if phase.step > Step::Propose {
+                current.brought =
+                    current.brought.max((phase, if last == phase { count + 1 } else { 1 }));
+            }
+        }
+        if phase.step >= Step::Propose {
+            let last = self.relayed.entry(origin).or_insert((phase.height, relay));
+            *last = (last.0.max(phase.height), relay);
+            self.latest.insert(origin, phase);
+            if self.overdue.get(&origin).is_some_and(|it| it.phase == phase) {
+                self.overdue.remove(&origin);
+            }
+        }
+    }
+
+    /// Notes a vote or a proposal that has come from its signer.
+    pub fn saw_direct(&mut self, signer: ValidatorId, phase: Phase) {
+        if let Some(overdue) = self.overdue.get_mut(&signer).filter(|it| it.phase == phase) {
+            overdue.has_come_directly = true;
+        }
+        self.latest.insert(signer, phase);
+    }
+
+    /// Notes a batch that this node now holds, however it came.
+    pub fn holds(&mut self, batch: &Item) {
+        let column = self.columns.column(batch.origin());
+        self.batches.extend(batch.short_hash().map(|short| (column, batch.phase().height, short)));
+    }
+
+    /// Something in the name of `signer` has failed its check. Returns whether a relay may be to
+    /// blame. Relays do not verify, so this node cannot tell, and only does without that one.
+    pub fn on_forgery(&mut self, signer: ValidatorId, fx: &mut Effects) -> bool {
+        let lately = self.relayed.get(&signer).filter(|(height, _)| height.next() >= self.open);
+        let Some(&(_, relay)) = lately else { return false };
+        self.shun(relay, TERM_BLOCKS);
+        self.drop_relay(relay, fx);
+        self.former.remove(&relay);
+        true
+    }
+
+    /// A third of the weight has reached `phase`. Each relay has until `by` to bring some of it too,
+    /// and each stand-in `patience` more.
+    pub fn expect(&mut self, phase: Phase, by: Duration, patience: Duration) {
+        if !self.relays.is_empty() && is_relayed(phase.round) {
+            self.expected.push(Expected { phase, patience, by, looks: 0 });
+        }
+    }
+
+    /// A peer has prepared a proposal of `leader` that has not come here.
+    pub fn expect_proposal(&mut self, round: Round, leader: ValidatorId, by: Duration) {
+        let phase = Phase { height: self.open, round, step: Step::Propose };
+        self.expected_proposal = Some((phase, leader, by)).filter(|_| !self.relays.is_empty());
+    }
+
+    /// This node has voted in `phase`, and expects the certificate by `deadline`.
+    pub fn await_certificate(&mut self, phase: Phase, deadline: Duration) {
+        let rests_on_relays = !self.relays.is_empty() && is_relayed(phase.round);
+        self.awaited = Some((phase, deadline)).filter(|_| rests_on_relays);
+    }
+
+    /// `lacks` says whether the height still waits for items of a phase.
+    pub fn act(&mut self, lacks: impl Fn(Phase) -> bool, fx: &mut Effects) {
+        self.expected_proposal.take_if(|(phase, ..)| !lacks(*phase));
+        if let Some((phase, leader, _)) = self.expected_proposal.take_if(|it| fx.reached(it.2)) {
+            // A stand-in is quicker to answer, but may be dead too.
+            self.relay_of(leader).into_iter().for_each(|relay| self.drop_relay(relay, fx));
+            self.ask_signer(leader, phase, fx);
+        }
+        for mut expected in std::mem::take(&mut self.expected) {
+            if expected.looks < LOOKS && lacks(expected.phase) {
+                if fx.every(&mut expected.by, expected.patience) {
+                    expected.looks += 1;
+                    self.replace_the_silent(expected.phase, fx);
+                }
+                self.expected.push(expected);
+            }
+        }
+        self.awaited.take_if(|(phase, _)| !lacks(*phase));
+        if let Some((phase, _)) = self.awaited.take_if(|(_, deadline)| fx.reached(*deadline)) {
+            let lacking = self.asked.keys().filter(|id| self.latest.get(id) != Some(&phase));
+            for signer in Vec::from_iter(lacking.copied()) {
+                self.ask_signer(signer, phase, fx);
+            }
+        }
+    }
+
+    /// Replaces the relays that have brought less than half as many votes of `phase` as the middle one.
+    /// A relay may die after its first message, and a liar cannot move the median. Batches are long, so
+    /// a relay that has brought any is only slow, and a second copy of them would make that worse.
+    fn replace_the_silent(&mut self, phase: Phase, fx: &mut Effects) {
+        let count = |relay: &Relay| match relay.brought.0.cmp(&phase) {
+            _ if phase.step == Step::Batch && relay.cut >= phase.height => self.columns.length(),
+            Ordering::Less => 0,
+            Ordering::Equal => relay.brought.1,
+            Ordering::Greater => self.columns.length(),
+        };
+        let mut counts: Vec<_> = self.relays.values().map(|it| (count(it), it.id)).collect();
+        counts.sort_unstable();
+        let middle = counts.get(counts.len() / 2).map_or(0, |(count, _)| *count);
+        for (_, relay) in counts.into_iter().filter(|(count, _)| 2 * count < middle.max(1)) {
+            self.shun(relay, SILENT_BLOCKS);
+            self.drop_relay(relay, fx);
+        }
+    }
+
+    /// Whether a vote of `signer` in the phase before `round` of the open height would have come by
+    /// now. If not, its silence may be only its relay's.
+    pub fn would_have_heard(&self, signer: ValidatorId, round: Round) -> bool {
+        let Some(relay) = self.relays.get(&self.columns.column(signer)) else {
+            return !self.former.iter().any(|former| self.columns.is_shared(*former, signer));
+        };
+        let (Phase { height, step, .. }, _) = relay.brought;
+        match round {
+            Round(0) => (height.next(), step) >= (self.open, Step::CommitOrSkip),
+            _ => height >= self.open,
+        }
+    }
+
+    /// Asks `signer` for its own votes until the next height, since that of `phase` has not come.
+    fn ask_signer(&mut self, signer: ValidatorId, phase: Phase, fx: &mut Effects) {
+        let Some(relay) = self.relay_of(signer) else { return };
+        if let Some(asked @ Feed::Nothing) = self.asked.get_mut(&signer) {
+            self.overdue.entry(signer).or_insert(Overdue {
+                phase,
+                relay,
+                has_come_directly: false,
+            });
+            *asked = Feed::Votes;
+            fx.send(to(signer), Consensus::Feed(Feed::Votes));
+        }
+    }
+}

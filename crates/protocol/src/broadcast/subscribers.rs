@@ -1,0 +1,209 @@
+//! What each peer wants from this node, and what it passes on to those that want its column.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyturn_chain::{Height, ValidatorId};
+
+use super::{Columns, Item, Phase, Step, is_relayed};
+use crate::effects::{Effects, to};
+use crate::{Consensus, Feed};
+
+/// A message takes no further item once it is this long. With the longest item it then stays under the
+/// 4 MiB that every link takes.
+const FULL_BUNDLE_BYTES: usize = 1 << 20;
+/// What is passed on of one origin's drafts, proposals and votes for one height. That is a vote in the
+/// largest suite for each phase of the relayed rounds, and the lead of one of them.
+const STATEMENT_BYTES: usize = 128 << 10;
+/// A relay sends once it has gathered this part of its column's items.
+const BUNDLES_A_PHASE: usize = 3;
+
+/// How long an item may wait for company.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Haste {
+    AtOnce,
+    /// The block waits for it, among many like it.
+    Soon,
+    /// Nothing waits for it yet, or any longer.
+    Spare,
+}
+
+#[derive(Debug, Default)]
+pub struct Subscribers {
+    me: Option<ValidatorId>,
+    columns: Columns,
+    open: Height,
+    /// How long it gathers items for one message.
+    wait: Duration,
+    /// The peers that want this node's whole column, that want only its own votes, and that want nothing.
+    of_column: BTreeSet<ValidatorId>,
+    of_votes: BTreeSet<ValidatorId>,
+    of_nothing: BTreeSet<ValidatorId>,
+    /// What was last sent again to each peer: a height, and the number of this node's votes there.
+    repeated: BTreeMap<ValidatorId, (Height, usize)>,
+    /// The open height at which each peer last got all that is held.
+    replayed: BTreeMap<ValidatorId, Height>,
+    /// The column's items of the heights beside the open one, for a peer that subscribes late.
+    held: BTreeMap<(Height, ValidatorId), Held>,
+    /// The items for the next message, and how many of them are not spare.
+    waiting: Vec<Item>,
+    needed: usize,
+    due: Option<Duration>,
+}
+
+/// What one origin has sent for one height.
+#[derive(Debug, Default)]
+struct Held {
+    items: Vec<Item>,
+    statement_bytes: usize,
+}
+
+impl Subscribers {
+    pub fn advance(
+        &mut self,
+        (open, columns): (Height, Columns),
+        me: Option<ValidatorId>,
+        wait: Duration,
+    ) {
+        (self.open, self.columns, self.me, self.wait) = (open, columns, me, wait);
+        self.held.retain(|(height, _), _| height.next() >= open);
+    }
+
+    pub fn set(&mut self, peer: ValidatorId, feed: &Feed, fx: &mut Effects) {
+        for peers in [&mut self.of_column, &mut self.of_votes, &mut self.of_nothing] {
+            peers.remove(&peer);
+        }
+        match feed {
+            // One that is turned away finds its items missing, and asks elsewhere.
+            Feed::Column { from, but } if self.of_column.len() < self.columns.max_subscribers() => {
+                self.of_column.insert(peer);
+                self.replay(peer, *from, but, fx);
+            }
+            Feed::Votes => drop(self.of_votes.insert(peer)),
+            Feed::Nothing => drop(self.of_nothing.insert(peer)),
+            Feed::Release2 | Feed::Start | Feed::Own | Feed::Column { .. } => {}
+        }
+    }
+
+    /// Sends what `peer` has missed for the block at `from` and later ones, once a height.
+    fn replay(&mut self, peer: ValidatorId, from: Height, but: &[u64], fx: &mut Effects) {
+        if self.replayed.insert(peer, self.open) == Some(self.open) {
+            return;
+        }
+        let but = BTreeSet::from_iter(but);
+        let is_missed = |item: &&Item| match item.short_hash() {
+            Some(short) => item.phase().height.next() >= from && !but.contains(&short),
+            None => item.phase().height >= from,
+        };
+        let missed = self.held.values().flat_map(|held| &held.items).filter(is_missed);
+        send(missed.cloned().collect(), &BTreeSet::from([peer]), fx);
+    }
+
+    /// Whether a peer that asks for this node's `count` votes has not been sent just those before.
+    pub fn may_repeat(&mut self, peer: ValidatorId, count: usize) -> bool {
+        self.repeated.insert(peer, (self.open, count)) != Some((self.open, count))
+    }
+
+    /// How much later an item may come through a relay than it would directly.
+    pub fn longest_wait(&self) -> Duration {
+        self.wait * u32::from(self.columns.has_relays())
+    }
+
+    /// Whether `peer` gets this node's items of `phase` directly.
+    pub fn is_direct(&self, peer: ValidatorId, phase: Phase) -> bool {
+        let has_relay = self.of_column.contains(&peer)
+            || self.of_nothing.contains(&peer)
+            || (phase.step == Step::Batch && self.of_votes.contains(&peer));
+        !has_relay || !is_relayed(phase.round)
+    }
+
+    /// Takes an item that has come from its origin, or is this node's own. The caller bounds batches,
+    /// and offers each once.
+    pub fn offer(&mut self, item: Item, haste: Haste, now: Duration) {
+        let (origin, phase) = (item.origin(), item.phase());
+        let is_carried = self.columns.has_relays()
+            && is_relayed(phase.round)
+            && self.me.is_some_and(|me| self.columns.is_shared(origin, me))
+            && (self.open.back(1)..=self.open.next()).contains(&phase.height);
+        if !is_carried {
+            return;
+        }
+        let held = self.held.entry((phase.height, origin)).or_default();
+        if phase.step != Step::Batch {
+            let bytes = held.statement_bytes + item.bytes();
+            if bytes > STATEMENT_BYTES || held.items.iter().any(|it| it.phase() == phase) {
+                return;
+            }
+            held.statement_bytes = bytes;
+        }
+        held.items.push(item.clone());
+        self.waiting.push(item);
+        self.needed += usize::from(haste != Haste::Spare);
+        let wait = match haste {
+            Haste::Spare => self.wait * BUNDLES_A_PHASE as u32,
+            Haste::Soon if self.needed * BUNDLES_A_PHASE < self.columns.length() => self.wait,
+            Haste::Soon | Haste::AtOnce => Duration::ZERO,
+        };
+        self.due = Some(self.due.unwrap_or(Duration::MAX).min(now + wait));
+    }
+
+    /// This node has just got all that it needs of a phase, so its subscribers nearly have.
+    pub fn hurry(&mut self, now: Duration) {
+        if self.needed > 0 {
+            self.due = Some(now);
+        }
+    }
+
+    pub fn act(&mut self, fx: &mut Effects) {
+        if self.due.take_if(|due| fx.reached(*due)).is_some() {
+            self.needed = 0;
+            send(std::mem::take(&mut self.waiting), &self.of_column, fx);
+        }
+    }
+}
+
+/// A message holds items of one kind, since a link lets votes overtake batches.
+fn send(mut items: Vec<Item>, peers: &BTreeSet<ValidatorId>, fx: &mut Effects) {
+    let kind = |item: &Item| item.phase().step.min(Step::Prepare);
+    items.sort_by_key(kind);
+    let mut items = items.into_iter().peekable();
+    while let Some(first) = items.peek().map(kind) {
+        let (mut bundle, mut bytes) = (Vec::new(), 0);
+        while let Some(item) = items.next_if(|it| kind(it) == first && bytes < FULL_BUNDLE_BYTES) {
+            bytes += item.bytes();
+            bundle.push(item);
+        }
+        let bundle = Arc::new(bundle);
+        peers.iter().for_each(|&peer| fx.send(to(peer), Consensus::Relayed(bundle.clone())));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keyturn_chain::{Ballot, Round, Statement, Vote};
+    use keyturn_crypto::Signatures;
+
+    use super::*;
+    use crate::Message;
+
+    #[test]
+    fn liars_cannot_make_a_relay_send_a_message_that_is_too_long_for_a_link() {
+        let (open, me, peer) = (Height(5), ValidatorId(0), ValidatorId(1));
+        let (mut subscribers, mut fx) = (Subscribers::default(), Effects::default());
+        subscribers.advance((open, Columns::new(19, 1024)), Some(me), Duration::ZERO);
+        for signer in (19..1024).step_by(19).map(ValidatorId) {
+            for turn in 0..100 {
+                let ballot = Ballot::Prepare(keyturn_crypto::Hash([turn; 32]));
+                let statement = Statement { height: open, round: Round(u32::from(turn)), ballot };
+                let vote = Vote { signer, statement, signatures: Signatures(vec![0; 16 << 10]) };
+                subscribers.offer(Item::Vote(vote), Haste::Soon, fx.now);
+            }
+        }
+        subscribers.set(peer, &Feed::Column { from: open, but: Vec::new() }, &mut fx);
+        subscribers.act(&mut fx);
+        let length = |message: &Message| borsh::object_length(message).unwrap();
+        let lengths: Vec<_> = fx.ready.outbox.iter().map(|it| length(&it.message)).collect();
+        assert!(lengths.len() > 2 && lengths.iter().all(|it| *it < 4 << 20), "{lengths:?}");
+    }
+}

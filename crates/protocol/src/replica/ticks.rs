@@ -1,0 +1,211 @@
+//! Sends this node's batches on a fixed tick, and passes its excess to peers (journal/broadcast.md).
+//!
+//! The last tick before a block, the *cut*, is timed to arrive when the block is due. A lane always
+//! sends a batch then, even an empty one, so its silence shows that it or its relay has died. No
+//! tick waits for consensus: a node that is late with one block still cuts for the next on time.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyturn_chain::{Height, Round, ValidatorId};
+use keyturn_crypto::Hash;
+use keyturn_ledger::{Batch, Bundle};
+
+use super::Context;
+use super::rounds::Rounds;
+use super::tuning::PORTIONS_A_BATCH;
+use crate::Consensus;
+use crate::broadcast::Phase;
+use crate::effects::to;
+use crate::mempool::Passes;
+use crate::message::short;
+
+#[derive(Debug, Default)]
+pub struct Ticks {
+    passes: Passes,
+    /// The height of the last cut. The ticks after it are for the next block, and carry this height,
+    /// so that a leader can tell a lane's last batch from its earlier ones.
+    cut: Height,
+    last: Duration,
+    /// The next tick: its time, the part of a block time that it covers, and the height that it cuts for.
+    next: Duration,
+    part: f64,
+    cuts: Option<Height>,
+    /// Its waiting batches that hold control messages, or transfers which were lost before.
+    urgent: BTreeSet<Hash>,
+    /// The leaders that know all of this lane's waiting batches.
+    vouched: BTreeSet<ValidatorId>,
+    /// Whether the last block left out batches of this lane, and the next leader has not been told.
+    has_leftovers: bool,
+}
+
+impl super::Replica {
+    /// A transfer that is offered by then gets into the same block as one that is offered now. It is
+    /// in the past if there is no such time.
+    pub fn collects_at(&self) -> Duration {
+        self.ticks.next
+    }
+}
+
+impl Ticks {
+    pub fn advance(&mut self, open: Height, cx: &mut Context) {
+        self.cut = self.cut.max(open.back(1));
+        self.urgent.retain(|hash| cx.batch_store.get(hash).is_some());
+        self.vouched.clear();
+        if let Some(lane) = cx.lane() {
+            self.has_leftovers = cx.batch_store.waiting_in(lane).next().is_some();
+            let missed = |peer, due| due < open && !cx.batch_store.has_cut(peer, due);
+            let transfers = self.passes.take_back(missed);
+            self.offer_again(Bundle { controls: Vec::new(), transfers }, cx);
+        }
+        self.find_peers(open, cx);
+    }
+
+    fn find_peers(&mut self, open: Height, cx: &Context) {
+        let reach = cx.tuning.reach(cx.peers.one_way());
+        let is_fit = |id| cx.lane().is_none() || cx.health.is_sound(id);
+        let fit = cx.peers.live(open).filter(|(id, _)| is_fit(*id));
+        let (near, far): (Vec<_>, _) = fit.partition(|(_, round_trip)| *round_trip <= reach);
+        let ids = |peers: Vec<(ValidatorId, _)>| peers.into_iter().map(|(id, _)| id).collect();
+        self.passes.advance(open, ids(near), ids(far));
+    }
+
+    /// Takes what has had no outcome for some blocks.
+    pub fn offer_again(&mut self, bundle: Bundle, cx: &mut Context) {
+        self.passes.note_lost(&bundle.transfers);
+        match cx.lane() {
+            Some(lane) => {
+                cx.own_lane.offer_again(bundle, cx.batch_store.waiting_in(lane), cx.limits)
+            }
+            None => cx.own_lane.offer(bundle, cx.limits),
+        }
+    }
+
+    pub fn act(&mut self, rounds: &Rounds, cx: &mut Context) {
+        let Some(lane) = cx.lane() else {
+            self.next = Duration::ZERO;
+            return self.pass(0, cx);
+        };
+        let open = rounds.vote_set.height;
+        self.plan_next(open, cx);
+        let keeps = cx.tuning.keeps(cx.columns, cx.batch_store.last_block_bytes, self.part);
+        self.pass(keeps.min(cx.limits.share), cx);
+        while cx.fx.reached(self.next) {
+            self.last = cx.fx.now;
+            self.tick(lane, rounds, cx);
+            self.plan_next(open, cx);
+        }
+        // Word that goes with a late lane's next cut would be late again.
+        if std::mem::take(&mut self.has_leftovers) || self.cut >= open {
+            self.vouch(lane, rounds, cx);
+        }
+    }
+
+    /// The same ticks come in each block time, however late the open block is.
+    fn plan_next(&mut self, open: Height, cx: &Context) {
+        let (block, first_cut) = (cx.pacemaker.block, cx.pacemaker.due.saturating_sub(cx.lead));
+        let is_owed = self.cut < open;
+        let passed = self.last.saturating_sub(first_cut).div_duration_f64(block) as u32;
+        for cycle in if is_owed { 0 } else { passed }.. {
+            let (cut, mut earlier) = (first_cut + block * cycle, 1.0);
+            for &before in cx.tuning.ticks(cx.columns) {
+                (self.next, self.part) =
+                    (cut.saturating_sub(block.mul_f64(before)), earlier - before);
+                self.cuts = (before == 0.0).then_some(open + u64::from(cycle > 0));
+                // When the pace shifts a little, a tick that has gone is not sent again. But a cut
+                // is, if a late block has put it off, or what has come since would lose a block.
+                let margin = if self.cuts == Some(open) { 0.0 } else { self.part / 2.0 };
+                let is_new = self.next > self.last + block.mul_f64(margin);
+                if if is_owed { self.cuts.is_some() || (is_new && cx.fx.now < cut) } else { is_new }
+                {
+                    return;
+                }
+                earlier = before;
+            }
+        }
+    }
+
+    fn tick(&mut self, lane: ValidatorId, rounds: &Rounds, cx: &mut Context) {
+        let is_cut = self.cuts > Some(self.cut);
+        let has_room = cx.batch_store.has_room(lane, cx.limits);
+        // They go apart, since a leader may leave out a batch of them for its cost.
+        if self.cuts.is_some() && has_room && cx.own_lane.has_controls() {
+            let controls = cx.own_lane.take_controls();
+            let hash = self.send(lane, Bundle { controls, transfers: Vec::new() }, cx);
+            self.urgent.insert(hash);
+        }
+        self.cut = self.cuts.unwrap_or_default().max(self.cut);
+        if self.cuts.unwrap_or(self.cut.next()) == rounds.vote_set.height {
+            // A leader names a distrusted lane's batch only once enough nodes say that they hold it.
+            // It does not wait for that, so word that goes only with the cut often comes too late.
+            if cx.batch_store.needs_holders(|lane| cx.health.is_distrusted(lane)) {
+                rounds.tell_holding(rounds.round, cx);
+            }
+        }
+        let is_urgent = has_room && cx.own_lane.has_lost();
+        let transfers = cx.own_lane.take_transfers(if has_room { cx.limits.share } else { 0 });
+        if is_cut || !transfers.is_empty() {
+            let hash = self.send(lane, Bundle { controls: Vec::new(), transfers }, cx);
+            self.urgent.extend(is_urgent.then_some(hash));
+        }
+    }
+
+    fn send(&mut self, lane: ValidatorId, bundle: Bundle, cx: &mut Context) -> Hash {
+        let batch = Arc::new(Batch::new(lane, self.cut, bundle));
+        self.vouched.clear();
+        cx.take_batch(lane, batch.clone());
+        for to in cx.hearers(Phase::cut(self.cut)) {
+            cx.fx.send(to, Consensus::Batch(batch.clone()));
+        }
+        batch.hash()
+    }
+
+    /// A relay could invent a batch, so the lane tells the coming leaders which are its own. It could
+    /// also drop one, so they get those directly that are urgent or on their last try.
+    fn vouch(&mut self, lane: ValidatorId, rounds: &Rounds, cx: &mut Context) {
+        let height = self.cut.max(rounds.vote_set.height);
+        let round = if height > rounds.vote_set.height { Round(0) } else { rounds.round };
+        let coming = [round, round.next()].map(|round| rounds.likely_leader(height, round));
+        // In a long height the lane has cut for the next one, and its batches may serve either.
+        for leader in coming.into_iter().chain([rounds.leader(rounds.round)]) {
+            if !self.vouched.insert(leader) || leader == lane {
+                continue;
+            }
+            let waiting = Vec::from_iter(cx.batch_store.waiting_in(lane));
+            let is_direct = cx.subscribers.is_direct(leader, Phase::cut(self.cut));
+            if !is_direct && !waiting.is_empty() {
+                let own = waiting.iter().map(|batch| short(batch.hash()));
+                cx.fx.send(to(leader), Consensus::Vouch(own.collect()));
+            }
+            for batch in &waiting {
+                // A leader that hears this lane directly now may not have when an old batch went.
+                if (self.urgent.contains(&batch.hash()) && !is_direct)
+                    || cx.batch_store.is_on_last_try(batch)
+                {
+                    cx.fx.send(to(leader), Consensus::Batch(Arc::clone(batch)));
+                }
+            }
+        }
+    }
+
+    /// Passes what this node's clients send beyond the bytes that it `keeps`, a portion at a time, as
+    /// it comes. A peer takes no more than that a tick, so its batches at most double.
+    fn pass(&mut self, keeps: usize, cx: &mut Context) {
+        let has_no_lane = keeps == 0;
+        let portion = keeps / PORTIONS_A_BATCH;
+        let quota =
+            if has_no_lane { usize::MAX } else { keeps * cx.tuning.ticks(cx.columns).len() };
+        while (cx.own_lane.excess(keeps) > portion || (has_no_lane && cx.own_lane.has_controls()))
+            && let Some((peer, room)) =
+                self.passes.next_peer(quota.min(cx.limits.share), has_no_lane)
+        {
+            let controls = if has_no_lane { cx.own_lane.take_controls() } else { Vec::new() };
+            let bytes =
+                if has_no_lane { cx.limits.share / PORTIONS_A_BATCH } else { portion.max(1) };
+            let transfers = cx.own_lane.take_to_pass(bytes.min(room));
+            self.passes.add(peer, self.cut.next(), transfers.clone());
+            cx.fx.send(to(peer), Consensus::Forward(Bundle { controls, transfers }));
+        }
+    }
+}

@@ -1,0 +1,77 @@
+# One path from entry to block
+
+**Problem.** In release 0.2 a transfer met about 45 mechanisms: carriers, loans, flush plans, rankings, complaints and a congestion window.
+Each lane wrote its batch to all 149 peers, and each flush waited for the last block. On 150 one-core machines, 3,000 lattice transfers/s
+had a p99 wait of 2.7 to 5.7 s. Four of the mechanisms gave liars a handle ([inclusion.md](inclusion.md)).
+
+**Decision.** Batches take the relays that votes take, on a fixed tick. [The architecture](../docs/architecture.md#from-entry-to-block) has the
+path. This replaces [streaming.md](streaming.md), the carriers of [lanes.md](lanes.md), the limping of [health.md](health.md) and the window of
+[admission.md](admission.md).
+
+## Each part by itself
+
+These are predictions: `keyturn-lab predict lattice-accounts --seconds 12`, 150 validators, one seed, with one part changed at a time.
+
+| Design | Median, ms | p99, ms |
+|---|---|---|
+| Release 0.2 (8 s) | 1,284 | 2,632 |
+| **The new path** | 786 | 1,222 |
+| Batches to every peer (`--columns 1`, which also sends votes directly and ticks four times) | 1,466 | 2,551 |
+| One tick (`--ticks 1`) | 991 | 1,893 |
+| Four ticks (`--ticks 4`) | 756 | 1,269 |
+| No passing (`--keeps 9999999`, so only the 111 KB limit on a batch passes anything) | 797 | 1,240 |
+
+The broadcast and the second tick are the gain. Four ticks cost 70 more messages a block and do not shorten the tail on one core, so only a
+committee of one column has them. Passing shows little here, because the limit on a batch already spreads the busiest node's transfers. It stays for that limit and for followers.
+
+On 150 one-core machines, in turn on the same hosts, one short run each:
+
+| Load | Release 0.2: median; p99 | New path |
+|---|---|---|
+| 3,000 lattice transfers/s for 18 s | 2,262; 5,742 ms | 742; 1,321 ms |
+| 25,000 Ed25519 transfers/s for 16 s | p99 of 1.8 to 5.1 s in each two seconds | 780; 1,198 ms |
+
+Those hosts were busy. Of each 500 ms, a median machine spent 30 ms withheld by its host, 150 in the kernel and the tunnel, 104 verifying and 100 on the rest of the node.
+The slowest tenth had almost no time to spare, and they make the tail: they cut late, answer late, and lead late.
+
+## Choices
+
+**When the ticks are.** Even ticks put one in the middle of the commit votes. A tick at 0.3 of a block before the cut shortened a light load's
+predicted p99 from 855 to 840 ms, but lengthened the lattice load's from 1,243 to 1,525 ms: on a core that is 60% busy, seven tenths of a block are not verified in 150 ms. So it is at 0.45.
+
+**A cut is always sent, even empty.** A relay that brings no cut by the due time is then replaced before the draft needs it. That took the place
+of the rule by which a leader wrote to all once lanes fell silent. In a predicted power cut of 29%, the longest gap fell from 703 to 560 ms.
+
+**Vouching.** A relay could invent a batch and use up an honest lane's room. Signing batches would cost 1 MB a block. A tag under a secret
+for each link would need no message, but only for leaders that the lane knows in advance. So the lane sends its hashes to the coming two leaders.
+Each gets 150 short messages just before it drafts.
+
+**Whom a leader waits for.** At first it waited for all but one lane in 64. That one was once the busiest, and a fifth of a block's transfers lost
+500 ms. It now waits for all but 1.5% of the bytes, by what each lane carried last.
+
+**How long a leader verifies.** With half of the last block's cost as its patience, it left out a fifth of two blocks in thirteen. It now has the whole cost, and at most 200 ms.
+
+**Passing as transfers come, the oldest first.** It needs no timer and no lead, and the newest transfers take no extra hop.
+
+**Busy.** A node holds what it answered in three block *times*. Three *blocks*, however long they take, would have no fixed point: longer blocks answer more, and so admit more.
+
+## Limping
+
+Predicted worst ten-second p99 in ms, 30 s, with 29% of the weight harmed. The figures are for seeds 1, 2 and 3.
+
+| Design | Thin links | Slow disks | Starved cores |
+|---|---|---|---|
+| Release 0.2: complaints, and a declaration | 1,277; 1,333 | 1,110; 1,697 | 1,164; 1,394 |
+| **None** | 1,098; 1,801; 1,099 | 1,045; 1,601; 1,062 | 1,811; 1,267; 1,181 |
+| A node that finds its own votes late gives up its turn (LIMP_COMMIT) | The same as none | 1,048; 1,606; 1,144 | The same as none |
+
+Judging oneself needs no complaints, so liars have no handle on it. But a node on a thin link or a starved core sees the quorum as late as its own vote, and never finds itself slow.
+Without limping, thin links and slow disks cost about what they did. Starved cores cost more: after the first ten seconds the p99 is 0.96 to 1.27 s, against 0.9 s.
+
+## What failed
+
+- **A verifier at a low priority.** In the simulator it shortened the median from 780 to 719 ms. On real machines the tunnel and the node's other threads starved it just when
+  the block waited: one leader had verified 439 of 2,238 transfers when its patience ended. The lattice p99 was 2,498 ms, against 1,321 at the usual priority, in one run each.
+- **Blaming lanes after a halt.** Lanes tick on through a partition, so afterwards many batches had to be pulled, and leaders distrusted their lanes for 32 blocks. Nobody is now blamed during a backlog.
+- **Counting a relay's cuts as a sign of its votes.** Lanes do not wait for consensus, so a relay can bring the next cut and still hold back this height's votes.
+- **Asking a signer directly used to ask for all that it sends.** With batches in the same broadcast, one late block would have brought every batch twice. `Feed::Votes` asks for votes alone.
