@@ -65,6 +65,25 @@ mod tests {
     }
 
     #[test]
+    fn days_meet_without_a_gap_at_the_edges_of_zones_and_need_no_zone_files() {
+        let bundled = jiff::tz::TimeZoneDatabase::bundled();
+        for (zone, day, minutes) in [
+            ("America/Santiago", "2024-09-08", 23 * 60), // It has no midnight.
+            ("America/Havana", "2024-11-03", 25 * 60),   // It has two.
+            ("Australia/Lord_Howe", "2024-04-07", 24 * 60 + 30),
+            ("Pacific/Apia", "2011-12-30", 0),
+            ("Pacific/Kiritimati", "2027-01-01", 24 * 60),
+        ] {
+            let (rules, day) = (bundled.get(zone).unwrap(), day.parse::<Date>().unwrap());
+            let [before, own, after] = [-1, 0, 1].map(|n: i32| {
+                When::Day(day.checked_add(n.days()).unwrap()).millis(&rules).unwrap()
+            });
+            assert_eq!((before.end, own.end), (own.start, after.start), "{zone}");
+            assert_eq!(own.end - own.start, minutes * 60_000, "{zone}");
+        }
+    }
+
+    #[test]
     fn an_ambiguous_date_is_refused() {
         for text in ["01/02/2027", "20270106", "2027-01-06T17:00", "2027-02-30"] {
             assert!(text.parse::<When>().is_err(), "{text}");

@@ -134,10 +134,12 @@ pub async fn interruptible<T>(work: impl Future<Output = Result<T>>) -> Result<T
     let mut terminate = signal(SignalKind::terminate())?;
     let mut hang_up = signal(SignalKind::hangup())?;
     tokio::select! {
-        result = work => return result,
+        // A signal that has come wins, so the work takes no further step.
+        biased;
         _ = interrupt.recv() => {}
         _ = terminate.recv() => {}
         _ = hang_up.recv() => {}
+        result = work => return result,
     }
     Err(failure("interrupted", "interrupted"))
 }
