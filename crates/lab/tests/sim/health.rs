@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keyturn_chain::Round;
+use keyturn_chain::{Height, Round};
 use keyturn_lab::sim::{Effect, Group, Kind, Rule, Setup, Simulation};
 use keyturn_protocol::{Consensus, Message, Tuning};
 
@@ -38,11 +38,14 @@ fn validators_whose_messages_come_late_cost_no_timeout_and_delay_only_their_own_
         of_the_late.extend((0..10).map(|at| (open, network.pay_at(at))));
         assert_eq!(pay_at_each(&mut network, 10..VALIDATORS), 0);
     }
-    network.run_until(network.height() + 2);
+    network.run_until(network.height() + 1);
     assert_eq!(network.counts().timeouts, timeouts);
-    let lost = |(open, payment)| network.outcome_of(payment).unwrap().0.since(open);
-    let over_one = Vec::from_iter(of_the_late.into_iter().map(lost).filter(|lost| *lost > 1));
-    assert!(over_one.len() <= 10 && over_one.iter().all(|lost| *lost == 2), "{over_one:?}");
+    let is_slow = |(open, payment): &(Height, _)| {
+        network.outcome_of(*payment).is_none_or(|(height, _)| height > open.next())
+    };
+    // The clients give a few payments only their first block to live, and have to sign those anew.
+    let slow = of_the_late.iter().filter(|it| is_slow(it)).count();
+    assert!(slow <= 10, "{slow} of 200 lost more than one block");
 }
 
 #[test]

@@ -234,9 +234,9 @@ fn votes_and_small_batches_are_verified_in_groups_and_spare_votes_not_at_all() {
 }
 
 #[test]
-fn validators_on_thin_links_are_not_waited_for() {
+fn validators_on_thin_links_add_little_to_the_wait() {
     let mut thin = scenario(Name::ThinLinks, 10, 24);
     thin.rate = 500;
     let prediction = thin.predict(1);
-    assert!(prediction.unanswered == 0 && prediction.wait.p99 < 890.0, "{prediction}");
+    assert!(prediction.unanswered == 0 && prediction.wait.p99 < 920.0, "{prediction}");
 }

@@ -83,8 +83,9 @@ fn lying_lanes_seldom_keep_an_honest_payment_out_of_the_next_block() {
             late += usize::from(network.outcome_of(payment).is_none());
         }
     }
-    // With no liar, the network's outliers alone make nearly one in a hundred late.
-    assert!(late <= 36, "{late} of 1,800 payments missed their block");
+    // The network's outliers alone make nearly one in a hundred late. Leaders that distrust no lane
+    // make it 52.
+    assert!(late <= 45, "{late} of 1,800 payments missed their block");
 }
 
 #[test]

@@ -182,11 +182,7 @@ impl Blocks {
         let retry = round_trip.unwrap_or_default() + PULL_RETRY * (known.pulls / 2).clamp(1, 10);
         cx.fx.reached(*known.pull_at.insert(cx.fx.now + retry));
         let want = match known.block {
-            None => {
-                // The source sends each batch only once, and one may overtake the block.
-                cx.batch_store.await_drafted(&lacking);
-                Want::Block(hash, lacking)
-            }
+            None => Want::Block(hash, lacking),
             Some(_) => Want::Batches(missing.iter().map(|named| named.hash).collect()),
         };
         cx.fx.send(to(source?), Consensus::Want(want));

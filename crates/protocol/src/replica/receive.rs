@@ -9,7 +9,7 @@ use keyturn_ledger::Batch;
 use super::Replica;
 use super::check::{Check, Checked, Proposed, Unchecked, Valid};
 use super::peers::Costly;
-use super::repair::send_certificates;
+use super::repair::{Name, send_certificates};
 use super::tuning::{MAX_SIGNATURE_BYTES, STEADY_LINK};
 use crate::broadcast::{Haste, Item, Phase};
 use crate::effects::to;
@@ -86,7 +86,7 @@ impl Replica {
             }
             (Consensus::Want(Want::Batches(hashes)), Some(rounds)) => {
                 for hash in hashes.into_iter().take(Limits::BATCHES) {
-                    self.repair.send_batch(id, hash, rounds, &mut self.cx);
+                    self.repair.send_batch(id, hash, Name::Whole, rounds, &mut self.cx);
                 }
             }
             (Consensus::Want(Want::Drafted(lacking)), Some(rounds)) => {

@@ -26,8 +26,16 @@ pub struct Repair {
     next_ask: Duration,
     asked: u64,
     behind_since: Option<Duration>,
-    /// Who has been sent each block or batch since the last repeat. Once is enough.
-    served: BTreeMap<Hash, BTreeSet<ValidatorId>>,
+    /// Who has been sent each block or batch since the last repeat. Once for each name is enough.
+    served: BTreeMap<(Hash, Name), BTreeSet<ValidatorId>>,
+}
+
+/// How a peer has asked for something. A batch that it asks for by a draft's short hash can overtake
+/// its block and be dropped, so the peer may ask for it again by its whole hash.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Name {
+    Short,
+    Whole,
 }
 
 impl Repair {
@@ -89,11 +97,11 @@ impl Repair {
         rounds: &Rounds,
         cx: &mut Context,
     ) {
-        if self.served.entry(block.header.hash()).or_default().insert(asker) {
+        if self.served.entry((block.header.hash(), Name::Whole)).or_default().insert(asker) {
             cx.fx.send(to(asker), Consensus::Block(block.clone()));
             let lacking: BTreeSet<_> = lacking.into_iter().take(Limits::BATCHES).collect();
             for named in block.batches.iter().filter(|it| lacking.contains(&short(it.hash))) {
-                self.send_batch(asker, named.hash, rounds, cx);
+                self.send_batch(asker, named.hash, Name::Short, rounds, cx);
             }
         }
     }
@@ -109,7 +117,7 @@ impl Repair {
         for named in lacking.into_iter().take(Limits::BATCHES) {
             let is_near = |lane| cx.me.is_some_and(|me| cx.columns.is_shared(me, lane));
             if let Some(batch) = cx.batch_store.get_short(named).filter(|it| is_near(it.lane())) {
-                self.send_batch(asker, batch.hash(), rounds, cx);
+                self.send_batch(asker, batch.hash(), Name::Short, rounds, cx);
             }
         }
     }
@@ -118,11 +126,12 @@ impl Repair {
         &mut self,
         asker: ValidatorId,
         hash: Hash,
+        name: Name,
         rounds: &Rounds,
         cx: &mut Context,
     ) {
         let Some(batch) = cx.batch_store.get(&hash).cloned() else { return };
-        let served = self.served.entry(hash).or_default();
+        let served = self.served.entry((hash, name)).or_default();
         if served.insert(asker) {
             // More than a third cannot all be lying, so the lane did not send it to everyone.
             let committee = &rounds.vote_set.committee;
