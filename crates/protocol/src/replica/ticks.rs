@@ -38,6 +38,8 @@ pub struct Ticks {
     vouched: BTreeSet<ValidatorId>,
     /// Whether the last block left out batches of this lane, and the next leader has not been told.
     has_leftovers: bool,
+    /// Whether the last block committed before this lane's cut for it was due.
+    is_overtaken: bool,
 }
 
 impl super::Replica {
@@ -50,6 +52,7 @@ impl super::Replica {
 
 impl Ticks {
     pub fn advance(&mut self, open: Height, cx: &mut Context) {
+        self.is_overtaken = self.cut.next() == open.back(1);
         self.cut = self.cut.max(open.back(1));
         self.urgent.retain(|hash| cx.batch_store.get(hash).is_some());
         self.vouched.clear();
@@ -88,6 +91,12 @@ impl Ticks {
             return self.pass(0, cx);
         };
         let open = rounds.vote_set.height;
+        // A lane whose pace stays behind the chain's would otherwise never reach a cut.
+        if std::mem::take(&mut self.is_overtaken) {
+            self.cuts = Some(self.cut);
+            self.tick(lane, rounds, cx);
+            self.has_leftovers = cx.batch_store.waiting_in(lane).next().is_some();
+        }
         self.plan_next(open, cx);
         let keeps = cx.tuning.keeps(cx.columns, cx.batch_store.last_block_bytes, self.part);
         self.pass(keeps.min(cx.limits.share), cx);
