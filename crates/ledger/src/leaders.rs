@@ -18,6 +18,7 @@ pub struct Leaders {
     fast: Vec<ValidatorId>,
     /// Every keyed validator, in the order in which they lead the later rounds.
     turns: Vec<ValidatorId>,
+    benched: Vec<ValidatorId>,
 }
 
 struct Seat {
@@ -49,7 +50,13 @@ impl Leaders {
         seats.sort_by_key(|seat| seat.rank);
         let first = height.0 % seats.len() as u64;
         seats.rotate_left(first as usize);
-        Self { fast, turns: seats.iter().map(|seat| seat.id).collect() }
+        let benched = seats.iter().filter(|seat| seat.benched).map(|seat| seat.id).collect();
+        Self { fast, turns: seats.iter().map(|seat| seat.id).collect(), benched }
+    }
+
+    /// The validators that sit out, because their operator lately failed to lead.
+    pub fn benched(&self) -> &[ValidatorId] {
+        &self.benched
     }
 
     pub fn of(&self, round: Round) -> ValidatorId {
