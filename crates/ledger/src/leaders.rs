@@ -18,7 +18,6 @@ pub struct Leaders {
     fast: Vec<ValidatorId>,
     /// Every keyed validator, in the order in which they lead the later rounds.
     turns: Vec<ValidatorId>,
-    benched: Vec<ValidatorId>,
 }
 
 struct Seat {
@@ -50,13 +49,7 @@ impl Leaders {
         seats.sort_by_key(|seat| seat.rank);
         let first = height.0 % seats.len() as u64;
         seats.rotate_left(first as usize);
-        let benched = seats.iter().filter(|seat| seat.benched).map(|seat| seat.id).collect();
-        Self { fast, turns: seats.iter().map(|seat| seat.id).collect(), benched }
-    }
-
-    /// The validators that sit out, because their operator lately failed to lead.
-    pub fn benched(&self) -> &[ValidatorId] {
-        &self.benched
+        Self { fast, turns: seats.iter().map(|seat| seat.id).collect() }
     }
 
     pub fn of(&self, round: Round) -> ValidatorId {

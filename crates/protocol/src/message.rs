@@ -73,9 +73,8 @@ pub enum Consensus {
         voting: bool,
     },
     Draft(Draft),
-    /// Release 0.2 sends this to slow validators. It is ignored.
+    /// Release 0.2 sends these two about slow validators. They are ignored.
     Complaint,
-    /// The sender asks to be passed over as a leader, from this height on.
     Limping {
         from: Height,
     },

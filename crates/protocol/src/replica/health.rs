@@ -2,17 +2,15 @@
 //!
 //! Each node judges by what it sees, and only to choose whom it relies on itself: its relays, the peers
 //! that it passes transfers to or pulls from, and the lanes that it waits for as a leader.
-//! A node that finds itself slow says that it is *limping*, and so gives up its own turn to lead.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use keyturn_chain::{Committee, Height, Round, ValidatorId};
+use keyturn_chain::{Committee, Height, ValidatorId};
 
 use super::peers::Peers;
-use super::tuning::{LATE_OF_LAST, LIMPING_BLOCKS, WITHHOLDING_BLOCKS};
-use crate::effects::{EVERYONE, Effects};
-use crate::{Consensus, Tip};
+use super::tuning::{LATE_OF_LAST, WITHHOLDING_BLOCKS};
+use crate::effects::Effects;
 
 #[derive(Debug, Default)]
 struct PeerHealth {
@@ -23,8 +21,6 @@ struct PeerHealth {
     /// The last height at which one of its batches had to be pulled, and until when it is distrusted.
     pulled: Option<Height>,
     withholds_until: Height,
-    /// The height from which it last said that it limps.
-    limps_from: Option<Height>,
 }
 
 #[derive(Debug, Default)]
@@ -49,29 +45,6 @@ impl Health {
     pub fn is_prompt(&self, id: ValidatorId) -> bool {
         let (late, of_last) = LATE_OF_LAST;
         !self.holds(id, |record| (record.late & ((1 << of_last) - 1)).count_ones() >= late)
-    }
-
-    pub fn is_limping(&self, id: ValidatorId) -> bool {
-        let is_in_force = |from| self.open >= from && self.open.since(from) < LIMPING_BLOCKS;
-        self.holds(id, |record| record.limps_from.is_some_and(is_in_force))
-    }
-
-    /// A validator can only give up its own turns, so it is believed.
-    pub fn on_limping(&mut self, id: ValidatorId, from: Height) {
-        self.record(id).limps_from = Some(from);
-    }
-
-    /// Has a node that is slow give up its coming turn, a block ahead so that all have heard by then.
-    /// Its operator is then benched. Liars can delay what a node needs to vote, so it keeps its turn
-    /// once a third of the weight is benched.
-    pub fn limp_if_slow(&mut self, me: ValidatorId, tip: &Tip, fx: &mut Effects) {
-        let committee = tip.schedule.committee_at(self.open);
-        let benched = committee.weight_of(tip.leaders.benched().iter().copied());
-        let leads = [Round(0), Round(1)].into_iter().any(|it| tip.next_leaders.of(it) == me);
-        if leads && !self.is_prompt(me) && benched.is_under_a_third_of(committee.total_weight()) {
-            self.on_limping(me, self.open.next());
-            fx.send(EVERYONE, Consensus::Limping { from: self.open.next() });
-        }
     }
 
     /// Whether its batches may be missing elsewhere, so that a leader must know who holds them.
@@ -107,10 +80,10 @@ impl Health {
     }
 
     /// Judges the votes once they are due.
-    pub fn act(&mut self, peers: &Peers, me: Option<ValidatorId>, fx: &mut Effects) {
+    pub fn act(&mut self, peers: &Peers, fx: &mut Effects) {
         let Some((height, _)) = self.deadline.take_if(|(_, at)| fx.reached(*at)) else { return };
         self.judged = height;
-        for id in peers.validators().filter(|(_, link)| link.voting).map(|(id, _)| id).chain(me) {
+        for (id, _) in peers.validators().filter(|(_, link)| link.voting) {
             let record = self.record(id);
             record.late = record.late << 1 | u8::from(record.voted < height);
         }

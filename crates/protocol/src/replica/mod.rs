@@ -384,7 +384,7 @@ impl Replica {
         let lane = cx.lane();
         self.ticks.act(rounds, cx);
         rounds.act(cx);
-        cx.health.act(&cx.peers, cx.me.filter(|_| cx.core.is_voting()), &mut cx.fx);
+        cx.health.act(&cx.peers, &mut cx.fx);
         // The executor drops a commit that a superseded committee has forged.
         if !rounds.blocks.is_committing() || cx.core.is_superseded() {
             let takes_part = lane.is_some() && has_caught_up;

@@ -43,7 +43,6 @@ impl Replica {
             self.suspects.convict().for_each(|lane| cx.convict(lane));
         }
         cx.health.advance(open, committee);
-        cx.me.into_iter().for_each(|me| cx.health.limp_if_slow(me, &tip, &mut cx.fx));
         cx.columns = cx.tuning.columns(committee.members.len());
         let wait = relay_wait(cx.pacemaker.to_prepared.typical());
         cx.subscribers.advance((open, cx.columns), cx.me, wait);

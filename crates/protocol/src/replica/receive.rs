@@ -64,7 +64,6 @@ impl Replica {
             (Consensus::Relayed(items), _) => self.receive_relayed(id, &items),
             (Consensus::Feed(feed), _) => self.receive_feed(id, &feed),
             (Consensus::Batch(batch), _) => self.receive_batch(id, batch.lane() == id, batch),
-            (Consensus::Limping { from }, _) => self.cx.health.on_limping(id, from),
             (Consensus::Vouch(batches), _) => {
                 self.cx.sources.remind(id, &mut self.cx.fx);
                 self.cx.batch_store.vouch(id, batches);

@@ -244,8 +244,6 @@ pub fn lateness(block: Duration, to_prepared: Duration) -> Duration {
 }
 /// A validator is slow if it was late at this many of the last so many heights.
 pub const LATE_OF_LAST: (u32, u32) = (3, 4);
-/// A validator that says that it limps is passed over for this long.
-pub const LIMPING_BLOCKS: u64 = 2;
 /// Two pulls within this many blocks make a lane distrusted for as many more.
 pub const WITHHOLDING_BLOCKS: u64 = 32;
 

@@ -48,8 +48,8 @@ impl Rounds {
         if self.expects_commit && !cx.fx.reached(self.starts) {
             return false;
         }
-        if cx.health.is_limping(leader) || Some(leader) == cx.me {
-            return cx.health.is_limping(leader);
+        if Some(leader) == cx.me {
+            return false;
         }
         let Some(link) = cx.peers.validator(leader).filter(|link| link.voting) else {
             return true;
