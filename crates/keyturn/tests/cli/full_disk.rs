@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::{Command, Stdio};
 
-use crate::support::{Sandbox, quick, reason, start_until_voting, until};
+use crate::support::{Sandbox, quick, reason, start_until_voting, until, wait_blocks};
 
 const MOUNT: &str = "mkdir -p small && mount -t tmpfs -o size=8m tmpfs small";
 /// Runs the node on the small disk, fills that when its input ends, and then saves what is left.
@@ -44,6 +44,8 @@ fn a_full_disk_stops_the_node_with_the_cause_and_loses_no_acknowledged_transfer(
     assert_eq!(stop.matches("No space left on device").count(), 1, "{stop}");
 
     start_until_voting(&net);
+    // A payment is refused while the newest block is old.
+    wait_blocks(&net, 0, 1);
     for receipt in receipts {
         let found = sandbox.ok(&format!("receipt get {}", receipt["id"].as_str().unwrap()));
         assert_eq!(found, receipt);
