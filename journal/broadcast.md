@@ -75,3 +75,11 @@ Without limping, thin links and slow disks cost about what they did. Starved cor
 - **Blaming lanes after a halt.** Lanes tick on through a partition, so afterwards many batches had to be pulled, and leaders distrusted their lanes for 32 blocks. Nobody is now blamed during a backlog.
 - **Counting a relay's cuts as a sign of its votes.** Lanes do not wait for consensus, so a relay can bring the next cut and still hold back this height's votes.
 - **Asking a signer directly used to ask for all that it sends.** With batches in the same broadcast, one late block would have brought every batch twice. `Feed::Votes` asks for votes alone.
+- **Acting only at the cut.** Three faults had this one cause, and seeds with the check of P7 found each. A lane vouched at its cut, so a late lane's word was late for
+  the next block too. It sent a batch's last try only to leaders that did not hear it directly *now*. And a lane whose pace stayed behind the chain's never reached a cut at
+  all, so its control messages never left. Before the fixes, about one seed in 1,700 kept a control message out for 12 honest blocks.
+- **Taking a pulled batch before its block.** A batch could overtake the block that it was sent with and be dropped, and its source would not send it twice. With lying lanes,
+  honest leaders then led 15 of 100 blocks. Accepting it early hid from the puller which lane to blame. So the source now sends it once more.
+- **The guess that the light load would not notice.** The migration run's p99 went from 872 ms to 913 and 882 on the same machines, and its worst ten seconds from 1.19 s to 1.77 and 1.51.
+  The three waves that go silent cost 1.5 to 2.0 s in their worst two seconds, against 1.2 to 1.3. The simulator had predicted no such loss. The cause is not found. The first
+  suspect is that a dead relay now takes batches with it, and not only votes.
