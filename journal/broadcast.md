@@ -63,7 +63,7 @@ Predicted worst ten-second p99 in ms, 30 s, with 29% of the weight harmed. The f
 |---|---|---|---|
 | Release 0.2: complaints, and a declaration | 1,277; 1,333 | 1,110; 1,697 | 1,164; 1,394 |
 | **None** | 1,098; 1,801; 1,099 | 1,045; 1,601; 1,062 | 1,811; 1,267; 1,181 |
-| A node that finds its own votes late gives up its turn (LIMP_COMMIT) | The same as none | 1,048; 1,606; 1,144 | The same as none |
+| A node that finds its own votes late gives up its turn (commit cf3f43c) | The same as none | 1,048; 1,606; 1,144 | The same as none |
 
 Judging oneself needs no complaints, so liars have no handle on it. But a node on a thin link or a starved core sees the quorum as late as its own vote, and never finds itself slow.
 Without limping, thin links and slow disks cost about what they did. Starved cores cost more: after the first ten seconds the p99 is 0.96 to 1.27 s, against 0.9 s.
