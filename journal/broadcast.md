@@ -24,14 +24,15 @@ These are predictions: `keyturn-lab predict lattice-accounts --seconds 12`, 150 
 The broadcast and the second tick are the gain. Four ticks cost 70 more messages a block and do not shorten the tail on one core, so only a
 committee of one column has them. Passing shows little here, because the limit on a batch already spreads the busiest node's transfers. It stays for that limit and for followers.
 
-On 150 one-core machines, in turn on the same hosts, one short run each:
+On 150 one-core machines, in turn on the same hosts, one run each:
 
 | Load | Release 0.2: median; p99 | New path |
 |---|---|---|
 | 3,000 lattice transfers/s for 18 s | 2,262; 5,742 ms | 742; 1,321 ms |
+| The same for 120 s, on other hosts | 1,804; 3,931 ms | 696; 1,157 ms |
 | 25,000 Ed25519 transfers/s for 16 s | p99 of 1.8 to 5.1 s in each two seconds | 780; 1,198 ms |
 
-Those hosts were busy. Of each 500 ms, a median machine spent 30 ms withheld by its host, 150 in the kernel and the tunnel, 104 verifying and 100 on the rest of the node.
+The short runs' hosts were busy. Of each 500 ms, a median machine spent 30 ms withheld by its host, 150 in the kernel and the tunnel, 104 verifying and 100 on the rest of the node.
 The slowest tenth had almost no time to spare, and they make the tail: they cut late, answer late, and lead late.
 
 ## Choices
@@ -77,7 +78,7 @@ Without limping, thin links and slow disks cost about what they did. Starved cor
 - **Asking a signer directly used to ask for all that it sends.** With batches in the same broadcast, one late block would have brought every batch twice. `Feed::Votes` asks for votes alone.
 - **Acting only at the cut.** Three faults had this one cause, and seeds with the check of P7 found each. A lane vouched at its cut, so a late lane's word was late for
   the next block too. It sent a batch's last try only to leaders that did not hear it directly *now*. And a lane whose pace stayed behind the chain's never reached a cut at
-  all, so its control messages never left. Before the fixes, about one seed in 1,700 kept a control message out for 12 honest blocks.
+  all, so its control messages never left. Before the fixes, about one seed in 1,700 kept a control message out for 12 honest blocks, and after them one in 43,750.
 - **Taking a pulled batch before its block.** A batch could overtake the block that it was sent with and be dropped, and its source would not send it twice. With lying lanes,
   honest leaders then led 15 of 100 blocks. Accepting it early hid from the puller which lane to blame. So the source now sends it once more.
 - **The guess that the light load would not notice.** The migration run's p99 went from 872 ms to 913 and 882 on the same machines, and its worst ten seconds from 1.19 s to 1.77 and 1.51.
