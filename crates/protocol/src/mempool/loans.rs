@@ -99,7 +99,7 @@ mod tests {
 
     fn lent(action: Action) -> (Loans, Vec<Transfer>) {
         let (sender, reference) = (AccountId([1; 32]), Reference([2; 16]));
-        let order = Order { sender, reference, last_valid: Height(9), action };
+        let order = Order { sender, reference, last_valid: Height(9), after: None, action };
         let (mut loans, transfers) =
             (Loans::default(), vec![Transfer { order, signatures: Signatures::default() }]);
         loans.add(HELPER, Duration::ZERO, Height(1), transfers.clone());
@@ -119,7 +119,7 @@ mod tests {
 
     #[test]
     fn a_helper_is_not_blamed_for_an_opening() {
-        let (loans, lost) = lent(Action::Open { keys: Keys::default(), amount: Amount(1) });
+        let (loans, lost) = lent(Action::Open { keys: Keys::default().into(), amount: Amount(1) });
         assert_eq!(loans.defaulters(&lost), [].into());
     }
 }

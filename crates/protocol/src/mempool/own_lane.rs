@@ -163,14 +163,14 @@ mod tests {
 
     use super::*;
 
-    const LIMITS: Limits = Limits { block: 32 << 20, share: 100_000 };
+    const LIMITS: Limits = Limits { block: 32 << 20, share: 100_000, transfer: 32_768 };
     const FLUSH: Flush =
         Flush { before_cut: Duration::ZERO, pool: 1, fair_bytes: 2000, most_bytes: 30_000 };
 
     fn payments(sender: u8, count: usize) -> Bundle {
         let (sender, reference) = (AccountId([sender; 32]), Reference([2; 16]));
         let action = Action::Pay { receiver: sender, amount: Amount(1) };
-        let order = Order { sender, reference, last_valid: Height(9), action };
+        let order = Order { sender, reference, last_valid: Height(9), after: None, action };
         let transfer = Transfer { order, signatures: Signatures(vec![0; 64]) };
         Bundle { controls: Vec::new(), transfers: vec![transfer; count] }
     }

@@ -103,7 +103,7 @@ mod tests {
     use super::*;
 
     const BLOCK: Duration = Duration::from_millis(500);
-    const LIMITS: Limits = Limits { block: 32 << 20, share: 111_000 };
+    const LIMITS: Limits = Limits { block: 32 << 20, share: 111_000, transfer: 32_768 };
 
     fn of(transfers: usize, bytes: usize, micros: u64, lanes: usize) -> Vec<(u128, usize)> {
         let cost = Duration::from_micros(micros * transfers as u64);
