@@ -1,0 +1,80 @@
+# Protocol version 4
+
+**Problem.** Tried as a bank would use it, version 3 had five gaps. One key moved all of an account's money, and a lost key lost it. An
+order lived nine minutes, which is too short for a second approver. A wallet had to read every stranger's payment before it could pay. A
+token that signs at most 16,000 bytes could not sign a proposal with several applicants. And two changes of governance could be blocked for
+good: new keys by a forger, and any change of members by a total weight of 3.
+
+All options were weighed on paper. Sizes are calculated.
+
+## What an account has sent
+
+| Where the record lives | Against it |
+|---|---|
+| In every sender's posting | 48 bytes on a payment of about 330, in all history, for every account |
+| **In the account's leaf alone** | A node that starts must hash the orders of the bodies that it takes in. A node needs its own index to find an account's orders among its receipts |
+
+An Ed25519 leaf grows from 122 to 171 bytes, which is still three blocks of SHA-256. A link is 96 bytes, which is two.
+
+No block may work on all accounts, so the record starts at an account's first entry under version 4. From zero, a restored wallet would
+match at once, and pay again what it had paid under version 3. So it starts as the count and running hash of all entries so far. That takes no
+hashing, and an account that has no record yet reads as having that start. It must start at a *received* entry too, or strangers would go on
+moving it.
+
+## Long orders
+
+A window of a day would hold 10 GB of references. So a long order is tied to the sender's record instead.
+
+**The first design named the count of sent orders, and could pay twice.** A file of 512 payments is two bulks, which name the counts `c` and
+`c + 256`. Suppose the first is never sent, and the second half of the file is paid some other way. The count is then `c + 256`. One window
+later the references are free, and anyone can send the second bulk. A count says how many orders came before, and the signer needs to say which.
+
+So a long order names the running hash. The signer must then be able to compute the hash that the bulk before will leave, so **a link holds
+no height**, although the first design had each link name the height before. Heights would have let a wallet read backwards to a date. Without
+them it reads forwards from its own record, or reads the statement as it always could. A link does hold the outcome, which a wallet needs. The
+signer expects `Settled`, so a rejected payment stops the rest of a file.
+
+A long bulk is taken whole or not at all when a block is nearly full. Otherwise a busy block would void a day's signatures.
+
+The mark of a long order stands where its action starts. The highest bit of `last_valid` would have saved a byte, but older builds decode such
+an order and drop it, so the two builds would have read one batch in two ways.
+
+Its life is 512 windows, which by default is three and a half days and so spans a weekend. A look-up has to search all of it.
+
+## Joint accounts
+
+| Option | Against it |
+|---|---|
+| Threshold signatures | ML-DSA has no standard one, and tokens have none |
+| Store the holders' fingerprints, and send keys with signatures | 2 KB more for each lattice signer in every payment, and a bad key is found only when it is needed |
+| **Store all keys, up to 16,384 bytes** | An account's keys may take 3.6 times what they could, so the default 2²⁴ accounts could take 275 GB |
+
+The bound admits eight hybrid holders. The account's suite is its weakest holder's, so the ratchet, closing and the freeze needed no new rule.
+
+## Short messages
+
+| Option | Against it |
+|---|---|
+| From version 4, sign every long statement by its hash | What was signed before the activation becomes invalid at it |
+| Try both messages | A bad signature costs twice as much |
+| **A second form, one byte longer** | The signer has to choose |
+
+The second form is that of a joint account with one holder, so there is one rule for both. Votes never take it: a signer's guard must see
+what it signs.
+
+## A forger's veto
+
+A forger of Ed25519 could register the classical half of someone's new keys, which were then refused as used.
+
+| Option | Against it |
+|---|---|
+| Reserve keys when they are proposed | The forger sees them before the proposal commits. A grant names only a fingerprint |
+| Refuse to register a classical key in a hybrid era | It ends rotation of those keys, and a late member must still register one |
+| **Let classical keys repeat beside a stronger scheme** | The chain no longer stops an operator from going back to a retired Ed25519 key |
+
+Every signature of such a committee needs the stronger half, which stays unique, and the ratchet never leads back to a classical suite.
+
+## Weights
+
+A change must move less than a third of the weight, so a total of 3 could never change. A move of 1 is now always allowed, and no change may
+lower the total to less than 4. A total of 1 or 2 may still rise, or those networks would stay stuck.
