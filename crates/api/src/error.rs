@@ -60,6 +60,11 @@ pub enum ErrorCode {
     NotGranted,
     /// A bulk or a claim came to a node that has not reached protocol version 3.
     NeedsVersion3,
+    /// A joint account, a long order or a signature on a digest came before protocol version 4.
+    NeedsVersion4,
+    /// The long order is not its sender's next: another has voided it, or the one before it has not
+    /// settled.
+    OutOfTurn,
 }
 
 impl ErrorCode {
@@ -74,7 +79,9 @@ impl ErrorCode {
             | Self::Refused
             | Self::Frozen
             | Self::NotGranted
-            | Self::NeedsVersion3 => 400,
+            | Self::NeedsVersion3
+            | Self::NeedsVersion4
+            | Self::OutOfTurn => 400,
             Self::NotFound => 404,
             Self::MethodNotAllowed => 405,
             Self::Timeout => 408,

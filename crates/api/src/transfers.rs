@@ -124,7 +124,7 @@ impl TransferSummary {
                 (ActionKind::Pay, Some(*receiver), Some(*amount))
             }
             Action::Open { keys, amount } => {
-                (ActionKind::Open, Some(AccountId::of(keys)), Some(*amount))
+                (ActionKind::Open, Some(AccountId::of_owner(keys)), Some(*amount))
             }
             Action::Rekey { .. } => (ActionKind::Rekey, None, None),
             Action::Claim { .. } => (ActionKind::Claim, None, None),

@@ -7,7 +7,9 @@ use keyturn_crypto::{Domain, Hash};
 
 use crate::control::{Control, Ruling};
 use crate::merkle::{self, Levels};
-use crate::{AccountId, Amount, Header, Outcome, Rejection, Transfer, Witnesses};
+use crate::{
+    AccountId, Amount, Header, Outcome, Rejection, Transfer, Witnesses, read_marked, write_marked,
+};
 
 /// An account as a block leaves it. These anchor statements at any height, with no old state kept.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -135,16 +137,6 @@ impl Contents {
 /// control messages stands there, which is never this.
 const WITNESS_MARK: [u8; 4] = [0xff; 4];
 
-/// Reads the witnesses if they are there, and then the control messages, or the trees of both.
-fn read_witnesses_and_controls<W: BorshDeserialize, C: BorshDeserialize>(
-    reader: &mut impl Read,
-) -> io::Result<(Option<W>, C)> {
-    match <[u8; 4]>::deserialize_reader(reader)? {
-        WITNESS_MARK => Ok((Some(W::deserialize_reader(reader)?), C::deserialize_reader(reader)?)),
-        count => Ok((None, C::deserialize_reader(&mut count.chain(reader))?)),
-    }
-}
-
 /// How witnesses that stand apart are encoded.
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Apart<List> {
@@ -169,7 +161,7 @@ impl BorshSerialize for Body {
             Witnesses::Kept(list) => Some(Apart::Kept(list)),
             Witnesses::Pruned(tree) => Some(Apart::Pruned(*tree)),
         };
-        apart.map(|apart| (WITNESS_MARK, apart).serialize(writer)).transpose()?;
+        write_marked(writer, WITNESS_MARK, apart)?;
         (&self.controls, &self.transfers, &self.postings).serialize(writer)
     }
 }
@@ -177,7 +169,7 @@ impl BorshSerialize for Body {
 impl BorshDeserialize for Body {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (clock_ms, batches) = BorshDeserialize::deserialize_reader(reader)?;
-        let (apart, controls) = read_witnesses_and_controls(reader)?;
+        let (apart, controls) = read_marked(reader, WITNESS_MARK)?;
         let witnesses = match apart {
             None => Witnesses::Inline,
             Some(Apart::Kept(list)) => Witnesses::Kept(list),
@@ -191,7 +183,7 @@ impl BorshDeserialize for Body {
 impl BorshSerialize for Contents {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         (self.clock_ms, self.batches).serialize(writer)?;
-        self.witnesses.map(|tree| (WITNESS_MARK, tree).serialize(writer)).transpose()?;
+        write_marked(writer, WITNESS_MARK, self.witnesses)?;
         (self.controls, self.transfers, self.postings).serialize(writer)
     }
 }
@@ -199,7 +191,7 @@ impl BorshSerialize for Contents {
 impl BorshDeserialize for Contents {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (clock_ms, batches) = BorshDeserialize::deserialize_reader(reader)?;
-        let (witnesses, controls) = read_witnesses_and_controls(reader)?;
+        let (witnesses, controls) = read_marked(reader, WITNESS_MARK)?;
         let (transfers, postings) = BorshDeserialize::deserialize_reader(reader)?;
         Ok(Self { clock_ms, batches, witnesses, controls, transfers, postings })
     }

@@ -17,7 +17,8 @@ impl Payment {
     #[inline]
     pub fn order(self, sender: AccountId, last_valid: Height) -> Order {
         let Self { reference, receiver, amount } = self;
-        Order { sender, reference, last_valid, action: Action::Pay { receiver, amount } }
+        let action = Action::Pay { receiver, amount };
+        Order { sender, reference, last_valid, after: None, action }
     }
 }
 
@@ -47,7 +48,7 @@ impl Order {
         rest: &[Payment],
     ) -> Self {
         let action = Action::Bulk { receiver, amount, rest: rest.into() };
-        Self { sender, reference, last_valid, action }
+        Self { sender, reference, last_valid, after: None, action }
     }
 
     /// The orders that get ids, outcomes and receipts: a bulk's payments, or else this order alone.
@@ -66,11 +67,19 @@ impl Order {
     pub fn member(&self, index: usize) -> Self {
         match (index, &self.action) {
             (0, &Action::Bulk { receiver, amount, .. }) => {
-                Self { action: Action::Pay { receiver, amount }, ..*self }
+                self.with_action(Action::Pay { receiver, amount })
             }
             (0, _) => self.clone(),
-            _ => self.rest()[index - 1].order(self.sender, self.last_valid),
+            _ => {
+                let Payment { reference, receiver, amount } = self.rest()[index - 1];
+                Self { reference, ..self.with_action(Action::Pay { receiver, amount }) }
+            }
         }
+    }
+
+    #[inline]
+    pub(crate) fn with_action(&self, action: Action) -> Self {
+        Self { action, after: self.after.clone(), ..*self }
     }
 
     /// The reference of each member.

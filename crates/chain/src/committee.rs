@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_crypto::{Domain, Hash, Keys, ProtocolVersion, Suite};
+use keyturn_crypto::{Domain, Hash, Keys, ProtocolVersion, PublicKey, Rule, Suite};
 
 use crate::control::BlockSettings;
 use crate::{Epochs, Height, Rejection, ValidatorId, Weight};
@@ -99,7 +99,9 @@ impl Committee {
     pub fn late_keys_until(&self, epochs: Epochs) -> Option<Height> {
         match self.terms {
             Some(terms) => terms.late_keys_until,
-            None => (self.version >= ProtocolVersion::V3)
+            None => self
+                .version
+                .has(Rule::LateKeyWindow)
                 .then(|| self.first_height + epochs.start(Self::LATE_KEY_EPOCHS.into()).0),
         }
     }
@@ -160,6 +162,15 @@ impl Committee {
         copy
     }
 
+    /// Whether `key` may be one that is used elsewhere. Anyone may be able to prove possession of a
+    /// classical key, so its being taken must not stop its owner. The stronger half of each
+    /// signature still tells the members apart.
+    pub fn may_repeat(key: &PublicKey, version: ProtocolVersion, suite: Suite) -> bool {
+        version.has(Rule::ClassicalKeysRepeat)
+            && suite.strength() > 0
+            && Suite::single(key.scheme).strength() == 0
+    }
+
     /// The rules that every committee meets, whatever came before it.
     pub fn check(&self) -> Result<(), Rejection> {
         let require = |holds: bool, rule| holds.then_some(()).ok_or(Rejection::Committee(rule));
@@ -170,7 +181,7 @@ impl Committee {
         require(self.members.len() <= Self::MAX_MEMBERS, "it has more than 1,024 members")?;
         require(self.members.is_sorted_by(|a, b| a.id < b.id), "its members are out of order")?;
         if let Some(terms) = self.terms {
-            require(self.version >= ProtocolVersion::V3, "it has terms before version 3")?;
+            require(self.version.has(Rule::LateKeyWindow), "it has terms before version 3")?;
             require(terms.blocks.is_in_range(), "its block time or size is out of range")?;
         }
         let mut seen = HashSet::new();
@@ -181,7 +192,8 @@ impl Committee {
                 key.check_registered(self.version)
                     .map_err(|error| Rejection::Key(member.id, error))?;
                 require(self.suite.contains(key.scheme), "a key is outside its suite")?;
-                require(seen.insert(key), "two members have the same key")?;
+                let is_new = seen.insert(key) || Self::may_repeat(key, self.version, self.suite);
+                require(is_new, "two members have the same key")?;
             }
         }
         self.require_quorum(self.keyed().map(|member| member.weight).sum())
@@ -195,7 +207,7 @@ impl Committee {
         if self.version < old.version {
             return Err(Rejection::Handover("the protocol version falls"));
         }
-        if self.terms.is_some() != (old.version >= ProtocolVersion::V3) {
+        if self.terms.is_some() != old.version.has(Rule::LateKeyWindow) {
             return Err(Rejection::Handover("terms follow version 3, always and only"));
         }
         self.check()?;

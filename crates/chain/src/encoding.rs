@@ -1,6 +1,6 @@
 //! The one canonical encoding, and its version.
 
-use std::io;
+use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -50,4 +50,29 @@ pub fn encode<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
 pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Rejection> {
     let malformed = |error: io::Error| Rejection::Malformed(error.to_string());
     borsh::from_slice(bytes).map_err(|error| error.downcast().unwrap_or_else(malformed))
+}
+
+/// Writes a field that a later protocol version has added, behind its `mark`, or nothing. The next
+/// field never starts with that mark, so a value without the field keeps its earlier encoding.
+#[inline]
+pub fn write_marked<const N: usize>(
+    writer: &mut impl io::Write,
+    mark: [u8; N],
+    field: Option<impl BorshSerialize>,
+) -> io::Result<()> {
+    field.map_or(Ok(()), |field| BorshSerialize::serialize(&(mark, field), writer))
+}
+
+/// Reads what [`write_marked`] wrote, and the field after it.
+#[inline]
+pub fn read_marked<const N: usize, Field: BorshDeserialize, Next: BorshDeserialize>(
+    reader: &mut impl Read,
+    mark: [u8; N],
+) -> io::Result<(Option<Field>, Next)> {
+    let start = <[u8; N]>::deserialize_reader(reader)?;
+    if start == mark {
+        Ok((Some(Field::deserialize_reader(reader)?), Next::deserialize_reader(reader)?))
+    } else {
+        Ok((None, Next::deserialize_reader(&mut start.chain(reader))?))
+    }
 }

@@ -140,7 +140,7 @@ impl Order {
             Action::Pay { receiver, amount } | Action::Bulk { receiver, amount, .. } => {
                 (Role::Payer, *receiver, *amount)
             }
-            Action::Open { keys, amount } => (Role::Opener, AccountId::of(keys), *amount),
+            Action::Open { keys, amount } => (Role::Opener, AccountId::of_owner(keys), *amount),
             Action::Rekey { .. } | Action::Claim { .. } => (Role::Rekeyer, self.sender, Amount(0)),
         }
     }

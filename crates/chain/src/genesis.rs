@@ -3,7 +3,9 @@
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_crypto::{Domain, Hash, Keys, ProtocolVersion, Signable, Signatures, Signer, Suite};
+use keyturn_crypto::{
+    Domain, Hash, Keys, ProtocolVersion, Rule, Signable, Signatures, Signer, Suite,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::committee::Terms;
@@ -130,7 +132,7 @@ impl Genesis {
             members: (0..).zip(&self.validators).map(member).collect(),
         };
         let terms = Terms { blocks: self.first_block_settings(), late_keys_until: None };
-        Committee::with_terms(roster, (self.version >= ProtocolVersion::V3).then_some(terms))
+        Committee::with_terms(roster, self.version.has(Rule::LateKeyWindow).then_some(terms))
     }
 
     pub fn check(&self) -> Result<(), Rejection> {

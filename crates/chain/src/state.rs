@@ -1,34 +1,61 @@
 //! What the state root covers, and proofs of accounts against it.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_crypto::{Domain, Hash, Keys, Suite};
+use std::io;
 
-use crate::{Header, Height, Posting, Rejection, Tree};
+use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_crypto::{Domain, Hash, Owner, Suite};
+
+use crate::{Header, Height, Posting, Rejection, Sent, Tree, read_marked, write_marked};
 
 /// One leaf of the tree of accounts, unless its [`ShortAccount`] stands there.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Account {
     pub posting: Posting,
-    pub keys: Keys,
+    /// `None` until its first entry under protocol version 4. [`Self::sent`] reads either.
+    pub sent: Option<Sent>,
+    pub keys: Owner,
+}
+
+impl Account {
+    pub fn sent(&self) -> Sent {
+        self.sent.unwrap_or(Sent::start(&self.posting))
+    }
+}
+
+impl BorshSerialize for Account {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.posting.serialize(writer)?;
+        write_marked(writer, Sent::MARK, self.sent)?;
+        self.keys.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Account {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let posting = Posting::deserialize_reader(reader)?;
+        let (sent, keys) = read_marked(reader, Sent::MARK)?;
+        Ok(Self { posting, sent, keys })
+    }
 }
 
 /// The leaf that replaces an account with long keys from protocol version 3. A node can hash it
 /// without reading those keys.
-#[derive(Debug, Clone, Copy, BorshSerialize)]
+#[derive(Debug, Clone, Copy)]
 pub struct ShortAccount<'a> {
-    posting: &'a Posting,
-    tag: u8,
-    suite: Suite,
-    fingerprint: &'a Hash,
+    pub posting: &'a Posting,
+    pub sent: Option<&'a Sent>,
+    pub suite: Suite,
+    pub fingerprint: &'a Hash,
 }
 
-impl<'a> ShortAccount<'a> {
-    /// An [`Account`] has the number of its keys in this place, so no leaf has both forms.
-    const TAG: u8 = 0xff;
-
+impl BorshSerialize for ShortAccount<'_> {
     #[inline]
-    pub fn new(posting: &'a Posting, suite: Suite, fingerprint: &'a Hash) -> Self {
-        Self { posting, tag: Self::TAG, suite, fingerprint }
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        /// No keys start with this, so no leaf has both forms.
+        const TAG: u8 = 0xff;
+        self.posting.serialize(writer)?;
+        write_marked(writer, Sent::MARK, self.sent)?;
+        (TAG, self.suite, self.fingerprint).serialize(writer)
     }
 }
 
@@ -70,10 +97,12 @@ impl AccountProof {
         if self.state.root() != header.state {
             return Err(Rejection::State);
         }
-        let Self { account: account @ Account { posting, keys }, position, path, state } = self;
+        let Self { account: account @ Account { posting, sent, keys }, position, path, state } =
+            self;
         state.accounts.check(account, *position, path).or_else(|rejection| {
-            let (suite, fingerprint) = (keys.suite().ok_or(rejection)?, keys.fingerprint());
-            state.accounts.check(&ShortAccount::new(posting, suite, &fingerprint), *position, path)
+            let (suite, fingerprint) = (keys.suite().ok_or(rejection)?, &keys.fingerprint());
+            let short = ShortAccount { posting, sent: sent.as_ref(), suite, fingerprint };
+            state.accounts.check(&short, *position, path)
         })
     }
 }

@@ -4,15 +4,17 @@ use std::borrow::Borrow;
 use std::io;
 use std::sync::Arc;
 
+use borsh::de::EnumExt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_crypto::{
-    Domain, Hash, Keys, ProtocolVersion, Signable, Signatures, Signer, hex_bytes,
+    Domain, Hash, Keys, Owner, ProtocolVersion, Rule, Signable, Signatures, Signer, hex_bytes,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::control::GrantPath;
-use crate::{Amount, Height, Payment};
+use crate::long::life_blocks;
+use crate::{Amount, Height, Payment, write_marked};
 
 hex_bytes!(
     /// Names an account. It comes from the account's first keys, and outlives them.
@@ -33,13 +35,33 @@ hex_bytes!(
 
 impl AccountId {
     pub fn of(first_keys: &Keys) -> Self {
+        Self::of_owner(&first_keys.clone().into())
+    }
+
+    pub fn of_owner(first_keys: &Owner) -> Self {
         Self(Hash::of(Domain::new("keyturn/1/account"), first_keys).0)
     }
 }
 
 impl TransferId {
+    /// Is added to the last valid height in the id of a long order.
+    const LONG: u64 = 1 << 63;
+
+    fn start(&self) -> u64 {
+        u64::from_be_bytes(*self.0.first_chunk().expect("an id has 32 bytes"))
+    }
+
     pub fn last_valid(&self) -> Height {
-        Height(u64::from_be_bytes(*self.0.first_chunk().expect("an id has 32 bytes")))
+        Height(self.start() & !Self::LONG)
+    }
+
+    pub fn is_long(&self) -> bool {
+        self.start() & Self::LONG != 0
+    }
+
+    /// The lowest height whose block can hold it. A search that starts later may miss it.
+    pub fn first_valid(&self, window_blocks: u64) -> Height {
+        self.last_valid().back(life_blocks(self.is_long(), window_blocks))
     }
 }
 
@@ -51,12 +73,12 @@ pub enum Action {
     },
     /// Opens the account of `keys`, and pays it `amount`.
     Open {
-        keys: Keys,
+        keys: Owner,
         amount: Amount,
     },
     /// Replaces the sender's keys from the next block on. `proof` is the new keys' [`Rekeying`].
     Rekey {
-        keys: Keys,
+        keys: Owner,
         proof: Signatures,
     },
     /// Stands for a `Pay` under the order's reference, and one for each of `rest`. Only those
@@ -68,22 +90,24 @@ pub enum Action {
     },
     /// Gives a frozen account the keys that a proposal has granted it. Those keys sign the order.
     Claim {
-        keys: Keys,
+        keys: Owner,
         grant: GrantPath,
     },
 }
 
 impl Action {
-    /// Whether `version` has this kind of action. A node that knows no later one cannot decode it
-    /// otherwise.
+    /// The keys that it gives to an account.
     #[inline]
-    pub fn is_usable_in(&self, version: ProtocolVersion) -> bool {
-        version >= ProtocolVersion::V3 || !matches!(self, Self::Bulk { .. } | Self::Claim { .. })
+    pub fn keys(&self) -> Option<&Owner> {
+        match self {
+            Self::Open { keys, .. } => Some(keys),
+            other => other.new_keys(),
+        }
     }
 
     /// The keys that the sender has from the next block on, if this settles.
     #[inline]
-    pub fn new_keys(&self) -> Option<&Keys> {
+    pub fn new_keys(&self) -> Option<&Owner> {
         match self {
             Self::Rekey { keys, .. } | Self::Claim { keys, .. } => Some(keys),
             Self::Pay { .. } | Self::Open { .. } | Self::Bulk { .. } => None,
@@ -96,7 +120,7 @@ impl Action {
 pub struct Rekeying<'a> {
     pub account: AccountId,
     pub reference: Reference,
-    pub keys: &'a Keys,
+    pub keys: &'a Owner,
 }
 
 impl Signable for Rekeying<'_> {
@@ -104,12 +128,43 @@ impl Signable for Rekeying<'_> {
 }
 
 /// The signed part of a transfer.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Order {
     pub sender: AccountId,
     pub reference: Reference,
     pub last_valid: Height,
+    /// Makes it a *long* order, which can wait for many windows. It is valid only while this is the
+    /// hash of its sender's [`Sent`](crate::Sent) record, so any other order of that sender voids it.
+    pub after: Option<Arc<Hash>>,
     pub action: Action,
+}
+
+/// Comes before a long order's `after`. Any other order has the kind of its action there.
+const LONG_MARK: u8 = 0xff;
+
+impl BorshSerialize for Order {
+    #[inline]
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&(self.sender, self.reference, self.last_valid), writer)?;
+        write_marked(writer, [LONG_MARK], self.after.as_deref())?;
+        self.action.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Order {
+    #[inline]
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (sender, reference, last_valid, kind) = BorshDeserialize::deserialize_reader(reader)?;
+        let (after, kind) = match kind {
+            LONG_MARK => {
+                let (after, kind) = <(Hash, u8)>::deserialize_reader(reader)?;
+                (Some(Arc::new(after)), kind)
+            }
+            kind => (None, kind),
+        };
+        let action = Action::deserialize_variant(reader, kind)?;
+        Ok(Self { sender, reference, last_valid, after, action })
+    }
 }
 
 impl Signable for Order {
@@ -134,7 +189,8 @@ impl Order {
 
     #[inline]
     fn id_from(&self, Hash(mut id): Hash) -> TransferId {
-        id[..8].copy_from_slice(&self.last_valid.0.to_be_bytes());
+        let mark = if self.after.is_some() { TransferId::LONG } else { 0 };
+        id[..8].copy_from_slice(&(self.last_valid.0 | mark).to_be_bytes());
         TransferId(id)
     }
 
@@ -148,8 +204,29 @@ impl Order {
         same_action && (self.sender, self.reference) == (other.sender, other.reference)
     }
 
+    /// The first protocol version that has this kind of order. A node that knows no later version
+    /// than its network's cannot decode any other.
+    #[inline]
+    pub fn since(&self) -> ProtocolVersion {
+        let rule = match &self.action {
+            _ if self.after.is_some() => Rule::LongOrders,
+            action if matches!(action.keys(), Some(Owner::Joint(_))) => Rule::JointAccounts,
+            Action::Bulk { .. } => Rule::Bulks,
+            Action::Claim { .. } => Rule::Grants,
+            _ => return ProtocolVersion::FIRST,
+        };
+        rule.since()
+    }
+
+    /// Signs it so that every protocol version which has this kind of order takes it.
     pub fn sign(self, network: &Hash, signer: &Signer) -> Transfer {
-        Transfer { signatures: signer.sign(network, &self), order: self }
+        let version = self.since();
+        self.sign_in(version, network, signer)
+    }
+
+    /// Signs it for a network that has `version`, with as short a message as that allows.
+    pub fn sign_in(self, version: ProtocolVersion, network: &Hash, signer: &Signer) -> Transfer {
+        Transfer { signatures: signer.sign_in(version, network, &self), order: self }
     }
 }
 
@@ -175,8 +252,26 @@ pub struct Transfer {
 }
 
 impl Transfer {
-    /// The longest encoding of a transfer. A longer one is malformed.
-    pub const MAX_BYTES: usize = 32 * 1024;
+    /// The longest encoding of a transfer in any protocol version.
+    pub const MAX_BYTES: usize = 64 * 1024;
+    /// The longest encoding of a joint account's keys, which every node stores.
+    pub const MAX_OWNER_BYTES: usize = 16 * 1024;
+
+    /// The longest encoding of a transfer in `version`. A longer one is dropped.
+    #[inline]
+    pub const fn max_bytes(version: ProtocolVersion) -> usize {
+        if version.has(Rule::WideTransfers) { Self::MAX_BYTES } else { Self::MAX_BYTES / 2 }
+    }
+
+    /// Whether `owner` is small enough to have an account. Whichever of its holders sign, they must
+    /// be able to replace it by one like it, or a stolen key would stay for good.
+    pub fn has_room_for(owner: &Owner) -> bool {
+        /// A long rekey, less its keys and the bytes of its proof and its signatures.
+        const FRAME_BYTES: usize = 98;
+        let keys = borsh::object_length(owner).expect("measuring writes nothing");
+        let fits = |signatures| FRAME_BYTES + keys + 2 * signatures <= Self::MAX_BYTES;
+        keys <= Self::MAX_OWNER_BYTES && owner.longest_signatures().is_some_and(fits)
+    }
 
     /// `order` with no signatures and no proof, as a block lists it from protocol version 3.
     #[inline]
@@ -218,7 +313,10 @@ pub enum Reason {
     ZeroAmount,
     #[error("the account is already open")]
     AccountExists,
-    #[error("a key is malformed, weak or of a scheme outside the protocol version")]
+    #[error(
+        "a key is malformed, weak or of a scheme outside the protocol version, or the holders' keys \
+         and signatures are too long"
+    )]
     BadKeys,
     #[error("the new keys' proof of possession is not valid")]
     BadProof,

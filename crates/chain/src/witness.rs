@@ -69,10 +69,9 @@ impl Witness {
         let first = listed.next()?;
         let order = match (self, &first.action) {
             (Self::Single(_), _) => first.clone(),
-            (Self::Rekey { proof, .. }, Action::Rekey { keys, .. }) => Order {
-                action: Action::Rekey { keys: keys.clone(), proof: proof.clone() },
-                ..*first
-            },
+            (Self::Rekey { proof, .. }, Action::Rekey { keys, .. }) => {
+                first.with_action(Action::Rekey { keys: keys.clone(), proof: proof.clone() })
+            }
             (Self::Rekey { .. }, _) => return None,
             (Self::Bulk { members, dropped, .. }, _) => {
                 let mut listed = std::iter::once(first).chain(listed);
@@ -83,7 +82,8 @@ impl Witness {
                 };
                 let payments: Vec<_> = (0..*members).map(member).collect::<Option<_>>()?;
                 let (&head, rest) = payments.split_first()?;
-                Order::bulk_of(first.sender, first.last_valid, head, rest)
+                let bulk = Order::bulk_of(first.sender, first.last_valid, head, rest);
+                Order { after: first.after.clone(), ..bulk }
             }
         };
         Some(Transfer { order, signatures: self.signatures().clone() })

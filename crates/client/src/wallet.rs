@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use itertools::Itertools;
 use keyturn_chain::{AccountId, Action, Format, Height, Reference, Rekeying};
-use keyturn_crypto::{Hash, KeyError, Keyring, Keys, ProtocolVersion, SecretKey, Signer, Suite};
+use keyturn_crypto::{Hash, KeyError, Keyring, Keys, Rule, SecretKey, Signer, Suite};
 use keyturn_files::{FileError, KeyDir, files};
 use serde::{Deserialize, Serialize};
 
@@ -36,7 +36,7 @@ impl AccountFile {
             return Err(damaged(FileError::at(path)("the id is not that of the keys")).into());
         }
         // Before protocol version 3 the chain would open such an account, for anyone to empty.
-        if let Err(weak @ KeyError::Weak(_)) = file.keys.check(ProtocolVersion::V3) {
+        if let Err(weak @ KeyError::Weak(_)) = file.keys.check(Rule::NoBlankKeys.since()) {
             return Err(FileError::at(path)(weak).into());
         }
         Ok(file)
@@ -131,7 +131,7 @@ impl Wallet {
     /// are on disk before it returns, since the account is lost if it settles and they are not.
     pub fn rekey(&self, network: &Hash, reference: Reference, suite: Suite) -> Result<Action> {
         let signer = self.add_keys(suite)?;
-        let keys = signer.keys();
+        let keys = signer.keys().into();
         let proof = signer.sign(network, &Rekeying { account: self.id, reference, keys: &keys });
         Ok(Action::Rekey { keys, proof })
     }
@@ -145,7 +145,9 @@ impl Payer {
         keyring: &Keyring,
     ) -> Result<Self> {
         let (account, _) = light.account(id).await?;
-        let signer = keyring.signer(&account.keys);
+        let joint = "the account has several holders, who sign with `keyturn payment`";
+        let keys = account.keys.sole().ok_or_else(|| Error::MissingKey(joint.to_owned()))?;
+        let signer = keyring.signer(keys);
         let remedy = "restore the wallet's keys/ from a backup that is newer than its last rekey";
         let missing = |cause| Error::MissingKey(format!("{cause}; {remedy}"));
         Ok(Self { account: id, signer: signer.map_err(missing)? })

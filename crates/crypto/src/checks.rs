@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::registry::Claim;
-use crate::{Accelerator, Hash, Scheme, Signable, Signatures, Suite, signed_bytes};
+use crate::{Accelerator, Digest, Hash, Owner, Scheme, Signable, Signatures, Suite, signed_bytes};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum SignatureError {
@@ -13,6 +13,10 @@ pub enum SignatureError {
     WrongSuite(Suite),
     #[error("the {0} signature is not valid")]
     Invalid(Scheme),
+    #[error("{signed} of the {needed} holders that it takes have signed")]
+    TooFewHolders { signed: u8, needed: u8 },
+    #[error("the signatures are not those of just enough holders, each once and in order")]
+    WrongHolders,
 }
 
 /// Signed statements that wait to be verified together, which is faster than one by one.
@@ -28,6 +32,7 @@ pub struct Checks<'a> {
 
 struct Part<'a> {
     statement: usize,
+    message: usize,
     key: &'a [u8],
     signature: &'a [u8],
 }
@@ -47,31 +52,55 @@ impl<'a> Checks<'a> {
         statement: &impl Signable,
         signatures: &'a Signatures,
     ) {
-        let suite = self.split(keys, signatures);
-        let message = suite.map(|suite| signed_bytes(network, suite, statement));
-        self.messages.push(message.unwrap_or_default());
-        self.verdicts.push(suite.map(drop));
+        let verdict = self.queue(keys, network, statement, &signatures.0);
+        self.verdicts.push(verdict);
     }
 
-    fn split(
+    /// Queues the check that enough of `owner`'s holders signed the digest of `statement`, or that
+    /// a sole holder signed the statement itself. The length of `signatures` says which.
+    pub fn push_owner(
+        &mut self,
+        owner: &'a Owner,
+        network: &Hash,
+        statement: &impl Signable,
+        signatures: &'a Signatures,
+    ) {
+        if let Owner::Sole(keys) = owner
+            && !keys.suite().is_some_and(|suite| signatures.are_on_digest(suite))
+        {
+            return self.push(keys.parts(), network, statement, signatures);
+        }
+        let verdict = owner.split(signatures).and_then(|parts| {
+            let digest = Digest::new(owner, statement);
+            let mut parts = parts.into_iter();
+            parts.try_for_each(|(holder, part)| self.queue(holder.parts(), network, &digest, part))
+        });
+        self.verdicts.push(verdict);
+    }
+
+    /// Queues one holder's signatures for the next verdict.
+    fn queue(
         &mut self,
         keys: impl Iterator<Item = (Scheme, &'a [u8])> + Clone,
-        signatures: &'a Signatures,
-    ) -> Result<Suite, SignatureError> {
+        network: &Hash,
+        statement: &impl Signable,
+        mut signatures: &'a [u8],
+    ) -> Result<(), SignatureError> {
         let schemes = keys.clone().map(|(scheme, _)| scheme);
         let suite = Suite::new(schemes).map_err(|_| SignatureError::NoKeys)?;
-        if suite.signatures_len() != Some(signatures.0.len()) {
+        if suite.signatures_len() != Some(signatures.len()) {
             return Err(SignatureError::WrongSuite(suite));
         }
-        let mut rest = signatures.0.as_slice();
+        let message = self.messages.len();
+        self.messages.push(signed_bytes(network, suite, statement));
         for (scheme, key) in keys {
             let algorithm = scheme.algorithm().expect("the suite has a length, so it is known");
             let signature;
-            (signature, rest) = rest.split_at(algorithm.signature_len());
-            let part = Part { statement: self.verdicts.len(), key, signature };
+            (signature, signatures) = signatures.split_at(algorithm.signature_len());
+            let part = Part { statement: self.verdicts.len(), message, key, signature };
             self.parts.entry(scheme).or_default().push(part);
         }
-        Ok(suite)
+        Ok(())
     }
 
     /// One verdict a statement, in the order in which they were queued.
@@ -79,7 +108,7 @@ impl<'a> Checks<'a> {
         for (scheme, parts) in &self.parts {
             let claim = |part: &Part<'a>| Claim {
                 key: part.key,
-                message: &self.messages[part.statement],
+                message: &self.messages[part.message],
                 signature: part.signature,
             };
             let claims: Vec<_> = parts.iter().map(claim).collect();

@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Checks, Domain, Hash, ProtocolVersion, Scheme, Signable, SignatureError, Signatures, Suite,
-    SuiteError,
+    Checks, Domain, Hash, ProtocolVersion, Rule, Scheme, Signable, SignatureError, Signatures,
+    Suite, SuiteError,
 };
 
 #[derive(
@@ -43,7 +43,7 @@ impl PublicKey {
     pub fn check(&self, version: ProtocolVersion) -> Result<(), KeyError> {
         self.check_registered(version)?;
         let is_blank = self.scheme.algorithm().is_some_and(|of| of.is_blank_key(&self.bytes));
-        if is_blank && version >= ProtocolVersion::V3 {
+        if is_blank && version.has(Rule::NoBlankKeys) {
             Err(KeyError::Weak(self.scheme))
         } else {
             Ok(())
@@ -76,6 +76,8 @@ impl fmt::Debug for PublicKey {
 pub struct Keys(Arc<[PublicKey]>);
 
 impl Keys {
+    pub(crate) const DOMAIN: Domain = Domain::new("keyturn/1/keys");
+
     /// Takes keys in any order.
     pub fn new(keys: impl IntoIterator<Item = PublicKey>) -> Result<Self, SuiteError> {
         let mut keys: Vec<_> = keys.into_iter().collect();
@@ -106,7 +108,7 @@ impl Keys {
     }
 
     pub fn fingerprint(&self) -> Hash {
-        Hash::of(Domain::new("keyturn/1/keys"), self)
+        Hash::of(Self::DOMAIN, self)
     }
 
     /// Checks that every one of these keys, and no other, signed `statement` for `network`.

@@ -4,12 +4,15 @@
 //! verified through [`Checks`], which bind the kind of statement, the network and the suite.
 
 mod accelerator;
+mod approval;
 mod checks;
 mod custody;
 mod hash;
 mod keys;
+mod owner;
 mod pem;
 pub mod registry;
+mod rule;
 mod schemes;
 mod secret;
 mod statement;
@@ -17,12 +20,15 @@ mod suite;
 mod text;
 
 pub use accelerator::{Accelerator, BatchCheck};
+pub use approval::{Approval, Digest};
 pub use checks::{Checks, SignatureError};
 pub use custody::{Custodian, Unsigned, try_signing};
 pub use hash::{Domain, Hash};
 pub use keys::{KeyError, Keys, PublicKey};
+pub use owner::{Joint, JointError, Owner};
 pub use pem::PemError;
 pub use registry::{ProtocolVersion, Scheme};
+pub use rule::Rule;
 pub use secret::{Keyring, MissingKey, SecretKey, Seed, Signer};
 pub use statement::{Signable, Signatures, signed_bytes};
 pub use suite::{Suite, SuiteError};

@@ -20,7 +20,7 @@ const REGISTRY: &[Entry] = &[
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Scheme(pub u8);
 
-/// Fixes the rules and the list of usable schemes.
+/// Fixes the [rules](crate::Rule) and the list of usable schemes.
 #[derive(
     Debug,
     Clone,
@@ -101,13 +101,13 @@ pub trait Sign: Send + Sync {
 
 impl ProtocolVersion {
     pub const FIRST: Self = Self(1);
-    /// Brings bulks, bounded state, the freeze of classical accounts and the window for late keys.
     pub const V3: Self = Self(3);
+    pub const V4: Self = Self(4);
 
     /// The newest version that this binary can run. Each version has the schemes of those before
     /// it, so a build without those of version 2 runs only the first.
     pub fn newest() -> Self {
-        if cfg!(feature = "protocol-2") { Self::V3 } else { Self::FIRST }
+        if cfg!(feature = "protocol-2") { Self::V4 } else { Self::FIRST }
     }
 
     pub fn allows(self, scheme: Scheme) -> bool {

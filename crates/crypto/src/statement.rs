@@ -31,6 +31,14 @@ pub fn signed_bytes<S: Signable>(network: &Hash, suite: Suite, statement: &S) ->
     bytes
 }
 
+impl Signatures {
+    /// Whether they have the length of a sole holder's of `suite` on a [digest](crate::Digest).
+    #[inline]
+    pub fn are_on_digest(&self, suite: Suite) -> bool {
+        suite.signatures_len().is_some_and(|len| self.0.len() == len + 1)
+    }
+}
+
 impl fmt::Debug for Signatures {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Signatures({} bytes)", self.0.len())

@@ -23,7 +23,7 @@ impl Bundle {
     /// that version may name a batch that holds it.
     pub fn is_usable_in(&self, version: ProtocolVersion) -> bool {
         self.controls.iter().all(|control| control.request.since() <= version)
-            && self.transfers.iter().all(|transfer| transfer.order.action.is_usable_in(version))
+            && self.transfers.iter().all(|transfer| transfer.order.since() <= version)
     }
 }
 

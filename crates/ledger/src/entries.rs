@@ -1,9 +1,10 @@
 //! Adds a block's statement entries to their accounts. Each core takes a share of the accounts, and
-//! hashes many of them side by side.
+//! hashes many of them side by side. Senders' own orders enter their sent records in the same way.
 
 use std::collections::VecDeque;
 
-use keyturn_chain::{Amount, Entry, Height, Role};
+use keyturn_chain::{Amount, Entry, Height, Role, SentOrder};
+use keyturn_crypto::{Hash, ProtocolVersion, Rule};
 
 use crate::accounts::Record;
 use crate::parallel;
@@ -21,7 +22,12 @@ const VACANT: u32 = u32::MAX;
 const LOOK_AHEAD: usize = 128;
 
 /// Brings the postings of `touched` up to date with the block at `height`.
-pub fn post(height: Height, decided: &[Decided<'_>], touched: &mut Touched<'_>) {
+pub fn post(
+    height: Height,
+    version: ProtocolVersion,
+    decided: &[Decided<'_>],
+    touched: &mut Touched<'_>,
+) {
     let Touched { records, tallies, .. } = touched;
     // The shares have about as many entries each, however unevenly the accounts are used.
     let most = (2 * decided.len()).div_ceil(parallel::cores_for(decided.len()));
@@ -38,17 +44,23 @@ pub fn post(height: Height, decided: &[Decided<'_>], touched: &mut Touched<'_>) 
     }
     parallel::for_each(decided.len(), shares, |(first, share)| {
         let tallies = &tallies[first..];
-        post_to(first as u32, share, height, decided);
+        post_to(first as u32, share, (height, version), decided);
         let mut both = share.iter().zip(tallies);
         debug_assert!(both.all(|((_, record), tally)| record.posting.balance == tally.balance));
     });
 }
 
 /// Posts those entries that belong to `accounts`, whose slots start at `first`.
-fn post_to(first: u32, accounts: &mut [(u32, Record)], height: Height, decided: &[Decided<'_>]) {
+fn post_to(
+    first: u32,
+    accounts: &mut [(u32, Record)],
+    (height, version): (Height, ProtocolVersion),
+    decided: &[Decided<'_>],
+) {
     let len = accounts.len();
     let own = |slot: u32| Some(slot.wrapping_sub(first) as usize).filter(|at| *at < len);
-    let (mut entries, mut ours) = (Entries::new(), Vec::with_capacity(LOOK_AHEAD));
+    let (mut entries, mut ours) = (Unhashed::new(), Vec::with_capacity(LOOK_AHEAD));
+    let mut orders = version.has(Rule::SentRecords).then(Unhashed::new);
     for (start, some) in (0..).step_by(LOOK_AHEAD).zip(decided.chunks(LOOK_AHEAD)) {
         let is_ours = |it: &Decided<'_>| own(it.sender).or(own(it.receiver)).is_some();
         ours.extend((start..).zip(some).filter(|(_, it)| is_ours(it)));
@@ -60,6 +72,13 @@ fn post_to(first: u32, accounts: &mut [(u32, Record)], height: Height, decided: 
             Entry::of_transfer(height, position, transfer, outcome).for_each(|(_, entry)| {
                 let slot = if entry.role == Role::Receiver { receiver } else { sender };
                 let Some(slot) = own(slot) else { return };
+                if let Some(orders) = &mut orders {
+                    let sent = accounts[slot].1.start_sent();
+                    if let Some(order) = SentOrder::of(&entry) {
+                        sent.count(height);
+                        orders.push(slot, order, accounts);
+                    }
+                }
                 let posting = &mut accounts[slot].1.posting;
                 let balance = (i128::from(posting.balance.0) + entry.change()).try_into();
                 posting.balance = Amount(balance.expect("settlement has checked the funds"));
@@ -69,24 +88,66 @@ fn post_to(first: u32, accounts: &mut [(u32, Record)], height: Height, decided: 
         }
     }
     entries.finish(accounts);
+    if let Some(orders) = orders {
+        orders.finish(accounts);
+    }
 }
 
-/// Entries that are not hashed yet, in a queue for each of a few accounts. One account's must be
+/// An item of one of an account's running hashes.
+trait Link: Sized + 'static {
+    fn running_hash(record: &mut Record) -> &mut Hash;
+
+    fn hash_after(&self, before: &Hash) -> Hash;
+
+    fn hashes_after<'a>(each: impl Iterator<Item = (&'a Hash, &'a Self)>) -> Vec<Hash>;
+}
+
+impl Link for Entry {
+    #[inline]
+    fn running_hash(record: &mut Record) -> &mut Hash {
+        &mut record.posting.entries_hash
+    }
+
+    fn hash_after(&self, before: &Hash) -> Hash {
+        Entry::hash_after(self, before)
+    }
+
+    fn hashes_after<'a>(each: impl Iterator<Item = (&'a Hash, &'a Self)>) -> Vec<Hash> {
+        Entry::hashes_after(each)
+    }
+}
+
+impl Link for SentOrder {
+    #[inline]
+    fn running_hash(record: &mut Record) -> &mut Hash {
+        &mut record.start_sent().hash
+    }
+
+    fn hash_after(&self, before: &Hash) -> Hash {
+        SentOrder::hash_after(self, before)
+    }
+
+    fn hashes_after<'a>(each: impl Iterator<Item = (&'a Hash, &'a Self)>) -> Vec<Hash> {
+        SentOrder::hashes_after(each)
+    }
+}
+
+/// Links that are not hashed yet, in a queue for each of a few accounts. One account's must be
 /// hashed in turn, so each step takes the first of every queue.
-struct Entries {
+struct Unhashed<L> {
     /// The slot of each queue's account.
     owners: [u32; QUEUES],
-    queues: [VecDeque<Entry>; QUEUES],
+    queues: [VecDeque<L>; QUEUES],
 }
 
-impl Entries {
+impl<L: Link> Unhashed<L> {
     fn new() -> Self {
         Self { owners: [VACANT; QUEUES], queues: Default::default() }
     }
 
-    /// Queues an entry of the account at `slot` in `accounts`.
+    /// Queues a link of the account at `slot` in `accounts`.
     #[inline]
-    fn push(&mut self, slot: usize, entry: Entry, accounts: &mut [(u32, Record)]) {
+    fn push(&mut self, slot: usize, link: L, accounts: &mut [(u32, Record)]) {
         let queue = loop {
             match self.queue_of(slot as u32).or_else(|| self.queue_of(VACANT)) {
                 Some(queue) => break queue,
@@ -94,7 +155,7 @@ impl Entries {
             }
         };
         self.owners[queue] = slot as u32;
-        self.queues[queue].push_back(entry);
+        self.queues[queue].push_back(link);
         if self.queues[queue].len() == LONGEST_QUEUE {
             self.hash_queue(queue, accounts);
         }
@@ -117,13 +178,15 @@ impl Entries {
     }
 
     fn hash_firsts(&mut self, accounts: &mut [(u32, Record)]) {
-        let firsts = self.owners.iter().zip(&self.queues).filter_map(|(&slot, queue)| {
-            queue.front().map(|entry| (&accounts[slot as usize].1.posting.entries_hash, entry))
+        let before = self.owners.map(|slot| {
+            accounts.get_mut(slot as usize).map(|(_, record)| *L::running_hash(record))
         });
-        let hashes = Entry::hashes_after(firsts);
+        let firsts = before.iter().zip(&self.queues);
+        let hashes =
+            L::hashes_after(firsts.filter_map(|(hash, queue)| hash.as_ref().zip(queue.front())));
         let owned = self.owners.iter_mut().zip(&mut self.queues).filter(|(at, _)| **at != VACANT);
         for ((owner, queue), hash) in owned.zip(hashes) {
-            accounts[*owner as usize].1.posting.entries_hash = hash;
+            *L::running_hash(&mut accounts[*owner as usize].1) = hash;
             queue.pop_front();
             *owner = if queue.is_empty() { VACANT } else { *owner };
         }
@@ -131,9 +194,9 @@ impl Entries {
 
     fn hash_queue(&mut self, queue: usize, accounts: &mut [(u32, Record)]) {
         let slot = std::mem::replace(&mut self.owners[queue], VACANT) as usize;
-        for entry in self.queues[queue].drain(..) {
-            let hash = &mut accounts[slot].1.posting.entries_hash;
-            *hash = entry.hash_after(hash);
+        for link in self.queues[queue].drain(..) {
+            let hash = L::running_hash(&mut accounts[slot].1);
+            *hash = link.hash_after(hash);
         }
     }
 }

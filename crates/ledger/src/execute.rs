@@ -8,12 +8,11 @@ use keyturn_chain::{
     Body, Committee, Contents, EpochCursor, Header, Posting, Round, StateSummary, StoredHeader,
     TransferId, Tree,
 };
-use keyturn_crypto::Hash;
+use keyturn_crypto::{Hash, Rule};
 
 use crate::clock::Clock;
 use crate::listing::Listing;
-use crate::rules::Rules;
-use crate::settle::Settled;
+use crate::settle::{Form, Settled};
 use crate::simulation::{self, ExecutionKey};
 use crate::{
     Governance, Mismatch, PreVerified, State, accounts, entries, parallel, references, trees,
@@ -127,7 +126,7 @@ impl State {
         let offered = || batches.iter().flat_map(PreVerified::transfers);
         let cleared: Vec<_> = batches.iter().map(PreVerified::cleared).collect();
         let orders = offered().map(|(transfer, _)| &transfer.order);
-        let (outcomes, settled) = self.settle(orders, &cleared);
+        let (outcomes, settled) = self.settle(Form::Signed, orders, &cleared);
         let controls = batches.iter().flat_map(|pre_verified| &pre_verified.batch().controls);
         let (version, count) = (self.committee().version, outcomes.len());
         let conclude = || {
@@ -200,10 +199,10 @@ impl State {
         }
         let height = self.height().next();
         let change_accounts = || {
-            entries::post(height, &decided, &mut touched);
+            entries::post(height, self.committee().version, &decided, &mut touched);
             let posting = |slot: &u32| touched.records[*slot as usize].1.posting;
             let postings = parallel::map(&touched.posted, posting);
-            let converts = Rules::of(&self.governance).has_version_3();
+            let converts = self.governance.has(Rule::ShortLeaves);
             (postings, self.accounts.change(touched.into_posted(), converts))
         };
         let change_references = || {

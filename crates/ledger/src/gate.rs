@@ -2,7 +2,7 @@
 
 use keyturn_chain::control::{Grant, GrantPath, Holder};
 use keyturn_chain::{Action, Height, Order, Transfer};
-use keyturn_crypto::{Keys, SignatureError};
+use keyturn_crypto::{Owner, ProtocolVersion, Rule, SignatureError};
 
 use crate::accounts::{AccountKeys, Record};
 use crate::parallel::{self, ITEMS_A_JOB};
@@ -13,12 +13,22 @@ use crate::{Admissibility, Place, State};
 /// Why a transfer is not fit for the open height.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
-    #[error("the transfer is longer than {} bytes", Transfer::MAX_BYTES)]
-    TooLarge,
+    #[error("the transfer is longer than {0} bytes")]
+    TooLarge(usize),
     #[error("the bulk has {0} payments, and may have at most {most}", most = Order::MAX_MEMBERS)]
     TooManyPayments(usize),
     #[error("bulks and claims need protocol version 3, which the network has not activated")]
     NeedsVersion3,
+    #[error(
+        "joint accounts, long orders and signatures on a digest need protocol version 4, which the \
+         network has not activated"
+    )]
+    NeedsVersion4,
+    #[error(
+        "the long order is not its sender's next: another order has voided it, or the one before \
+         it has not settled"
+    )]
+    OutOfTurn,
     #[error("the sender has no account")]
     UnknownSender,
     #[error("the transfer expired at height {last_valid}, and the next block is {open}")]
@@ -117,17 +127,24 @@ impl State {
     ) -> Result<AccountKeys, Refusal> {
         let (order, suite) = (&transfer.order, account.keys.suite());
         let open = self.height().next();
-        let (last_valid, most) = (order.last_valid, open + self.window_blocks);
-        if last_valid < open {
+        let (last_valid, most) = (order.last_valid, open + order.life_blocks(self.window_blocks));
+        let (since, max_bytes) = (order.since(), Transfer::max_bytes(rules.version));
+        let keys = if last_valid < open {
             Err(Refusal::Expired { last_valid, open })
         } else if last_valid > most {
             Err(Refusal::TooFarAhead { last_valid, most })
-        } else if !order.action.is_usable_in(rules.version) {
-            Err(Refusal::NeedsVersion3)
+        } else if since > rules.version {
+            Err(if since == ProtocolVersion::V3 {
+                Refusal::NeedsVersion3
+            } else {
+                Refusal::NeedsVersion4
+            })
         } else if order.member_count() > Order::MAX_MEMBERS {
             Err(Refusal::TooManyPayments(order.member_count()))
-        } else if is_too_large(transfer) {
-            Err(Refusal::TooLarge)
+        } else if is_longer_than(transfer, max_bytes) {
+            Err(Refusal::TooLarge(max_bytes))
+        } else if order.after.as_deref().is_some_and(|after| *after != account.sent().hash) {
+            Err(Refusal::OutOfTurn)
         } else if let Action::Claim { keys, grant } = &order.action {
             self.granted(rules, account, keys, grant).ok_or(Refusal::NotGranted)
         } else if rules.freezes(suite) {
@@ -137,7 +154,12 @@ impl State {
             Err(Refusal::Signature(SignatureError::NoKeys))
         } else {
             Ok(account.keys.clone())
+        }?;
+        // A verdict on signatures holds in every version, so their form is checked here.
+        if !rules.has(Rule::SignedDigests) && transfer.signatures.are_on_digest(keys.suite()) {
+            return Err(Refusal::NeedsVersion4);
         }
+        Ok(keys)
     }
 
     /// `keys`, if `account` may claim them.
@@ -145,23 +167,21 @@ impl State {
         &self,
         rules: &Rules<'_>,
         account: &Record,
-        keys: &Keys,
+        keys: &Owner,
         path: &GrantPath,
     ) -> Option<AccountKeys> {
-        let claimed = AccountKeys::new(keys).filter(|_| rules.freezes(account.keys.suite()))?;
+        let claimed = rules.freezes(account.keys.suite()).then(|| rules.accept(keys))??;
         let holder = Holder::Account(account.posting.account);
         let grant = Grant { holder, old: account.keys.fingerprint(), new: claimed.fingerprint() };
-        let may_claim = !is_classical(claimed.suite())
-            && self.governance.has_granted(&grant, path)
-            && keys.check(rules.version).is_ok();
+        let may_claim = !is_classical(claimed.suite()) && self.governance.has_granted(&grant, path);
         may_claim.then_some(claimed)
     }
 }
 
 #[inline]
-fn is_too_large(transfer: &Transfer) -> bool {
+fn is_longer_than(transfer: &Transfer, max_bytes: usize) -> bool {
     // The longest bulk's order is under half of the limit.
     let is_surely_small = matches!(transfer.order.action, Action::Pay { .. } | Action::Bulk { .. })
-        && transfer.signatures.0.len() < Transfer::MAX_BYTES / 2;
-    !is_surely_small && !borsh::object_length(transfer).is_ok_and(|len| len <= Transfer::MAX_BYTES)
+        && transfer.signatures.0.len() < max_bytes / 2;
+    !is_surely_small && !borsh::object_length(transfer).is_ok_and(|len| len <= max_bytes)
 }

@@ -2,7 +2,7 @@
 
 use keyturn_chain::merkle;
 use keyturn_chain::{Outcome, Transfer, Tree, Witness, Witnesses};
-use keyturn_crypto::{Hash, ProtocolVersion};
+use keyturn_crypto::{Hash, ProtocolVersion, Rule};
 
 use crate::trees;
 use crate::verify::Verdict;
@@ -23,7 +23,7 @@ impl Listing {
     ) -> Self {
         let mut transfers = Vec::with_capacity(outcomes.iter().flatten().count());
         let (mut witnesses, mut known_leaves) = (Vec::new(), Vec::new());
-        let is_apart = version >= ProtocolVersion::V3;
+        let is_apart = version.has(Rule::WitnessesApart);
         for (transfer, verdict) in offered {
             let own = outcomes.split_off(..transfer.order.member_count()).expect("each has one");
             let Some(&first) = own.iter().flatten().next() else { continue };

@@ -1,10 +1,12 @@
 //! Brings a state past committed blocks without executing them, by what their bodies record.
 
-use keyturn_chain::{AccountId, Action, Amount, Body, Header, Height, Outcome, Round};
+use keyturn_chain::{
+    AccountId, Action, Amount, Body, Header, Height, Order, Outcome, Round, SentOrder,
+};
+use keyturn_crypto::Rule;
 
 use crate::accounts::{AccountKeys, Accounts, GROUP_ACCOUNTS, Record, group_roots};
 use crate::references::Held;
-use crate::rules::Rules;
 use crate::state::summarize;
 use crate::{Mismatch, State, StateSize};
 
@@ -61,7 +63,10 @@ impl Redo {
         let senders = self.senders(body);
         self.change_keys(body, &senders);
         self.post(body);
-        if Rules::of(&self.state.governance).has_version_3() {
+        if self.state.governance.has(Rule::SentRecords) {
+            self.record_sent(body, &senders);
+        }
+        if self.state.governance.has(Rule::ShortLeaves) {
             let stretch = self.state.accounts.widths.convert_next();
             self.state
                 .accounts
@@ -111,12 +116,15 @@ impl Redo {
                 (Action::Open { keys, .. }, Outcome::Settled) => {
                     sender.iter().for_each(|&opener| quotas.charge(opener, accounts.records.len()));
                     AccountKeys::new(keys).map(|new| {
-                        (accounts.records.len(), Record::new(AccountId::of(keys), new, Amount(0)))
+                        (
+                            accounts.records.len(),
+                            Record::new(AccountId::of_owner(keys), new, Amount(0)),
+                        )
                     })
                 }
                 (Action::Rekey { keys, .. } | Action::Claim { keys, .. }, Outcome::Settled) => {
                     let rekeyed = |(number, keys)| {
-                        (number, Record { posting: accounts.record(number).posting, keys })
+                        (number, Record { keys, ..accounts.record(number).clone() })
                     };
                     sender.zip(AccountKeys::new(keys)).map(rekeyed)
                 }
@@ -141,9 +149,25 @@ impl Redo {
             self.state.accounts.warm(numbers.iter().flatten().copied());
             for (&posting, number) in postings.iter().zip(numbers) {
                 let Some(number) = number else { continue };
-                let keys = self.state.accounts.record(number).keys.clone();
-                self.write(number, Record { posting, keys });
+                let mut record = self.state.accounts.record(number).clone();
+                if self.state.governance.has(Rule::SentRecords) {
+                    record.start_sent();
+                }
+                self.write(number, Record { posting, ..record });
             }
+        }
+    }
+
+    /// No posting holds a sent record, so each order's link is hashed again.
+    fn record_sent(&mut self, body: &Body, senders: &[Option<u32>]) {
+        let ids = Order::ids(body.transfers.iter().map(|(transfer, _)| &transfer.order));
+        for (((listed, outcome), transfer), sender) in body.transfers.iter().zip(ids).zip(senders) {
+            let Some(number) = *sender else { continue };
+            let order =
+                SentOrder { transfer, reference: listed.order.reference, outcome: *outcome };
+            let mut record = self.state.accounts.record(number).clone();
+            record.start_sent().add(self.height, &order);
+            self.write(number, record);
         }
     }
 

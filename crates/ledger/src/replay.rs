@@ -6,12 +6,13 @@ use keyturn_chain::merkle::Levels;
 use keyturn_chain::{
     Action, Body, Contents, Header, Order, Outcome, Reason, Transfer, Tree, Witnesses,
 };
+use keyturn_crypto::Rule;
 
 use crate::clear::Judged;
 use crate::execute::Results;
 use crate::gate::{Gated, Sender};
 use crate::listing::Listing;
-use crate::rules::Rules;
+use crate::settle::Form;
 use crate::verify::{Verdict, Verifier};
 use crate::{Execution, State, trees};
 
@@ -97,7 +98,7 @@ impl State {
         let proved =
             body.transfers.iter().map(|(_, it)| Some(*it != Outcome::Rejected(Reason::BadProof)));
         let (outcomes, results) =
-            self.rerun(header, body, &transfers, &self.gate(&transfers), proved);
+            self.rerun(header, body, (Form::Listed, &transfers), &self.gate(&transfers), proved);
         let outcomes = body.transfers.iter().zip(&outcomes);
         for (position, ((_, recorded), outcome)) in outcomes.enumerate() {
             if outcome.ok_or(Mismatch::Dropped(position))? != *recorded {
@@ -135,7 +136,8 @@ impl State {
         let fresh = verifier.verify(signed.iter().zip(unverified));
         let proved =
             fresh.into_iter().zip(verdicts).map(|(new, old)| new.or(old)?.proved_if_signed());
-        let (outcomes, results) = self.rerun(header, body, &transfers, &gated, proved);
+        let (outcomes, results) =
+            self.rerun(header, body, (Form::Signed, &transfers), &gated, proved);
         let offered = signed.iter().map(|transfer| (transfer, None));
         let listing = Listing::new(self.committee().version, offered, &outcomes);
         for (position, (transfer, recorded)) in body.transfers.iter().enumerate() {
@@ -154,7 +156,7 @@ impl State {
     fn check_form<'a>(&self, header: &Header, hashed: &'a Hashed) -> Result<&'a Body, Mismatch> {
         let Hashed { body, contents, .. } = hashed;
         contents.check(header).map_err(|_| Mismatch::Header("contents"))?;
-        let is_apart = Rules::of(&self.governance).has_version_3();
+        let is_apart = self.governance.has(Rule::WitnessesApart);
         let is_listed_rightly =
             |Transfer { order: Order { action, .. }, signatures }: &Transfer| match action {
                 Action::Bulk { .. } => false,
@@ -171,7 +173,7 @@ impl State {
         &self,
         header: &Header,
         body: &Body,
-        transfers: &[&Transfer],
+        (form, transfers): (Form, &[&Transfer]),
         gated: &[Gated],
         proved: impl Iterator<Item = Option<bool>>,
     ) -> (Vec<Option<Outcome>>, Results) {
@@ -183,7 +185,7 @@ impl State {
             cleared.iter_mut(),
         );
         let controls = body.controls.iter().map(|(control, _)| control).collect();
-        let (outcomes, settled) = self.settle(orders, &[&cleared]);
+        let (outcomes, settled) = self.settle(form, orders, &[&cleared]);
         (outcomes, self.conclude(header.round, body.clock_ms, controls, settled))
     }
 }

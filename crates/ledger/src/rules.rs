@@ -1,9 +1,10 @@
 //! What the protocol version and the proposals in force ask of a block's transfers.
 
-use keyturn_chain::AccountId;
 use keyturn_chain::control::{AccountRules, ClassicalAccounts};
-use keyturn_crypto::{ProtocolVersion, Suite};
+use keyturn_chain::{AccountId, Transfer};
+use keyturn_crypto::{Owner, ProtocolVersion, Rule, Suite};
 
+use crate::accounts::AccountKeys;
 use crate::{Governance, State};
 
 /// The most accounts that a block opens. It is below the accounts that a block converts to short
@@ -49,21 +50,26 @@ const UNLIMITED: AccountRules = AccountRules { max_accounts: u32::MAX, ..Account
 impl<'a> Rules<'a> {
     pub fn of(governance: &'a Governance) -> Self {
         let version = governance.committee().version;
-        if version < ProtocolVersion::V3 {
-            let (max_outcomes, max_openings) = (usize::MAX, usize::MAX);
-            return Self { version, max_outcomes, max_openings, accounts: &UNLIMITED };
-        }
-        let block_bytes = governance.block_settings().max_block_bytes;
-        Self {
-            version,
-            max_outcomes: (block_bytes / BLOCK_BYTES_AN_OUTCOME) as usize,
-            max_openings: MAX_OPENINGS,
-            accounts: governance.account_rules(),
-        }
+        let accounts =
+            if version.has(Rule::Parameters) { governance.account_rules() } else { &UNLIMITED };
+        let (max_outcomes, max_openings) = if version.has(Rule::BoundedBlocks) {
+            let block_bytes = governance.block_settings().max_block_bytes;
+            ((block_bytes / BLOCK_BYTES_AN_OUTCOME) as usize, MAX_OPENINGS)
+        } else {
+            (usize::MAX, usize::MAX)
+        };
+        Self { version, max_outcomes, max_openings, accounts }
     }
 
-    pub fn has_version_3(&self) -> bool {
-        self.version >= ProtocolVersion::V3
+    #[inline]
+    pub fn has(&self, rule: Rule) -> bool {
+        self.version.has(rule)
+    }
+
+    /// `keys` as an account keeps them, unless they are bad.
+    pub fn accept(&self, keys: &Owner) -> Option<AccountKeys> {
+        let is_good = keys.check(self.version).is_ok() && Transfer::has_room_for(keys);
+        is_good.then(|| AccountKeys::new(keys))?
     }
 
     /// Whether an account with keys of `suite` is frozen.
@@ -85,7 +91,7 @@ impl<'a> Rules<'a> {
     }
 
     pub fn allows_rekey(&self, old: Suite, new: Suite) -> bool {
-        !self.has_version_3() || new.strength() >= old.strength()
+        !self.has(Rule::AccountRatchet) || new.strength() >= old.strength()
     }
 }
 

@@ -8,7 +8,7 @@ use std::hash::BuildHasher;
 use hashbrown::hash_table::{self, HashTable};
 use hashbrown::{DefaultHashBuilder, HashMap, HashSet};
 use keyturn_chain::{AccountId, Action, Amount, Order, Outcome, Reason};
-use keyturn_crypto::Keys;
+use keyturn_crypto::Owner;
 
 use crate::accounts::{AccountKeys, Accounts, Record};
 use crate::clear::Cleared;
@@ -23,6 +23,14 @@ pub struct Settled<'a> {
     pub decided: Vec<Decided<'a>>,
     pub touched: Touched<'a>,
     pub quotas: Quotas,
+}
+
+/// What a block's orders are given as.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Form {
+    Signed,
+    /// As a committed body lists them, which does not show where one bulk ends.
+    Listed,
 }
 
 /// A cleared member of a transfer.
@@ -64,6 +72,7 @@ impl State {
     /// so have the outcomes: `None` if it is not cleared, repeats one of this block, or finds no room.
     pub(crate) fn settle<'a>(
         &'a self,
+        form: Form,
         orders: impl Iterator<Item = &'a Order>,
         cleared: &[&'a [Option<Cleared>]],
     ) -> (Vec<Option<Outcome>>, Settled<'a>) {
@@ -83,7 +92,7 @@ impl State {
         }
         let ((touched, slots), firsts) =
             parallel::join(members.len(), || self.fetch(&members), || first_claimants(&members));
-        let mut settlement = Settlement::new(self, touched, members.len());
+        let mut settlement = Settlement::new(self, form, touched, members.len());
         for ((member, slots), first) in members.into_iter().zip(slots).zip(firsts) {
             outcomes[member.place as usize] = settlement.settle(member, slots, first);
         }
@@ -141,25 +150,30 @@ fn first_claimants(members: &[Member<'_>]) -> Vec<u32> {
 struct Settlement<'a> {
     before: &'a Accounts,
     rules: Rules<'a>,
+    form: Form,
     touched: Touched<'a>,
     opened: HashMap<AccountId, u32>,
     quotas: Quotas,
     /// The numbers of the accounts that have claimed new keys.
     claimed: HashSet<u32>,
+    /// The newest long order, by the place of its first member, and whether it was taken.
+    long_order: Option<(u32, bool)>,
     decided: Vec<Decided<'a>>,
     /// Whether each reference has got an outcome, by its [first claimant](first_claimants).
     is_used: Vec<bool>,
 }
 
 impl<'a> Settlement<'a> {
-    fn new(state: &'a State, touched: Touched<'a>, members: usize) -> Self {
+    fn new(state: &'a State, form: Form, touched: Touched<'a>, members: usize) -> Self {
         Self {
             before: &state.accounts,
             rules: Rules::of(&state.governance),
+            form,
             touched,
             opened: HashMap::new(),
             quotas: state.governance.quotas(),
             claimed: HashSet::new(),
+            long_order: None,
             decided: Vec::with_capacity(members),
             is_used: vec![false; members],
         }
@@ -168,12 +182,14 @@ impl<'a> Settlement<'a> {
     #[inline]
     fn settle(&mut self, member: Member<'a>, slots: Slots, first_claimant: u32) -> Option<Outcome> {
         let order = &member.order();
-        if !self.has_room_for(order, member.cleared)
+        if (order.after.is_some() && !self.takes_long(member, slots))
+            || !self.has_room_for(order, member.cleared)
             || std::mem::replace(&mut self.is_used[first_claimant as usize], true)
         {
             return None;
         }
         let (sender, paid) = (slots.sender, self.decide(order, member.cleared, slots));
+        self.touched.tallies[sender as usize].has_sent = true;
         let balance = self.touched.count_entry(sender);
         let mut receiver = sender;
         if let Ok(Some((slot, Amount(amount)))) = paid {
@@ -185,6 +201,20 @@ impl<'a> Settlement<'a> {
         let outcome = paid.map_or_else(Outcome::Rejected, |_| Outcome::Settled);
         self.decided.push(Decided { member, sender, receiver, outcome });
         Some(outcome)
+    }
+
+    /// Whether the long order of `member` is taken. The gate saw that its sender had sent nothing
+    /// else before this block. Its first outcome voids it, so it waits for room for all its members.
+    fn takes_long(&mut self, member: Member<'_>, slots: Slots) -> bool {
+        let first = member.place - member.index;
+        if let Some((_, is_taken)) = self.long_order.filter(|(place, _)| *place == first) {
+            return is_taken;
+        }
+        let is_void = self.touched.tallies[slots.sender as usize].has_sent;
+        let has_room = member.whole.member_count() <= self.rules.max_outcomes - self.decided.len();
+        let is_taken = self.form == Form::Listed || (has_room && !is_void);
+        self.long_order = Some((first, is_taken));
+        is_taken
     }
 
     #[inline]
@@ -219,7 +249,7 @@ impl<'a> Settlement<'a> {
             }
             Action::Open { keys, amount } => {
                 require(self.rules.lets_open(&order.sender), Reason::NotAnOpener)?;
-                let (id, keys) = (AccountId::of(keys), self.usable(keys)?);
+                let (id, keys) = (AccountId::of_owner(keys), self.usable(keys)?);
                 require(self.rules.is_open_to(keys.suite()), Reason::ClassicalClosed)?;
                 let exists = self.before.number(&id).is_some() || self.opened.contains_key(&id);
                 require(!exists, Reason::AccountExists)?;
@@ -251,11 +281,8 @@ impl<'a> Settlement<'a> {
         }
     }
 
-    fn usable(&self, keys: &Keys) -> Result<AccountKeys, Reason> {
-        keys.check(self.rules.version)
-            .ok()
-            .and_then(|()| AccountKeys::new(keys))
-            .ok_or(Reason::BadKeys)
+    fn usable(&self, keys: &Owner) -> Result<AccountKeys, Reason> {
+        self.rules.accept(keys).ok_or(Reason::BadKeys)
     }
 
     /// The slot of a payment's `receiver` that was not foreseen, if that is open by now.

@@ -26,11 +26,13 @@ pub struct Tally {
     pub balance: Amount,
     /// Those of this block.
     pub entries: u32,
+    /// Whether an order of its own has an outcome in this block.
+    pub has_sent: bool,
 }
 
 impl Tally {
     fn of((_, record): &(u32, Record)) -> Self {
-        Self { balance: record.posting.balance, entries: 0 }
+        Self { balance: record.posting.balance, entries: 0, has_sent: false }
     }
 }
 

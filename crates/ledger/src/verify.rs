@@ -2,9 +2,9 @@
 
 use hashbrown::HashMap;
 use keyturn_chain::{Action, Rekeying, Transfer, Witness, merkle};
-use keyturn_crypto::{Checks, Hash, SignatureError};
+use keyturn_crypto::{Checks, Hash, Scheme, SignatureError};
 
-use crate::accounts::AccountKeys;
+use crate::accounts::{AccountKeys, Loaded};
 use crate::gate::Sender;
 use crate::parallel;
 use crate::remembered::{Remembered, Signed};
@@ -126,14 +126,25 @@ impl Verifier {
     }
 
     fn check<'a>(&self, each: impl Iterator<Item = (&'a Transfer, &'a Sender)>) -> Vec<Verdict> {
-        let each: Vec<_> = each.map(|(sent, sender)| (sent, sender, sender.keys.load())).collect();
+        let each: Vec<_> = each
+            .map(|(sent, sender)| (sent, sender, sender.keys.load_for(&sent.signatures)))
+            .collect();
         let mut checks =
             if self.remembered.is_some() { Checks::accelerated() } else { Checks::default() };
         for (Transfer { order, signatures }, _, keys) in &each {
-            checks.push(keys.parts(), &self.network, order, signatures);
+            match keys {
+                Loaded::Ed25519(key) => {
+                    let key = std::iter::once((Scheme::ED25519, key.as_slice()));
+                    checks.push(key, &self.network, order, signatures);
+                }
+                Loaded::Whole(owner) => checks.push_owner(owner, &self.network, order, signatures),
+            }
             if let Action::Rekey { keys, proof } = &order.action {
                 let rekeying = Rekeying { account: order.sender, reference: order.reference, keys };
-                checks.push(keys.parts(), &self.network, &rekeying, proof);
+                match keys.sole() {
+                    Some(keys) => checks.push(keys.parts(), &self.network, &rekeying, proof),
+                    None => checks.push_owner(keys, &self.network, &rekeying, proof),
+                }
             }
         }
         let mut results = checks.run().into_iter();

@@ -79,7 +79,7 @@ fn accounts_pay_and_rekey_in_both_forms_of_leaf_and_a_snapshot_keeps_the_keys_of
             bank.enact(Change::Version(ProtocolVersion::V3));
         }
         let (new, reference) = (lattice(number), bank::reference(number));
-        let keys = new.keys();
+        let keys = new.keys().into();
         let rekeying = Rekeying { account: sender, reference, keys: &keys };
         let proof = new.sign(&bank.genesis.hash(), &rekeying);
         settle(&mut bank, number, &present, Action::Rekey { keys, proof });
@@ -111,7 +111,7 @@ fn accounts_pay_and_rekey_in_both_forms_of_leaf_and_a_snapshot_keeps_the_keys_of
         chunks(&rebuild.into_redo().unwrap().finish(bank.tip()).unwrap()),
         chunks(&bank.state)
     );
-    assert_eq!((loaded.account(&sender).unwrap().keys, places()), (lattice(0).keys(), 6));
+    assert_eq!((loaded.account(&sender).unwrap().keys, places()), (lattice(0).keys().into(), 6));
 
     let mut restore = Restore::new(&bank.genesis, frozen.manifest(), header.as_ref()).unwrap();
     (0..).zip(frozen.into_chunks()).for_each(|(at, chunk)| restore.add(at, &chunk).unwrap());

@@ -37,6 +37,8 @@ pub fn check(role: Role, suite: Suite, message: &[u8]) -> Result<Allowed> {
             (.., Request::Ready(_)) => Role::Node,
             _ => Role::Operator,
         },
+        // It stands for a long proposal. No vote is valid in this form, so none gets past the guard.
+        b"digest" => Role::Operator,
         b"possession" | b"founder" | b"applicant" | b"replacement" => Role::Operator,
         _ => bail!("a validator signs no such statement"),
     };

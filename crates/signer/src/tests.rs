@@ -135,7 +135,10 @@ fn each_credential_obtains_only_its_own_kinds_of_statement() {
     let register = |keys| try_signing(|| author(keys).register(&keys.secrets()[1]));
 
     for control in [ready(&nodes), approve(&operators), register(&operators)] {
-        control.unwrap().verify(&NETWORK, &nodes.keys()).unwrap();
+        control
+            .unwrap()
+            .verify(keyturn_crypto::ProtocolVersion::FIRST, &NETWORK, &nodes.keys())
+            .unwrap();
     }
     for refused in [approve(&nodes), register(&nodes)] {
         assert!(refusal(refused).contains("operator's credential"));

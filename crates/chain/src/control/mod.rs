@@ -12,8 +12,8 @@ pub mod view;
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use grant::{Grant, GrantPath, Grants, Holder};
 use keyturn_crypto::{
-    Domain, Hash, Keys, ProtocolVersion, PublicKey, SecretKey, Signable, SignatureError,
-    Signatures, Signer, Suite,
+    Domain, Hash, Keys, Owner, ProtocolVersion, PublicKey, Rule, SecretKey, Signable,
+    SignatureError, Signatures, Signer, Suite,
 };
 pub use parameters::{AccountRules, BlockSettings, ClassicalAccounts, Parameter};
 pub use proposal::{
@@ -55,7 +55,7 @@ impl Request {
     pub fn since(&self) -> ProtocolVersion {
         match self {
             Self::Propose(proposal) => proposal.change.since(),
-            Self::Claim(..) => ProtocolVersion::V3,
+            Self::Claim(..) => Rule::Grants.since(),
             Self::Register(_) | Self::Approve(_) | Self::Cancel(_) | Self::Ready(_) => {
                 ProtocolVersion::FIRST
             }
@@ -95,8 +95,18 @@ impl Control {
         }
     }
 
-    pub fn verify(&self, network: &Hash, keys: &Keys) -> Result<(), SignatureError> {
-        keys.verify(network, &self.authorization(), &self.signatures)
+    /// Checks that `keys` have signed it in a form that `version` has.
+    pub fn verify(
+        &self,
+        version: ProtocolVersion,
+        network: &Hash,
+        keys: &Keys,
+    ) -> Result<(), SignatureError> {
+        if version.has(Rule::SignedDigests) {
+            Owner::from(keys.clone()).verify(network, &self.authorization(), &self.signatures)
+        } else {
+            keys.verify(network, &self.authorization(), &self.signatures)
+        }
     }
 
     fn authorization(&self) -> Authorization<'_> {
@@ -116,10 +126,16 @@ pub struct Author {
 }
 
 impl Author {
+    /// Signs `request` so that every protocol version which has it takes it.
     pub fn sign(&self, request: Request) -> Control {
+        self.sign_in(request.since(), request)
+    }
+
+    /// Signs `request` for a network that has `version`, with as short a message as that allows.
+    pub fn sign_in(&self, version: ProtocolVersion, request: Request) -> Control {
         let Self { validator, sequence, suite, .. } = *self;
         let authorization = Authorization(validator, sequence, suite, &request);
-        let signatures = self.signer.sign(&self.network, &authorization);
+        let signatures = self.signer.sign_in(version, &self.network, &authorization);
         Control { validator, sequence, suite, request, signatures }
     }
 

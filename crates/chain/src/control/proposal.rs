@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_crypto::{
-    Domain, Hash, Keys, ProtocolVersion, Signable, SignatureError, Signatures, Signer, Suite,
+    Domain, Hash, Keys, ProtocolVersion, Rule, Signable, SignatureError, Signatures, Signer, Suite,
     hex_bytes,
 };
 use serde::{Deserialize, Serialize};
@@ -65,9 +65,9 @@ impl Change {
             Self::Suite(_) | Self::Version(_) | Self::Members(_) | Self::Keys(_) => {
                 ProtocolVersion::FIRST
             }
-            Self::SuiteWithWindow(..) | Self::Grants(_) | Self::Parameters(_) => {
-                ProtocolVersion::V3
-            }
+            Self::SuiteWithWindow(..) => Rule::LateKeyWindow.since(),
+            Self::Grants(_) => Rule::Grants.since(),
+            Self::Parameters(_) => Rule::Parameters.since(),
         }
     }
 
@@ -90,6 +90,9 @@ pub struct Membership {
 }
 
 impl Membership {
+    /// The least total weight that a change may leave, if it lowers the total. Below it, a weight of
+    /// 1 is a third or more.
+    pub const LEAST_TOTAL: Weight = Weight(4);
     /// From protocol version 3. It bounds the proofs that one message makes every node verify.
     pub const MAX_APPLICANTS: usize = 16;
 }

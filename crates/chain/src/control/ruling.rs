@@ -97,6 +97,8 @@ pub enum Refusal {
     BadParameter,
     #[error("the block time and the block's size at most double or halve at a time")]
     TooLargeAStep,
+    #[error("it would lower the total weight to under 4: first add a validator, or raise a weight")]
+    TooLittleWeight,
 }
 
 /// Why a control message has no outcome and changes nothing.

@@ -10,7 +10,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use keyturn_api::ErrorCode;
 use keyturn_chain::{AccountId, Action, Height, Order, Receipt, Reference, Transfer};
-use keyturn_crypto::{ProtocolVersion, Signer};
+use keyturn_crypto::{Rule, Signer};
 
 pub use self::next::NextPayment;
 use self::tally::Tally;
@@ -70,7 +70,7 @@ impl Light {
 
     /// The most payments that one signature can cover under the newest committee that it knows.
     pub fn bulk_size(&self) -> usize {
-        if self.version() >= ProtocolVersion::V3 { Order::MAX_MEMBERS } else { 1 }
+        if self.version().has(Rule::Bulks) { Order::MAX_MEMBERS } else { 1 }
     }
 }
 
@@ -241,6 +241,12 @@ impl Payment {
     }
 
     fn order(&self, sender: AccountId, last_valid: Height) -> Order {
-        Order { sender, reference: self.reference, last_valid, action: self.action.clone() }
+        Order {
+            sender,
+            reference: self.reference,
+            last_valid,
+            after: None,
+            action: self.action.clone(),
+        }
     }
 }

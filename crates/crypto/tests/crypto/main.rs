@@ -1,6 +1,7 @@
 //! The schemes against public vectors, and what signatures and key files guarantee.
 
 mod key_files;
+mod owners;
 mod schemes;
 mod signatures;
 mod vectors;

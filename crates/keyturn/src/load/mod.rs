@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use keyturn_chain::{Checkpoint, Genesis, Height};
 use keyturn_client::{Client, Light, Options};
-use keyturn_crypto::{ProtocolVersion, Suite};
+use keyturn_crypto::{Rule, Suite};
 
 pub use self::monitor::Monitor;
 pub use self::plan::{Plan, Step};
@@ -106,7 +106,7 @@ impl Load {
             Ok(_) = client.light().tip() => {}
         }
         let (light, is_reached) = (client.light(), client.light().height() > Height::GENESIS);
-        if self.bulk > 1 && is_reached && light.version() < ProtocolVersion::V3 {
+        if self.bulk > 1 && is_reached && !light.version().has(Rule::Bulks) {
             let cause = format!("bulks need protocol version 3, and this is {}", light.version());
             return Err(failure(BAD_INPUT, cause));
         }

@@ -102,7 +102,7 @@ impl OperatorClient {
                 ));
             }
             let members = view.validators.iter().map(|it| (it.validator, it.weight));
-            if let Some(dead_end) = DeadEnd::of(&change, members) {
+            if let Some(dead_end) = DeadEnd::of(&change, view.version, members) {
                 return Err(failure(REFUSED, dead_end));
             }
             let activation = terms.at.unwrap_or(view.earliest_activation);
@@ -116,7 +116,11 @@ impl OperatorClient {
                 min_ready: proposal.min_ready,
                 deadline: proposal.deadline,
             };
-            if self.send(&signed(|| author.sign(Request::Propose(proposal)))?).await?.is_some() {
+            if self
+                .send(&signed(|| author.sign_in(view.version, Request::Propose(proposal)))?)
+                .await?
+                .is_some()
+            {
                 return Ok(proposed);
             }
             sent.push(proposed);

@@ -45,9 +45,10 @@ impl Accounts {
     pub fn first(
         accounts: impl IntoIterator<Item = (Keys, Amount)>,
     ) -> Result<Self, AllocationError> {
-        let record = |(keys, balance)| {
+        let record = |(keys, balance): (Keys, _)| {
+            let keys = keys.into();
             let compact = AccountKeys::new(&keys).ok_or(AllocationError::NoKeys)?;
-            Ok(Record::new(AccountId::of(&keys), compact, balance))
+            Ok(Record::new(AccountId::of_owner(&keys), compact, balance))
         };
         let records: Pages = accounts.into_iter().map(record).collect::<Result<_, _>>()?;
         let mut widths = KeyWidths::default();

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::{fmt, io};
 
 use keyturn_chain::{decode, encode};
-use keyturn_crypto::{Hash, Keys};
+use keyturn_crypto::{Hash, Owner};
 
 use crate::snapshot::PartFile;
 
@@ -54,15 +54,15 @@ pub struct KeyStore {
 struct Room {
     memory_bytes: u64,
     disk_end: u64,
-    /// The offsets of freed places, by length. Each suite has one length, so all get used again.
+    /// The offsets of freed places, by length. A sole holder's suite has one length, so most get used again.
     freed: BTreeMap<u32, Vec<u64>>,
 }
 
 #[derive(Debug)]
 pub enum Stored {
     /// In memory and not counted, since no table of accounts has them, or there is no store.
-    Passing(Keys),
-    InMemory(Keys, &'static KeyStore),
+    Passing(Owner),
+    InMemory(Owner, &'static KeyStore),
     OnDisk {
         store: &'static KeyStore,
         offset: u64,
@@ -87,7 +87,7 @@ impl KeyStore {
         self.room.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn put_in_memory(&'static self, keys: &Keys) -> Option<Stored> {
+    fn put_in_memory(&'static self, keys: &Owner) -> Option<Stored> {
         let mut room = self.room();
         room.memory_bytes = room.memory_bytes.checked_sub(width(keys).into())?;
         Some(Stored::InMemory(keys.clone(), self))
@@ -95,7 +95,7 @@ impl KeyStore {
 
     /// # Panics
     /// If the disk fails, since the memory would otherwise grow with no bound.
-    fn put(&'static self, keys: &Keys) -> Stored {
+    fn put(&'static self, keys: &Owner) -> Stored {
         if let Some(stored) = self.put_in_memory(keys) {
             return stored;
         }
@@ -143,7 +143,7 @@ impl Stored {
     /// # Panics
     /// If the disk does not return the keys with this fingerprint. Going on would give valid
     /// transfers another verdict than every other node does.
-    pub fn load(&self, fingerprint: &Hash) -> Keys {
+    pub fn load(&self, fingerprint: &Hash) -> Owner {
         match *self {
             Self::Passing(ref keys) | Self::InMemory(ref keys, _) => keys.clone(),
             Self::OnDisk { store, offset, len, .. } => {
@@ -167,10 +167,10 @@ fn read(
     len: u32,
     fingerprint: &Hash,
     fill: impl FnOnce(&mut [u8]) -> io::Result<()>,
-) -> Result<Keys, Option<io::Error>> {
+) -> Result<Owner, Option<io::Error>> {
     let mut bytes = vec![0; len as usize];
     fill(&mut bytes)?;
-    decode(&bytes).ok().filter(|it: &Keys| it.fingerprint() == *fingerprint).ok_or(None)
+    decode(&bytes).ok().filter(|it: &Owner| it.fingerprint() == *fingerprint).ok_or(None)
 }
 
 fn stop(error: Option<io::Error>, file: &str) -> ! {
@@ -195,7 +195,7 @@ impl Drop for Stored {
     }
 }
 
-fn width(keys: &Keys) -> u32 {
+fn width(keys: &Owner) -> u32 {
     keys.iter().map(|key| key.bytes.len() as u32).sum()
 }
 
@@ -228,7 +228,7 @@ mod tests {
         }
     }
 
-    fn keys(fill: u8) -> Keys {
+    fn keys(fill: u8) -> Owner {
         PublicKey { scheme: Scheme::ML_DSA_65, bytes: vec![fill; 1952] }.into()
     }
 

@@ -4,16 +4,17 @@ use std::io::{self, Read};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_crypto::{Hash, Keys, PublicKey, Scheme, Suite};
+use keyturn_crypto::{Hash, Owner, PublicKey, Scheme, Signatures, Suite};
 
 use super::key_store::Stored;
 use crate::snapshot::{KeyPlace, PartFile};
 
-/// They are never empty, and encode as [`Keys`] do.
+/// They are never empty, and encode as an [`Owner`] does.
 #[derive(Debug, Clone)]
 pub enum AccountKeys {
     /// No longer than a fingerprint, so the key itself is kept inline.
     Ed25519([u8; 32]),
+    /// With the suite of the weakest holder.
     Long(Suite, Arc<LongKeys>),
 }
 
@@ -27,14 +28,15 @@ pub struct LongKeys {
 /// An account's keys in memory.
 pub enum Loaded<'a> {
     Ed25519(&'a [u8; 32]),
-    Long(Keys),
+    Whole(Owner),
 }
 
 impl AccountKeys {
     /// `None` if there are no keys.
-    pub fn new(keys: &Keys) -> Option<Self> {
+    pub fn new(keys: &Owner) -> Option<Self> {
         let suite = keys.suite()?;
-        let first = keys.iter().next().filter(|_| suite == Suite::CLASSICAL);
+        let first =
+            keys.sole().filter(|_| suite == Suite::CLASSICAL).and_then(|it| it.iter().next());
         let inline = first.and_then(|key| key.bytes.as_slice().try_into().ok());
         let long = || {
             let (fingerprint, stored) = (keys.fingerprint(), Stored::Passing(keys.clone()));
@@ -85,17 +87,26 @@ impl AccountKeys {
 
     /// This may read the disk.
     #[inline]
-    pub fn load(&self) -> Loaded<'_> {
+    fn load(&self) -> Loaded<'_> {
         match self {
             Self::Ed25519(key) => Loaded::Ed25519(key),
-            Self::Long(_, long) => Loaded::Long(long.stored.load(&long.fingerprint)),
+            Self::Long(_, long) => Loaded::Whole(long.stored.load(&long.fingerprint)),
         }
     }
 
-    pub fn expand(&self) -> Keys {
+    /// The keys in the form that it takes to check `signatures`. This may read the disk.
+    #[inline]
+    pub fn load_for(&self, signatures: &Signatures) -> Loaded<'_> {
+        match self {
+            Self::Ed25519(_) if !signatures.are_on_digest(Suite::CLASSICAL) => self.load(),
+            _ => Loaded::Whole(self.expand()),
+        }
+    }
+
+    pub fn expand(&self) -> Owner {
         match self.load() {
             Loaded::Ed25519(key) => PublicKey { scheme: Scheme::ED25519, bytes: key.into() }.into(),
-            Loaded::Long(keys) => keys,
+            Loaded::Whole(keys) => keys,
         }
     }
 
@@ -121,17 +132,6 @@ impl AccountKeys {
     }
 }
 
-impl Loaded<'_> {
-    /// As [`Keys::parts`].
-    pub fn parts(&self) -> impl Iterator<Item = (Scheme, &[u8])> + Clone {
-        let (inline, long) = match self {
-            Self::Ed25519(key) => (Some((Scheme::ED25519, key.as_slice())), None),
-            Self::Long(keys) => (None, Some(keys.parts())),
-        };
-        inline.into_iter().chain(long.into_iter().flatten())
-    }
-}
-
 impl PartialEq for AccountKeys {
     #[inline]
     fn eq(&self, other: &Self) -> bool {
@@ -150,7 +150,7 @@ impl BorshSerialize for AccountKeys {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         match self.load() {
             Loaded::Ed25519(key) => (LONE_ED25519, key).serialize(writer),
-            Loaded::Long(keys) => keys.serialize(writer),
+            Loaded::Whole(keys) => keys.serialize(writer),
         }
     }
 }
@@ -162,7 +162,7 @@ impl BorshDeserialize for AccountKeys {
         if start == LONE_ED25519 {
             return BorshDeserialize::deserialize_reader(reader).map(Self::Ed25519);
         }
-        let keys = Keys::deserialize_reader(&mut start.chain(reader))?;
+        let keys = Owner::deserialize_reader(&mut start.chain(reader))?;
         let empty = || io::Error::new(io::ErrorKind::InvalidData, "an account has no keys");
         Self::new(&keys).ok_or_else(empty)
     }

@@ -18,7 +18,7 @@ pub use holdings::Holding;
 use holdings::Holdings;
 pub(crate) use key_store::exceeds_memory;
 pub use key_store::{Scratch, spill_keys_to};
-pub(crate) use keys::AccountKeys;
+pub(crate) use keys::{AccountKeys, Loaded};
 use keyturn_chain::merkle::Levels;
 use keyturn_chain::{AccountId, Amount, Tree};
 use keyturn_crypto::Hash;

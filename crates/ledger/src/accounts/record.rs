@@ -3,14 +3,17 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_chain::{Account, AccountId, Amount, Posting, ShortAccount};
+use keyturn_chain::{
+    Account, AccountId, Amount, Posting, Sent, ShortAccount, read_marked, write_marked,
+};
 
 use super::AccountKeys;
 
 /// It encodes as an [`Account`] does.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Record {
     pub posting: Posting,
+    pub sent: Option<Sent>,
     pub keys: AccountKeys,
 }
 
@@ -24,7 +27,19 @@ pub struct Leaf<'a> {
 
 impl Record {
     pub fn new(id: AccountId, keys: AccountKeys, balance: Amount) -> Self {
-        Self { posting: Posting::opening(id, balance), keys }
+        Self { posting: Posting::opening(id, balance), sent: None, keys }
+    }
+
+    /// As [`Account::sent`].
+    pub fn sent(&self) -> Sent {
+        self.sent.unwrap_or(Sent::start(&self.posting))
+    }
+
+    /// Its sent record, which is fixed at its start if it has none yet. Under protocol version 4,
+    /// call this before the account gets any entry.
+    #[inline]
+    pub fn start_sent(&mut self) -> &mut Sent {
+        self.sent.get_or_insert_with(|| Sent::start(&self.posting))
     }
 
     /// Fills the unused end of a page.
@@ -36,7 +51,7 @@ impl Record {
     #[inline]
     pub fn warm(&self) {
         self.warm_posting();
-        std::hint::black_box(self.keys.identity().0);
+        std::hint::black_box((self.sent.is_some(), self.keys.identity().0));
     }
 
     #[inline]
@@ -46,7 +61,25 @@ impl Record {
     }
 
     pub fn expand(&self) -> Account {
-        Account { posting: self.posting, keys: self.keys.expand() }
+        Account { posting: self.posting, sent: self.sent, keys: self.keys.expand() }
+    }
+}
+
+impl BorshSerialize for Record {
+    #[inline]
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.posting.serialize(writer)?;
+        write_marked(writer, Sent::MARK, self.sent.as_ref())?;
+        self.keys.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Record {
+    #[inline]
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let posting = Posting::deserialize_reader(reader)?;
+        let (sent, keys) = read_marked(reader, Sent::MARK)?;
+        Ok(Self { posting, sent, keys })
     }
 }
 
@@ -55,7 +88,9 @@ impl BorshSerialize for Leaf<'_> {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         match &self.record.keys {
             AccountKeys::Long(suite, long) if self.is_converted => {
-                ShortAccount::new(&self.record.posting, *suite, &long.fingerprint).serialize(writer)
+                let (posting, sent) = (&self.record.posting, self.record.sent.as_ref());
+                ShortAccount { posting, sent, suite: *suite, fingerprint: &long.fingerprint }
+                    .serialize(writer)
             }
             _ => self.record.serialize(writer),
         }

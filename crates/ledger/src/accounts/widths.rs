@@ -12,8 +12,9 @@ use super::pages::PAGE_ACCOUNTS;
 use super::{AccountKeys, Leaf, Record, Subtree};
 
 pub const STRETCH_ACCOUNTS: u32 = 8192;
-const MAX_CHUNK_BYTES: u32 = 1 << 20;
-/// The most that an account's encoding holds beside the bytes of its keys.
+/// Sent records and the holders of joint accounts can make a chunk up to half as long again.
+const USUAL_CHUNK_BYTES: u32 = 1 << 20;
+/// What an account's encoding holds beside the bytes of its keys, before protocol version 4.
 pub const ACCOUNT_OVERHEAD_BYTES: u32 = 96;
 
 /// Is added to the width of a stretch whose long keys stand in the tree as their fingerprints.
@@ -74,7 +75,7 @@ impl KeyWidths {
     pub fn chunks(&self, count: u32) -> impl Iterator<Item = Subtree> + use<'_> {
         let stretches = (0..count).step_by(STRETCH_ACCOUNTS as usize).zip(&self.0);
         stretches.flat_map(move |(start, item)| {
-            let fitting = MAX_CHUNK_BYTES / ((item & !CONVERTED) + ACCOUNT_OVERHEAD_BYTES);
+            let fitting = USUAL_CHUNK_BYTES / ((item & !CONVERTED) + ACCOUNT_OVERHEAD_BYTES);
             let height = fitting.clamp(PAGE_ACCOUNTS as u32, STRETCH_ACCOUNTS).ilog2();
             let end = count.min(start.saturating_add(STRETCH_ACCOUNTS));
             let accounts = move |first: u32| first..end.min(first.saturating_add(1 << height));

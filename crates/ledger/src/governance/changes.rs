@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use keyturn_chain::control::{Change, Membership, Refusal, Replacement};
 use keyturn_chain::{Committee, Member, Rejection, Roster, ValidatorId, Weight, check_ratchet};
-use keyturn_crypto::{Keys, ProtocolVersion, PublicKey, Suite};
+use keyturn_crypto::{Keys, ProtocolVersion, PublicKey, Rule, Suite};
 
 use super::agenda::Slot;
 use super::{Governance, require};
@@ -24,7 +24,7 @@ impl Governance {
                 require(*version > old.version, Refusal::VersionFalls)
             }
             Change::Members(membership) => {
-                check_weights(old, membership)?;
+                check_weights(old, membership, self.committee.version)?;
                 self.check_applicants(membership)
             }
             Change::Keys(replacement) => self.check_replacement(replacement),
@@ -35,7 +35,7 @@ impl Governance {
 
     fn check_applicants(&self, membership: &Membership) -> Result<(), Refusal> {
         let is_few = membership.add.len() <= Membership::MAX_APPLICANTS;
-        require(is_few || !self.has_version_3(), Refusal::TooManyMembers)?;
+        require(is_few || !self.has(Rule::BoundedBlocks), Refusal::TooManyMembers)?;
         let mut seen = BTreeSet::new();
         for applicant in &membership.add {
             require(Member::is_name(&applicant.operator), Refusal::BadTerms)?;
@@ -139,7 +139,11 @@ pub(super) fn weight_after(
     (!membership.remove.contains(&id)).then_some(reweighed.map_or(before, |(_, weight)| *weight))
 }
 
-fn check_weights(old: &Committee, membership: &Membership) -> Result<(), Refusal> {
+fn check_weights(
+    old: &Committee,
+    membership: &Membership,
+    version: ProtocolVersion,
+) -> Result<(), Refusal> {
     let Membership { add, remove, reweigh } = membership;
     let mut named = BTreeSet::new();
     for id in remove.iter().chain(reweigh.iter().map(|(id, _)| id)) {
@@ -159,7 +163,14 @@ fn check_weights(old: &Committee, membership: &Membership) -> Result<(), Refusal
                 .abs_diff(member.weight.0),
         )
     });
-    let moved: Weight = moved.chain(added).sum();
+    let moved: Weight = moved.chain(added.clone()).sum();
     require(moved > Weight(0), Refusal::NoChange)?;
-    require(moved.is_under_a_third_of(old.total_weight()), Refusal::TooMuchWeight)
+    let (before, has_no_dead_ends) = (old.total_weight(), version.has(Rule::NoDeadEnds));
+    let is_least_move = has_no_dead_ends && moved == Weight(1);
+    require(is_least_move || moved.is_under_a_third_of(before), Refusal::TooMuchWeight)?;
+
+    let staying = old.members.iter().filter_map(|it| weight_after(membership, it.id, it.weight));
+    let after: Weight = staying.chain(added).sum();
+    let is_dead_end = after < before.min(Membership::LEAST_TOTAL);
+    require(!(has_no_dead_ends && is_dead_end), Refusal::TooLittleWeight)
 }

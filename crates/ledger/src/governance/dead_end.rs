@@ -1,10 +1,12 @@
 //! A change of members after which no other could ever be made.
 //!
 //! Protocol versions 1 to 3 allow it, and their verdicts are for ever. So execution never comes here:
-//! it is the command line and a node's API that refuse to propose or approve it.
+//! it is the command line and a node's API that refuse to propose or approve it. From version 4 the
+//! chain refuses it by itself.
 
 use keyturn_chain::control::{Change, Request};
 use keyturn_chain::{ValidatorId, Weight};
+use keyturn_crypto::{ProtocolVersion, Rule};
 
 use super::Governance;
 use super::changes::weight_after;
@@ -18,9 +20,10 @@ use super::changes::weight_after;
 pub struct DeadEnd(Weight);
 
 impl DeadEnd {
-    /// Whether `change` is one, for a committee of these `members`.
+    /// Whether `change` is one, for a committee of this `version` and these `members`.
     pub fn of(
         change: &Change,
+        version: ProtocolVersion,
         members: impl Iterator<Item = (ValidatorId, Weight)> + Clone,
     ) -> Option<Self> {
         let Change::Members(membership) = change else { return None };
@@ -31,7 +34,8 @@ impl DeadEnd {
         // One that takes away more is refused by the chain, with its own reason.
         let is_allowed = Weight(before.0.saturating_sub(after.0)).is_under_a_third_of(before);
         let can_change = |total| Weight(1).is_under_a_third_of(total);
-        (is_allowed && after < before && !can_change(after)).then_some(Self(after))
+        (is_allowed && after < before && !can_change(after) && !version.has(Rule::NoDeadEnds))
+            .then_some(Self(after))
     }
 }
 
@@ -48,6 +52,7 @@ impl Governance {
     }
 
     pub(super) fn dead_end_of(&self, change: &Change) -> Option<DeadEnd> {
-        DeadEnd::of(change, self.upcoming().members.iter().map(|it| (it.id, it.weight)))
+        let members = self.upcoming().members.iter().map(|it| (it.id, it.weight));
+        DeadEnd::of(change, self.committee.version, members)
     }
 }

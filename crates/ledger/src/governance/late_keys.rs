@@ -3,7 +3,7 @@
 
 use keyturn_chain::control::{Change, Grant, GrantPath, Refusal, Ruling, Terms};
 use keyturn_chain::{Committee, Height, Member, ValidatorId};
-use keyturn_crypto::{Keys, Suite};
+use keyturn_crypto::{Keys, Rule, Suite};
 
 use super::{Governance, Judgement, require};
 
@@ -28,7 +28,7 @@ impl Governance {
             Some(Change::Suite(_)) => None,
             _ => self.upcoming().late_keys_until(self.epochs),
         };
-        self.has_version_3().then(|| Terms {
+        self.has(Rule::LateKeyWindow).then(|| Terms {
             blocks: self.parameters_after(change).1,
             late_keys_until: until.filter(|&until| first_height < until),
         })

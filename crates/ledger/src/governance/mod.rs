@@ -22,7 +22,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use dead_end::DeadEnd;
 use keyturn_chain::control::{BlockSettings, Change, Control, Dropped, Refusal, Request, Ruling};
 use keyturn_chain::{Committee, Epochs, Genesis, Height, Round, ValidatorId};
-use keyturn_crypto::{Domain, Hash, Keys, ProtocolVersion, PublicKey, Scheme};
+use keyturn_crypto::{Domain, Hash, Keys, ProtocolVersion, PublicKey, Rule, Scheme};
 pub(crate) use quotas::Quotas;
 pub use readiness::Reporter;
 pub(crate) use used_keys::{KeyChunk, UsedKeys};
@@ -114,8 +114,9 @@ impl Governance {
         self.origin.expect("a restored state is given genesis")
     }
 
-    fn has_version_3(&self) -> bool {
-        self.committee.version >= ProtocolVersion::V3
+    /// Whether `rule` holds for the next block.
+    pub fn has(&self, rule: Rule) -> bool {
+        self.committee.version.has(rule)
     }
 
     /// The last block that was run.
@@ -200,7 +201,7 @@ impl Governance {
         let mut counts: BTreeMap<ValidatorId, usize> = BTreeMap::new();
         let mut bytes = 0;
         for control in controls {
-            let is_full = self.has_version_3()
+            let is_full = self.has(Rule::BoundedBlocks)
                 && (included.len() >= Control::FULL_BLOCK || bytes >= Control::FULL_BLOCK_BYTES);
             let room = if is_full { 1 } else { Control::MAX_A_BLOCK };
             if counts.get(&control.validator).is_none_or(|&count| count < room)
@@ -254,7 +255,10 @@ impl Governance {
         if control.sequence != expected {
             return Err(Dropped::OutOfSequence(expected));
         }
-        control.verify(&self.network, self.authority(control)?).map_err(|_| Dropped::BadSignature)
+        let keys = self.authority(control)?;
+        control
+            .verify(self.committee.version, &self.network, keys)
+            .map_err(|_| Dropped::BadSignature)
     }
 
     /// The keys that must have signed `control`.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use keyturn_chain::control::view::Ending;
 use keyturn_chain::control::{Proposal, ProposalId, Refusal, Ruling, Share};
 use keyturn_chain::{ValidatorId, Weight};
+use keyturn_crypto::Rule;
 
 use super::agenda::Motion;
 use super::{Governance, Judgement, require};
@@ -29,7 +30,7 @@ impl Governance {
         require(holder != Some(proposer), Refusal::ProposerBusy)?;
         // Nor may one validator take back what a quorum has approved and the slot has no room for.
         let is_waiting = |open: &Motion| open.proposer == proposer && self.has_quorum(open);
-        let is_busy = self.has_version_3() && self.agenda.open.iter().any(is_waiting);
+        let is_busy = self.has(Rule::UrgentRenewals) && self.agenda.open.iter().any(is_waiting);
         require(!is_busy, Refusal::ProposerBusy)?;
 
         let agenda = self.agenda.edit();
@@ -99,7 +100,7 @@ impl Governance {
     /// The open proposal of new keys that goes before the slot's. A stolen key could otherwise be
     /// replaced only by cancelling a postponed migration.
     fn urgent_renewal(&self) -> Option<usize> {
-        let slot = self.agenda.undecided().filter(|_| self.has_version_3())?;
+        let slot = self.agenda.undecided().filter(|_| self.has(Rule::UrgentRenewals))?;
         // Applicants are given their ids with the slot, and set up their nodes under those.
         if slot.motion.renews_keys() || slot.applicants().next().is_some() {
             return None;

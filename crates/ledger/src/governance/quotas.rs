@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use keyturn_chain::control::view::QuotasView;
+use keyturn_crypto::Rule;
 
 use super::Governance;
 
@@ -59,7 +60,7 @@ impl Governance {
     }
 
     fn has_quotas(&self) -> bool {
-        self.has_version_3() && self.account_rules().openers.is_none()
+        self.has(Rule::Parameters) && self.account_rules().openers.is_none()
     }
 
     /// Takes in what the next block's openings have used, before it is [run](Self::run).

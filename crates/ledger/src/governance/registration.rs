@@ -1,8 +1,8 @@
 //! Registering and rotating keys.
 
-use keyturn_chain::ValidatorId;
 use keyturn_chain::control::{Refusal, Registration, Ruling};
-use keyturn_crypto::{KeyError, PublicKey};
+use keyturn_chain::{Committee, ValidatorId};
+use keyturn_crypto::{KeyError, PublicKey, Rule};
 
 use super::{Governance, Judgement, require};
 
@@ -14,7 +14,10 @@ impl Governance {
         registration: &Registration,
     ) -> Judgement {
         let key = &registration.key;
-        require(!(self.has_version_3() && self.is_keyless(validator)), Refusal::WindowClosed)?;
+        require(
+            !(self.has(Rule::LateKeyWindow) && self.is_keyless(validator)),
+            Refusal::WindowClosed,
+        )?;
         if self.keys_of(validator).any(|own| own == key) {
             return Ok(Ruling::Unchanged);
         }
@@ -35,7 +38,8 @@ impl Governance {
             KeyError::OutsideVersion(..) => Refusal::OutsideVersion,
             KeyError::Weak(_) => Refusal::WeakKey,
         })?;
-        require(!self.used_keys.contains(&key.fingerprint()), Refusal::DuplicateKey)
+        let may_repeat = Committee::may_repeat(key, self.committee.version, self.upcoming().suite);
+        require(may_repeat || !self.used_keys.contains(&key.fingerprint()), Refusal::DuplicateKey)
     }
 
     /// `validator`'s keys in the upcoming committee, then those that wait to enter one.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use keyturn_chain::control::view::{Delay, Ending};
 use keyturn_chain::control::{Change, Replacement};
 use keyturn_chain::{Committee, Height};
+use keyturn_crypto::Rule;
 
 use super::Governance;
 use super::agenda::{Motion, Slot};
@@ -21,7 +22,7 @@ impl Governance {
 
     /// Whether the activation of `motion` closes all open proposals.
     pub(super) fn voids_the_rest(&self, motion: &Motion) -> bool {
-        !(self.has_version_3() && motion.renews_keys())
+        !(self.has(Rule::UrgentRenewals) && motion.renews_keys())
     }
 
     fn activate(&mut self, motion: &Motion) {
@@ -68,12 +69,12 @@ impl Governance {
         agenda.close(Ending::Lapsed, self.height, |m| Some(m.id) != locked && lapses(m));
 
         self.records.edit().values_mut().for_each(|record| record.shown.clear());
-        let has_version_3 = self.has_version_3();
+        let ends_late_keys = self.has(Rule::LateKeyWindow);
         for member in successor.iter().flat_map(|next| &next.members) {
             member.keys.iter().for_each(|key| self.used_keys.insert(key.fingerprint()));
             if let Some(record) = self.records.edit().get_mut(&member.id) {
                 record.registered.retain(|&scheme, key| member.keys.get(scheme) != Some(key));
-                if has_version_3 && member.keys.suite().is_none() {
+                if ends_late_keys && member.keys.suite().is_none() {
                     record.registered.clear();
                 }
             }

@@ -8,7 +8,7 @@ use keyturn_chain::control::view::{
 };
 use keyturn_chain::control::{Change, ClassicalAccounts, Parameter};
 use keyturn_chain::{Committee, Member, ValidatorId, Weight};
-use keyturn_crypto::{PublicKey, Scheme};
+use keyturn_crypto::{PublicKey, Rule, Scheme};
 
 use super::Governance;
 use super::agenda::{Closed, Motion, Slot};
@@ -47,7 +47,7 @@ impl Governance {
             past: self.agenda.closed.iter().map(|closed| self.past_view(closed)).collect(),
             operators: operator_views(&validators),
             validators,
-            parameters: self.has_version_3().then(|| ParametersView {
+            parameters: self.has(Rule::Parameters).then(|| ParametersView {
                 blocks: self.block_settings(),
                 accounts: self.account_rules().clone(),
                 quotas: self.quotas_view(),
@@ -103,7 +103,7 @@ impl Governance {
     fn why_not_ready(&self, slot: &Slot, next: &Committee, member: &Member) -> String {
         let opens = self.epochs.cut_off_for(slot.motion.activation).next().back(self.epochs.0);
         match next.suite.schemes().iter().find(|&&scheme| member.keys.get(scheme).is_none()) {
-            Some(_) if self.has_version_3() && self.is_keyless(member.id) => {
+            Some(_) if self.has(Rule::LateKeyWindow) && self.is_keyless(member.id) => {
                 "it has no keys, and needs new ones by proposal".to_owned()
             }
             Some(scheme) => format!("no {scheme} key is registered"),

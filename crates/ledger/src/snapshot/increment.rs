@@ -5,10 +5,12 @@
 //! records and not pages, since writes scatter: a fifth of the accounts lie on nearly every page.
 
 use std::collections::VecDeque;
-use std::iter;
+use std::{io, iter};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_chain::{Genesis, Header, Height, Posting, decode, encode};
+use keyturn_chain::{
+    Genesis, Header, Height, Posting, Sent, decode, encode, read_marked, write_marked,
+};
 
 use super::{
     EndsWithKeys, Frozen, ListReader, Manifest, Part, Restore, SnapshotError, encode_accounts,
@@ -18,12 +20,28 @@ use crate::Redo;
 use crate::accounts::{AccountKeys, Pages, Record, Written};
 use crate::references::Held;
 
-#[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct Logged {
     number: u32,
     posting: Posting,
+    sent: Option<Sent>,
     /// `None` if they are the base's.
     keys: Option<AccountKeys>,
+}
+
+impl BorshSerialize for Logged {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.number, self.posting).serialize(writer)?;
+        write_marked(writer, Sent::MARK, self.sent)?;
+        self.keys.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Logged {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (number, posting) = BorshDeserialize::deserialize_reader(reader)?;
+        let (sent, keys) = read_marked(reader, Sent::MARK)?;
+        Ok(Self { number, posting, sent, keys })
+    }
 }
 
 impl EndsWithKeys for Logged {
@@ -43,9 +61,9 @@ impl Frozen {
             records.split(lengths.into_iter()).zip(chunks).map(move |(records, numbers)| {
                 let changed =
                     numbers.zip(records.iter()).filter(|(at, _)| written.postings.contains(*at));
-                let log = |(number, Record { posting, keys }): (u32, &Record)| {
+                let log = |(number, Record { posting, sent, keys }): (u32, &Record)| {
                     let keys = written.keys.contains(number).then(|| keys.clone());
-                    Logged { number, posting: *posting, keys }
+                    Logged { number, posting: *posting, sent: *sent, keys }
                 };
                 encode_accounts(&changed.map(log).collect::<Vec<_>>(), |it| it.keys.as_ref())
             });
@@ -179,11 +197,11 @@ fn overlay(
     log: Vec<Logged>,
     written: &mut Written,
 ) -> Option<Pages> {
-    for Logged { number, posting, keys } in log {
+    for Logged { number, posting, sent, keys } in log {
         let at = number.checked_sub(first).filter(|at| *at <= records.len())?;
         written.note(number, keys.is_some());
         let keys = keys.or_else(|| Some(records.get(at)?.keys.clone()))?;
-        records.set(at, Record { posting, keys });
+        records.set(at, Record { posting, sent, keys });
     }
     Some(records)
 }

@@ -39,7 +39,7 @@ fn grant(account: u32, new: &Signer) -> Grant {
 
 fn claim(bank: &Bank, grants: &Grants, account: u32, number: u32, new: &Signer) -> Transfer {
     let grant = grants.path_of(&grant(account, new)).unwrap();
-    bank.sign(bank.order(account, number, Action::Claim { keys: new.keys(), grant }), new)
+    bank.sign(bank.order(account, number, Action::Claim { keys: new.keys().into(), grant }), new)
 }
 
 #[test]
@@ -120,9 +120,9 @@ fn only_the_holder_of_granted_keys_gets_a_frozen_account_and_only_once() {
     let path = grants.path_of(&grant(0, &owner)).unwrap();
     let with_keys = |keys| bank.order(0, 1, Action::Claim { keys, grant: path.clone() });
     let false_claims = [
-        bank.sign(with_keys(thief.keys()), &thief),
-        bank.sign(with_keys(owner.keys()), &thief),
-        bank.sign(with_keys(owner.keys()), &signer(0)),
+        bank.sign(with_keys(thief.keys().into()), &thief),
+        bank.sign(with_keys(owner.keys().into()), &thief),
+        bank.sign(with_keys(owner.keys().into()), &signer(0)),
         bank.sign(bank.order(1, 1, genuine.order.action.clone()), &owner),
         claim(&bank, &grants, 1, 1, &signer(13)),
     ];

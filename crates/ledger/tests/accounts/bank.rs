@@ -40,7 +40,7 @@ pub fn payment(number: u32, receiver: u32, amount: u64) -> Payment {
 }
 
 pub fn open(signer: &Signer, amount: u64) -> Action {
-    Action::Open { keys: signer.keys(), amount: Amount(amount) }
+    Action::Open { keys: signer.keys().into(), amount: Amount(amount) }
 }
 
 pub fn batch(transfers: &[Transfer]) -> Arc<Batch> {
@@ -77,6 +77,10 @@ impl Bank {
         Self::of(Genesis { version: ProtocolVersion::V3, ..genesis(&accounts) }, accounts)
     }
 
+    pub fn of_version_4(accounts: Vec<(Keys, Amount)>) -> Self {
+        Self::of(Genesis { version: ProtocolVersion::V4, ..genesis(&accounts) }, accounts)
+    }
+
     pub fn with(accounts: Vec<(Keys, Amount)>) -> Self {
         Self::of(genesis(&accounts), accounts)
     }
@@ -90,7 +94,13 @@ impl Bank {
     /// An order that is valid for as long as a client that knows the tip can make it.
     pub fn order(&self, sender: u32, number: u32, action: Action) -> Order {
         let last_valid = self.state.height() + WINDOW;
-        Order { sender: id(sender), reference: reference(number), last_valid, action }
+        Order { sender: id(sender), reference: reference(number), last_valid, after: None, action }
+    }
+
+    /// `order` as a long one that follows what its sender has sent so far.
+    pub fn long(&self, order: Order) -> Order {
+        let sent = self.state.account(&order.sender).unwrap().sent();
+        Order { after: Some(sent.hash.into()), ..order }
     }
 
     pub fn sign(&self, order: Order, signer: &Signer) -> Transfer {
@@ -110,7 +120,7 @@ impl Bank {
 
     /// The action that gives `account` the keys of `new`, under the reference `number`.
     pub fn rekey(&self, account: u32, number: u32, new: &Signer) -> Action {
-        let keys = new.keys();
+        let keys = new.keys().into();
         let rekeying = Rekeying { account: id(account), reference: reference(number), keys: &keys };
         Action::Rekey { proof: new.sign(&self.genesis.hash(), &rekeying), keys }
     }

@@ -123,7 +123,7 @@ fn a_bulk_of_one_is_its_member() {
     let single = bank.transfer(0, 1, pay(1, 5));
     let (_, receiver, amount) = single.order.effect();
     let action = Action::Bulk { receiver, amount, rest: [].into() };
-    let bulk = bank.sign(Order { action, ..single.order }, &signer(0));
+    let bulk = bank.sign(Order { action, ..single.order.clone() }, &signer(0));
     assert_eq!(bank.commit(&[bulk, single.clone()]), [Settled]);
     assert_eq!(bank.last_body().transfers[0].0.order, single.order);
 }

@@ -19,7 +19,8 @@ fn is_short(bank: &Bank, state: &State, id: &AccountId) -> bool {
     proof.check(bank.tip().unwrap()).unwrap();
     let (account, tree) = (&proof.account, proof.state.accounts);
     let (suite, fingerprint) = (account.keys.suite().unwrap(), account.keys.fingerprint());
-    let short = ShortAccount::new(&account.posting, suite, &fingerprint);
+    let short =
+        ShortAccount { posting: &account.posting, sent: None, suite, fingerprint: &fingerprint };
     tree.check(&short, proof.position, &proof.path).is_ok()
 }
 
@@ -62,7 +63,7 @@ fn a_proof_of_a_short_leaf_binds_the_keys() {
     let genuine = bank.state.prove_account(&AccountId::of(&long(0))).unwrap();
     for keys in [long(1), signer(0).keys(), Keys::default()] {
         let mut proof = genuine.clone();
-        proof.account.keys = keys;
+        proof.account.keys = keys.into();
         assert!(proof.check(bank.tip().unwrap()).is_err());
     }
 }

@@ -4,7 +4,7 @@ use keyturn_chain::control::Change;
 use keyturn_chain::{
     AccountId, Action, Entry, Height, Order, Outcome, Reason, Reference, Transfer, Tree,
 };
-use keyturn_crypto::{Hash, Keys, ProtocolVersion};
+use keyturn_crypto::{Hash, Keys, Owner, ProtocolVersion};
 use keyturn_ledger::Place;
 use rand::prelude::*;
 
@@ -19,7 +19,7 @@ const REFERENCES: u32 = 12;
 #[derive(Clone)]
 struct Person {
     id: AccountId,
-    keys: Keys,
+    keys: Owner,
     balance: u64,
 }
 
@@ -72,7 +72,7 @@ impl Model {
             Action::Pay { receiver, amount } => {
                 (place(*receiver).ok_or(Reason::UnknownReceiver)?, amount.0)
             }
-            Action::Open { keys, .. } if place(AccountId::of(keys)).is_some() => {
+            Action::Open { keys, .. } if place(AccountId::of_owner(keys)).is_some() => {
                 return Err(Reason::AccountExists);
             }
             Action::Open { amount, .. } => (self.people.len(), amount.0),
@@ -86,7 +86,11 @@ impl Model {
         let left = self.people[sender].balance.checked_sub(amount);
         self.people[sender].balance = left.ok_or(Reason::InsufficientFunds)?;
         if let Action::Open { keys, .. } = action {
-            self.people.push(Person { id: AccountId::of(keys), keys: keys.clone(), balance: 0 });
+            self.people.push(Person {
+                id: AccountId::of_owner(keys),
+                keys: keys.clone(),
+                balance: 0,
+            });
         }
         self.people[receiver].balance += amount;
         Ok(())
@@ -140,7 +144,8 @@ fn the_ledger_agrees_with_the_model_through_late_batches_restores_and_version_3(
     for seed in 0..8 {
         println!("seed {seed}");
         let (mut rng, mut bank) = (StdRng::seed_from_u64(seed), Bank::new(FUNDED));
-        let person = |who| Person { id: id(who), keys: signer(who).keys(), balance: BALANCE };
+        let person =
+            |who| Person { id: id(who), keys: signer(who).keys().into(), balance: BALANCE };
         let mut model = Model { people: (0..FUNDED).map(person).collect(), ..Model::default() };
         let mut waiting = Vec::new();
         let mut activation = Height(u64::MAX);

@@ -47,9 +47,9 @@ fn each_rejection_is_final_and_moves_no_money() {
         (pay(1, 0), Reason::ZeroAmount),
         (open(&signer(1), 1), Reason::AccountExists),
         (open(&signer(9), BALANCE + 1), Reason::InsufficientFunds),
-        (bad(Keys::default()), Reason::BadKeys),
-        (bad(keys(Scheme::ED25519, vec![0; 32])), Reason::BadKeys),
-        (bad(keys(Scheme(200), vec![7; 32])), Reason::BadKeys),
+        (bad(Keys::default().into()), Reason::BadKeys),
+        (bad(keys(Scheme::ED25519, vec![0; 32]).into()), Reason::BadKeys),
+        (bad(keys(Scheme(200), vec![7; 32]).into()), Reason::BadKeys),
         (bank.rekey(1, 9, &signer(9)), Reason::BadProof),
     ];
     for (number, (action, reason)) in (0..).zip(cases) {
@@ -68,14 +68,16 @@ fn an_unfit_transfer_is_refused_by_name_and_leaves_no_trace() {
     let good = bank.transfer(0, 1, pay(1, 1));
     let until =
         |height| bank.sign(Order { last_valid: Height(height), ..good.order.clone() }, &signer(0));
-    let huge =
-        Keys::from(PublicKey { scheme: Scheme::ED25519, bytes: vec![1; Transfer::MAX_BYTES] });
+    let huge = Keys::from(PublicKey { scheme: Scheme::ED25519, bytes: vec![1; 32_768] });
     let forged = Refusal::Signature(SignatureError::Invalid(Scheme::ED25519));
     let cases = [
         (bank.transfer(9, 1, pay(1, 1)), Refusal::UnknownSender),
         (until(1), Refusal::Expired { last_valid: Height(1), open: Height(2) }),
         (until(13), Refusal::TooFarAhead { last_valid: Height(13), most: Height(12) }),
-        (bank.transfer(0, 1, Action::Open { keys: huge, amount: Amount(1) }), Refusal::TooLarge),
+        (
+            bank.transfer(0, 1, Action::Open { keys: huge.into(), amount: Amount(1) }),
+            Refusal::TooLarge(32_768),
+        ),
         (bank.sign(good.order.clone(), &signer(1)), forged),
         (good.order.clone().sign(&Hash::raw(b"another network"), &signer(0)), forged),
         (

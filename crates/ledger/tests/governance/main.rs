@@ -12,3 +12,4 @@ mod parameters;
 mod proposals;
 mod random;
 mod stolen_keys;
+mod version_4;

@@ -226,7 +226,7 @@ impl Reader {
         if let Some(place) = self.shared.loaded.lock().find(&id) {
             return Ok(place);
         }
-        let earliest = id.last_valid().back(self.shared.handle.genesis.window_blocks);
+        let earliest = id.first_valid(self.shared.handle.genesis.window_blocks);
         let matches = move |order: &Order| order.last_valid == id.last_valid() && order.id() == id;
         let find = move |store: &ChainStore| store.find_transfer(&id);
         self.search(earliest..=id.last_valid(), find, (Key::transfer(&id), true), matches).await

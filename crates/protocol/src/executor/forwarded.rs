@@ -199,6 +199,8 @@ impl Spent {
                     Refusal::UnknownSender
                     | Refusal::TooFarAhead { .. }
                     | Refusal::NeedsVersion3
+                    | Refusal::NeedsVersion4
+                    | Refusal::OutOfTurn
                     | Refusal::Frozen
                     | Refusal::NotGranted,
                 ) => early.push(transfer),

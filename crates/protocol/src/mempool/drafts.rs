@@ -80,14 +80,22 @@ mod tests {
     #[test]
     fn a_draft_counts_once_its_batches_are_here_and_only_within_the_limits() {
         let batch = Arc::new(Batch::new(ValidatorId(0), AT.0, Bundle::default()));
-        let limits = Limits { block: 2 * batch.bytes() as usize, share: 0 };
+        let limits = Limits { block: 2 * batch.bytes() as usize, share: 0, transfer: 32_768 };
         let (drafts, mut batch_store) = (drafted(&batch, 1), BatchStore::default());
         assert_eq!(drafts.batches(LEADER, AT, &batch_store, limits), None);
         batch_store.push(&batch, batch.lane(), limits, Duration::ZERO);
         assert_eq!(drafts.batches(LEADER, AT, &batch_store, limits), Some(vec![batch.clone()]));
         assert_eq!(drafts.batches(ValidatorId(2), AT, &batch_store, limits), None);
         assert_eq!(drafts.batches(LEADER, (AT.0, Round(1)), &batch_store, limits), None);
-        assert_eq!(drafts.batches(LEADER, AT, &batch_store, Limits { block: 1, share: 0 }), None);
+        assert_eq!(
+            drafts.batches(
+                LEADER,
+                AT,
+                &batch_store,
+                Limits { block: 1, share: 0, transfer: 32_768 }
+            ),
+            None
+        );
         assert_eq!(drafted(&batch, 2).batches(LEADER, AT, &batch_store, limits), None);
     }
 }

@@ -30,6 +30,8 @@ pub struct Limits {
     pub block: usize,
     /// A lane fills a batch with transfers up to this, and apart from them, with control messages.
     pub share: usize,
+    /// One transfer.
+    pub transfer: usize,
 }
 
 impl Limits {
@@ -38,12 +40,13 @@ impl Limits {
 
     pub fn new(max_block_bytes: u32, committee: &Committee) -> Self {
         let block = max_block_bytes as usize;
-        Self { block, share: block / 2 / committee.members.len().max(2) }
+        let share = block / 2 / committee.members.len().max(2);
+        Self { block, share, transfer: Transfer::max_bytes(committee.version) }
     }
 
     /// The largest batch that an honest lane sends: each part may run over by its last item.
     pub fn batch(self) -> usize {
-        2 * self.share + Transfer::MAX_BYTES + Control::MAX_BYTES + 64
+        2 * self.share + self.transfer + Control::MAX_BYTES + 64
     }
 
     /// A lane sends no further batch while more than this of its bytes wait for a block.

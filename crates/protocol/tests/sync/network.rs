@@ -93,6 +93,7 @@ impl Network {
             sender: AccountId::of(&account(sender).keys()),
             reference: Reference(self.references.to_le_bytes()),
             last_valid: self.height() + 5,
+            after: None,
             action: Action::Pay { receiver, amount: Amount(1) },
         };
         order.sign(&self.genesis.hash(), &account(sender))
@@ -101,7 +102,7 @@ impl Network {
     /// Gives the sender of `transfer` the keys of `signer`.
     pub fn rekey(&self, transfer: &Transfer, signer: &Signer) -> Transfer {
         let Order { sender: account, reference, .. } = transfer.order;
-        let (network, keys) = (self.genesis.hash(), signer.keys());
+        let (network, keys) = (self.genesis.hash(), signer.keys().into());
         let proof = signer.sign(&network, &Rekeying { account, reference, keys: &keys });
         let order = Order { action: Action::Rekey { keys, proof }, ..transfer.order.clone() };
         order.sign(&network, &self::account(u128::from_le_bytes(reference.0) as u32))

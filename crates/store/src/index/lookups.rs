@@ -50,7 +50,7 @@ impl ChainStore {
     /// The height and position of the transfer `id`.
     pub fn find_transfer(&self, id: &TransferId) -> io::Result<Option<(Height, u32)>> {
         let last = id.last_valid();
-        let heights = last.back(self.0.window_blocks)..=last;
+        let heights = id.first_valid(self.0.window_blocks)..=last;
         self.find_order(key(&id.0), heights, |order| order.last_valid == last && order.id() == *id)
     }
 

@@ -38,6 +38,7 @@ pub fn body(height: u64) -> Body {
             sender: account(position),
             reference: Reference(u128::from(height % 20).to_le_bytes()),
             last_valid: Height(height + position * WINDOW_BLOCKS),
+            after: None,
             action: Action::Pay { receiver: account(9), amount: Amount(height) },
         };
         (Transfer { order, signatures: Signatures::default() }, Outcome::Settled)

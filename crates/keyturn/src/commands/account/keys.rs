@@ -69,7 +69,7 @@ impl Rekey {
                 &light,
                 account,
                 &old,
-                Payment { reference, action: Action::Rekey { keys, proof } },
+                Payment { reference, action: Action::Rekey { keys: keys.into(), proof } },
             )
             .await
         })
@@ -108,7 +108,7 @@ impl Claim {
             grants::signer_of(&store(&self.wallet)?.keyring().code(BAD_INPUT)?, grant.new)?;
         let claim = Payment {
             reference: Reference(rand::random()),
-            action: Action::Claim { keys: signer.keys(), grant: path },
+            action: Action::Claim { keys: signer.keys().into(), grant: path },
         };
         self.source.run("a receipt", async |light| {
             if light.account(wallet.id).await?.0.keys == signer.keys() {
@@ -148,7 +148,13 @@ async fn send(
     let send = async {
         loop {
             let (Payment { reference, action }, height) = (change.clone(), light.height());
-            let order = Order { sender, reference, last_valid: light.last_valid(height), action };
+            let order = Order {
+                sender,
+                reference,
+                last_valid: light.last_valid(height),
+                after: None,
+                action,
+            };
             let transfer = signed(|| order.sign(&light.network(), signer))?;
             match client.pay_signed(vec![transfer], payments, |_, _| ()).await?.remove(0) {
                 Paid::Refused(Error::Expired { .. }) if light.tip().await?.height > height => {}

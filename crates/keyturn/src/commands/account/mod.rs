@@ -106,8 +106,10 @@ impl Command {
 
 impl Open {
     fn run(self) -> Result<Report> {
-        let action =
-            Action::Open { keys: AccountFile::read(&self.account)?.keys, amount: self.amount };
+        let action = Action::Open {
+            keys: AccountFile::read(&self.account)?.keys.into(),
+            amount: self.amount,
+        };
         self.sending.run(&self.source, &self.from, action)
     }
 }

@@ -29,7 +29,8 @@ pub async fn move_and_freeze(localnet: &Localnet) -> Result<Accounts> {
     let (network, client) = (light.network(), Client::start(light));
     let send = async |index, keys: Signer, reference, action| {
         let last_valid = client.light().last_valid(client.height().await);
-        let order = Order { sender: accounts.id(index), reference, last_valid, action };
+        let order =
+            Order { sender: accounts.id(index), reference, last_valid, after: None, action };
         client.submit(order.sign(&network, &keys), None).answer().await
     };
     let lattice = |index| accounts.signer_of_suite(index, Suite::LATTICE);
@@ -41,7 +42,15 @@ pub async fn move_and_freeze(localnet: &Localnet) -> Result<Accounts> {
         let keys = new.keys();
         let proof =
             new.sign(&network, &Rekeying { account: accounts.id(index), reference, keys: &keys });
-        settled(send(index, accounts.signer(index), reference, Action::Rekey { keys, proof }).await)
+        settled(
+            send(
+                index,
+                accounts.signer(index),
+                reference,
+                Action::Rekey { keys: keys.into(), proof },
+            )
+            .await,
+        )
     };
     try_join_all((0..moving).map(rekey)).await?;
 

@@ -268,8 +268,10 @@ fn is_opening(transfer: &Transfer) -> bool {
 
 fn explain(refusal: &Refusal) -> ApiError {
     let code = match refusal {
-        Refusal::TooLarge | Refusal::TooManyPayments(_) => ErrorCode::TooLarge,
+        Refusal::TooLarge(_) | Refusal::TooManyPayments(_) => ErrorCode::TooLarge,
         Refusal::NeedsVersion3 => ErrorCode::NeedsVersion3,
+        Refusal::NeedsVersion4 => ErrorCode::NeedsVersion4,
+        Refusal::OutOfTurn => ErrorCode::OutOfTurn,
         Refusal::Frozen => ErrorCode::Frozen,
         Refusal::NotGranted => ErrorCode::NotGranted,
         Refusal::OutlivesHold { .. } => ErrorCode::Stale,

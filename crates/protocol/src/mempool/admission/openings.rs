@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use keyturn_chain::control::ClassicalAccounts;
 use keyturn_chain::{Genesis, Height, Transfer};
-use keyturn_crypto::ProtocolVersion;
+use keyturn_crypto::{ProtocolVersion, Rule};
 use keyturn_ledger::{Capacity, State};
 
 use super::{Places, is_opening};
@@ -92,7 +92,7 @@ impl OpeningRation {
         // What is taken now shows only two blocks later, so a share is halved.
         let left = self.parts / PARTS;
         let share = (left / 2 / census.lanes.max(1) as i64).max(LEAST_A_BLOCK).min(left);
-        self.allowance = if census.version >= ProtocolVersion::V3 { i64::MAX } else { share };
+        self.allowance = if census.version.has(Rule::BoundedBlocks) { i64::MAX } else { share };
     }
 
     /// Whether this node may put `transfer` into a block. If it is an opening, that uses one up.

@@ -56,7 +56,7 @@ fn client() -> Client {
 
 fn opening(number: u128) -> Transfer {
     let mut opening = pay(0, 0);
-    opening.order.action = Action::Open { keys: Keys::default(), amount: Amount(0) };
+    opening.order.action = Action::Open { keys: Keys::default().into(), amount: Amount(0) };
     (opening.order.reference, opening.order.last_valid) =
         (Reference(number.to_le_bytes()), Height(9999));
     opening
@@ -65,7 +65,7 @@ fn opening(number: u128) -> Transfer {
 fn pay(reference: u8, amount: u64) -> Transfer {
     let action = Action::Pay { receiver: AccountId([2; 32]), amount: Amount(amount) };
     let (sender, reference) = (AccountId([1; 32]), Reference([reference; 16]));
-    let order = Order { sender, reference, last_valid: Height(10), action };
+    let order = Order { sender, reference, last_valid: Height(10), after: None, action };
     Transfer { order, signatures: Signatures(vec![7; 64]) }
 }
 
@@ -356,7 +356,8 @@ fn after_missed_blocks_the_ledger_is_asked_before_anything_is_called_expired() {
 #[test]
 fn after_a_change_of_keys_the_senders_transfers_are_not_offered_until_they_are_checked_again() {
     let (mut entry, mut rekey) = (Entry::new(), pay(2, 0));
-    rekey.order.action = Action::Rekey { keys: Keys::default(), proof: Signatures::default() };
+    rekey.order.action =
+        Action::Rekey { keys: Keys::default().into(), proof: Signatures::default() };
     entry.send(&[&pay(1, 5)]);
     entry.admit_all();
     assert_eq!(entry.commit(&[&rekey]) + (0..4).map(|_| entry.commit(&[])).sum::<usize>(), 0);

@@ -1,0 +1,77 @@
+//! The one table of what each protocol version brings.
+
+use crate::ProtocolVersion;
+
+/// A rule that holds from some protocol version on. Code asks [`ProtocolVersion::has`] for a rule,
+/// and never compares a version's number.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Rule {
+    /// ML-DSA keys for which anyone can sign are refused.
+    NoBlankKeys,
+    /// One signature can cover many payments.
+    Bulks,
+    /// A body lists its transfers' signatures apart from them.
+    WitnessesApart,
+    /// Long keys stand in the tree of accounts as their fingerprints.
+    ShortLeaves,
+    /// Proposals set the size of blocks and the rules for accounts, and quotas divide the openings.
+    Parameters,
+    /// A block has a bounded number of outcomes, openings, control messages and applicants.
+    BoundedBlocks,
+    /// An account's new keys are at least as strong as its old ones.
+    AccountRatchet,
+    /// A proposal can grant new keys, which their holder then claims.
+    Grants,
+    /// Committees have terms, which end the time in which a validator can register late.
+    LateKeyWindow,
+    /// New keys go before other proposals and void none, and no proposer can take back what a
+    /// quorum has approved.
+    UrgentRenewals,
+
+    /// An account can belong to any M of N holders.
+    JointAccounts,
+    /// A transfer may be twice as long, so that holders with long signatures can replace their keys.
+    WideTransfers,
+    /// Transfers and control messages can be signed by their digest.
+    SignedDigests,
+    /// The state commits to the orders that each account has sent.
+    SentRecords,
+    /// An order that names its sender's sent record can wait for many windows.
+    LongOrders,
+    /// Beside a post-quantum scheme, a validator's classical key need not be unique.
+    ClassicalKeysRepeat,
+    /// A weight of 1 can always move, and the total never falls below 4.
+    NoDeadEnds,
+}
+
+impl Rule {
+    #[inline]
+    pub const fn since(self) -> ProtocolVersion {
+        match self {
+            Self::NoBlankKeys
+            | Self::Bulks
+            | Self::WitnessesApart
+            | Self::ShortLeaves
+            | Self::Parameters
+            | Self::BoundedBlocks
+            | Self::AccountRatchet
+            | Self::Grants
+            | Self::LateKeyWindow
+            | Self::UrgentRenewals => ProtocolVersion::V3,
+            Self::JointAccounts
+            | Self::WideTransfers
+            | Self::SignedDigests
+            | Self::SentRecords
+            | Self::LongOrders
+            | Self::ClassicalKeysRepeat
+            | Self::NoDeadEnds => ProtocolVersion::V4,
+        }
+    }
+}
+
+impl ProtocolVersion {
+    #[inline]
+    pub const fn has(self, rule: Rule) -> bool {
+        self.0 >= rule.since().0
+    }
+}
