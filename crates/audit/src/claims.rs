@@ -3,7 +3,7 @@
 
 use keyturn_chain::control::{Request, Ruling};
 use keyturn_chain::{AccountId, Action, Body, Header, Height, Outcome, ValidatorId};
-use keyturn_crypto::{Hash, Keys};
+use keyturn_crypto::Hash;
 use keyturn_ledger::Governance;
 use serde::{Deserialize, Serialize};
 
@@ -29,23 +29,23 @@ pub enum Claimant {
 impl Claim {
     /// Those that took effect in a block, given the governance `before` it.
     pub(crate) fn all_in(header: &Header, body: &Body, before: &Governance) -> Vec<Self> {
-        let claim = |holder, keys: &Keys| Self {
+        let claim = |holder, keys| Self {
             height: header.height,
             time: header.time_ms,
             holder,
-            keys: keys.fingerprint(),
+            keys,
             grants_root: before.view().parameters.map(|it| it.grants_root).unwrap_or_default(),
         };
         let seats = body.controls.iter().filter_map(|(control, ruling)| match &control.request {
             Request::Claim(keys, _) if *ruling == Ruling::Applied => {
-                Some(claim(Claimant::Validator(control.validator), keys))
+                Some(claim(Claimant::Validator(control.validator), keys.fingerprint()))
             }
             _ => None,
         });
         let accounts =
             body.transfers.iter().filter_map(|(sent, outcome)| match &sent.order.action {
                 Action::Claim { keys, .. } if *outcome == Outcome::Settled => {
-                    Some(claim(Claimant::Account(sent.order.sender), keys))
+                    Some(claim(Claimant::Account(sent.order.sender), keys.fingerprint()))
                 }
                 _ => None,
             });

@@ -48,6 +48,11 @@ pub enum Error {
     )]
     Expired { last_valid: Height },
     #[error(
+        "it is void, since the account has sent another order, or an earlier payment of its file \
+         did not settle. Draft it again"
+    )]
+    Voided,
+    #[error(
         "the proof would be longer than 1 GiB, which no verifier reads; give a recent checkpoint"
     )]
     ProofTooLong,
@@ -127,6 +132,7 @@ impl Error {
             Self::Api { .. } | Self::Reused { .. } | Self::Stale { .. } => 4,
             Self::SinceAboveTip { .. } | Self::File(_) | Self::MissingKey(_) => 4,
             Self::Expired { .. } | Self::SignedBefore { .. } | Self::OtherCursor => 4,
+            Self::Voided => 4,
             Self::BadAnswer { .. } | Self::Distrust(_) => 5,
             Self::Disagreement { .. } | Self::BadAnchor(_) | Self::AnchorConflict(_) => 6,
             Self::ProofTooLong => 6,
@@ -142,6 +148,7 @@ impl Error {
             Self::MissingKey(_) => "missing_key",
             Self::Stale { .. } => "stalled",
             Self::Expired { .. } => "expired",
+            Self::Voided => "voided",
             Self::Unreachable { .. } => "unreachable",
             Self::Unauthorized { .. } => "unauthorized",
             Self::SignedBefore { .. } => "pruned",

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use itertools::Itertools;
 use keyturn_chain::{AccountId, Action, Format, Height, Reference, Rekeying};
-use keyturn_crypto::{Hash, KeyError, Keyring, Keys, Rule, SecretKey, Signer, Suite};
+use keyturn_crypto::{Hash, KeyError, Keyring, Keys, Owner, Rule, SecretKey, Signer, Suite};
 use keyturn_files::{FileError, KeyDir, files};
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +20,7 @@ pub struct AccountFile {
     format: Format,
     pub id: AccountId,
     /// The account's first keys, which its id comes from.
-    pub keys: Keys,
+    pub keys: Owner,
 }
 
 impl AccountFile {
@@ -32,7 +32,7 @@ impl AccountFile {
             false => error,
         };
         let file: Self = files::read_json(path, "an account file").map_err(damaged)?;
-        if file.id != AccountId::of(&file.keys) {
+        if file.id != AccountId::of_owner(&file.keys) {
             return Err(damaged(FileError::at(path)("the id is not that of the keys")).into());
         }
         // Before protocol version 3 the chain would open such an account, for anyone to empty.
@@ -57,17 +57,18 @@ impl Wallet {
         Self::create_with(directory, || Ok(new_keys(directory, suite)?.keys()))
     }
 
-    /// Makes a wallet for the keys that `make` stores elsewhere, such as in a token.
-    pub fn create_with<E: From<FileError>>(
+    /// Makes a wallet for the keys that `make` stores elsewhere, such as in a token, or for
+    /// several holders, who keep their own.
+    pub fn create_with<K: Into<Owner>, E: From<FileError>>(
         directory: &Path,
-        make: impl FnOnce() -> Result<Keys, E>,
+        make: impl FnOnce() -> Result<K, E>,
     ) -> Result<Self, E> {
         let path = directory.join(ACCOUNT_FILE);
         if path.exists() {
             return Err(FileError::at(directory)("it already holds a wallet").into());
         }
-        let keys = make()?;
-        let id = AccountId::of(&keys);
+        let keys = make()?.into();
+        let id = AccountId::of_owner(&keys);
         let file = AccountFile { format: Format, id, keys };
         files::write_json(&path, &file).map_err(FileError::at(&path))?;
         Ok(Self { id, directory: directory.to_owned() })
@@ -86,6 +87,9 @@ impl Wallet {
 
     /// Every private key that it holds.
     pub fn keyring(&self) -> Result<Keyring> {
+        if !self.directory.join("keys").exists() {
+            require_sole(&AccountFile::read(&self.directory)?.keys)?;
+        }
         let damaged = |it: FileError| FileError { cause: format!("{}. {RESTORE}", it.cause), ..it };
         Ok(key_dir(&self.directory)?.keyring().map_err(damaged)?)
     }
@@ -105,13 +109,17 @@ impl Wallet {
 
     /// A search from the height `since` that reads only what is new since this wallet's last.
     pub fn search(&self, since: Height) -> Search {
-        Search { since, cache: Some(self.directory.join("sent")), signed: Some(self.signed_dir()) }
+        Search { since, cache: Some(self.cache_dir()), signed: Some(self.signed_dir()) }
     }
 
     /// The references that it has signed for `network`. Paying through [`Self::search`] or
     /// [`Self::next_payment`] keeps this record; a program that signs by itself adds to it.
     pub fn signed(&self, network: Hash) -> Signed {
         Signed::new(&self.signed_dir(), network)
+    }
+
+    pub(crate) fn cache_dir(&self) -> PathBuf {
+        self.directory.join("sent")
     }
 
     pub(crate) fn signed_dir(&self) -> PathBuf {
@@ -145,13 +153,16 @@ impl Payer {
         keyring: &Keyring,
     ) -> Result<Self> {
         let (account, _) = light.account(id).await?;
-        let joint = "the account has several holders, who sign with `keyturn payment`";
-        let keys = account.keys.sole().ok_or_else(|| Error::MissingKey(joint.to_owned()))?;
-        let signer = keyring.signer(keys);
+        let signer = keyring.signer(require_sole(&account.keys)?);
         let remedy = "restore the wallet's keys/ from a backup that is newer than its last rekey";
         let missing = |cause| Error::MissingKey(format!("{cause}; {remedy}"));
         Ok(Self { account: id, signer: signer.map_err(missing)? })
     }
+}
+
+fn require_sole(owner: &Owner) -> Result<&Keys> {
+    let cause = "the account has several holders, who sign with `keyturn payment`";
+    owner.sole().ok_or_else(|| Error::MissingKey(cause.to_owned()))
 }
 
 fn key_dir(wallet: &Path) -> Result<KeyDir> {

@@ -25,8 +25,8 @@ pub enum Refusal {
     )]
     NeedsVersion4,
     #[error(
-        "the long order is not its sender's next: another order has voided it, or the one before \
-         it has not settled"
+        "the long order is not its sender's next: it has its outcome already, another order has \
+         voided it, or the one before it has not settled"
     )]
     OutOfTurn,
     #[error("the sender has no account")]

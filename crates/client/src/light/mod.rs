@@ -18,7 +18,7 @@ use std::time::Duration;
 use futures_util::TryFutureExt;
 use keyturn_api::ErrorCode;
 use keyturn_chain::{
-    Checkpoint, Genesis, Handover, Header, Height, Schedule, Support, Trust, Verified,
+    Account, Checkpoint, Genesis, Handover, Header, Height, Schedule, Support, Trust, Verified,
 };
 use keyturn_crypto::{Hash, ProtocolVersion};
 use parking_lot::{Mutex, RwLock};
@@ -62,6 +62,8 @@ struct Shared {
     handovers: Mutex<BTreeMap<u32, Handover>>,
     /// The certificate that was verified last and its block's hash, for the same reason.
     last_support: Mutex<Option<(Hash, Support)>>,
+    /// The account that was proved last and its height, since a search often needs it next.
+    last_account: Mutex<Option<(Account, Height)>>,
     /// How long the last page of a statement took to arrive.
     page_time: Mutex<Duration>,
     /// The newest trusted height. It signals each newly trusted header, older ones too.
@@ -107,6 +109,7 @@ impl Light {
             anchoring,
             handovers: Mutex::default(),
             last_support: Mutex::default(),
+            last_account: Mutex::default(),
             page_time: Mutex::default(),
             tip: watch::Sender::default(),
             conflict: Mutex::default(),

@@ -84,7 +84,14 @@ impl Light {
         if let Err(Error::Api { .. } | Error::BadAnswer { .. }) = &read {
             self.require_network().await?;
         }
-        read.map(|(header, account)| (account, header))
+        let (header, account) = read?;
+        *self.0.last_account.lock() = Some((account.clone(), header.height));
+        Ok((account, header))
+    }
+
+    /// What [`Self::account`] gave last, if that was of `id`.
+    pub(crate) fn last_account(&self, id: AccountId) -> Option<(Account, Height)> {
+        self.0.last_account.lock().clone().filter(|(account, _)| account.posting.account == id)
     }
 
     /// Whether some node says that the account exists. This has no proof.

@@ -1,19 +1,22 @@
 //! Paying exactly once, however long ago an earlier attempt was.
 
 mod next;
+mod signed;
 mod tally;
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
+use std::path::Path;
 
+use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt};
 use keyturn_api::ErrorCode;
-use keyturn_chain::{AccountId, Action, Height, Order, Receipt, Reference, Transfer};
+use keyturn_chain::{AccountId, Action, Height, Order, Receipt, Reference};
 use keyturn_crypto::{Rule, Signer};
 
 pub use self::next::NextPayment;
 use self::tally::Tally;
+use crate::sent::Recent;
 use crate::{Answer, Client, Error, Light, Pending, Record, Result, Search};
 
 /// The most payments that wait for receipts at one time.
@@ -105,13 +108,16 @@ impl Client {
         payments: Payments<'_>,
         on_result: impl FnMut(usize, &Paid),
     ) -> Result<Vec<Paid>> {
-        self.pay_at(None, payer, payments, on_result).await
+        let cache = payments.search.and_then(|search| search.cache.as_deref());
+        self.pay_at(None, cache, payer, payments, on_result).await
     }
 
     /// As [`Self::pay_all`]. The first attempts are signed at the verified `height`, or at the tip.
+    /// The wallet's `cache` is told of the receipts.
     async fn pay_at(
         &self,
         height: Option<Height>,
+        cache: Option<&Path>,
         payer: &Payer,
         payments: Payments<'_>,
         mut on_result: impl FnMut(usize, &Paid),
@@ -124,7 +130,7 @@ impl Client {
             light.note_signing(dir, open.map(|(payment, _)| payment.reference), proved)?;
         }
         let mut unsent: VecDeque<_> = (0..payments.list.len()).collect();
-        let mut attempts = FuturesUnordered::new();
+        let (mut attempts, mut recent) = (FuturesUnordered::new(), Recent::empty());
         loop {
             // New attempts need most of a window to live in, and so a newer proof of absence.
             if !unsent.is_empty() && light.height().since(proved) > window / 4 {
@@ -150,75 +156,46 @@ impl Client {
                     attempts.push(async move { (place, conclude(pending, valid).await) });
                 }
             }
-            match attempts.next().await {
-                Some((place, Some(paid))) => tally.note(place, paid, &mut on_result),
-                Some((place, None)) => unsent.push_back(place),
-                None => break,
+            let Some((place, (paid, receipt))) = attempts.next().await else { break };
+            receipt.inspect(|receipt| recent.push(receipt));
+            match paid {
+                Some(paid) => tally.note(place, paid, &mut on_result),
+                None => unsent.push_back(place),
             }
         }
-        Ok(tally.finish())
-    }
-
-    /// As [`Self::pay_all`], for payments that were signed elsewhere: `transfers` has them as its
-    /// members, in order. One that expires is refused, since it cannot be signed again here.
-    pub async fn pay_signed(
-        &self,
-        transfers: Vec<Transfer>,
-        payments: Payments<'_>,
-        mut on_result: impl FnMut(usize, &Paid),
-    ) -> Result<Vec<Paid>> {
-        let Some(first) = transfers.first() else { return Ok(Vec::new()) };
-        let (light, window) = (self.light(), self.light().genesis().window_blocks);
-        let mut tally = Tally::new(first.order.sender, payments);
-        let proved = tally.search_through(light, None, &mut on_result).await?;
-        let (mut attempts, mut places) = (FuturesUnordered::new(), 0..0);
-        for transfer in transfers {
-            places = places.end..places.end + transfer.order.member_count();
-            let last_valid = transfer.order.last_valid;
-            let expired = Paid::Refused(Error::Expired { last_valid });
-            if last_valid <= proved {
-                places.clone().for_each(|at| tally.note(at, expired.clone(), &mut on_result));
-            }
-            if places.clone().all(|place| !tally.is_open(place)) {
-                continue;
-            }
-            for (place, pending) in places.clone().zip(self.submit_bulk(transfer, None)) {
-                let (valid, expired) = (last_valid.back(window)..=last_valid, expired.clone());
-                let concluded = conclude(pending, valid).map(|paid| paid.unwrap_or(expired));
-                attempts.push(concluded.map(move |paid| (place, paid)));
-            }
-        }
-        while let Some((place, paid)) = attempts.next().await {
-            tally.note(place, paid, &mut on_result);
+        if let Some(dir) = cache.filter(|_| light.version().has(Rule::SentRecords)) {
+            recent.add_to(dir);
         }
         Ok(tally.finish())
     }
 }
 
 /// What became of an attempt, or `None` if it must be signed again. Only a rival at one of the
-/// `valid` heights holds the reference for as long as the attempt lives.
-async fn conclude(mut pending: Pending, valid: RangeInclusive<Height>) -> Option<Paid> {
-    let record = |receipt: Box<Receipt>| Record {
-        id: receipt.transfer.order.id(),
-        height: receipt.header.height,
-        outcome: receipt.outcome,
-    };
-    match pending.answer().await {
-        Answer::Committed(receipt) => Some(Paid::Now(record(receipt))),
+/// `valid` heights holds the reference for as long as the attempt lives. A committed attempt
+/// comes with its receipt.
+async fn conclude(
+    mut pending: Pending,
+    valid: RangeInclusive<Height>,
+) -> (Option<Paid>, Option<Box<Receipt>>) {
+    let paid = match pending.answer().await {
+        Answer::Committed(receipt) => {
+            return (Some(Paid::Now(Record::of(&receipt))), Some(receipt));
+        }
         Answer::Conflict(receipt) if !valid.contains(&receipt.header.height) => {
             Some(Paid::Refused(Error::Reused {
                 used: receipt.header.height,
                 last_valid: *valid.end(),
             }))
         }
-        Answer::Conflict(receipt) => Some(Paid::Conflict(record(receipt))),
+        Answer::Conflict(receipt) => Some(Paid::Conflict(Record::of(&receipt))),
         Answer::Refused(error) => match error.api_code() {
             // A bulk is stale if it would outlive the hold on another member's reference. That member
             // has its answer by now, and is left out of the next.
             Some(ErrorCode::Expired | ErrorCode::Stale | ErrorCode::NeedsVersion3) => None,
             _ => Some(Paid::Refused(error)),
         },
-    }
+    };
+    (paid, None)
 }
 
 impl Payment {

@@ -90,7 +90,9 @@ impl NextPayment {
         // A search that starts above the height needs the tip, to tell a height from a mistake.
         let height = Some(height).filter(|height| since.is_none_or(|since| since <= height.next()));
         let client = Client::start_briefly(light.clone());
-        let paid = client.pay_at(height, &payer, payments, |_, _| ()).await?.remove(0);
+        let cache = wallet.as_ref().map(Wallet::cache_dir);
+        let paid =
+            client.pay_at(height, cache.as_deref(), &payer, payments, |_, _| ()).await?.remove(0);
         if let (Paid::Now(record), Some(wallet), true) = (&paid, wallet, keeps_keys)
             && let Ok(header) = light.header(record.height).await
         {

@@ -1,8 +1,11 @@
 //! What the statement and the receipts say of each payment of a run.
 
+use std::collections::{HashMap, hash_map};
+use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_chain::{AccountId, Height, Order, Outcome};
+use keyturn_crypto::Hash;
 use tokio::time::Instant;
 
 use super::{Paid, Payments};
@@ -84,18 +87,31 @@ impl<'a> Tally<'a> {
         let places = |sent: Sent| self.wanted.places(sent.reference).map(move |at| (at, sent));
         let mut found: Vec<_> = found.into_iter().flat_map(places).collect();
         found.sort_unstable_by_key(|&(place, sent)| (place, sent.record.height, sent.record.id));
+        // An id covers a long order's `after`, which all of one sender's share in a block.
+        let mut afters = HashMap::new();
+        for (_, Sent { record, .. }) in found.iter().filter(|(_, sent)| sent.record.id.is_long()) {
+            if let hash_map::Entry::Vacant(after) = afters.entry(record.height) {
+                after.insert(light.receipt_of(record).await?.transfer.order.after);
+            }
+        }
         for outcomes in found.chunk_by(|one, next| one.0 == next.0) {
             let place = outcomes[0].0;
-            let judged = outcomes.iter().map(|(_, sent)| self.judge(place, sent));
+            let judged = outcomes.iter().map(|(_, sent)| self.judge(place, sent, &afters));
             self.note(place, judged.rev().max_by_key(Paid::weight).expect("it has one"), on_result);
         }
         Ok(())
     }
 
     /// Whether a transfer under one of this payment's references is the payment or another.
-    fn judge(&self, place: usize, &Sent { reference, record }: &Sent) -> Paid {
+    fn judge(
+        &self,
+        place: usize,
+        &Sent { reference, record }: &Sent,
+        afters: &HashMap<Height, Option<Arc<Hash>>>,
+    ) -> Paid {
+        let after = afters.get(&record.height).filter(|_| record.id.is_long()).cloned().flatten();
         let own = self.payments.list[place].order(self.sender, record.id.last_valid());
-        match (Order { reference, ..own }).id() == record.id {
+        match (Order { reference, after, ..own }).id() == record.id {
             true if self.was_sent[place] => Paid::Now(record),
             true => Paid::Before(record),
             false => Paid::Conflict(record),

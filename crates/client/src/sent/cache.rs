@@ -11,8 +11,8 @@ use keyturn_chain::{AccountId, Format, Height, Reference};
 use keyturn_crypto::Hash;
 use keyturn_files::{FileError, files};
 
-use super::Sent;
 use super::run::{Item, Run, RunName};
+use super::{Recent, Sent};
 use crate::checksummed;
 
 const MANIFEST: &str = "manifest";
@@ -105,6 +105,10 @@ impl Cache {
         let path = self.dir.join(MANIFEST);
         if lock.try_lock().is_err() || files::read(&path).ok() != self.seen {
             return Ok(false);
+        }
+        if self.range.is_none() {
+            // What is there may be of another history than the runs that start now.
+            Recent::forget_hash(&self.dir);
         }
         if !sent.is_empty() {
             Run::add(&self.dir, &mut self.runs, sent)?;

@@ -2,6 +2,8 @@
 //! saves reading it again (journal/paying-once.md).
 
 mod cache;
+mod matching;
+mod recent;
 mod run;
 mod signed;
 
@@ -11,10 +13,11 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_api::ErrorCode;
-use keyturn_chain::{AccountId, Entry, Height, Outcome, Reference, Role, TransferId};
+use keyturn_chain::{AccountId, Entry, Height, Outcome, Receipt, Reference, Role, TransferId};
 use tokio::time::{Instant, sleep};
 
 use self::cache::{Cache, Range};
+pub(crate) use self::recent::Recent;
 pub use self::signed::{Attempt, Signed};
 use crate::{Error, Light, Notice, Result};
 
@@ -48,6 +51,13 @@ pub struct Record {
     pub id: TransferId,
     pub height: Height,
     pub outcome: Outcome,
+}
+
+impl Record {
+    pub(crate) fn of(receipt: &Receipt) -> Self {
+        let (id, height) = (receipt.transfer.order.id(), receipt.header.height);
+        Self { id, height, outcome: receipt.outcome }
+    }
 }
 
 /// A sender's entry, cut down to what a search needs.
@@ -106,27 +116,34 @@ impl Light {
         search: &Search,
         to: Height,
     ) -> Result<Vec<Sent>> {
-        let found = self.scan(sender, wanted, search, search.since, to).await?;
+        let scan = async |since| {
+            let mut found = self.scan(sender, wanted, search, since, to).await?;
+            found.retain(|sent| sent.record.height <= to);
+            found.sort_by_key(|sent| (sent.record.height, sent.record.id));
+            found.dedup();
+            Ok::<_, Error>(found)
+        };
+        let found = scan(search.since).await?;
         let may_miss = search.since > Height::GENESIS;
         let Some(dir) = search.signed.as_ref().filter(|_| may_miss) else { return Ok(found) };
         let known: HashSet<_> = found.iter().map(|sent| sent.reference).collect();
         let open = wanted.0.iter().map(|it| it.0).filter(|reference| !known.contains(reference));
         let missed = Signed::new(dir, self.network()).missed(open, search.since)?;
         let Some(Attempt { reference, after }) = missed else { return Ok(found) };
-        self.scan(sender, wanted, search, after.next(), to).await.map_err(|error| {
+        scan(after.next()).await.map_err(|error| {
             if is_pruned(&error) { Error::SignedBefore { reference, after } } else { error }
         })
     }
 
-    async fn scan(
+    /// Also gives `cache` back, if it is still true and in step with the disk.
+    async fn scan_statement(
         &self,
         sender: AccountId,
         wanted: &Wanted,
-        search: &Search,
+        cache: Option<Cache>,
         since: Height,
         to: Height,
-    ) -> Result<Vec<Sent>> {
-        let cache = search.cache.as_ref().map(|dir| Cache::open(dir, self.network(), sender));
+    ) -> Result<(Vec<Sent>, Option<Cache>)> {
         let mut scan = Scan { light: self, sender, wanted, to, cache, found: Vec::new() };
         let cached = scan.go_on_from_cache(since).await?;
         if cached == Cached::Useless {
@@ -136,10 +153,7 @@ impl Light {
         if cached != Cached::Whole {
             scan.read(since, None).await?;
         }
-        scan.found.retain(|sent| sent.record.height <= to);
-        scan.found.sort_by_key(|sent| (sent.record.height, sent.record.id));
-        scan.found.dedup();
-        Ok(scan.found)
+        Ok((scan.found, scan.cache))
     }
 
     /// Records in the wallet's directory `dir` that `references` are about to be signed.

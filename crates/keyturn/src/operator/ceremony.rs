@@ -96,7 +96,9 @@ pub fn read_accounts(path: &Path) -> Result<Vec<(Keys, Amount)>> {
     let accounts = table::read(path, columns, |row| {
         let file = files::directory_of(path).join(row.get::<PathBuf>("account")?);
         let account = AccountFile::read(&file).map_err(|error| row.error(format!("{error:#}")))?;
-        Ok((account.keys, row.get("balance")?))
+        let joint = "an account of several holders cannot be in genesis; open it afterwards";
+        let keys = account.keys.sole().ok_or_else(|| row.error(joint))?;
+        Ok((keys.clone(), row.get("balance")?))
     })?;
     if accounts.is_empty() {
         let why = "lists no account, and only an account can open another";

@@ -38,7 +38,7 @@ fn openings(net: &Net, first: u128) -> Vec<Transfer> {
     let opening = |at: u128| {
         let seed = [at.to_le_bytes(), [7; 16]].concat().try_into().unwrap();
         let keys = Signer::from(SecretKey::from_seed(Scheme::ED25519, &seed)).keys();
-        let action = Action::Open { keys, amount: Amount(0) };
+        let action = Action::Open { keys: keys.into(), amount: Amount(0) };
         net.sign(0, Order { action, ..net.order(0, 1, 0, at) })
     };
     (first..first + ITEMS).map(opening).collect()

@@ -127,6 +127,7 @@ impl Net {
             sender: self.accounts.id(from),
             reference: Reference(reference.to_be_bytes()),
             last_valid: Height(self.genesis.window_blocks),
+            after: None,
             action: Action::Pay { receiver: self.accounts.id(to), amount: Amount(amount) },
         }
     }

@@ -37,7 +37,8 @@ fn with_client<T>(
             let (reference, last_valid) =
                 (Reference(rand::random()), light.last_valid(light.height()));
             let action = Action::Pay { receiver, amount: Amount(1) };
-            Order { sender, reference, last_valid, action }.sign(&light.network(), &signer)
+            Order { sender, reference, last_valid, after: None, action }
+                .sign(&light.network(), &signer)
         };
         Ok(story(&client, &payment).await)
     };

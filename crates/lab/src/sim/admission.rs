@@ -132,7 +132,7 @@ impl<T: Clone> AdmissionShell<T> {
     /// The height and position of the transfer `id`, if it has an outcome.
     fn find(&self, id: TransferId) -> Result<Option<(Height, u32)>, ApiError> {
         let last = id.last_valid();
-        for height in (last.back(self.window_blocks).0.max(1)..=last.0).map(Height) {
+        for height in (id.first_valid(self.window_blocks).0.max(1)..=last.0).map(Height) {
             let block = self.block(height)?;
             if let Some(at) = block.body.transfers.iter().position(|(it, _)| it.order.id() == id) {
                 return Ok(Some((height, at as u32)));

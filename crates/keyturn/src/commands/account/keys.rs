@@ -62,14 +62,14 @@ impl Rekey {
             let payer = Payer::with_current_keys(&light, account, &keyring).await;
             let (old, new) =
                 (payer.map_err(about_sender)?.signer, add_keys(&*store, &self.wallet, self.suite)?);
-            let (reference, keys) = (Reference(rand::random()), new.keys());
+            let (reference, keys) = (Reference(rand::random()), new.keys().into());
             let rekeying = Rekeying { account, reference, keys: &keys };
             let proof = signed(|| new.sign(&light.network(), &rekeying))?;
             send(
                 &light,
                 account,
                 &old,
-                Payment { reference, action: Action::Rekey { keys: keys.into(), proof } },
+                Payment { reference, action: Action::Rekey { keys, proof } },
             )
             .await
         })

@@ -1,6 +1,7 @@
 //! `keyturn account`.
 
 mod follow;
+pub mod joint;
 mod keys;
 mod lines;
 mod statement;
@@ -23,7 +24,7 @@ use crate::source::{Source, verified_report};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
-    /// Make a wallet with new keys. It asks no node
+    /// Make a wallet with new keys, or an account of several holders. It asks no node
     New {
         /// The directory to make
         wallet: PathBuf,
@@ -32,6 +33,8 @@ pub enum Command {
         suite: Suite,
         #[command(flatten)]
         token: Token,
+        #[command(flatten)]
+        holders: joint::Holders,
     },
     /// Open a new account on the chain, with a first payment from an existing one
     Open(Open),
@@ -75,7 +78,8 @@ pub struct Open {
 impl Command {
     pub fn run(self) -> Result<Report> {
         match self {
-            Self::New { wallet, suite, token } => {
+            Self::New { wallet, holders, .. } if holders.are_given() => holders.create(&wallet),
+            Self::New { wallet, suite, token, .. } => {
                 let wallet = match token.settings()? {
                     Some(token) => Wallet::create_with(&wallet, || {
                         token.generate(&wallet, suite).code(BAD_INPUT)
@@ -106,10 +110,8 @@ impl Command {
 
 impl Open {
     fn run(self) -> Result<Report> {
-        let action = Action::Open {
-            keys: AccountFile::read(&self.account)?.keys.into(),
-            amount: self.amount,
-        };
+        let action =
+            Action::Open { keys: AccountFile::read(&self.account)?.keys, amount: self.amount };
         self.sending.run(&self.source, &self.from, action)
     }
 }
@@ -128,9 +130,11 @@ fn show(account: &Party, source: &Source) -> Result<Report> {
         let (balance, entries) = (account.posting.balance, account.posting.entries);
         let suite = account.keys.suite().expect("the ledger gives every account keys");
         let frozen = is_frozen(&light, &account).await?;
-        let fields = json!({"id": id, "balance": balance, "height": height, "time": time, "suite": suite, "entries": entries, "frozen": frozen});
+        let (holders, threshold) = (joint::names(&account.keys), account.keys.threshold());
+        let joint = joint::describe(&account.keys).map(|it| format!("\nholders  {it}")).unwrap_or_default();
+        let fields = json!({"id": id, "balance": balance, "height": height, "time": time, "suite": suite, "entries": entries, "frozen": frozen, "threshold": threshold, "holders": holders});
         let state = if frozen { "\nfrozen   nodes say that it receives, but cannot pay or rekey" } else { "" };
-        let text = format!("account  {id}\nbalance  {balance}\nkeys     {suite}{state}\nentries  {entries}\nproved at height {height}, of {}", format_time(time));
+        let text = format!("account  {id}\nbalance  {balance}\nkeys     {suite}{joint}{state}\nentries  {entries}\nproved at height {height}, of {}", format_time(time));
         Ok(verified_report(light.checkpoint(), fields, text))
     })
 }

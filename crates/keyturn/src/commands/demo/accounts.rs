@@ -39,18 +39,10 @@ pub async fn move_and_freeze(localnet: &Localnet) -> Result<Accounts> {
     progress(format_args!("The owners of {moving} accounts move them to lattice keys"));
     let rekey = async |index| {
         let (new, reference) = (lattice(index), Reference(rand::random()));
-        let keys = new.keys();
+        let keys = new.keys().into();
         let proof =
             new.sign(&network, &Rekeying { account: accounts.id(index), reference, keys: &keys });
-        settled(
-            send(
-                index,
-                accounts.signer(index),
-                reference,
-                Action::Rekey { keys: keys.into(), proof },
-            )
-            .await,
-        )
+        settled(send(index, accounts.signer(index), reference, Action::Rekey { keys, proof }).await)
     };
     try_join_all((0..moving).map(rekey)).await?;
 

@@ -6,7 +6,7 @@ use std::collections::{HashMap, HashSet};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keyturn_chain::{AccountId, Amount, Height, Reason};
 use keyturn_client::{Light, Paid, Search, Standing};
-use keyturn_crypto::Keys;
+use keyturn_crypto::{Hash, Owner};
 use serde_json::{Value, json};
 
 use super::file::Payroll;
@@ -26,7 +26,9 @@ pub struct Forecast {
     pub earlier: Vec<Option<Paid>>,
     pub through: Height,
     /// The sender's current keys.
-    pub keys: Keys,
+    pub keys: Owner,
+    /// The hash of its sent record, at `through` or before.
+    pub sent: Hash,
     /// The rows that would not be paid, by their places, each with its cause.
     pub problems: Vec<(usize, String)>,
     balance: Amount,
@@ -46,9 +48,10 @@ impl Forecast {
         source: &Source,
     ) -> Result<Self> {
         // The balance comes first, so a row that another run pays meanwhile is never counted twice.
-        let (account, _) = light.account(sender).await.map_err(about_sender)?;
+        let (account, height) = light.account(sender).await.map_err(about_sender)?;
         let earlier = light.earlier_attempts(sender, payroll.payments(search)).await;
         let (earlier, through) = earlier.map_err(explain_pruned)?;
+        assert!(height <= through, "a long order must follow only orders that were searched");
         let open = || payroll.rows.iter().zip(&earlier).filter(|(_, paid)| paid.is_none());
         let receivers: HashSet<_> = open().map(|(row, _)| row.to).collect();
         let standings = stream::iter(receivers).map(async |id| {
@@ -70,8 +73,8 @@ impl Forecast {
         };
         let problems = (0..earlier.len()).filter_map(|at| Some((at, problem(at)?))).collect();
         let is_frozen = open().next().is_some() && is_frozen(light, &account).await?;
-        let (keys, balance) = (account.keys, account.posting.balance);
-        Ok(Self { earlier, through, keys, problems, balance, due, is_frozen })
+        let (sent, keys, balance) = (account.sent().hash, account.keys, account.posting.balance);
+        Ok(Self { earlier, through, keys, sent, problems, balance, due, is_frozen })
     }
 
     pub fn shortfall(&self) -> u128 {

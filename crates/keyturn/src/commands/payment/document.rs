@@ -5,14 +5,19 @@ use std::collections::HashSet;
 use std::path::Path;
 
 use keyturn_api::Encoded;
-use keyturn_chain::{AccountId, Amount, Format, Height, Order};
+use keyturn_chain::{
+    AccountId, Action, Amount, Format, Height, Order, Reference, Rekeying, Transfer,
+};
 use keyturn_client::Payment;
-use keyturn_crypto::{Hash, Keys, Signatures};
+use keyturn_crypto::{Hash, Keyring, Owner, Signatures};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+use super::holders::{Approvals, Signing};
 use crate::commands::pay::file::{Payroll, Row};
-use crate::failure::{BAD_INPUT, Result, failure};
+use crate::failure::{BAD_INPUT, Result, WithCode, failure};
 use crate::files;
+use crate::operator::signed;
 
 #[derive(Serialize, Deserialize)]
 #[serde(tag = "kind", rename = "keyturn-payments")]
@@ -26,14 +31,32 @@ pub struct Document {
     pub since: Height,
     pub unpaid_through: Height,
     pub last_valid: Height,
+    /// Makes the orders long: the hash of the sender's sent record when this was drafted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub after: Option<Hash>,
     /// The most payments under one signature.
     pub bulk_size: usize,
     pub payments: Vec<Line>,
+    /// A change of the sender's keys, in place of payments.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rekey: Option<Rekey>,
     /// The sender's keys when this was drafted.
-    pub keys: Keys,
-    /// One for each order, once it is signed.
+    pub keys: Owner,
+    /// Those of a joint account's holders on the orders.
+    #[serde(default, skip_serializing_if = "Approvals::is_empty")]
+    pub approvals: Approvals,
+    /// One for each order, once a sole holder has signed.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub signatures: Vec<Encoded<Signatures>>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Rekey {
+    pub reference: Reference,
+    pub keys: Owner,
+    /// Those of the new holders, who sign first.
+    #[serde(default, skip_serializing_if = "Approvals::is_empty")]
+    pub proofs: Approvals,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -63,6 +86,9 @@ impl Document {
         if !(1..=Order::MAX_MEMBERS).contains(&document.bulk_size) {
             return Err(bad("bulk_size must be from 1 to 256"));
         }
+        if document.rekey.is_some() && !document.payments.is_empty() {
+            return Err(bad("it has both payments and a change of keys"));
+        }
         let (mut payroll, mut seen) = (Payroll::default(), HashSet::new());
         for &Line { line, to, amount, ref reference } in &document.payments {
             let row = Row { line, reference: reference.parse().map_err(bad)?, to, amount };
@@ -74,8 +100,76 @@ impl Document {
         Ok((document, payroll))
     }
 
-    pub fn orders(&self, payroll: &Payroll) -> Vec<Order> {
-        Payment::orders(&payroll.payments, self.sender, self.last_valid, self.bulk_size)
+    /// It fails for a change of keys that too few of the new holders have signed.
+    fn orders(&self, payroll: &Payroll) -> Result<Vec<Order>> {
+        let change = self.change_of_keys()?;
+        let payments = payroll.payments.iter().chain(&change);
+        let orders = Payment::orders(payments, self.sender, self.last_valid, self.bulk_size);
+        Ok(match self.after {
+            Some(sent) => Order::in_a_row(sent, orders).collect(),
+            None => orders,
+        })
+    }
+
+    pub fn change_of_keys(&self) -> Result<Option<Payment>> {
+        let Some(Rekey { reference, keys, proofs }) = &self.rekey else { return Ok(None) };
+        let statements = &[Rekeying { account: self.sender, reference: *reference, keys }];
+        let proof = Signing { owner: keys, network: self.network, statements }.join(proofs)?;
+        let action = Action::Rekey { keys: keys.clone(), proof: proof[0].clone() };
+        Ok(Some(Payment { reference: *reference, action }))
+    }
+
+    /// Adds all the signatures that `keyring` can give by now.
+    pub fn sign(&mut self, payroll: &Payroll, keyring: &Keyring) -> Result<()> {
+        let (network, mut has_signed) = (self.network, false);
+        if let Some(Rekey { reference, keys, proofs }) = &mut self.rekey
+            && proofs.lacking(keys) > 0
+        {
+            // The orders cover the proof, so it takes no further holder once it is whole.
+            let statements = &[Rekeying { account: self.sender, reference: *reference, keys }];
+            has_signed = Signing { owner: keys, network, statements }.sign(proofs, keyring)?;
+            if !has_signed {
+                let cause = "the new holders sign first, and this wallet has none's keys";
+                return Err(failure("missing_key", cause));
+            } else if proofs.lacking(keys) > 0 {
+                return Ok(());
+            }
+        }
+        let statements = &self.orders(payroll)?;
+        match self.keys.sole().map(|keys| keyring.signer(keys)) {
+            Some(Err(_)) if has_signed => {}
+            Some(signer) => {
+                let signer = signer.code("missing_key")?;
+                let sign =
+                    |it: &Order| signed(|| Encoded(it.clone().sign(&network, &signer).signatures));
+                self.signatures = statements.par_iter().map(sign).collect::<Result<_>>()?;
+            }
+            None => {
+                let signing = Signing { owner: &self.keys, network, statements };
+                if !signing.sign(&mut self.approvals, keyring)? && !has_signed {
+                    return Err(failure("missing_key", "this wallet is no holder of the account"));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The signed orders, if all signatures are there and valid.
+    pub fn transfers(&self, payroll: &Payroll) -> Result<Vec<Transfer>> {
+        let (network, orders) = (self.network, self.orders(payroll)?);
+        let signatures = if self.keys.sole().is_some() {
+            let signatures = Vec::from_iter(self.signatures.iter().map(|it| it.0.clone()));
+            let is_valid = |(order, by)| self.keys.verify(&network, order, by).is_ok();
+            let is_signed = orders.len() == signatures.len()
+                && orders.par_iter().zip(&signatures).all(is_valid);
+            is_signed.then_some(signatures).ok_or_else(|| {
+                failure(BAD_INPUT, "the file is not signed, or was changed afterwards")
+            })?
+        } else {
+            Signing { owner: &self.keys, network, statements: &orders }.join(&self.approvals)?
+        };
+        let signed = orders.into_iter().zip(signatures);
+        Ok(signed.map(|(order, signatures)| Transfer { order, signatures }).collect())
     }
 
     pub fn require_network(&self, network: Hash) -> Result<()> {

@@ -1,34 +1,41 @@
-//! `keyturn payment`: paying with keys that are never on a machine with a network.
+//! `keyturn payment`: paying with keys that are never on a machine with a network, or that several
+//! holders keep.
 
 mod document;
+mod holders;
 
 use std::fmt::Write;
 use std::path::PathBuf;
 
-use keyturn_api::Encoded;
-use keyturn_chain::{Amount, Format, Height, Transfer};
-use keyturn_client::{Attempt, Light, ReferenceText, Search, Wallet};
+use keyturn_chain::{Amount, Format, Height, Order, Reference};
+use keyturn_client::{
+    AccountFile, Attempt, Client, Light, Payments, ReferenceText, Search, Wallet,
+};
+use keyturn_crypto::{Owner, Rule};
 use keyturn_signer::local_store;
-use rayon::prelude::*;
 use serde_json::json;
 
-use self::document::{Document, Line};
+use self::document::{Document, Line, Rekey};
+use self::holders::Approvals;
+use super::account::joint;
 use super::pay::file::{Expected, Payroll, Row};
 use super::pay::forecast::Forecast;
 use super::pay::results::{LISTED_ROWS, Results};
-use super::transfer::explain_pruned;
+use super::transfer::{explain_pruned, report_paid};
 use crate::destination::Destination;
 use crate::failure::{BAD_INPUT, Result, WithCode, failure};
-use crate::operator::signed;
 use crate::output::{Report, progress};
 use crate::party::Party;
 use crate::source::{Roots, Source, verified_report};
+
+/// How long the holders of a joint account have to sign, unless the draft says otherwise.
+const JOINT_HOURS: u32 = 24;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
     /// Write the payments that have not been made yet to a file, unsigned. It needs no key
     Draft(Draft),
-    /// Show and sign such a file. It asks no node
+    /// Show such a file, and add one holder's signatures. It asks no node
     Sign(Sign),
     /// Send a signed file, and wait for the verified receipts. It is safe to run again
     Submit(Submit),
@@ -37,7 +44,7 @@ pub enum Command {
 #[derive(Debug, clap::Args)]
 pub struct Draft {
     /// CSV with the columns to,amount,reference
-    #[arg(required_unless_present = "to", conflicts_with_all = ["to", "amount", "reference"])]
+    #[arg(required_unless_present_any = ["to", "new_keys"], conflicts_with_all = ["to", "amount", "reference"])]
     file: Option<PathBuf>,
     /// The sender: an account id, an account file, a wallet, or test:N
     #[arg(long, value_name = "ACCOUNT")]
@@ -51,6 +58,13 @@ pub struct Draft {
     /// Its reference
     #[arg(long, value_name = "TEXT", requires = "to")]
     reference: Option<ReferenceText>,
+    /// In place of payments, give the account the keys or the holders of this account.json
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["file", "to"])]
+    new_keys: Option<PathBuf>,
+    /// Stay valid this long, or for 512 windows if that is less. Any other order of the account
+    /// then voids the draft [default: 24 for several holders, else one window]
+    #[arg(long, value_name = "HOURS", value_parser = clap::value_parser!(u32).range(1..))]
+    valid_hours: Option<u32>,
     /// Look for earlier attempts from this height on. It must not be after the first attempt
     #[arg(long, value_name = "HEIGHT", default_value = "0")]
     since: Height,
@@ -67,7 +81,7 @@ pub struct Draft {
 pub struct Sign {
     /// A file from `payment draft`
     file: PathBuf,
-    /// The sender's wallet, or test:N
+    /// The wallet of the sender or of one of its holders, or test:N
     #[arg(long, value_name = "WALLET")]
     from: Party,
     /// The file to write
@@ -125,7 +139,11 @@ impl Draft {
         let (earlier, unpaid_through) = (forecast.ended(), forecast.through);
         let open = payroll.rows.iter().zip(&forecast.earlier).filter(|(_, paid)| paid.is_none());
         let payments: Vec<_> = open.map(|(row, _)| Line::of(row)).collect();
-        let (rows, last_valid) = (payments.len(), light.last_valid(unpaid_through));
+        let rekey = self.rekey(light, &forecast.keys)?;
+        let long_blocks = self.long_blocks(light, &forecast.keys)?;
+        let last_valid =
+            long_blocks.map_or(light.last_valid(unpaid_through), |it| unpaid_through + it);
+        let rows = payments.len();
         let total: u128 = payments.iter().map(|line| u128::from(line.amount.0)).sum();
         let document = Document {
             format: Format,
@@ -134,8 +152,11 @@ impl Draft {
             since: self.since,
             unpaid_through,
             last_valid,
+            after: long_blocks.map(|_| forecast.sent),
             bulk_size: light.bulk_size(),
             payments,
+            rekey,
+            approvals: Approvals::default(),
             keys: forecast.keys,
             signatures: Vec::new(),
         };
@@ -143,15 +164,53 @@ impl Draft {
         let seconds = light.block_time().mul_f64(last_valid.since(light.height()) as f64).as_secs();
         let fields = json!({
             "rows": rows, "total": total.to_string(), "earlier": earlier,
-            "last_valid": last_valid, "seconds_left": seconds,
+            "last_valid": last_valid, "seconds_left": seconds, "long": long_blocks.is_some(),
         });
-        let text = format!(
-            "{rows} payments, {total} in all, are in {}; {earlier} were settled before\n\
-             sign and submit them by height {last_valid}, in about {seconds} s",
-            self.out.display()
-        );
+        let out = self.out.display();
+        let mut text = match document.rekey {
+            Some(_) => format!("the change of keys is in {out}; the new holders sign first\n"),
+            None => format!(
+                "{rows} payments, {total} in all, are in {out}; {earlier} were settled before\n"
+            ),
+        };
+        write!(text, "sign and submit them by height {last_valid}, in about {seconds} s")?;
+        text.extend(long_blocks.map(|_| VOIDING));
         Ok(verified_report(light.checkpoint(), fields, text))
     }
+
+    fn rekey(&self, light: &Light, present: &Owner) -> Result<Option<Rekey>> {
+        let Some(path) = &self.new_keys else { return Ok(None) };
+        let keys = AccountFile::read(path)?.keys;
+        if keys.sole().is_none() {
+            require(light, Rule::JointAccounts, "an account of several holders")?;
+        }
+        let strength = |owner: &Owner| owner.suite().map(|suite| suite.strength());
+        if strength(&keys) < strength(present) {
+            let cause = "an account is as strong as its weakest holder, and may not get weaker";
+            return Err(failure("rejected", cause));
+        }
+        Ok(Some(Rekey { reference: Reference(rand::random()), keys, proofs: Approvals::default() }))
+    }
+
+    /// For how many blocks the orders are valid, if they are long.
+    fn long_blocks(&self, light: &Light, owner: &Owner) -> Result<Option<u64>> {
+        let is_joint = owner.sole().is_none()
+            || (self.new_keys.is_some() && light.version().has(Rule::LongOrders));
+        let Some(hours) = self.valid_hours.or(is_joint.then_some(JOINT_HOURS)) else {
+            return Ok(None);
+        };
+        require(light, Rule::LongOrders, "--valid-hours")?;
+        let blocks = (f64::from(hours) * 3600.0 / light.block_time().as_secs_f64()) as u64;
+        // One window is left, so that a node that lags a little accepts them too.
+        Ok(Some(blocks.min((Order::LONG_WINDOWS - 1) * light.genesis().window_blocks)))
+    }
+}
+
+const VOIDING: &str = "\nany other order of this account that comes first voids this file";
+
+fn require(light: &Light, rule: Rule, what: &str) -> Result<()> {
+    let cause = format!("{what} needs protocol version {}, which is not in force", rule.since());
+    if light.version().has(rule) { Ok(()) } else { Err(failure("refused", cause)) }
 }
 
 impl Sign {
@@ -161,13 +220,16 @@ impl Sign {
         self.expected.check(&payroll)?;
         let (genesis, sender) = (self.roots.genesis()?, document.sender);
         document.require_network(genesis.hash())?;
-        if self.from.id(&self.roots)? != sender {
+        let is_sole = document.keys.sole().is_some() && document.rekey.is_none();
+        if is_sole && self.from.id(&self.roots)? != sender {
             return Err(failure(
                 BAD_INPUT,
                 format!("the payments are from another account, {sender}"),
             ));
         }
-        if document.last_valid > document.unpaid_through + genesis.window_blocks {
+        if document.after.is_none()
+            && document.last_valid > document.unpaid_through + genesis.window_blocks
+        {
             let cause =
                 "they would be valid for longer than a reference is held, and could be paid twice";
             return Err(failure(BAD_INPUT, cause));
@@ -178,10 +240,7 @@ impl Sign {
             }
             other => other.keyring(&self.roots)?,
         };
-        let signer = keyring.signer(&document.keys).code("missing_key")?;
-        let sign = |order| signed(|| Encoded(signer.sign(&document.network, order)));
-        let signatures = document.orders(&payroll).par_iter().map(sign).collect::<Result<_>>()?;
-        document.signatures = signatures;
+        document.sign(&payroll, &keyring)?;
         if let Party::Path(wallet) = &self.from {
             note_signing(&Wallet::open(wallet)?, &document, &payroll)?;
         }
@@ -195,10 +254,32 @@ impl Sign {
         if rows > LISTED_ROWS {
             writeln!(text, "  and {} more", rows - LISTED_ROWS)?;
         }
+        let mut lacking = 0;
+        if let Some(Rekey { keys, proofs, .. }) = &document.rekey {
+            let new = joint::describe(keys).unwrap_or_else(|| joint::names(keys)[0].to_string());
+            writeln!(text, "  the account and all its money go to the keys of {new}")?;
+            lacking += proofs.lacking(keys);
+            writeln!(text, "{lacking} more of those must sign first")?;
+        }
+        let seconds =
+            last_valid.since(document.unpaid_through) as f64 * f64::from(genesis.block_ms) / 1000.0;
         write!(text, "signed {rows} payments, {total} in all, valid through height {last_valid}")?;
+        if document.after.is_some() {
+            write!(text, ", about {:.1} hours after the draft{VOIDING}", seconds / 3600.0)?;
+        }
+        let signers = document.approvals.signers(&document.keys);
+        if document.keys.sole().is_some() {
+            lacking += usize::from(document.rekey.is_some() && document.signatures.is_empty());
+        } else {
+            let more = document.approvals.lacking(&document.keys);
+            signers.iter().try_for_each(|holder| write!(text, "\nholder {holder} has signed"))?;
+            write!(text, "\n{more} more of the account's holders must sign")?;
+            lacking += more;
+        }
         let fields = json!({
             "sender": sender, "rows": rows, "total": total.to_string(),
             "signatures": document.signatures.len(), "last_valid": last_valid,
+            "signed_by": signers, "lacking": lacking,
         });
         Ok(Report::new(&fields, text))
     }
@@ -227,21 +308,18 @@ fn note_signing(wallet: &Wallet, document: &Document, payroll: &Payroll) -> Resu
 
 impl Submit {
     fn run(self) -> Result<Report> {
-        let (mut document, payroll) = Document::read(&self.file)?;
+        let (document, payroll) = Document::read(&self.file)?;
         document.require_network(self.source.roots.genesis()?.hash())?;
-        let (orders, signatures) =
-            (document.orders(&payroll), std::mem::take(&mut document.signatures));
-        let is_complete = orders.len() == signatures.len();
-        let signed = orders.into_iter().zip(signatures);
-        let transfers: Vec<_> =
-            signed.map(|(order, Encoded(signatures))| Transfer { order, signatures }).collect();
-        let is_valid = |it: &Transfer| {
-            document.keys.verify(&document.network, &it.order, &it.signatures).is_ok()
-        };
-        if !is_complete || !transfers.par_iter().all(is_valid) {
-            return Err(failure(BAD_INPUT, "the file is not signed, or was changed afterwards"));
-        }
+        let transfers = document.transfers(&payroll)?;
         let search = Search::since(document.unpaid_through.next());
+        if let Some(change) = document.change_of_keys()? {
+            let payments = Payments { list: &[change], former: &[], search: Some(&search) };
+            return self.source.run("a receipt", async |light| {
+                let client = Client::start_briefly(light.clone());
+                let paid = client.pay_signed(transfers, payments, |_, _| ()).await;
+                report_paid(&light, paid.map_err(explain_pruned)?.remove(0), None).await
+            });
+        }
         let results = Results::new(document.sender, &self.file, self.results.as_deref())?;
         results.run(payroll, &search, &self.source, async |client, payments, note| {
             client.pay_signed(transfers, payments, note).await.map_err(explain_pruned)

@@ -4,9 +4,13 @@ mod damage;
 mod files_of_payments;
 #[cfg(feature = "protocol-2")]
 mod frozen;
+#[cfg(feature = "protocol-2")]
+mod joint;
 mod outputs;
 mod retries;
 mod rotation;
+#[cfg(feature = "protocol-2")]
+mod sent_record;
 
 use keyturn::localnet::{Init, Localnet};
 

@@ -91,7 +91,7 @@ impl Reconciliation<'_> {
                 if *outcome == Outcome::Settled {
                     let amount = i128::from(amount.0);
                     self.moved.entry(transfer.order.sender).or_default().0 -= amount;
-                    self.moved.entry(AccountId::of(keys)).or_default().0 +=
+                    self.moved.entry(AccountId::of_owner(keys)).or_default().0 +=
                         amount - self.opening_balance;
                 }
                 continue;

@@ -132,7 +132,7 @@ impl Simulation {
         Payment {
             owner,
             first_signed,
-            order: Order { sender, reference, last_valid, action },
+            order: Order { sender, reference, last_valid, after: None, action },
             attempts: 0,
             retry_at: self.now + PATIENCE,
             retry_height: first_signed + PATIENCE_BLOCKS,
@@ -206,7 +206,7 @@ impl Simulation {
         trace!(self, Messages, "m{machine} is given {reference} of height {first}: {order:?}");
         let transfer = self.sign_order(payment.owner, order);
         // A node that has the outcome would not offer a repeat, but a stale or lying one does.
-        let is_old_kind = transfer.order.action.is_usable_in(ProtocolVersion::FIRST);
+        let is_old_kind = transfer.order.since() == ProtocolVersion::FIRST;
         if !is_honest || (is_old_kind && self.rng.percent(10)) {
             let bundle = Bundle { controls: Vec::new(), transfers: vec![transfer.clone()] };
             self.tell_replica(machine, Input::Offer { bundle, again: false });

@@ -66,7 +66,10 @@ impl Simulation {
             if self.clients.owners.len() < MAX_OWNERS {
                 self.clients.owners.push(Owner::of(&signer));
             }
-            return Action::Open { keys, amount: Amount(self.rng.number(0..=BALANCE.0 / 4)) };
+            return Action::Open {
+                keys: keys.into(),
+                amount: Amount(self.rng.number(0..=BALANCE.0 / 4)),
+            };
         }
         self.rekeying(owner, reference, &signer)
     }
@@ -77,7 +80,7 @@ impl Simulation {
         reference: Reference,
         signer: &Signer,
     ) -> Action {
-        let (account, keys) = (self.clients.owners[owner].account, signer.keys());
+        let (account, keys) = (self.clients.owners[owner].account, signer.keys().into());
         self.clients.owners[owner].keyring.0.extend_from_slice(signer.secrets());
         let proof =
             signer.sign(self.judge.network(), &Rekeying { account, reference, keys: &keys });
@@ -107,7 +110,9 @@ impl Simulation {
         let grant = grants.iter().find(|grant| grant.holder == Holder::Account(account))?;
         let keys = self.agenda.granted_keys[&grant.new].clone();
         let chance = if self.is_frozen(&account) { 30 } else { 3 };
-        self.rng.percent(chance).then_some(Action::Claim { keys, grant: grants.path_of(grant)? })
+        self.rng
+            .percent(chance)
+            .then_some(Action::Claim { keys: keys.into(), grant: grants.path_of(grant)? })
     }
 
     /// Signs with the keys that the account has now.
@@ -117,6 +122,7 @@ impl Simulation {
             Action::Claim { keys, .. } => keys,
             _ => self.judge.books.keys_of(&order.sender).expect("the account is open"),
         };
+        let keys = keys.sole().expect("owners make no joint accounts");
         let signer = self.clients.owners[owner].keyring.signer(keys).expect("it made those keys");
         order.sign(self.judge.network(), &signer)
     }

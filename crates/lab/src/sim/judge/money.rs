@@ -6,7 +6,7 @@ use keyturn_chain::control::{AccountRules, ClassicalAccounts};
 use keyturn_chain::{
     AccountId, Action, Amount, Body, Height, Order, Outcome, Reference, TransferId,
 };
-use keyturn_crypto::{Keys, Scheme};
+use keyturn_crypto::{Keys, Owner, Scheme};
 use keyturn_ledger::State;
 
 use super::{Verdict, require};
@@ -23,21 +23,23 @@ pub struct Books {
 
 struct Account {
     balance: u64,
-    keys: Keys,
+    keys: Owner,
 }
 
-/// Schemes were given their ids in order of strength.
-fn strongest(keys: &Keys) -> Option<Scheme> {
-    keys.iter().map(|key| key.scheme).max()
+/// Schemes were given their ids in order of strength. The weakest holder counts.
+fn strongest(keys: &Owner) -> Option<Scheme> {
+    keys.holders().iter().filter_map(|holder| holder.iter().map(|key| key.scheme).max()).min()
 }
 
-pub fn is_classical(keys: &Keys) -> bool {
+pub fn is_classical(keys: &Owner) -> bool {
     strongest(keys) == Some(Scheme::ED25519)
 }
 
 impl Books {
     pub fn new(funds: impl Iterator<Item = (Keys, Amount)>) -> Self {
-        let account = |(keys, Amount(balance))| (AccountId::of(&keys), Account { balance, keys });
+        let account = |(keys, Amount(balance))| {
+            (AccountId::of(&keys), Account { balance, keys: keys.into() })
+        };
         let accounts: BTreeMap<_, _> = funds.map(account).collect();
         let supply = accounts.values().map(|account| account.balance).sum();
         let quotas_used = accounts.keys().map(|id| (*id, 0)).collect();
@@ -59,7 +61,7 @@ impl Books {
         self.outcomes.get(reference).copied()
     }
 
-    pub fn keys_of(&self, account: &AccountId) -> Option<&Keys> {
+    pub fn keys_of(&self, account: &AccountId) -> Option<&Owner> {
         self.accounts.get(account).map(|account| &account.keys)
     }
 
@@ -107,7 +109,7 @@ impl Books {
                 settles && self.pay(order.sender, receiver, amount)
             }
             Action::Open { keys, amount } => {
-                let id = AccountId::of(keys);
+                let id = AccountId::of_owner(keys);
                 let is_allowed = rules.is_none_or(|rules| {
                     rules.openers.as_ref().is_none_or(|openers| openers.contains(&order.sender))
                         && (rules.classical == ClassicalAccounts::Open || !is_classical(keys))

@@ -300,7 +300,7 @@ impl Simulation {
         let sender = self.rng.choose(self.clients.accounts())?;
         let keys = self.judge.books.keys_of(&sender)?.clone();
         let first = self.clients.first_keys(&sender)?;
-        let keys = self.rng.one_of([keys, first]);
+        let keys = self.rng.one_of([keys, first.into()]);
         // Keys that the account has now, or may get, protect it only under a freeze that lasts.
         if self.can_forge(&keys) && !(self.is_frozen(&sender) || self.has_left(&sender, &keys)) {
             return None;
@@ -313,12 +313,13 @@ impl Simulation {
         let action = match (self.rng.index(3), grant) {
             (0, Some(grant)) => {
                 signer = own;
-                Action::Claim { keys: new, grant }
+                Action::Claim { keys: new.into(), grant }
             }
             (1, _) => {
+                let keys = new.into();
                 let proof =
-                    own.sign(&network, &Rekeying { account: sender, reference, keys: &new });
-                Action::Rekey { keys: new, proof }
+                    own.sign(&network, &Rekeying { account: sender, reference, keys: &keys });
+                Action::Rekey { keys, proof }
             }
             _ => Action::Pay {
                 receiver: self.rng.choose(self.clients.accounts())?,
@@ -326,7 +327,7 @@ impl Simulation {
             },
         };
         let last_valid = self.judge.height() + self.genesis.window_blocks;
-        Some(Order { sender, reference, last_valid, action }.sign(&network, &signer))
+        Some(Order { sender, reference, last_valid, after: None, action }.sign(&network, &signer))
     }
 
     /// Owners never go back to keys that they had before.

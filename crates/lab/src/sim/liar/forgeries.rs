@@ -138,6 +138,7 @@ impl Simulation {
             sender: account,
             reference: Reference(self.rng.bytes()),
             last_valid: batch.height() + 5,
+            after: None,
             action: Action::Pay { receiver: account, amount: Amount(1) },
         };
         let stolen = bundle.transfers.first().map(|transfer| transfer.signatures.clone());

@@ -125,8 +125,11 @@ impl Spammer<'_> {
         let sender = self.accounts[rng.index(self.accounts.len())];
         let action = Action::Pay { receiver: sender, amount: Amount(1) };
         let reference = Reference(rng.bytes());
-        let signer = impostor(&self.state.account(&sender)?.keys)?;
-        Some(Order { sender, reference, last_valid, action }.sign(&self.network, &signer))
+        let signer = impostor(self.state.account(&sender)?.keys.sole()?)?;
+        Some(
+            Order { sender, reference, last_valid, after: None, action }
+                .sign(&self.network, &signer),
+        )
     }
 
     fn control(&self, garbage: Garbage, count: u64, rng: &mut SimRng) -> Option<Control> {

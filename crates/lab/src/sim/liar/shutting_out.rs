@@ -66,9 +66,11 @@ impl Simulation {
     /// dropped unverified, so nobody is blamed for them.
     pub fn stuff_lane(&mut self, liar: usize) {
         for _ in 0..3 {
-            let action = Action::Rekey { keys: Keys::default(), proof: Signatures::default() };
+            let action =
+                Action::Rekey { keys: Keys::default().into(), proof: Signatures::default() };
             let (sender, reference) = (AccountId(self.rng.bytes()), Reference([0; 16]));
-            let order = Order { sender, reference, last_valid: self.height().next(), action };
+            let order =
+                Order { sender, reference, last_valid: self.height().next(), after: None, action };
             let transfer = Transfer { order, signatures: Signatures::default() };
             let count = (self.limits().batch() - 64) / wire_length(&transfer);
             self.send_batch(

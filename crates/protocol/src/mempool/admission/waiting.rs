@@ -1,5 +1,6 @@
 //! The transfers that clients wait for, and the one result that each of their payments gets.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::time::Duration;
 
@@ -274,13 +275,17 @@ impl Waiting {
         let front = offers.map(|offer| offer.height).min();
         self.answer(block, found);
         let height = self.height;
+        let senders = block.body.transfers.iter().map(|(transfer, _)| transfer.order.sender);
+        let senders = LazyCell::new(|| senders.collect::<HashSet<_>>());
         self.check_again(|attempt| {
             let order = &attempt.transfer.order;
             // Some members of a bulk that expires may be repeats, which only the ledger can tell.
             let is_expiring_bulk = attempt.open.len() > 1
                 && attempt.offered_at.is_some()
                 && order.last_valid <= height;
-            doubts_all || is_expiring_bulk || rekeyed.contains(&order.sender)
+            // Any other order of its sender voids a long one, which may not expire for days.
+            let may_be_void = order.after.is_some() && senders.contains(&order.sender);
+            doubts_all || is_expiring_bulk || may_be_void || rekeyed.contains(&order.sender)
         });
         self.expire();
         front

@@ -1,0 +1,102 @@
+//! Sending payments that were signed elsewhere.
+
+use std::ops::Range;
+
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use keyturn_api::ErrorCode;
+use keyturn_chain::{Height, Transfer};
+use tokio::time::sleep;
+
+use super::tally::Tally;
+use super::{Paid, Payments, conclude};
+use crate::{Client, Error, Result};
+
+/// A node may call a long order out of turn since it has not seen the block before. It is sent
+/// again this often, a block apart, while the proved state shows that it is next.
+const TURNS: usize = 20;
+
+impl Client {
+    /// As [`Self::pay_all`], for payments that were signed elsewhere: `transfers` has them as its
+    /// members, in order. One that expires is refused, since it cannot be signed again here. Long
+    /// orders go one after the other.
+    pub async fn pay_signed(
+        &self,
+        transfers: Vec<Transfer>,
+        payments: Payments<'_>,
+        mut on_result: impl FnMut(usize, &Paid),
+    ) -> Result<Vec<Paid>> {
+        let Some(first) = transfers.first() else { return Ok(Vec::new()) };
+        let mut tally = Tally::new(first.order.sender, payments);
+        let proved = tally.search_through(self.light(), None, &mut on_result).await?;
+        let (mut attempts, mut places) = (FuturesUnordered::new(), 0..0);
+        for transfer in transfers {
+            places = places.end..places.end + transfer.order.member_count();
+            let last_valid = transfer.order.last_valid;
+            if last_valid <= proved {
+                let expired = Paid::Refused(Error::Expired { last_valid });
+                places.clone().for_each(|at| tally.note(at, expired.clone(), &mut on_result));
+            }
+            if places.clone().all(|place| !tally.is_open(place)) {
+                continue;
+            }
+            if transfer.order.after.is_some() {
+                self.send_long(transfer, places.clone(), (&mut tally, proved), &mut on_result)
+                    .await?;
+            } else {
+                attempts.extend(self.attempts(transfer, places.clone()));
+            }
+        }
+        while let Some((place, paid)) = attempts.next().await {
+            tally.note(place, paid, &mut on_result);
+        }
+        Ok(tally.finish())
+    }
+
+    /// Submits `transfer`. Each result comes with its place among `places`.
+    fn attempts(
+        &self,
+        transfer: Transfer,
+        places: Range<usize>,
+    ) -> impl Iterator<Item = impl Future<Output = (usize, Paid)>> {
+        let (last_valid, window) =
+            (transfer.order.last_valid, self.light().genesis().window_blocks);
+        let valid = last_valid.back(transfer.order.life_blocks(window))..=last_valid;
+        places.zip(self.submit_bulk(transfer, None)).map(move |(place, pending)| {
+            let expired = Paid::Refused(Error::Expired { last_valid });
+            conclude(pending, valid.clone()).map(move |(paid, _)| (place, paid.unwrap_or(expired)))
+        })
+    }
+
+    /// Sends a long order until it has outcomes, or is shown not to be its sender's next. `proved` is
+    /// the height through which `tally` has searched.
+    async fn send_long(
+        &self,
+        transfer: Transfer,
+        places: Range<usize>,
+        (tally, proved): (&mut Tally<'_>, Height),
+        on_result: &mut impl FnMut(usize, &Paid),
+    ) -> Result<()> {
+        let (light, order) = (self.light(), &transfer.order);
+        let is_out_of_turn = |(_, paid): &(usize, Paid)| matches!(paid, Paid::Refused(error) if error.api_code() == Some(ErrorCode::OutOfTurn));
+        for turn in 1..=TURNS {
+            let attempts: FuturesUnordered<_> =
+                self.attempts(transfer.clone(), places.clone()).collect();
+            let mut results: Vec<_> = attempts.collect().await;
+            if results.iter().any(is_out_of_turn) {
+                let (account, height) = light.account(order.sender).await?;
+                if order.after.as_deref() != Some(&account.sent().hash) {
+                    // Someone else may have sent this very order.
+                    tally.search(light, &tally.search_after(proved), height, on_result).await?;
+                    results = places.clone().map(|at| (at, Paid::Refused(Error::Voided))).collect();
+                } else if turn < TURNS {
+                    sleep(light.block_time()).await;
+                    continue;
+                }
+            }
+            results.into_iter().for_each(|(place, paid)| tally.note(place, paid, on_result));
+            break;
+        }
+        Ok(())
+    }
+}

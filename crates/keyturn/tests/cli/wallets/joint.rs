@@ -1,0 +1,102 @@
+//! Accounts of several holders, and drafts that wait for them.
+
+use keyturn::localnet::Localnet;
+
+use super::{balance, shell, with_bank};
+use crate::paying::{short_window, write_payments};
+use crate::support::{Sandbox, quick, wait_blocks};
+
+/// Runs `payment sign` on the file `draft` for each of `holders`, and says how many more must.
+fn sign(sandbox: &Sandbox, holders: &str) -> u64 {
+    let sign = |holder| sandbox.ok(&format!("payment sign draft --from {holder} --out draft"));
+    holders.split(' ').map(sign).last().unwrap()["lacking"].as_u64().unwrap()
+}
+
+/// The account `bank` belongs to any two of `ann`, `bob` and `cy`, and has kept its id.
+fn with_board() -> (Sandbox, Localnet) {
+    let (sandbox, net) =
+        with_bank(&keyturn::localnet::Init { protocol_version: None, ..short_window(1) });
+    for (holder, suite) in [("ann", "hybrid"), ("bob", "lattice"), ("cy", "hybrid")] {
+        sandbox.ok(&format!("account new {holder} --suite {suite}"));
+    }
+    sandbox.ok("account new board --threshold 2 --holder ann bob/account.json --holder cy");
+    sandbox.ok("payment draft --from bank --new-keys board --out draft");
+    sandbox.fails("missing_key", "payment sign draft --from bank --out draft");
+    assert_eq!(sign(&sandbox, "cy ann"), 1);
+    assert_eq!(sign(&sandbox, "bank"), 0);
+    sandbox.ok("payment submit draft");
+    assert_eq!(sandbox.ok("account show bank")["threshold"], 2);
+    (sandbox, net)
+}
+
+#[test]
+fn two_holders_pay_a_file_once_windows_after_its_draft_and_one_cannot() {
+    let (sandbox, net) = with_board();
+    let alone = sandbox.fails("missing_key", "transfer --from bank --to test:1 --amount 1");
+    assert!(alone.contains("several holders"), "{alone}");
+    write_payments(&sandbox, 600);
+    assert_eq!(sandbox.ok("payment draft day.csv --from bank --out draft")["long"], true);
+    assert_eq!(sign(&sandbox, "bob bob"), 1);
+    let too_few = sandbox.fails("too_few_signatures", "payment submit draft");
+    assert!(too_few.starts_with("1 of the 2 holders"), "{too_few}");
+    sandbox.fails("missing_key", "payment sign draft --from bank --out draft");
+    shell(&sandbox, r#"sed 's/"amount": "1"/"amount": "2"/' draft > altered"#);
+    let altered = sandbox.fails("bad_input", "payment sign altered --from cy --out altered");
+    assert!(altered.contains("was changed"), "{altered}");
+
+    sandbox.ok("transfer --from test:0 --to bank --amount 5");
+    wait_blocks(&net, 0, 45);
+    assert_eq!(sign(&sandbox, "cy"), 0);
+    assert_eq!(sandbox.ok("payment submit draft")["settled"], 600);
+    wait_blocks(&net, 0, 45);
+    assert_eq!(sandbox.ok("payment submit draft")["earlier"], 600);
+    assert_eq!(sandbox.ok("payment draft day.csv --from bank --out again")["earlier"], 600);
+    assert_eq!(balance(&sandbox), 405);
+}
+
+#[test]
+fn two_holders_replace_the_third_and_that_voids_a_signed_draft() {
+    let (sandbox, _net) = with_board();
+    let draft = "payment draft --from bank --to test:1 --amount 7 --reference rent --out draft";
+    sandbox.ok(draft);
+    sign(&sandbox, "ann cy");
+    shell(&sandbox, "mv draft early");
+
+    sandbox.ok("account new dee");
+    sandbox.ok("account new mended --threshold 2 --holder ann bob dee");
+    sandbox.ok("payment draft --from bank --new-keys mended --out draft");
+    assert_eq!(sign(&sandbox, "ann bob ann"), 0);
+    sandbox.ok("payment submit draft");
+
+    let (status, report) = sandbox.run("payment submit early");
+    assert!(status == 1 && report.to_string().contains("it is void"), "{report}");
+    sandbox.ok(draft);
+    sandbox.fails("missing_key", "payment sign draft --from cy --out draft");
+    sign(&sandbox, "dee bob");
+    sandbox.ok("payment submit draft");
+    assert_eq!(balance(&sandbox), 993);
+}
+
+#[test]
+fn a_joint_account_is_opened_from_its_own_file_and_a_bad_one_is_not_written() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    sandbox.ok("account new ann");
+    for (holders, cause) in [
+        ("1 --holder ann", "2 to 8"),
+        ("3 --holder ann bank", "threshold"),
+        ("2 --holder ann ann", "same key"),
+    ] {
+        let refusal =
+            sandbox.fails("bad_input", &format!("account new pair --threshold {holders}"));
+        assert!(refusal.contains(cause), "{refusal}");
+    }
+    let id = sandbox.ok("account new pair --threshold 2 --holder ann bank")["id"].clone();
+    sandbox.ok("account open pair --from bank --amount 10");
+    let direct = sandbox.fails("missing_key", "transfer --from pair --to bank --amount 1");
+    assert!(direct.contains("several holders"), "{direct}");
+    sandbox.ok("payment draft --from pair --to bank --amount 4 --reference back --out draft");
+    sign(&sandbox, "bank ann");
+    sandbox.ok("payment submit draft");
+    let shown = sandbox.ok("account show pair");
+    assert_eq!((&shown["id"], &shown["balance"]), (&id, &"6".into()));
+}
