@@ -1,13 +1,13 @@
 //! The specification's worked example pins the formats: these values never change.
 
 use keyturn_chain::{
-    Ballot, Certificate, Entry, ProofFile, Receipt, Round, Statement, Subject, Support, Trust,
-    ValidatorId, Vote, encode,
+    AccountId, Action, Amount, Ballot, Certificate, Entry, Height, Order, Outcome, ProofFile,
+    Receipt, Round, Statement, Subject, Support, Transfer, Trust, ValidatorId, Vote, encode,
 };
 use keyturn_crypto::hex::encode as hex;
-use keyturn_crypto::{Suite, signed_bytes};
+use keyturn_crypto::{Digest, Joint, Owner, Suite, signed_bytes};
 
-use crate::bank::{Bank, batch, id, pay, signer};
+use crate::bank::{Bank, batch, funded, id, pay, payment, signer};
 
 const SPECIFICATION: &str = include_str!("../../../../docs/specification.md");
 
@@ -56,9 +56,33 @@ fn example() -> (String, Vec<(&'static str, String)>) {
     (serde_json::to_string_pretty(&bank.genesis).unwrap(), values)
 }
 
+fn example_of_version_4() -> Vec<(&'static str, String)> {
+    let mut bank = Bank::of_version_4(funded(2));
+    let (network, holders) = (bank.genesis.hash(), [0, 1, 2].map(signer));
+    let owner = Owner::from(Joint::new(2, holders.iter().map(|it| it.keys())).unwrap());
+    let sender = AccountId::of_owner(&owner);
+    bank.commit(&[bank.transfer(0, 1, Action::Open { keys: owner.clone(), amount: Amount(50) })]);
+    let bulk = Order::bulk(sender, Height(1000), &[payment(1, 0, 10), payment(2, 1, 20)]).unwrap();
+    let order = bank.long(bulk);
+    let approvals = [0, 1].map(|at| holders[at].approve(&owner, &network, &order).unwrap());
+    let transfer = Transfer { signatures: owner.join(&approvals).unwrap(), order: order.clone() };
+    assert_eq!(bank.commit(std::slice::from_ref(&transfer)), [Outcome::Settled; 2]);
+    let message = signed_bytes(&network, Suite::CLASSICAL, &Digest::new(&owner, &order));
+    vec![
+        ("genesis hash", network.to_string()),
+        ("id of the joint account", sender.to_string()),
+        ("signed message", hex(message)),
+        ("transfer", hex(encode(&transfer))),
+        ("id of its second member", order.member(1).id().to_string()),
+        ("state root", bank.state.root().to_string()),
+        ("proof of the joint account", hex(encode(&bank.state.prove_account(&sender).unwrap()))),
+    ]
+}
+
 #[test]
 fn the_worked_example_is_what_the_code_gives() {
-    let (genesis, values) = example();
+    let (genesis, mut values) = example();
+    values.extend(example_of_version_4());
     let squeeze = |text: &str| text.split_whitespace().collect::<String>();
     let lines = values.iter().map(|(name, value)| format!("{name}: {value};"));
     let expected = [genesis].into_iter().chain(lines);

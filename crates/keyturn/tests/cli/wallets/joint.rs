@@ -9,7 +9,7 @@ use crate::support::{Sandbox, quick, wait_blocks};
 /// Runs `payment sign` on the file `draft` for each of `holders`, and says how many more must.
 fn sign(sandbox: &Sandbox, holders: &str) -> u64 {
     let sign = |holder| sandbox.ok(&format!("payment sign draft --from {holder} --out draft"));
-    holders.split(' ').map(sign).last().unwrap()["lacking"].as_u64().unwrap()
+    Vec::from_iter(holders.split(' ').map(sign)).pop().unwrap()["lacking"].as_u64().unwrap()
 }
 
 /// The account `bank` belongs to any two of `ann`, `bob` and `cy`, and has kept its id.

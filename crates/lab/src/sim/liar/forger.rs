@@ -298,7 +298,7 @@ impl Simulation {
     /// Tries to move the money of an account that is frozen, or has keys that it cannot forge.
     fn forged_transfer(&mut self) -> Option<Transfer> {
         let sender = self.rng.choose(self.clients.accounts())?;
-        let keys = self.judge.books.keys_of(&sender)?.clone();
+        let keys = self.judge.books.keys_of(&sender)?.sole()?.clone();
         let first = self.clients.first_keys(&sender)?;
         let keys = self.rng.one_of([keys, first.into()]);
         // Keys that the account has now, or may get, protect it only under a freeze that lasts.
@@ -332,6 +332,6 @@ impl Simulation {
 
     /// Owners never go back to keys that they had before.
     fn has_left(&self, account: &keyturn_chain::AccountId, keys: &Keys) -> bool {
-        self.judge.books.keys_of(account) != Some(keys)
+        self.judge.books.keys_of(account).is_none_or(|present| present != keys)
     }
 }
