@@ -60,7 +60,7 @@ The bound admits eight hybrid holders. The account's suite is its weakest holder
 | **A second form, one byte longer** | The signer has to choose |
 
 The second form is that of a joint account with one holder, so there is one rule for both. Votes never take it: a signer's guard must see
-what it signs.
+what it signs. The digest names its kind, since a signer would otherwise sign transfers blind.
 
 ## A forger's veto
 
@@ -78,3 +78,17 @@ Every signature of such a committee needs the stronger half, which stays unique,
 
 A change must move less than a third of the weight, so a total of 3 could never change. A move of 1 is now always allowed, and no change may
 lower the total to less than 4. A total of 1 or 2 may still rise, or those networks would stay stuck.
+
+## What a second reading found
+
+A reading of the text and the code by another model found no fault in the ledger's rules, and five in those for clients. Each could end in a second payment.
+
+| Wrong guess | Now |
+|---|---|
+| A rival's receipt ends a long order, as it does a short one | It proves nothing, since the order outlives the hold |
+| The drafter is the payer, so its word that a row is unpaid will do | It may be the holder whom the account must not trust. A wallet refuses references that it has approved before |
+| A wallet's record needs no lower end | A restored wallet could have begun at the tip, and matched with nothing |
+| An id tells which payment it is | A long one also covers `after` |
+| An order that is out of turn is void | It may be ahead in a row that is still live |
+
+One holder can still get a paid file approved by a holder who did not sign it the first time. Only a draft of one's own rules that out.

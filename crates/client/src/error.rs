@@ -53,6 +53,11 @@ pub enum Error {
     )]
     Voided,
     #[error(
+        "it waits for an earlier payment of its file, and may still take effect up to height \
+         {last_valid}. Submit the file again"
+    )]
+    NotYet { last_valid: Height },
+    #[error(
         "the proof would be longer than 1 GiB, which no verifier reads; give a recent checkpoint"
     )]
     ProofTooLong,
@@ -132,7 +137,7 @@ impl Error {
             Self::Api { .. } | Self::Reused { .. } | Self::Stale { .. } => 4,
             Self::SinceAboveTip { .. } | Self::File(_) | Self::MissingKey(_) => 4,
             Self::Expired { .. } | Self::SignedBefore { .. } | Self::OtherCursor => 4,
-            Self::Voided => 4,
+            Self::Voided | Self::NotYet { .. } => 4,
             Self::BadAnswer { .. } | Self::Distrust(_) => 5,
             Self::Disagreement { .. } | Self::BadAnchor(_) | Self::AnchorConflict(_) => 6,
             Self::ProofTooLong => 6,
@@ -157,7 +162,7 @@ impl Error {
             | Self::AnchorConflict(_)
             | Self::Distrust(Distrust::Conflict { .. }) => "nodes_disagree",
             Self::Distrust(_) => "invalid",
-            Self::Reused { .. } => "undecided",
+            Self::Reused { .. } | Self::NotYet { .. } => "undecided",
             Self::Api { error, .. } => {
                 return serde_json::json!(error.code).as_str().unwrap_or_default().to_owned();
             }

@@ -118,6 +118,14 @@ impl Wallet {
         Signed::new(&self.signed_dir(), network)
     }
 
+    /// The references that it has signed for `account`, which it may hold together with others.
+    pub fn signed_for(&self, network: Hash, account: AccountId) -> Signed {
+        match account == self.id {
+            true => self.signed(network),
+            false => Signed::new(&self.signed_dir().join(format!("for-{account}")), network),
+        }
+    }
+
     pub(crate) fn cache_dir(&self) -> PathBuf {
         self.directory.join("sent")
     }

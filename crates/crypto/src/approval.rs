@@ -12,6 +12,8 @@ use crate::{
 /// What a holder signs in place of a statement. It names the whole owner, so it serves no other.
 #[derive(BorshSerialize)]
 pub struct Digest {
+    /// So that a signer, which sees only this, can refuse the kinds that are not its own.
+    kind: &'static str,
     owner: Hash,
     statement: Hash,
 }
@@ -22,7 +24,8 @@ impl Signable for Digest {
 
 impl Digest {
     pub fn new<S: Signable>(owner: &Owner, statement: &S) -> Self {
-        Self { owner: owner.fingerprint(), statement: Hash::of(S::DOMAIN, statement) }
+        let (kind, owner) = (S::DOMAIN.name(), owner.fingerprint());
+        Self { kind, owner, statement: Hash::of(S::DOMAIN, statement) }
     }
 }
 

@@ -27,6 +27,10 @@ impl Domain {
         Self(name)
     }
 
+    pub(crate) fn name(self) -> &'static str {
+        self.0
+    }
+
     #[inline]
     pub(crate) fn write(self, to: &mut impl io::Write) -> io::Result<()> {
         to.write_all(&[self.0.len() as u8])?;

@@ -101,7 +101,9 @@ impl Node {
     }
 
     fn keys_of(&self, number: u32) -> Keys {
-        self.with_state(|state| state.account(&AccountId::of(&keys(number))).unwrap().keys)
+        self.with_state(|state| {
+            state.account(&AccountId::of(&keys(number))).unwrap().keys.holders()[0].clone()
+        })
     }
 
     fn run_jobs(&mut self) {
@@ -115,8 +117,9 @@ impl Node {
         let open = |number: u32| {
             let reference = Reference(u128::from(number).to_le_bytes());
             let (sender, keys) = (AccountId::of(&signer.keys()), keys(number));
-            let action = Action::Open { keys, amount: Amount(0) };
-            Order { sender, reference, last_valid: height, action }.sign(&network, &signer)
+            let action = Action::Open { keys: keys.into(), amount: Amount(0) };
+            Order { sender, reference, last_valid: height, after: None, action }
+                .sign(&network, &signer)
         };
         let bundle = Bundle { controls: Vec::new(), transfers: opened.map(open).collect() };
         let batches = vec![Arc::new(Batch::new(ValidatorId(0), height, bundle))];

@@ -37,8 +37,10 @@ pub fn check(role: Role, suite: Suite, message: &[u8]) -> Result<Allowed> {
             (.., Request::Ready(_)) => Role::Node,
             _ => Role::Operator,
         },
-        // It stands for a long proposal. No vote is valid in this form, so none gets past the guard.
-        b"digest" => Role::Operator,
+        // Only proposals are long. A report of readiness in this form still needs the node's proof.
+        b"digest" if decode::<(String, Hash, Hash)>(body)?.0 == "keyturn/1/control" => {
+            Role::Operator
+        }
         b"possession" | b"founder" | b"applicant" | b"replacement" => Role::Operator,
         _ => bail!("a validator signs no such statement"),
     };

@@ -158,6 +158,17 @@ fn each_credential_obtains_only_its_own_kinds_of_statement() {
 }
 
 #[test]
+fn a_digest_is_signed_only_for_the_operator_and_only_of_a_control_message() {
+    let check = |role, kind: &str| {
+        let digest = keyturn_chain::encode(&(NETWORK, Suite::HYBRID, kind, A, B));
+        let message = [b"\x10keyturn/1/digest".as_slice(), &digest].concat();
+        crate::policy::check(role, Suite::HYBRID, &message).is_ok()
+    };
+    assert!(check(Role::Operator, "keyturn/1/control") && !check(Role::Node, "keyturn/1/control"));
+    assert!(!check(Role::Operator, "keyturn/1/transfer") && !check(Role::Node, "keyturn/1/vote"));
+}
+
+#[test]
 fn one_node_is_served_at_a_time_and_its_successor_is_given_the_guard() {
     let signer = Running::new();
     let (mut active, mut standby) = (signer.lease(), signer.lease());

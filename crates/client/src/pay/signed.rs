@@ -6,6 +6,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use keyturn_api::ErrorCode;
 use keyturn_chain::{Height, Transfer};
+use keyturn_crypto::Hash;
 use tokio::time::sleep;
 
 use super::tally::Tally;
@@ -30,7 +31,9 @@ impl Client {
         let mut tally = Tally::new(first.order.sender, payments);
         let proved = tally.search_through(self.light(), None, &mut on_result).await?;
         let (mut attempts, mut places) = (FuturesUnordered::new(), 0..0);
+        let mut row = Vec::new();
         for transfer in transfers {
+            row.extend(transfer.order.after.as_deref());
             places = places.end..places.end + transfer.order.member_count();
             let last_valid = transfer.order.last_valid;
             if last_valid <= proved {
@@ -41,8 +44,13 @@ impl Client {
                 continue;
             }
             if transfer.order.after.is_some() {
-                self.send_long(transfer, places.clone(), (&mut tally, proved), &mut on_result)
-                    .await?;
+                self.send_long(
+                    transfer,
+                    (&row, places.clone()),
+                    (&mut tally, proved),
+                    &mut on_result,
+                )
+                .await?;
             } else {
                 attempts.extend(self.attempts(transfer, places.clone()));
             }
@@ -61,37 +69,46 @@ impl Client {
     ) -> impl Iterator<Item = impl Future<Output = (usize, Paid)>> {
         let (last_valid, window) =
             (transfer.order.last_valid, self.light().genesis().window_blocks);
-        let valid = last_valid.back(transfer.order.life_blocks(window))..=last_valid;
+        // A long order outlives the hold on its reference, so no rival's receipt settles its fate.
+        let first = if transfer.order.after.is_some() {
+            last_valid.next()
+        } else {
+            last_valid.back(window)
+        };
+        let valid = first..=last_valid;
         places.zip(self.submit_bulk(transfer, None)).map(move |(place, pending)| {
             let expired = Paid::Refused(Error::Expired { last_valid });
             conclude(pending, valid.clone()).map(move |(paid, _)| (place, paid.unwrap_or(expired)))
         })
     }
 
-    /// Sends a long order until it has outcomes, or is shown not to be its sender's next. `proved` is
-    /// the height through which `tally` has searched.
+    /// Sends a long order until it has outcomes, or is shown not to be its sender's next. `row` has the
+    /// `after` of this order and of those before it, and `proved` is the height through which `tally` has searched.
     async fn send_long(
         &self,
         transfer: Transfer,
-        places: Range<usize>,
+        (row, places): (&[Hash], Range<usize>),
         (tally, proved): (&mut Tally<'_>, Height),
         on_result: &mut impl FnMut(usize, &Paid),
     ) -> Result<()> {
         let (light, order) = (self.light(), &transfer.order);
-        let is_out_of_turn = |(_, paid): &(usize, Paid)| matches!(paid, Paid::Refused(error) if error.api_code() == Some(ErrorCode::OutOfTurn));
         for turn in 1..=TURNS {
             let attempts: FuturesUnordered<_> =
                 self.attempts(transfer.clone(), places.clone()).collect();
             let mut results: Vec<_> = attempts.collect().await;
-            if results.iter().any(is_out_of_turn) {
+            if results.iter().any(|(_, paid)| is_out_of_turn(paid)) {
                 let (account, height) = light.account(order.sender).await?;
-                if order.after.as_deref() != Some(&account.sent().hash) {
-                    // Someone else may have sent this very order.
-                    tally.search(light, &tally.search_after(proved), height, on_result).await?;
-                    results = places.clone().map(|at| (at, Paid::Refused(Error::Voided))).collect();
-                } else if turn < TURNS {
+                let (sent, last_valid) = (account.sent().hash, order.last_valid);
+                if row.last() == Some(&sent) && turn < TURNS {
                     sleep(light.block_time()).await;
                     continue;
+                }
+                // Someone else may have sent this very order.
+                tally.search(light, &tally.search_after(proved), height, on_result).await?;
+                let cause =
+                    if row.contains(&sent) { Error::NotYet { last_valid } } else { Error::Voided };
+                for (_, paid) in results.iter_mut().filter(|(_, paid)| is_out_of_turn(paid)) {
+                    *paid = Paid::Refused(cause.clone());
                 }
             }
             results.into_iter().for_each(|(place, paid)| tally.note(place, paid, on_result));
@@ -99,4 +116,8 @@ impl Client {
         }
         Ok(())
     }
+}
+
+fn is_out_of_turn(paid: &Paid) -> bool {
+    matches!(paid, Paid::Refused(error) if error.api_code() == Some(ErrorCode::OutOfTurn))
 }

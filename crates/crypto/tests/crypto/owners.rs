@@ -100,7 +100,12 @@ fn an_approval_is_on_the_specified_bytes_and_serves_no_other_owner() {
     let digest = Hash::raw(b"\x0ekeyturn/1/note\0\0\0\0");
     let fingerprint =
         Hash::raw(&[b"\x0ekeyturn/1/keys".as_slice(), &borsh::to_vec(&joint).unwrap()].concat());
-    let parts = [b"\x10keyturn/1/digest".as_slice(), &NETWORK.0, &[1, 0, 0, 0, 1]];
+    let parts = [
+        b"\x10keyturn/1/digest".as_slice(),
+        &NETWORK.0,
+        &[1, 0, 0, 0, 1],
+        b"\x0e\0\0\0keyturn/1/note",
+    ];
     let message = [&parts.concat()[..], &fingerprint.0, &digest.0].concat();
     assert_eq!(signer(Suite::CLASSICAL, 1).sign_encoded(&message).unwrap(), signatures);
 

@@ -8,7 +8,7 @@ use keyturn_crypto::{Joint, Owner};
 use serde_json::json;
 
 use crate::failure::{BAD_INPUT, Result, WithCode, failure};
-use crate::output::Report;
+use crate::output::{Report, progress};
 
 #[derive(Debug, clap::Args)]
 pub struct Holders {
@@ -42,6 +42,11 @@ impl Holders {
             let cause = "so many keys and signatures of these suites do not fit in one transfer; \
                          name fewer holders, or lower the threshold";
             return Err(failure(BAD_INPUT, cause));
+        }
+        if usize::from(threshold) == Joint::MAX_HOLDERS {
+            progress(
+                "warning: post-quantum keys allow a threshold of at most 7, so it will have to fall",
+            );
         }
         let wallet = Wallet::create_with(directory, || anyhow::Ok(owner.clone()))?;
         let (id, file, suite) = (wallet.id, wallet.account_file(), owner.suite());

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 
 use keyturn_chain::{Amount, Format, Height, Order, Reference};
 use keyturn_client::{
-    AccountFile, Attempt, Client, Light, Payments, ReferenceText, Search, Wallet,
+    AccountFile, Attempt, Client, Light, Payments, ReferenceText, Search, Signed, Wallet,
 };
 use keyturn_crypto::{Owner, Rule};
 use keyturn_signer::local_store;
@@ -87,6 +87,9 @@ pub struct Sign {
     /// The file to write
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
+    /// Sign references that this holder has signed in another draft. Use it on a draft of your own
+    #[arg(long)]
+    again: bool,
     #[command(flatten)]
     expected: Expected,
     #[command(flatten)]
@@ -240,9 +243,15 @@ impl Sign {
             }
             other => other.keyring(&self.roots)?,
         };
+        let signers = document.approvals.signers(&document.keys);
         document.sign(&payroll, &keyring)?;
+        let is_new_holder = signers != document.approvals.signers(&document.keys);
         if let Party::Path(wallet) = &self.from {
-            note_signing(&Wallet::open(wallet)?, &document, &payroll)?;
+            let signed = Wallet::open(wallet)?.signed_for(document.network, sender);
+            if is_new_holder && !self.again {
+                refuse_second_approval(&signed, &payroll)?;
+            }
+            note_signing(&signed, &document, &payroll)?;
         }
         out.write_json(&document)?;
 
@@ -265,7 +274,7 @@ impl Sign {
             last_valid.since(document.unpaid_through) as f64 * f64::from(genesis.block_ms) / 1000.0;
         write!(text, "signed {rows} payments, {total} in all, valid through height {last_valid}")?;
         if document.after.is_some() {
-            write!(text, ", about {:.1} hours after the draft{VOIDING}", seconds / 3600.0)?;
+            write!(text, ", which its drafter says is in {:.1} hours{VOIDING}", seconds / 3600.0)?;
         }
         let signers = document.approvals.signers(&document.keys);
         if document.keys.sole().is_some() {
@@ -285,9 +294,24 @@ impl Sign {
     }
 }
 
+/// That a draft's payments are unpaid is its drafter's word, and one holder must not be able to have
+/// another approve a payment twice.
+fn refuse_second_approval(signed: &Signed, payroll: &Payroll) -> Result<()> {
+    let references = payroll.payments.iter().map(|payment| payment.reference);
+    let Some(Attempt { reference, .. }) =
+        signed.missed(references, Height(u64::MAX)).code(BAD_INPUT)?
+    else {
+        return Ok(());
+    };
+    let cause = format!(
+        "this wallet has signed the reference {reference} in another draft, so it may be paid. Make \
+         the new draft yourself, and sign it with --again"
+    );
+    Err(failure(BAD_INPUT, cause))
+}
+
 /// Refuses a draft whose search started after one of this wallet's own signatures, and records the rest.
-fn note_signing(wallet: &Wallet, document: &Document, payroll: &Payroll) -> Result<()> {
-    let signed = wallet.signed(document.network);
+fn note_signing(signed: &Signed, document: &Document, payroll: &Payroll) -> Result<()> {
     let references = || payroll.payments.iter().map(|payment| payment.reference);
     let missed = signed.missed(references(), document.since).code(BAD_INPUT)?;
     if let Some(Attempt { reference, after }) = missed {

@@ -1,9 +1,11 @@
 //! Accounts of several holders, and drafts that wait for them.
 
 use keyturn::localnet::Localnet;
+use keyturn_api::{ErrorCode, paths};
 
 use super::{balance, shell, with_bank};
 use crate::paying::{short_window, write_payments};
+use crate::relay::{Fault, Relay};
 use crate::support::{Sandbox, quick, wait_blocks};
 
 /// Runs `payment sign` on the file `draft` for each of `holders`, and says how many more must.
@@ -14,8 +16,7 @@ fn sign(sandbox: &Sandbox, holders: &str) -> u64 {
 
 /// The account `bank` belongs to any two of `ann`, `bob` and `cy`, and has kept its id.
 fn with_board() -> (Sandbox, Localnet) {
-    let (sandbox, net) =
-        with_bank(&keyturn::localnet::Init { protocol_version: None, ..short_window(1) });
+    let (sandbox, net) = with_bank(&short_window(1));
     for (holder, suite) in [("ann", "hybrid"), ("bob", "lattice"), ("cy", "hybrid")] {
         sandbox.ok(&format!("account new {holder} --suite {suite}"));
     }
@@ -72,7 +73,10 @@ fn two_holders_replace_the_third_and_that_voids_a_signed_draft() {
     assert!(status == 1 && report.to_string().contains("it is void"), "{report}");
     sandbox.ok(draft);
     sandbox.fails("missing_key", "payment sign draft --from cy --out draft");
-    sign(&sandbox, "dee bob");
+    let twice = sandbox.fails("bad_input", "payment sign draft --from ann --out draft");
+    assert!(twice.contains("in another draft"), "{twice}");
+    sandbox.ok("payment sign draft --from ann --again --out draft");
+    sign(&sandbox, "dee");
     sandbox.ok("payment submit draft");
     assert_eq!(balance(&sandbox), 993);
 }
@@ -99,4 +103,29 @@ fn a_joint_account_is_opened_from_its_own_file_and_a_bad_one_is_not_written() {
     sandbox.ok("payment submit draft");
     let shown = sandbox.ok("account show pair");
     assert_eq!((&shown["id"], &shown["balance"]), (&id, &"6".into()));
+}
+
+#[test]
+fn a_file_that_may_still_settle_is_not_called_void_or_in_conflict() {
+    let (sandbox, net) = with_bank(&quick(1));
+    write_payments(&sandbox, 300);
+    sandbox.ok("payment draft day.csv --from bank --valid-hours 1 --out draft");
+    sign(&sandbox, "bank");
+    let refuse = Fault::Times(1, Box::new(Fault::Refuse(ErrorCode::Malformed)));
+    let relay = Relay::new(&net.network.validators[0].api, paths::TRANSFERS, refuse);
+    let (status, report) = sandbox.run(&format!("payment submit draft --node {}", relay.url));
+    let last = report["unpaid"][299].to_string();
+    assert!(status == 1 && last.contains("may still take effect"), "{last}");
+    assert_eq!(sandbox.ok("payment submit draft")["settled"], 300);
+
+    // A draft that starts its search too late does not see that the reference is held.
+    let used = sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference rent");
+    let since = used["height"].as_u64().unwrap() + 1;
+    let rent = format!("--to test:1 --amount 2 --reference rent --since {since}");
+    sandbox
+        .ok(&format!("payment draft --from bank/account.json {rent} --valid-hours 1 --out draft"));
+    shell(&sandbox, "rm -r bank/signed");
+    sign(&sandbox, "bank");
+    let (_, report) = sandbox.run("payment submit draft");
+    assert!(report.to_string().contains("may still take"), "{report}");
 }

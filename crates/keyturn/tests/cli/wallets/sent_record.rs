@@ -1,9 +1,8 @@
 //! From protocol version 4, a wallet that knows its own orders reads no statement.
 
-use keyturn::localnet::Init;
 use keyturn_api::ErrorCode;
 
-use super::{balance, shell, with_bank};
+use super::{balance, shell, with_bank, with_statements};
 use crate::operators::{activation, pass};
 use crate::paying::{short_window, write_payments};
 use crate::relay::{Fault, Relay};
@@ -15,7 +14,7 @@ fn pay(wallet: &str, reference: &str) -> String {
 
 #[test]
 fn a_wallet_pays_where_no_statement_is_served_and_an_older_copy_of_it_does_not() {
-    let (sandbox, net) = with_bank(&Init { protocol_version: None, ..short_window(1) });
+    let (sandbox, net) = with_bank(&short_window(1));
     let api = &net.network.validators[0].api;
     let relay = Relay::new(api, "statement", Fault::Refuse(ErrorCode::Pruned));
     let pruned = |command: &str| format!("{command} --node {}", relay.url);
@@ -38,7 +37,7 @@ fn a_wallet_pays_where_no_statement_is_served_and_an_older_copy_of_it_does_not()
 
 #[test]
 fn a_wallet_from_before_a_payment_under_version_3_does_not_repeat_it_under_version_4() {
-    let (sandbox, net) = with_bank(&short_window(1));
+    let (sandbox, net) = with_bank(&with_statements(short_window(1)));
     sandbox.ok(&pay("bank", "first"));
     shell(&sandbox, "cp -a bank old; cp -a bank bare; rm -r bare/sent bare/signed");
     let rent = sandbox.ok(&pay("bank", "rent"));
