@@ -5,7 +5,7 @@ order lived nine minutes, which is too short for a second approver. A wallet had
 token that signs at most 16,000 bytes could not sign a proposal with several applicants. And two changes of governance could be blocked for
 good: new keys by a forger, and any change of members by a total weight of 3.
 
-All options were weighed on paper. Sizes are calculated.
+The options were weighed on paper, and sizes are calculated.
 
 ## What an account has sent
 
@@ -15,6 +15,10 @@ All options were weighed on paper. Sizes are calculated.
 | **In the account's leaf alone** | A node that starts must hash the orders of the bodies that it takes in. A node needs its own index to find an account's orders among its receipts |
 
 An Ed25519 leaf grows from 122 to 171 bytes, which is still three blocks of SHA-256. A link is 96 bytes, which is two.
+
+It is not free. In `bench ledger` with 200,000 accounts, on a busy machine and in a build without link-time optimization, executing a payment took
+a median of 2.7 µs of processor time under version 3 and 3.5 under version 4, of about 10 for all of the ledger's steps. Five runs each ranged from 2.5 to 2.7
+and from 2.4 to 3.7. Bodies kept their 232 bytes a payment. A record in memory grew from 120 to 176 bytes in every version.
 
 No block may work on all accounts, so the record starts at an account's first entry under version 4. From zero, a restored wallet would
 match at once, and pay again what it had paid under version 3. So it starts as the count and running hash of all entries so far. That takes no
@@ -73,6 +77,8 @@ A forger of Ed25519 could register the classical half of someone's new keys, whi
 | **Let classical keys repeat beside a stronger scheme** | The chain no longer stops an operator from going back to a retired Ed25519 key |
 
 Every signature of such a committee needs the stronger half, which stays unique, and the ratchet never leads back to a classical suite.
+
+`key register` had relied on that refusal, and brought a retired key back. It now makes a new one.
 
 ## Weights
 

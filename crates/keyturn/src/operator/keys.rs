@@ -1,5 +1,6 @@
 //! The life of a validator's keys: registration, rotation, replacement and erasure.
 
+use keyturn_chain::Committee;
 use keyturn_chain::control::view::{GovernanceView, KeyState};
 use keyturn_chain::control::{Refusal, Replacement};
 use keyturn_crypto::{Scheme, Signer};
@@ -22,7 +23,10 @@ impl OperatorClient {
         if let Some(file) = files.iter().rfind(|file| self.state(&view, file).is_some()) {
             return Ok((file.clone(), self.unchanged(&view)));
         }
-        files.retain(has_known_owner);
+        // Where a key may repeat, the chain would not refuse one that has been retired.
+        let may_be_spent =
+            |file: &KeyFile| Committee::may_repeat(file.secret.public(), view.version, view.suite);
+        files.retain(|file| has_known_owner(file) && !may_be_spent(file));
         if let Some(file) = files.pop() {
             let registered = self.submit(view, |author| author.register(&file.secret)).await;
             // The key of a scheme that was once dropped never counts again.

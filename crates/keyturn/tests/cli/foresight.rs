@@ -7,7 +7,7 @@ use keyturn_chain::{Epochs, ValidatorId};
 use keyturn_crypto::Signer;
 
 use crate::operators::{activation, api, get, homes, pass};
-use crate::support::{Sandbox, height, quick, until};
+use crate::support::{Sandbox, before_version_4, height, quick, until};
 
 /// Submits a request of validator 0 to its node, with none of the command line's checks.
 fn submit(net: &Localnet, request: Request) -> keyturn::failure::Result<()> {
@@ -24,7 +24,7 @@ fn submit(net: &Localnet, request: Request) -> keyturn::failure::Result<()> {
 #[test]
 fn a_change_of_members_that_would_be_the_last_is_refused_with_the_step_that_avoids_it() {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&quick(4));
+    let net = sandbox.network(&before_version_4(quick(4)));
     let refusal = sandbox.fails("refused", "schedule propose --home net/node0 --remove 3");
     assert!(refusal.contains("never change again") && refusal.contains("--reweigh"), "{refusal}");
     let removal = Membership { remove: vec![ValidatorId(3)], ..Membership::default() };

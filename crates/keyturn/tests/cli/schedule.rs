@@ -93,7 +93,8 @@ fn a_bad_proposal_is_refused_with_its_cause() {
         ("--protocol-version 33", "usage", "this build runs protocol versions 1 to"),
         ("--late-key-epochs 3", "usage", "--suite"),
         ("--suite hybrid --block-ms 50", "usage", "one action"),
-        ("--remove 0", "refused", "less than a third"),
+        ("--reweigh 0=3", "refused", "less than a third"),
+        ("--remove 0", "refused", "weight"),
         ("--reweigh 7=1", "refused", "not in the committee"),
         ("--add net/genesis.json", "bad_input", "not a descriptor"),
     ] {

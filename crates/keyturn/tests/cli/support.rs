@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use keyturn::commands::block_on;
 use keyturn::localnet::{Init, Localnet, Process};
+use keyturn_crypto::ProtocolVersion;
 use keyturn_node::Home;
 use rustix::process::Signal;
 use serde_json::Value;
@@ -29,6 +30,11 @@ pub fn quick(validators: usize) -> Init {
         accounts: Some(100),
         ..Init::default()
     }
+}
+
+/// `init` at the last protocol version that has dead ends, and no record of sent orders.
+pub fn before_version_4(init: Init) -> Init {
+    Init { protocol_version: Some(ProtocolVersion::V3.min(ProtocolVersion::newest())), ..init }
 }
 
 impl Sandbox {

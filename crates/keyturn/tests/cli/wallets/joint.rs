@@ -111,7 +111,7 @@ fn a_file_that_may_still_settle_is_not_called_void_or_in_conflict() {
     write_payments(&sandbox, 300);
     sandbox.ok("payment draft day.csv --from bank --valid-hours 1 --out draft");
     sign(&sandbox, "bank");
-    let refuse = Fault::Times(1, Box::new(Fault::Refuse(ErrorCode::Malformed)));
+    let refuse = Fault::Times(3, Box::new(Fault::Refuse(ErrorCode::Malformed)));
     let relay = Relay::new(&net.network.validators[0].api, paths::TRANSFERS, refuse);
     let (status, report) = sandbox.run(&format!("payment submit draft --node {}", relay.url));
     let last = report["unpaid"][299].to_string();

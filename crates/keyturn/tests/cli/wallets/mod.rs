@@ -13,7 +13,6 @@ mod rotation;
 mod sent_record;
 
 use keyturn::localnet::{Init, Localnet};
-use keyturn_crypto::ProtocolVersion;
 
 use crate::support::{Sandbox, quick};
 
@@ -24,11 +23,6 @@ fn with_bank(init: &Init) -> (Sandbox, Localnet) {
     sandbox.ok("account new bank --suite classical");
     sandbox.ok("account open bank --from test:0 --amount 1000");
     (sandbox, net)
-}
-
-/// `init` at a protocol version in which every search reads the statement.
-fn with_statements(init: Init) -> Init {
-    Init { protocol_version: Some(ProtocolVersion::V3.min(ProtocolVersion::newest())), ..init }
 }
 
 /// Runs `script`, which must succeed, and returns what it printed on both streams.

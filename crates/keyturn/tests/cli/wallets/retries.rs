@@ -2,10 +2,10 @@
 
 use keyturn_api::ErrorCode;
 
-use super::{balance, shell, with_bank, with_statements};
+use super::{balance, shell, with_bank};
 use crate::paying::{short_window, write_payments};
 use crate::relay::{Fault, Relay};
-use crate::support::{height, wait_blocks};
+use crate::support::{before_version_4, height, wait_blocks};
 
 const PAY: &str = "transfer --from bank --to test:1 --amount 1 --reference";
 
@@ -38,7 +38,7 @@ fn a_later_since_repeats_nothing_that_the_wallet_has_signed() {
 
 #[test]
 fn on_pruning_nodes_a_retry_stops_and_a_new_payment_goes_through() {
-    let (sandbox, net) = with_bank(&with_statements(short_window(1)));
+    let (sandbox, net) = with_bank(&before_version_4(short_window(1)));
     // From here on the wallet is as release 0.2 left it: it has only its cache.
     let cached = sandbox.ok(&format!("{PAY} cached"));
     sandbox.ok(&format!("{PAY} cached"));

@@ -2,11 +2,11 @@
 
 use keyturn_api::ErrorCode;
 
-use super::{balance, shell, with_bank, with_statements};
+use super::{balance, shell, with_bank};
 use crate::operators::{activation, pass};
 use crate::paying::{short_window, write_payments};
 use crate::relay::{Fault, Relay};
-use crate::support::wait_blocks;
+use crate::support::{before_version_4, wait_blocks};
 
 fn pay(wallet: &str, reference: &str) -> String {
     format!("transfer --from {wallet} --to test:1 --amount 1 --reference {reference}")
@@ -37,7 +37,7 @@ fn a_wallet_pays_where_no_statement_is_served_and_an_older_copy_of_it_does_not()
 
 #[test]
 fn a_wallet_from_before_a_payment_under_version_3_does_not_repeat_it_under_version_4() {
-    let (sandbox, net) = with_bank(&with_statements(short_window(1)));
+    let (sandbox, net) = with_bank(&before_version_4(short_window(1)));
     sandbox.ok(&pay("bank", "first"));
     shell(&sandbox, "cp -a bank old; cp -a bank bare; rm -r bare/sent bare/signed");
     let rent = sandbox.ok(&pay("bank", "rent"));

@@ -300,7 +300,7 @@ impl Simulation {
         let sender = self.rng.choose(self.clients.accounts())?;
         let keys = self.judge.books.keys_of(&sender)?.sole()?.clone();
         let first = self.clients.first_keys(&sender)?;
-        let keys = self.rng.one_of([keys, first.into()]);
+        let keys = self.rng.one_of([keys, first]);
         // Keys that the account has now, or may get, protect it only under a freeze that lasts.
         if self.can_forge(&keys) && !(self.is_frozen(&sender) || self.has_left(&sender, &keys)) {
             return None;

@@ -243,7 +243,8 @@ impl Simulation {
         (self.judge.state.governance().dry_run(&claim) == Ok(Ruling::Applied)).then_some(claim)
     }
 
-    /// A change that moves under a third of the weight, and leaves the liars under a third.
+    /// A change that moves under a third of the weight, leaves the liars under a third, and leaves
+    /// a total that protocol version 4 allows.
     fn draw_membership(&mut self, applicant: &Signer) -> Option<Membership> {
         let committee = self.judge.committee().clone();
         let member = self.rng.choose(&committee.members)?;
@@ -273,7 +274,9 @@ impl Simulation {
         };
         let next = Committee::new(next);
         let liars = self.weight_of(self.liars(), &next);
-        (is_under_a_third(moved.0, &committee) && is_under_a_third(liars, &next)).then_some(change)
+        let is_allowed =
+            is_under_a_third(moved.0, &committee) && next.total_weight() >= Membership::LEAST_TOTAL;
+        (is_allowed && is_under_a_third(liars, &next)).then_some(change)
     }
 }
 
