@@ -127,7 +127,8 @@ fn a_validator_that_floods_small_messages_stops_nothing() {
 fn largest_messages(net: &Localnet, last_valid: Height) -> impl FnMut() + use<> {
     let (mut peer, genesis) = (TestPeer::new(net, Some(3), &[0]), net.genesis().unwrap());
     let credentials = Credentials::new(&genesis, None, Default::default());
-    let longest = Allowance::known(&genesis, &credentials).longest(Cargo::Transfers) - 64;
+    // A link allows 128 bytes more than a batch may have, and a longer batch is dropped unverified.
+    let longest = Allowance::known(&genesis, &credentials).longest(Cargo::Transfers) - 128 - 20;
     let bundle = |bytes| forgeries(net, bytes, last_valid);
     let batch = |bytes| Batch::new(ValidatorId(3), Height(20), bundle(bytes));
     let messages = [
