@@ -44,12 +44,12 @@ fn a_full_disk_stops_the_node_with_the_cause_and_loses_no_acknowledged_transfer(
     assert_eq!(stop.matches("No space left on device").count(), 1, "{stop}");
 
     start_until_voting(&net);
-    // A payment is refused while the newest block is old.
-    wait_blocks(&net, 0, 1);
     for receipt in receipts {
         let found = sandbox.ok(&format!("receipt get {}", receipt["id"].as_str().unwrap()));
         assert_eq!(found, receipt);
     }
+    // A payment is refused while the newest block is old.
+    wait_blocks(&net, 0, 1);
     sandbox.ok(pay);
     let url = &net.network.validators[0].api;
     sandbox.ok(&format!("audit --genesis net/genesis.json --node {url} --depth transfers"));

@@ -36,8 +36,8 @@ mod scratch;
 mod services;
 mod signer;
 mod support;
-#[cfg(feature = "protocol-2")]
 mod token;
+#[cfg(feature = "protocol-2")]
 mod upgrade;
 mod version_3;
 mod wallets;

@@ -237,4 +237,7 @@ fn every_lane_keeps_sending_through_a_halt_and_the_backlog_drains() {
     network.resume(paused);
     let lost = blocks_lost(&mut network, height.next(), &payments);
     assert!(lost <= 2, "the backlog took {lost} blocks after the first");
+    assert!(live.clone().all(|node| network.status(node).backlogged));
+    network.run_until(network.height() + 12);
+    assert!(!live.clone().any(|node| network.status(node).backlogged));
 }

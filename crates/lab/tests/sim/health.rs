@@ -35,7 +35,7 @@ fn validators_whose_messages_come_late_cost_no_timeout_and_delay_only_their_own_
     let (timeouts, mut of_the_late) = (network.counts().timeouts, Vec::new());
     for _ in 0..20 {
         let open = network.height().next();
-        of_the_late.extend((0..10).map(|at| (open, network.pay_at(at))));
+        of_the_late.extend((0..10).map(|at| (open, network.pay_once_at(at))));
         assert_eq!(pay_at_each(&mut network, 10..VALIDATORS), 0);
     }
     network.run_until(network.height() + 1);
@@ -43,9 +43,8 @@ fn validators_whose_messages_come_late_cost_no_timeout_and_delay_only_their_own_
     let is_slow = |(open, payment): &(Height, _)| {
         network.outcome_of(*payment).is_none_or(|(height, _)| height > open.next())
     };
-    // The clients give a few payments only their first block to live, and have to sign those anew.
     let slow = of_the_late.iter().filter(|it| is_slow(it)).count();
-    assert!(slow <= 10, "{slow} of 200 lost more than one block");
+    assert!(slow <= 2, "{slow} of 200 lost more than one block");
 }
 
 #[test]

@@ -123,7 +123,7 @@ fn a_node_that_dying_voters_left_without_a_certificate_fetches_it_before_the_hei
 
         network.run_until(open);
         let took = network.now() - start;
-        assert!(took < Duration::from_millis(1500), "seed {seed}: {took:?}");
+        assert!(took < Duration::from_millis(1500), "{took:?}");
     }
 }
 
@@ -204,11 +204,11 @@ fn each_vote_goes_once_to_each_peer_and_no_certificate_travels() {
 
 #[test]
 fn a_leader_that_dies_with_its_proposal_half_sent_costs_less_than_a_whole_round() {
-    (0..5).for_each(lose_half_a_proposal);
+    lose_half_a_proposal(running(1, 7));
+    (0..5).for_each(|seed| lose_half_a_proposal(steady(seed, 7)));
 }
 
-fn lose_half_a_proposal(seed: u64) {
-    let mut network = crate::steady(seed, 7);
+fn lose_half_a_proposal(mut network: Simulation) {
     network.run_until(Height(16));
     let (began, leader) = (network.now(), network.leader(Round(0)));
     let next = [1, 2].map(|round| network.leader(Round(round)));
@@ -221,5 +221,5 @@ fn lose_half_a_proposal(seed: u64) {
     network.run_until(Height(17));
     assert_eq!(network.header_at(Height(17)).round, Round(1));
     let took = network.now() - began;
-    assert!(took < Duration::from_millis(1050), "seed {seed}: {took:?}");
+    assert!(took < Duration::from_millis(1050), "{took:?}");
 }
