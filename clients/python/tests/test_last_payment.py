@@ -51,10 +51,15 @@ def test_a_rekey_elsewhere_is_noticed(patient, tmp_path):
 
 def test_a_node_that_hides_a_later_payment_cannot_have_it_made_again(network, client, bank, shop):
     def freeze(request, answer):
-        is_question = "limit=256" in str(request.url) or request.url.path == "/v1/status"
-        return frozen.setdefault(request.url.path, answer) if is_question else answer
+        """Gives each client's first questions, on whether anything is new, their first answers."""
+        path, is_account = request.url.path, request.url.path.endswith(bank.account.hex())
+        is_question = "limit=256" in str(request.url) or path == "/v1/status" or is_account
+        if not is_question or (is_account and path in asked):
+            return answer
+        asked.add(path)
+        return frozen.setdefault(path, answer)
 
-    frozen = {}
+    frozen, asked = {}, set()
     first = client.pay(bank, shop, 1, "FIRST")
     shutil.copy(bank.directory / "last-payment", kept := bank.directory / "kept")
     with network.client(transport=Meddler(freeze)) as deceived:
@@ -62,6 +67,7 @@ def test_a_node_that_hides_a_later_payment_cannot_have_it_made_again(network, cl
     late = client.pay(Wallet(bank.signer(bank.keys)), shop, 1, "LATE")
     wait_for(client, late.height + network.genesis.window_blocks + 1)
     kept.replace(bank.directory / "last-payment")
+    asked.clear()
     with network.client(transport=Meddler(freeze)) as deceived:
         assert deceived.pay(bank, shop, 1, "LATE") == late
     assert client.account(bank.account).balance == 998

@@ -60,6 +60,8 @@ def test_a_child_uses_neither_the_sockets_nor_the_locks_of_its_parent(network, b
         assert client.pay(bank, shop, 1, "CHILD").settled
         assert transport.ports.isdisjoint(inherited)
 
+    # An order from elsewhere makes the parent read the statement, under its cache's lock.
+    network.run("transfer", "--from", bank.directory, "--to", shop.hex(), "--amount=1")
     with network.client(transport=(transport := Ports()), patience_s=300) as client:
         client.tip()
         transport.holds = release = threading.Event()
@@ -70,7 +72,7 @@ def test_a_child_uses_neither_the_sockets_nor_the_locks_of_its_parent(network, b
             release.set()
             assert (status, parent.result().settled) == (0, True)
         assert client.pay(bank, shop, 1, "CHILD").earlier
-        assert client.account(bank.account).balance == 998
+        assert client.account(bank.account).balance == 997
 
 
 def test_results_and_errors_cross_a_process_boundary(client, bank, shop):

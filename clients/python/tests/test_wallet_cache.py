@@ -6,7 +6,7 @@ from contextlib import closing
 
 import pytest
 
-from keyturn import Payment
+from keyturn import Payment, Wallet
 from local_network import Counter
 from test_payments import wait_for
 
@@ -31,8 +31,9 @@ def paid(network, shop, tmp_path_factory):
 def test_a_later_run_reads_no_entry_again(network, bank, shop):
     with network.client() as client:
         client.pay_many(bank, [Payment(shop, 1, f"PAY-{number}") for number in range(50)])
-        second = client.pay(bank, shop, 1, "SECOND")
-    (bank.directory / "last-payment").unlink()
+        client.pay_many(bank, [Payment(shop, 1, "PAY-0")])
+    with network.client() as elsewhere:
+        second = elsewhere.pay(Wallet(bank.signer(bank.keys)), shop, 1, "SECOND")
     with network.client(transport=(counter := Counter())) as client:
         client.header(second.height)
         assert client.pay(bank, shop, 1, "PAY-7").height < second.height

@@ -3,18 +3,21 @@
 Each `check` here ties a value to a header, which must still be shown to be committed.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import IntEnum
+from typing import Annotated
 
 from .blocks import Contents, Header
-from .encoding import U32, U64, Hash, encode
+from .encoding import U32, U64, Hash, Marked, encode
 from .errors import require
 from .hashing import Path, Tree, digest
-from .keys import Keys
+from .owners import Owner
 from .references import Reference
+from .sent import Sent, SentOrder
 from .transfers import Outcome
 
 _SHORT_FORM = b"\xff"
+_OptionalSent = Annotated[Sent | None, Marked(b"\xfe")]
 
 
 @dataclass(frozen=True)
@@ -42,7 +45,9 @@ class StateSummary:
 @dataclass(frozen=True)
 class AccountProof:
     posting: Posting
-    keys: Keys
+    sent: _OptionalSent = field(default=None, kw_only=True)
+    """From the account's first entry under protocol version 4."""
+    keys: Owner
     position: U32
     path: Path
     state: StateSummary
@@ -50,10 +55,18 @@ class AccountProof:
     def check(self, header: Header, account: bytes) -> None:
         require(self.posting.account == account, "the proof is of another account")
         require(self.state.root == header.state, "the state is not the header's")
-        posting, accounts = encode(self.posting), self.state.accounts
-        short = posting + _SHORT_FORM + encode(self.keys.suite) + self.keys.fingerprint
-        if not accounts.holds(short, self.position, self.path):
-            accounts.check(posting + encode(self.keys), self.position, self.path)
+        if not self.state.accounts.holds(self.leaf(short=True), self.position, self.path):
+            self.state.accounts.check(self.leaf(short=False), self.position, self.path)
+
+    def leaf(self, short: bool) -> bytes:
+        start = encode(self.posting) + encode(self.sent, _OptionalSent)
+        if short:
+            return start + _SHORT_FORM + encode(self.keys.suite) + self.keys.fingerprint
+        return start + encode(self.keys)
+
+    @property
+    def sent_record(self) -> Sent:
+        return self.sent or Sent(self.posting.entries, self.posting.entries_hash, 0)
 
 
 @dataclass(frozen=True)
@@ -114,6 +127,10 @@ class Statement:
     """That of the block at `through`. A client's statements have it."""
     closed: bool = True
     """False if later blocks may still fall in the period that was asked for."""
+
+    def own_orders(self) -> list[SentOrder]:
+        own = (entry for entry in self.entries if entry.role is not Role.RECEIVER)
+        return [SentOrder(e.height, e.position, e.transfer, e.reference, e.outcome) for e in own]
 
 
 @dataclass(frozen=True)

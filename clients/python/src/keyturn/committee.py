@@ -10,7 +10,7 @@ from .hashing import digest
 from .keys import Keys, Suite, rises
 from .schemes import find_scheme
 
-KNOWN_VERSIONS = (1, 2, 3)
+KNOWN_VERSIONS = (1, 2, 3, 4)
 BLOCK_RANGES = {"block_ms": (20, 60_000), "max_block_bytes": (2**20, 2**26)}
 MAX_MEMBERS = 1024
 MAX_WEIGHT = 2**40
@@ -78,6 +78,8 @@ class Committee:
         for key in keys:
             require(key.scheme in self.suite.schemes, "a member has a key outside the suite")
             require(key.is_acceptable(self.version), "a member's key is not acceptable")
+        if self.version >= 4 and self.suite.strength > 0:
+            keys = [key for key in keys if find_scheme(key.scheme).strength > 0]
         require(len(set(keys)) == len(keys), "a key appears twice")
         keyed_weight = sum(member.weight for member in self.keyed.values())
         require(self.is_quorum(keyed_weight), "the keyed members are not a quorum")

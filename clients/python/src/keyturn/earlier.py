@@ -10,7 +10,7 @@ from .parallel import for_each
 from .proofs import ProofFile
 from .queries import Queries
 from .reader import VerifiedReceipt
-from .transfers import Order, Pay
+from .transfers import Order, Pay, last_valid_of
 
 # From this many transfers in a block, its part of the statement costs less than their receipts.
 MIN_TRANSFERS_A_PAGE = 8
@@ -40,7 +40,10 @@ def receipts(queries: Queries, sender: bytes, uses: Iterable[Use]) -> dict[bytes
 def _from_statement(
     queries: Queries, sender: bytes, height: int, ids: set[bytes]
 ) -> dict[bytes, VerifiedReceipt]:
-    """An entry and its transfer's id give the whole order of a payment, but of no other action."""
+    """An entry and its transfer's id give the whole order of a payment, but of no other action.
+
+    A long order also takes its `after`, which all of a sender's in one block share.
+    """
     try:
         (page,) = queries.pages(sender, height, height)
     except NodeError as error:
@@ -49,16 +52,24 @@ def _from_statement(
             raise
         return {}
     header, found = queries.ask(lambda reader: reader.header(height, known=True)), {}
+    after = None
     for entry in page.entries:
         if entry.role is Role.PAYER and entry.transfer in ids:
-            last_valid = int.from_bytes(entry.transfer[:8], "big")
-            order = Order(
-                sender, entry.reference, last_valid, Pay(entry.counterparty, entry.amount)
-            )
+            last_valid, is_long = last_valid_of(entry.transfer)
+            if is_long and after is None:
+                after = _receipt(queries, entry.transfer).order.after
+            pay, named = Pay(entry.counterparty, entry.amount), after if is_long else None
+            order = Order(sender, entry.reference, last_valid, pay, after=named)
             proof = partial(_proof, queries, entry.transfer)
-            found[entry.transfer] = VerifiedReceipt.of(order, entry.outcome, header, proof)
+            found[entry.transfer] = VerifiedReceipt.of(
+                order, entry.outcome, entry.position, header, proof
+            )
     return found
 
 
+def _receipt(queries: Queries, transfer: bytes) -> VerifiedReceipt:
+    return queries.ask(lambda reader: reader.receipt(transfer))
+
+
 def _proof(queries: Queries, transfer: bytes) -> ProofFile:
-    return queries.ask(lambda reader: reader.receipt(transfer)).proof
+    return _receipt(queries, transfer).proof

@@ -1,7 +1,8 @@
 """The canonical encoding (Borsh), derived from the type annotations of dataclasses.
 
 `tuple[T, ...]` is a list, `T | None` an option, and a union of dataclasses has its variants
-in the order written. An option that is `Marked` takes no byte when it is absent.
+in the order written. An option that is `Marked` takes no byte when it is absent. A dataclass with
+a `TAG` starts with those bytes, and they alone tell it from the other type of a union.
 """
 
 from binascii import unhexlify
@@ -43,8 +44,11 @@ class _Reader:
         self.left -= count
         return self._data[start : start + count]
 
+    def is_at(self, mark: bytes) -> bool:
+        return self._data.startswith(mark, len(self._data) - self.left)
+
     def skip(self, mark: bytes) -> bool:
-        is_next = self._data.startswith(mark, len(self._data) - self.left)
+        is_next = self.is_at(mark)
         self.left -= len(mark) if is_next else 0
         return is_next
 
@@ -100,7 +104,9 @@ def _codec(kind: Any) -> _Codec:
     if origin is tuple:
         return _list(_codec(arguments[0]))
     if origin in (Union, UnionType):
-        return _option(_codec(arguments[0])) if NoneType in arguments else _variants(arguments)
+        if NoneType in arguments:
+            return _option(_codec(arguments[0]))
+        return _plain_or_tagged(*arguments) if _tag(arguments[-1]) else _variants(arguments)
     if kind is bytes:
         return _Codec(_sized, _Reader.sized)
     if kind is str:
@@ -180,6 +186,18 @@ def _variants(kinds: tuple[type, ...]) -> _Codec:
     )
 
 
+def _tag(kind: type) -> bytes:
+    return getattr(kind, "TAG", b"")
+
+
+def _plain_or_tagged(plain: type, tagged: type) -> _Codec:
+    first, second = _codec(plain), _codec(tagged)
+    return _Codec(
+        lambda value: (second if isinstance(value, tagged) else first).write(value),
+        lambda reader: (second if reader.is_at(_tag(tagged)) else first).read(reader),
+    )
+
+
 def _enumeration(kind: type[IntEnum]) -> _Codec:
     return _Codec(lambda value: bytes([value]), lambda reader: kind(_variant(reader, len(kind))))
 
@@ -187,7 +205,13 @@ def _enumeration(kind: type[IntEnum]) -> _Codec:
 def _record(kind: Any) -> _Codec:
     hints = get_type_hints(kind, include_extras=True)
     parts = {field.name: _codec(hints[field.name]) for field in fields(kind)}
-    return _Codec(
-        lambda value: b"".join(part.write(getattr(value, name)) for name, part in parts.items()),
-        lambda reader: kind(**{name: part.read(reader) for name, part in parts.items()}),
-    )
+    tag = _tag(kind)
+
+    def write(value: object) -> bytes:
+        return tag + b"".join([part.write(getattr(value, name)) for name, part in parts.items()])
+
+    def read(reader: _Reader) -> object:
+        require(not tag or reader.skip(tag), "the encoding lacks its tag")
+        return kind(**{name: part.read(reader) for name, part in parts.items()})
+
+    return _Codec(write, read)

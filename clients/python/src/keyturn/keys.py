@@ -87,6 +87,19 @@ class Keys:
         return Suite(self.schemes)
 
     @property
+    def holders(self) -> tuple[Self]:
+        """Keys count as an owner with one holder, beside a `Joint`."""
+        return (self,)
+
+    @property
+    def threshold(self) -> int:
+        return 1
+
+    @property
+    def signature_bytes(self) -> int:
+        return sum(find_scheme(scheme).signature_bytes for scheme in self.schemes)
+
+    @property
     def fingerprint(self) -> bytes:
         return digest("keys", encode(self))
 
@@ -103,8 +116,8 @@ class Keys:
         """Raises `Invalid` unless there is exactly one valid signature for each key."""
         message = self.message(network, name, encoded)
         schemes = [find_scheme(scheme) for scheme in self.schemes]
-        expected = sum(scheme.signature_bytes for scheme in schemes)
-        require(len(signatures) == expected, f"the signatures are not of the suite {self.suite}")
+        is_whole = len(signatures) == self.signature_bytes
+        require(is_whole, f"the signatures are not of the suite {self.suite}")
         for key, scheme in zip(self.keys, schemes, strict=True):
             signature, signatures = (
                 signatures[: scheme.signature_bytes],

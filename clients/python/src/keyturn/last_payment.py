@@ -16,13 +16,13 @@ from .blocks import Header
 from .encoding import FORMAT_VERSION, U16, Hash, decode, encode
 from .errors import Invalid, NodeError
 from .files import write_file
-from .keys import Keys
 from .node import field
+from .owners import Owner
 from .queries import Queries
 from .reader import Account, Reader
 
 FILE_NAME = "last-payment"
-# More entries than this since the last payment cost more to read twice than a certificate does.
+# More new entries than this cost more to read than a certificate does.
 MAX_NEW_ENTRIES = 256
 
 
@@ -33,7 +33,7 @@ class LastPayment:
     account: Hash
     header: Header
     """Of the block that holds the payment."""
-    keys: Keys
+    keys: Owner
     """The keys that signed it."""
 
     @classmethod
@@ -54,28 +54,38 @@ class LastPayment:
         with suppress(OSError):
             write_file(directory / FILE_NAME, content + sha256(content).digest())
 
-    def account_then(self, queries: Queries, account: bytes) -> Account | None:
-        """The account as that block left it, if the block can stand in for the tip."""
+    def account_then(self, queries: Queries, account: bytes, read: int) -> Account | None:
+        """The account as that block left it, if the block can stand in for the tip.
+
+        The wallet has read at least the first `read` of the account's entries.
+        """
         trust = queries.trust
         expected = (FORMAT_VERSION, trust.genesis.hash, account)
         if (self.format, self.network, self.account) != expected:
             return None
         with suppress(NodeError):
-            if self._is_said_to_be_recent(queries) and trust.recall(self.header):
+            if self._is_said_to_be_recent(queries, read) and trust.recall(self.header):
                 return queries.ask(lambda r: r.account_at(account, self.header, self.keys))
         return None
 
-    def _is_said_to_be_recent(self, queries: Queries) -> bool:
+    def _is_said_to_be_recent(self, queries: Queries, read: int) -> bool:
         """Whether a node says that the account has sent nothing since, so that its keys are the
         same, and that an order signed at this height has time to commit. A lie costs an attempt."""
         height = self.header.height
+        latest = height + queries.trust.genesis.window_blocks // 2
 
-        def ask(reader: Reader) -> bool:
+        def ask_sent_record(reader: Reader) -> bool:
+            said = reader.unverified_account(self.account)
+            is_quiet = said.posting.entries - read <= MAX_NEW_ENTRIES
+            return is_quiet and said.sent_record.height == height and said.state.height <= latest
+
+        def ask_statement(reader: Reader) -> bool:
             tip = field(reader.node.get("/v1/status"), "height", int)
             query = f"from={height}&limit={MAX_NEW_ENTRIES}"
             page = reader.unverified_page(self.account, query, stale=False)
             sent = [entry.height for entry in page.entries if entry.role is not Role.RECEIVER]
-            latest = height + queries.trust.genesis.window_blocks // 2
             return sent[-1:] == [height] and tip <= page.header.height <= latest
 
-        return queries.ask(ask)
+        return queries.ask(
+            ask_sent_record if queries.trust.committee.version >= 4 else ask_statement
+        )

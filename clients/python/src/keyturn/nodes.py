@@ -37,6 +37,8 @@ _LASTING_CODES = frozenset(
         "refused",
         "frozen",
         "not_granted",
+        "out_of_turn",
+        "needs_version4",
         "too_large",
         "unauthorized",
         "wrong_network",

@@ -127,7 +127,8 @@ class _Run:
 
     def pay_after_last(self, directory: Path, intent: Intent) -> None:
         last, sender = LastPayment.take(directory), self._wallet.account
-        then = last.account_then(self._queries, sender) if last else None
+        read = self._caches.of(sender, directory).entries_read()
+        then = last.account_then(self._queries, sender, read) if last else None
         signed_as = self.pay_group([intent], self.account(then))
         result, keeps_keys = (
             self.results[intent.references[0]],
@@ -169,6 +170,7 @@ class _Run:
                 finally:
                     self.results |= sending.results
                     self.sent |= sending.sent
+                    self._caches.note(account.id, sending.receipts())
                 break
             except NodeError as error:
                 account = self._queries.account(account.id, deadline)

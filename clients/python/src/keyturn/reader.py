@@ -10,9 +10,10 @@ from typing import Self, TypeVar
 from .accounts import AccountProof, Posting, Statement, StatementPage
 from .blocks import Evidence, Header
 from .errors import KeyturnError, NodeError, require
-from .keys import Keys
 from .node import Node, encoded_field, field
+from .owners import Owner
 from .proofs import ProofFile
+from .sent import Sent, SentOrder
 from .transfers import Order, Outcome, Reason, Receipt
 from .trust import Trust
 
@@ -28,16 +29,25 @@ class Account:
 
     id: bytes
     balance: int
-    keys: Keys
+    keys: Owner
     entries: int
     height: int
     time_ms: int
     entries_hash: bytes
     frozen: bool = False
     """Whether it can only receive, until it claims new keys. This is the node's word, unproved."""
+    sent: Sent | None = None
+    """Its sent record. `Client.account` always has it."""
 
     @classmethod
-    def of(cls, posting: Posting, keys: Keys, header: Header, frozen: bool = False) -> Self:
+    def of(
+        cls,
+        posting: Posting,
+        keys: Owner,
+        header: Header,
+        frozen: bool = False,
+        sent: Sent | None = None,
+    ) -> Self:
         return cls(
             id=posting.account,
             balance=posting.balance,
@@ -47,6 +57,7 @@ class Account:
             time_ms=header.time_ms,
             entries_hash=posting.entries_hash,
             frozen=frozen and keys.suite.strength == 0,
+            sent=sent,
         )
 
 
@@ -63,10 +74,17 @@ class VerifiedReceipt:
     _write_proof: Callable[[], ProofFile] = attribute(repr=False, compare=False)
     earlier: bool = attribute(default=False, compare=False)
     """Whether a call that pays found it in the statement, and so sent nothing for it."""
+    position: int = attribute(default=0, repr=False, compare=False)
+    """In its block."""
 
     @classmethod
     def of(
-        cls, order: Order, outcome: Outcome, header: Header, write_proof: Callable[[], ProofFile]
+        cls,
+        order: Order,
+        outcome: Outcome,
+        position: int,
+        header: Header,
+        write_proof: Callable[[], ProofFile],
     ) -> Self:
         return cls(
             order,
@@ -76,6 +94,13 @@ class VerifiedReceipt:
             header.time_ms,
             header,
             write_proof,
+            position=position,
+        )
+
+    def sent_order(self) -> SentOrder:
+        order = self.order
+        return SentOrder(
+            self.height, self.position, order.id, order.reference, Outcome(self.reason)
         )
 
     @cached_property
@@ -134,9 +159,13 @@ class Reader:
         self.trust.prove(self.node, header)
         if not stale:
             self._check_current(header)
-        return Account.of(proof.posting, proof.keys, header, answer.get("frozen") is True)
+        is_frozen = answer.get("frozen") is True
+        return Account.of(proof.posting, proof.keys, header, is_frozen, proof.sent_record)
 
-    def account_at(self, account: bytes, header: Header, keys: Keys) -> Account:
+    def unverified_account(self, account: bytes) -> AccountProof:
+        return encoded_field(self.node.get(f"/v1/accounts/{account.hex()}"), "proof", AccountProof)
+
+    def account_at(self, account: bytes, header: Header, keys: Owner) -> Account:
         """As a trusted block that gave it an entry left it. The caller vouches for `keys`."""
         query = f"from={header.height}&to={header.height}"
         anchor = self.unverified_page(account, query, stale=True).anchor
@@ -179,7 +208,7 @@ class Reader:
             self.write_proof, receipt, self.trust.prove(self.node, receipt.header)
         )
         return VerifiedReceipt.of(
-            receipt.transfer.order, receipt.outcome, receipt.header, write_proof
+            receipt.transfer.order, receipt.outcome, receipt.position, receipt.header, write_proof
         )
 
     def _check_recent(self, height: int) -> None:

@@ -54,6 +54,11 @@ class Sending:
 
         for_each(self._requests, send, deadline)
 
+    def receipts(self) -> list[VerifiedReceipt]:
+        """All that it has seen of the sender's orders, also of those that made a conflict."""
+        results = list(self.results.values())
+        return [it.first if isinstance(it, Conflict) else it for it in results]
+
     def _send(self, request: _Request, reader: Reader) -> None:
         unanswered = [
             (members, encoded)
@@ -94,7 +99,7 @@ class Sending:
         if other.has_action(order.action):
             return receipt
         window = self._queries.trust.genesis.window_blocks
-        if 0 <= order.last_valid - receipt.height <= window:
+        if order.after is None and 0 <= order.last_valid - receipt.height <= window:
             return Conflict(receipt)
         # That payment holds the reference for only some of the heights at which ours is valid.
         raise NodeError("conflict", f"the reference was used at height {receipt.height}")

@@ -10,6 +10,7 @@ from .errors import Invalid, KeyFileError, require
 from .files import make_directory
 from .keyfiles import read_key, write_key
 from .keys import Keys, PublicKey, Suite
+from .owners import Joint, Owner
 from .schemes import SCHEMES, PrivateKey, find_scheme
 
 # The keys that `generate` made and that are in no file yet. An entry lives as long as its public
@@ -61,18 +62,22 @@ def public_key(key: PrivateKey) -> PublicKey:
     raise Invalid(f"{type(key).__name__} is no private key of a Keyturn scheme")
 
 
-def unsaved(keys: Keys) -> list[PrivateKey]:
+def unsaved(owner: Owner) -> list[PrivateKey]:
     """The private halves of those keys that exist only in this process's memory."""
-    return [private for key in keys.keys if (private := _UNSAVED.get(key)) is not None]
+    keys = (key for holder in owner.holders for key in holder.keys)
+    return [private for key in keys if (private := _UNSAVED.get(key)) is not None]
 
 
-def check_can_receive(keys: Keys) -> None:
+def check_can_receive(owner: Owner) -> None:
     """Refuses keys under which an account would be lost, or open to anyone."""
-    require(bool(keys.keys), "an account needs a key")
-    for key in keys.keys:
+    keys = [key for holder in owner.holders for key in holder.keys]
+    require(bool(keys), "an account needs a key")
+    if isinstance(owner, Joint):
+        owner.check_size()
+    for key in keys:
         name = find_scheme(key.scheme).name
         require(key.is_sound(), f"the {name} key is malformed, or anyone can sign for it")
-    if unsaved(keys):
+    if unsaved(owner):
         raise KeyFileError(
             "the new keys are in no file, so the account would be lost with this process; "
             "make them with Wallet.create, or call signer.save first"

@@ -1,15 +1,15 @@
 """Orders, signed transfers and their receipts."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from enum import IntEnum
-from typing import Self
+from typing import Annotated, Self
 
 from .blocks import Contents, Header
-from .encoding import U32, U64, Hash, encode
+from .encoding import U32, U64, Hash, Marked, encode
 from .errors import Invalid, require
 from .hashing import Path, digest
-from .keys import Keys
+from .owners import Owner, check_holders
 from .references import Reference
 from .signer import Signer
 
@@ -22,13 +22,13 @@ class Pay:
 
 @dataclass(frozen=True)
 class Open:
-    keys: Keys
+    keys: Owner
     amount: U64
 
 
 @dataclass(frozen=True)
 class Rekey:
-    keys: Keys
+    keys: Owner
     proof: bytes
 
     @classmethod
@@ -59,13 +59,16 @@ class Bulk:
 class Claim:
     """Gives a frozen account the keys that a proposal has granted it. Those keys sign it."""
 
-    keys: Keys
+    keys: Owner
     position: U32
     path: Path
 
 
 Action = Pay | Open | Rekey | Bulk | Claim
 MAX_BULK_PAYMENTS = 256
+# A long order may be valid for this many windows.
+LONG_WINDOWS = 512
+_LONG_MARK = 1 << 63
 
 
 @dataclass(frozen=True)
@@ -73,40 +76,47 @@ class Order:
     sender: Hash
     reference: Reference
     last_valid: U64
+    after: Annotated[Hash | None, Marked(b"\xff")] = field(default=None, kw_only=True)
+    """Makes it a long order, which is valid only while this is the hash of the sender's record."""
     action: Action
 
     @classmethod
     def bulk(cls, payments: Sequence["Order"]) -> Self:
-        """One order for all of these `Pay` orders, which share a sender and a last valid height."""
+        """One order for all of these `Pay` orders, which differ in nothing but the payment."""
         require(1 <= len(payments) <= MAX_BULK_PAYMENTS, "a bulk holds 1 to 256 payments")
-        sender, last_valid, items = payments[0].sender, payments[0].last_valid, []
+        sender, last_valid, after = payments[0].sender, payments[0].last_valid, payments[0].after
+        items = []
         for order in payments:
-            is_alike = (order.sender, order.last_valid) == (sender, last_valid)
+            is_alike = (order.sender, order.last_valid, order.after) == (sender, last_valid, after)
             if not (is_alike and isinstance(order.action, Pay)):
-                raise Invalid("a bulk holds payments of one sender and one last valid height")
+                raise Invalid(
+                    "a bulk holds payments of one sender and one last valid height and `after`"
+                )
             items.append(BulkPayment(order.reference, order.action.receiver, order.action.amount))
         first, *rest = items
-        return cls(
-            sender, first.reference, last_valid, Bulk(first.receiver, first.amount, tuple(rest))
-        )
+        action = Bulk(first.receiver, first.amount, tuple(rest))
+        return cls(sender, first.reference, last_valid, action, after=after)
 
     def members(self) -> list["Order"]:
         """The orders that get an outcome: a bulk's payments, or else this one."""
         if not isinstance(self.action, Bulk):
             return [self]
         first = BulkPayment(self.reference, self.action.receiver, self.action.amount)
+        sender, last_valid, after = self.sender, self.last_valid, self.after
         return [
-            Order(self.sender, item.reference, self.last_valid, Pay(item.receiver, item.amount))
+            Order(sender, item.reference, last_valid, Pay(item.receiver, item.amount), after=after)
             for item in (first, *self.action.rest)
         ]
 
     @property
     def id(self) -> bytes:
         hashed = digest("transfer-id", encode(self._without_proof()))
-        return self.last_valid.to_bytes(8, "big") + hashed[8:]
+        mark = 0 if self.after is None else _LONG_MARK
+        return (self.last_valid | mark).to_bytes(8, "big") + hashed[8:]
 
     def is_same_payment(self, other: "Order") -> bool:
-        return replace(other, last_valid=self.last_valid)._without_proof() == self._without_proof()
+        other = replace(other, last_valid=self.last_valid, after=self.after)
+        return other._without_proof() == self._without_proof()
 
     def has_action(self, action: Action) -> bool:
         return self.action == action or self.is_same_payment(replace(self, action=action))
@@ -124,6 +134,23 @@ class Order:
 class Transfer:
     order: Order
     signatures: bytes
+
+    def check(self, owner: Owner, network: bytes, version: int) -> None:
+        """Raises `Invalid` unless `owner` has signed it, in a form that the version allows."""
+        action, encoded = self.order.action, encode(self.order)
+        owners = [owner, action.keys] if isinstance(action, Open | Rekey | Claim) else [owner]
+        is_new = self.order.after is not None or any(len(it.holders) > 1 for it in owners)
+        require(version >= 4 or not is_new, "the transfer needs protocol version 4")
+        if version >= 4 and len(self.signatures) == 1 + owner.holders[0].signature_bytes:
+            check_holders(owner, self.signatures, network, "transfer", encoded)
+        else:
+            owner.check(self.signatures, network, "transfer", encoded)
+
+
+def last_valid_of(transfer_id: bytes) -> tuple[int, bool]:
+    """The last valid height that an id names, and whether its order is long."""
+    number = int.from_bytes(transfer_id[:8], "big")
+    return number & ~_LONG_MARK, number >= _LONG_MARK
 
 
 class Reason(IntEnum):

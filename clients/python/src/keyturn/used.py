@@ -1,27 +1,30 @@
 """The references that a sender has used: read from its statement once, and then kept up to date.
 
-It is only a cache. Before each use it is tied to a verified account by the hash of its entries, so
-one that is missing, damaged, restored or of another history makes a payment slower, never doubled.
+It is only a cache. Before each use it is tied to a verified account, by the hash of its sent record
+or of its entries. So one that is missing, damaged, restored or of another history makes a payment
+slower, never doubled. From protocol version 4 the sender's own receipts keep it up to date, and the
+statement is read only for orders that came from elsewhere.
 """
 
+import logging
 import sqlite3
 from collections import OrderedDict
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 from threading import Lock
 
 from . import forks
-from .accounts import Entry, Role
 from .attempts import Attempts
 from .errors import Invalid, NodeError, require
 from .queries import Queries
-from .reader import Account
+from .reader import Account, VerifiedReceipt
+from .sent import ZERO, SentOrder, hash_after
 from .sent_store import Coverage, SentStore
 
 FILE_NAME = "sent.sqlite"
-# A later `since` keeps what was read before it, if no more entries than this lie between.
+# A payment also searches the entries before its `since`, if it has no more than this many to read.
 BRIDGED_ENTRIES = 10_000
 # A large write copies nearly the whole file, so a first reading makes few of them.
 ENTRIES_A_WRITE = 200_000
@@ -30,6 +33,14 @@ ENTRIES_A_WRITE = 200_000
 MAX_SENDERS = 32
 # SQLite keeps a database of this name in a temporary file once it outgrows that memory.
 _TEMPORARY, _IN_MEMORY = "", ":memory:"
+_DAMAGE = (Invalid, sqlite3.Error, UnicodeDecodeError)
+
+_UNSEEN = (
+    "the heights from %d to before since=%d are pruned, and were not searched. If another copy of "
+    "this wallet made the same payment there, it is made again"
+)
+
+_log = logging.getLogger("keyturn")
 
 Found = dict[bytes, set[tuple[int, bytes]]]
 
@@ -57,6 +68,15 @@ class Caches:
         if oldest is not None:
             oldest.close()
         return used
+
+    def note(self, sender: bytes, receipts: Iterable[VerifiedReceipt]) -> None:
+        """Tells each open cache of the sender about its own orders."""
+        with self._lock:
+            held = [used for (account, _), used in self._open.items() if account == sender]
+        if held and self._queries.trust.committee.version >= 4:
+            orders = [receipt.sent_order() for receipt in receipts]
+            for used in held:
+                used.note(orders)
 
     def close(self) -> None:
         forks.renew_if_forked()
@@ -88,73 +108,143 @@ class UsedReferences:
             for next_file in (self._file, _TEMPORARY, _IN_MEMORY):
                 try:
                     return self._find(account, since, references, attempts)
-                except (Invalid, sqlite3.Error, UnicodeDecodeError):
+                except _DAMAGE:
                     self._discard()
                     self._file = next_file
             return self._find(account, since, references, attempts)
+
+    def note(self, orders: Collection[SentOrder]) -> None:
+        """Keeps orders whose receipts have come, so that the next search need not read them."""
+        with self._lock, suppress(*_DAMAGE):
+            self._open().add_recent(orders)
+
+    def entries_read(self) -> int:
+        """At least how many of the account's first entries no search has to read again."""
+        with self._lock, suppress(*_DAMAGE):
+            if held := self._open().coverage():
+                return held.least_entries
+        return 0
 
     def close(self) -> None:
         with self._lock:
             self._close()
 
+    def _open(self) -> SentStore:
+        self._store = self._store or SentStore(self._file)
+        return self._store
+
     def _find(
         self, account: Account, since: int, references: Collection[bytes], attempts: Attempts | None
     ) -> Found:
-        store = self._store = self._store or SentStore(self._file)
-        network, may_bridge = self._queries.trust.genesis.hash, True
+        store, network = self._open(), self._queries.trust.genesis.hash
+        # A payment must not rest on `since` where that can be helped, but a look-up may.
+        may_bridge, is_payment = True, attempts is not None
         while True:
             held = store.coverage()
-            if held is None or not _serves(held, network, account, since, may_bridge):
-                if attempts and held and (held.network, held.account) == (network, account.id):
-                    attempts.add((it, height - 1) for it, height in store.references())
-                store.start(Coverage(network, account.id, since, since, None, 0))
-            elif held == self._tied and held.end > account.height:
-                if (found := store.find(held, references)) is not None:
+            if held and (held.network, held.account) != (network, account.id):
+                held = None
+            serving = held if held and held.first <= since else None
+            if serving and serving == self._tied and serving.end > account.height:
+                if (found := store.find(serving, references)) is not None:
                     return found
-            elif held.entries_hash == account.entries_hash or held.first > account.height:
-                self._tie(store, held, account)
-            elif held.end > account.height:
+            elif self._match(store, held, account, since):
+                continue
+            elif not serving or (
+                since > serving.end and not (may_bridge and _is_worth_bridging(serving, account))
+            ):
+                is_short = account.entries <= BRIDGED_ENTRIES
+                first = 0 if is_payment and may_bridge and is_short and not held else since
+                self._start(store, held, account, first, attempts)
+            elif serving.entries_hash == account.entries_hash or (
+                serving.entries_hash is None and _is_silent_from(serving.first, account)
+            ):
+                self._tie(store, serving, account)
+            elif serving.end > account.height:
                 # Another process has read further, unless no node has a newer block.
                 older, account = account, self._queries.account(account.id)
                 is_explained = account.height > older.height and account.entries > older.entries
                 require(is_explained, "the cache is of another history")
             else:
                 try:
-                    self._read_pages(store, held, account)
+                    self._read_pages(store, serving, account)
                 except NodeError as error:
-                    if error.code != "pruned" or held.end >= since:
+                    if error.code != "pruned" or serving.end >= since:
                         raise
                     may_bridge = False
+                    if is_payment and serving.sent_hash:
+                        _log.warning(_UNSEEN, serving.end, since)
+
+    def _match(self, store: SentStore, held: Coverage | None, account: Account, since: int) -> bool:
+        """Ties the store to the account if the orders that it knows lead to the proved sent record."""
+        if account.sent is None:
+            return False
+        recent = [order for order in store.recent() if order.height <= account.height]
+        if held and held.first <= since:
+            later = [order for order in recent if order.height >= held.end]
+            # The hash of its entries leads on only if the account's record started there.
+            for start in filter(None, (held.sent_hash, held.entries_hash)):
+                if hash_after(start, later) == account.sent.hash:
+                    self._tie(store, held, account, later)
+                    return True
+        is_ahead = held is not None and held.end > account.height + 1
+        if is_ahead or hash_after(ZERO, recent) != account.sent.hash:
+            return False
+        store.start(empty := self._empty(account, 0))
+        self._tie(store, empty, account, recent)
+        return True
+
+    def _start(
+        self,
+        store: SentStore,
+        held: Coverage | None,
+        account: Account,
+        first: int,
+        attempts: Attempts | None,
+    ) -> None:
+        """Replaces what the store holds by a range that starts at `first`."""
+        if held and first < held.first and not _is_silent_from(first, account):
+            # If those blocks are pruned, what it holds cannot be read again either.
+            next(self._queries.pages(account.id, first, first))
+        if held and attempts:
+            attempts.add((it, height - 1) for it, height in store.references())
+        store.start(self._empty(account, first))
+
+    def _empty(self, account: Account, first: int) -> Coverage:
+        return Coverage(self._queries.trust.genesis.hash, account.id, first, first, None, 0)
 
     def _read_pages(self, store: SentStore, held: Coverage, account: Account) -> None:
-        """Stores what it has read also if the next page fails."""
-        new, sent = held, list[Entry]()
+        """Reads up to the account's last order. Stores what it has read also if a page fails."""
+        new, own, sent = held, list[SentOrder](), account.sent
+        last = max(sent.height, held.end) if sent and sent.height else account.height
         try:
-            pages = self._queries.pages(
-                account.id, held.end, account.height, known=held.entries_hash
-            )
-            for page in pages:
+            for page in self._queries.pages(account.id, held.end, last, known=held.entries_hash):
                 follows = new.entries_hash in (None, page.opening_hash)
                 require(follows, "the cache is of another history")
-                sent += (entry for entry in page.entries if entry.role is not Role.RECEIVER)
-                count = new.least_entries + len(page.entries)
+                own += (orders := page.own_orders())
                 new = replace(
-                    new, end=page.through + 1, entries_hash=page.closing_hash, least_entries=count
+                    new,
+                    end=page.through + 1,
+                    entries_hash=page.closing_hash,
+                    least_entries=new.least_entries + len(page.entries),
+                    sent_hash=new.sent_hash and hash_after(new.sent_hash, orders),
                 )
-                if len(sent) >= ENTRIES_A_WRITE:
+                # With no order under version 4, the record counts the entries before that version.
+                if new.end > last or (sent and not sent.height and new.least_entries >= sent.count):
+                    new = _through(account, new)
+                    break
+                if len(own) >= ENTRIES_A_WRITE:
                     break
         finally:
             if new is not held:
-                store.extend(held, new, sent)
+                store.extend(held, new, own)
                 self._tied = new
 
-    def _tie(self, store: SentStore, held: Coverage, account: Account) -> None:
-        """Moves the end to the account's height, over heights at which it has no entry."""
-        end, entries_hash = account.height + 1, account.entries_hash
-        self._tied = replace(
-            held, end=end, entries_hash=entries_hash, least_entries=account.entries
-        )
-        store.extend(held, self._tied, [])
+    def _tie(
+        self, store: SentStore, held: Coverage, account: Account, orders: Iterable[SentOrder] = ()
+    ) -> None:
+        """Moves the end to the account's height, over heights at which it sent only `orders`."""
+        self._tied = _through(account, held)
+        store.extend(held, self._tied, orders)
 
     def _discard(self) -> None:
         self._close()
@@ -168,8 +258,27 @@ class UsedReferences:
         self._store = self._tied = None
 
 
-def _serves(held: Coverage, network: bytes, account: Account, since: int, may_bridge: bool) -> bool:
-    if (held.network, held.account) != (network, account.id) or since < held.first:
-        return False
+def _through(account: Account, held: Coverage) -> Coverage:
+    return replace(
+        held,
+        end=account.height + 1,
+        entries_hash=account.entries_hash,
+        least_entries=account.entries,
+        sent_hash=account.sent.hash if account.sent else held.sent_hash,
+    )
+
+
+def _is_silent_from(height: int, account: Account) -> bool:
+    """Whether the account is proved to have sent nothing from that height on."""
+    return height > account.height or (
+        account.sent is not None and 0 < account.sent.height < height
+    )
+
+
+def _is_worth_bridging(held: Coverage, account: Account) -> bool:
+    """Whether to read on from the end of `held`, although `since` is later."""
     is_near = account.entries - held.least_entries <= BRIDGED_ENTRIES
-    return since <= held.end or (may_bridge and is_near)
+    # Under version 4, a store that has matched before lacks orders which another copy has sent.
+    return is_near or (
+        bool(held.sent_hash) and account.sent is not None and account.sent.height > 0
+    )

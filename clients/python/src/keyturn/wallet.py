@@ -13,6 +13,7 @@ from .files import read_json, write_file
 from .hashing import digest
 from .keyfiles import read_key
 from .keys import Keys, Suite
+from .owners import Owner
 from .schemes import ED25519
 from .signer import Signer, public_key, unsaved
 
@@ -73,12 +74,12 @@ class Wallet:
             raise KeyFileError("the wallet does not know the keys that open its account")
         return self._first_keys
 
-    def holds(self, keys: Keys) -> bool:
-        return all(key in self._private_keys for key in keys.keys)
+    def holds(self, keys: Owner) -> bool:
+        return isinstance(keys, Keys) and all(key in self._private_keys for key in keys.keys)
 
-    def signer(self, keys: Keys) -> Signer:
+    def signer(self, keys: Owner) -> Signer:
         """The signer for the account's present keys."""
-        if not self.holds(keys):
+        if not (isinstance(keys, Keys) and self.holds(keys)):
             problem = f"the wallet lacks the account's present {keys.suite} keys"
             self._require_no_token("this client cannot sign for it")
             if self.directory is not None:

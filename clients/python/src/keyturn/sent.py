@@ -1,0 +1,43 @@
+"""An account's sent record: the count and running hash of its own orders, from protocol version 4."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+from hashlib import sha256
+from typing import NamedTuple
+
+from .encoding import U64, Hash, encode
+from .hashing import tag
+from .transfers import Outcome
+
+ZERO = bytes(32)
+
+_TAG = tag("sent")
+
+
+@dataclass(frozen=True)
+class Sent:
+    count: U64
+    hash: Hash
+    height: U64
+    """Of its last order under version 4, or 0 if it has none."""
+
+
+class SentOrder(NamedTuple):
+    """One of an account's own orders, as a receipt or an entry shows it. They sort in order."""
+
+    height: int
+    position: int
+    transfer: bytes
+    reference: bytes
+    outcome: Outcome
+
+
+def link(before: bytes, transfer: bytes, reference: bytes, outcome: Outcome) -> bytes:
+    """The record's hash after one more order."""
+    return sha256(_TAG + before + transfer + reference + encode(outcome)).digest()
+
+
+def hash_after(before: bytes, orders: Iterable[SentOrder]) -> bytes:
+    for order in orders:
+        before = link(before, order.transfer, order.reference, order.outcome)
+    return before
