@@ -135,8 +135,3 @@ pub fn protocol_version(text: &str) -> Result<ProtocolVersion, String> {
     let version = text.parse().ok().map(ProtocolVersion).filter(|version| known.contains(version));
     version.ok_or_else(|| format!("this build runs protocol versions 1 to {}", known.end()))
 }
-
-/// The version at which a new network starts: the newest that the Python client speaks too.
-pub fn default_version() -> ProtocolVersion {
-    ProtocolVersion::newest().min(ProtocolVersion::V3)
-}

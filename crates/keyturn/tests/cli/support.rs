@@ -28,7 +28,6 @@ pub fn quick(validators: usize) -> Init {
         block_ms: Some(100),
         epoch_blocks: Some(10),
         accounts: Some(100),
-        protocol_version: Some(ProtocolVersion::newest()),
         ..Init::default()
     }
 }
