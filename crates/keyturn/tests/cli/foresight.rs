@@ -1,7 +1,7 @@
 //! What operators are told of a proposal that cannot end well, before it is too late.
 
 use keyturn::commands::block_on;
-use keyturn::localnet::Localnet;
+use keyturn::localnet::{Init, Localnet};
 use keyturn_chain::control::{Author, Change, Membership, Proposal, Request};
 use keyturn_chain::{Epochs, ValidatorId};
 use keyturn_crypto::Signer;
@@ -23,14 +23,23 @@ fn submit(net: &Localnet, request: Request) -> keyturn::failure::Result<()> {
 
 #[test]
 fn a_change_of_members_that_would_be_the_last_is_refused_with_the_step_that_avoids_it() {
+    avoids_a_dead_end(&before_version_4(quick(4)), ["never change again", "--reweigh"]);
+}
+
+#[test]
+fn from_version_4_the_chain_refuses_that_change_and_names_the_step() {
+    avoids_a_dead_end(&quick(4), ["total weight to under 4", "raise a weight"]);
+}
+
+fn avoids_a_dead_end(init: &Init, [cause, step]: [&str; 2]) {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&before_version_4(quick(4)));
+    let net = sandbox.network(init);
     let refusal = sandbox.fails("refused", "schedule propose --home net/node0 --remove 3");
-    assert!(refusal.contains("never change again") && refusal.contains("--reweigh"), "{refusal}");
+    assert!(refusal.contains(cause) && refusal.contains(step), "{refusal}");
     let removal = Membership { remove: vec![ValidatorId(3)], ..Membership::default() };
     let proposal = Proposal::new(Change::Members(removal), Epochs(10).start(10_000), Epochs(10));
     let refusal = submit(&net, Request::Propose(proposal)).unwrap_err().to_string();
-    assert!(refusal.contains("never change again"), "{refusal}");
+    assert!(refusal.contains(cause), "{refusal}");
 
     for change in ["--reweigh 0=2", "--remove 3", "--reweigh 1=2"] {
         let voters = if change == "--reweigh 1=2" { 0..3 } else { 0..4 };

@@ -94,7 +94,7 @@ fn a_bad_proposal_is_refused_with_its_cause() {
         ("--late-key-epochs 3", "usage", "--suite"),
         ("--suite hybrid --block-ms 50", "usage", "one action"),
         ("--reweigh 0=3", "refused", "less than a third"),
-        ("--remove 0", "refused", "weight"),
+        ("--remove 0", "refused", "total weight to under 4"),
         ("--reweigh 7=1", "refused", "not in the committee"),
         ("--add net/genesis.json", "bad_input", "not a descriptor"),
     ] {

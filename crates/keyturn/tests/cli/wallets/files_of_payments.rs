@@ -10,7 +10,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use super::{balance, shell, with_bank};
 use crate::paying::write_payments;
 use crate::relay::{Fault, Relay};
-use crate::support::{Sandbox, before_version_4, quick, until};
+use crate::support::{Sandbox, quick, until};
 
 const PAY: &str = "pay day.csv --from bank";
 
@@ -67,7 +67,11 @@ fn what_a_dry_run_foresees_stops_every_real_run_before_its_first_payment() {
 
 #[test]
 fn a_rejection_that_nothing_foretold_costs_only_its_row() {
-    let (sandbox, net) = with_bank(&before_version_4(quick(1)));
+    let (sandbox, net) = with_bank(&quick(1));
+    // A wallet that lacks one of its orders has to search the statement.
+    sandbox.ok("transfer --from test:0 --to bank --amount 1");
+    sandbox.ok("transfer --from bank --to test:0 --amount 1");
+    shell(&sandbox, "rm -rf bank/sent");
     write(&sandbox, "to,amount,reference\nTO,100,A\nTO,900,B\n");
     // Another payment goes out once the balance has been read, during the search.
     let rival = Mutex::new(sandbox.keyturn("transfer --from bank --to test:2 --amount 200"));

@@ -1,5 +1,6 @@
 //! A wallet never repeats what it has signed, whatever `--since` says.
 
+use keyturn::localnet::Init;
 use keyturn_api::ErrorCode;
 
 use super::{balance, shell, with_bank};
@@ -38,12 +39,22 @@ fn a_later_since_repeats_nothing_that_the_wallet_has_signed() {
 
 #[test]
 fn on_pruning_nodes_a_retry_stops_and_a_new_payment_goes_through() {
-    let (sandbox, net) = with_bank(&before_version_4(short_window(1)));
+    retries_on_pruning_nodes(&before_version_4(short_window(1)));
+}
+
+#[test]
+fn a_sent_record_that_the_wallet_cannot_match_changes_nothing_on_pruning_nodes() {
+    retries_on_pruning_nodes(&short_window(1));
+}
+
+fn retries_on_pruning_nodes(init: &Init) {
+    let (sandbox, net) = with_bank(init);
     // From here on the wallet is as release 0.2 left it: it has only its cache.
     let cached = sandbox.ok(&format!("{PAY} cached"));
     sandbox.ok(&format!("{PAY} cached"));
     shell(&sandbox, "rm -rf bank/signed");
     sandbox.ok(&format!("{PAY} rent"));
+    shell(&sandbox, "rm -f bank/sent/recent");
     wait_blocks(&net, 0, 45);
 
     let api = &net.network.validators[0].api;
