@@ -98,3 +98,49 @@ and the backlog ended at the same time, 10 s after the split healed. A first win
 the network's capacity.
 
 The slow rounds after a halt, blamed above on the network, were mostly the simulator's fault: it delivered dials that had been given up, and each replaced a good link.
+
+## Fewer rules, and silence found sooner
+
+**Problem.** Entry nodes now limit what they take and keep it until it has an outcome, so some of the client's guards could be spare. Each was
+switched off by itself in `keyturn-lab predict`, one run each: a halt of 32 s on 33 validators, and 10 validators offered 9,000 (`overload`) or 6,000
+lattice transfers a second. Two seeds of the unchanged overload differ by a sixth in resends.
+
+| Rule | With it | Without | Verdict |
+|---|---|---|---|
+| The backlog's window | Halt: normal after 2 s, 14,000 resends | 6 s, 52,000 | Kept |
+| Strikes are forgotten at a halt's end | The same | 5 s, 35,000 | Kept |
+| A busy node gets only what it has room for | 6,000/s: p99 6.9 s, 41,000 resends | 13.7 s, 271,000 | Kept |
+| At most half of the nodes are shunned | The same | p99 8.1 s | Kept |
+| Slow nodes are used when all others are full | Overload: normal after 4 s | 8 s | Kept |
+| A resend goes to a node that has brought receipts | A quiet client's story: longest wait under 3 s | 5.5 s | Kept, as a filter of the usual choice |
+| The budget for copies | Overload: 56,000 resends, p99 22.0 s | 72,000, 21.9 s | Replaced: a busy client copies only if another node brings receipts |
+| The room is at least what the node answered a block | The same | 42,000, 21.8 s | Removed |
+| At most 8,192 on their way to a node | The same | The same | Removed |
+| Nodes that say "stalled" just after a halt are excused | The halt above | The same | Removed |
+
+**Silence.** A model of 150 entry nodes under 3,000 transfers/s has 30% of them go silent, 80 ms from the client. Blocks keep their pace, so it shows the
+client's part alone. The worst moment is just before a tick: all that the nodes hold is lost, and must be resent within 210 ms to make the same block.
+
+| Change, added to those above | p99 of ten seconds, silent 30 ms before a tick | 5 ms before |
+|---|---|---|
+| None | 1,097 ms | not run |
+| An answer no longer restarts the whole patience, since it shows life only as of a round trip earlier | 944 | about 1,030 |
+| The slack is 80 ms, not 120 | about 880 | about 910 |
+
+Probing the nodes that hold transfers was the first guess, and gained under 20 ms: every 100 ms at 2.5 times the probes, or only once another node
+is found silent. Quiet nodes hold too few transfers to matter.
+
+| `predict`, worst ten seconds in ms | Before | After |
+|---|---|---|
+| `power-cut`, 48 validators, four seeds | 972, 1,266, 1,152, 1,474 | 939, 1,233, 1,113, 1,453 |
+| `waves`, 33 | 899 | 857 |
+| `thin-links`, 25, two seeds | 904, 912 | 868, 888 |
+| `starved-cores`, 33 | 1,037 | 898 |
+| `unheard-entries`, 25, two seeds: longest wait | 1,875, 1,813 | 1,884, 1,820 |
+| `halt`: seconds until normal | 2 | 3 |
+| `overload`, two seeds: seconds until normal | 4, 4 | 7, 4 |
+
+The power cuts stay above a second because blocks come late after them (gaps of 0.8 to 1.2 s), which no client can mend.
+
+On real processes nothing changed beyond the noise. Ten validators on loopback took 3,000 transfers/s on a busy machine, while three were frozen for 8 s and
+then restarted. In three runs each, the p99 of the ten seconds around the freeze was 591 to 635 ms before and 581 to 613 after, against about 580 in the calm.

@@ -16,7 +16,7 @@ const LEAST_WINDOW: f64 = 4096.0;
 /// A signature of this many bytes costs nodes about as much as a classical payment.
 const BYTES_PER_UNIT: usize = 400;
 /// A gap between commits of at most this many block times is timely, and beyond the second is late.
-pub(super) const TIMELY: f64 = 1.25;
+const TIMELY: f64 = 1.25;
 const LATE: f64 = 2.0;
 const GROWTH: f64 = 1.25;
 const CUT: f64 = 0.9;

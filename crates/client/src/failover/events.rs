@@ -21,14 +21,14 @@ const HALT: Duration = Duration::from_secs(2);
 impl<T: Clone> Failover<T> {
     /// The node has taken the request: its answer has begun.
     pub fn admitted(&mut self, now: Duration, id: RequestId) {
-        let Some(request) = self.requests.get(&id) else { return };
+        let Some(request) = self.requests.get_mut(&id) else { return };
+        request.is_taken = true;
         let health = &mut self.nodes[request.node].health;
         health.delay.note(now - request.sent);
         health.heard = now;
         for ticket in &request.tickets {
             self.tickets.get_mut(ticket).into_iter().for_each(|ticket| ticket.holders += 1);
         }
-        self.stop_awaiting_admission(id);
     }
 
     /// The request brought verified receipts of the block at `height`, which finish `answered`.
@@ -45,7 +45,7 @@ impl<T: Clone> Failover<T> {
         answered.iter().for_each(|&ticket| self.close(ticket));
         let Some(request) = self.requests.get(&id) else { return };
         let entry = &mut self.nodes[request.node];
-        entry.health.note_receipts(now, request.sent, height, payments);
+        entry.health.note_receipts(now, request.sent, height);
         // A node's own window grows by at most half with each block.
         entry.room = entry.room.saturating_add(payments.div_ceil(2));
         // A transfer that was committed already is answered at once, which says nothing of blocks.
@@ -87,7 +87,7 @@ impl<T: Clone> Failover<T> {
         let next = TicketId(self.fresh_id());
         self.backlog.note_commit(self.frontier.since_commit(now), self.block_time, next);
         if self.is_halted(now) {
-            (self.resumed, self.next_check) = (Some(now), now);
+            self.next_check = now;
             for health in self.nodes.iter_mut().map(|entry| &mut entry.health) {
                 health.pardon();
                 if health.reach == Reach::Stalled {
@@ -142,9 +142,8 @@ impl<T: Clone> Failover<T> {
         };
         tickets.iter().for_each(|&ticket| self.hand_on(now, id, ticket, setback, Duration::ZERO));
         if setback == Setback::Busy {
-            // A node that has fallen behind for a moment is busy whatever it holds.
             let entry = &mut self.nodes[node];
-            entry.room = entry.owned.max(entry.health.answers_a_block()).max(LEAST_ROOM);
+            entry.room = entry.owned.max(LEAST_ROOM);
         }
     }
 
@@ -182,28 +181,13 @@ impl<T: Clone> Failover<T> {
     pub(super) fn mark_down(&mut self, now: Duration, node: usize, failure: Failure) {
         let is_stalled = failure == Failure::Code(ErrorCode::Stalled);
         let reach = if is_stalled { Reach::Stalled } else { Reach::Down };
-        let was_up = std::mem::replace(&mut self.nodes[node].health.reach, reach) == Reach::Up;
-        // Nodes learn of a halt's end at slightly different times.
-        let is_excused = is_stalled && self.resumed.is_some_and(|resumed| now < resumed + HALT);
-        if was_up && !is_excused {
+        if std::mem::replace(&mut self.nodes[node].health.reach, reach) == Reach::Up {
             self.strike(now, node);
-        } else if was_up {
-            self.nodes[node].probe.due = now;
-            self.keep_half_in_use();
         }
     }
 
     pub(super) fn forget(&mut self, id: RequestId) {
-        self.stop_awaiting_admission(id);
         let request = self.requests.remove(&id).expect("a request is forgotten once");
         assert_eq!(request.owned, 0, "a request's transfers are handed on before it ends");
-    }
-
-    fn stop_awaiting_admission(&mut self, id: RequestId) {
-        let request = &self.requests[&id];
-        let entry = &mut self.nodes[request.node];
-        if entry.unadmitted.remove(&id) {
-            entry.untaken -= request.payments;
-        }
     }
 }

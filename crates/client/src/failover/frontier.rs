@@ -18,8 +18,6 @@ pub(super) struct Frontier {
     /// The newest heights, and when each was first seen.
     commits: VecDeque<(Height, Duration)>,
     newest_receipt: Height,
-    /// The time between the last two commits.
-    last_gap: Duration,
 }
 
 impl Frontier {
@@ -27,15 +25,13 @@ impl Frontier {
         self.commits.back().map_or(Height::GENESIS, |&(height, _)| height)
     }
 
+    pub fn newest_receipt(&self) -> Height {
+        self.newest_receipt
+    }
+
     /// How long ago the newest height was first seen. It is zero before the first.
     pub fn since_commit(&self, now: Duration) -> Duration {
         self.commits.back().map_or(Duration::ZERO, |&(_, seen)| now - seen)
-    }
-
-    /// Whether blocks come at most `gap` apart, and hold transfers of this client.
-    pub fn is_flowing(&self, now: Duration, gap: Duration) -> bool {
-        self.last_gap.max(self.since_commit(now)) <= gap
-            && self.newest_receipt >= self.height().back(1).max(Height(1))
     }
 
     pub fn note_receipts(&mut self, now: Duration, sent: Duration, height: Height) {
@@ -45,7 +41,6 @@ impl Frontier {
 
     /// A client that gets no receipts has nothing to compare with, so blocks stand in for them.
     pub fn note_commit(&mut self, now: Duration, height: Height) {
-        self.last_gap = self.since_commit(now);
         self.commits.push_back((height, now));
         let earlier = height.back(USUAL_BLOCKS);
         while let Some((_, seen)) = self.commits.pop_front_if(|(old, _)| *old <= earlier) {

@@ -9,7 +9,7 @@ use keyturn_chain::Height;
 /// The patience with a node that has never answered, which covers opening a connection.
 const FIRST_PATIENCE: Duration = Duration::from_secs(1);
 /// Added to a node's usual delay before its silence or lateness means anything.
-pub(super) const SLACK: Duration = Duration::from_millis(120);
+pub(super) const SLACK: Duration = Duration::from_millis(80);
 /// The rest after one strike. Each further strike makes it four times as long.
 const FIRST_REST: Duration = Duration::from_secs(1);
 const MAX_STRIKES: u32 = 4;
@@ -63,8 +63,6 @@ pub struct Health {
     pub(super) heard: Duration,
     /// The height of the newest receipt that it sent.
     pub(super) delivered: Height,
-    /// The payments that it answered from the block before that, or its last such, and from that one.
-    answered: [usize; 2],
     pub(super) struck: Option<Duration>,
     strikes: u32,
     /// Blocks in which it was on time since it was last given or forgiven a strike.
@@ -80,7 +78,6 @@ impl Health {
             delay: Delay::default(),
             heard: Duration::ZERO,
             delivered: Height::GENESIS,
-            answered: [0; 2],
             struck: None,
             strikes: 0,
             timely_blocks: 0,
@@ -102,9 +99,10 @@ impl Health {
         tip < self.delivered + WORKING_BLOCKS
     }
 
-    /// How many payments it has lately answered from one block.
-    pub(super) fn answers_a_block(&self) -> usize {
-        self.answered.iter().sum::<usize>() / self.answered.len()
+    /// Whether it has let too much time pass since it was `asked`. An answer to something else shows
+    /// only that it was alive for what had left one round trip before.
+    pub(super) fn is_silent(&self, asked: Duration, now: Duration) -> bool {
+        asked.max(self.heard.saturating_sub(self.delay.usual())) + self.delay.patience() < now
     }
 
     /// Whether something that was sent at `sent` is covered by its last strike. One fault lets
@@ -120,18 +118,8 @@ impl Health {
     }
 
     /// Notes receipts of the block at `height`, for a request that left at `sent`.
-    pub(super) fn note_receipts(
-        &mut self,
-        now: Duration,
-        sent: Duration,
-        height: Height,
-        payments: usize,
-    ) {
+    pub(super) fn note_receipts(&mut self, now: Duration, sent: Duration, height: Height) {
         self.heard = now;
-        if height > self.delivered {
-            self.answered = [self.answered[1], 0];
-        }
-        self.answered[1] += payments;
         if height > self.delivered && !self.was_struck_since(sent) {
             self.timely_blocks += 1;
             self.shunned.take_if(|_| self.timely_blocks >= 1 << self.strikes);

@@ -7,7 +7,6 @@
 //! any fixed moment.
 
 mod backlog;
-mod budget;
 mod events;
 mod frontier;
 mod health;
@@ -26,7 +25,6 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use self::backlog::Backlog;
-use self::budget::Budget;
 use self::frontier::Frontier;
 pub use self::health::{Delay, Health, Reach};
 use self::ticket::Ticket;
@@ -87,9 +85,6 @@ pub struct Failover<T> {
     pausing: BTreeMap<(Duration, TicketId), Option<usize>>,
     backlog: Backlog,
     frontier: Frontier,
-    budget: Budget,
-    /// When the last halt ended.
-    resumed: Option<Duration>,
     next_id: u64,
     next_check: Duration,
     /// When a queue is next sent, or a pause ends.
@@ -107,16 +102,14 @@ struct Entry {
     queue: Vec<TicketId>,
     next_send: Duration,
     busy_until: Duration,
-    /// The payments in its queue, in requests that it has not taken yet, and that its requests see to.
+    /// The payments in its queue, and those that its requests see to.
     queued: usize,
-    untaken: usize,
     owned: usize,
     /// The most payments that it has room for: what it held when it last said "busy", and more with
     /// each receipt since. Without that, a backlog is refused many times over.
     room: usize,
-    /// Its requests that see to some transfer, and those that it has not taken yet.
+    /// Its requests that see to some transfer.
     owning: BTreeSet<RequestId>,
-    unadmitted: BTreeSet<RequestId>,
     /// Its requests whose transfers have all been handed on or answered.
     spare: Vec<RequestId>,
     probe: Probe,
@@ -137,7 +130,8 @@ struct Request {
     /// The newest height that was known then.
     height: Height,
     tickets: Vec<TicketId>,
-    payments: usize,
+    /// Whether the node's answer has begun.
+    is_taken: bool,
     /// How many of its transfers it sees to.
     owned: usize,
     /// The most earlier tries of any of them.
@@ -155,11 +149,9 @@ impl<T: Clone> Failover<T> {
             next_send: Duration::ZERO,
             busy_until: Duration::ZERO,
             queued: 0,
-            untaken: 0,
             owned: 0,
             room: usize::MAX,
             owning: BTreeSet::new(),
-            unadmitted: BTreeSet::new(),
             spare: Vec::new(),
             probe: Probe::default(),
         };
@@ -172,8 +164,6 @@ impl<T: Clone> Failover<T> {
             pausing: BTreeMap::new(),
             backlog: Backlog::default(),
             frontier: Frontier::default(),
-            budget: Budget::new(Duration::ZERO),
-            resumed: None,
             next_id: 0,
             next_check: Duration::ZERO,
             next_send: Duration::MAX,
@@ -194,7 +184,6 @@ impl<T: Clone> Failover<T> {
     ) -> TicketId {
         let id = TicketId(self.fresh_id());
         self.tickets.insert(id, Ticket::new(cargo, size));
-        self.budget.earn(size.payments, now);
         self.backlog.open(id, size);
         match entry.filter(|&node| self.nodes.get(node).is_some_and(|it| it.takes_more(now))) {
             _ if self.backlog.is_paced() => self.park(now, id),

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use keyturn_api::limits::MAX_TRANSFERS;
+use keyturn_chain::Height;
 use rand::RngExt;
 
 use super::ticket::Setback;
@@ -13,9 +14,6 @@ use super::{Entry, Failover, Output, Reach, Request, RequestId, TicketId};
 const CANDIDATES: usize = 3;
 /// The most that a node's silence counts against it, since an idle node is silent too.
 const MAX_SILENCE_COST: Duration = Duration::from_millis(300);
-/// The most payments on their way to one node: what its admission takes at rest. After an outage,
-/// the first node to return would otherwise get the whole backlog.
-const MAX_UNTAKEN: usize = 8192;
 /// A node takes 4 MiB, but nginx by default only 1 MiB.
 const MAX_REQUEST_BYTES: usize = 1 << 20;
 /// The pause after a request to a node, for each request that it has open. A lone transfer leaves
@@ -26,8 +24,6 @@ const PAUSE_PER_OPEN_REQUEST: Duration = Duration::from_micros(200);
 /// 13,000 a second. At 3,000 payments a second this is under 3 ms (journal/entry-node.md).
 const PAUSE_PER_OPEN_PAYMENT: Duration = Duration::from_nanos(1500);
 const MAX_LOAD_PAUSE: Duration = Duration::from_millis(40);
-/// A receipt of one of this many last blocks shows that a node works.
-const RECENT_BLOCKS: u64 = 4;
 
 impl Entry {
     /// Whether it may have another transfer now. On trial it holds one at a time.
@@ -35,7 +31,6 @@ impl Entry {
         let is_idle = self.queue.is_empty() && self.owning.is_empty();
         (self.health.is_trusted() || (is_idle && self.health.is_on_trial(now)))
             && !self.is_full(now)
-            && self.queued + self.untaken < MAX_UNTAKEN
     }
 
     fn is_full(&self, now: Duration) -> bool {
@@ -58,13 +53,16 @@ impl<T: Clone> Failover<T> {
 
     /// Queues the transfer for a node, or has it wait.
     pub(super) fn route(&mut self, now: Duration, id: TicketId, avoid: Option<usize>) {
-        let Some(ticket) = self.tickets.get(&id) else { return };
-        let was_unanswered = ticket.was_unanswered;
-        if let Some(drawn) = self.choose(now, avoid) {
-            let node = if was_unanswered { self.with_receipts(now, drawn, avoid) } else { drawn };
-            self.enqueue(id, node);
-        } else {
-            self.park(now, id);
+        if !self.tickets.contains_key(&id) {
+            return;
+        }
+        // With little traffic, most nodes have not shown that they work, and a resend could meet the
+        // same fault again.
+        let proven = avoid.and_then(|_| self.choose(now, avoid, self.frontier.newest_receipt()));
+        let any = || self.choose(now, avoid, Height::GENESIS);
+        match proven.or_else(any).or(avoid.filter(|&node| self.nodes[node].takes_more(now))) {
+            Some(node) => self.enqueue(id, node),
+            None => self.park(now, id),
         }
     }
 
@@ -105,34 +103,22 @@ impl<T: Clone> Failover<T> {
             if self.backlog.is_empty() { self.route(now, id, avoid) } else { self.park(now, id) }
         }
         while self.backlog.has_next() {
-            let Some(node) = self.choose(now, None) else { return self.recall_working() };
+            let Some(node) = self.choose(now, None, Height::GENESIS) else {
+                return self.recall_working();
+            };
             let id = self.backlog.take_next();
             self.enqueue(id, node);
         }
     }
 
-    /// The cheapest of a few random nodes, and `avoid` only if there is no other.
-    fn choose(&mut self, now: Duration, avoid: Option<usize>) -> Option<usize> {
+    /// The cheapest of a few random nodes that brought receipts around `height`, other than `avoid`.
+    fn choose(&mut self, now: Duration, avoid: Option<usize>, height: Height) -> Option<usize> {
         let (nodes, random, count) = (&self.nodes, &mut self.random, self.nodes.len());
         let start = random.random_range(0..count);
         let draws = std::iter::repeat_with(|| random.random_range(0..count)).take(3 * CANDIDATES);
         let others = draws.chain((start..count).chain(0..start)).filter(|&i| Some(i) != avoid);
-        let is_usable = |&node: &usize| nodes[node].takes_more(now);
-        let cheapest =
-            others.filter(is_usable).take(CANDIDATES).min_by_key(|&i| nodes[i].cost(now));
-        cheapest.or(avoid.filter(is_usable))
-    }
-
-    /// With little traffic, most nodes have not shown lately that they work, and a resend could meet
-    /// the same fault again. It then goes to the node that sent the newest receipt.
-    fn with_receipts(&self, now: Duration, drawn: usize, avoid: Option<usize>) -> usize {
-        let delivered = |node: usize| self.nodes[node].health.delivered;
-        if delivered(drawn) + RECENT_BLOCKS >= self.frontier.height() {
-            return drawn;
-        }
-        let is_other = |&node: &usize| Some(node) != avoid && self.nodes[node].takes_more(now);
-        let newest = (0..self.nodes.len()).filter(is_other).max_by_key(|&node| delivered(node));
-        newest.filter(|&node| delivered(node) > delivered(drawn) + RECENT_BLOCKS).unwrap_or(drawn)
+        let is_usable = |&i: &usize| nodes[i].takes_more(now) && nodes[i].health.works(height);
+        others.filter(is_usable).take(CANDIDATES).min_by_key(|&i| nodes[i].cost(now))
     }
 
     pub(super) fn send_queues(&mut self, now: Duration) {
@@ -189,12 +175,12 @@ impl<T: Clone> Failover<T> {
             tickets: ids.iter().map(own).collect(),
         });
         let (tickets, owned) = (ids.to_vec(), ids.len());
-        self.requests
-            .insert(id, Request { node, sent: now, height, tickets, payments, owned, tries });
+        self.requests.insert(
+            id,
+            Request { node, sent: now, height, tickets, is_taken: false, owned, tries },
+        );
         let entry = &mut self.nodes[node];
         entry.owning.insert(id);
-        entry.unadmitted.insert(id);
-        entry.untaken += payments;
         entry.owned += payments;
         self.next_check = self.next_check.min(now + CHECK_PERIOD);
     }

@@ -34,8 +34,6 @@ pub(super) struct Ticket<T> {
     pub refusals: u32,
     /// Nodes that have taken it and have not answered.
     pub holders: u32,
-    /// Whether its last try met silence.
-    pub was_unanswered: bool,
     pub heard_busy: bool,
     heard_other: bool,
 }
@@ -43,17 +41,15 @@ pub(super) struct Ticket<T> {
 impl<T> Ticket<T> {
     pub fn new(cargo: T, size: Size) -> Self {
         let (tries, refusals, holders) = (0, 0, 0);
-        let (owner, was_unanswered, heard_busy, heard_other) = (None, false, false, false);
         Self {
             cargo,
             size,
-            owner,
+            owner: None,
             tries,
             refusals,
             holders,
-            was_unanswered,
-            heard_busy,
-            heard_other,
+            heard_busy: false,
+            heard_other: false,
         }
     }
 
@@ -63,7 +59,6 @@ impl<T> Ticket<T> {
 
     /// Counts a failed try, and returns the longest pause before the next.
     pub fn note_setback(&mut self, setback: Setback) -> Duration {
-        self.was_unanswered = setback == Setback::Silence;
         self.heard_busy |= setback == Setback::Busy;
         self.heard_other |= setback == Setback::Failure;
         self.tries = self.tries.saturating_add(1);

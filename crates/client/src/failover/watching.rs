@@ -4,19 +4,20 @@ use std::time::Duration;
 
 use keyturn_api::limits::COMMIT_TIMEOUT;
 
-use super::backlog::TIMELY;
 use super::health::SLACK;
 use super::ticket::Setback;
-use super::{Failover, Failure, Health, Output, Reach, Request, RequestId};
+use super::{Failover, Failure, Health, Output, Reach, Request};
 
 /// How often deadlines are checked while a request is open, and otherwise.
 pub(super) const CHECK_PERIOD: Duration = Duration::from_millis(10);
 const IDLE_CHECK_PERIOD: Duration = Duration::from_millis(100);
-/// A node that answers other requests gets this long to take one.
-const MAX_ADMISSION: Duration = Duration::from_secs(3);
+/// No request counts as lost, and none is closed, before it is this old.
+const LEAST_LIFE: Duration = Duration::from_secs(3);
 /// A request is lost once this many blocks have committed without it, or its node should have given
 /// up. Each earlier try doubles that, up to three times.
 const MAX_BLOCKS: u64 = 8;
+/// With no more than this many open, a client copies them even if no other node is known to do better.
+const FEW_TRANSFERS: usize = 256;
 const PROBE_PAUSE: Duration = Duration::from_millis(250);
 const PROBE_PATIENCE: Duration = Duration::from_secs(2);
 /// Keeps an idle connection open, well inside the node's idle timeout.
@@ -100,23 +101,20 @@ impl<T: Clone> Failover<T> {
     }
 
     fn check_requests(&mut self, now: Duration, node: usize) {
-        let entry = &self.nodes[node];
-        let (health, patience) = (&entry.health, entry.health.delay.patience());
-        let untaken = entry.unadmitted.iter().find(|id| entry.owning.contains(id));
-        let silent = untaken
-            .map(|id| self.requests[id].sent)
-            .filter(|&sent| sent.max(health.heard) + patience < now || sent + MAX_ADMISSION < now);
+        let health = &self.nodes[node].health;
+        let mut requests = self.nodes[node].owning.iter().map(|id| &self.requests[id]);
+        let untaken = requests.clone().rev().take_while(|request| !request.is_taken).last();
+        let silent = untaken.filter(|request| health.is_silent(request.sent, now));
         let margin = health.delay.usual() + SLACK;
-        let oldest = entry.owning.first().map(|id| &self.requests[id]);
-        let late = oldest.filter(|request| {
+        let late = requests.next().filter(|request| {
             self.frontier.has_passed(request.sent, margin, now) || self.is_lost(now, request)
         });
-        let fault = silent.max(late.map(|request| request.sent));
-        if fault.is_some_and(|sent| !health.was_struck_since(sent)) {
+        let is_silent = silent.is_some();
+        if silent.or(late).is_some_and(|request| !health.was_struck_since(request.sent)) {
             self.strike(now, node);
         }
         while let Some(&id) = self.nodes[node].owning.first() {
-            if !self.may_hedge(now, id, silent.is_some()) {
+            if !self.needs_copy(now, &self.requests[&id], is_silent) {
                 return;
             }
             for ticket in self.requests[&id].tickets.clone() {
@@ -125,32 +123,25 @@ impl<T: Clone> Failover<T> {
         }
     }
 
-    /// Whether the request's transfers now go elsewhere too. If so, any budget for it is spent.
-    fn may_hedge(&mut self, now: Duration, id: RequestId, is_silent: bool) -> bool {
-        let request = &self.requests[&id];
-        let health = &self.nodes[request.node].health;
-        // A node that is down carries no load, so a copy adds none.
-        if health.reach == Reach::Down {
-            return true;
-        }
-        if !health.was_struck_since(request.sent) {
-            return false;
-        }
-        let works = !is_silent && health.works(self.frontier.height());
-        let is_other = |(node, other): (_, &Health)| node != request.node && other.is_trusted();
-        if !self.is_lost(now, request) && (works || !self.health().enumerate().any(is_other)) {
-            return false;
-        }
-        let payments = request.payments * request.owned / request.tickets.len();
-        // The budget guards against feeding an overload, and timely blocks show that there is none.
-        self.frontier.is_flowing(now, self.block_time.mul_f64(TIMELY))
-            || self.budget.spend(payments, now)
+    /// Whether the request's transfers now go elsewhere too. A late node that still brings receipts
+    /// keeps them: a copy would be no sooner, and would feed an overload.
+    fn needs_copy(&self, now: Duration, request: &Request, is_silent: bool) -> bool {
+        let (health, tip) = (&self.nodes[request.node].health, self.frontier.height());
+        let is_better = |(node, other): (_, &Health)| {
+            let is_promising = other.works(tip) || self.tickets.len() <= FEW_TRANSFERS;
+            node != request.node && other.is_trusted() && is_promising
+        };
+        let has_failed =
+            || (is_silent || !health.works(tip)) && self.health().enumerate().any(is_better);
+        health.reach == Reach::Down
+            || (health.was_struck_since(request.sent)
+                && (self.is_lost(now, request) || has_failed()))
     }
 
     fn is_lost(&self, now: Duration, request: &Request) -> bool {
         let (factor, age) = (1 << request.tries.min(3), now - request.sent);
         let blocks = self.frontier.height().since(request.height);
-        (blocks >= MAX_BLOCKS * u64::from(factor) && age > MAX_ADMISSION)
+        (blocks >= MAX_BLOCKS * u64::from(factor) && age > LEAST_LIFE)
             || age > COMMIT_TIMEOUT * factor
     }
 
@@ -160,7 +151,7 @@ impl<T: Clone> Failover<T> {
         for id in std::mem::take(&mut self.nodes[node].spare) {
             let Some(request) = self.requests.get(&id) else { continue };
             // One that was answered in full ends by itself in a moment.
-            let is_recent = now < request.sent + MAX_ADMISSION;
+            let is_recent = now < request.sent + LEAST_LIFE;
             if is_recent || request.tickets.iter().any(|id| self.tickets.contains_key(id)) {
                 self.nodes[node].spare.push(id);
             } else {

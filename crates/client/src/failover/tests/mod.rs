@@ -1,0 +1,138 @@
+//! Stories on a [model network](model), and single steps.
+
+mod model;
+mod waves;
+
+use self::model::{BLOCK_MS, Mode, NODES, run, wave};
+use super::*;
+
+#[test]
+fn nothing_is_resent_while_all_nodes_are_equally_quick_or_equally_slow() {
+    for backlog in [0, 1] {
+        assert_eq!(run(1, 10, backlog, |_, _| Mode::Healthy).resent, 0, "{backlog}");
+    }
+    // Before the first receipt, a long backlog looks like unheard nodes.
+    let slow = run(1, 30, 5, |_, _| Mode::Healthy);
+    assert!(slow.resent < 1500, "{} of 29,000", slow.resent);
+}
+
+#[test]
+fn nodes_on_thin_links_do_not_show_in_the_tail() {
+    let run = run(1, 65, 0, wave(Mode::Thin, 65));
+    assert!(run.percentile(99) <= 850, "{}", run.percentile(99));
+}
+
+#[test]
+fn unheard_dark_or_stopped_nodes_are_left_within_a_few_blocks() {
+    for (mode, longest) in [(Mode::Unheard, 2000), (Mode::Dark, 2000), (Mode::Stopped, 1500)] {
+        let run = run(1, 45, 0, wave(mode, 40));
+        assert!(run.percentile(100) <= longest, "{mode:?}: {}", run.percentile(100));
+        assert!(run.percentile(99) <= 850, "{mode:?}: {}", run.percentile(99));
+    }
+}
+
+#[test]
+fn a_client_with_little_traffic_leaves_an_unheard_node_too() {
+    let run = run(3100, 120, 0, wave(Mode::Unheard, 120));
+    assert!(run.resent > 0 && run.percentile(100) <= 3000, "{}", run.percentile(100));
+}
+
+#[test]
+fn a_node_that_returns_is_used_again() {
+    let run = run(1, 20, 0, wave(Mode::Stopped, 15));
+    let returned = run.sends.iter().filter(|&&(ms, node)| ms >= 18_000 && node % 10 < 3);
+    assert!(returned.count() > 400);
+}
+
+#[test]
+fn after_a_halt_the_backlog_goes_to_all_nodes_at_once_but_not_into_one_block() {
+    let halted = |_, ms| if (5000..25_000).contains(&ms) { Mode::Stalled } else { Mode::Healthy };
+    let run = run(1, 30, 0, halted);
+    let early = run.sends.iter().filter(|(ms, _)| (25_000..25_400).contains(ms));
+    assert_eq!(early.map(|&(_, node)| node).collect::<BTreeSet<_>>().len(), NODES);
+    let ends: Vec<_> = run.waits.iter().map(|&(due, wait)| due + wait).collect();
+    assert!(ends.chunk_by(|one, next| one == next).all(|block| block.len() < 16_000));
+    assert!(run.waits.iter().all(|&(due, wait)| due + wait <= due.max(26_000) + 1300));
+}
+
+#[test]
+fn transfers_that_are_due_after_a_halt_do_not_wait_for_its_backlog() {
+    let halted = |_, ms| if (5000..65_000).contains(&ms) { Mode::Stalled } else { Mode::Healthy };
+    let run = run(1, 70, 0, halted);
+    assert!(run.waits.iter().any(|&(due, wait)| due < 65_000 && due + wait > 67_000));
+    assert!(run.waits.iter().all(|&(due, wait)| due < 65_300 || wait < 1000));
+}
+
+#[test]
+fn a_client_with_much_under_way_makes_fewer_and_larger_requests() {
+    let requests_in_a_second = |under_way: usize| {
+        let mut failover = Failover::new(2, Duration::from_millis(BLOCK_MS), 7);
+        failover.submit(Duration::ZERO, (), Size { bytes: 140, payments: under_way }, Some(0));
+        let sends = (0..1000).flat_map(|ms| {
+            let now = Duration::from_millis(ms);
+            failover.submit(now, (), Size { bytes: 140, payments: 1 }, Some(1));
+            failover.poll(now)
+        });
+        sends.filter(|output| matches!(output, Output::Send { node: 1, .. })).count()
+    };
+    assert!(requests_in_a_second(1500) > 80);
+    assert!((24..=28).contains(&requests_in_a_second(100_000)));
+}
+
+#[test]
+fn a_busy_node_gets_no_more_than_it_has_room_for() {
+    let mut failover = Failover::new(1, Duration::from_millis(BLOCK_MS), 7);
+    let (_, request, tickets) = offer(&mut failover, 0, 0, 1000).unwrap();
+    failover.admitted(Duration::ZERO, request);
+    failover.returned(Duration::ZERO, request, &tickets[100..], ErrorCode::Busy);
+    assert_eq!((failover.resent(), failover.copied()), (900, 0));
+    assert_eq!(offer(&mut failover, 400, 0, 0), None);
+    failover.receipts(Duration::from_millis(500), request, Height(1), &tickets[..100]);
+    assert_eq!(offer(&mut failover, 510, 0, 0).unwrap().2, tickets[100..250]);
+}
+
+/// Submits `count` transfers for `node`, and gives the first request that leaves then.
+fn offer(
+    failover: &mut Failover<()>,
+    ms: u64,
+    node: usize,
+    count: usize,
+) -> Option<(usize, RequestId, Vec<TicketId>)> {
+    let now = Duration::from_millis(ms);
+    (0..count)
+        .for_each(|_| _ = failover.submit(now, (), Size { bytes: 140, payments: 1 }, Some(node)));
+    failover.poll(now).into_iter().find_map(|output| match output {
+        Output::Send { request, node, tickets } => {
+            Some((node, request, tickets.into_iter().map(|(id, ())| id).collect()))
+        }
+        _ => None,
+    })
+}
+
+#[test]
+fn a_slow_node_is_used_while_all_others_are_full_but_not_one_that_sends_no_receipts() {
+    for (tip, wanted) in [(1, Some(0)), (3, None)] {
+        let (mut failover, now) =
+            (Failover::new(2, Duration::from_millis(BLOCK_MS), 7), Duration::ZERO);
+        let (_, request, tickets) = offer(&mut failover, 0, 0, 1).unwrap();
+        failover.receipts(now, request, Height(1), &tickets);
+        failover.committed(now, Height(tip));
+        failover.strike(now, 0);
+        let (other, request, _) = offer(&mut failover, 10, 0, 1).unwrap();
+        assert_eq!(other, 1);
+        failover.ended(Duration::from_millis(10), request, Some(Failure::Code(ErrorCode::Busy)));
+        let sent = [20, 30].into_iter().find_map(|ms| offer(&mut failover, ms, 0, 0));
+        assert_eq!(sent.map(|(node, ..)| node), wanted);
+    }
+}
+
+#[test]
+fn many_transfers_are_copied_to_an_unproven_node_only_once_theirs_is_known_to_be_down() {
+    let mut failover = Failover::new(2, Duration::from_millis(BLOCK_MS), 7);
+    failover.committed(Duration::ZERO, Height(5));
+    offer(&mut failover, 0, 0, 300).unwrap();
+    assert_eq!(offer(&mut failover, 1500, 0, 0), None);
+    failover.probed(Duration::from_secs(2), 0, Err(Failure::Silent));
+    let (node, _, tickets) = offer(&mut failover, 2000, 0, 0).unwrap();
+    assert_eq!((node, tickets.len(), failover.resent(), failover.copied()), (1, 300, 300, 300));
+}
