@@ -7,12 +7,13 @@
 //! Nothing of this is stored. A handover's seal may be forged with old keys and still lead to a true
 //! committee, so only the hashes of the headers around it can show that it is the true one.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 use std::sync::Arc;
 
 use keyturn_chain::{
     Certificate, Checkpoint, Committee, Evidence, Handover, Header, Height, History, Rejection,
-    Schedule, Verified,
+    Schedule, TrustAnchor, Verified,
 };
 use rayon::prelude::*;
 
@@ -211,7 +212,12 @@ impl Trail {
         }
         self.follow_queue(chain, peers)?;
         match tip.filter(|_| end == self.next_number()) {
-            Some((header, certificate)) => self.on_tip(chain, header, &certificate)?,
+            Some((header, certificate)) => {
+                if let Err(failure) = self.on_tip(chain, header, &certificate) {
+                    self.forget_if_short_of_anchor(chain)?;
+                    return Err(failure);
+                }
+            }
             None => {
                 self.has_more = self.next_number() > next || (self.has_more && end > first.into())
             }
@@ -229,6 +235,7 @@ impl Trail {
         self.has_more = false;
         if let Some(schedule) = self.schedule().filter(|_| tip.height > self.proven()) {
             chain.refuse_if_excluded(Checkpoint::of(&tip))?;
+            refuse_if_it_misses_anchor(chain, &tip, schedule.newest())?;
             self.proven = Some(schedule.verify_commit(&tip, seal)?.into_inner());
         }
         self.is_confirmed |= self.proven.as_ref() == Some(&tip)
@@ -261,6 +268,7 @@ impl Trail {
             let added = sealed.map_err(Failure::from).and_then(|it| self.add(chain, it, &handover));
             if let Some(lie) = Failure::lie(added)? {
                 self.handovers.disown(peers, peer, lie);
+                self.forget_if_short_of_anchor(chain)?;
                 break;
             }
         }
@@ -279,15 +287,7 @@ impl Trail {
             return fork::judge(chain, Evidence { header, via: None, certificate: seal.clone() });
         }
         chain.refuse_if_excluded(Checkpoint::of(&header))?;
-        // A trail from an older checkpoint must lead to the anchor.
-        if let Some(anchor) = &chain.trusted.anchor
-            && committee.number == anchor.committee.number
-            && *committee != anchor.committee
-        {
-            *self = Self::new(chain, self.skip_blocks)?;
-            let file = chain.storage.anchor_name();
-            return Err(Failure::Lie(format!("its handovers miss the anchor {file}").into()));
-        }
+        refuse_if_it_misses_anchor(chain, &header, committee)?;
         if chain.required().is_none_or(|required| required.block.height <= header.height) {
             chain.require_known(&header, committee)?;
         }
@@ -295,8 +295,17 @@ impl Trail {
         let earlier_naming = schedule.naming_header().cloned();
         Arc::make_mut(schedule).append(&header, committee)?;
         self.earlier_naming = earlier_naming;
-        if header.height > self.proven() {
-            self.proven = Some(header.into_inner());
+        // The old committee has signed nothing above its handover, so a tip there was forged.
+        self.is_confirmed &= header.height >= self.proven();
+        self.proven = Some(header.into_inner());
+        Ok(())
+    }
+
+    /// Two peers disagree. Below the anchor the first may be a forger, so the trail starts again.
+    fn forget_if_short_of_anchor(&mut self, chain: &Chain) -> Result<(), Stop> {
+        let anchor = chain.trusted.anchor.as_ref();
+        if anchor.is_some_and(|anchor| self.next_number() <= anchor.committee.number.into()) {
+            *self = Self::new(chain, self.skip_blocks)?;
         }
         Ok(())
     }
@@ -317,6 +326,7 @@ impl Trail {
         proof: EpochStartProof,
     ) -> Result<Worth, Failure> {
         let EpochStartProof { last, ancestry, committee } = proof;
+        self.keep_up_with(chain);
         if self.target(chain) != Some(Checkpoint::of(&ancestry.descendant)) {
             return Ok(Worth::Stale);
         }
@@ -356,4 +366,22 @@ impl Trail {
         *self = Self::new(chain, self.skip_blocks)?;
         Ok(())
     }
+}
+
+/// A trail from an older checkpoint must lead to the anchor. `newest` is its committee after `header`.
+fn refuse_if_it_misses_anchor(
+    chain: &Chain,
+    header: &Header,
+    newest: &Committee,
+) -> Result<(), Failure> {
+    let misses = |anchor: &Arc<TrustAnchor>| match newest.number.cmp(&anchor.committee.number) {
+        Ordering::Less => header.height > anchor.header.height,
+        Ordering::Equal => *newest != anchor.committee,
+        Ordering::Greater => false,
+    };
+    if chain.trusted.anchor.as_ref().is_some_and(misses) {
+        let file = chain.storage.anchor_name();
+        return Err(Failure::Lie(format!("its handovers miss the anchor {file}").into()));
+    }
+    Ok(())
 }

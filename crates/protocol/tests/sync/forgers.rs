@@ -77,24 +77,81 @@ fn a_forger_with_every_classical_key_neither_misleads_nor_stops_a_node() {
     }
 }
 
-#[test]
-fn a_forged_handover_to_the_anchors_committee_does_not_stop_a_node_with_an_older_checkpoint() {
+/// A new node on `disk` with a checkpoint of the classical era. It learns that block's committee from
+/// `source`, and then hears only a forger for a while.
+fn misled_from_a_checkpoint(
+    (source, disk): (&MemoryChain, MemoryChain),
+    (forgery, claim): (&MemoryChain, u64),
+    conduct: impl FnMut(Response) -> Option<Response> + 'static,
+) -> Node {
+    let own = Settings { checkpoint: Some(checkpoint(source, 13)), ..eager() };
+    let mut node = Node::start(&LONG.0, disk, own);
+    node.link_with(source, Height(25), |sent| {
+        matches!(sent.reply, Reply::NextCommittee(_)).then_some(sent)
+    });
+    node.link_with(forgery, Height(claim), conduct);
+    while node.now < Duration::from_secs(20) && node.step().unwrap() {}
+    assert_eq!(node.disk.extent().headers, Height::GENESIS);
+    node
+}
+
+/// 25 blocks, of which the last six are hybrid.
+fn just_hybrid() -> MemoryChain {
     let mut network = Network::new();
     network.register_lattice_keys();
     network.approve(Change::Suite(Suite::HYBRID), 20);
     network.grow_to(25);
-    let (genesis, source) = (&network.genesis, &network.node.disk);
-    let [.., past] = forgeries();
-    let own = Settings { checkpoint: Some(checkpoint(source, 13)), ..settings() };
-    let mut node = Node::start(genesis, MemoryChain::new(genesis).with_anchor_of(source), own);
-    node.link_with(source, Height(25), |sent| {
-        matches!(sent.reply, Reply::NextCommittee(_)).then_some(sent)
+    network.node.disk
+}
+
+fn wiped(source: &MemoryChain) -> (&MemoryChain, MemoryChain) {
+    (source, MemoryChain::new(&LONG.0).with_anchor_of(source))
+}
+
+#[test]
+fn a_forged_handover_to_the_anchors_committee_does_not_stop_a_node_with_an_older_checkpoint() {
+    let (source, [.., past]) = (just_hybrid(), forgeries());
+    let mut node = misled_from_a_checkpoint(wiped(&source), (&past, 19), released);
+    node.link(&source);
+    assert_ends_like(&mut node, &source);
+}
+
+#[test]
+fn a_forged_tip_past_its_anchor_does_not_hold_up_a_node_with_an_older_checkpoint() {
+    let (source, [classical, ..]) = (just_hybrid(), forgeries());
+    let mut node = misled_from_a_checkpoint(wiped(&source), (&classical, 300), |sent| {
+        matches!(sent.reply, Reply::Handovers { .. }).then_some(sent)
     });
-    node.link_with(&past, Height(19), released);
-    while node.now < Duration::from_secs(20) && node.step().unwrap() {}
-    assert_eq!(node.disk.extent().headers, Height::GENESIS);
+    node.link(&source);
+    assert_ends_like(&mut node, &source);
+}
+
+#[test]
+fn a_forged_handover_below_its_anchor_does_not_hold_up_a_node_with_an_older_checkpoint() {
+    let (source, [_, migrated, _]) = (&LONG.1, forgeries());
+    let mut has_answered = false;
+    let mut node = misled_from_a_checkpoint(wiped(source), (&migrated, 300), move |mut sent| {
+        let Reply::Handovers { handovers, tip } = &mut sent.reply else { return None };
+        handovers.truncate(1);
+        *tip = None;
+        (!std::mem::replace(&mut has_answered, true)).then_some(sent)
+    });
     node.link(source);
     assert_ends_like(&mut node, source);
+}
+
+#[test]
+fn a_node_forgets_a_forged_tip_once_it_has_a_handover_below_it() {
+    let (source, [classical, ..]) = (just_hybrid(), forgeries());
+    let disk = MemoryChain::new(&LONG.0);
+    let mut node =
+        misled_from_a_checkpoint((&source, disk.clone()), (&classical, 300), move |sent| {
+            let is_anchored = disk.newest_committee() > 0;
+            (is_anchored || matches!(sent.reply, Reply::Handovers { .. })).then_some(sent)
+        });
+    // Only a peer that claims more than the forged tip is asked for handovers again.
+    node.link_with(&source, Height(400), Some);
+    assert_ends_like(&mut node, &source);
 }
 
 #[test]
