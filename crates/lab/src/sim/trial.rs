@@ -69,6 +69,14 @@ impl Simulation {
         Ok(self.judge.inclusion.take().expect("the trial has set it"))
     }
 
+    /// Gives `machine` a control message once, and returns how many blocks its ruling takes.
+    pub fn blocks_until_ruling(&mut self, machine: usize) -> u64 {
+        let began = self.height();
+        let Submitted { control, .. } = self.submit_control(machine, 0).expect("it has its keys");
+        self.wait_for(|it| it.judge.state.governance().dry_run(&control).is_err());
+        self.height().since(began)
+    }
+
     /// Has an operator approve a proposal that does not exist. That gets a ruling and changes nothing.
     fn submit_control(&mut self, machine: usize, at_block: u64) -> Option<Submitted> {
         let request = Request::Approve(ProposalId(self.rng.bytes()));

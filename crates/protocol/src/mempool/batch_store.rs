@@ -157,7 +157,8 @@ impl BatchStore {
     }
 
     /// Moves to the height `open`. `committed` is the block just below it, if this node has it.
-    pub fn advance(&mut self, open: Height, committed: Option<&Block>) {
+    /// Returns the batches that it drops though no block is known to have named them.
+    pub fn advance(&mut self, open: Height, committed: Option<&Block>) -> Vec<Arc<Batch>> {
         self.open = open;
         self.named.clear();
         self.drafted.clear();
@@ -179,10 +180,13 @@ impl BatchStore {
         self.by_short.retain(|_, batch| self.held.contains_key(&batch.hash()));
         // After a jump there is no telling which of the older batches the skipped blocks named.
         let oldest = if committed.is_some() { open.back(BATCH_LIFE) } else { open };
-        for lane in self.lanes.values_mut() {
-            lane.waiting
-                .retain(|it| it.batch.height() >= oldest && !done.contains(&it.batch.hash()));
+        let mut expired = Vec::new();
+        for Lane { waiting, .. } in self.lanes.values_mut() {
+            waiting.retain(|it| !done.contains(&it.batch.hash()));
+            let old = waiting.extract_if(.., |it| it.batch.height() < oldest);
+            expired.extend(old.map(|it| it.batch));
         }
+        expired
     }
 
     pub fn waiting(&self) -> impl Iterator<Item = &Arc<Batch>> {

@@ -25,7 +25,7 @@ impl Replica {
         let cx = &mut self.cx;
         let closed = self.rounds.take().filter(|_| blocks == 1);
         let committed = closed.as_ref().and_then(|closed| closed.blocks.get(&tip.hash));
-        cx.batch_store.advance(open, committed.map(Arc::as_ref));
+        let expired = cx.batch_store.advance(open, committed.map(Arc::as_ref));
         cx.peers.opened = cx.fx.now;
         cx.pre_verifying.advance(&cx.batch_store);
         if open.0 % REMIND_BLOCKS < blocks {
@@ -53,7 +53,7 @@ impl Replica {
         self.rounds.insert(Rounds::new(tip, cx)).step(opened, cx);
         self.previous = closed;
         self.last_votes.advance(open);
-        self.ticks.advance(open, cx);
+        self.ticks.advance(open, &expired, cx);
         let reach = cx.tuning.reach(cx.peers.one_way());
         let near = cx.peers.live(open).filter(|(_, round_trip)| *round_trip <= reach);
         let near = near.map(|(id, _)| Neighbour { id, is_prompt: cx.health.is_prompt(id) });

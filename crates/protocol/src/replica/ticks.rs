@@ -51,18 +51,39 @@ impl super::Replica {
 }
 
 impl Ticks {
-    pub fn advance(&mut self, open: Height, cx: &mut Context) {
+    pub fn advance(&mut self, open: Height, expired: &[Arc<Batch>], cx: &mut Context) {
         self.is_overtaken = self.cut.next() == open.back(1);
         self.cut = self.cut.max(open.back(1));
         self.urgent.retain(|hash| cx.batch_store.get(hash).is_some());
         self.vouched.clear();
         if let Some(lane) = cx.lane() {
+            self.renew_controls(lane, expired, cx);
             self.has_leftovers = cx.batch_store.waiting_in(lane).next().is_some();
             let missed = |peer, due| due < open && !cx.batch_store.has_cut(peer, due);
             let transfers = self.passes.take_back(missed);
             self.offer_again(Bundle { controls: Vec::new(), transfers }, cx);
         }
         self.find_peers(open, cx);
+    }
+
+    /// Control messages that no block has named go again at once, so that every leader has them. A
+    /// late lane's batch is in time for only one block, and a liar may lead just those.
+    fn renew_controls(&mut self, lane: ValidatorId, expired: &[Arc<Batch>], cx: &mut Context) {
+        let own = expired.iter().filter(|batch| batch.lane() == lane);
+        let controls = Vec::from_iter(own.flat_map(|batch| batch.controls.iter().cloned()));
+        if !controls.is_empty() {
+            cx.own_lane.offer(Bundle { controls, transfers: Vec::new() }, cx.limits);
+            self.send_controls(lane, cx);
+        }
+    }
+
+    /// They go apart from transfers, since a leader may leave out a batch of them for its cost.
+    fn send_controls(&mut self, lane: ValidatorId, cx: &mut Context) {
+        if cx.own_lane.has_controls() && cx.batch_store.has_room(lane, cx.limits) {
+            let controls = cx.own_lane.take_controls();
+            let hash = self.send(lane, Bundle { controls, transfers: Vec::new() }, cx);
+            self.urgent.insert(hash);
+        }
     }
 
     fn find_peers(&mut self, open: Height, cx: &Context) {
@@ -138,11 +159,8 @@ impl Ticks {
     fn tick(&mut self, lane: ValidatorId, rounds: &Rounds, cx: &mut Context) {
         let is_cut = self.cuts > Some(self.cut);
         let has_room = cx.batch_store.has_room(lane, cx.limits);
-        // They go apart, since a leader may leave out a batch of them for its cost.
-        if self.cuts.is_some() && has_room && cx.own_lane.has_controls() {
-            let controls = cx.own_lane.take_controls();
-            let hash = self.send(lane, Bundle { controls, transfers: Vec::new() }, cx);
-            self.urgent.insert(hash);
+        if self.cuts.is_some() {
+            self.send_controls(lane, cx);
         }
         self.cut = self.cuts.unwrap_or_default().max(self.cut);
         if self.cuts.unwrap_or(self.cut.next()) == rounds.vote_set.height {

@@ -1,0 +1,55 @@
+//! Batches that miss their moment: the block that they were cut for, or the reply that they belong to.
+
+use std::time::Duration;
+
+use keyturn_chain::{Height, Round};
+use keyturn_lab::sim::{Effect, Group, Kind, Rule, Seed, Setup, Simulation};
+use keyturn_protocol::{Consensus, Message, Tuning};
+
+use crate::{ALL, running_with};
+
+/// Near validators that send only at the cut. The first is so light that it does not lead.
+fn with_a_light_lane() -> Setup {
+    Setup {
+        weights: vec![1, 1000, 1000, 1000, 1000],
+        tuning: Tuning { ticks: Some(1), ..Tuning::default() },
+        latency: Duration::from_millis(2),
+        outliers: false,
+        ..Setup::new(5)
+    }
+}
+
+#[test]
+fn a_control_message_that_blocks_have_missed_is_sent_again_by_its_lane() {
+    for unheard in 1..8 {
+        let mut network = running_with(1, with_a_light_lane());
+        let rule = network.impose(Rule::lose(0, ALL).of_kinds([Kind::Batch]));
+        let heard_after = Duration::from_millis(500 * unheard + 100);
+        network.after(heard_after, move |network| network.lift(rule));
+        let blocks = network.blocks_until_ruling(0);
+        assert!(blocks <= unheard + 2, "{blocks} blocks, of which {unheard} did not hear it");
+    }
+}
+
+#[test]
+fn a_lane_whose_cut_comes_after_every_block_still_sends() {
+    let mut network = Simulation::found(Seed(1), with_a_light_lane());
+    network.skew_clock(0, 700_000, 0);
+    network.start(0..5);
+    network.run_until(Height(10));
+    let waits = Vec::from_iter((0..10).map(|_| network.blocks_until_ruling(0)));
+    assert!(waits.iter().all(|blocks| *blocks <= 2), "{waits:?}");
+}
+
+#[test]
+fn a_pulled_batch_that_overtakes_its_block_costs_the_leader_no_round() {
+    let mut network = running_with(1, with_a_light_lane());
+    let (open, leader) = (network.height().next(), network.leader(Round(0)));
+    let is_block = |it: &Message| matches!(it, Message::Consensus(Consensus::Block(_)));
+    network.impose(Rule::lose(0, !Group::from(leader)).of_kinds([Kind::Batch]));
+    network.impose(Rule::new(ALL, ALL, Effect::Lag(Duration::from_millis(10))).only(is_block));
+    let payment = network.pay_at(0);
+    network.run_until(open);
+    assert_eq!(network.header_at(open).round, Round(0));
+    assert!(network.outcome_of(payment).is_some() && network.counts().pulled_batches > 0);
+}
