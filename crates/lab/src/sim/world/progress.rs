@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keyturn_chain::{Committee, Height};
+use keyturn_chain::{Ballot, Committee, Height, Vote};
 use keyturn_protocol::Standing;
 use keyturn_storage::ChainReader;
 
@@ -56,7 +56,7 @@ impl Simulation {
             return;
         }
         self.watch.steady = steady;
-        if self.now >= self.watch.since + PATIENCE && self.standby_passes_the_bound() {
+        if self.now >= self.watch.since + PATIENCE && self.is_halted_beyond_the_bound() {
             return self.check(Err(Finding::BeyondBound(height)));
         }
         let verdict = require!(
@@ -75,12 +75,24 @@ impl Simulation {
         })
     }
 
-    /// A lost record behind a signer counts as faulty for P5 alone. Runs that pile up faults test
-    /// safety beyond that bound.
-    fn standby_passes_the_bound(&self) -> bool {
-        let committee = self.judge.committee();
-        let is_within = |group| is_under_a_third(self.weight_of(group, committee), committee);
-        !is_within(self.doubtful()) && is_within(self.doubtful() - self.guarded())
+    /// The first of the halts that the guarantees leave: a node has signed commit and lost the
+    /// certificate, in a round with two proposals. The judge of votes does not count a record that was
+    /// lost behind a signer, which is faulty for P5 alone. Only runs that pile up faults go so far.
+    fn is_halted_beyond_the_bound(&self) -> bool {
+        let (committee, doubtful) = (self.judge.committee(), self.doubtful());
+        let votes = self.judge.votes_at(self.judge.height().next());
+        let has_two_proposals = |round| {
+            let said = votes.iter().map(|vote| vote.statement).filter(|it| it.round == round);
+            said.filter(|it| matches!(it.ballot, Ballot::Propose { .. })).count() > 1
+        };
+        let is_bound = |Vote { signer, statement, .. }: &Vote| {
+            matches!(statement.ballot, Ballot::Commit(_))
+                && has_two_proposals(statement.round)
+                && (doubtful & self.guarded()).any(|it| self.machines[it].validator == *signer)
+        };
+        self.setup.piles_up
+            && !is_under_a_third(self.weight_of(doubtful, committee), committee)
+            && votes.iter().any(is_bound)
     }
 
     /// Operators resume nodes that are held back, if those have a reason to be: liars may claim to
