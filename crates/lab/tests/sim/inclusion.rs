@@ -4,8 +4,9 @@
 use std::time::Duration;
 
 use keyturn_chain::{Outcome, Round, encode};
-use keyturn_crypto::ProtocolVersion;
-use keyturn_lab::sim::{Kind, Rule, Setup, Simulation, Tactic};
+use keyturn_crypto::{ProtocolVersion, Scheme};
+use keyturn_lab::sim::{Group, Kind, Rule, Setup, Simulation, Tactic};
+use keyturn_protocol::Tuning;
 
 use crate::{ALL, running_with, seconds, tap};
 
@@ -45,6 +46,49 @@ fn light_validators_cannot_keep_control_messages_off_the_chain() {
     holds_for(30, beside(light_and_heavy(12, 22), 12, &[Tactic::Censor, Tactic::FloodControls]));
 }
 
+/// 149 of the cheapest control messages leave a leader too little room for any other.
+#[test]
+fn light_validators_cannot_keep_keys_from_being_registered() {
+    let (liars, honest) = (0..10, 10..34);
+    let mut network = beside(light_and_heavy(10, 24), 10, &[Tactic::Censor]);
+    let mut is_used_up = true;
+    for block in 0..12 {
+        network.run_for(Duration::from_millis(50));
+        let (open, leader) = (network.height().next(), network.leader(Round(0)));
+        let junk = liars.clone().flat_map(|liar| [liar; 15]).take(149);
+        junk.filter(|_| is_used_up).for_each(|liar| network.send_unsigned_control(liar));
+        if block == 2 {
+            network.register_keys(honest.clone(), Scheme::ML_DSA_65);
+        }
+        network.run_until(open);
+        is_used_up = honest.contains(&leader);
+    }
+    let validators = network.governance().validators;
+    assert_eq!(validators.iter().filter(|it| it.keys.len() > 1).count(), honest.len());
+}
+
+/// Whatever makes honest leaders fail, only half of the weight sits out for it.
+#[test]
+fn honest_validators_that_have_each_failed_once_still_lead() {
+    let (liar, mut network) = (0, beside(vec![1; 4], 1, &[Tactic::Censor]));
+    let mut to_fail = Group::from(1..4);
+    while !to_fail.is_empty() {
+        let (open, leader) = (network.height().next(), network.leader(Round(0)));
+        let failing = to_fail & leader.into();
+        let rule = network.impose(Rule::lose(failing, ALL).of_kinds([Kind::Proposal]));
+        network.run_until(open);
+        network.lift(rule);
+        to_fail = to_fail - failing;
+    }
+    let led_by_the_liar = |_: &u32| {
+        let leader = network.leader(Round(0));
+        network.run_until(network.height().next());
+        leader == liar
+    };
+    let count = (0..40).filter(led_by_the_liar).count();
+    assert!(count <= 30, "the liar led {count} of 40 blocks");
+}
+
 #[test]
 fn a_third_of_equal_validators_cannot_keep_control_messages_off_the_chain() {
     holds_for(30, beside(vec![1; 37], 12, &[Tactic::Censor, Tactic::FloodControls]));
@@ -82,6 +126,32 @@ fn what_liars_put_in_their_lanes_stretches_no_timeout() {
             [false, true].map(|stuffs| wait_for_a_silent_leader(&weights, liars, entries, stuffs));
         assert!(stuffed < plain + seconds(1) / 2, "{liars} liars: {stuffed:?} against {plain:?}");
     }
+}
+
+#[test]
+fn what_lying_relays_invent_stretches_no_timeout() {
+    let liars = 12;
+    let wait = |stuffs| {
+        let tuning = Tuning { columns: Some(3), reach: Some(Duration::MAX), ..Tuning::default() };
+        let (weights, latency) = (light_and_heavy(liars, 3), Duration::from_millis(4));
+        let setup = Setup { weights, tuning, latency, outliers: false, ..Setup::new(liars + 3) };
+        let mut network = running_with(1, setup);
+        (0..liars).for_each(|liar| network.corrupt(liar, []));
+        while network.leader(Round(0)) >= liars {
+            network.run_until(network.height().next());
+        }
+        let (open, leader) = (network.height().next(), network.leader(Round(0)));
+        network.run_for(Duration::from_millis(50));
+        for liar in (0..liars).filter(|_| stuffs) {
+            network.stuff_lane(liar);
+            network.stuff_relayed_lanes(liar);
+        }
+        network.impose(Rule::lose(leader, ALL).only(|message| Kind::of(message) != Kind::Batch));
+        network.impose(Rule::lose(0..liars, ALL).of_kinds([Kind::Skip]));
+        network.wait_for(|network| network.height() >= open)
+    };
+    let [plain, stuffed] = [false, true].map(wait);
+    assert!(stuffed < plain + seconds(1) / 2, "{stuffed:?} against {plain:?}");
 }
 
 #[test]

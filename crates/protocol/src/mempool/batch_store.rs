@@ -208,19 +208,23 @@ impl BatchStore {
         waiting.filter(move |it| it.since < time).map(|it| &it.batch)
     }
 
-    /// About what the next block will cost. It goes by the median lane by weight, which lies between
-    /// two honest ones.
-    pub fn waiting_cost(&self, committee: &Committee) -> Duration {
+    /// About what the next block will cost. It goes by the median by weight of the lanes that are
+    /// `heard_directly`, since a relay could invent batches for all of the others.
+    pub fn waiting_cost(
+        &self,
+        committee: &Committee,
+        heard_directly: impl Fn(ValidatorId) -> bool,
+    ) -> Duration {
         let cost = |id| self.waiting_in(id).map(|batch| batch.cost()).sum::<Duration>();
-        let mut costs =
-            Vec::from_iter(committee.members.iter().map(|it| (cost(it.id), it.weight.0)));
+        let heard = committee.members.iter().filter(|it| heard_directly(it.id));
+        let mut costs = Vec::from_iter(heard.map(|it| (cost(it.id), it.weight.0)));
         costs.sort_unstable();
-        let (half, mut passed) = (committee.total_weight().0.div_ceil(2), 0);
+        let (half, mut passed) = (costs.iter().map(|it| it.1).sum::<u64>().div_ceil(2), 0);
         let median = costs.iter().find(|(_, weight)| {
             passed += weight;
             passed >= half
         });
-        median.map_or(Duration::ZERO, |(cost, _)| *cost * costs.len() as u32)
+        median.map_or(Duration::ZERO, |(cost, _)| *cost * committee.members.len() as u32)
     }
 
     /// Whether peers would still take a tick's batches from this node's `lane`, even if they are a

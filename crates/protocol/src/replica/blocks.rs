@@ -167,7 +167,7 @@ impl Blocks {
             known.pull_at = None;
         }
         let grace = || match known.outline {
-            Some(_) => PULL_GRACE.max(cx.batch_store.waiting_cost(&vote_set.committee) / 2),
+            Some(_) => PULL_GRACE.max(cx.waiting_cost(&vote_set.committee) / 2),
             None => PULL_GRACE.max(cx.pacemaker.to_proposal.typical()) * u32::from(on_its_way),
         };
         let pull_at = *known.pull_at.get_or_insert_with(|| cx.fx.now + grace());

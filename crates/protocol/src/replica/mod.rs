@@ -32,7 +32,7 @@ pub use attendance::Attendance;
 pub use check::{Check, Checked};
 pub use interface::{Event, Input, Settings, Status};
 use keyturn_chain::control::BlockSettings;
-use keyturn_chain::{Genesis, Height, ValidatorId};
+use keyturn_chain::{Committee, Genesis, Height, ValidatorId};
 pub use keyturn_consensus::{Answer, Inquiry, Report, Standing};
 use keyturn_consensus::{Core, Input as CoreInput, Start, VoteSet};
 use keyturn_crypto::Hash;
@@ -93,6 +93,13 @@ impl Context {
     /// After a halt or in an overload. Batches then go missing through no fault of their lanes.
     fn is_backlogged(&self) -> bool {
         self.core.height() < self.backlogged_until
+    }
+
+    /// About what the next block will cost, by this node's own column. Liars can stretch that only in
+    /// columns where they outweigh the honest, so the other honest nodes are a third and end the round.
+    fn waiting_cost(&self, committee: &Committee) -> Duration {
+        let is_in_column = |lane| self.me.is_none_or(|me| self.columns.is_shared(me, lane));
+        self.batch_store.waiting_cost(committee, is_in_column)
     }
 
     /// The peers to which this node writes its own item of `phase`, farthest first.

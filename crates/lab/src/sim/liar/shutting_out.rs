@@ -11,7 +11,7 @@ use keyturn_chain::{
 };
 use keyturn_crypto::{Hash, Keys, Signatures};
 use keyturn_ledger::{Batch, Bundle};
-use keyturn_protocol::{BatchRef, Block, Consensus, Limits, Message, Proposal, Task};
+use keyturn_protocol::{BatchRef, Block, Consensus, Item, Limits, Message, Proposal, Task};
 
 use super::Tactic;
 use super::garbage::{Garbage, Spammer};
@@ -66,18 +66,29 @@ impl Simulation {
     /// dropped unverified, so nobody is blamed for them.
     pub fn stuff_lane(&mut self, liar: usize) {
         for _ in 0..3 {
-            let action =
-                Action::Rekey { keys: Keys::default().into(), proof: Signatures::default() };
-            let (sender, reference) = (AccountId(self.rng.bytes()), Reference([0; 16]));
-            let order =
-                Order { sender, reference, last_valid: self.height().next(), after: None, action };
-            let transfer = Transfer { order, signatures: Signatures::default() };
-            let count = (self.limits().batch() - 64) / wire_length(&transfer);
-            self.send_batch(
-                liar,
-                Bundle { controls: Vec::new(), transfers: vec![transfer; count] },
-            );
+            let bundle = self.stuffing();
+            self.send_batch(liar, bundle);
         }
+    }
+
+    /// As a relay, `liar` brings such batches in the names of the honest lanes.
+    pub fn stuff_relayed_lanes(&mut self, liar: usize) {
+        for lane in self.honest() {
+            let (lane, open) = (self.machines[lane].validator, self.height().next());
+            let invent = |_| Item::Batch(Batch::new(lane, open, self.stuffing()).into());
+            let items = Vec::from_iter((0..3).map(invent));
+            self.tell_honest(liar, Consensus::Relayed(items.into()));
+        }
+    }
+
+    fn stuffing(&mut self) -> Bundle {
+        let action = Action::Rekey { keys: Keys::default().into(), proof: Signatures::default() };
+        let (sender, reference) = (AccountId(self.rng.bytes()), Reference([0; 16]));
+        let order =
+            Order { sender, reference, last_valid: self.height().next(), after: None, action };
+        let transfer = Transfer { order, signatures: Signatures::default() };
+        let count = (self.limits().batch() - 64) / wire_length(&transfer);
+        Bundle { controls: Vec::new(), transfers: vec![transfer; count] }
     }
 
     /// Fills the lane of `liar` with payments from the account of `owner` that are wrongly signed.
@@ -103,7 +114,8 @@ impl Simulation {
         self.tell_honest(liar, Consensus::Proposal(Proposal { vote, block, late_us: 0 }));
     }
 
-    fn send_unsigned_control(&mut self, liar: usize) {
+    /// Has `liar` send a batch with one control message of the cheapest kind.
+    pub fn send_unsigned_control(&mut self, liar: usize) {
         let control = Control {
             validator: self.machines[liar].validator,
             sequence: u64::MAX,

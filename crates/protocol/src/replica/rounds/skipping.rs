@@ -84,8 +84,7 @@ impl Rounds {
     /// otherwise time out by the measure of the last few blocks, and make the next block larger still.
     fn is_overdue(&self, time: Duration, cx: &mut Context) -> bool {
         let committee = &self.vote_set.committee;
-        cx.fx.reached(time)
-            && cx.fx.reached(time + work_allowance(cx.batch_store.waiting_cost(committee)))
+        cx.fx.reached(time) && cx.fx.reached(time + work_allowance(cx.waiting_cost(committee)))
     }
 
     fn skip(&mut self, timed_out: bool, cx: &mut Context) {
