@@ -1,0 +1,10 @@
+"""Tests that share a network or a fault run go to one of pytest's workers."""
+
+import pytest
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(config, items):
+    for item in items:
+        is_of_the_run = item.path.is_relative_to(config.rootpath / "check")
+        item.add_marker(pytest.mark.xdist_group("check" if is_of_the_run else item.path.stem))
