@@ -14,11 +14,8 @@ def state_dir(tmp_path, monkeypatch):
 @pytest.fixture(scope="module")
 def network(tmp_path_factory):
     network = LocalNetwork(tmp_path_factory.mktemp("network"))
-    try:
-        network.localnet("up")
+    with network.running():
         yield network
-    finally:
-        network.localnet("down")
 
 
 @pytest.fixture

@@ -3,7 +3,10 @@
 import json
 import os
 import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
+from typing import Self
 
 import httpx
 
@@ -30,15 +33,12 @@ class LocalNetwork:
         validators = json.loads((directory / "net/network.json").read_bytes())["validators"]
         self.urls = [validator["api"] for validator in validators]
 
-    def run(self, *arguments: object, **environment: str) -> dict:
+    def run(self, *arguments: object, **environment: str | None) -> dict:
+        usual = {"KEYTURN_NETWORK": "net/network.json", "XDG_STATE_HOME": str(self.directory)}
         done = subprocess.run(
             [BINARY, "--json", *map(str, arguments)],
             cwd=self.directory,
-            env={
-                "KEYTURN_NETWORK": "net/network.json",
-                "XDG_STATE_HOME": str(self.directory),
-                **environment,
-            },
+            env={name: it for name, it in (usual | environment).items() if it is not None},
             capture_output=True,
             text=True,
             check=False,
@@ -46,14 +46,28 @@ class LocalNetwork:
         assert done.returncode == 0, done.stdout + done.stderr
         return json.loads(done.stdout)
 
+    def run_offline(self, *arguments: object) -> dict:
+        return self.run(*arguments, "--genesis=net/genesis.json", KEYTURN_NETWORK=None)
+
+    @contextmanager
+    def running(self) -> Iterator[Self]:
+        try:
+            self.localnet("up")
+            yield self
+        finally:
+            self.localnet("down")
+
     def localnet(self, command: str, *arguments: object) -> None:
         self.run("localnet", command, "--dir=net", "--timeout=300", *arguments)
 
     def enact(self, *change: object) -> None:
-        homes = [f"--home=net/node{index}" for index in range(4)]
+        homes = [f"--home=net/node{index}" for index in range(len(self.urls))]
         proposed = self.run("schedule", "propose", homes[0], *change)
         checked = change if change[0] == "--grant-keys" else ()
-        self.run("schedule", "approve", *homes[1:], "--proposal", proposed["proposal"], *checked)
+        if homes[1:]:
+            self.run(
+                "schedule", "approve", *homes[1:], "--proposal", proposed["proposal"], *checked
+            )
         for url in self.urls:
             self.run("schedule", "wait", "--node", url, "--proposal", proposed["proposal"])
 

@@ -13,11 +13,8 @@ from test_payments import wait_for
 def patient(tmp_path_factory):
     """A network whose window outlasts any pause between two payments of a test."""
     network = LocalNetwork(tmp_path_factory.mktemp("patient"), window_blocks=20_000)
-    try:
-        network.localnet("up")
+    with network.running():
         yield network
-    finally:
-        network.localnet("down")
 
 
 def fetches_the_tip(network, bank, reference):

@@ -16,11 +16,8 @@ from local_network import LocalNetwork
 def network(tmp_path_factory):
     options = ("--validators=1", "--body-blocks=1")
     network = LocalNetwork(tmp_path_factory.mktemp("network"), *options, window_blocks=100)
-    try:
-        network.localnet("up")
+    with network.running():
         yield network
-    finally:
-        network.localnet("down")
 
 
 def prune(network, client):

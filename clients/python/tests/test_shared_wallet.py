@@ -11,11 +11,8 @@ from local_network import LocalNetwork
 @pytest.fixture(scope="module")
 def network(tmp_path_factory):
     network = LocalNetwork(tmp_path_factory.mktemp("network"), "--validators=1", window_blocks=40)
-    try:
-        network.localnet("up")
+    with network.running():
         yield network
-    finally:
-        network.localnet("down")
 
 
 @pytest.mark.parametrize("first", ["python", "command line"])

@@ -5,6 +5,7 @@ from hashlib import sha512
 from nacl import bindings as sodium
 
 from keyturn.signer import Signer
+from keyturn.tokens import TokenKey
 from keyturn.zip215 import IDENTITY, ORDER
 
 FIELD = 2**255 - 19
@@ -16,7 +17,9 @@ UNREDUCED_KEY = (FIELD + 3).to_bytes(32, "little")
 
 def edge_signatures(signer: Signer, message: bytes) -> list[tuple[str, bytes, bool]]:
     """Signatures by the signer's Ed25519 key, each with a name and ZIP-215's verdict."""
-    expanded = sha512(signer.private_keys[0].private_bytes_raw()).digest()
+    key = signer.private_keys[0]
+    assert not isinstance(key, TokenKey)
+    expanded = sha512(key.private_bytes_raw()).digest()
     secret = int.from_bytes(expanded[:32], "little") & (2**254 - 8) | 2**254
 
     def sign(r: bytes, nonce: int = 0, add: int = 0) -> bytes:

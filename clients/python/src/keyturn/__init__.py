@@ -3,28 +3,43 @@
 from .accounts import Entry, Role, Statement
 from .blocks import Handover, Header
 from .client import Client, Payment
+from .drafts import Draft
 from .encoding import decode, decode_frames, encode
-from .errors import Fork, Invalid, KeyFileError, KeyturnError, NodeError, Timeout
+from .errors import (
+    AlteredDraft,
+    Fork,
+    Invalid,
+    KeyFileError,
+    KeyturnError,
+    NodeError,
+    Timeout,
+    TooFewSignatures,
+    Voided,
+    WrongHolder,
+)
 from .following import Incoming
 from .genesis import Genesis
 from .history import HeaderRun, verify_history
 from .keys import Keys, Suite
+from .owners import Joint
 from .proofs import Checkpoint, ProofFile
 from .reader import Account, VerifiedReceipt
 from .references import make_reference
 from .schedule import Schedule
 from .sending import Conflict
-from .signer import Signer
+from .signer import JointSigner, Signer
 from .transfers import Claim, Open, Order, Outcome, Pay, Reason, Receipt, Rekey, Transfer
 from .verifier import Verifier
 from .wallet import Wallet
 
 __all__ = [
     "Account",
+    "AlteredDraft",
     "Checkpoint",
     "Claim",
     "Client",
     "Conflict",
+    "Draft",
     "Entry",
     "Fork",
     "Genesis",
@@ -33,6 +48,8 @@ __all__ = [
     "HeaderRun",
     "Incoming",
     "Invalid",
+    "Joint",
+    "JointSigner",
     "KeyFileError",
     "Keys",
     "KeyturnError",
@@ -52,10 +69,13 @@ __all__ = [
     "Statement",
     "Suite",
     "Timeout",
+    "TooFewSignatures",
     "Transfer",
     "VerifiedReceipt",
     "Verifier",
+    "Voided",
     "Wallet",
+    "WrongHolder",
     "decode",
     "decode_frames",
     "encode",

@@ -12,24 +12,29 @@ from .accounts import Statement
 from .anchors import AnchorFile, default_directory
 from .blocks import Header
 from .connections import Connections
+from .drafting import check_draft, draft_payments, draft_rekey
+from .drafts import Draft, Line
 from .encoding import U64, Hash, encode
 from .errors import require
 from .following import Incoming, Start, follow
 from .genesis import Genesis
 from .grants import claim, read_grants
-from .keys import Keys
 from .nodes import Nodes
-from .paying import Intent, Payer
+from .owners import Owner
+from .paying import Payer
 from .proofs import Checkpoint
 from .queries import PAGE_ENTRIES, Queries
 from .reader import Account, Reader, VerifiedReceipt
 from .references import known_as, make_reference
-from .sending import Conflict, Result, Sending, describe_doubt
+from .searching import Intent, Search
+from .sending import Conflict, Result, Sending, describe_doubt, receipts_of
 from .signer import Signer
 from .statements import statement
+from .submitting import Submission
 from .times import block_times
 from .transfers import Action, Bulk, Open, Pay, Rekey, Transfer
 from .trust import Trust
+from .used import Caches
 from .verifier import Verifier
 from .wallet import Wallet
 
@@ -73,7 +78,8 @@ class Client:
         self._connections = Connections(transport)
         failover = Nodes(nodes, self._connections, patience_s, lambda: trust.block_s)
         self._queries = Queries(failover, trust, timeout_s)
-        self._payer = Payer(self._queries)
+        self._caches = Caches(self._queries)
+        self._payer = Payer(self._queries, self._caches)
         self._verifier = Verifier(genesis, checkpoint)
 
     @property
@@ -90,7 +96,7 @@ class Client:
     def close(self) -> None:
         """Closes connections and files. A receipt's `proof` can still open one."""
         self._connections.close()
-        self._payer.close()
+        self._caches.close()
 
     def __enter__(self) -> Self:
         return self
@@ -114,12 +120,12 @@ class Client:
 
     def receipt(self, transfer_id: bytes) -> VerifiedReceipt:
         encode(transfer_id, Hash)
-        return self._queries.ask(lambda reader: reader.receipt(transfer_id))
+        return self._queries.receipt(transfer_id)
 
     def look_up(self, sender: bytes, reference: Name, *, since: int = 0) -> list[VerifiedReceipt]:
         """Every outcome that the sender's reference has had, oldest first."""
-        encode(sender, Hash), encode(since, U64)
-        return self._payer.look_up(sender, known_as(reference), since)
+        search, references = self._search(sender, since), known_as(reference)
+        return search.receipts(self._queries.account(_id(sender)), references)
 
     def statement(
         self,
@@ -176,7 +182,7 @@ class Client:
         return self._payer.pay_many(wallet, intents, since)
 
     def open(
-        self, wallet: Wallet, keys: Keys, amount: int, reference: Name, *, since: int = 0
+        self, wallet: Wallet, keys: Owner, amount: int, reference: Name, *, since: int = 0
     ) -> VerifiedReceipt:
         """Opens and funds the account `keys.account_id`. It is as safe to repeat as `pay`."""
         wallet.keep_opened(keys)
@@ -198,6 +204,61 @@ class Client:
         wallet.add(signer)
         return self._once(wallet, action, reference, since)
 
+    def draft(
+        self,
+        sender: Wallet | bytes,
+        payments: Iterable[Payment],
+        *,
+        valid_hours: float | None = None,
+        since: int = 0,
+    ) -> Draft:
+        """Those of the payments that are not settled yet, for signing apart. It needs no key.
+
+        A joint account's draft lasts 24 hours, and another's under one window. With `valid_hours`,
+        up to 511 windows, any other order of the account that comes first voids it.
+        """
+        lines = [
+            Line(
+                to, amount, name.strip() if isinstance(name, str) else make_reference(name).hex(), n
+            )
+            for n, (to, amount, name) in enumerate(payments, 1)
+        ]
+        search = self._search(sender, since)
+        return draft_payments(self._queries, search, _id(sender), lines, valid_hours)
+
+    def draft_rekey(
+        self,
+        sender: Wallet | bytes,
+        keys: Owner,
+        *,
+        valid_hours: float | None = None,
+        grants: str | Path | None = None,
+    ) -> Draft:
+        """Gives the account other keys or holders. The new ones sign first, and then the present.
+
+        With the file `grants`, a frozen account claims them, and only the new ones sign.
+        """
+        return draft_rekey(self._queries, _id(sender), keys, valid_hours, grants)
+
+    def check_draft(self, draft: Draft, wallet: Wallet | None = None, *, since: int = 0) -> float:
+        """Proves what a holder would otherwise take on the drafter's word: that none of the payments
+        has had an outcome, and that the draft can take effect now. Returns about how many seconds it
+        stays valid. `wallet` is the account's own, whose cache then serves the search.
+        """
+        require(_id(wallet or draft.sender) == draft.sender, "the wallet is not the sender's")
+        return check_draft(self._queries, self._search(wallet or draft.sender, since), draft)
+
+    def submit_draft(
+        self, draft: Draft, wallet: Wallet | None = None
+    ) -> list[VerifiedReceipt | Conflict]:
+        """Sends a signed draft, and returns a result for each payment. It is safe to repeat.
+
+        It raises `Voided` once the rest can never take effect. `wallet` is the account's own, which
+        then keeps the orders for its next draft.
+        """
+        require(_id(wallet or draft.sender) == draft.sender, "the wallet is not the sender's")
+        return Submission(self._queries, self._caches, draft, wallet).run()
+
     def submit(self, transfer: Transfer) -> VerifiedReceipt:
         """Sends the same bytes to one node after another, until one proves their outcome."""
         require(not isinstance(transfer.order.action, Bulk), "send a bulk with submit_bulk")
@@ -213,10 +274,21 @@ class Client:
         except BaseException as error:
             error.add_note(describe_doubt(len(references), set(sending.results), sending.sent))
             raise
+        finally:
+            self._caches.note(transfer.order.sender, receipts_of(sending.results))
         return [sending.results[reference] for reference in references]
+
+    def _search(self, sender: Wallet | bytes, since: int) -> Search:
+        return Search(
+            self._queries, self._caches, sender if isinstance(sender, Wallet) else None, since
+        )
 
     def _once(self, wallet: Wallet, action: Action, reference: Name, since: int) -> VerifiedReceipt:
         return _receipt(self._payer.pay(wallet, Intent.of(action, reference), since))
+
+
+def _id(sender: Wallet | bytes) -> bytes:
+    return encode(sender.account if isinstance(sender, Wallet) else sender, Hash)
 
 
 def _receipt(result: Result) -> VerifiedReceipt:

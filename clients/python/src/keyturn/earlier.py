@@ -30,7 +30,7 @@ def receipts(queries: Queries, sender: bytes, uses: Iterable[Use]) -> dict[bytes
     deadline = queries.deadline()
 
     def fetch(transfer: bytes) -> None:
-        found[transfer] = queries.ask(lambda reader: reader.receipt(transfer), deadline)
+        found[transfer] = queries.receipt(transfer, deadline)
         deadline.restart()
 
     for_each([it for ids in by_height.values() for it in ids if it not in found], fetch, deadline)
@@ -57,7 +57,7 @@ def _from_statement(
         if entry.role is Role.PAYER and entry.transfer in ids:
             last_valid, is_long = last_valid_of(entry.transfer)
             if is_long and after is None:
-                after = _receipt(queries, entry.transfer).order.after
+                after = queries.receipt(entry.transfer).order.after
             pay, named = Pay(entry.counterparty, entry.amount), after if is_long else None
             order = Order(sender, entry.reference, last_valid, pay, after=named)
             proof = partial(_proof, queries, entry.transfer)
@@ -67,9 +67,5 @@ def _from_statement(
     return found
 
 
-def _receipt(queries: Queries, transfer: bytes) -> VerifiedReceipt:
-    return queries.ask(lambda reader: reader.receipt(transfer))
-
-
 def _proof(queries: Queries, transfer: bytes) -> ProofFile:
-    return _receipt(queries, transfer).proof
+    return queries.receipt(transfer).proof

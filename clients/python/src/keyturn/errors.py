@@ -1,5 +1,8 @@
 """What can go wrong. Every error of this package is a `KeyturnError`."""
 
+from collections.abc import Sequence
+from typing import Any
+
 
 class KeyturnError(Exception):
     """The base of this package's errors."""
@@ -15,6 +18,32 @@ class Fork(KeyturnError):
 
 class KeyFileError(KeyturnError):
     """A key file or wallet cannot be used."""
+
+
+class TooFewSignatures(Invalid):
+    """More holders must sign."""
+
+
+class AlteredDraft(Invalid):
+    """A draft is not what its holders signed, or names other holders than its account has."""
+
+
+class WrongHolder(KeyFileError):
+    """The wallet has the keys of no holder whose turn it is to sign."""
+
+
+class Voided(KeyturnError):
+    """What is left of a draft can never take effect.
+
+    After `submit_draft`, `results` has each order's, or None for one that had no outcome.
+    """
+
+    def __init__(self, message: str, results: Sequence[Any] = ()) -> None:
+        super().__init__(message, results)
+        self.results = results
+
+    def __str__(self) -> str:
+        return str(self.args[0])
 
 
 class NodeError(KeyturnError):

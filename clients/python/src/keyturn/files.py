@@ -17,15 +17,21 @@ T = TypeVar("T")
 def read_json(file: str | Path, what: str, convert: Callable[[Any], T]) -> T:
     """Raises `Invalid` with the file's name and the cause. `what` completes "it is not ..."."""
     try:
-        return convert(json.loads(Path(file).read_text("utf-8-sig"), object_pairs_hook=_once_each))
+        text = Path(file).read_text("utf-8-sig")
     except OSError as error:
         raise Invalid(f"cannot read {file}: {error.strerror}") from error
     except UnicodeDecodeError as error:
         raise Invalid(f"{file} is not UTF-8 text") from error
+    return parse_json(text, str(file), what, convert)
+
+
+def parse_json(text: str, source: str, what: str, convert: Callable[[Any], T]) -> T:
+    try:
+        return convert(json.loads(text, object_pairs_hook=_once_each))
     except KeyError as error:
-        raise Invalid(f"{file} is not {what}: it lacks the field {error}") from error
+        raise Invalid(f"{source} is not {what}: it lacks the field {error}") from error
     except (Invalid, ValueError, TypeError, AttributeError, RecursionError) as error:
-        raise Invalid(f"{file} is not {what}: {error}") from error
+        raise Invalid(f"{source} is not {what}: {error}") from error
 
 
 def _once_each(fields: list[tuple[str, Any]]) -> dict[str, Any]:

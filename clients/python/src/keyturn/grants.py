@@ -10,6 +10,7 @@ from .encoding import U32, Hash, encode, from_hex
 from .errors import Invalid, require
 from .hashing import path_of
 from .keys import Keys
+from .owners import Owner
 from .transfers import Claim
 
 _COLUMNS = ("holder", "old_keys", "new_keys")
@@ -52,7 +53,7 @@ def read_grants(file: str | Path) -> list[Grant]:
     raise Invalid(f"no row of {file} names the columns {', '.join(_COLUMNS)}")
 
 
-def claim(grants: Iterable[Grant], account: bytes, keys: Keys) -> Claim:
+def claim(grants: Iterable[Grant], account: bytes, keys: Owner) -> Claim:
     """The action that gives the account `keys`, with its grant's path in the whole list."""
     ordered = sorted(
         set(grants), key=lambda g: (isinstance(g.holder, _Account), g.holder.id, g.old, g.new)

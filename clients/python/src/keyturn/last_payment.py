@@ -16,8 +16,8 @@ from .blocks import Header
 from .encoding import FORMAT_VERSION, U16, Hash, decode, encode
 from .errors import Invalid, NodeError
 from .files import write_file
+from .keys import Keys
 from .node import field
-from .owners import Owner
 from .queries import Queries
 from .reader import Account, Reader
 
@@ -33,7 +33,7 @@ class LastPayment:
     account: Hash
     header: Header
     """Of the block that holds the payment."""
-    keys: Owner
+    keys: Keys
     """The keys that signed it."""
 
     @classmethod

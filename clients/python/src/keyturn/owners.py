@@ -38,12 +38,12 @@ class Joint:
         require(is_sorted, "the holders are not in order")
 
     @classmethod
-    def of(cls, threshold: int, holders: Iterable[Keys]) -> Self:
+    def of(cls, threshold: int, holders: Iterable["Owner"]) -> Self:
         """Takes the holders in any order, and refuses what no account may have."""
-        holders = list(holders)
-        is_flat = all(isinstance(holder, Keys) for holder in holders)
-        require(is_flat, "each holder is the keys of one wallet, and no joint account")
-        joint = cls(threshold, tuple(sorted(holders, key=_rank)))
+        given = list(holders)
+        sole = [holder for holder in given if isinstance(holder, Keys)]
+        require(sole == given, "each holder is the keys of one wallet, and no joint account")
+        joint = cls(threshold, tuple(sorted(sole, key=_rank)))
         joint.check_size()
         return joint
 

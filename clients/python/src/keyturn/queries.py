@@ -10,7 +10,7 @@ from .node import Node
 from .nodes import Nodes
 from .proof_writer import ProofWriter
 from .proofs import ProofFile
-from .reader import Account, Reader
+from .reader import Account, Reader, VerifiedReceipt
 from .schedule import Schedule
 from .transfers import Receipt
 from .trust import Trust
@@ -53,6 +53,9 @@ class Queries:
         self, account: bytes, deadline: Deadline | None = None, stale: bool = False
     ) -> Account:
         return self.ask_newest(lambda reader: reader.account(account, stale), deadline)
+
+    def receipt(self, transfer: bytes, deadline: Deadline | None = None) -> VerifiedReceipt:
+        return self.ask(lambda reader: reader.receipt(transfer), deadline)
 
     def whole_schedule(self) -> Schedule:
         """Every handover from genesis up to the newest that has been verified."""

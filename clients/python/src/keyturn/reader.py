@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from dataclasses import field as attribute
 from functools import cached_property, partial
 from typing import Self, TypeVar
@@ -60,6 +60,11 @@ class Account:
             sent=sent,
         )
 
+    @property
+    def sent_hash(self) -> bytes | None:
+        """What a long order names as its `after`."""
+        return self.sent.hash if self.sent else None
+
 
 @dataclass(frozen=True)
 class VerifiedReceipt:
@@ -96,6 +101,9 @@ class VerifiedReceipt:
             write_proof,
             position=position,
         )
+
+    def as_earlier(self) -> Self:
+        return replace(self, earlier=True)
 
     def sent_order(self) -> SentOrder:
         order = self.order

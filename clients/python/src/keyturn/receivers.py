@@ -1,19 +1,30 @@
-"""What nodes say of receivers before a payment is signed. None of it has a proof."""
+"""Foresees rejections before a payment is signed. What nodes say of receivers has no proof."""
 
 import logging
 from collections.abc import Collection
 from contextlib import suppress
 
 from .deadline import Deadline
-from .errors import Invalid, NodeError, Timeout
+from .errors import Invalid, NodeError, Timeout, require
 from .parallel import THREADS, for_each
 from .queries import Queries
 from .reader import Account, Reader
+from .transfers import Pay
 
 # A warning must not hold up a payment.
 _PATIENCE_S = 5
 
 _log = logging.getLogger("keyturn")
+
+
+def needed(sender: Account, payments: Collection[Pay]) -> int:
+    return sum(payment.amount for payment in payments if payment.receiver != sender.id)
+
+
+def require_covered(sender: Account, payments: Collection[Pay]) -> None:
+    total = needed(sender, payments)
+    shortfall = f"the {len(payments)} payments to be made need {total}, and the balance is"
+    require(total <= sender.balance, f"{shortfall} {sender.balance}")
 
 
 def require_known(queries: Queries, receivers: Collection[bytes]) -> None:

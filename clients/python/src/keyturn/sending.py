@@ -54,11 +54,6 @@ class Sending:
 
         for_each(self._requests, send, deadline)
 
-    def receipts(self) -> list[VerifiedReceipt]:
-        """All that it has seen of the sender's orders, also of those that made a conflict."""
-        results = list(self.results.values())
-        return [it.first if isinstance(it, Conflict) else it for it in results]
-
     def _send(self, request: _Request, reader: Reader) -> None:
         unanswered = [
             (members, encoded)
@@ -103,6 +98,19 @@ class Sending:
             return Conflict(receipt)
         # That payment holds the reference for only some of the heights at which ours is valid.
         raise NodeError("conflict", f"the reference was used at height {receipt.height}")
+
+
+def receipts_of(results: Mapping[bytes, Result]) -> list[VerifiedReceipt]:
+    """Those of the sender's own orders, also of the ones that made a conflict."""
+    return [it.first if isinstance(it, Conflict) else it for it in dict(results).values()]
+
+
+def mark_earlier(found: Mapping[bytes, Result], sent: Collection[bytes]) -> dict[bytes, Result]:
+    """Marks what a search has found, unless this call has sent it."""
+    return {
+        reference: it if isinstance(it, Conflict) or reference in sent else it.as_earlier()
+        for reference, it in found.items()
+    }
 
 
 def describe_doubt(count: int, results: Collection[bytes], sent: Mapping[bytes, int]) -> str:

@@ -6,22 +6,25 @@ from pathlib import Path
 from typing import Self
 from weakref import WeakKeyDictionary
 
-from .errors import Invalid, KeyFileError, require
+from .errors import Invalid, KeyFileError, TooFewSignatures, require
 from .files import make_directory
 from .keyfiles import read_key, write_key
 from .keys import Keys, PublicKey, Suite
-from .owners import Joint, Owner
+from .owners import Joint, Owner, digest_statement, join_parts
 from .schemes import SCHEMES, PrivateKey, find_scheme
+from .tokens import TokenKey
+
+SigningKey = PrivateKey | TokenKey
 
 # The keys that `generate` made and that are in no file yet. An entry lives as long as its public
 # key does, so `Signer.generate(suite).keys` can still be saved after the signer is gone.
-_UNSAVED: WeakKeyDictionary[PublicKey, PrivateKey] = WeakKeyDictionary()
+_UNSAVED: WeakKeyDictionary[PublicKey, SigningKey] = WeakKeyDictionary()
 
 
 class Signer:
     """One private key for each scheme of a suite."""
 
-    def __init__(self, *private_keys: PrivateKey) -> None:
+    def __init__(self, *private_keys: SigningKey) -> None:
         pairs = sorted(((public_key(key), key) for key in private_keys), key=lambda p: p[0].scheme)
         self.keys = Keys(tuple(public for public, _ in pairs))
         self.private_keys = [private for _, private in pairs]
@@ -55,14 +58,37 @@ class Signer:
         return b"".join(key.sign(message) for key in self.private_keys)
 
 
-def public_key(key: PrivateKey) -> PublicKey:
+class JointSigner:
+    """Signs for a joint account in one step, with enough of its holders' signers at hand."""
+
+    def __init__(self, keys: Joint, *holders: Signer) -> None:
+        self.keys = keys
+        own = {holder.keys: holder for holder in holders}
+        self._holders = {n: own[it] for n, it in enumerate(keys.holders) if it in own}
+        if len(self._holders) < keys.threshold:
+            raise TooFewSignatures(
+                f"the account takes {keys.threshold} of its holders, and the keys of "
+                f"{len(self._holders)} are at hand; let them sign a draft from Client.draft"
+            )
+
+    def sign(self, network: bytes, name: str, encoded: bytes) -> bytes:
+        statement = digest_statement(self.keys, name, encoded)
+        holders = list(self._holders.items())[: self.keys.threshold]
+        return join_parts(
+            self.keys, {n: it.sign(network, "digest", statement) for n, it in holders}
+        )
+
+
+def public_key(key: SigningKey) -> PublicKey:
+    if isinstance(key, TokenKey):
+        return key.public
     for scheme in SCHEMES:
         if isinstance(key, scheme.private_type):
             return PublicKey(scheme.id, key.public_key().public_bytes_raw())
     raise Invalid(f"{type(key).__name__} is no private key of a Keyturn scheme")
 
 
-def unsaved(owner: Owner) -> list[PrivateKey]:
+def unsaved(owner: Owner) -> list[SigningKey]:
     """The private halves of those keys that exist only in this process's memory."""
     keys = (key for holder in owner.holders for key in holder.keys)
     return [private for key in keys if (private := _UNSAVED.get(key)) is not None]
@@ -84,7 +110,9 @@ def check_can_receive(owner: Owner) -> None:
         )
 
 
-def _save_key(directory: Path, key: PrivateKey, passphrase: str | None) -> Path:
+def _save_key(directory: Path, key: SigningKey, passphrase: str | None) -> Path:
+    if isinstance(key, TokenKey):
+        raise KeyFileError(f"the key {key.label} is in a token, and cannot be saved")
     name = find_scheme(public_key(key).scheme).name
     files = (directory / f"{name}.{number}.key" for number in count())
     while True:

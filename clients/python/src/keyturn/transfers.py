@@ -11,7 +11,7 @@ from .errors import Invalid, require
 from .hashing import Path, digest
 from .owners import Owner, check_holders
 from .references import Reference
-from .signer import Signer
+from .signer import JointSigner, Signer
 
 
 @dataclass(frozen=True)
@@ -32,7 +32,9 @@ class Rekey:
     proof: bytes
 
     @classmethod
-    def to(cls, signer: Signer, network: bytes, sender: bytes, reference: bytes) -> Self:
+    def to(
+        cls, signer: Signer | JointSigner, network: bytes, sender: bytes, reference: bytes
+    ) -> Self:
         signed = sender + reference + encode(signer.keys)
         return cls(signer.keys, signer.sign(network, "rekey", signed))
 
@@ -121,7 +123,7 @@ class Order:
     def has_action(self, action: Action) -> bool:
         return self.action == action or self.is_same_payment(replace(self, action=action))
 
-    def sign(self, signer: Signer, network: bytes) -> "Transfer":
+    def sign(self, signer: Signer | JointSigner, network: bytes) -> "Transfer":
         return Transfer(self, signer.sign(network, "transfer", encode(self)))
 
     def _without_proof(self) -> Self:

@@ -61,6 +61,7 @@ class Caches:
         self._lock = Lock()
 
     def of(self, sender: bytes, directory: Path | None) -> "UsedReferences":
+        forks.renew_if_forked()
         with self._lock:
             used = self._open.pop((sender, directory), None)
             used = self._open[sender, directory] = used or UsedReferences(self._queries, directory)

@@ -2,20 +2,21 @@
 
 import json
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
 from .attempts import Attempts
 from .encoding import FORMAT_VERSION, U8, U64, Hash, encode, from_hex
-from .errors import Invalid, KeyFileError, require
-from .files import read_json, write_file
+from .errors import Invalid, KeyFileError, TooFewSignatures, require
+from .files import make_directory, read_json, write_file
 from .hashing import digest
 from .keyfiles import read_key
 from .keys import Keys, Suite
-from .owners import Owner
+from .owners import Joint, Owner, owner_from_json
 from .schemes import ED25519
-from .signer import Signer, public_key, unsaved
+from .signer import JointSigner, Signer, check_can_receive, public_key, unsaved
+from .tokens import Token
 
 T = TypeVar("T")
 
@@ -30,8 +31,9 @@ class Wallet:
         require(bool(signers or account), "a wallet needs a signer")
         self.account = account or signers[0].keys.account_id
         self.directory: Path | None = None
-        self._unwritten_attempts: dict[bytes, dict[bytes, int]] = {}
-        self._first_keys = signers[0].keys if signers and account is None else None
+        self._unwritten_attempts: dict[Path, dict[bytes, int]] = {}
+        self._token: Token | None = None
+        self._first_keys: Owner | None = signers[0].keys if signers and account is None else None
         self._passphrase: str | None = None
         self._private_keys = {
             public_key(key): key for signer in signers for key in signer.private_keys
@@ -40,17 +42,29 @@ class Wallet:
     @classmethod
     def create(cls, directory: str | Path, suite: str, passphrase: str | None = None) -> Self:
         """Makes new keys in a new directory, as `keyturn account new` does."""
-        if _key_files(directory) and not Path(directory, "account.json").exists():
-            raise KeyFileError(f"{directory} already holds keys, perhaps of a node or a signer")
+        _require_no_keys(directory)
         signer = Signer.generate(suite)
         _write_wallet(Path(directory), signer.keys, signer, passphrase)
         return cls(signer)._stored_in(directory, passphrase)
 
     @classmethod
+    def create_joint(cls, directory: str | Path, threshold: int, holders: Iterable[Owner]) -> Self:
+        """A wallet with no keys, for an account of any `threshold` of the holders."""
+        _require_no_keys(directory)
+        check_can_receive(joint := Joint.of(threshold, holders))
+        _write_wallet(Path(directory), joint)
+        return cls.load(directory)
+
+    @staticmethod
+    def read_keys(path: str | Path) -> Owner:
+        """The public keys in an `account.json`, or in that of a wallet."""
+        file = Path(path, "account.json") if Path(path).is_dir() else Path(path)
+        return _read_keys(file)
+
+    @classmethod
     def load(cls, directory: str | Path, passphrase: str | None = None) -> Self:
-        """Reads a wallet that `create` or `keyturn account new` made."""
-        remedy = "; restore it from the wallet's backup"
-        keys = _read(Path(directory, "account.json"), "keyturn-account", _first_keys, remedy)
+        """Reads what `create` or `keyturn account new` made. For a token, `passphrase` is the PIN."""
+        keys = _read_keys(Path(directory, "account.json"))
         try:
             signers = [Signer(read_key(key, passphrase)) for key in _key_files(directory)]
         except KeyFileError as error:
@@ -68,21 +82,32 @@ class Wallet:
         return cls(Signer(ED25519.from_seed(digest("test-key", path))))
 
     @property
-    def keys(self) -> Keys:
+    def keys(self) -> Owner:
         """The public keys that open the account."""
         if self._first_keys is None or self._first_keys.account_id != self.account:
             raise KeyFileError("the wallet does not know the keys that open its account")
         return self._first_keys
 
-    def holds(self, keys: Owner) -> bool:
-        return isinstance(keys, Keys) and all(key in self._private_keys for key in keys.keys)
+    def holds(self, owner: Owner) -> bool:
+        """Whether it can sign for `owner` alone."""
+        return len(self.holders_among(owner)) >= owner.threshold
+
+    def holders_among(self, owner: Owner) -> list[int]:
+        """The numbers of the holders whose keys it has."""
+        if self._token is not None and not self._private_keys:
+            self._private_keys = {key.public: key for key in self._token.find_keys()}
+        own = self._private_keys.keys()
+        return [n for n, holder in enumerate(owner.holders) if own >= set(holder.keys)]
 
     def signer(self, keys: Owner) -> Signer:
-        """The signer for the account's present keys."""
-        if not (isinstance(keys, Keys) and self.holds(keys)):
+        """The signer for the present keys of an account with one holder, or for one holder."""
+        if isinstance(keys, Joint):
+            raise TooFewSignatures("the account is a joint one; let its holders sign a draft")
+        if not self.holds(keys):
             problem = f"the wallet lacks the account's present {keys.suite} keys"
-            self._require_no_token("this client cannot sign for it")
-            if self.directory is not None:
+            if self._token is not None:
+                problem += ": its token does not hold them"
+            elif self.directory is not None:
                 files = ", ".join(map(str, _key_files(self.directory))) or "no key file"
                 problem += (
                     f". It has {files}. Load it again if another process has changed the keys, "
@@ -91,44 +116,62 @@ class Wallet:
             raise KeyFileError(problem)
         return Signer(*(self._private_keys[key] for key in keys.keys))
 
+    def signer_for(self, owner: Owner) -> Signer | JointSigner:
+        """As `signer`, and also for a joint account of which it has enough holders."""
+        if not isinstance(owner, Joint):
+            return self.signer(owner)
+        holders = (owner.holders[number] for number in self.holders_among(owner))
+        return JointSigner(owner, *map(self.signer, holders))
+
     def add(self, signer: Signer) -> None:
         """Takes more keys. A wallet with a directory first saves them, under its passphrase."""
         new = [key for key in signer.private_keys if public_key(key) not in self._private_keys]
         if self.directory is not None and new:
-            self._require_no_token("it takes no key file")
+            self._require_no_token()
             Signer(*new).save(self.directory / "keys", self._passphrase)
             _log.warning("back up %s now: no earlier backup has its new keys", self.directory)
         self._private_keys |= {public_key(key): key for key in new}
 
-    def keep_opened(self, keys: Keys) -> None:
+    def keep_opened(self, keys: Owner) -> None:
         """Saves another account's keys as the wallet `opened/ID`, if they are in no file yet."""
-        if self.directory is not None and (private_keys := unsaved(keys)):
-            self._require_no_token("it takes no key file")
+        if self.directory is not None and isinstance(keys, Keys) and (private := unsaved(keys)):
+            self._require_no_token()
             directory = self.directory / "opened" / keys.account_id.hex()
-            _write_wallet(directory, keys, Signer(*private_keys), self._passphrase)
+            _write_wallet(directory, keys, Signer(*private), self._passphrase)
             _log.warning("back up %s now: it holds the only keys of a new account", directory)
 
-    def attempts(self, network: bytes) -> Attempts:
-        """The references that it has signed for the network."""
-        directory = self.directory / "signed" / network.hex() if self.directory else None
-        return Attempts(directory, self._unwritten_attempts.setdefault(network, {}))
+    def attempts(self, network: bytes, account: bytes | None = None) -> Attempts:
+        """The references that it has signed for the network, as its own or as a holder of `account`."""
+        other = f"for-{account.hex()}" if account and account != self.account else ""
+        place = Path("signed", other, network.hex())
+        directory = self.directory / place if self.directory else None
+        return Attempts(directory, self._unwritten_attempts.setdefault(place, {}))
 
-    def _require_no_token(self, problem: str) -> None:
-        if self.directory is not None and (self.directory / "token.json").exists():
+    def _require_no_token(self) -> None:
+        if self._token is not None:
             place = f"{self.directory} keeps its keys in a token"
-            raise KeyFileError(f"{place}, so {problem}; use the command line for it")
+            raise KeyFileError(f"{place}, so it takes no key file; use the command line for it")
 
     def _stored_in(self, directory: str | Path, passphrase: str | None) -> Self:
         self.directory, self._passphrase = Path(directory).absolute(), passphrase
+        self._token = Token.of_wallet(self.directory, passphrase)
         return self
 
 
-def _write_wallet(directory: Path, keys: Keys, signer: Signer, passphrase: str | None) -> None:
+def _require_no_keys(directory: str | Path) -> None:
+    if _key_files(directory) and not Path(directory, "account.json").exists():
+        raise KeyFileError(f"{directory} already holds keys, perhaps of a node or a signer")
+
+
+def _write_wallet(
+    directory: Path, keys: Owner, signer: Signer | None = None, passphrase: str | None = None
+) -> None:
     file = directory / "account.json"
     if file.exists():
         raise KeyFileError(f"{directory} is a wallet already")
     # The keys go first, since whoever has the public file can fund the account.
-    signer.save(directory / "keys", passphrase)
+    if signer is not None:
+        signer.save(directory / "keys", passphrase)
     fields = {
         "kind": "keyturn-account",
         "format": FORMAT_VERSION,
@@ -136,6 +179,7 @@ def _write_wallet(directory: Path, keys: Keys, signer: Signer, passphrase: str |
         "keys": keys.to_json(),
     }
     try:
+        make_directory(directory)
         write_file(file, f"{json.dumps(fields, indent=2)}\n".encode(), replace=False)
     except OSError as error:
         raise KeyFileError(f"cannot write {file}: {error.strerror}") from error
@@ -145,8 +189,12 @@ def _key_files(directory: str | Path) -> list[Path]:
     return sorted(Path(directory, "keys").glob("*.key"))
 
 
-def _first_keys(fields: Any) -> Keys:
-    keys = Keys.from_json(fields["keys"])
+def _read_keys(file: Path) -> Owner:
+    return _read(file, "keyturn-account", _first_keys, "; restore it from the wallet's backup")
+
+
+def _first_keys(fields: Any) -> Owner:
+    keys = owner_from_json(fields["keys"])
     require(_hash(fields["id"]) == keys.account_id, "the id is not that of the keys")
     return keys
 

@@ -1,0 +1,354 @@
+"""A file of payments that travels between its signers, as `keyturn payment` reads and writes it.
+
+Its orders are built from its readable fields each time, so what a person checks is what is signed.
+"""
+
+import json
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass, field, replace
+from functools import cached_property
+from pathlib import Path
+from typing import Any, NamedTuple, Self
+
+from .encoding import FORMAT_VERSION, U32, U64, Hash, decode, encode, from_hex
+from .errors import (
+    AlteredDraft,
+    Invalid,
+    TooFewSignatures,
+    WrongHolder,
+    require,
+)
+from .files import parse_json, read_json, write_file
+from .genesis import Genesis
+from .holders import Approvals, Signing
+from .owners import Joint, Owner, owner_from_json
+from .references import Reference, make_reference
+from .sent import link
+from .transfers import MAX_BULK_PAYMENTS, Action, Claim, Order, Outcome, Pay, Rekey, Transfer
+from .wallet import Wallet
+
+_KIND = "keyturn-payments"
+_WHAT = "a draft of payments"
+
+
+class Line(NamedTuple):
+    receiver: bytes
+    amount: int
+    reference: str
+    line: int
+    """Its place in the list or file that it came from, counted from 1."""
+
+
+@dataclass(frozen=True)
+class KeyChange:
+    reference: bytes
+    keys: Owner
+    proofs: Approvals = field(default_factory=dict)
+    """Those of the new holders, who sign first."""
+
+
+@dataclass(frozen=True)
+class GrantPath:
+    position: U32
+    path: tuple[Hash, ...]
+
+
+@dataclass(frozen=True)
+class KeyClaim:
+    reference: bytes
+    grant: GrantPath
+
+
+@dataclass(frozen=True, kw_only=True)
+class Draft:
+    """Payments, or a change of keys. `Client.draft` makes one, and none of its methods asks a node."""
+
+    network: bytes
+    sender: bytes
+    keys: Owner
+    """Whose signatures it takes: the sender's when it was drafted, or the ones that it claims."""
+    since: int
+    unpaid_through: int
+    """Its drafter says that no payment had an outcome from `since` through this height."""
+    last_valid: int
+    after: bytes | None
+    """Makes its orders long: the hash of the sender's sent record when it was drafted."""
+    bulk_size: int
+    payments: tuple[Line, ...] = ()
+    rekey: KeyChange | None = None
+    claim: KeyClaim | None = None
+    approvals: Approvals = field(default_factory=dict)
+
+    def __post_init__(self) -> None:
+        encode((self.network, self.sender, self.after or self.sender), tuple[Hash, ...])
+        encode((self.since, self.unpaid_through, self.last_valid, self.bulk_size), tuple[U64, ...])
+        require(1 <= self.bulk_size <= MAX_BULK_PAYMENTS, "bulk_size must be from 1 to 256")
+        kinds = sum(map(bool, (self.payments, self.rekey, self.claim)))
+        require(kinds <= 1, "it has more than one of payments, a rekey and a claim")
+
+    @classmethod
+    def load(cls, file: str | Path) -> Self:
+        return read_json(file, _WHAT, cls._from_fields)
+
+    @classmethod
+    def from_text(cls, text: str) -> Self:
+        return parse_json(text, "the text", _WHAT, cls._from_fields)
+
+    def save(self, file: str | Path) -> None:
+        try:
+            write_file(Path(file), self.to_text().encode())
+        except OSError as error:
+            raise Invalid(f"cannot write {file}: {error.strerror}") from error
+
+    def to_text(self) -> str:
+        fields: dict[str, Any] = {
+            "kind": _KIND,
+            "format": FORMAT_VERSION,
+            "network": self.network.hex(),
+            "sender": self.sender.hex(),
+            "since": self.since,
+            "unpaid_through": self.unpaid_through,
+            "last_valid": self.last_valid,
+            "after": self.after and self.after.hex(),
+            "bulk_size": self.bulk_size,
+            "payments": [
+                {"line": line, "to": to.hex(), "amount": str(amount), "reference": reference}
+                for to, amount, reference, line in self.payments
+            ],
+            "keys": self.keys.to_json(),
+        }
+        if rekey := self.rekey:
+            new = {"reference": rekey.reference.hex(), "keys": rekey.keys.to_json()}
+            fields["rekey"] = new | {"proofs": _write_approvals(rekey.proofs)}
+        if claim := self.claim:
+            fields["claim"] = {
+                "reference": claim.reference.hex(),
+                "grant": encode(claim.grant).hex(),
+            }
+        if isinstance(self.keys, Joint):
+            fields["approvals"] = _write_approvals(self.approvals)
+        else:
+            fields["signatures"] = _write_approvals(self.approvals).get("0")
+        return json.dumps({k: v for k, v in fields.items() if v is not None}, indent=2) + "\n"
+
+    @property
+    def total(self) -> int:
+        return sum(line.amount for line in self.payments)
+
+    @property
+    def signed_by(self) -> list[bytes]:
+        """The account's holders that have signed, each by the id in its own `account.json`."""
+        return [self.keys.holders[number].account_id for number in sorted(self.approvals)]
+
+    @property
+    def lacking(self) -> int:
+        """How many more signers it takes."""
+        return _lacking(self.keys, self.approvals) + self._lacking_proofs
+
+    def describe(self, genesis: Genesis) -> str:
+        """All that a holder agrees to, in plain words. It first checks the signatures so far."""
+        self._check(genesis)
+        lines = [f"From the account {self.sender.hex()}, on the network {genesis.name!r}"]
+        lines += (
+            f"  to {to.hex()}  {amount:>20}  {reference.strip()}"
+            for to, amount, reference, _ in self.payments
+        )
+        if rekey := self.rekey:
+            lines.append("The account and all its money go to new keys.")
+            lines += _describe_holders("new holder", rekey.keys, rekey.proofs)
+        elif self.claim:
+            lines.append("The frozen account and all its money go to the keys that it was granted.")
+        else:
+            lines.append(f"{len(self.payments)} payments, {self.total} in all.")
+        role = "new holder" if self.claim else "present holder"
+        lines += _describe_holders(role, self.keys, self.approvals)
+        minutes = (self.last_valid - self.unpaid_through) * genesis.block_ms / 60_000
+        life = f"{minutes:.1f} minutes" if minutes < 120 else f"{minutes / 60:.1f} hours"
+        lines.append(
+            f"It is valid through height {self.last_valid}. Its drafter says that this is about "
+            f"{life} after it was drafted."
+        )
+        if self.after is not None:
+            lines.append("Any other order of the account that comes first voids it.")
+        return "\n".join(lines)
+
+    def sign(self, wallet: Wallet, genesis: Genesis, *, again: bool = False) -> Self:
+        """The draft with all the signatures that the wallet can give by now.
+
+        A holder of a joint account refuses references that it has signed in another draft, since
+        they may be paid. Give `again` only for a draft that `Client.check_draft` has passed.
+        """
+        self._check(genesis)
+        signed, has_proved = self, False
+        if self.rekey and self._lacking_proofs:
+            # The order covers the proof, so that takes no further holder once it is whole.
+            if not (new := self._proving(self.rekey).sign(wallet)):
+                raise WrongHolder("the new holders sign first, and this wallet is none of them")
+            rekey = replace(self.rekey, proofs={**self.rekey.proofs, **new})
+            signed, has_proved = replace(self, rekey=rekey), True
+            if signed._lacking_proofs:
+                return signed
+        if not wallet.holders_among(self.keys):
+            if has_proved:
+                return signed
+            raise WrongHolder(f"this wallet is no holder of the account {self.sender.hex()}")
+        self._note_signing(wallet, again)
+        return replace(signed, approvals={**self.approvals, **signed._approving.sign(wallet)})
+
+    def transfers(self) -> list[Transfer]:
+        """The signed orders, in the order in which they are sent."""
+        signatures = self._approving.join(self.approvals)
+        return [Transfer(*signed) for signed in zip(self.orders, signatures, strict=True)]
+
+    @cached_property
+    def orders(self) -> list[Order]:
+        """Each long one follows the hash that the one before leaves if all its members settle."""
+        self._check_references()
+        orders, after = [], self.after
+        for run in self._runs():
+            members = [
+                Order(self.sender, reference, self.last_valid, action, after=after)
+                for reference, action in run
+            ]
+            orders.append(members[0] if len(members) == 1 else Order.bulk(members))
+            after = after and hash_if_settled(after, members)
+        return orders
+
+    @cached_property
+    def references(self) -> list[bytes]:
+        return [make_reference(line.reference) for line in self.payments]
+
+    def _check_references(self) -> None:
+        """The orders of a row can be more than a window apart, and would then both be paid."""
+        is_unique = len(set(self.references)) == len(self.references)
+        require(is_unique, "two payments have the same reference")
+
+    def _runs(self) -> Iterator[Sequence[tuple[bytes, Action]]]:
+        if rekey := self.rekey:
+            (proof,) = self._proving(rekey).join(rekey.proofs)
+            yield [(rekey.reference, Rekey(rekey.keys, proof))]
+        if claim := self.claim:
+            yield [(claim.reference, Claim(self.keys, claim.grant.position, claim.grant.path))]
+        pays = (Pay(line.receiver, line.amount) for line in self.payments)
+        payments = list(zip(self.references, pays, strict=True))
+        for at in range(0, len(payments), self.bulk_size):
+            yield payments[at : at + self.bulk_size]
+
+    @property
+    def _lacking_proofs(self) -> int:
+        return _lacking(self.rekey.keys, self.rekey.proofs) if self.rekey else 0
+
+    @cached_property
+    def _approving(self) -> Signing:
+        return Signing(self.keys, self.network, "transfer", [encode(it) for it in self.orders])
+
+    def _proving(self, rekey: KeyChange) -> Signing:
+        statement = self.sender + rekey.reference + encode(rekey.keys)
+        return Signing(rekey.keys, self.network, "rekey", [statement])
+
+    def _check(self, genesis: Genesis) -> None:
+        require(self.network == genesis.hash, "the draft is for another network")
+        if self.after is None:
+            # Its drafter could date it so that it wakes after the payment was made another way.
+            problem = "a draft of a joint account must be long, and this one has no `after`"
+            require(not isinstance(self.keys, Joint), problem)
+            problem = "the draft would be valid for longer than a reference is held"
+            require(self.last_valid <= self.unpaid_through + genesis.window_blocks, problem)
+        if self.rekey:
+            self._proving(self.rekey).check(self.rekey.proofs)
+        if self.approvals:
+            try:
+                self._approving.check(self.approvals)
+            except TooFewSignatures:
+                raise AlteredDraft("a new holder's signature was taken out of the draft") from None
+
+    def _note_signing(self, wallet: Wallet, again: bool) -> None:
+        """Refuses what may be paid by one of this wallet's own signatures, and records the rest."""
+        attempts = wallet.attempts(self.network, self.sender)
+        earlier = attempts.earliest(self.references)
+        is_new = not set(wallet.holders_among(self.keys)) <= self.approvals.keys()
+        for line, reference in zip(self.payments, self.references, strict=True):
+            if (height := earlier.get(reference)) is None:
+                continue
+            problem = f"this wallet has signed the reference {line.reference!r} before"
+            if isinstance(self.keys, Joint) and is_new:
+                remedy = "If Client.check_draft passes, sign with again=True"
+                require(again, f"{problem} in another draft, so it may be paid. {remedy}")
+            remedy = f"the draft looked for it only from {self.since}; draft with since={height}"
+            require(self.since <= height + 1, f"{problem}, after height {height}, and {remedy}")
+        attempts.add((reference, self.unpaid_through) for reference in self.references)
+
+    @classmethod
+    def _from_fields(cls, fields: Any) -> Self:
+        require(fields["kind"] == _KIND, "it is of another kind")
+        require(fields["format"] == FORMAT_VERSION, f"format {fields['format']!r} is unknown")
+        keys, rekey, after = owner_from_json(fields["keys"]), None, fields.get("after")
+        if (change := fields.get("rekey")) is not None:
+            reference, new = from_hex(change["reference"]), owner_from_json(change["keys"])
+            proofs = _read_approvals(new, change.get("proofs", {}))
+            rekey = KeyChange(encode(reference, Reference), new, proofs)
+        if (claim := fields.get("claim")) is not None:
+            reference, grant = from_hex(claim["reference"]), from_hex(claim["grant"])
+            claim = KeyClaim(encode(reference, Reference), decode(GrantPath, grant))
+        if isinstance(keys, Joint):
+            approvals = fields.get("approvals", {})
+        else:
+            approvals = {"0": fields["signatures"]} if fields.get("signatures") else {}
+        draft = cls(
+            network=from_hex(fields["network"]),
+            sender=from_hex(fields["sender"]),
+            keys=keys,
+            since=fields.get("since", 0),
+            unpaid_through=fields["unpaid_through"],
+            last_valid=fields["last_valid"],
+            after=None if after is None else encode(from_hex(after), Hash),
+            bulk_size=fields["bulk_size"],
+            payments=tuple(map(_read_line, fields["payments"])),
+            rekey=rekey,
+            claim=claim,
+            approvals=_read_approvals(keys, approvals),
+        )
+        draft._check_references()
+        return draft
+
+
+def hash_if_settled(after: bytes, members: Sequence[Order]) -> bytes:
+    settled = Outcome()
+    for member in members:
+        after = link(after, member.id, member.reference, settled)
+    return after
+
+
+def _lacking(owner: Owner, approvals: Approvals) -> int:
+    return max(0, owner.threshold - len(approvals))
+
+
+def _describe_holders(role: str, owner: Owner, approvals: Approvals) -> Iterator[str]:
+    count, lacking = len(owner.holders), _lacking(owner, approvals)
+    yield f"It takes {owner.threshold} of {count} {role}s, so {lacking} more must sign:"
+    for number, holder in enumerate(owner.holders):
+        state = "has signed" if number in approvals else "has not signed"
+        yield f"  {holder.account_id.hex()}  {holder.suite}  {state}"
+
+
+def _read_line(fields: Any) -> Line:
+    amount, reference = fields["amount"], fields["reference"]
+    is_number = isinstance(amount, str) and amount.isascii() and amount.isdigit()
+    require(is_number, f"the amount {amount!r:.40} is not digits in quotes")
+    require(isinstance(reference, str), f"the reference {reference!r:.40} is not text")
+    line = Line(from_hex(fields["to"]), int(amount), reference, fields["line"])
+    encode(Pay(line.receiver, line.amount)), encode(line.line, U64)
+    return line
+
+
+def _read_approvals(owner: Owner, fields: Any) -> Approvals:
+    numbers = {str(number): number for number in range(len(owner.holders))}
+    require(fields.keys() <= numbers.keys(), "it has a signature of no holder")
+    return {
+        numbers[holder]: tuple(decode(bytes, from_hex(it)) for it in signatures)
+        for holder, signatures in fields.items()
+    }
+
+
+def _write_approvals(approvals: Approvals) -> Mapping[str, list[str]]:
+    return {str(n): [encode(it).hex() for it in approvals[n]] for n in sorted(approvals)}

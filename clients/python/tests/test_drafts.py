@@ -1,0 +1,380 @@
+"""Joint accounts and drafts on a real network, in Python and through the command line."""
+
+import json
+import pickle
+import re
+import runpy
+import shutil
+from dataclasses import replace
+from itertools import combinations
+from pathlib import Path
+
+import httpx
+import pytest
+
+from keyturn import (
+    AlteredDraft,
+    Conflict,
+    Draft,
+    Invalid,
+    Joint,
+    NodeError,
+    Payment,
+    Reason,
+    Timeout,
+    TooFewSignatures,
+    Voided,
+    Wallet,
+    WrongHolder,
+)
+from local_network import Counter, LocalNetwork
+from test_payments import wait_for
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory):
+    options = ("--validators=1", "--protocol-version=4")
+    network = LocalNetwork(tmp_path_factory.mktemp("network"), *options, window_blocks=100)
+    with network.running():
+        yield network
+
+
+@pytest.fixture
+def holders(tmp_path):
+    suites = {"ann": "classical", "bob": "hybrid", "cy": "lattice"}
+    return [Wallet.create(tmp_path / name, suite) for name, suite in suites.items()]
+
+
+@pytest.fixture
+def treasury(network, holders, tmp_path):
+    """Any two of the holders, with a balance of 1,000."""
+    wallet = Wallet.create_joint(tmp_path / "treasury", 2, [holder.keys for holder in holders])
+    network.run("account", "open", wallet.directory, "--from=test:0", "--amount=1000")
+    return wallet
+
+
+@pytest.fixture
+def sign(network):
+    def sign(draft, *wallets, again=False):
+        for wallet in wallets:
+            draft = Draft.from_text(draft.sign(wallet, network.genesis, again=again).to_text())
+        return draft
+
+    return sign
+
+
+def rows(shop, count, name="PAY"):
+    return [Payment(shop, 1, f"{name}-{number}") for number in range(count)]
+
+
+def test_the_readme_shows_two_of_three_holders_pay(
+    network, client, bank, shop, tmp_path, monkeypatch
+):
+    monkeypatch.chdir(tmp_path)
+    readme = (Path(__file__).parents[1] / "README.md").read_text().split("## Several holders")[1]
+    Path("readme.py").write_text(re.search(r"```python\n(.*?)```", readme, re.DOTALL)[1])
+    names = {"client": client, "genesis": network.genesis, "bank": bank, "supplier": shop}
+    treasury = runpy.run_path("readme.py", names)["treasury"]
+    assert client.account(treasury.account).balance == 100
+
+
+def test_any_two_of_three_holders_pay_once(client, treasury, holders, shop, sign):
+    for number, pair in enumerate([*combinations(holders, 2), holders]):
+        draft = sign(client.draft(treasury, [Payment(shop, 10, f"INV-{number}")]), *pair)
+        (first,), (again,) = client.submit_draft(draft), client.submit_draft(draft)
+        assert (first.settled, first.earlier, again, again.earlier) == (True, False, first, True)
+        assert client.draft(treasury.account, [Payment(shop, 10, f"INV-{number}")]).payments == ()
+    assert client.account(treasury.account).balance == 960
+
+
+def test_one_holder_a_stranger_or_an_altered_draft_moves_nothing(
+    network, client, treasury, holders, bank, shop, sign
+):
+    draft = client.draft(treasury, rows(shop, 2))
+    twice = sign(draft, holders[0], holders[0])
+    assert (twice.lacking, twice.signed_by) == (1, [holders[0].account])
+    for attempt in (lambda: client.submit_draft(twice), lambda: client.pay(treasury, shop, 1, "A")):
+        with pytest.raises(TooFewSignatures):
+            attempt()
+    with pytest.raises(WrongHolder, match="no holder"):
+        sign(twice, bank)
+
+    whole = sign(twice, holders[1])
+    (number, signatures), *_ = twice.approvals.items()
+    for altered in (
+        replace(whole, payments=(whole.payments[0]._replace(amount=2), whole.payments[1])),
+        replace(whole, payments=whole.payments[:1]),
+        replace(whole, last_valid=whole.last_valid + 1),
+        replace(whole, after=bytes([1]) * 32),
+        replace(whole, bulk_size=1),
+        replace(whole, keys=replace(whole.keys, threshold=1)),
+        replace(whole, approvals={number: signatures, (number + 1) % 3: signatures}),
+    ):
+        for use in (client.submit_draft, lambda it: sign(it, holders[2])):
+            with pytest.raises(AlteredDraft, match="changed after"):
+                use(altered)
+    # A holder who lowers the threshold before anyone signs gets no further.
+    alone = sign(replace(draft, keys=replace(draft.keys, threshold=1)), holders[2])
+    with pytest.raises(AlteredDraft, match="other keys or holders"):
+        client.submit_draft(alone)
+    assert client.account(treasury.account).entries == 1
+
+
+def test_a_holder_sees_what_it_signs(network, client, treasury, holders, shop, sign):
+    draft = sign(
+        client.draft(treasury, [Payment(shop, 900, " DEPOSIT-17\n")], valid_hours=0.5), holders[1]
+    )
+    text = " ".join(draft.describe(network.genesis).split())
+    for words in (
+        f"From the account {treasury.account.hex()}",
+        f"to {shop.hex()} 900 DEPOSIT-17 1 payments, 900 in all",
+        "2 of 3 present holders, so 1 more must sign",
+        f"{holders[0].account.hex()} ed25519 has not signed",
+        f"{holders[1].account.hex()} ed25519+ml-dsa-65 has signed",
+        f"through height {draft.last_valid}. Its drafter says that this is about 30.0 minutes",
+        "voids it",
+    ):
+        assert words in text
+    assert 1700 < client.check_draft(draft) <= 1800
+
+
+def test_a_draft_outlasts_the_window_and_strangers_payments(
+    network, client, treasury, holders, shop, sign
+):
+    draft = sign(client.draft(treasury, rows(shop, 600)), holders[0])
+    network.run("transfer", "--from=test:0", "--to", treasury.directory, "--amount=1")
+    wait_for(client, draft.unpaid_through + network.genesis.window_blocks + 1)
+    draft = sign(draft, holders[2])
+    first = client.submit_draft(draft)
+    assert len({receipt.height for receipt in first if receipt.settled}) == 3
+    wait_for(client, first[-1].height + network.genesis.window_blocks + 1)
+    with network.client(transport=(counter := Counter())) as other:
+        assert other.submit_draft(draft) == first
+        # The payments are found by their references too, with the `after` of each long order.
+        together = Wallet(*(it.signer(it.keys) for it in holders), account=treasury.account)
+        assert other.pay_many(together, rows(shop, 600)) == first
+        assert (counter.posted, counter.count("/v1/transfers/") < 10) == ([], True)
+        assert other.pay(together, shop, 1, "NEW").settled
+    assert client.account(treasury.account).balance == 400
+
+
+def test_another_order_voids_a_draft(client, treasury, holders, shop, sign):
+    first, second = (
+        sign(client.draft(treasury, rows(shop, 2, name)), *holders[:2]) for name in "AB"
+    )
+    client.submit_draft(second)
+    for use in (client.check_draft, client.submit_draft):
+        with pytest.raises(Voided, match=r"draft (it|them) again") as voided:
+            use(first)
+    assert pickle.loads(pickle.dumps(voided.value)).results == [None, None]
+    assert client.account(treasury.account).balance == 998
+
+
+def test_a_paid_draft_is_never_called_void(client, treasury, holders, shop, sign):
+    draft = sign(client.draft(treasury, rows(shop, 2)), *holders[:2])
+    paid = client.submit_draft(draft)
+    client.submit_draft(sign(client.draft(treasury, rows(shop, 1, "LATER")), *holders[:2]))
+    # No signature covers that field.
+    for submitted in (draft, replace(draft, unpaid_through=paid[0].height)):
+        assert client.submit_draft(submitted) == paid
+
+
+def test_a_rejection_voids_the_rest_of_a_file(client, treasury, holders, shop, sign):
+    draft = client.draft(treasury, rows(shop, 4))
+    lines = (draft.payments[0], draft.payments[1]._replace(receiver=bytes(32)), *draft.payments[2:])
+    draft = sign(replace(draft, payments=lines, bulk_size=2), *holders[:2])
+    for _ in range(2):
+        with pytest.raises(Voided, match="2 of its 4") as voided:
+            client.submit_draft(draft)
+        settled, rejected, *rest = voided.value.results
+        assert (settled.settled, rejected.reason, rest) == (
+            True,
+            Reason.UNKNOWN_RECEIVER,
+            [None] * 2,
+        )
+    with pytest.raises(Conflict):
+        client.draft(treasury, rows(shop, 4))
+    assert len(client.draft(treasury, rows(shop, 4)[2:] + rows(shop, 1)).payments) == 2
+
+
+def test_a_file_goes_on_where_an_outage_stopped_it(network, client, treasury, holders, shop, sign):
+    class Outage(Counter):
+        def handle_request(self, request):
+            if request.method == "POST" and self.posted:
+                raise httpx.ConnectError("the connection was refused")
+            return super().handle_request(request)
+
+    draft = sign(replace(client.draft(treasury, rows(shop, 6)), bulk_size=2), *holders[:2])
+    with network.client(transport=Outage(), timeout_s=3) as cut, pytest.raises(Timeout):
+        cut.submit_draft(draft)
+    receipts = client.submit_draft(draft)
+    assert [it.earlier for it in receipts if it.settled][2:] == [False] * 4
+    assert client.account(treasury.account).balance == 994
+
+
+def test_an_expired_draft_is_void(client, bank, shop, sign):
+    for options in ({}, {"valid_hours": 1}):
+        draft = client.draft(bank, rows(shop, 2), **options)
+        draft = sign(replace(draft, last_valid=draft.unpaid_through), bank)
+        with pytest.raises(Voided, match="expired"):
+            client.submit_draft(draft)
+
+
+def test_one_holder_cannot_have_another_approve_a_payment_twice(
+    client, treasury, holders, shop, sign
+):
+    ann, bob, cy = holders
+    draft = client.draft(treasury, rows(shop, 1))
+    client.submit_draft(sign(draft, ann, bob))
+    forged = replace(draft, after=client.account(treasury.account).sent.hash)
+    with pytest.raises(Invalid, match="in another draft"):
+        sign(forged, bob)
+    # Cy has no record of it, and asks the chain.
+    with pytest.raises(Invalid, match="have had an outcome"):
+        client.check_draft(forged)
+
+    fresh = client.draft(treasury, rows(shop, 1, "NEW"))
+    with pytest.raises(Invalid, match="dated ahead"):
+        client.check_draft(replace(fresh, last_valid=10**9))
+    sign(fresh, cy)
+    assert sign(fresh, cy, again=True).lacking == 1
+
+
+def test_no_holder_signs_a_short_order_that_could_wake_after_the_payment(
+    client, treasury, holders, shop, sign
+):
+    """No later order would void it, so it would pay again once the reference is released."""
+    draft = client.draft(treasury, rows(shop, 1))
+    later = draft.unpaid_through + 100_000
+    sleeper = replace(draft, after=None, unpaid_through=later, last_valid=later + 1)
+    with pytest.raises(Invalid, match="must be long"):
+        sign(sleeper, holders[0])
+
+
+@pytest.mark.parametrize("steps", ["pcpc", "cpcp"])
+def test_a_draft_passes_between_python_and_the_command_line(
+    network, client, treasury, holders, shop, tmp_path, steps
+):
+    """Each of drafting, signing twice and submitting is Python's or the command line's."""
+    file, table = tmp_path / "draft.json", tmp_path / "day.csv"
+    table.write_text(
+        "to,amount,reference\n" + "".join(f"{shop.hex()},1,PAY-{n}\n" for n in range(257))
+    )
+    if steps[0] == "p":
+        client.draft(treasury, rows(shop, 257)).save(file)
+    else:
+        network.run("payment", "draft", table, "--from", treasury.directory, "--out", file)
+    shutil.copy(file, unsigned := tmp_path / "unsigned.json")
+    for step, holder in zip(steps[1:3], holders[1:], strict=True):
+        by_command_line = ("payment", "sign", "--from", holder.directory, "--out", file)
+        if step == "p":
+            Draft.load(file).sign(holder, network.genesis).save(file)
+            with pytest.raises(AssertionError, match="in another draft"):
+                network.run_offline(*by_command_line, unsigned)
+        else:
+            network.run(*by_command_line, file)
+            with pytest.raises(Invalid, match="in another draft"):
+                Draft.load(unsigned).sign(holder, network.genesis)
+    if steps[3] == "c":
+        assert network.run("payment", "submit", file)["paid_now"] == "257"
+    assert {it.earlier for it in client.submit_draft(Draft.load(file))} == {steps[3] == "c"}
+    assert client.account(treasury.account).balance == 743
+
+
+@pytest.mark.parametrize("options", [{}, {"valid_hours": 1}])
+def test_a_sole_holder_signs_apart_in_either_client(network, client, bank, shop, tmp_path, options):
+    file = tmp_path / "draft.json"
+    client.draft(bank.account, rows(shop, 3), **options).save(file)
+    network.run("payment", "sign", file, "--from", bank.directory, "--out", file)
+    assert all(receipt.settled for receipt in client.submit_draft(Draft.load(file)))
+    client.draft(bank, rows(shop, 5), **options).sign(bank, network.genesis).save(file)
+    assert network.run("payment", "submit", file)["paid_now"] == "2"
+    assert client.account(bank.account).balance == 995
+
+
+def test_an_account_becomes_joint_and_two_holders_replace_the_third(
+    network, client, bank, holders, shop, sign, tmp_path
+):
+    ann, bob, cy = holders
+    board = Wallet.create_joint(tmp_path / "board", 2, [it.keys for it in holders])
+    draft = client.draft_rekey(bank, board.keys)
+    with pytest.raises(WrongHolder, match="new holders sign first"):
+        sign(draft, bank)
+    with pytest.raises(TooFewSignatures, match="1 of the 2 new holders"):
+        client.submit_draft(sign(draft, ann))
+    assert "all its money go to new keys" in draft.describe(network.genesis)
+    assert client.submit_draft(sign(draft, cy, ann, bank))[0].settled
+    with pytest.raises(TooFewSignatures):
+        client.pay(bank, shop, 1, "ALONE")
+
+    file, dee = tmp_path / "draft.json", Wallet.create(tmp_path / "dee", "lattice")
+    paths = [it.directory for it in (ann, bob, dee)]
+    network.run("account", "new", tmp_path / "new", "--threshold=2", "--holder", *paths)
+    client.draft_rekey(bank, Wallet.read_keys(tmp_path / "new")).sign(ann, network.genesis).save(
+        file
+    )
+    network.run("payment", "sign", file, "--from", bob.directory, "--out", file)
+    sign(Draft.load(file), ann).save(file)
+    assert network.run("payment", "submit", file)["outcome"] == "settled"
+
+    draft = client.draft(bank, rows(shop, 1))
+    with pytest.raises(WrongHolder):
+        sign(draft, cy)
+    assert client.submit_draft(sign(draft, dee, bob))[0].settled
+
+
+def test_an_account_that_passes_to_one_new_holder_can_pay(
+    network, client, treasury, holders, shop, sign, tmp_path
+):
+    dee, file = Wallet.create(tmp_path / "dee", "lattice"), tmp_path / "draft.json"
+    client.submit_draft(sign(client.draft_rekey(treasury, dee.keys), dee, *holders[:2]))
+    assert client.submit_draft(sign(client.draft(treasury, rows(shop, 1)), dee))[0].settled
+    client.draft(treasury, rows(shop, 2)).save(file)
+    sign(Draft.load(file), dee).save(file)
+    assert network.run("payment", "submit", file)["paid_now"] == "1"
+    with pytest.raises(Invalid, match="may not get weaker"):
+        client.draft_rekey(treasury, holders[0].keys)
+
+
+def test_a_frozen_joint_account_claims_new_holders(tmp_path, holders):
+    network = LocalNetwork(tmp_path, "--validators=1", "--protocol-version=4")
+    with network.running(), network.client() as client:
+        # One classical holder is enough for the freeze.
+        old = Wallet.create_joint(tmp_path / "old", 2, [it.keys for it in holders])
+        new, file = Joint.of(2, [it.keys for it in holders[1:]]), tmp_path / "grants.csv"
+        network.run("account", "open", old.directory, "--from=test:0", "--amount=10")
+        row = ",".join(it.hex() for it in (old.account, old.keys.fingerprint, new.fingerprint))
+        file.write_text(f"holder,old_keys,new_keys\n{row}\n")
+        network.enact("--classical-accounts=frozen")
+        with pytest.raises(NodeError, match="frozen"):
+            client.draft_rekey(old, new)
+        network.enact("--grant-keys", file)
+        draft = client.draft_rekey(old, new, grants=file).sign(holders[1], network.genesis)
+        draft = Draft.from_text(draft.to_text()).sign(holders[2], network.genesis)
+        assert client.submit_draft(draft)[0].settled
+        assert client.account(old.account).keys == new
+
+
+@pytest.mark.parametrize(
+    ("change", "problem"),
+    [
+        ({"format": 2}, "format 2 is unknown"),
+        ({"bulk_size": 0}, "bulk_size"),
+        ({"after": "00"}, "32 bytes"),
+        ({"last_valid": "7"}, "whole number"),
+        ({"approvals": {"3": []}}, "no holder"),
+        ({"approvals": {"01": []}}, "no holder"),
+        ({"payments": [{"line": 1, "to": "00" * 32, "amount": "-1", "reference": "A"}]}, "amount"),
+        ({"payments": [{"line": 1, "to": "00" * 32, "amount": "1", "reference": "A\nB"}]}, "ASCII"),
+        ({"payments": [{"line": 1, "to": "00" * 32, "amount": "1", "reference": "A"}] * 2}, "same"),
+    ],
+)
+def test_a_bad_file_is_refused_with_its_cause(holders, tmp_path, change, problem):
+    keys = Wallet.create_joint(tmp_path / "joint", 2, [it.keys for it in holders]).keys
+    heights = {"since": 0, "unpaid_through": 1, "last_valid": 2}
+    draft = Draft(
+        network=bytes(32), sender=bytes(32), keys=keys, after=bytes(32), bulk_size=1, **heights
+    )
+    assert Draft.from_text(draft.to_text()) == draft
+    with pytest.raises(Invalid, match=problem):
+        Draft.from_text(json.dumps(json.loads(draft.to_text()) | change))

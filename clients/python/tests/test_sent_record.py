@@ -1,0 +1,148 @@
+"""Under version 4 a wallet reads no statement for its own orders, and still never pays twice."""
+
+import shutil
+
+import httpx
+import pytest
+
+from keyturn import NodeError, Payment, Wallet, used
+from local_network import Counter, LocalNetwork
+from test_payments import wait_for
+from test_pruning import new_wallet, prune
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory):
+    """It activates version 4 after `early` has paid OLD, of which its `backup` knows nothing."""
+    options = ("--validators=1", "--protocol-version=3")
+    network = LocalNetwork(tmp_path_factory.mktemp("network"), *options, window_blocks=50)
+    with network.running(), network.client(remember=False) as client:
+        early = network.fund(network.directory / "early")
+        client.pay(early, early.account, 1, "FIRST")
+        shutil.copytree(early.directory, network.directory / "backup")
+        network.old = client.pay(early, early.account, 1, "OLD")
+        network.enact("--protocol-version=4")
+        yield network
+
+
+class NoStatements(Counter):
+    def handle_request(self, request):
+        if "/statement" not in request.url.path:
+            return super().handle_request(request)
+        return httpx.Response(410, json={"error": {"code": "pruned", "message": "it is gone"}})
+
+
+def copy(wallet, name):
+    return Wallet.load(shutil.copytree(wallet.directory, wallet.directory.with_name(name)))
+
+
+def release_references(network, client):
+    wait_for(client, client.tip().height + network.genesis.window_blocks + 1)
+
+
+def flood(network, client, wallet, name):
+    stranger = Wallet.load_test(network.directory / "net", 3)
+    client.pay_many(stranger, [Payment(wallet.account, 1, f"{name}-{n}") for n in range(3000)])
+
+
+def test_a_wallet_pays_where_no_statement_is_served_and_an_older_copy_does_not(
+    network, client, bank, shop
+):
+    def pay(wallet, name):
+        with network.client(transport=NoStatements()) as blind:
+            return blind.pay(wallet, shop, 1, name)
+
+    first = pay(bank, "INV-1")
+    older = copy(bank, "older")
+    second = pay(bank, "INV-2")
+    with network.client(transport=NoStatements()) as blind:
+        assert all(
+            it.settled
+            for it in blind.pay_many(bank, [Payment(shop, 1, f"P-{n}") for n in range(300)])
+        )
+    release_references(network, client)
+    assert [pay(bank, "INV-1"), pay(bank, "INV-2")] == [first, second]
+    for name in ("INV-2", "NEW"):
+        with pytest.raises(NodeError, match="pruned"):
+            pay(older, name)
+    assert client.pay(older, shop, 1, "INV-2") == second
+    assert pay(older, "NEW").settled
+    assert client.account(bank.account).balance == 1000 - 303
+
+
+def test_strangers_payments_are_not_read(network, client, bank, shop):
+    other = copy(bank, "other")
+    first = client.pay(bank, shop, 1, "INV-1")
+    flood(network, client, bank, bank.account.hex())
+    with network.client(transport=(counter := Counter())) as watched:
+        assert watched.pay(other, shop, 1, "INV-1") == first
+        assert {path.split("&")[1] for path in counter.asked if "/statement" in path} == {
+            f"to={first.height}"
+        }
+        counter.asked.clear()
+        assert watched.pay(bank, shop, 1, "INV-2").settled
+        assert counter.count("/statement") == 0
+
+
+def test_a_backup_from_before_the_activation_repeats_nothing(network, client):
+    early, backup = (Wallet.load(network.directory / name) for name in ("early", "backup"))
+    keys_alone = Wallet(early.signer(early.keys))
+    release_references(network, client)
+    # With no entry under version 4, with a stranger's, and with its own.
+    for step in (
+        lambda: None,
+        lambda: network.run("transfer", "--from=test:0", "--to", early.directory, "--amount=1"),
+        lambda: client.pay(early, early.account, 1, "NEW"),
+    ):
+        step()
+        for wallet in (
+            copy(backup, f"restored-{client.account(early.account).entries}"),
+            keys_alone,
+        ):
+            with network.client() as restored:
+                assert restored.pay(wallet, early.account, 1, "OLD") == network.old
+    assert client.account(early.account).entries == 8
+
+
+def test_a_late_since_on_another_machine_repeats_nothing(network, client, bank, shop, monkeypatch):
+    def pay_late(wallet):
+        with network.client() as late:
+            return late.pay(wallet, shop, 1, "INV-2", since=late.tip().height + 1)
+
+    unused = copy(bank, "unused")
+    client.pay(bank, shop, 1, "INV-1")
+    other = copy(bank, "other")
+    paid = client.pay(bank, shop, 1, "INV-2")
+    release_references(network, client)
+    assert pay_late(unused) == paid
+    # However many entries lie between, a record shows that it lacks an order.
+    monkeypatch.setattr(used, "BRIDGED_ENTRIES", 0)
+    assert pay_late(other) == paid
+    assert client.account(bank.account).balance == 998
+
+
+def test_a_sole_and_a_joint_account_pay_on_a_pruning_node(tmp_path):
+    options = ("--validators=1", "--body-blocks=1", "--protocol-version=4")
+    network = LocalNetwork(tmp_path, *options, window_blocks=100)
+    with network.running(), network.client() as client:
+        bank = new_wallet(network, client, tmp_path / "bank")
+        holders = [Wallet.create(tmp_path / name, "classical") for name in ("ann", "bob")]
+        joint = Wallet.create_joint(tmp_path / "joint", 1, [it.keys for it in holders])
+        older = copy(bank, "older")
+        client.open(bank, joint.keys, 100, "OPEN")
+
+        def pay_both(name):
+            with network.client() as anew:
+                assert anew.pay(Wallet.load(bank.directory), joint.account, 1, name).settled
+                draft = anew.draft(joint, [Payment(bank.account, 2, name)])
+            with network.client() as anew:
+                assert anew.submit_draft(draft.sign(holders[0], network.genesis), joint)[0].settled
+
+        pay_both("INV-1")
+        prune(network, client)
+        pay_both("INV-2")
+        for wallet in (bank, older):
+            with pytest.raises(NodeError, match="pruned"):
+                client.pay(wallet, joint.account, 1, "INV-1")
+        pay_both("INV-3")
+        assert client.account(joint.account).balance == 97
