@@ -26,7 +26,7 @@ from keyturn.history import HeaderRun
 CHAINS = Path(__file__).parents[3] / "golden" / "chains"
 CASES = [
     pytest.param(CHAINS / name, case, id=f"{name}/{case['file']}")
-    for name in ("written", "recorded", "written-3", "recorded-3")
+    for name in ("written", "recorded", "written-3", "recorded-3", "written-4", "recorded-4")
     for case in json.loads((CHAINS / name / "manifest.json").read_bytes())["cases"]
 ]
 

@@ -128,10 +128,12 @@ fn check_folder(name: &str) {
 fn cases_written_from_the_specification_get_their_verdicts() {
     check_folder("written");
     check_folder("written-3");
+    check_folder("written-4");
 }
 
 #[test]
 fn cases_recorded_from_a_network_get_their_verdicts() {
     check_folder("recorded");
     check_folder("recorded-3");
+    check_folder("recorded-4");
 }
