@@ -1,9 +1,9 @@
 """Headers, and the things that show one to be committed."""
 
 from dataclasses import dataclass, field, replace
-from functools import cached_property
 from typing import Annotated
 
+from .caching import cached_property
 from .committee import Committee
 from .encoding import U32, U64, Hash, Marked, encode
 from .errors import require
@@ -38,7 +38,7 @@ class Contents:
     transfers: Tree
     postings: Tree
 
-    @property
+    @cached_property
     def hash(self) -> bytes:
         return digest("contents" if self.witnesses is None else "contents-3", encode(self))
 

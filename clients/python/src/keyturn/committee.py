@@ -1,9 +1,9 @@
 """The validators of a run of epochs."""
 
 from dataclasses import dataclass, field
-from functools import cached_property
 from typing import Annotated
 
+from .caching import cached_property
 from .encoding import U16, U32, U64, Marked, encode
 from .errors import require
 from .hashing import digest

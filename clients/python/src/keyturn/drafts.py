@@ -6,10 +6,10 @@ Its orders are built from its readable fields each time, so what a person checks
 import json
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
-from functools import cached_property
 from pathlib import Path
 from typing import Any, NamedTuple, Self
 
+from .caching import cached_property
 from .encoding import FORMAT_VERSION, U32, U64, Hash, decode, encode, from_hex
 from .errors import (
     AlteredDraft,

@@ -10,6 +10,8 @@ from collections.abc import Callable
 from dataclasses import dataclass, fields
 from enum import IntEnum
 from functools import cache
+from itertools import groupby
+from struct import Struct
 from types import NoneType, UnionType
 from typing import Annotated, Any, TypeVar, Union, cast, get_args, get_origin, get_type_hints
 
@@ -25,6 +27,9 @@ Hash = Annotated[bytes, 32]
 
 FORMAT_VERSION = 1
 
+_CUT_SHORT = "the encoding is cut short"
+_NUMBER_LAYOUTS = {1: "B", 2: "H", 4: "I", 8: "Q"}
+
 
 @dataclass(frozen=True)
 class Marked:
@@ -34,22 +39,28 @@ class Marked:
 
 
 class _Reader:
+    __slots__ = ("at", "data")
+
     def __init__(self, data: bytes) -> None:
-        self._data = data
-        self.left = len(data)
+        self.data, self.at = data, 0
+
+    @property
+    def left(self) -> int:
+        return len(self.data) - self.at
 
     def take(self, count: int) -> bytes:
-        require(count <= self.left, "the encoding is cut short")
-        start = len(self._data) - self.left
-        self.left -= count
-        return self._data[start : start + count]
+        start = self.at
+        end = self.at = start + count
+        if end > len(self.data):
+            raise Invalid(_CUT_SHORT)
+        return self.data[start:end]
 
     def is_at(self, mark: bytes) -> bool:
-        return self._data.startswith(mark, len(self._data) - self.left)
+        return self.data.startswith(mark, self.at)
 
     def skip(self, mark: bytes) -> bool:
-        is_next = self.is_at(mark)
-        self.left -= len(mark) if is_next else 0
+        is_next = self.data.startswith(mark, self.at)
+        self.at += len(mark) if is_next else 0
         return is_next
 
     def number(self, width: int) -> int:
@@ -58,11 +69,23 @@ class _Reader:
     def sized(self) -> bytes:
         return self.take(self.number(4))
 
+    def variant(self, count: int) -> int:
+        try:
+            index = self.data[self.at]
+        except IndexError:
+            raise Invalid(_CUT_SHORT) from None
+        if index >= count:
+            raise Invalid(f"the encoding has the unknown variant {index}")
+        self.at += 1
+        return index
 
-@dataclass(frozen=True)
+
+@dataclass(frozen=True, slots=True)
 class _Codec:
     write: Callable[[Any], bytes]
     read: Callable[[_Reader], Any]
+    layout: str = ""
+    """Its format for `struct`, if it has one. Neighbours of that kind are read in one step."""
 
 
 def encode(value: object, kind: object = None) -> bytes:
@@ -115,12 +138,14 @@ def _codec(kind: Any) -> _Codec:
 
 
 def _number(width: int) -> _Codec:
+    limit = 256**width
+
     def write(value: int) -> bytes:
-        if type(value) is not int or not 0 <= value < 256**width:
+        if type(value) is not int or not 0 <= value < limit:
             raise Invalid(f"{value!r} is not a whole number from 0 to 2^{8 * width} - 1")
         return value.to_bytes(width, "little")
 
-    return _Codec(write, lambda reader: reader.number(width))
+    return _Codec(write, lambda reader: reader.number(width), _NUMBER_LAYOUTS[width])
 
 
 def _array(length: int) -> _Codec:
@@ -129,11 +154,14 @@ def _array(length: int) -> _Codec:
             raise Invalid(f"{value!r:.80} is not {length} bytes")
         return value
 
-    return _Codec(write, lambda reader: reader.take(length))
+    return _Codec(write, lambda reader: reader.take(length), f"{length}s")
+
+
+_write_length = _number(4).write
 
 
 def _sized(value: bytes) -> bytes:
-    return encode(len(value), U32) + value
+    return _write_length(len(value)) + value
 
 
 def _write_text(value: str) -> bytes:
@@ -151,23 +179,22 @@ def _read_text(reader: _Reader) -> str:
 
 
 def _list(item: _Codec) -> _Codec:
-    # Every item takes at least a byte, so a false count ends with the input.
-    return _Codec(
-        lambda items: encode(len(items), U32) + b"".join(map(item.write, items)),
-        lambda reader: tuple(item.read(reader) for _ in range(reader.number(4))),
-    )
+    layout = Struct(f"<{item.layout}")
 
+    def read(reader: _Reader) -> tuple[Any, ...]:
+        count = reader.number(4)
+        if item.layout:
+            return tuple([it for (it,) in layout.iter_unpack(reader.take(count * layout.size))])
+        # Every item takes at least a byte, so a false count ends with the input.
+        return tuple([item.read(reader) for _ in range(count)])
 
-def _variant(reader: _Reader, count: int) -> int:
-    index = reader.number(1)
-    require(index < count, f"the encoding has the unknown variant {index}")
-    return index
+    return _Codec(lambda items: _write_length(len(items)) + b"".join(map(item.write, items)), read)
 
 
 def _option(inner: _Codec) -> _Codec:
     return _Codec(
         lambda value: b"\0" if value is None else b"\1" + inner.write(value),
-        lambda reader: inner.read(reader) if _variant(reader, 2) else None,
+        lambda reader: inner.read(reader) if reader.variant(2) else None,
     )
 
 
@@ -180,10 +207,12 @@ def _marked(mark: bytes, inner: _Codec) -> _Codec:
 
 def _variants(kinds: tuple[type, ...]) -> _Codec:
     codecs = [_codec(kind) for kind in kinds]
-    return _Codec(
-        lambda value: bytes([kinds.index(type(value))]) + encode(value),
-        lambda reader: codecs[_variant(reader, len(kinds))].read(reader),
-    )
+
+    def write(value: object) -> bytes:
+        index = kinds.index(type(value))
+        return index.to_bytes() + codecs[index].write(value)
+
+    return _Codec(write, lambda reader: codecs[reader.variant(len(kinds))].read(reader))
 
 
 def _tag(kind: type) -> bytes:
@@ -199,19 +228,45 @@ def _plain_or_tagged(plain: type, tagged: type) -> _Codec:
 
 
 def _enumeration(kind: type[IntEnum]) -> _Codec:
-    return _Codec(lambda value: bytes([value]), lambda reader: kind(_variant(reader, len(kind))))
+    members = list(kind)
+    return _Codec(
+        lambda value: bytes([value]), lambda reader: members[reader.variant(len(members))]
+    )
 
 
 def _record(kind: Any) -> _Codec:
-    hints = get_type_hints(kind, include_extras=True)
-    parts = {field.name: _codec(hints[field.name]) for field in fields(kind)}
-    tag = _tag(kind)
+    hints, tag = get_type_hints(kind, include_extras=True), _tag(kind)
+    names = [field.name for field in fields(kind)]
+    parts = [_codec(hints[name]) for name in names]
+    writers = [(name, part.write) for name, part in zip(names, parts, strict=True)]
+    steps: list[Struct | Callable[[_Reader], Any]] = []
+    for is_plain, run in groupby(parts, lambda part: bool(part.layout)):
+        if is_plain:
+            steps.append(Struct("<" + "".join(part.layout for part in run)))
+        else:
+            steps += (part.read for part in run)
+    check = getattr(kind, "__post_init__", None)
 
     def write(value: object) -> bytes:
-        return tag + b"".join([part.write(getattr(value, name)) for name, part in parts.items()])
+        encoded = tag
+        for name, write_part in writers:
+            encoded += write_part(getattr(value, name))
+        return encoded
 
     def read(reader: _Reader) -> object:
-        require(not tag or reader.skip(tag), "the encoding lacks its tag")
-        return kind(**{name: part.read(reader) for name, part in parts.items()})
+        if tag and not reader.skip(tag):
+            raise Invalid("the encoding lacks its tag")
+        values: list[Any] = []
+        for step in steps:
+            if isinstance(step, Struct):
+                values += step.unpack(reader.take(step.size))
+            else:
+                values.append(step(reader))
+        # A frozen dataclass's own constructor would take longer than all of the above.
+        value = object.__new__(kind)
+        value.__dict__.update(zip(names, values, strict=False))
+        if check:
+            check(value)
+        return value
 
     return _Codec(write, read)

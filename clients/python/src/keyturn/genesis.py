@@ -2,10 +2,10 @@
 
 import re
 from dataclasses import dataclass
-from functools import cached_property
 from pathlib import Path
 from typing import Any, Self, TypeVar, get_type_hints
 
+from .caching import cached_property
 from .committee import BLOCK_RANGES, Committee, Member, Terms, check_ranges, is_name
 from .encoding import FORMAT_VERSION, U16, U32, U64, Hash, encode, from_hex
 from .errors import require

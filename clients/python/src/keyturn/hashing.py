@@ -2,14 +2,18 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import cache
 from hashlib import sha256
 
 from .encoding import U32, Hash
-from .errors import require
+from .errors import Invalid, require
 
 Path = tuple[Hash, ...]
 
+_WRONG_LENGTH = "the path has the wrong length"
 
+
+@cache
 def tag(name: str) -> bytes:
     text = f"keyturn/1/{name}".encode()
     return bytes([len(text)]) + text
@@ -65,16 +69,17 @@ def path_of(items: Sequence[bytes], index: int) -> Path:
 def climb(leaf_hash: bytes, index: int, size: int, path: Sequence[bytes]) -> bytes:
     """The root that `path` leads to from the leaf at `index` of `size`."""
     require(index < size, "the position is outside the tree")
-    siblings_on_left = []
-    last = size - 1
-    while last > 0:
-        if index % 2 or index < last:
-            siblings_on_left.append(index % 2 == 1)
-        index, last = index // 2, last // 2
-    require(len(path) == len(siblings_on_left), "the path has the wrong length")
-    reached = leaf_hash
-    for sibling, on_left in zip(path, siblings_on_left, strict=True):
-        reached = node(sibling, reached) if on_left else node(reached, sibling)
+    reached, last, siblings = leaf_hash, size - 1, iter(path)
+    try:
+        while last > 0:
+            if index % 2:
+                reached = node(next(siblings), reached)
+            elif index < last:
+                reached = node(reached, next(siblings))
+            index, last = index // 2, last // 2
+    except StopIteration:
+        raise Invalid(_WRONG_LENGTH) from None
+    require(next(siblings, None) is None, _WRONG_LENGTH)
     return reached
 
 

@@ -2,8 +2,8 @@
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from functools import cached_property
 
+from .caching import cached_property
 from .errors import AlteredDraft, Invalid, TooFewSignatures
 from .owners import Joint, Owner, digest_statement, join_parts
 from .wallet import Wallet

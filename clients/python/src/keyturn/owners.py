@@ -2,10 +2,10 @@
 
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
-from functools import cached_property
 from itertools import pairwise
 from typing import Any, ClassVar, Self
 
+from .caching import cached_property
 from .encoding import U8, encode
 from .errors import require
 from .hashing import digest

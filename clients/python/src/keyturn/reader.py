@@ -2,19 +2,20 @@
 
 import time
 from collections.abc import Callable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from dataclasses import field as attribute
-from functools import cached_property, partial
+from functools import partial
 from typing import Self, TypeVar
 
 from .accounts import AccountProof, Posting, Statement, StatementPage
 from .blocks import Evidence, Header
+from .caching import cached_property
 from .errors import KeyturnError, NodeError, require
 from .node import Node, encoded_field, field
 from .owners import Owner
 from .proofs import ProofFile
 from .sent import Sent, SentOrder
-from .transfers import Order, Outcome, Reason, Receipt
+from .transfers import OUTCOMES, Order, Outcome, Reason, Receipt
 from .trust import Trust
 
 T = TypeVar("T")
@@ -103,12 +104,14 @@ class VerifiedReceipt:
         )
 
     def as_earlier(self) -> Self:
-        return replace(self, earlier=True)
+        marked = object.__new__(type(self))
+        marked.__dict__.update(self.__dict__, earlier=True)
+        return marked
 
     def sent_order(self) -> SentOrder:
         order = self.order
         return SentOrder(
-            self.height, self.position, order.id, order.reference, Outcome(self.reason)
+            self.height, self.position, order.id, order.reference, OUTCOMES[self.reason]
         )
 
     @cached_property
@@ -205,12 +208,12 @@ class Reader:
         return statement
 
     def receipt(self, transfer_id: bytes) -> VerifiedReceipt:
-        receipt = self.verify_receipt(self.node.get(f"/v1/transfers/{transfer_id.hex()}"))
+        answer = self.node.get(f"/v1/transfers/{transfer_id.hex()}")
+        receipt = self.verify_receipt(encoded_field(answer, "receipt", Receipt))
         require(receipt.order.id == transfer_id, "the receipt is of another transfer")
         return receipt
 
-    def verify_receipt(self, answer: object) -> VerifiedReceipt:
-        receipt = encoded_field(answer, "receipt", Receipt)
+    def verify_receipt(self, receipt: Receipt) -> VerifiedReceipt:
         receipt.check()
         write_proof = partial(
             self.write_proof, receipt, self.trust.prove(self.node, receipt.header)

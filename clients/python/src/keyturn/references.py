@@ -6,7 +6,7 @@ from typing import Annotated
 from uuid import UUID
 
 from .encoding import encode
-from .errors import require
+from .errors import Invalid
 
 Reference = Annotated[bytes, 16]
 
@@ -26,7 +26,8 @@ def make_reference(name: str | bytes | UUID) -> bytes:
         return encode(name, Reference)
     text = name.strip() if isinstance(name, str) else ""
     is_plain = text != "" and text.isascii() and text.isprintable()
-    require(is_plain, f"the reference {name!r} is not printable ASCII text")
+    if not is_plain:
+        raise Invalid(f"the reference {name!r} is not printable ASCII text")
     return UUID(text.lower()).bytes if _BYTES_AS_TEXT.fullmatch(text.lower()) else _hashed(text)
 
 

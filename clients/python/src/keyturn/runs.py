@@ -11,7 +11,7 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from hashlib import sha256
-from itertools import count, islice
+from itertools import chain, count, islice
 from pathlib import Path
 from struct import Struct, pack
 from typing import Self
@@ -23,6 +23,7 @@ Item = tuple[bytes, int]
 
 _ITEM = Struct("<16sQ")
 _PAGE_BYTES, _CONTENT_BYTES, _PAGE_ITEMS = 4096, 4064, 169
+_SORTED_IN_MEMORY = 200_000
 # The first number is the format's version.
 _NAME = re.compile(r"1-([0-9a-f]{16})-([0-9]{1,19})\.run")
 
@@ -53,7 +54,8 @@ class Run:
         while runs and runs[-1].count <= 2 * total:
             merged.append(runs.pop())
             total += merged[-1].count
-        items = heapq.merge(sorted(new), *(run._items() for run in merged), key=lambda it: it[0])
+        sources = [sorted(new), *(run._items() for run in merged)]
+        items = sorted(chain(*sources)) if total <= _SORTED_IN_MEMORY else heapq.merge(*sources)
         run = cls(directory, secrets.randbits(64), total)
         write_file(run.path, run._encode(iter(items)))
         for old in merged:

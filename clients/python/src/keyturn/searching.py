@@ -8,7 +8,7 @@ from uuid import UUID
 from . import earlier
 from .earlier import Use
 from .encoding import U64, encode
-from .errors import NodeError, require
+from .errors import Invalid, NodeError, require
 from .queries import Queries
 from .reader import Account, VerifiedReceipt
 from .references import known_as
@@ -39,7 +39,8 @@ def check_intents(sender: bytes, intents: Sequence[Intent]) -> None:
     seen: set[bytes] = set()
     for place, intent in enumerate(intents):
         encode(intent.order(sender, 0))
-        require(intent.references[0] not in seen, f"payment {place} repeats a reference")
+        if intent.references[0] in seen:
+            raise Invalid(f"payment {place} repeats a reference")
         seen.add(intent.references[0])
 
 

@@ -4,14 +4,14 @@ from collections.abc import Collection, Iterator, Mapping, Sequence
 from functools import partial
 
 from .deadline import Deadline
-from .encoding import encode
+from .encoding import encode, from_hex
 from .errors import KeyturnError, NodeError, require
 from .node import field, refusal
 from .parallel import for_each
 from .queries import Queries
 from .reader import Reader, VerifiedReceipt
 from .signer import check_can_receive
-from .transfers import Claim, Open, Order, Rekey, Transfer
+from .transfers import Claim, Open, Order, ReceiptDecoder, Rekey, Transfer
 
 MAX_REQUEST_PAYMENTS = 1024
 # nginx refuses a body of more than 1 MiB unless it is told otherwise.
@@ -70,14 +70,15 @@ class Sending:
             raise refusal(answer)
         results = field(answer, "results", list)
         require(len(results) == len(orders), "the answer has another number of results")
-        refusals = []
+        refusals, decoder = list[NodeError](), ReceiptDecoder()
         for order, result in zip(orders, results, strict=True):
             require(isinstance(result, dict), "a result is not an object")
             if "error" in result and result.get("first") is None:
                 refusals.append(refusal(result))
                 continue
             try:
-                receipt = reader.verify_receipt(result.get("first") or result)
+                encoded = field(result.get("first") or result, "receipt", str)
+                receipt = reader.verify_receipt(decoder.decode(from_hex(encoded)))
                 self.results[order.reference] = self._judge(order, receipt)
             except NodeError as error:
                 if error.code != "conflict":

@@ -7,11 +7,12 @@ from typing import NamedTuple
 
 from .encoding import U64, Hash, encode
 from .hashing import tag
-from .transfers import Outcome
+from .transfers import OUTCOMES, Outcome
 
 ZERO = bytes(32)
 
 _TAG = tag("sent")
+_ENCODED = {reason: encode(outcome) for reason, outcome in OUTCOMES.items()}
 
 
 @dataclass(frozen=True)
@@ -34,7 +35,7 @@ class SentOrder(NamedTuple):
 
 def link(before: bytes, transfer: bytes, reference: bytes, outcome: Outcome) -> bytes:
     """The record's hash after one more order."""
-    return sha256(_TAG + before + transfer + reference + encode(outcome)).digest()
+    return sha256(_TAG + before + transfer + reference + _ENCODED[outcome.reason]).digest()
 
 
 def hash_after(before: bytes, orders: Iterable[SentOrder]) -> bytes:

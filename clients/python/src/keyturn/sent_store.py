@@ -16,7 +16,7 @@ from struct import Struct
 from .encoding import FORMAT_VERSION, U16, U64, Hash, decode, encode
 from .errors import require
 from .sent import SentOrder
-from .transfers import Outcome, Reason
+from .transfers import OUTCOMES
 
 # With ten million references, a look-up reads about 140 KB.
 BUCKETS = 4096
@@ -27,7 +27,7 @@ _BUSY_S = 10
 _SUMMARY, _SENT_HASH, _RECENT = BUCKETS, BUCKETS + 1, BUCKETS + 2
 _FORMAT = encode(FORMAT_VERSION, U16)
 _ORDER = Struct("<QI32s16sB")
-_OUTCOMES = (Outcome(), *map(Outcome, Reason))
+_OUTCOMES = tuple(OUTCOMES.values())
 # Past this many, the orders are read from the statement instead.
 MAX_RECENT_ORDERS = 1 << 20
 

@@ -6,7 +6,8 @@ from enum import IntEnum
 from typing import Annotated, Self
 
 from .blocks import Contents, Header
-from .encoding import U32, U64, Hash, Marked, encode
+from .caching import cached_property
+from .encoding import U32, U64, Hash, Marked, decode, encode
 from .errors import Invalid, require
 from .hashing import Path, digest
 from .owners import Owner, check_holders
@@ -110,7 +111,7 @@ class Order:
             for item in (first, *self.action.rest)
         ]
 
-    @property
+    @cached_property
     def id(self) -> bytes:
         hashed = digest("transfer-id", encode(self._without_proof()))
         mark = 0 if self.after is None else _LONG_MARK
@@ -179,6 +180,9 @@ class Outcome:
         return self.reason is None
 
 
+OUTCOMES = {reason: Outcome(reason) for reason in (None, *Reason)}
+
+
 @dataclass(frozen=True)
 class Receipt:
     transfer: Transfer
@@ -193,3 +197,30 @@ class Receipt:
         self.contents.check(self.header)
         item = encode(self.transfer) + encode(self.outcome)
         self.contents.transfers.check(item, self.position, self.path)
+
+
+@dataclass(frozen=True)
+class _Listing:
+    """The start of a receipt."""
+
+    transfer: Transfer
+    outcome: Outcome
+    position: U32
+    path: Path
+
+
+class ReceiptDecoder:
+    """Decodes receipts one after another. Those of one block share its contents and header."""
+
+    def __init__(self) -> None:
+        self._blocks: dict[bytes, tuple[Contents, Header]] = {}
+
+    def decode(self, data: bytes) -> Receipt:
+        for end, block in self._blocks.items():
+            if data.endswith(end):
+                it = decode(_Listing, data.removesuffix(end))
+                return Receipt(it.transfer, it.outcome, it.position, it.path, *block)
+        receipt = decode(Receipt, data)
+        block = receipt.contents, receipt.header
+        self._blocks[b"".join(map(encode, block))] = block
+        return receipt

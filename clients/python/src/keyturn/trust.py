@@ -79,6 +79,8 @@ class Trust:
     def prove(self, node: Node, header: Header) -> Evidence | None:
         """Raises unless the header is committed. Returns its evidence, if that is what proved it."""
         self._seen.check_no_fork()
+        if not isinstance(evidence := self._proofs.get(header.hash, False), bool):
+            return evidence
         key = (node.address.url, header.hash)
         turn = self._proving.setdefault(key, Lock())
         self._wait(node, lambda: turn.acquire(timeout=_WAIT_S))
