@@ -2,7 +2,7 @@
 //!
 //! A shell (the node, or the simulator) drives two machines. The [`Replica`] runs consensus and
 //! does nothing slow. The [`executor`] owns the ledger and the chain: it executes, commits and syncs.
-//! They talk through [`Task`] and [`Done`].
+//! They talk through [`Task`] and [`Done`]. [`wiring`] says where each of their effects goes.
 
 mod broadcast;
 mod effects;
@@ -13,6 +13,7 @@ mod ready;
 mod replica;
 pub mod sync;
 mod task;
+pub mod wiring;
 
 pub use broadcast::Item;
 pub use keyturn_ledger::{BatchRef, Block};

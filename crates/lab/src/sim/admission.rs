@@ -6,14 +6,13 @@ use std::time::Duration;
 
 use keyturn_api::{ApiError, ErrorCode, Progress};
 use keyturn_chain::{Genesis, Height, Transfer, TransferId};
-use keyturn_ledger::Bundle;
 use keyturn_protocol::Input;
-use keyturn_protocol::admission::{Admission, Census, Client, Member, Output, RequestId};
+use keyturn_protocol::admission::{Admission, Client, RequestId};
 use keyturn_protocol::executor::{Committed, Shared};
+use keyturn_protocol::wiring::admission::{self as wiring, CHECKED_AT_ONCE, Dispatch};
 use keyturn_storage::{ChainReader, MemoryChain, Proofs};
 
-/// These are as in the node.
-const CHECKED_AT_ONCE: usize = 512;
+/// As in the node.
 const CACHED_BLOCKS: usize = 16;
 
 /// `T` names a request to its client.
@@ -55,8 +54,7 @@ impl<T: Clone> AdmissionShell<T> {
     }
 
     pub fn commit(&mut self, now: Duration, block: Arc<Committed>) {
-        let census = self.ledger.read().as_ref().map(|applied| Census::of(&applied.state));
-        self.admission.commit(now, &block, census);
+        self.admission.commit(now, &block, wiring::census(&self.ledger));
         self.blocks.insert(block.header.height, block);
         if self.blocks.len() > CACHED_BLOCKS {
             self.blocks.pop_first();
@@ -66,54 +64,30 @@ impl<T: Clone> AdmissionShell<T> {
     /// Judges the oldest transfers that need it, and says whether there were any.
     pub fn check_some(&mut self, now: Duration) -> bool {
         let Some(check) = self.admission.take_check(CHECKED_AT_ONCE) else { return false };
-        let admitting = self.ledger.read().as_ref().map(|it| it.state.admit_many(&check.transfers));
-        let verdicts = admitting.map(|admitting| admitting.verify_members(&check.transfers));
-        let unloaded = || ErrorCode::CatchingUp.because("the node has no state");
-        self.admission.checked(now, check, verdicts.ok_or_else(unloaded));
+        let verdicts = wiring::judge(&self.ledger, &check);
+        self.admission.checked(now, check, verdicts);
         true
     }
 
     pub fn take_outcomes(&mut self) -> Vec<Outcome<T>> {
         let mut outcomes = Vec::new();
         loop {
-            let (outputs, mut repeats) = (self.admission.take_outputs(), BTreeMap::new());
-            if outputs.is_empty() {
+            let lookups = wiring::route(&mut self.admission, |dispatch| {
+                outcomes.extend(match dispatch {
+                    Dispatch::Reply(request, reply) => {
+                        Some(Outcome::Reply(self.requests[&request].clone(), reply.with_paths()))
+                    }
+                    Dispatch::Finished(it) => self.requests.remove(&it).map(Outcome::Finished),
+                    Dispatch::Replica(input) => Some(Outcome::Offer(input)),
+                });
+            });
+            if lookups.is_empty() {
                 return outcomes;
             }
-            let mut repeat = |member, height, position| {
-                repeats.entry(height).or_insert_with(Vec::new).push((member, position));
-            };
-            for output in outputs {
-                match output {
-                    Output::Reply(request, reply) => {
-                        let name = self.requests[&request].clone();
-                        outcomes.push(Outcome::Reply(name, reply.with_paths()));
-                    }
-                    Output::Finished(request) => {
-                        outcomes.extend(self.requests.remove(&request).map(Outcome::Finished));
-                    }
-                    Output::Offer { transfers, again } => {
-                        let bundle = Bundle { controls: Vec::new(), transfers };
-                        outcomes.push(Outcome::Offer(Input::Offer { bundle, again }));
-                    }
-                    Output::Repeat(member, place) => repeat(member, place.height, place.position),
-                    Output::Expired(member, id, expired) => match self.find(id) {
-                        Ok(Some((height, position))) => repeat(member, height, position),
-                        Ok(None) => self.admission.refuse(vec![(member, expired)]),
-                        Err(error) => self.admission.refuse(vec![(member, error)]),
-                    },
-                }
-            }
-            repeats.into_iter().for_each(|(height, repeats)| self.repeat(height, repeats));
-        }
-    }
-
-    fn repeat(&mut self, height: Height, repeats: Vec<(Member, u32)>) {
-        match self.block(height) {
-            Ok(block) => self.admission.repeat(&block, repeats),
-            Err(error) => {
-                let refused = repeats.into_iter().map(|(member, _)| (member, error.clone()));
-                self.admission.refuse(refused.collect());
+            let places = lookups.ids().into_iter().map(|id| self.find(id)).collect();
+            for repeats in lookups.found(&mut self.admission, places) {
+                let block = self.block(repeats.height);
+                repeats.answer(&mut self.admission, block);
             }
         }
     }
@@ -130,14 +104,14 @@ impl<T: Clone> AdmissionShell<T> {
     }
 
     /// The height and position of the transfer `id`, if it has an outcome.
-    fn find(&self, id: TransferId) -> Result<Option<(Height, u32)>, ApiError> {
+    fn find(&self, id: TransferId) -> Result<(Height, u32), ApiError> {
         let last = id.last_valid();
         for height in (id.first_valid(self.window_blocks).0.max(1)..=last.0).map(Height) {
             let block = self.block(height)?;
             if let Some(at) = block.body.transfers.iter().position(|(it, _)| it.order.id() == id) {
-                return Ok(Some((height, at as u32)));
+                return Ok((height, at as u32));
             }
         }
-        Ok(None)
+        Err(ErrorCode::NotFound.because("no such transfer"))
     }
 }

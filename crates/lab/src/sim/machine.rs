@@ -1,15 +1,18 @@
 //! A simulated machine, and the node process that it runs.
 
+pub mod queues;
+
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_chain::{Checkpoint, Committee, Height, Transfer, ValidatorId};
 use keyturn_crypto::{Keyring, ProtocolVersion, Signer};
-use keyturn_protocol::executor::{self, Committed, Executor, Job};
-use keyturn_protocol::{Check, Gated, Input, Peer, Replica, Status, sync};
+use keyturn_protocol::executor::Executor;
+use keyturn_protocol::{Replica, Status};
 use keyturn_storage::ChainReader;
 
+use self::queues::Queues;
+pub use self::queues::Thread;
 use super::Group;
 use super::admission::AdmissionShell;
 use super::disk::Disk;
@@ -46,19 +49,6 @@ pub struct Clock {
     pub wall_offset_ms: i64,
 }
 
-/// The node's threads. Each works off its own queue, after a delay of its own.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Thread {
-    Net,
-    Checks,
-    Log,
-    Executor,
-    Verifier,
-    Serve,
-    Background,
-    Api,
-}
-
 /// One life of a node.
 pub struct Process {
     /// No two lives share a number.
@@ -70,7 +60,7 @@ pub struct Process {
     pub remote: Option<Remote>,
     /// A request is named by its one transfer.
     pub admission: AdmissionShell<Rc<Transfer>>,
-    pub queues: Queues,
+    pub queues: Queues<Transfer>,
     /// When each thread has done the signature checks that it has been charged for.
     pub busy_until: [Duration; Thread::ALL.len()],
     /// When each thread next runs.
@@ -87,19 +77,6 @@ pub struct Process {
     pub resumed_in_stall: bool,
     /// The turns in a row that the replica asked for with no wait and no input.
     pub idle_turns: u32,
-}
-
-#[derive(Default)]
-pub struct Queues {
-    pub net: Vec<Input>,
-    pub checks: Vec<Check>,
-    pub log: Option<Gated>,
-    pub executor: Vec<executor::Input>,
-    pub serve: Vec<(Peer, sync::Request)>,
-    pub slice: Option<executor::Slice>,
-    pub background: Vec<Job>,
-    pub submitted: Vec<Transfer>,
-    pub commits: Vec<Arc<Committed>>,
 }
 
 impl Machine {
@@ -151,23 +128,12 @@ impl Clock {
 }
 
 impl Thread {
-    pub const ALL: [Self; 8] = [
-        Self::Net,
-        Self::Checks,
-        Self::Log,
-        Self::Executor,
-        Self::Verifier,
-        Self::Serve,
-        Self::Background,
-        Self::Api,
-    ];
-
     pub fn usual_delay(self) -> Duration {
         Duration::from_micros(match self {
             Self::Net => 500,
             Self::Checks | Self::Verifier | Self::Api => 3_000,
             Self::Log | Self::Executor | Self::Serve => 8_000,
-            Self::Background => 400_000,
+            Self::Upkeep => 400_000,
         })
     }
 }

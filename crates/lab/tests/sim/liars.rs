@@ -1,5 +1,7 @@
 //! What one liar can cost the others.
 
+mod wiring;
+
 use std::sync::Arc;
 use std::time::Duration;
 

@@ -2,19 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use keyturn_api::{Encoded, Equivocation};
 use keyturn_chain::{Height, Statement, ValidatorId};
 use keyturn_protocol::Event;
 use keyturn_protocol::admission::Admission;
 use keyturn_protocol::executor::Committed;
+use keyturn_protocol::wiring::admission::TICK;
 
 use super::App;
 use super::milestones::Milestones;
-
-/// How closely admission keeps its deadlines, and how soon peers hear of a disk that hangs.
-const TICK: Duration = Duration::from_secs(1);
 
 /// What the API remembers of the feed.
 #[derive(Default)]
@@ -53,6 +51,7 @@ pub async fn follow(app: &App) {
     let kept = app.handle.home.equivocations(&app.network).into_iter();
     app.seen.lock().equivocations.extend(kept.map(|proof| (proof.validator, proof)));
     let mut milestones = Milestones::default();
+    // This is also how soon peers hear of a disk that hangs.
     let mut clock = tokio::time::interval(TICK);
     loop {
         // Biased, since the decision on a block must be known by the time that the block is.

@@ -19,6 +19,7 @@ use keyturn_chain::{
     AccountId, Ancestry, Body, Header, Height, Order, Reference, TransferId, encode,
 };
 use keyturn_protocol::executor::{Applied, Committed};
+use keyturn_protocol::wiring::admission::look_at;
 use keyturn_storage::{ChainReader, Proofs};
 use keyturn_store::ChainStore;
 use parking_lot::Mutex;
@@ -112,8 +113,7 @@ impl Reader {
 
     /// Looks at the ledger. The executor cannot commit meanwhile, so `look` must be quick.
     pub fn ledger<T>(&self, look: impl FnOnce(&Applied) -> T) -> Result<T, ApiError> {
-        let loading = || ErrorCode::CatchingUp.because("catching up: the ledger is not loaded yet");
-        self.shared.handle.ledger.read().as_ref().map(look).ok_or_else(loading)
+        look_at(&self.shared.handle.ledger, look)
     }
 
     pub fn tip(&self) -> Result<Height, ApiError> {

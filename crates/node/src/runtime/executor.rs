@@ -1,22 +1,18 @@
 //! The thread that runs the executor, and passes on what it puts out.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::{Receiver, Sender};
+use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use keyturn_protocol::executor::{self, Committed, Executor, Now, Output, Slice};
-use keyturn_protocol::{Input, Message, To};
+use keyturn_protocol::executor::{self, Executor, Now};
+use keyturn_protocol::wiring;
 use keyturn_storage::Proofs;
 use keyturn_store::ChainStore;
-use tokio::sync::broadcast;
 
 use super::inbox::{Command, Inbox};
-use super::upkeep::Chore;
+use super::post::Post;
 use super::workers::take_all;
-use crate::mesh::Encoded;
 use crate::{Home, clock};
 
 pub struct ExecutorShell {
@@ -24,15 +20,11 @@ pub struct ExecutorShell {
     pub store: ChainStore,
     /// The number of the newest committee that the mesh has.
     pub committee: u32,
-    pub verifier: Sender<Slice>,
-    pub upkeep: Sender<Chore>,
-    pub commits: broadcast::Sender<Arc<Committed>>,
-    pub backlog_bytes: Arc<AtomicUsize>,
+    pub post: Post,
     pub origin: Instant,
 }
 
 impl ExecutorShell {
-    /// Each input comes with the bytes that it adds to the backlog.
     pub fn run(
         mut self,
         mut executor: Executor,
@@ -44,11 +36,12 @@ impl ExecutorShell {
             let bytes = queued.iter().map(|(_, bytes)| bytes).sum();
             let inputs = queued.into_iter().map(|(input, _)| input).collect();
             let now = Now { monotonic: self.origin.elapsed(), wall_ms: clock::wall_ms() };
-            if let Err(stop) = executor.handle(now, inputs, &mut |it| self.route(it, inbox)) {
+            let mut route = |output| self.post.batch(|post| wiring::route_output(output, post));
+            if let Err(stop) = executor.handle(now, inputs, &mut route) {
                 self.home.keep_stop(&stop).with_context(|| format!("{stop}. Do not restart it"))?;
                 return Err(stop.into());
             }
-            self.backlog_bytes.fetch_sub(bytes, Relaxed);
+            self.post.backlog_bytes.fetch_sub(bytes, Relaxed);
             self.tell_committees(inbox)?;
             if is_loading && !executor.is_reading_disk() {
                 is_loading = false;
@@ -67,20 +60,5 @@ impl ExecutorShell {
             inbox.push(Command::Committees(committees));
         }
         Ok(())
-    }
-
-    fn route(&self, output: Output, inbox: &Inbox) {
-        match output {
-            Output::Done(done) => inbox.push(Command::Input(Input::Done(done))),
-            Output::Send(peer, request) => {
-                inbox.push(Command::Send(To::One(peer), Encoded::new(&Message::Request(request))));
-            }
-            Output::Committed(committed) => {
-                let _ = self.commits.send(committed);
-                let _ = self.upkeep.send(Chore::Maintain);
-            }
-            Output::Verify(slice) => drop(self.verifier.send(slice)),
-            Output::Job(job) => drop(self.upkeep.send(Chore::Snapshot(job))),
-        }
     }
 }

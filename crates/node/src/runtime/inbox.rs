@@ -4,6 +4,7 @@ use std::mem;
 use std::sync::Arc;
 
 use keyturn_chain::Committee;
+use keyturn_protocol::wiring::LinkNotice;
 use keyturn_protocol::{Input, To};
 use mio::Waker;
 use parking_lot::Mutex;
@@ -14,6 +15,7 @@ use crate::mesh::Encoded;
 pub enum Command {
     Input(Input),
     Send(To, Encoded),
+    Links(LinkNotice),
     /// The store has the handovers to these next committees.
     Committees(Vec<Committee>),
     /// The executor has taken all that a start takes from the disk and, for that, from peers.

@@ -4,6 +4,7 @@ mod disk;
 mod executor;
 mod inbox;
 mod net;
+mod post;
 mod process;
 mod reload;
 mod remote_keys;
@@ -27,18 +28,14 @@ use keyturn_protocol::{Replica, Settings};
 use keyturn_storage::{ChainReader, ChainWriter, Proofs};
 use keyturn_store::{ChainStore, DiskProbe, Released, SigningRecord};
 use net::Net;
+use post::Post;
 use reload::Reload;
-use tokio::sync::broadcast;
 use watch::Watch;
-use workers::{Parts, Workers};
+use workers::Parts;
 
 use crate::mesh::{Credentials, Mesh, RECENT_COMMITTEES};
 use crate::priority::Priority;
 use crate::{Config, Counters, Handle, Home, View, archive, damage, descriptors, http};
-
-/// How far the API's thread may fall behind before it misses some.
-const FEED_BLOCKS: usize = 8;
-const FEED_EVENTS: usize = 1024;
 
 /// Runs the node of `home` until SIGTERM or SIGINT, or until a thread fails.
 ///
@@ -98,8 +95,7 @@ fn start_and_run(home: &Home) -> Result<()> {
     }
     let inbox = Inbox::new(mesh.waker());
     let view = tokio::sync::watch::Sender::new(View { status: replica.status() });
-    let (events, commits) =
-        (broadcast::Sender::new(FEED_EVENTS), broadcast::Sender::new(FEED_BLOCKS));
+    let (post, queues) = Post::new(inbox.clone());
     let disk = DiskWatch::default();
     let collects_at = Arc::default();
     let handle = Handle {
@@ -117,8 +113,8 @@ fn start_and_run(home: &Home) -> Result<()> {
         usable_keys: watch.usable_keys(),
         stands_by: watch.stands_by(),
         signer_trouble: watch.signer_trouble(),
-        commits: commits.clone(),
-        events: events.clone(),
+        commits: post.commits.clone(),
+        events: post.events.clone(),
         inbox: inbox.clone(),
         origin,
         collects_at: Arc::clone(&collects_at),
@@ -148,25 +144,18 @@ fn start_and_run(home: &Home) -> Result<()> {
         (DiskProbe::new(&home.data_dir()).context("cannot write to the disk")?, view.subscribe());
     process::spawn("disk", Priority::Normal, &inbox, move |_| disk.run(&timed, &lagging))?;
     let reload = Reload::new(home.clone(), Config::clone(&config), mesh.board());
-    process::spawn("watch", Priority::Normal, &inbox, |inbox| watch.run(reload, inbox))?;
-    let parts = Parts {
-        executor,
-        committee,
-        store,
-        record,
-        probe,
-        commits,
-        counters: counters.clone(),
-        origin,
-    };
-    let workers = Workers::start(parts, home, &config, &inbox)?;
+    let own = post.clone();
+    process::spawn("watch", Priority::Normal, &inbox, move |inbox| watch.run(reload, inbox, &own))?;
+    let parts =
+        Parts { executor, committee, store, record, probe, counters: counters.clone(), origin };
+    let head_start = workers::start(parts, (&post, queues), home, &config, &inbox)?;
     Net {
         mesh,
         replica,
         inbox,
-        workers,
+        post,
+        head_start: Some(head_start),
         view,
-        events,
         counters,
         origin,
         collects_at,

@@ -3,17 +3,17 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use keyturn_protocol::{
-    Consensus, Event, Input, Message, Peer, Ready, Replica, Standing, executor,
-};
-use tokio::sync::{broadcast, watch};
+use keyturn_protocol::wiring::{self, LinkNotice, Mail};
+use keyturn_protocol::{Consensus, Event, Input, Message, Outgoing, Replica, Standing};
+use tokio::sync::watch;
 
 use super::inbox::{Command, Inbox};
+use super::post::Post;
 use super::timeline::Timeline;
-use super::workers::Workers;
 use crate::mesh::{Encoded, Mesh, News};
 use crate::{Counters, View};
 
@@ -26,9 +26,11 @@ pub struct Net {
     pub mesh: Mesh,
     pub replica: Replica,
     pub inbox: Inbox,
-    pub workers: Workers,
+    pub post: Post,
+    /// Upkeep begins when this is dropped. Indexing and writing snapshots would take the core and
+    /// the disk from a node that catches up.
+    pub head_start: Option<Sender<()>>,
     pub view: watch::Sender<View>,
-    pub events: broadcast::Sender<Event>,
     pub counters: Arc<Counters>,
     pub origin: Instant,
     /// For admission: [`Replica::collects_at`], in microseconds.
@@ -57,45 +59,35 @@ impl Net {
             // Votes that the signing record has released leave before the replica does more work.
             self.mesh.flush();
             let ready = self.replica.ready(self.origin.elapsed());
-            self.dispatch(ready);
+            let now = self.origin.elapsed();
+            wiring::route_ready(ready, |mail| self.carry(now, mail));
             self.publish();
         }
     }
 
     fn hear(&mut self, now: Duration, news: News) {
-        let input = match news {
-            News::Linked(peer, round_trip) => Input::Linked(peer, round_trip),
-            News::Unlinked(peer) => Input::Unlinked(peer),
-            News::Message(peer, Message::Consensus(message), _) => {
-                if let (Peer::Validator(_), Consensus::Relayed(items)) = (peer, &message) {
-                    items.iter().for_each(|item| self.mesh.hear_of(item.origin()));
-                }
-                Input::Message(peer, message)
+        match news {
+            News::Linked(peer, trip) => self.carry(now, Mail::Replica(Input::Linked(peer, trip))),
+            News::Unlinked(peer) => self.carry(now, Mail::Replica(Input::Unlinked(peer))),
+            News::Message(peer, message, bytes) => {
+                wiring::route_message(peer, message, |mail| match mail {
+                    Mail::Executor(input) => {
+                        let is_taken = self.post.offer_executor(input, bytes);
+                        self.counters.dropped_messages.fetch_add((!is_taken).into(), Relaxed);
+                    }
+                    mail => self.carry(now, mail),
+                });
             }
-            News::Message(peer, Message::Request(request), _) => {
-                return self.workers.serve(peer, request);
-            }
-            News::Message(peer, Message::Response(response), bytes) => {
-                let is_taken =
-                    self.workers.offer_executor(executor::Input::Response(peer, response), bytes);
-                self.counters.dropped_messages.fetch_add((!is_taken).into(), Relaxed);
-                return;
-            }
-        };
-        self.timeline.input(now, &input, false);
-        self.replica.handle(now, input);
+        }
     }
 
     fn obey(&mut self, now: Duration, command: Command) -> Result<()> {
         match command {
             Command::Input(input) => {
-                if let Input::Keys(keyring) = &input {
-                    self.mesh.set_keyring(keyring.clone());
-                    self.workers.tell_executor(executor::Input::Keys(keyring.clone()));
-                }
                 self.timeline.input(now, &input, true);
                 self.replica.handle(now, input);
             }
+            Command::Links(notice) => self.tell_links(notice),
             Command::Send(to, message) => self.mesh.send(to, &message),
             Command::Committees(committees) => self.mesh.extend_schedule(committees),
             Command::Loaded => self.mesh.end_loading(),
@@ -108,26 +100,38 @@ impl Net {
         Ok(())
     }
 
-    fn dispatch(&mut self, ready: Ready) {
-        let Ready { gated, outbox, checks, tasks, events } = ready;
-        let now = self.origin.elapsed();
+    /// Mail for the replica and the links takes no queue, since they are on this thread.
+    fn carry(&mut self, now: Duration, mail: Mail) {
+        if let Mail::Event(event) = &mail {
+            log(event);
+            self.timeline.event(now, event);
+        }
+        match mail {
+            Mail::Replica(input) => {
+                self.timeline.input(now, &input, false);
+                self.replica.handle(now, input);
+            }
+            Mail::Send(outbox) => self.send(now, &outbox),
+            Mail::Links(notice) => self.tell_links(notice),
+            mail => self.post.batch(|post| post(mail)),
+        }
+    }
+
+    fn send(&mut self, now: Duration, outbox: &[Outgoing]) {
         for alike in outbox.chunk_by(|a, b| is_same_cargo(&a.message, &b.message)) {
             self.timeline.sent(now, &alike[0].message);
             let encoded = Encoded::new(&alike[0].message);
             alike.iter().for_each(|outgoing| self.mesh.send(outgoing.to, &encoded));
         }
         self.mesh.flush();
-        self.workers.dispatch(gated, checks, tasks);
-        for event in events {
-            log(&event);
-            self.timeline.event(now, &event);
-            match event {
-                Event::Misbehaved(peer, cause) => self.mesh.disconnect(peer, cause),
-                Event::Wasteful(validator) => self.mesh.throttle(validator),
-                _ => {}
-            }
-            // Nobody need be listening.
-            let _ = self.events.send(event);
+    }
+
+    fn tell_links(&mut self, notice: LinkNotice) {
+        match notice {
+            LinkNotice::HeardOf(validator) => self.mesh.hear_of(validator),
+            LinkNotice::Disconnect(peer, cause) => self.mesh.disconnect(peer, cause),
+            LinkNotice::Throttle(validator) => self.mesh.throttle(validator),
+            LinkNotice::Keys(keyring) => self.mesh.set_keyring(keyring),
         }
     }
 
@@ -136,7 +140,7 @@ impl Net {
         self.mesh.set_ration(self.replica.ration());
         let status = self.replica.status();
         if status.caught_up {
-            self.workers.begin_upkeep();
+            self.head_start = None;
         }
         self.view.send_if_modified(|view| {
             if view.status == status {

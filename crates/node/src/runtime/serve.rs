@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
-use keyturn_protocol::{Message, Peer, To, sync};
+use keyturn_protocol::{Outgoing, Peer, sync, wiring};
 use keyturn_store::ChainStore;
 
 use super::inbox::{Command, Inbox};
@@ -27,11 +27,11 @@ pub fn run(
         let now = Instant::now();
         requests.into_iter().for_each(|(peer, request)| turns.push(now, peer, request));
         let Some((peer, request)) = turns.pop(now) else { continue };
-        let bytes = match sync::serve(store, request) {
-            Ok(response) => {
-                let message = Encoded::new(&Message::Response(response));
+        let bytes = match wiring::answer(store, peer, request) {
+            Ok(Outgoing { to, message }) => {
+                let message = Encoded::new(&message);
                 let bytes = message.bytes();
-                inbox.push(Command::Send(To::One(peer), message));
+                inbox.push(Command::Send(to, message));
                 bytes
             }
             // The asker turns to another peer, and old damage is no reason to stop voting.

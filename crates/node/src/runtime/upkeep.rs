@@ -4,7 +4,7 @@ use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use keyturn_protocol::executor::Job;
+use keyturn_protocol::wiring::Chore;
 use keyturn_store::{ChainStore, DiskProbe, Retention};
 
 use super::workers::take_all;
@@ -15,12 +15,6 @@ const MAX_HEAD_START: Duration = Duration::from_secs(5);
 /// With no commits a node may have nothing to write, and so would not notice that its disk has
 /// failed. It then tests the disk this often.
 const PROBE_PAUSE: Duration = Duration::from_secs(2);
-
-pub enum Chore {
-    Snapshot(Job),
-    /// A block has committed, so there may be more to index or prune.
-    Maintain,
-}
 
 /// Begins once the sender of `head_start` is dropped.
 pub fn run(
@@ -37,10 +31,8 @@ pub fn run(
             probe.test().context("cannot write to the disk")?;
             continue;
         }
-        for chore in chores {
-            if let Chore::Snapshot(job) = chore {
-                job.run().context("cannot write a snapshot")?;
-            }
+        for job in chores.into_iter().filter_map(Chore::into_job) {
+            job.run().context("cannot write a snapshot")?;
         }
         let has_more = store.maintain(retention).context("cannot index or prune the chain")?;
         patience = if has_more { Duration::ZERO } else { PROBE_PAUSE };

@@ -12,13 +12,14 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use keyturn_chain::ValidatorId;
 use keyturn_crypto::{Hash, Keyring, SecretKey};
-use keyturn_protocol::Input;
+use keyturn_protocol::{Input, wiring};
 use keyturn_signer::{Credential, Lease};
 use keyturn_storage::{Log, Recovered};
 use parking_lot::RwLock;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use super::inbox::{Command, Inbox};
+use super::post::Post;
 use super::reload::Reload;
 use super::remote_keys::RemoteKeys;
 use crate::home::KeyDir;
@@ -139,7 +140,7 @@ impl Watch {
         self.signer_trouble.clone()
     }
 
-    pub fn run(mut self, mut reload: Reload, inbox: &Inbox) -> Result<()> {
+    pub fn run(mut self, mut reload: Reload, inbox: &Inbox, post: &Post) -> Result<()> {
         let mut last_error = None;
         loop {
             self.stands_by.store(self.remote.as_ref().is_some_and(|it| it.stands_by), Relaxed);
@@ -169,7 +170,7 @@ impl Watch {
                 let keyring = self.keyring();
                 self.publish_usable();
                 tracing::info!(keys = keyring.0.len(), "the keys changed");
-                inbox.push(Command::Input(Input::Keys(keyring)));
+                post.batch(|post| wiring::route_keys(keyring, post));
             }
         }
     }

@@ -3,34 +3,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+pub use crate::sim::machine::queues::Thread;
+
 /// How long a thread keeps the core while others wait for it.
 const SLICE: Duration = Duration::from_millis(2);
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Thread {
-    Net,
-    Checks,
-    Log,
-    Executor,
-    Verifier,
-    Api,
-    Serve,
-    Upkeep,
-}
-
 impl Thread {
-    pub const ALL: [Self; 8] = [
-        Self::Net,
-        Self::Checks,
-        Self::Log,
-        Self::Executor,
-        Self::Verifier,
-        Self::Api,
-        Self::Serve,
-        Self::Upkeep,
-    ];
-
     /// Such a thread runs only while no other wants to.
     fn is_low_priority(self) -> bool {
         matches!(self, Self::Serve | Self::Upkeep)

@@ -11,7 +11,8 @@ use keyturn_signer::Tenure;
 use super::{Simulation, trace};
 use crate::sim::admission::AdmissionShell;
 use crate::sim::disk::{Disk, MemoryLog};
-use crate::sim::machine::{Process, Queues, Thread};
+use crate::sim::machine::queues::Queues;
+use crate::sim::machine::{Process, Thread};
 use crate::sim::{Group, Rule, RuleId};
 
 /// How long a clean stop waits for its goodbye to leave.
@@ -68,7 +69,7 @@ impl Simulation {
             replica,
             executor,
             remote,
-            queues: Queues::default(),
+            queues: Queues::new(),
             due: Default::default(),
             height: Height::GENESIS,
             committees: vec![self.genesis.committee()],

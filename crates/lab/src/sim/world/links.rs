@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use keyturn_chain::{decode, encode};
 use keyturn_crypto::Keys;
-use keyturn_protocol::{Input, Message, Outgoing, Peer, To, executor};
-use keyturn_storage::Proofs;
+use keyturn_protocol::wiring::{self, LinkNotice};
+use keyturn_protocol::{Input, Message, Outgoing, Peer, To};
 
 use super::{Event, Simulation, trace};
 use crate::sim::describe::describe;
-use crate::sim::machine::{Machine, Thread};
+use crate::sim::machine::{Machine, queues};
 use crate::sim::{Group, Schemes};
 
 /// As in the node's mesh: a silent link is closed, and an identity outlives its keys for a while.
@@ -63,12 +63,19 @@ impl Simulation {
     }
 
     pub(super) fn learn_committees(&mut self, machine: usize) {
-        let Machine { disk, process: Some(process), .. } = &mut self.machines[machine] else {
-            return;
-        };
-        let known = process.committees.last().map_or(0, |newest| newest.number);
-        let newer = disk.chain.link_committees(known + 1);
-        process.committees.extend(newer.expect("memory can be read"));
+        if let Machine { disk, process: Some(process), .. } = &mut self.machines[machine] {
+            queues::learn_committees(&mut process.committees, &disk.chain);
+        }
+    }
+
+    pub(super) fn tell_links(&mut self, near: usize, notice: LinkNotice) {
+        match notice {
+            LinkNotice::Disconnect(peer, _) => {
+                self.receivers(near, To::One(peer)).for_each(|far| self.relink(near, far));
+            }
+            // These links need no pings, have no rate, and read a machine's keys at each proof.
+            LinkNotice::HeardOf(_) | LinkNotice::Throttle(_) | LinkNotice::Keys(_) => {}
+        }
     }
 
     /// A node proves its keys of the newest committee for which it holds them all.
@@ -136,6 +143,19 @@ impl Simulation {
         trace!(self, Votes, "m{near} loses its link to m{far}");
         if self.mesh.ends_at(near).all(|(_, end)| end.peer != peer) {
             self.tell_replica(near, Input::Unlinked(peer));
+        }
+    }
+
+    /// Closes a link, and loses what is on its way. A liar dials again at once, and so does this.
+    fn relink(&mut self, near: usize, far: usize) {
+        let ends = [(near, far), (far, near)].map(|pair| self.mesh.ends.get(&pair).copied());
+        self.close_end(near, far);
+        let [Some(own), Some(other)] = ends else { return };
+        if own.link == other.link {
+            self.close_end(far, near);
+            self.mesh.opened += 1;
+            self.open_end(near, far, matches!(own.peer, Peer::Validator(_)));
+            self.open_end(far, near, matches!(other.peer, Peer::Validator(_)));
         }
     }
 
@@ -207,14 +227,6 @@ impl Simulation {
         }
         let Some(message) = self.hide_twin(from, to, message) else { return };
         self.note_answer(from, to, &message);
-        match message {
-            Message::Consensus(message) => self.tell_replica(to, Input::Message(peer, message)),
-            Message::Request(request) => {
-                self.queue(to, Thread::Serve, |queues| queues.serve.push((peer, request)));
-            }
-            Message::Response(response) => {
-                self.tell_executor(to, executor::Input::Response(peer, response));
-            }
-        }
+        wiring::route_message(peer, message, |mail| self.post(to, mail));
     }
 }

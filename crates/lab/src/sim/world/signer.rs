@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use keyturn_chain::Vote;
 use keyturn_crypto::{Custodian, Keyring, PublicKey, SecretKey, Signer, Unsigned};
-use keyturn_protocol::{Input, executor};
 use keyturn_signer::{Arbiter, Guard, Renewal, Served, Tenure, Verdict};
 use parking_lot::Mutex;
 
@@ -193,8 +192,7 @@ impl Simulation {
             match tenure.renew(renewal) {
                 Ok(has_changed) if has_changed || has_failed => {
                     let keyring = tenure.keyring().clone();
-                    self.tell_replica(machine, Input::Keys(keyring.clone()));
-                    self.tell_executor(machine, executor::Input::Keys(keyring));
+                    self.give_keys(machine, keyring);
                 }
                 Ok(_) => {}
                 Err(restart) => {

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use keyturn_api::Progress;
 use keyturn_protocol::executor::Committed;
+use keyturn_protocol::wiring::Mail;
+use keyturn_protocol::wiring::admission::TICK;
 
 use super::{Effect, Moment, Node};
 use crate::sim::admission::{Outcome, client};
@@ -34,7 +36,7 @@ impl Node<'_> {
         let (process, mut replies) = (self.live(), Vec::new());
         let shell = &mut process.admission;
         shell.admission.tick(now);
-        for (call, bytes) in take(&mut process.queues.calls) {
+        for (call, bytes) in take(&mut process.queues.submitted) {
             costs::charge(costs::REQUEST + costs::READ.of(bytes));
             match call {
                 Call::Probe => {
@@ -56,13 +58,12 @@ impl Node<'_> {
         let bytes = 50 * replies.len();
         self.reply(replies, bytes);
         let process = self.live();
-        if let Some(due) = process.admission.admission.check_due(process.replica.collects_at()) {
-            if due <= now {
-                process.admission.check_some(now);
-            }
-            let time = process.started + due;
-            self.core.wake_at(Thread::Api, time);
+        let due = process.admission.admission.check_due(process.replica.collects_at());
+        if due.is_some_and(|due| due <= now) {
+            process.admission.check_some(now);
         }
+        let time = process.started + due.unwrap_or(now + TICK);
+        self.core.wake_at(Thread::Api, time);
         self.send_outcomes();
     }
 
@@ -83,7 +84,7 @@ impl Node<'_> {
         for outcome in self.live().admission.take_outcomes() {
             match outcome {
                 Outcome::Offer(input) => {
-                    let post = Effect::Post(Vec::new(), vec![input]);
+                    let post = Effect::Post(vec![Mail::Replica(input)]);
                     self.work(Thread::Api, Duration::ZERO, Some(post));
                 }
                 Outcome::Reply((request, admitted), Progress::Committed(receipts)) => {

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use keyturn_chain::ValidatorId;
 use keyturn_crypto::Keys;
-use keyturn_protocol::{Consensus, Input, Message, Outgoing, Peer, To, executor};
-use keyturn_storage::Proofs;
+use keyturn_protocol::wiring::{self, LinkNotice, Mail};
+use keyturn_protocol::{Input, Message, Outgoing, Peer, To};
 
 use super::{Effect, Node};
 use crate::sim::describe::describe;
+use crate::sim::machine::queues;
 use crate::sim::timed::cpu::Thread;
 use crate::sim::timed::wire::{Frame, HEADER_BYTES, Payload, length};
 use crate::sim::{Kind, costs};
@@ -63,12 +64,10 @@ impl Node<'_> {
 
     /// Takes in the committees that the disk has gained, and proves new keys to every peer.
     pub(super) fn learn_committees(&mut self) {
-        let known = self.live().committees.last().map_or(0, |newest| newest.number);
-        let newer = self.chain.link_committees(known + 1).expect("memory can be read");
-        if newer.is_empty() {
+        let chain = self.chain.clone();
+        if !queues::learn_committees(&mut self.live().committees, &chain) {
             return;
         }
-        self.live().committees.extend(newer);
         for peer in 0..self.stage.scenario.validators() {
             if let Link::Open(Open { number, .. }) = self.live().links[peer] {
                 self.identify(peer);
@@ -191,13 +190,27 @@ impl Node<'_> {
         }
     }
 
-    /// A relayed item spares its origin's link a ping.
-    fn hear_of(&mut self, far: usize) {
+    pub(super) fn tell_links(&mut self, notice: LinkNotice) {
         let now = self.now;
-        if let Some(Link::Open(link)) = self.live().links.get_mut(far)
-            && link.pinged_at <= link.heard_at
-        {
-            link.heard_at = now;
+        match notice {
+            LinkNotice::HeardOf(far) => {
+                if let Some(Link::Open(link)) = self.live().links.get_mut(far.0 as usize)
+                    && link.pinged_at <= link.heard_at
+                {
+                    link.heard_at = now;
+                }
+            }
+            LinkNotice::Disconnect(peer, _) => {
+                for (far, number) in self.receivers(To::One(peer)) {
+                    self.close_link(far);
+                    self.write(far, number, Frame::Close, 0, Duration::ZERO);
+                }
+            }
+            LinkNotice::Throttle(far) => {
+                self.wire.send_aside(now, far.0 as usize, Payload::Throttle);
+            }
+            // A machine has all its keys from the start.
+            LinkNotice::Keys(_) => {}
         }
     }
 
@@ -205,21 +218,11 @@ impl Node<'_> {
         if self.stage.scenario.traced == Some(self.me) {
             self.trace(format_args!("from {peer:?}: {}", describe(&message)));
         }
-        match message {
-            Message::Consensus(message) => {
-                if let Consensus::Relayed(items) = &message {
-                    items.iter().for_each(|item| self.hear_of(item.origin().0 as usize));
-                }
-                self.live().queues.inputs.push(Input::Message(peer, message))
-            }
-            Message::Request(request) => {
-                self.live().queues.serve.push((peer, request));
-                self.core.wake(Thread::Serve);
-            }
-            Message::Response(response) => {
-                self.tell_executor(executor::Input::Response(peer, response));
-            }
-        }
+        wiring::route_message(peer, message, |mail| match mail {
+            // The replica runs later in this same turn.
+            Mail::Replica(input) => self.live().queues.replica.push(input),
+            mail => self.post(mail),
+        });
     }
 
     /// The machines that `to` names, with their links' numbers. Far peers come first, as near ones

@@ -6,14 +6,14 @@ mod links;
 mod spam;
 mod threads;
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_chain::{Committee, ValidatorId};
 use keyturn_client::failover::RequestId;
 use keyturn_ledger::Bundle;
-use keyturn_protocol::executor::{self, Committed, Executor, Job};
-use keyturn_protocol::{Check, Gated, Input, Outgoing, Peer, Replica, Settings, Status, sync};
+use keyturn_protocol::executor::{self, Executor};
+use keyturn_protocol::wiring::Mail;
+use keyturn_protocol::{Input, Replica, Settings, Status};
 use keyturn_storage::MemoryChain;
 
 pub use self::diary::{Diary, Moment, Usage};
@@ -29,6 +29,7 @@ use super::wire::{Frame, Packet, Payload, Wire};
 use crate::sim::admission::AdmissionShell;
 use crate::sim::costs;
 use crate::sim::disk::MemoryLog;
+use crate::sim::machine::queues::Queues;
 use crate::sim::rng::SimRng;
 
 /// How long a clean stop waits for its goodbye to leave.
@@ -63,26 +64,13 @@ struct Process {
     admission: AdmissionShell<(RequestId, Duration)>,
     /// Whether the client has a stream of its commits.
     is_followed: bool,
-    queues: Queues,
-    /// When the rate at which it serves sync allows the next answer.
-    serves_at: Duration,
-}
-
-#[derive(Default)]
-struct Queues {
+    /// A call comes with its length.
+    queues: Queues<(Call, usize)>,
     /// With the sender, the link's number and the length.
     frames: Vec<(usize, u64, Frame, usize)>,
-    inputs: Vec<Input>,
-    outbox: Vec<Outgoing>,
-    checks: Vec<Check>,
-    log: Option<Gated>,
-    executor: Vec<executor::Input>,
-    calls: Vec<(Call, usize)>,
-    commits: Vec<Arc<Committed>>,
-    serve: Vec<(Peer, sync::Request)>,
-    slice: Option<executor::Slice>,
-    jobs: Vec<Job>,
     unindexed_bytes: usize,
+    /// When the rate at which it serves sync allows the next answer.
+    serves_at: Duration,
 }
 
 impl<'a> Node<'a> {
@@ -146,11 +134,11 @@ impl<'a> Node<'a> {
                 self.tell_replica(Input::Offer { bundle, again: false });
             }
             (Payload::Peer(link, frame), Some(process)) => {
-                process.queues.frames.push((from, link, frame, bytes));
+                process.frames.push((from, link, frame, bytes));
                 self.core.wake(Thread::Net);
             }
             (Payload::Call(call), Some(process)) => {
-                process.queues.calls.push((call, bytes));
+                process.queues.submitted.push((call, bytes));
                 self.core.wake(Thread::Api);
             }
             (Payload::Call(_), None) if self.has_power => {
@@ -183,7 +171,9 @@ impl<'a> Node<'a> {
             links: self.unlinked(),
             next_tick: self.now,
             is_followed: false,
-            queues: Queues::default(),
+            queues: Queues::new(),
+            frames: Vec::new(),
+            unindexed_bytes: 0,
             serves_at: self.now,
         }));
         self.learn_committees();
@@ -212,13 +202,7 @@ impl<'a> Node<'a> {
     }
 
     fn tell_replica(&mut self, input: Input) {
-        self.live().queues.inputs.push(input);
-        self.core.wake(Thread::Net);
-    }
-
-    fn tell_executor(&mut self, input: executor::Input) {
-        self.live().queues.executor.push(input);
-        self.core.wake(Thread::Executor);
+        self.post(Mail::Replica(input));
     }
 
     /// Has `thread` spend `cost` and all that the meter shows, and then bring about `effect`.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use keyturn_chain::ValidatorId;
 use keyturn_chain::control::Author;
 use keyturn_ledger::{Batch, State};
+use keyturn_protocol::wiring::Mail;
 use keyturn_protocol::{Consensus, Limits, Message, Outgoing, To};
 
 use super::Node;
@@ -52,6 +53,6 @@ impl Node<'_> {
         costs::take_charges();
         let to = To::Validators { first: None };
         let outgoing = |message| Outgoing { to, message: Message::Consensus(message) };
-        self.post(lies.into_iter().map(outgoing).collect(), Vec::new());
+        self.post(Mail::Send(lies.into_iter().map(outgoing).collect()));
     }
 }

@@ -2,14 +2,12 @@
 
 use std::io;
 use std::mem::take;
-use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_chain::{Ballot, Height};
-use keyturn_protocol::executor::{self, Committed, Now, Output, VerifiedSlice};
-use keyturn_protocol::{
-    Check, Event, Gated, Input, Log, Message, Outgoing, Ready, Record, Standing, Task, To, sync,
-};
+use keyturn_protocol::executor::{self, Committed, Now};
+use keyturn_protocol::wiring::{self, Mail};
+use keyturn_protocol::{Event, Input, Log, Record, Standing, Task};
 use keyturn_storage::Traffic;
 
 use super::diary::Block;
@@ -30,13 +28,18 @@ pub enum Effect {
     Hear(Vec<(usize, u64, Frame, usize)>),
     /// The replica acts on its inputs.
     Think,
-    Dispatch(Option<Gated>, Vec<Check>, Vec<Task>),
     Write(usize, Payload, usize),
-    /// Another thread hands these to the net thread.
-    Post(Vec<Outgoing>, Vec<Input>),
-    Output(Output),
+    Post(Vec<Mail>),
     EndOfExecution,
-    Verified(VerifiedSlice),
+}
+
+impl Effect {
+    /// The mail that `route` posts now, which arrives once the work on it is done.
+    fn mail(route: impl FnOnce(&mut dyn FnMut(Mail))) -> Self {
+        let mut all = Vec::new();
+        route(&mut |mail| all.push(mail));
+        Self::Post(all)
+    }
 }
 
 /// A signing record that measures what it is given.
@@ -87,14 +90,15 @@ impl Node<'_> {
             Thread::Checks => {
                 let checks = take(&mut self.live().queues.checks);
                 self.trace(format_args!("checks begins on {}", checks.len()));
-                let inputs = Check::run_all(checks);
-                self.work(thread, Duration::ZERO, Some(Effect::Post(Vec::new(), inputs)));
+                let verdicts = Effect::mail(|post| wiring::run_checks(checks, post));
+                self.work(thread, Duration::ZERO, Some(verdicts));
             }
             Thread::Log => self.run_log(),
             Thread::Executor => self.run_executor(),
             Thread::Verifier => {
-                let verified = self.live().queues.slice.take().map(|slice| slice.run());
-                self.work(thread, Duration::ZERO, verified.map(Effect::Verified));
+                let verify = |slice| Effect::mail(|post| wiring::run_verifier(slice, post));
+                let verdicts = self.live().queues.slice.take().map(verify);
+                self.work(thread, Duration::ZERO, verdicts);
             }
             Thread::Api => self.run_api(),
             Thread::Serve => self.run_server(),
@@ -106,21 +110,8 @@ impl Node<'_> {
         match effect {
             Effect::Hear(frames) => self.run_replica(frames),
             Effect::Think => self.think(),
-            Effect::Dispatch(gated, checks, tasks) => {
-                if let Some(gated) = gated {
-                    self.live().queues.log.get_or_insert_default().merge(gated);
-                    self.core.wake(Thread::Log);
-                }
-                if !checks.is_empty() {
-                    self.live().queues.checks.extend(checks);
-                    self.core.wake(Thread::Checks);
-                }
-                tasks.into_iter().for_each(|task| self.tell_executor(executor::Input::Task(task)));
-            }
             Effect::Write(to, payload, bytes) => self.wire.send(self.now, to, payload, bytes),
-            Effect::Post(outbox, inputs) => self.post(outbox, inputs),
-            Effect::Output(output) => self.route_output(output),
-            Effect::Verified(slice) => self.tell_executor(executor::Input::Verified(slice)),
+            Effect::Post(all) => all.into_iter().for_each(|mail| self.post(mail)),
             Effect::EndOfExecution => {
                 self.trace(format_args!("executor ends"));
                 self.learn_committees();
@@ -130,15 +121,24 @@ impl Node<'_> {
         }
     }
 
-    pub(super) fn post(&mut self, outbox: Vec<Outgoing>, inputs: Vec<Input>) {
-        let queues = &mut self.live().queues;
-        queues.outbox.extend(outbox);
-        queues.inputs.extend(inputs);
-        self.core.wake(Thread::Net);
+    pub(super) fn post(&mut self, mail: Mail) {
+        match &mail {
+            Mail::Replica(Input::Done(done)) => self.trace(format_args!("executor: {done:?}")),
+            Mail::Admission(block) => self.note_commit(block),
+            _ => {}
+        }
+        match mail {
+            Mail::Links(notice) => self.tell_links(notice),
+            Mail::Event(event) => self.note_event(&event),
+            mail => {
+                let thread = self.live().queues.push(mail);
+                self.core.wake(thread);
+            }
+        }
     }
 
     fn read_links(&mut self) {
-        let frames = take(&mut self.live().queues.frames);
+        let frames = take(&mut self.live().frames);
         let reads = frames.chunk_by(|a, b| a.0 == b.0).count() as u32;
         let bytes = frames.iter().map(|(.., bytes)| bytes).sum();
         let cost = |cost: costs::Cost| cost.0 * reads + cost.per_byte(bytes);
@@ -154,8 +154,8 @@ impl Node<'_> {
         }
         let now = self.monotonic();
         let process = self.live();
-        let cost = costs::REPLICA_INPUT * process.queues.inputs.len() as u32;
-        process.queues.inputs.drain(..).for_each(|input| process.replica.handle(now, input));
+        let cost = costs::REPLICA_INPUT * process.queues.replica.len() as u32;
+        process.queues.replica.drain(..).for_each(|input| process.replica.handle(now, input));
         let outbox = take(&mut process.queues.outbox);
         self.flush(outbox);
         self.work(Thread::Net, cost, Some(Effect::Think));
@@ -164,7 +164,7 @@ impl Node<'_> {
     fn think(&mut self) {
         let now = self.monotonic();
         let process = self.live();
-        let Ready { gated, outbox, checks, tasks, events } = process.replica.ready(now);
+        let ready = process.replica.ready(now);
         let wake_at = process.replica.wake_at().saturating_add(process.started);
         let wake_at = wake_at.min(process.next_tick).min(process.exits_at);
         let status = process.replica.status();
@@ -182,20 +182,23 @@ impl Node<'_> {
         self.core.wake_at(Thread::Net, wake_at);
         let members = self.stage.scenario.validators() as u32;
         costs::charge(costs::REPLICA_TURN + costs::REPLICA_TURN_A_MEMBER * members);
-        self.flush(outbox);
-        let has_work = gated.is_some() || !checks.is_empty() || !tasks.is_empty();
-        let dispatch = has_work.then_some(Effect::Dispatch(gated, checks, tasks));
+        let mut after_writes = Vec::new();
+        wiring::route_ready(ready, |mail| match mail {
+            Mail::Send(outbox) => self.flush(outbox),
+            // The diary has the time at which the replica saw it.
+            Mail::Event(_) => self.post(mail),
+            mail => after_writes.push(mail),
+        });
+        let dispatch = (!after_writes.is_empty()).then_some(Effect::Post(after_writes));
         self.work(Thread::Net, Duration::ZERO, dispatch);
-        for event in events {
-            self.trace(format_args!("{event:?}"));
-            self.diary.usage.counts.note(&event);
-            if let Event::Wasteful(peer) = event {
-                self.wire.send_aside(self.now, peer.0 as usize, Payload::Throttle);
-            }
-            if let Event::Decided { height, delay, .. } = event {
-                self.diary.note(height, Moment::Due, self.now.saturating_sub(delay));
-                self.diary.note(height, Moment::Decided, self.now);
-            }
+    }
+
+    fn note_event(&mut self, event: &Event) {
+        self.trace(format_args!("{event:?}"));
+        self.diary.usage.counts.note(event);
+        if let Event::Decided { height, delay, .. } = *event {
+            self.diary.note(height, Moment::Due, self.now.saturating_sub(delay));
+            self.diary.note(height, Moment::Decided, self.now);
         }
     }
 
@@ -218,7 +221,8 @@ impl Node<'_> {
             self.work(Thread::Log, costs::DISK_WRITE.of(bytes / syncs as usize), None);
             self.sync_disk(Thread::Log, bytes / syncs as usize);
         }
-        self.work(Thread::Log, costs::WAKE, Some(Effect::Post(released.outbox, released.inputs)));
+        let released = Effect::mail(|post| wiring::route_released(released, post));
+        self.work(Thread::Log, costs::WAKE, Some(released));
     }
 
     /// Has `thread` pay for what it asked of the chain's disk.
@@ -241,13 +245,14 @@ impl Node<'_> {
         let mut abridged_bytes: usize = inputs.iter().map(abridged_bytes).sum();
         let mut outputs = Vec::new();
         let result = self.live().executor.handle(now, inputs, &mut |output| {
-            outputs.push((costs::take_charges(), chain.take_traffic(), Effect::Output(output)));
+            let mail = Effect::mail(|post| wiring::route_output(output, post));
+            outputs.push((costs::take_charges(), chain.take_traffic(), mail));
         });
         result.unwrap_or_else(|stop| panic!("m{} stops: {stop}", self.me));
         outputs.push((costs::take_charges(), chain.take_traffic(), Effect::EndOfExecution));
         for (cost, mut traffic, effect) in outputs {
             costs::charge(cost);
-            self.live().queues.unindexed_bytes += traffic.written_bytes;
+            self.live().unindexed_bytes += traffic.written_bytes;
             if traffic.written_bytes > 0 {
                 traffic.written_bytes += take(&mut abridged_bytes);
             }
@@ -256,29 +261,7 @@ impl Node<'_> {
         }
     }
 
-    fn route_output(&mut self, output: Output) {
-        match output {
-            Output::Done(done) => {
-                self.trace(format_args!("executor: {done:?}"));
-                self.tell_replica(Input::Done(done));
-            }
-            Output::Send(peer, request) => {
-                let outgoing = Outgoing { to: To::One(peer), message: Message::Request(request) };
-                self.post(vec![outgoing], Vec::new());
-            }
-            Output::Committed(block) => self.note_commit(block),
-            Output::Verify(slice) => {
-                self.live().queues.slice = Some(slice);
-                self.core.wake(Thread::Verifier);
-            }
-            Output::Job(job) => {
-                self.live().queues.jobs.push(job);
-                self.core.wake(Thread::Upkeep);
-            }
-        }
-    }
-
-    fn note_commit(&mut self, block: Arc<Committed>) {
+    fn note_commit(&mut self, block: &Committed) {
         let (header, transfers) = (&block.header, block.body.transfers.len());
         let (height, hash, round) = (header.height, header.hash(), header.round);
         let ledger = self.live().executor.ledger();
@@ -301,28 +284,24 @@ impl Node<'_> {
                 self.wire.send_aside(self.now, to, Payload::Control(control.into()));
             }
         }
-        self.live().queues.commits.push(block);
-        self.core.wake(Thread::Api);
-        self.core.wake(Thread::Upkeep);
     }
 
     fn run_server(&mut self) {
         for (peer, request) in take(&mut self.live().queues.serve) {
-            let response = sync::serve(&self.chain, request).expect("memory can be read");
-            let message = Message::Response(response);
-            let (now, bytes) = (self.now, length(&message));
+            let answer = wiring::answer(&self.chain, peer, request).expect("memory can be read");
+            let (now, bytes) = (self.now, length(&answer.message));
             let sending = Duration::from_micros(8 * bytes as u64) / SYNC_MBIT_S;
             let turn = self.live().serves_at.max(now);
             self.live().serves_at = turn + sending;
             self.chain.take_traffic();
             self.core.block(Thread::Serve, sending.min(turn - now));
-            let post = Effect::Post(vec![Outgoing { to: To::One(peer), message }], Vec::new());
+            let post = Effect::Post(vec![Mail::Send(vec![answer])]);
             self.work(Thread::Serve, costs::DISK_WRITE.of(bytes), Some(post));
         }
     }
 
     fn run_upkeep(&mut self) {
-        let bytes = take(&mut self.live().queues.unindexed_bytes);
+        let bytes = take(&mut self.live().unindexed_bytes);
         self.work(Thread::Upkeep, costs::INDEX.of(bytes), None);
         for job in take(&mut self.live().queues.jobs) {
             job.run().expect("memory can be written");

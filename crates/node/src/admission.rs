@@ -1,26 +1,21 @@
 //! The shell around [`keyturn_protocol::admission`]: its clock, its checks and its look-ups.
 
-mod lookup;
-
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use keyturn_chain::Transfer;
-use keyturn_ledger::Bundle;
 pub use keyturn_protocol::admission::Client;
-use keyturn_protocol::admission::{Admission, Census, Output, Reply, RequestId};
+use keyturn_protocol::admission::{Admission, Reply, RequestId};
 use keyturn_protocol::executor::Committed;
+use keyturn_protocol::wiring::admission::{self as wiring, CHECKED_AT_ONCE, Dispatch, Lookups};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime;
 
-use self::lookup::Lookups;
 use crate::Handle;
 use crate::reader::Reader;
-
-/// The most signatures in one check, which is how long the first of them waits to be offered.
-const CHECKED_AT_ONCE: usize = 512;
+use crate::runtime::Command;
 
 type Replier = Box<dyn Fn(Reply) + Send>;
 
@@ -52,10 +47,11 @@ impl AdmissionShell {
     }
 
     /// Calls the machine with the time, and does what it then asks for.
-    pub fn drive(self: &Arc<Self>, call: impl FnOnce(&mut Admission, Duration)) {
+    pub fn drive<T>(self: &Arc<Self>, call: impl FnOnce(&mut Admission, Duration) -> T) -> T {
         let mut inner = self.inner.lock();
-        call(&mut inner.admission, self.handle.origin.elapsed());
+        let result = call(&mut inner.admission, self.handle.origin.elapsed());
         self.act(&mut inner);
+        result
     }
 
     /// Takes as many of `transfers` as fit. `reply` gets one result for each, and is then dropped.
@@ -73,7 +69,7 @@ impl AdmissionShell {
 
     /// Takes in the next block.
     pub fn commit(self: &Arc<Self>, block: &Committed) {
-        let census = self.reader.ledger(|ledger| Census::of(&ledger.state)).ok();
+        let census = wiring::census(&self.handle.ledger);
         self.drive(|admission, now| admission.commit(now, block, census));
     }
 
@@ -87,11 +83,8 @@ impl AdmissionShell {
                 self.has_work.wait_for(&mut inner, due - now);
                 inner.wakes_at = Duration::ZERO;
             } else if let Some(check) = inner.admission.take_check(CHECKED_AT_ONCE) {
-                let verdicts = MutexGuard::unlocked(&mut inner, || {
-                    let admitting =
-                        self.reader.ledger(|it| it.state.admit_many(&check.transfers))?;
-                    Ok(admitting.verify_members(&check.transfers))
-                });
+                let verdicts =
+                    MutexGuard::unlocked(&mut inner, || wiring::judge(&self.handle.ledger, &check));
                 inner.admission.checked(self.handle.origin.elapsed(), check, verdicts);
                 self.act(&mut inner);
             }
@@ -107,22 +100,24 @@ impl AdmissionShell {
         if self.check_due(admission) < *wakes_at {
             self.has_work.notify_one();
         }
-        let mut lookups = Lookups::default();
-        for output in admission.take_outputs() {
-            match output {
-                Output::Reply(request, reply) => replies[&request](reply),
-                Output::Finished(request) => drop(replies.remove(&request)),
-                Output::Offer { transfers, again } => {
-                    self.handle.offer(Bundle { controls: Vec::new(), transfers }, again);
-                }
-                Output::Repeat(member, place) => {
-                    lookups.repeat(member, place.height, place.position)
-                }
-                Output::Expired(member, id, error) => lookups.expired(member, id, error),
-            }
-        }
+        let lookups = wiring::route(admission, |dispatch| match dispatch {
+            Dispatch::Reply(request, reply) => replies[&request](reply),
+            Dispatch::Finished(request) => drop(replies.remove(&request)),
+            Dispatch::Replica(input) => self.handle.inbox.push(Command::Input(input)),
+        });
         if !lookups.is_empty() {
-            self.runtime.spawn(lookups.run(self.clone()));
+            self.runtime.spawn(self.clone().look_up(lookups));
+        }
+    }
+
+    async fn look_up(self: Arc<Self>, lookups: Lookups) {
+        let mut places = Vec::new();
+        for id in lookups.ids() {
+            places.push(self.reader.find_transfer(id).await);
+        }
+        for repeats in self.drive(|admission, _| lookups.found(admission, places)) {
+            let block = self.reader.block(repeats.height).await;
+            self.drive(|admission, _| repeats.answer(admission, block));
         }
     }
 }

@@ -1,0 +1,86 @@
+//! A simulated node's threads, and the mail that waits for each.
+
+use std::sync::Arc;
+
+use keyturn_chain::Committee;
+use keyturn_protocol::executor::{self, Committed, Job};
+use keyturn_protocol::wiring::Mail;
+use keyturn_protocol::{Check, Gated, Input, Outgoing, Peer, sync};
+use keyturn_storage::{MemoryChain, Proofs};
+
+/// The node's threads. Each works off its own queue.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Thread {
+    Net,
+    Checks,
+    Log,
+    Executor,
+    Verifier,
+    Serve,
+    Upkeep,
+    Api,
+}
+
+impl Thread {
+    pub const ALL: [Self; 8] = [
+        Self::Net,
+        Self::Checks,
+        Self::Log,
+        Self::Executor,
+        Self::Verifier,
+        Self::Serve,
+        Self::Upkeep,
+        Self::Api,
+    ];
+}
+
+/// `R` is a client's request.
+pub struct Queues<R> {
+    pub replica: Vec<Input>,
+    pub outbox: Vec<Outgoing>,
+    pub checks: Vec<Check>,
+    pub log: Option<Gated>,
+    pub executor: Vec<executor::Input>,
+    pub slice: Option<executor::Slice>,
+    pub serve: Vec<(Peer, sync::Request)>,
+    pub jobs: Vec<Job>,
+    pub commits: Vec<Arc<Committed>>,
+    pub submitted: Vec<R>,
+}
+
+impl<R> Queues<R> {
+    pub fn new() -> Self {
+        let (replica, outbox, checks, log, executor, slice, serve, jobs, commits, submitted) =
+            Default::default();
+        Self { replica, outbox, checks, log, executor, slice, serve, jobs, commits, submitted }
+    }
+
+    /// Queues `mail`, and names the thread to wake.
+    pub fn push(&mut self, mail: Mail) -> Thread {
+        let (thread, ()) = match mail {
+            Mail::Send(outbox) => (Thread::Net, self.outbox.extend(outbox)),
+            Mail::Replica(input) => (Thread::Net, self.replica.push(input)),
+            Mail::Checks(checks) => (Thread::Checks, self.checks.extend(checks)),
+            Mail::Log(gated) => (Thread::Log, self.log.get_or_insert_default().merge(gated)),
+            Mail::Executor(input) => (Thread::Executor, self.executor.push(input)),
+            Mail::Verifier(slice) => {
+                let earlier = self.slice.replace(slice);
+                (Thread::Verifier, assert!(earlier.is_none(), "slices come one at a time"))
+            }
+            Mail::Serve(peer, request) => (Thread::Serve, self.serve.push((peer, request))),
+            Mail::Upkeep(chore) => (Thread::Upkeep, self.jobs.extend(chore.into_job())),
+            Mail::Admission(block) => (Thread::Api, self.commits.push(block)),
+            Mail::Links(_) | Mail::Event(_) => unreachable!("a simulator acts on these at once"),
+        };
+        thread
+    }
+}
+
+/// Adds the committees that `chain` has gained to those by which a node's links know their peers.
+/// It says whether there were any.
+pub fn learn_committees(known: &mut Vec<Committee>, chain: &MemoryChain) -> bool {
+    let (before, newest) = (known.len(), known.last().map_or(0, |newest| newest.number));
+    known.extend(chain.link_committees(newest + 1).expect("memory can be read"));
+    known.len() > before
+}

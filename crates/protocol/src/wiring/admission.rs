@@ -1,0 +1,132 @@
+//! What admission needs of the ledger, the replica and the stored chain.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keyturn_api::{ApiError, ErrorCode};
+use keyturn_chain::{Height, TransferId};
+use keyturn_ledger::{Admissibility, Bundle};
+
+use crate::Input;
+use crate::admission::{Admission, Census, Check, Member, Output, Reply, RequestId};
+use crate::executor::{Applied, Committed, Shared};
+
+/// How often to call [`Admission::tick`], which is how closely admission keeps its deadlines.
+pub const TICK: Duration = Duration::from_secs(1);
+/// The most signatures in one check, which is how long the first of them waits to be offered.
+pub const CHECKED_AT_ONCE: usize = 512;
+
+/// Looks at the ledger. The executor cannot commit meanwhile, so `look` must be quick.
+pub fn look_at<T>(ledger: &Shared, look: impl FnOnce(&Applied) -> T) -> Result<T, ApiError> {
+    let loading = || ErrorCode::CatchingUp.because("catching up: the ledger is not loaded yet");
+    ledger.read().as_ref().map(look).ok_or_else(loading)
+}
+
+/// For [`Admission::commit`].
+pub fn census(ledger: &Shared) -> Option<Census> {
+    look_at(ledger, |applied| Census::of(&applied.state)).ok()
+}
+
+/// For [`Admission::checked`]. The ledger is free again while the signatures are verified.
+pub fn judge(ledger: &Shared, check: &Check) -> Result<Vec<Admissibility>, ApiError> {
+    let admitting = look_at(ledger, |applied| applied.state.admit_many(&check.transfers))?;
+    Ok(admitting.verify_members(&check.transfers))
+}
+
+/// What a shell carries for admission: to a request's client, or to the replica.
+#[derive(Debug)]
+pub enum Dispatch {
+    Reply(RequestId, Reply),
+    /// Every payment of the request has had its result.
+    Finished(RequestId),
+    Replica(Input),
+}
+
+/// Routes admission's outputs. Call it after every call of admission, and do the look-ups that it returns.
+pub fn route(admission: &mut Admission, mut post: impl FnMut(Dispatch)) -> Lookups {
+    let mut lookups = Lookups::default();
+    for output in admission.take_outputs() {
+        match output {
+            Output::Reply(request, reply) => post(Dispatch::Reply(request, reply)),
+            Output::Finished(request) => post(Dispatch::Finished(request)),
+            Output::Offer { transfers, again } => {
+                let bundle = Bundle { controls: Vec::new(), transfers };
+                post(Dispatch::Replica(Input::Offer { bundle, again }));
+            }
+            Output::Repeat(member, place) => lookups.repeat(member, place.height, place.position),
+            Output::Expired(member, id, error) => lookups.expired.push((member, id, error)),
+        }
+    }
+    lookups
+}
+
+/// The reads of the chain that find the first receipts of resent transfers.
+///
+/// A shell first looks up each of [`Self::ids`] in its index, and then loads the blocks that
+/// [`Self::found`] names.
+#[derive(Default)]
+pub struct Lookups {
+    /// By block, so that each is loaded once.
+    repeats: BTreeMap<Height, Vec<(Member, u32)>>,
+    /// The error is given only once the index agrees that the payment was never made.
+    expired: Vec<(Member, TransferId, ApiError)>,
+}
+
+/// Payments whose references are held by transfers of the block at `height`.
+pub struct Repeats {
+    pub height: Height,
+    positions: Vec<(Member, u32)>,
+}
+
+impl Lookups {
+    fn repeat(&mut self, member: Member, height: Height, position: u32) {
+        self.repeats.entry(height).or_default().push((member, position));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.repeats.is_empty() && self.expired.is_empty()
+    }
+
+    pub fn ids(&self) -> Vec<TransferId> {
+        self.expired.iter().map(|(_, id, _)| *id).collect()
+    }
+
+    /// Takes the height and position of each of [`Self::ids`], or [`ErrorCode::NotFound`], or why the
+    /// node cannot tell. The newest blocks come first in the result, since those are in memory.
+    pub fn found(
+        mut self,
+        admission: &mut Admission,
+        places: Vec<Result<(Height, u32), ApiError>>,
+    ) -> Vec<Repeats> {
+        assert_eq!(places.len(), self.expired.len(), "each id has a result");
+        let mut refused = Vec::new();
+        for ((member, _, expired), place) in
+            std::mem::take(&mut self.expired).into_iter().zip(places)
+        {
+            match place {
+                Ok((height, position)) => self.repeat(member, height, position),
+                Err(error) if error.code == ErrorCode::NotFound => refused.push((member, expired)),
+                Err(error) => refused.push((member, error)),
+            }
+        }
+        admission.refuse(refused);
+        let newest_first = self.repeats.into_iter().rev();
+        newest_first.map(|(height, positions)| Repeats { height, positions }).collect()
+    }
+}
+
+impl Repeats {
+    pub fn answer(self, admission: &mut Admission, block: Result<Arc<Committed>, ApiError>) {
+        let Self { height, positions } = self;
+        match block {
+            Ok(block) => admission.repeat(&block, positions),
+            Err(error) => {
+                let held = format!("a transfer at height {height} holds this reference");
+                let error = error.code.because(format!("{held}, but {error}"));
+                let refused = positions.into_iter().map(|(member, _)| (member, error.clone()));
+                admission.refuse(refused.collect());
+            }
+        }
+    }
+}
