@@ -14,8 +14,10 @@ use tokio::sync::mpsc;
 use super::plan::{Planned, Rows};
 use crate::test_accounts::TestAccounts;
 
-/// Under a Zipf law, this many cached accounts cover most draws from ten million.
-const CACHED_ACCOUNTS: u64 = 1 << 17;
+/// Deriving a key costs as much as a signature, so the busiest accounts' keys are kept. A lattice
+/// key takes far more room than an Ed25519 one.
+const CACHED_CLASSICAL_ACCOUNTS: u64 = 1 << 20;
+const CACHED_OTHER_ACCOUNTS: u64 = 1 << 17;
 const CACHED_IDS: u64 = 1 << 22;
 /// Rows that are due within this time of each other are signed together.
 const CHUNK_TIME: Duration = Duration::from_millis(50);
@@ -50,7 +52,11 @@ pub(super) struct Signing {
 
 impl Signing {
     pub fn new(accounts: TestAccounts, suite: Suite, bulk: usize, light: Light) -> Self {
-        let cache = (0..accounts.count.min(CACHED_ACCOUNTS)).map(|_| Mutex::default()).collect();
+        let cached = match suite {
+            Suite::CLASSICAL => CACHED_CLASSICAL_ACCOUNTS,
+            _ => CACHED_OTHER_ACCOUNTS,
+        };
+        let cache = (0..accounts.count.min(cached)).map(|_| Mutex::default()).collect();
         let ids = (0..accounts.count.min(CACHED_IDS)).map(|_| OnceLock::new()).collect();
         Self { accounts, suite, bulk: bulk as u64, light, cache, ids }
     }
@@ -112,11 +118,12 @@ impl Signing {
     }
 
     fn holder(&self, index: u64) -> Arc<Holder> {
-        let slot = &self.cache[(index % CACHED_ACCOUNTS) as usize];
+        let slot = &self.cache[index as usize % self.cache.len()];
         let cached = slot.lock().clone().filter(|holder| holder.index == index);
         cached.unwrap_or_else(|| {
             let signer = self.accounts.signer_of_suite(index, self.suite);
             let holder = Arc::new(Holder { index, id: AccountId::of(&signer.keys()), signer });
+            self.ids.get(index as usize).inspect(|id| _ = id.set(holder.id));
             slot.lock().insert(holder).clone()
         })
     }

@@ -37,6 +37,7 @@ impl Builds {
             ("--epoch-blocks", init.epoch_blocks.map(|n| n.to_string())),
             ("--block-ms", init.block_ms.map(|n| n.to_string())),
             ("--window-blocks", init.window_blocks.map(|n| n.to_string())),
+            ("--max-block-bytes", init.max_block_bytes.map(|n| n.to_string())),
             ("--body-blocks", init.body_blocks.map(|n| n.to_string())),
             ("--accounts", init.accounts.map(|n| n.to_string())),
             ("--workers", init.workers.map(|n| n.to_string())),

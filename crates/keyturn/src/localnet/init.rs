@@ -47,8 +47,8 @@ pub struct Init {
     /// How many blocks ahead a transfer may expire [default: 1200]
     #[arg(long, value_name = "W")]
     pub window_blocks: Option<u64>,
-    /// For tests. Operators set it with a proposal.
-    #[arg(skip)]
+    /// The most bytes of a block, up to 67108864 [default: 33554432]
+    #[arg(long, value_name = "BYTES")]
     pub max_block_bytes: Option<u32>,
     /// The network's first protocol version [default: the newest]
     #[arg(long, value_name = "VERSION", value_parser = ceremony::protocol_version)]
@@ -98,6 +98,11 @@ impl Init {
             ("--epoch-blocks", self.epoch_blocks, genesis.epoch_blocks),
             ("--block-ms", self.block_ms.map(u64::from), genesis.block_ms.into()),
             ("--window-blocks", self.window_blocks, genesis.window_blocks),
+            (
+                "--max-block-bytes",
+                self.max_block_bytes.map(u64::from),
+                genesis.max_block_bytes.into(),
+            ),
             (
                 "--protocol-version",
                 self.protocol_version.map(|v| v.0.into()),

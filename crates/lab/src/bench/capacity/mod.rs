@@ -14,7 +14,7 @@ use keyturn::localnet::{Builds, Init, Localnet, Owned};
 use keyturn::operator::Terms;
 use keyturn::output::{Report, progress};
 use keyturn_audit::Depth;
-use keyturn_crypto::Suite;
+use keyturn_crypto::{ProtocolVersion, Suite};
 use serde::Serialize;
 
 pub use self::cores::Cores;
@@ -53,6 +53,12 @@ pub struct Args {
     /// The number of funded accounts
     #[arg(long, value_name = "A", default_value_t = 1_000_000)]
     accounts: u64,
+    /// The most bytes of a block [default: that of a test network]
+    #[arg(long, value_name = "BYTES")]
+    max_block_bytes: Option<u32>,
+    /// The network's protocol version [default: that of a test network]
+    #[arg(long, value_name = "VERSION", conflicts_with = "keyturn")]
+    protocol_version: Option<u16>,
     /// Write the network's files under this directory, and remove them afterwards. Each validator
     /// keeps about 300 bytes a transfer [default: the system's temporary directory]
     #[arg(long, value_name = "D")]
@@ -141,6 +147,8 @@ impl Args {
             accounts: Some(self.accounts),
             workers: Some(self.cores),
             epoch_blocks: Some(10),
+            max_block_bytes: self.max_block_bytes,
+            protocol_version: self.protocol_version.map(ProtocolVersion),
             ..Init::default()
         };
         let localnet = self.builds.init(scratch, &init)?;
