@@ -21,9 +21,21 @@ pub fn install() {
     Accelerator { all_valid, hash_each }.install();
 }
 
+/// The library hashes side by side only neighbours of one length. Accounts with and without a sent
+/// record alternate in the state's tree, so mixed messages are first put in order of length.
 fn hash_each(messages: &[&[u8]], hashes: &mut Vec<Hash>) {
-    let digests = commonware_cryptography::Sha256::hash_many(messages, &Sequential);
-    hashes.extend(digests.into_iter().map(|digest| Hash(digest.0)));
+    let hash_all = |messages: &[&[u8]]| {
+        let digests = commonware_cryptography::Sha256::hash_many(messages, &Sequential);
+        digests.into_iter().map(|digest| Hash(digest.0))
+    };
+    if messages.is_sorted_by_key(|message| message.len()) {
+        return hashes.extend(hash_all(messages));
+    }
+    let mut places = Vec::from_iter(0..messages.len());
+    places.sort_unstable_by_key(|&place| messages[place].len());
+    let (sorted, first) = (Vec::from_iter(places.iter().map(|&at| messages[at])), hashes.len());
+    hashes.resize(first + messages.len(), Hash::default());
+    places.iter().zip(hash_all(&sorted)).for_each(|(place, hash)| hashes[first + place] = hash);
 }
 
 /// Without these instructions, its verifier is a third slower than the stable one.

@@ -71,7 +71,7 @@ impl Hash {
         write: impl Fn(T, &mut Vec<u8>) -> io::Result<()>,
     ) -> Vec<Self> {
         /// So few that short messages stay in the fastest cache.
-        const AT_A_TIME: usize = 32;
+        const AT_A_TIME: usize = 64;
         const USUAL_BYTES: usize = 160;
         let mut values = values.into_iter();
         let mut hashes = Vec::with_capacity(values.size_hint().0.max(AT_A_TIME));

@@ -24,9 +24,15 @@ pub enum Admissibility {
 pub struct Admitting {
     verifier: Arc<Verifier>,
     gated: Vec<Gated>,
+    cores: usize,
 }
 
 impl Admitting {
+    /// Lets up to `cores` of rayon's threads share the checks.
+    pub fn on_cores(self, cores: usize) -> Self {
+        Self { cores, ..self }
+    }
+
     /// One answer for each of `transfers`, which must be those given to [`State::admit_many`]. A
     /// bulk is fit if any member is, and a repeat if all are.
     pub fn verify<'a>(
@@ -53,7 +59,8 @@ impl Admitting {
     fn judge(&self, transfers: &[&Transfer]) -> Vec<Admissibility> {
         assert_eq!(transfers.len(), self.gated.len(), "these are the transfers that were given");
         let senders = self.gated.iter().map(|gated| gated.sender.as_ref().ok());
-        let verdicts = self.verifier.verify_and_remember(transfers.iter().copied().zip(senders));
+        let verdicts =
+            self.verifier.verify_and_remember(transfers.iter().copied().zip(senders), self.cores);
         let answer = |(gated, verdict): (&Gated, Option<Verdict>)| {
             let forged = verdict.and_then(|verdict| verdict.signed.err()).map(Refusal::Signature);
             let dropped = gated.sender.as_ref().err().copied();
@@ -80,6 +87,6 @@ impl State {
                 *sender = Err(Admissibility::Refused(Refusal::OutlivesHold { outcome }));
             }
         }
-        Admitting { verifier: self.verifier.clone(), gated }
+        Admitting { verifier: self.verifier.clone(), gated, cores: 1 }
     }
 }

@@ -10,10 +10,7 @@ use keyturn_crypto::Hash;
 use crate::clear::{Cleared, Judged};
 use crate::gate::{Gated, Sender};
 use crate::verify::{Verdict, Verifier};
-use crate::{Batch, State, cost, parallel};
-
-/// The least work that is worth handing to another core.
-const LEAST_SHARE: Duration = Duration::from_millis(2);
+use crate::{Batch, State, cost};
 
 /// A batch with verdicts on none, some or all of its transfers. Execution checks the rest, so its
 /// result never depends on whether, or at which height, a batch was pre-verified.
@@ -158,13 +155,7 @@ impl Verifying {
         let senders = self.gated.iter().zip(&self.is_unknown);
         let senders =
             senders.map(|(it, is_unknown)| it.sender.as_ref().ok().filter(|_| *is_unknown));
-        let jobs = Vec::from_iter(transfers_of(&self.parts).zip(senders));
-        let work: Duration =
-            jobs.iter().filter_map(|(it, by)| by.map(|_| cost::of_transfer(it))).sum();
-        let shares = (work.div_duration_f64(LEAST_SHARE) as usize).clamp(1, cores);
-        let verdicts = parallel::flat_map(&jobs, jobs.len().div_ceil(shares), |share| {
-            self.verifier.verify(share.iter().copied())
-        });
+        let verdicts = self.verifier.verify(transfers_of(&self.parts).zip(senders), cores);
         Verdicts(self, verdicts)
     }
 }

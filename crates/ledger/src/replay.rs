@@ -79,7 +79,7 @@ impl Unaudited {
     pub fn verify(self) -> Audited {
         let Self { verifier, body, signed, senders } = self;
         let jobs = signed.iter().flatten().zip(senders.iter().map(Option::as_ref));
-        let verdicts = verifier.verify(jobs);
+        let verdicts = verifier.verify(jobs, 1);
         Audited { verifier, body: Hashed::new(body), signed, verdicts }
     }
 }
@@ -133,7 +133,7 @@ impl State {
             let sender = gated.sender.as_ref().ok();
             sender.filter(|sender| !verdict.as_ref().is_some_and(|it| it.stands_for(sender)))
         });
-        let fresh = verifier.verify(signed.iter().zip(unverified));
+        let fresh = verifier.verify(signed.iter().zip(unverified), 1);
         let proved =
             fresh.into_iter().zip(verdicts).map(|(new, old)| new.or(old)?.proved_if_signed());
         let (outcomes, results) =

@@ -1,16 +1,20 @@
 //! Verifies transfers' signatures, each once a node.
 
+use std::time::Duration;
+
 use hashbrown::HashMap;
 use keyturn_chain::{Action, Rekeying, Transfer, Witness, merkle};
 use keyturn_crypto::{Checks, Hash, Scheme, SignatureError};
 
 use crate::accounts::{AccountKeys, Loaded};
 use crate::gate::Sender;
-use crate::parallel;
 use crate::remembered::{Remembered, Signed};
+use crate::{cost, parallel};
 
 /// Larger runs are hardly faster, and one bad signature makes its whole run be checked twice.
 const TRANSFERS_A_RUN: usize = 8192;
+/// The least work that is worth handing to another core.
+const LEAST_SHARE: Duration = Duration::from_millis(2);
 
 /// What a transfer's signatures are worth under `keys`. It says nothing of the state, so it stands
 /// wherever those are the keys that must have signed.
@@ -62,26 +66,34 @@ impl Verifier {
     /// A verdict for each transfer that comes with a sender. A node remembers those of post-quantum
     /// senders: a resend may bring a copy in another lane, and to verify that costs a hundred times
     /// what remembering does. An Ed25519 signature is too cheap for it to pay.
-    pub fn verify<'a, 's>(&self, jobs: impl Iterator<Item = Job<'a, 's>>) -> Vec<Option<Verdict>> {
-        self.verify_all(jobs.collect(), |sender| matches!(sender.keys, AccountKeys::Long(..)))
+    ///
+    /// A few milliseconds of work are shared among up to `cores` of rayon's threads. Many thousand
+    /// transfers always go to all of them.
+    pub fn verify<'a, 's>(
+        &self,
+        jobs: impl Iterator<Item = Job<'a, 's>>,
+        cores: usize,
+    ) -> Vec<Option<Verdict>> {
+        self.verify_all(jobs.collect(), cores, has_long_keys)
     }
 
     /// As [`Self::verify`], for transfers that this node will soon see again in a batch.
     pub fn verify_and_remember<'a, 's>(
         &self,
         jobs: impl Iterator<Item = Job<'a, 's>>,
+        cores: usize,
     ) -> Vec<Option<Verdict>> {
-        self.verify_all(jobs.collect(), |_| true)
+        self.verify_all(jobs.collect(), cores, |_| true)
     }
 
     fn verify_all(
         &self,
         mut jobs: Vec<Job<'_, '_>>,
+        cores: usize,
         remembers: fn(&Sender) -> bool,
     ) -> Vec<Option<Verdict>> {
         let copies = take_copies(&mut jobs);
-        let run_len = parallel::even_chunks(jobs.len(), TRANSFERS_A_RUN);
-        let mut verdicts = parallel::flat_map(&jobs, run_len, |run| {
+        let mut verdicts = parallel::flat_map(&jobs, run_len(&jobs, cores), |run| {
             let each = run.iter().filter_map(|&(transfer, sender)| Some((transfer, sender?)));
             let mut verdicts = match &self.remembered {
                 Some(remembered) => self.recall_or_check(each, remembered, remembers),
@@ -156,6 +168,26 @@ impl Verifier {
         };
         each.iter().map(verdict).collect()
     }
+}
+
+fn has_long_keys(sender: &Sender) -> bool {
+    matches!(sender.keys, AccountKeys::Long(..))
+}
+
+/// How many of `jobs` to verify together. Ed25519 signatures are cheaper in long runs, so each core
+/// gets one. Others gain nothing from company, and short runs let a core that is free take over
+/// from one that another thread has interrupted.
+fn run_len(jobs: &[Job<'_, '_>], cores: usize) -> usize {
+    if cores == 1 {
+        return parallel::even_chunks(jobs.len(), TRANSFERS_A_RUN);
+    }
+    let shares = |counts: fn(&Sender) -> bool| {
+        let counted = jobs.iter().filter(|(_, sender)| sender.is_some_and(counts));
+        let work: Duration = counted.map(|(transfer, _)| cost::of_transfer(transfer)).sum();
+        work.div_duration_f64(LEAST_SHARE) as usize
+    };
+    let runs = shares(|_| true).clamp(1, cores).max(shares(has_long_keys));
+    jobs.len().div_ceil(runs).min(TRANSFERS_A_RUN)
 }
 
 /// Takes the sender from each transfer that an earlier one equals, and gives the places of both. A

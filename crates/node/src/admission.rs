@@ -75,16 +75,17 @@ impl AdmissionShell {
 
     /// Judges new transfers for ever, on the calling thread.
     pub fn run_checks(self: &Arc<Self>) -> ! {
-        let mut inner = self.inner.lock();
+        let (mut inner, cores) = (self.inner.lock(), self.handle.config.workers.get());
         loop {
             let (due, now) = (self.check_due(&inner.admission), self.handle.origin.elapsed());
             if due > now {
                 inner.wakes_at = due;
                 self.has_work.wait_for(&mut inner, due - now);
                 inner.wakes_at = Duration::ZERO;
-            } else if let Some(check) = inner.admission.take_check(CHECKED_AT_ONCE) {
-                let verdicts =
-                    MutexGuard::unlocked(&mut inner, || wiring::judge(&self.handle.ledger, &check));
+            } else if let Some(check) = inner.admission.take_check(CHECKED_AT_ONCE * cores) {
+                let verdicts = MutexGuard::unlocked(&mut inner, || {
+                    wiring::judge(&self.handle.ledger, &check, cores)
+                });
                 inner.admission.checked(self.handle.origin.elapsed(), check, verdicts);
                 self.act(&mut inner);
             }

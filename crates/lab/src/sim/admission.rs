@@ -64,7 +64,7 @@ impl<T: Clone> AdmissionShell<T> {
     /// Judges the oldest transfers that need it, and says whether there were any.
     pub fn check_some(&mut self, now: Duration) -> bool {
         let Some(check) = self.admission.take_check(CHECKED_AT_ONCE) else { return false };
-        let verdicts = wiring::judge(&self.ledger, &check);
+        let verdicts = wiring::judge(&self.ledger, &check, 1);
         self.admission.checked(now, check, verdicts);
         true
     }

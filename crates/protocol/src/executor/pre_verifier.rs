@@ -27,7 +27,8 @@ const MAX_BLOCKS_OF_BATCHES: u64 = 2;
 const MAX_BATCHES: usize = 16_384;
 /// A batch that no block has named this many heights after its own probably never will be.
 const BATCH_LIFE_BLOCKS: u64 = 4;
-/// How long a named batch may have to wait behind a slice. After a large block it is twice this.
+/// How long a named batch may have to wait behind a slice. After a large block it is up to four
+/// times this.
 const SLICE: Duration = Duration::from_millis(8);
 /// One bad signature makes its whole slice be checked twice and one at a time, so a batch with many
 /// gets small slices of its own.
@@ -252,7 +253,7 @@ impl PreVerifier {
                 batches.into_iter().partition(|it| it.badly_signed().len() >= MANY_FORGERIES);
             // A signature costs a third less among thousands than among hundreds.
             let least = SLICE * self.cores as u32;
-            let slice = (self.last_block / 4).clamp(least, 2 * least);
+            let slice = (self.last_block / 4).clamp(least, 4 * least);
             let parts = [(together, slice), (apart, FORGER_SLICE)].into_iter();
             let parts = parts.filter_map(|(all, most)| state.start_verifying(all, most)).collect();
             let slice = Slice { parts, cores: self.cores };

@@ -14,7 +14,7 @@ use crate::executor::{Applied, Committed, Shared};
 
 /// How often to call [`Admission::tick`], which is how closely admission keeps its deadlines.
 pub const TICK: Duration = Duration::from_secs(1);
-/// The most signatures in one check, which is how long the first of them waits to be offered.
+/// The most signatures in one check for each core, which is how long the first of them waits to be offered.
 pub const CHECKED_AT_ONCE: usize = 512;
 
 /// Looks at the ledger. The executor cannot commit meanwhile, so `look` must be quick.
@@ -28,10 +28,11 @@ pub fn census(ledger: &Shared) -> Option<Census> {
     look_at(ledger, |applied| Census::of(&applied.state)).ok()
 }
 
-/// For [`Admission::checked`]. The ledger is free again while the signatures are verified.
-pub fn judge(ledger: &Shared, check: &Check) -> Result<Vec<Admissibility>, ApiError> {
+/// For [`Admission::checked`]. The ledger is free again while the signatures are verified, on
+/// up to `cores` threads.
+pub fn judge(ledger: &Shared, check: &Check, cores: usize) -> Result<Vec<Admissibility>, ApiError> {
     let admitting = look_at(ledger, |applied| applied.state.admit_many(&check.transfers))?;
-    Ok(admitting.verify_members(&check.transfers))
+    Ok(admitting.on_cores(cores).verify_members(&check.transfers))
 }
 
 /// What a shell carries for admission: to a request's client, or to the replica.
