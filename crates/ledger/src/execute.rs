@@ -15,7 +15,8 @@ use crate::listing::Listing;
 use crate::settle::{Form, Settled};
 use crate::simulation::{self, ExecutionKey};
 use crate::{
-    Governance, Mismatch, PreVerified, State, accounts, entries, parallel, references, trees,
+    Governance, Mismatch, PreVerified, State, Verifying, accounts, entries, parallel, references,
+    trees,
 };
 
 /// A block that has been executed, and has not yet changed the state.
@@ -109,12 +110,29 @@ impl State {
         batches_hash: Hash,
         batches: &[PreVerified],
     ) -> Execution {
-        let execute = || self.execute_batches(round, clock_ms, batches_hash, batches);
+        let execute = || {
+            let batches = self.finish_pre_verifying(batches, |verifying| verifying.run(1));
+            self.execute_batches(round, clock_ms, batches_hash, &batches)
+        };
         let Some(hooks) = simulation::hooks() else { return execute() };
         let key = ExecutionKey { state_root: self.root(), round, batches: batches_hash };
         self.retime((hooks.share)(key, &execute), clock_ms)
     }
 
+    /// As [`Self::execute`], but it takes each signature that has no verdict yet for valid. The result
+    /// is of use only if it gives a committed header.
+    pub fn execute_trusting(
+        &self,
+        round: Round,
+        clock_ms: u64,
+        batches_hash: Hash,
+        batches: &[PreVerified],
+    ) -> Execution {
+        let batches = self.finish_pre_verifying(batches, Verifying::trust);
+        self.execute_batches(round, clock_ms, batches_hash, &batches)
+    }
+
+    /// This very state must have looked at all of `batches`.
     fn execute_batches(
         &self,
         round: Round,
@@ -122,7 +140,6 @@ impl State {
         batches_hash: Hash,
         batches: &[PreVerified],
     ) -> Execution {
-        let batches = self.finish_pre_verifying(batches);
         let offered = || batches.iter().flat_map(PreVerified::transfers);
         let cleared: Vec<_> = batches.iter().map(PreVerified::cleared).collect();
         let orders = offered().map(|(transfer, _)| &transfer.order);

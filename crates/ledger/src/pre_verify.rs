@@ -152,11 +152,25 @@ impl Verifying {
 
     /// Shares the work among as many of rayon's threads as it is worth, up to `cores`.
     pub fn run(self, cores: usize) -> Verdicts {
-        let senders = self.gated.iter().zip(&self.is_unknown);
-        let senders =
-            senders.map(|(it, is_unknown)| it.sender.as_ref().ok().filter(|_| *is_unknown));
-        let verdicts = self.verifier.verify(transfers_of(&self.parts).zip(senders), cores);
+        let verdicts = self.verifier.verify(transfers_of(&self.parts).zip(self.unknown()), cores);
         Verdicts(self, verdicts)
+    }
+
+    /// Calls every signature valid, with no check.
+    pub(crate) fn trust(self) -> Verdicts {
+        let verdicts = self.unknown().map(|sender| Some(Verdict::valid(sender?, None))).collect();
+        Verdicts(self, verdicts)
+    }
+
+    /// The hashes of the batches that they are of.
+    pub fn batches(&self) -> impl Iterator<Item = Hash> {
+        self.parts.iter().map(|(batch, _)| batch.hash())
+    }
+
+    /// The sender of each transfer, if that needs a verdict.
+    fn unknown(&self) -> impl Iterator<Item = Option<&Sender>> {
+        let each = self.gated.iter().zip(&self.is_unknown);
+        each.map(|(it, is_unknown)| it.sender.as_ref().ok().filter(|_| *is_unknown))
     }
 }
 
@@ -190,10 +204,14 @@ impl State {
     }
 
     /// `batches` with all their transfers looked at by this very state, as execution needs them.
-    pub(crate) fn finish_pre_verifying(&self, batches: &[PreVerified]) -> Vec<PreVerified> {
+    pub(crate) fn finish_pre_verifying(
+        &self,
+        batches: &[PreVerified],
+        judge: fn(Verifying) -> Verdicts,
+    ) -> Vec<PreVerified> {
         let (mut batches, root) = (batches.to_vec(), Some(self.root()));
         batches.iter_mut().filter(|batch| batch.seen_by != root).for_each(PreVerified::reopen);
-        self.pre_verify_next(&mut batches, Duration::MAX);
+        self.judge_next(&mut batches, Duration::MAX, judge);
         batches
     }
 
@@ -204,10 +222,19 @@ impl State {
         batches: impl IntoIterator<Item = &'a mut PreVerified>,
         budget: Duration,
     ) {
+        self.judge_next(batches, budget, |verifying| verifying.run(1));
+    }
+
+    fn judge_next<'a>(
+        &self,
+        batches: impl IntoIterator<Item = &'a mut PreVerified>,
+        budget: Duration,
+        judge: fn(Verifying) -> Verdicts,
+    ) {
         let mut batches = Vec::from_iter(batches);
         batches.retain(|it| it.seen < it.batch.transfers.len());
         if let Some(verifying) = self.start_verifying(batches.iter().map(|it| &**it), budget) {
-            self.take_verdicts(verifying.run(1), batches.into_iter().map(Some));
+            self.take_verdicts(judge(verifying), batches.into_iter().map(Some));
         }
     }
 
@@ -263,6 +290,6 @@ impl State {
 impl Verdicts {
     /// The hashes of the batches that they are on.
     pub fn batches(&self) -> impl Iterator<Item = Hash> {
-        self.0.parts.iter().map(|(batch, _)| batch.hash())
+        self.0.batches()
     }
 }

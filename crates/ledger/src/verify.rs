@@ -29,6 +29,11 @@ pub(crate) struct Verdict {
 }
 
 impl Verdict {
+    #[inline]
+    pub fn valid(sender: &Sender, witness: Option<Hash>) -> Self {
+        Self { keys: sender.keys.clone(), signed: Ok(()), proved: true, witness }
+    }
+
     /// Whether `sender` has the keys that it is about.
     #[inline]
     pub fn stands_for(&self, sender: &Sender) -> bool {
@@ -125,12 +130,7 @@ impl Verifier {
         let verdict = |(&Signed { sender, witness, .. }, is_known): (&Signed<'_>, bool)| {
             let witness = Some(witness);
             if is_known {
-                return Verdict {
-                    keys: sender.keys.clone(),
-                    signed: Ok(()),
-                    proved: true,
-                    witness,
-                };
+                return Verdict::valid(sender, witness);
             }
             Verdict { witness, ..fresh.next().expect("a verdict for each that was not known") }
         };

@@ -143,8 +143,28 @@ impl Executions {
         }
     }
 
+    /// As [`Self::take`], for a block that a quorum has committed. Their honest members have verified
+    /// it, so a node that is behind first tries without the signatures that it has not reached, as
+    /// sync would. Otherwise the slowest nodes would fall further behind with each block.
+    pub fn take_certified(
+        &mut self,
+        open @ (state, cursor): Open<'_>,
+        block: &Block,
+        batches: &[Arc<Batch>],
+    ) -> Option<Execution> {
+        let (round, named) = (block.header.round, names(batches));
+        let known = self.pre_verifier.verdicts(batches);
+        if self.find(round, named).is_none() && self.pre_verifier.is_far_behind(&known) {
+            let execution = state.execute_trusting(round, block.contents.clock_ms, named, &known);
+            if execution.header(cursor) == block.header {
+                return Some(execution);
+            }
+        }
+        self.take(open, block, batches)
+    }
+
     /// The block's execution, if it gives exactly its header.
-    pub fn take(
+    fn take(
         &mut self,
         (state, cursor): Open<'_>,
         block: &Block,

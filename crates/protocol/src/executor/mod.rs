@@ -139,12 +139,8 @@ impl Executor {
         self.announce(&[], out)?;
         self.announce_certificate(out)?;
         self.work_a_slice(now, &mut |done| out(Output::Done(done)));
-        self.executions
-            .pre_verifier
-            .take_slice()
-            .map(Output::Verify)
-            .into_iter()
-            .for_each(&mut *out);
+        let slices = self.executions.pre_verifier.take_slices();
+        slices.into_iter().map(Output::Verify).for_each(&mut *out);
         if let Some((height, body)) = self.executions.valid_body.take() {
             self.chain.storage.stage_body(height, body)?;
         }
@@ -217,7 +213,7 @@ impl Executor {
             return Ok(());
         }
         let Some((state, cursor)) = self.applied_state.open(height) else { return Ok(()) };
-        let execution = self.executions.take((&state, cursor), block, batches);
+        let execution = self.executions.take_certified((&state, cursor), block, batches);
         let execution = execution.ok_or(Stop::Diverged(height, Mismatch::Header("hash")))?;
         drop(state);
         let stored = self.chain.commit(header, &certificate, execution.next_committee());

@@ -4,7 +4,7 @@
 //! verify forgeries for seconds. Instead a leader names only batches that it has verified and that
 //! [waste](Inspection::waste) little, and a voter gives up on a proposal that wastes much.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -42,9 +42,11 @@ pub(super) struct PreVerifier {
     held: BTreeMap<Hash, Inspection>,
     /// The held batches that are to be verified further when nothing else is wanted.
     pending: BTreeSet<Hash>,
-    /// The slice that the verifier has yet to take, and whether it has one.
-    slice: Option<Slice>,
-    is_verifying: bool,
+    /// The slices that the verifier has yet to take.
+    slices: Vec<Slice>,
+    /// The batches of each slice whose verdicts have not come, oldest first. There is at most one
+    /// slice for each core, so that the verifier has work while the executor waits for the disk.
+    verifying: VecDeque<BTreeSet<Hash>>,
     pub key_changes: KeyChanges,
     /// The cost of the last block's transfers.
     last_block: Duration,
@@ -67,8 +69,8 @@ impl PreVerifier {
             bytes: 0,
             held: BTreeMap::new(),
             pending: BTreeSet::new(),
-            slice: None,
-            is_verifying: false,
+            slices: Vec::new(),
+            verifying: VecDeque::new(),
             key_changes: KeyChanges::new(genesis),
             last_block: Duration::ZERO,
         }
@@ -100,16 +102,22 @@ impl PreVerifier {
 
     /// Whether it waits for the verdicts on a slice.
     pub fn is_verifying(&self) -> bool {
-        self.is_verifying
+        !self.verifying.is_empty()
     }
 
-    pub fn take_slice(&mut self) -> Option<Slice> {
-        self.slice.take()
+    pub fn take_slices(&mut self) -> Vec<Slice> {
+        std::mem::take(&mut self.slices)
     }
 
-    pub fn on_verified(&mut self, state: Option<&State>, VerifiedSlice(parts): VerifiedSlice) {
-        self.is_verifying = false;
-        let Some(state) = state else { return };
+    /// Takes the verdicts on the oldest slice.
+    pub fn on_verified(&mut self, state: Option<&State>, slice: VerifiedSlice) {
+        self.verifying.pop_front();
+        if let Some(state) = state {
+            self.take_verdicts(state, slice);
+        }
+    }
+
+    fn take_verdicts(&mut self, state: &State, VerifiedSlice(parts): VerifiedSlice) {
         for verdicts in parts {
             let mut held = Vec::from_iter(verdicts.batches().map(|hash| self.held.remove(&hash)));
             state.take_verdicts(
@@ -229,6 +237,11 @@ impl PreVerifier {
         batches.iter().map(|batch| known(batch).unwrap_or_else(|| batch.clone().into())).collect()
     }
 
+    /// Whether more than a slice of `batches` is still to be verified.
+    pub fn is_far_behind(&self, batches: &[PreVerified]) -> bool {
+        batches.iter().map(PreVerified::cost_left).sum::<Duration>() > SLICE * self.cores as u32
+    }
+
     /// Leaves out the lanes whose batches have wasted more than a whole block may.
     fn without_wasteful_lanes(&self, mut batches: BTreeSet<Hash>) -> BTreeSet<Hash> {
         let mut wasted: BTreeMap<_, Duration> = BTreeMap::new();
@@ -243,28 +256,35 @@ impl PreVerifier {
         batches
     }
 
-    /// Starts on a slice of the `wanted` batches, unless one is being verified, and returns those that
-    /// are unfinished. The shortest go first, so that a lane which sends too much delays only itself.
+    /// Starts on as many slices of the `wanted` batches as the verifier has room for, and returns the
+    /// batches that are unfinished.
     fn verify_slice(&mut self, state: &State, mut wanted: BTreeSet<Hash>) -> BTreeSet<Hash> {
-        if !self.is_verifying {
-            let mut batches = Vec::from_iter(wanted.iter().map(|hash| &self.held[hash].verdicts));
-            batches.sort_by_key(|batch| batch.cost_left());
-            let (apart, together): (Vec<_>, Vec<_>) =
-                batches.into_iter().partition(|it| it.badly_signed().len() >= MANY_FORGERIES);
-            // A signature costs a third less among thousands than among hundreds.
-            let least = SLICE * self.cores as u32;
-            let slice = (self.last_block / 4).clamp(least, 4 * least);
-            let parts = [(together, slice), (apart, FORGER_SLICE)].into_iter();
-            let parts = parts.filter_map(|(all, most)| state.start_verifying(all, most)).collect();
-            let slice = Slice { parts, cores: self.cores };
+        for _ in self.verifying.len()..self.cores {
+            let slice = self.next_slice(state, &wanted);
             if slice.parts.iter().all(Verifying::is_known) {
-                self.on_verified(Some(state), slice.run());
+                self.take_verdicts(state, slice.run());
             } else {
-                (self.slice, self.is_verifying) = (Some(slice), true);
+                self.verifying.push_back(slice.parts.iter().flat_map(Verifying::batches).collect());
+                self.slices.push(slice);
             }
         }
         wanted.retain(|hash| !self.held[hash].is_finished());
         wanted
+    }
+
+    /// The shortest batches go first, so that a lane which sends too much delays only itself.
+    fn next_slice(&self, state: &State, wanted: &BTreeSet<Hash>) -> Slice {
+        let free = wanted.iter().filter(|hash| !self.verifying.iter().any(|it| it.contains(hash)));
+        let mut batches = Vec::from_iter(free.map(|hash| &self.held[hash].verdicts));
+        batches.sort_by_key(|batch| batch.cost_left());
+        let (apart, together): (Vec<_>, Vec<_>) =
+            batches.into_iter().partition(|it| it.badly_signed().len() >= MANY_FORGERIES);
+        // A signature costs a third less among thousands than among hundreds.
+        let least = SLICE * self.cores as u32;
+        let slice = (self.last_block / 4).clamp(least, 4 * least);
+        let parts = [(together, slice), (apart, FORGER_SLICE)].into_iter();
+        let parts = parts.filter_map(|(all, most)| state.start_verifying(all, most)).collect();
+        Slice { parts, cores: self.cores }
     }
 
     /// Forgets what is of no use once `height` has committed, with the batches `named` in it. Call

@@ -2,8 +2,8 @@
 
 use keyturn_ledger::{Verdicts, Verifying};
 
-/// A few milliseconds of verifying for each core. The executor gives out one at a time, and goes on
-/// once it has the result. So no execution or commit waits behind a slice.
+/// A few milliseconds of verifying for each core. The executor gives out at most one for each core,
+/// and needs their results in that order. No execution or commit waits behind a slice.
 #[derive(Debug)]
 pub struct Slice {
     pub(super) parts: Vec<Verifying>,

@@ -1,6 +1,7 @@
 //! The executor and sync, on stores in memory and links with an 80 ms round trip.
 
 mod bad_peers;
+mod behind;
 mod catch_up;
 mod executor;
 mod forgers;

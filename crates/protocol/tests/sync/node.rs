@@ -22,11 +22,11 @@ pub struct Node {
     pub asked: Vec<(Peer, Ask)>,
     pub committed: Vec<Arc<Committed>>,
     pub tips: Vec<Arc<Tip>>,
-    executor: Executor,
+    pub executor: Executor,
     peers: Vec<(MemoryChain, Conduct)>,
     responses: VecDeque<(Duration, Input)>,
     /// What the verifier has found, for the next call.
-    verified: Option<Input>,
+    pub verified: Vec<Input>,
 }
 
 pub fn peer(index: usize) -> Peer {
@@ -54,7 +54,7 @@ impl Node {
             tips: Vec::new(),
             peers: Vec::new(),
             responses: VecDeque::new(),
-            verified: None,
+            verified: Vec::new(),
         }
     }
 
@@ -107,7 +107,7 @@ impl Node {
         let now = Now { monotonic: self.now, wall_ms: self.now.as_millis() as u64 };
         let mut dones = Vec::new();
         let is_durable = |disk: &MemoryChain, height| disk.backup().extent().headers >= height;
-        let inputs = self.verified.take().into_iter().chain(inputs).collect();
+        let inputs = self.verified.drain(..).chain(inputs).collect();
         self.executor.handle(now, inputs, &mut |output| match output {
             Output::Done(done) => {
                 if let Done::Advanced(tip) = &done {
@@ -120,7 +120,7 @@ impl Node {
                 assert!(self.disk.backup().body(block.header.height).unwrap().is_some());
                 self.committed.push(block);
             }
-            Output::Verify(slice) => self.verified = Some(Input::Verified(slice.run())),
+            Output::Verify(slice) => self.verified.push(Input::Verified(slice.run())),
             Output::Job(job) => job.run().unwrap(),
             Output::Send(to, request) => {
                 self.asked.push((to, request.ask));
@@ -138,7 +138,7 @@ impl Node {
     pub fn step(&mut self) -> Result<bool, Stop> {
         let arrival = self.responses.front().map_or(Duration::MAX, |(at, _)| *at);
         let next =
-            if self.verified.is_some() { self.now } else { arrival.min(self.executor.wake_at()) };
+            if !self.verified.is_empty() { self.now } else { arrival.min(self.executor.wake_at()) };
         if next == Duration::MAX {
             return Ok(false);
         }

@@ -41,7 +41,7 @@ fn proposal(network: &mut Network, batches: &[Arc<Batch>], is_prepared: bool) ->
     Task::Execute { block, batches: batches.to_vec(), is_prepared }
 }
 
-fn verdict(dones: &[Done]) -> Option<Verdict> {
+pub fn verdict(dones: &[Done]) -> Option<Verdict> {
     dones.iter().find_map(|done| match done {
         Done::Executed { verdict, .. } => Some(*verdict),
         _ => None,
