@@ -26,6 +26,8 @@ use crate::test_accounts::TestAccounts;
 
 /// How long a run waits to learn the height that it signs for.
 const FIRST_BLOCK: Duration = Duration::from_secs(15);
+/// From this many payments a second on, a run derives its accounts' keys before it begins.
+const FAST_RATE: f64 = 20_000.0;
 
 /// A load run that is ready to start.
 pub struct Load {
@@ -113,7 +115,15 @@ impl Load {
         if self.suite != Suite::CLASSICAL {
             opening::open(&client, &self.accounts, self.suite, self.patience).await?;
         }
-        let signing = Signing::new(self.accounts, self.suite, self.bulk, client.light().clone());
+        let mut signing =
+            Signing::new(self.accounts, self.suite, self.bulk, client.light().clone());
+        if self.plan.peak_rate() >= FAST_RATE {
+            signing = tokio::task::spawn_blocking(|| {
+                signing.derive_ahead();
+                signing
+            })
+            .await?;
+        }
         let run =
             run::Run::new(monitor.clone(), self.keep_rows, self.busy_patience, signing.lead());
         Ok(run.offer(&client, signing, rows, self.patience).await)

@@ -86,6 +86,17 @@ impl Plan {
         order
     }
 
+    /// Its highest rate. A trace counts as slow.
+    pub(super) fn peak_rate(&self) -> f64 {
+        match self {
+            Self::Rate { rate, .. } => *rate,
+            Self::Steps { steps, .. } | Self::Storm { steps, .. } => {
+                steps.iter().map(|step| step.rate).fold(0.0, f64::max)
+            }
+            Self::Trace(_) => 0.0,
+        }
+    }
+
     /// With `entries`, only the rows that enter there. A storm's resends go with their original,
     /// since no other run has its bytes.
     pub(super) fn rows(

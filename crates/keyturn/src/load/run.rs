@@ -26,6 +26,8 @@ pub(super) struct Run {
 
 struct Sent {
     planned: Planned,
+    /// Its place in its bulk.
+    member: usize,
     order: Order,
     pending: Pending,
 }
@@ -97,6 +99,7 @@ impl Run {
                     rows.into_iter().zip(pending).enumerate().map(
                         move |(member, (planned, pending))| Sent {
                             planned,
+                            member,
                             order: order.member(member),
                             pending,
                         },
@@ -116,10 +119,18 @@ impl Run {
     async fn await_rows(self: Arc<Self>, mut rows: Vec<Sent>, mut give_up: watch::Receiver<()>) {
         while !rows.is_empty() {
             let mut is_open = vec![true; rows.len()];
-            let answers = rows.iter_mut().zip(&mut is_open).map(async |(row, is_open)| {
-                let answer = row.pending.answer().await;
-                *is_open = false;
-                self.record(row, Ok(answer));
+            // A bulk's payments are answered together, so they wait in turn and wake it once.
+            let mut flags = &mut is_open[..];
+            let bulks = rows.chunk_by_mut(|_, next| next.member > 0).map(|bulk| {
+                let flags = flags.split_off_mut(..bulk.len()).expect("each row has a flag");
+                bulk.iter_mut().zip(flags)
+            });
+            let answers = bulks.map(async |bulk| {
+                for (row, is_open) in bulk {
+                    let answer = row.pending.answer().await;
+                    *is_open = false;
+                    self.record(row, Ok(answer));
+                }
             });
             let is_over = tokio::select! {
                 () = FuturesUnordered::from_iter(answers).collect::<()>() => return,

@@ -61,6 +61,12 @@ impl Signing {
         Self { accounts, suite, bulk: bulk as u64, light, cache, ids }
     }
 
+    /// Derives now what it would keep anyway. Otherwise that takes half of a fast run's time in its
+    /// first minute.
+    pub fn derive_ahead(&self) {
+        (0..self.cache.len() as u64).into_par_iter().for_each(|index| drop(self.holder(index)));
+    }
+
     /// How long before its due time a transfer is signed: a small part of its life.
     pub fn lead(&self) -> Duration {
         MAX_LEAD

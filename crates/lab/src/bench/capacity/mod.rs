@@ -6,6 +6,7 @@ mod phases;
 
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Context;
 use keyturn::commands::{block_on, interruptible};
@@ -47,6 +48,9 @@ pub struct Args {
     /// The rate that the overload doubles, and with no climb also the peak [default: what the climb finds]
     #[arg(long, value_name = "R")]
     saturation: Option<NonZeroU32>,
+    /// How long a sender goes on against "busy". The waits of answered transfers include that time
+    #[arg(long, value_name = "MS", default_value_t = 2000, value_parser = clap::value_parser!(u64).range(1..))]
+    give_up_ms: u64,
     /// Fixes the traffic [default: a random one]
     #[arg(long, value_name = "K")]
     seed: Option<u64>,
@@ -121,7 +125,8 @@ impl Args {
         progress(format_args!("Seed {seed}: starting {} validators", self.validators));
         cores.start(|index| testbed.start(&localnet, &[index]))?;
         testbed.enter_client(topology.0[0].region())?;
-        let mut phases = Phases::new(&localnet, self.traffic, seed);
+        let mut phases =
+            Phases::new(&localnet, self.traffic, seed, Duration::from_millis(self.give_up_ms));
         let measured = block_on(interruptible(self.drive(&localnet, &mut phases)))?;
 
         progress("Auditing from genesis");

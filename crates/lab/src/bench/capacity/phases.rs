@@ -15,8 +15,6 @@ use super::figures::Stretch;
 use crate::bench::migration::clients::{Record, Traffic};
 use crate::bench::migration::meter::{self, Usage};
 
-/// How long a sender goes on against "busy".
-const BUSY_PATIENCE: Duration = Duration::from_secs(2);
 /// Each step of the climb, and how much higher it is than the one before.
 const CLIMB_SECONDS: u64 = 8;
 const CLIMB_FACTOR: f64 = 1.15;
@@ -63,13 +61,20 @@ pub struct Phases<'a> {
     localnet: &'a Localnet,
     traffic: Traffic,
     seed: u64,
+    /// How long a sender goes on against "busy".
+    busy_patience: Duration,
     /// All that was sent, to be held against the chain.
     pub records: Vec<Record>,
 }
 
 impl<'a> Phases<'a> {
-    pub fn new(localnet: &'a Localnet, traffic: Traffic, seed: u64) -> Self {
-        Self { localnet, traffic, seed, records: Vec::new() }
+    pub fn new(
+        localnet: &'a Localnet,
+        traffic: Traffic,
+        seed: u64,
+        busy_patience: Duration,
+    ) -> Self {
+        Self { localnet, traffic, seed, busy_patience, records: Vec::new() }
     }
 
     pub async fn hold(&mut self, rate: f64, seconds: u64) -> Result<Hold> {
@@ -133,7 +138,7 @@ impl<'a> Phases<'a> {
 
     async fn offer(&self, plan: Plan) -> Result<Outcome> {
         let load = self.traffic.load(self.localnet, plan)?;
-        Load { busy_patience: Some(BUSY_PATIENCE), ..load }.run(&Monitor::default()).await
+        Load { busy_patience: Some(self.busy_patience), ..load }.run(&Monitor::default()).await
     }
 
     fn keep(&mut self, outcome: Outcome) -> Summary {
