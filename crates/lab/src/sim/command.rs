@@ -14,6 +14,7 @@ use keyturn_crypto::ProtocolVersion;
 use parking_lot::Mutex;
 use serde::Serialize;
 
+use super::versions::Version4;
 use super::{Finding, Inclusion, Promise, Schemes, Seed, Simulation, Trace};
 
 /// The most violations that a report lists.
@@ -48,6 +49,7 @@ pub struct Run {
     /// How often a validator, and an account, took up keys that a proposal had granted.
     pub claimed_seats: u64,
     pub claimed_accounts: u64,
+    pub version_4: Version4,
     /// In the trial of P7: the most blocks of honest leaders that anything took, the transfers, and
     /// how often one had to be sent again.
     pub longest_wait: u64,
@@ -70,6 +72,7 @@ pub struct Summary {
     pub in_newest_version: u64,
     pub claimed_seats: u64,
     pub claimed_accounts: u64,
+    pub version_4: Version4,
     pub blocks: u64,
     pub handovers: u64,
     pub acknowledged: u64,
@@ -127,6 +130,7 @@ impl Run {
             claimed_seats: requests.filter(|it| matches!(it, Request::Claim(..))).count() as u64,
             claimed_accounts: actions.filter(|it| matches!(it, Action::Claim { .. })).count()
                 as u64,
+            version_4: Version4::of(&world),
             blocks: world.judge.height().0,
             handovers: world.judge.committee().number.into(),
             acknowledged: world.clients.acknowledged.len() as u64,
@@ -177,6 +181,7 @@ impl Summary {
         self.in_newest_version += u64::from(run.ends_in_newest_version);
         self.claimed_seats += run.claimed_seats;
         self.claimed_accounts += run.claimed_accounts;
+        self.version_4.add(run.version_4);
         self.blocks += run.blocks;
         self.handovers += run.handovers;
         self.acknowledged += run.acknowledged;
@@ -217,6 +222,7 @@ impl std::fmt::Display for Summary {
         )?;
         let Self { claimed_seats, claimed_accounts, .. } = self;
         writeln!(f, "{claimed_seats} seats and {claimed_accounts} accounts came back by a grant.")?;
+        writeln!(f, "{}", self.version_4)?;
         let Self { blocks, handovers, acknowledged, simulated_seconds, fingerprint, .. } = self;
         writeln!(
             f,

@@ -24,6 +24,7 @@ mod setup;
 mod storm;
 pub mod timed;
 mod trial;
+mod versions;
 mod world;
 
 pub use command::{Args, Run, Summary};

@@ -16,6 +16,7 @@ use super::operators::Goal;
 use super::rng::SimRng;
 use super::schemes::ML_DSA_87;
 use super::storm::Fault;
+use super::versions::draw_later_genesis;
 use super::world::trace;
 use super::{Effect, Group, Rule, Schemes, Seed, Setup, Simulation, Tactic, Trace};
 
@@ -34,7 +35,7 @@ impl Simulation {
             operators: rng.one_of([validators, validators, validators.div_ceil(2)]),
             epoch_blocks: rng.one_of([10, 10, 10, 11, 14]),
             window_blocks: rng.one_of([20, 40]),
-            version: rng.one_of([ProtocolVersion::FIRST, ProtocolVersion::newest()]),
+            version: rng.one_of([ProtocolVersion::FIRST, draw_later_genesis(seed)]),
             skip_blocks: rng.one_of([15, 30, 200_000]),
             schemes: if seed.0 % REAL_SCHEMES_EVERY == REAL_SCHEMES_EVERY - 1 {
                 Schemes::Real
@@ -62,6 +63,7 @@ impl Simulation {
         }
         world.draw_machines();
         world.draw_goals();
+        world.draw_version_4();
         world
     }
 
@@ -131,7 +133,7 @@ impl Simulation {
         Some(scheme)
     }
 
-    /// Both migrations, and in most runs version 3 with some of what it allows.
+    /// Both migrations, and in most runs a later version with some of what it allows.
     fn draw_goals(&mut self) {
         let broken = self.draw_forger();
         let window = self.rng.one_of([0, 1, 2, Committee::LATE_KEY_EPOCHS]);
@@ -139,14 +141,15 @@ impl Simulation {
         // A break of ML-DSA alone is survived only in the hybrid era.
         goals.extend((broken != Some(Scheme::ML_DSA_65)).then_some(Goal::Suite(Suite::LATTICE)));
         let (newest, mut from) = (ProtocolVersion::newest(), 0);
-        if self.genesis.version < newest && self.rng.percent(60) {
+        let has_parameters = self.genesis.version >= ProtocolVersion::V3;
+        if !has_parameters && newest > ProtocolVersion::FIRST && self.rng.percent(60) {
             from = self.rng.index(goals.len() + 1) + 1;
             goals.insert(from - 1, Goal::Version(newest));
             for machine in self.rng.some_of(self.everyone(), 15) {
                 self.machines[machine].binary = ProtocolVersion::FIRST;
             }
         }
-        if self.genesis.version == newest || from > 0 {
+        if has_parameters || from > 0 {
             if broken != Some(Scheme::ML_DSA_65) && self.rng.percent(10) {
                 let both = Suite::new([Scheme::ML_DSA_65, ML_DSA_87]).expect("they are in order");
                 goals.extend([Goal::Suite(both), Goal::Suite(Suite::single(ML_DSA_87))]);

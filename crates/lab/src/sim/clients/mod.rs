@@ -3,7 +3,9 @@
 //! They keep the one rule that protects a payer, on the last valid height, and are otherwise as
 //! awkward as can be: they put one payment in many bulks, also after it has its outcome.
 
+mod holders;
 mod owners;
+mod treasury;
 mod trial;
 
 use std::collections::BTreeMap;
@@ -17,12 +19,14 @@ use keyturn_ledger::Bundle;
 use keyturn_protocol::Input;
 use keyturn_storage::{ChainReader, Extent, Proofs};
 
-use self::owners::Owner;
+use self::owners::{Person, sole};
+use self::treasury::{TREASURER, Treasury};
 use super::judge::{Verdict, require};
 use super::machine::Thread;
+use super::rng::SimRng;
 use super::setup::Founding;
 use super::world::trace;
-use super::{Group, Simulation};
+use super::{Group, Seed, Simulation};
 
 /// How long a client waits at one node before it tries another, in time and in blocks.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -31,13 +35,21 @@ const PATIENCE_BLOCKS: u64 = 6;
 const REMEMBERED: usize = 16;
 
 pub struct Clients {
-    owners: Vec<Owner>,
+    owners: Vec<Person>,
+    /// Decides all that clients and thieves do with version 4. A run that has none of it is the same
+    /// whatever is drawn here.
+    pub rng: SimRng,
     /// The chance of a new payment at each tick.
     pub percent: u64,
     /// The chance that it is a change of keys or a new account.
     pub key_percent: u64,
     /// The chance that an attempt is a bulk, from version 3. A tenth as many come before that.
     pub bulk_percent: u64,
+    /// The chance that new keys are a joint policy, from version 4. Thieves are busier with it too.
+    pub joint_percent: u64,
+    /// How often a thief had all the signatures that a frozen joint account needs.
+    pub thefts_in_freeze: u64,
+    treasury: Option<Treasury>,
     waiting: Vec<Payment>,
     answered: Vec<Payment>,
     /// What clients were told.
@@ -62,12 +74,16 @@ struct Payment {
 }
 
 impl Clients {
-    pub fn new(founding: &Founding) -> Self {
+    pub fn new(founding: &Founding, seed: Seed) -> Self {
         Self {
-            owners: founding.accounts.iter().map(Owner::of).collect(),
+            owners: founding.accounts.iter().map(sole).map(Person::new).collect(),
+            rng: SimRng::new(Seed(!seed.0)),
             percent: 0,
             key_percent: 0,
             bulk_percent: 0,
+            joint_percent: 0,
+            thefts_in_freeze: 0,
+            treasury: None,
             waiting: Vec::new(),
             answered: Vec::new(),
             acknowledged: Vec::new(),
@@ -76,11 +92,11 @@ impl Clients {
     }
 
     pub fn are_done(&self) -> bool {
-        self.waiting.is_empty()
+        self.waiting.is_empty() && self.treasury.as_ref().is_none_or(|it| !it.is_waiting)
     }
 
     pub fn first_keys(&self, account: &AccountId) -> Option<Keys> {
-        self.owners.iter().find(|it| it.account == *account).map(|it| it.first_keys.clone())
+        self.owners.iter().find(|it| it.account == *account)?.first_keys.sole().cloned()
     }
 
     pub fn accounts(&self) -> impl Iterator<Item = AccountId> {
@@ -105,7 +121,7 @@ impl Simulation {
     /// Has an owner ask `machine` for new classical keys.
     pub fn rekey(&mut self, owner: usize, machine: usize) -> Reference {
         let (reference, signer) = (Reference(self.rng.bytes()), self.new_signer(Suite::CLASSICAL));
-        let action = self.rekeying(owner, reference, &signer);
+        let action = self.rekeying(owner, reference, sole(&signer));
         self.order_at(machine, owner, reference, action)
     }
 
@@ -141,7 +157,7 @@ impl Simulation {
         }
     }
 
-    fn serving(&self) -> Group {
+    pub(super) fn serving(&self) -> Group {
         self.machines_that(|it| it.running().is_some_and(|process| process.status.caught_up))
     }
 
@@ -151,6 +167,7 @@ impl Simulation {
         {
             self.pay_at(machine);
         }
+        self.tend_treasury();
         let (now, height) = (self.now, self.judge.height());
         for index in 0..self.clients.waiting.len() {
             if self.is_frozen(&self.clients.waiting[index].order.sender) {
@@ -177,7 +194,8 @@ impl Simulation {
                 payment.frozen_at.is_some_and(|at| at + 2 * PATIENCE_BLOCKS > last_chance);
             // Owners also make claims that no grant in force covers.
             let is_claim = matches!(payment.order.action, Action::Claim { .. });
-            let is_lost = outcome.is_none() && !was_frozen && !is_claim;
+            let is_too_new = payment.order.since() > self.judge.committee().version;
+            let is_lost = outcome.is_none() && !was_frozen && !is_claim && !is_too_new;
             self.clients.expired.extend(is_lost.then_some(payment.first_signed));
             return false;
         }
@@ -207,7 +225,14 @@ impl Simulation {
         let transfer = self.sign_order(payment.owner, order);
         // A node that has the outcome would not offer a repeat, but a stale or lying one does.
         let is_old_kind = transfer.order.since() == ProtocolVersion::FIRST;
-        if !is_honest || (is_old_kind && self.rng.percent(10)) {
+        let skips_admission = !is_honest || (is_old_kind && self.rng.percent(10));
+        self.race(&transfer);
+        self.hand_in(machine, transfer, skips_admission);
+    }
+
+    /// Gives `transfer` to the API of `machine`, and maybe also straight to its replica.
+    pub(super) fn hand_in(&mut self, machine: usize, transfer: Transfer, skips_admission: bool) {
+        if skips_admission {
             let bundle = Bundle { controls: Vec::new(), transfers: vec![transfer.clone()] };
             self.tell_replica(machine, Input::Offer { bundle, again: false });
         }
@@ -294,6 +319,9 @@ impl Simulation {
                 && receipt.transfer.order.is_same_payment(&own.order);
             require!(is_valid, Durability, "the receipt of {reference} does not prove it")?;
             self.clients.acknowledged.push((reference, header.height, receipt.outcome));
+            if own.order.sender == self.clients.owners[TREASURER].account {
+                self.clients.treasury.iter_mut().for_each(|it| it.note_receipt(&receipt));
+            }
             // The answer is sometimes lost on its way, and then the client pays again.
             if self.rng.percent(85) {
                 let Clients { waiting, answered, .. } = &mut self.clients;

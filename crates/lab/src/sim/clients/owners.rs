@@ -2,8 +2,9 @@
 
 use keyturn_chain::control::{ClassicalAccounts, Grant, Holder};
 use keyturn_chain::{AccountId, Action, Amount, Order, Reference, Rekeying, Transfer};
-use keyturn_crypto::{Keyring, Keys, SecretKey, Signer, Suite};
+use keyturn_crypto::{Keyring, Keys, Owner, SecretKey, Signer, Suite};
 
+use super::treasury::TREASURER;
 use crate::sim::Simulation;
 use crate::sim::judge::is_classical;
 use crate::sim::setup::BALANCE;
@@ -11,18 +12,29 @@ use crate::sim::setup::BALANCE;
 /// Owners stop opening accounts for themselves at this many.
 const MAX_OWNERS: usize = 9;
 
-pub struct Owner {
+/// Whoever is behind an account. All the holders of a joint one count as one person.
+pub struct Person {
     pub account: AccountId,
-    pub first_keys: Keys,
+    pub first_keys: Owner,
     /// Every key that it has ever made.
     keyring: Keyring,
 }
 
-impl Owner {
-    pub fn of(signer: &Signer) -> Self {
-        let (first_keys, keyring) = (signer.keys(), Keyring(signer.secrets().to_vec()));
-        Self { account: AccountId::of(&first_keys), first_keys, keyring }
+impl Person {
+    pub fn new((first_keys, secrets): NewKeys) -> Self {
+        Self { account: AccountId::of_owner(&first_keys), first_keys, keyring: Keyring(secrets) }
     }
+
+    pub fn signer(&self, holder: &Keys) -> Signer {
+        self.keyring.signer(holder).expect("it made those keys")
+    }
+}
+
+/// Keys for an account, with their secrets.
+pub type NewKeys = (Owner, Vec<SecretKey>);
+
+pub fn sole(signer: &Signer) -> NewKeys {
+    (signer.keys().into(), signer.secrets().to_vec())
 }
 
 impl Simulation {
@@ -36,9 +48,11 @@ impl Simulation {
             && self.judge.books.keys_of(account).is_some_and(is_classical)
     }
 
-    /// An owner whose account is open.
+    /// An owner whose account is open. It is seldom the treasurer, whose long orders that would void.
     pub(super) fn draw_owner(&mut self) -> usize {
+        let is_left_alone = self.clients.treasury.is_some() && self.clients.rng.percent(85);
         let owners = self.clients.owners.iter().enumerate();
+        let owners = owners.filter(|(owner, _)| !(is_left_alone && *owner == TREASURER));
         let open = owners.filter(|(_, it)| self.judge.books.keys_of(&it.account).is_some());
         self.rng.choose(open).expect("the first accounts are open").0
     }
@@ -55,39 +69,37 @@ impl Simulation {
     pub(super) fn draw_action(&mut self, owner: usize, reference: Reference) -> Action {
         if let Some(claim) = self.claim_for(owner) {
             return claim;
-        } else if !self.rng.percent(self.clients.key_percent) {
+        } else if !self.rng.percent(self.clients.key_percent.max(self.clients.joint_percent / 8)) {
             return self.draw_pay();
         }
         let suite = self.rng.one_of([Suite::CLASSICAL, Suite::CLASSICAL, Suite::HYBRID]);
         let suite = if self.rng.percent(15) { Suite::LATTICE } else { suite };
         let signer = self.new_signer(suite);
-        let keys = signer.keys();
+        let new = if self.wants_joint() { self.draw_joint(owner) } else { sole(&signer) };
         if self.rng.percent(50) {
+            let keys = new.0.clone();
             if self.clients.owners.len() < MAX_OWNERS {
-                self.clients.owners.push(Owner::of(&signer));
+                self.clients.owners.push(Person::new(new));
             }
-            return Action::Open {
-                keys: keys.into(),
-                amount: Amount(self.rng.number(0..=BALANCE.0 / 4)),
-            };
+            return Action::Open { keys, amount: Amount(self.rng.number(0..=BALANCE.0 / 4)) };
         }
-        self.rekeying(owner, reference, &signer)
+        self.rekeying(owner, reference, new)
     }
 
     pub(super) fn rekeying(
         &mut self,
         owner: usize,
         reference: Reference,
-        signer: &Signer,
+        (keys, secrets): NewKeys,
     ) -> Action {
-        let (account, keys) = (self.clients.owners[owner].account, signer.keys().into());
-        self.clients.owners[owner].keyring.0.extend_from_slice(signer.secrets());
-        let proof =
-            signer.sign(self.judge.network(), &Rekeying { account, reference, keys: &keys });
+        let account = self.clients.owners[owner].account;
+        self.clients.owners[owner].keyring.0.extend(secrets);
+        let proof = self.sign_for(owner, &keys, &Rekeying { account, reference, keys: &keys });
         Action::Rekey { keys, proof }
     }
 
-    /// New hybrid keys for each account that has classical ones, for the operators to grant.
+    /// New keys for each account that has classical ones, for the operators to grant. They are hybrid,
+    /// or a policy that may be too weak to be claimed.
     pub(in crate::sim) fn ask_for_grants(&mut self) -> Vec<Grant> {
         let mut grants = Vec::new();
         for owner in 0..self.clients.owners.len() {
@@ -95,9 +107,11 @@ impl Simulation {
             let keys = self.judge.books.keys_of(&account).filter(|keys| is_classical(keys));
             let Some(old) = keys.map(|keys| keys.fingerprint()) else { continue };
             let signer = self.new_signer(Suite::HYBRID);
-            self.clients.owners[owner].keyring.0.extend_from_slice(signer.secrets());
-            let new = signer.keys().fingerprint();
-            self.agenda.granted_keys.insert(new, signer.keys());
+            let (keys, secrets) =
+                if self.wants_joint() { self.draw_joint(owner) } else { sole(&signer) };
+            self.clients.owners[owner].keyring.0.extend(secrets);
+            let new = keys.fingerprint();
+            self.agenda.granted_keys.insert(new, keys);
             grants.push(Grant { holder: Holder::Account(account), old, new });
         }
         grants
@@ -110,20 +124,13 @@ impl Simulation {
         let grant = grants.iter().find(|grant| grant.holder == Holder::Account(account))?;
         let keys = self.agenda.granted_keys[&grant.new].clone();
         let chance = if self.is_frozen(&account) { 30 } else { 3 };
-        self.rng
-            .percent(chance)
-            .then_some(Action::Claim { keys: keys.into(), grant: grants.path_of(grant)? })
+        self.rng.percent(chance).then_some(Action::Claim { keys, grant: grants.path_of(grant)? })
     }
 
     /// Signs with the keys that the account has now.
     pub(super) fn sign_order(&mut self, owner: usize, order: Order) -> Transfer {
         self.judge.books.authorize(&order);
-        let keys = match &order.action {
-            Action::Claim { keys, .. } => keys,
-            _ => self.judge.books.keys_of(&order.sender).expect("the account is open"),
-        };
-        let keys = keys.sole().expect("owners make no joint accounts");
-        let signer = self.clients.owners[owner].keyring.signer(keys).expect("it made those keys");
-        order.sign(self.judge.network(), &signer)
+        let keys = self.judge.books.signer_of(&order).expect("the account is open").clone();
+        Transfer { signatures: self.sign_for(owner, &keys, &order), order }
     }
 }

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use keyturn_chain::{Ballot, Certificate, Committee, Height, Member, Statement, encode};
-use keyturn_crypto::Hash;
 use keyturn_crypto::registry::Claim;
+use keyturn_crypto::{Hash, Keys, Suite};
 
 use super::{Judge, Verdict, is_quorum, require};
 
@@ -51,10 +51,20 @@ impl Judge {
 
 /// Whether `signatures` are exactly one valid signature for each scheme of the suite.
 fn has_signed(member: &Member, committee: &Committee, message: &[u8], signatures: &[u8]) -> bool {
-    let rest = committee.suite.schemes().iter().try_fold(signatures, |rest, &scheme| {
-        let (algorithm, key) = (scheme.algorithm()?, &member.keys.get(scheme)?.bytes);
+    after_signatures(&member.keys, committee.suite, message, signatures)
+        .is_some_and(<[u8]>::is_empty)
+}
+
+/// The rest of `bytes`, if they start with a valid signature for each scheme of `suite`.
+pub(super) fn after_signatures<'a>(
+    keys: &Keys,
+    suite: Suite,
+    message: &[u8],
+    bytes: &'a [u8],
+) -> Option<&'a [u8]> {
+    suite.schemes().iter().try_fold(bytes, |rest, &scheme| {
+        let (algorithm, key) = (scheme.algorithm()?, &keys.get(scheme)?.bytes);
         let (signature, rest) = rest.split_at_checked(algorithm.signature_len())?;
         algorithm.verify(Claim { key, message, signature }).then_some(rest)
-    });
-    rest.is_some_and(<[u8]>::is_empty)
+    })
 }

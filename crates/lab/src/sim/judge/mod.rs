@@ -7,8 +7,10 @@ mod certificate;
 mod conduct;
 mod findings;
 mod handover;
+mod holders;
 mod inclusion;
 mod money;
+mod sent;
 mod waste;
 mod weights;
 
@@ -28,6 +30,7 @@ pub use self::findings::{Finding, Promise, Verdict};
 use self::handover::Mandates;
 pub use self::inclusion::{Accepted, Inclusion};
 pub use self::money::{Books, is_classical};
+use self::sent::SentRecords;
 pub use self::weights::{is_quorum, is_under_a_third, weight_where};
 
 /// What replicas have reported, summed over all of them.
@@ -50,6 +53,7 @@ pub struct Judge {
     /// A ledger that has only ever replayed committed blocks, with all their signatures checked.
     pub state: State,
     pub books: Books,
+    pub sent: SentRecords,
     pub counts: Counts,
     /// How many signed messages the replicas have had verified.
     pub checks: usize,
@@ -89,6 +93,7 @@ impl Judge {
             committees: vec![Arc::new(genesis.committee())],
             state,
             books: Books::new(funds),
+            sent: SentRecords::new(genesis.window_blocks),
             counts: Counts::default(),
             checks: 0,
             inclusion: None,
@@ -165,7 +170,12 @@ impl Judge {
         self.hashes.push(hash);
         let forged = body.controls.iter().find(|(it, _)| self.forged_controls.contains(&it.id()));
         require!(forged.is_none(), Migration, "block {height} holds the forged {forged:?}")?;
-        let has_rules = self.committee_at(height).version >= ProtocolVersion::V3;
+        let (version, signed) = (self.committee_at(height).version, body.signed_transfers());
+        require!(signed.is_some(), Replay, "the witnesses of block {height} do not fit it")?;
+        let signed = signed.unwrap_or_default();
+        signed.iter().try_for_each(|transfer| self.check_holders(height, transfer))?;
+        self.sent.enter((height, version), body, &signed)?;
+        let has_rules = version >= ProtocolVersion::V3;
         let rules = has_rules.then(|| self.state.governance().account_rules());
         self.books.enter(height, body, rules)?;
         let leader = self.state.leaders().of(header.round);
@@ -185,6 +195,7 @@ impl Judge {
         if old != new {
             self.committees.push(new);
         }
+        self.sent.agree_with(&self.state, body)?;
         self.books.agree_with(&self.state)
     }
 

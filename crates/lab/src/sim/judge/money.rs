@@ -9,6 +9,7 @@ use keyturn_chain::{
 use keyturn_crypto::{Keys, Owner, Scheme};
 use keyturn_ledger::State;
 
+use super::holders::is_small_enough;
 use super::{Verdict, require};
 
 pub struct Books {
@@ -19,6 +20,8 @@ pub struct Books {
     /// What the accounts' owners have really signed.
     authorized: BTreeSet<TransferId>,
     outcomes: BTreeMap<Reference, (Height, Outcome)>,
+    /// The keys that each account has last given up.
+    former_keys: BTreeMap<AccountId, Owner>,
 }
 
 struct Account {
@@ -49,6 +52,7 @@ impl Books {
             quotas_used,
             authorized: BTreeSet::new(),
             outcomes: BTreeMap::new(),
+            former_keys: BTreeMap::new(),
         }
     }
 
@@ -65,13 +69,28 @@ impl Books {
         self.accounts.get(account).map(|account| &account.keys)
     }
 
+    /// The keys that must sign `order` now.
+    pub fn signer_of<'a>(&'a self, order: &'a Order) -> Option<&'a Owner> {
+        match &order.action {
+            Action::Claim { keys, .. } => Some(keys),
+            _ => self.keys_of(&order.sender),
+        }
+    }
+
+    pub fn former_keys_of(&self, account: &AccountId) -> Option<&Owner> {
+        self.former_keys.get(account)
+    }
+
     /// `rules` are those from before the block, if it is of version 3 or later.
     pub fn enter(&mut self, height: Height, body: &Body, rules: Option<&AccountRules>) -> Verdict {
         let freezes = rules.is_some_and(|rules| rules.classical == ClassicalAccounts::Frozen);
         for (transfer, _) in &body.transfers {
             let Order { sender, reference, action, .. } = &transfer.order;
             let is_frozen = freezes && self.keys_of(sender).is_some_and(is_classical);
-            let is_allowed = is_frozen == matches!(action, Action::Claim { .. });
+            let is_allowed = match action {
+                Action::Claim { keys, .. } => is_frozen && !is_classical(keys),
+                _ => !is_frozen,
+            };
             require!(is_allowed, Money, "block {height} holds {reference}, against the freeze")?;
         }
         for (transfer, outcome) in &body.transfers {
@@ -103,6 +122,7 @@ impl Books {
     fn settle(&mut self, order: &Order, rules: Option<&AccountRules>) -> bool {
         let sender = &self.accounts[&order.sender];
         match &order.action {
+            action if action.keys().is_some_and(|keys| !is_small_enough(keys)) => false,
             &Action::Pay { receiver, amount } => {
                 let settles = (1..=sender.balance).contains(&amount.0)
                     && self.accounts.contains_key(&receiver);
@@ -127,6 +147,7 @@ impl Books {
             Action::Rekey { keys, .. } | Action::Claim { keys, .. } => {
                 let settles = rules.is_none() || strongest(keys) >= strongest(&sender.keys);
                 if settles {
+                    self.former_keys.insert(order.sender, sender.keys.clone());
                     self.accounts.entry(order.sender).and_modify(|it| it.keys = keys.clone());
                 }
                 settles

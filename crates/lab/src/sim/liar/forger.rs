@@ -50,8 +50,12 @@ impl Simulation {
         self.forger.as_ref().is_some_and(|forger| forger.is_at_work)
     }
 
+    pub(in crate::sim) fn is_broken(&self, scheme: Scheme) -> bool {
+        self.forger.as_ref().is_some_and(|forger| forger.scheme == scheme)
+    }
+
     /// Whether the forger can sign for `keys` in full.
-    fn can_forge(&self, keys: &Keys) -> bool {
+    pub(super) fn can_forge(&self, keys: &Keys) -> bool {
         let suite = self.forger.as_ref().map(|forger| Suite::single(forger.scheme));
         suite.is_some() && keys.suite() == suite
     }

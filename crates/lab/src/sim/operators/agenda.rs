@@ -8,7 +8,7 @@ use keyturn_chain::control::{
     Parameter, Proposal, Replacement, Request, Ruling, Share,
 };
 use keyturn_chain::{Committee, Epochs, Height, Member, Roster, ValidatorId, Weight};
-use keyturn_crypto::{Hash, Keyring, Keys, ProtocolVersion, SecretKey, Signer, Suite};
+use keyturn_crypto::{Hash, Keyring, Owner, ProtocolVersion, Rule, SecretKey, Signer, Suite};
 
 use crate::sim::Simulation;
 use crate::sim::judge::is_under_a_third;
@@ -50,7 +50,9 @@ pub struct Agenda {
     pub regrets: bool,
     /// The last list of grants that they proposed, and the keys that any list has named.
     pub grants: Option<Grants>,
-    pub granted_keys: BTreeMap<Hash, Keys>,
+    pub granted_keys: BTreeMap<Hash, Owner>,
+    /// How often a liar has taken the classical half of new keys.
+    pub vetoes: u64,
     pub(super) view: Option<GovernanceView>,
 }
 
@@ -99,7 +101,17 @@ impl Simulation {
     pub fn propose(&mut self, change: Change, activation: Option<Height>) {
         let (action, since) = (change.summary().to_string(), self.judge.height());
         trace!(self, Story, "operators agree to {action}");
+        self.try_to_veto(&change);
         self.agenda.motion = Some(Motion { change, action, since, activation, applicant: None });
+    }
+
+    /// Has the operators propose `keys` for the validator of `machine`, and gives that change.
+    pub fn replace_keys(&mut self, machine: usize, keys: &Signer) -> Change {
+        let validator = self.machines[machine].validator;
+        let change = Change::Keys(Replacement::sign(self.judge.network(), validator, keys));
+        self.edit_keys(machine, |operator| operator.vault.0.extend_from_slice(keys.secrets()));
+        self.propose(change.clone(), None);
+        change
     }
 
     pub(super) fn tend_motion(&mut self, view: &GovernanceView) {
@@ -185,10 +197,7 @@ impl Simulation {
             Goal::Suite(suite) => self.propose(Change::Suite(suite), None),
             Goal::Version(version) => self.propose(Change::Version(version), None),
             Goal::Keys(machine) if view.validator(self.machines[machine].validator).is_some() => {
-                let replacement =
-                    Replacement::sign(&view.network, self.machines[machine].validator, &signer);
-                self.edit_keys(machine, |operator| operator.vault.0.extend(keys));
-                self.propose(Change::Keys(replacement), None);
+                self.replace_keys(machine, &signer);
             }
             Goal::Members if let Some(members) = self.draw_membership(&signer) => {
                 self.propose(Change::Members(members), None);
@@ -221,7 +230,7 @@ impl Simulation {
             self.edit_keys(machine, |operator| {
                 operator.vault.0.extend_from_slice(signer.secrets())
             });
-            self.agenda.granted_keys.insert(signer.keys().fingerprint(), signer.keys());
+            self.agenda.granted_keys.insert(signer.keys().fingerprint(), signer.keys().into());
             grants.push(Grant::of_seat(keyless.validator, signer.keys().fingerprint()));
         }
         (!grants.is_empty()).then(|| Grants::new(grants))
@@ -235,7 +244,8 @@ impl Simulation {
     ) -> Option<Control> {
         let grants = self.agenda.grants.as_ref()?;
         let grant = grants.iter().find(|grant| grant.holder == Holder::Validator(validator))?;
-        let (keys, own) = (&self.agenda.granted_keys[&grant.new], view.validator(validator)?);
+        let (keys, own) =
+            (self.agenda.granted_keys[&grant.new].sole()?, view.validator(validator)?);
         let signer = self.machines[self.machine_of(validator)?].operator.vault.signer(keys).ok()?;
         let (network, sequence, suite) = (view.network, own.sequence, view.suite);
         let claim = Request::Claim(keys.clone(), grants.path_of(grant)?);
@@ -244,7 +254,7 @@ impl Simulation {
     }
 
     /// A change that moves under a third of the weight, leaves the liars under a third, and leaves
-    /// a total that protocol version 4 allows.
+    /// a total that the protocol version allows.
     fn draw_membership(&mut self, applicant: &Signer) -> Option<Membership> {
         let committee = self.judge.committee().clone();
         let member = self.rng.choose(&committee.members)?;
@@ -274,8 +284,9 @@ impl Simulation {
         };
         let next = Committee::new(next);
         let liars = self.weight_of(self.liars(), &next);
-        let is_allowed =
-            is_under_a_third(moved.0, &committee) && next.total_weight() >= Membership::LEAST_TOTAL;
+        let is_enough = next.total_weight() >= Membership::LEAST_TOTAL
+            || !committee.version.has(Rule::NoDeadEnds);
+        let is_allowed = is_under_a_third(moved.0, &committee) && is_enough;
         (is_allowed && is_under_a_third(liars, &next)).then_some(change)
     }
 }

@@ -39,12 +39,16 @@ impl Simulation {
         for machine in group.into() {
             trace!(self, Story, "m{machine} makes a key of {scheme}");
             let key = SecretKey::from_seed(scheme, &self.rng.bytes());
-            self.edit_keys(machine, |operator| {
-                operator.to_register.retain(|unsent| unsent.public().scheme != scheme);
-                operator.vault.0.push(key.clone());
-                operator.to_register.push(key);
-            });
+            self.register_key(machine, key);
         }
+    }
+
+    pub(in crate::sim) fn register_key(&mut self, machine: usize, key: SecretKey) {
+        self.edit_keys(machine, |operator| {
+            operator.to_register.retain(|unsent| unsent.public().scheme != key.public().scheme);
+            operator.vault.0.push(key.clone());
+            operator.to_register.push(key);
+        });
     }
 
     /// Takes the key files of `scheme` away from these nodes.

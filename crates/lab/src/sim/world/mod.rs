@@ -101,7 +101,7 @@ impl Simulation {
         let founding = setup.found(&mut rng);
         let mut world = Self {
             judge: Judge::new(&founding.genesis, founding.state.clone(), founding.funds()),
-            clients: Clients::new(&founding),
+            clients: Clients::new(&founding, seed),
             genesis: founding.genesis.clone(),
             setup,
             rng,
@@ -190,6 +190,7 @@ impl Simulation {
                 self.tend_clients();
                 self.tend_operators();
                 self.tend_forger();
+                self.tend_thief();
                 self.watch_progress();
                 self.timeline.plan(self.now + TICK, Event::Tick);
             }

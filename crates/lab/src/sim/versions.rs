@@ -1,0 +1,131 @@
+//! What a seeded run has of protocol versions 3 and 4.
+//!
+//! These draws come from streams of their own, so they change nothing else that a seed decides
+//! before it starts.
+
+use std::fmt;
+
+use keyturn_chain::Height;
+use keyturn_chain::control::ClassicalAccounts::{Closed, Frozen};
+use keyturn_crypto::{ProtocolVersion, Rule, Scheme};
+use serde::Serialize;
+
+use super::operators::Goal;
+use super::rng::SimRng;
+use super::{Seed, Simulation};
+
+/// The version of a genesis that is not of the first one.
+pub fn draw_later_genesis(seed: Seed) -> ProtocolVersion {
+    let stays_behind = SimRng::new(seed).fork().fork().percent(30);
+    if stays_behind {
+        ProtocolVersion::V3.min(ProtocolVersion::newest())
+    } else {
+        ProtocolVersion::newest()
+    }
+}
+
+impl Simulation {
+    /// Has some networks reach the newest version by way of version 3, and a few stay there. Then
+    /// decides what the clients use of version 4.
+    pub(super) fn draw_version_4(&mut self) {
+        let (newest, goals, rng) =
+            (ProtocolVersion::newest(), &mut self.agenda.goals, &mut self.clients.rng);
+        if !newest.has(Rule::JointAccounts) {
+            return;
+        }
+        let upgrade = goals.iter().position(|goal| *goal == Goal::Version(newest));
+        let by_way_of_3 = upgrade.filter(|_| rng.percent(20));
+        by_way_of_3.iter().for_each(|&at| goals[at] = Goal::Version(ProtocolVersion::V3));
+        let first = by_way_of_3.map(|at| at + 1);
+        let first = first.or((self.genesis.version == ProtocolVersion::V3).then_some(0));
+        if let Some(first) = first.filter(|_| rng.percent(85)) {
+            goals.insert(first + rng.index(goals.len() + 1 - first), Goal::Version(newest));
+            for machine in self.machines.iter_mut().filter(|_| rng.percent(15)) {
+                machine.binary = machine.binary.min(ProtocolVersion::V3);
+            }
+        }
+        if self.genesis.version == newest || goals.contains(&Goal::Version(newest)) {
+            let (joint_percent, has_treasury) = (rng.one_of([0, 40, 80]), rng.percent(60));
+            self.clients.joint_percent = joint_percent;
+            if has_treasury {
+                self.keep_treasury();
+            }
+            self.give_forger_targets();
+        }
+    }
+
+    /// A forger of Ed25519 would seldom meet a frozen joint account, or new keys in the hybrid era.
+    fn give_forger_targets(&mut self) {
+        if !self.is_broken(Scheme::ED25519) {
+            return;
+        }
+        // The forger's outsider counts as a liar, but has no seat.
+        let (honest, has_liars) = (self.honest(), self.liars().count() > 1);
+        let (goals, rng) = (&mut self.agenda.goals, &mut self.clients.rng);
+        let upgraded = goals.iter().rposition(|goal| matches!(goal, Goal::Version(_)));
+        let is_hybrid = |goal: &Goal| matches!(goal, Goal::SuiteWithWindow(..));
+        if let Some(hybrid) = goals.iter().position(is_hybrid).filter(|&at| Some(at) > upgraded)
+            && let Some(machine) = rng.choose(honest).filter(|_| has_liars && rng.percent(20))
+        {
+            goals.insert(hybrid + 1, Goal::Keys(machine));
+        }
+        // A freeze in place of the closing costs no further epochs.
+        let closing = goals.iter_mut().find(|goal| **goal == Goal::ClassicalAccounts(Closed));
+        if let Some(goal) = closing.filter(|_| self.clients.joint_percent > 0 && rng.percent(50)) {
+            *goal = Goal::ClassicalAccounts(Frozen);
+        }
+    }
+}
+
+/// How much of version 4 some runs have met.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
+pub struct Version4 {
+    /// Runs that came to it from version 3.
+    pub upgrades: u64,
+    /// Outcomes of orders that opened a joint account, or gave an account holders.
+    pub policies: u64,
+    /// Outcomes of long orders.
+    pub long_orders: u64,
+    /// How often a thief had all the signatures that a frozen joint account needs.
+    pub thefts_in_freeze: u64,
+    /// How often a liar took the classical half of a validator's new keys.
+    pub vetoes: u64,
+}
+
+impl Version4 {
+    pub(super) fn of(world: &Simulation) -> Self {
+        let (judge, heights) = (&world.judge, (1..=world.judge.height().0).map(Height));
+        let bodies = heights.clone().flat_map(|height| judge.block(height)).map(|(_, body)| body);
+        let orders = bodies.flat_map(|body| &body.transfers).map(|(it, _)| &it.order);
+        let policies = orders.clone().filter_map(|order| order.action.keys());
+        let had_3 =
+            heights.into_iter().any(|it| judge.committee_at(it).version == ProtocolVersion::V3);
+        Self {
+            upgrades: (had_3 && judge.committee().version > ProtocolVersion::V3).into(),
+            policies: policies.filter(|keys| keys.sole().is_none()).count() as u64,
+            long_orders: orders.filter(|order| order.after.is_some()).count() as u64,
+            thefts_in_freeze: world.clients.thefts_in_freeze,
+            vetoes: world.agenda.vetoes,
+        }
+    }
+
+    pub(super) fn add(&mut self, other: Self) {
+        self.upgrades += other.upgrades;
+        self.policies += other.policies;
+        self.long_orders += other.long_orders;
+        self.thefts_in_freeze += other.thefts_in_freeze;
+        self.vetoes += other.vetoes;
+    }
+}
+
+impl fmt::Display for Version4 {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { upgrades, policies, long_orders, thefts_in_freeze, vetoes } = self;
+        write!(
+            f,
+            "{upgrades} went from version 3 to 4. {policies} joint policies and {long_orders} long \
+             orders got outcomes.\nThe forger signed {thefts_in_freeze} orders of frozen joint accounts, \
+             and tried {vetoes} vetoes of new keys."
+        )
+    }
+}
