@@ -22,6 +22,8 @@ pub const ACCOUNT: &str = "/v1/accounts/{id}";
 pub const REFERENCE: &str = "/v1/accounts/{id}/references/{reference}";
 /// [`StatementQuery`](crate::StatementQuery) gives a [`StatementRecord`](crate::StatementRecord).
 pub const STATEMENT: &str = "/v1/accounts/{id}/statement";
+/// [`SentQuery`](crate::SentQuery) gives a [`SentPage`](crate::SentPage), in either form.
+pub const SENT: &str = "/v1/accounts/{id}/sent";
 /// [`Supply`](crate::Supply).
 pub const SUPPLY: &str = "/v1/supply";
 

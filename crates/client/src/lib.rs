@@ -33,6 +33,6 @@ pub use light::{
 };
 pub use pay::{NextPayment, Paid, Payer, Payment, Payments};
 pub use reference::ReferenceText;
-pub use sent::{Attempt, Record, Search, Signed};
+pub use sent::{Attempt, Point, Record, Search, Signed};
 pub use submit::{Answer, Client, Pending, Statistics};
 pub use wallet::{AccountFile, Wallet};

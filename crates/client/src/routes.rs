@@ -4,8 +4,8 @@ use keyturn_api::paths::{self, fill};
 use keyturn_api::{
     AccountRecord, AncestryQuery, AncestryRecord, BlockRecord, Commit, CommitQuery, ControlRecord,
     ControlSubmission, Encoded, HandoverDiffs, HandoverQuery, Handovers, Health, JointProgress,
-    NextCommittee, Progress, ScheduleReport, StatementQuery, StatementRecord, Status, Supply,
-    TransferRecord, Validators,
+    NextCommittee, Progress, ScheduleReport, SentPage, SentQuery, StatementQuery, StatementRecord,
+    Status, Supply, TransferRecord, Validators,
 };
 use keyturn_chain::control::Control;
 use keyturn_chain::{
@@ -112,6 +112,10 @@ impl Node {
     ) -> Result<StatementPage> {
         let of_json = |record: StatementRecord| record.page.0;
         self.get_binary_or_json(&fill(paths::STATEMENT, id), query, of_json).await
+    }
+
+    pub async fn sent(&self, id: AccountId, from: Height, to: Height) -> Result<SentPage> {
+        self.get_binary(&fill(paths::SENT, id), &SentQuery { from, to }).await
     }
 
     pub async fn supply(&self) -> Result<Supply> {

@@ -109,7 +109,12 @@ impl Wallet {
 
     /// A search from the height `since` that reads only what is new since this wallet's last.
     pub fn search(&self, since: Height) -> Search {
-        Search { since, cache: Some(self.cache_dir()), signed: Some(self.signed_dir()) }
+        Search {
+            since,
+            cache: Some(self.cache_dir()),
+            signed: Some(self.signed_dir()),
+            after: None,
+        }
     }
 
     /// The references that it has signed for `network`. Paying through [`Self::search`] or

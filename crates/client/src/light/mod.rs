@@ -12,13 +12,15 @@ mod statements;
 mod survey;
 
 use std::collections::{BTreeMap, HashMap};
+use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures_util::TryFutureExt;
 use keyturn_api::ErrorCode;
 use keyturn_chain::{
-    Account, Checkpoint, Genesis, Handover, Header, Height, Schedule, Support, Trust, Verified,
+    Account, AccountId, Checkpoint, Genesis, Handover, Header, Height, Schedule, Support, Trust,
+    Verified,
 };
 use keyturn_crypto::{Hash, ProtocolVersion};
 use parking_lot::{Mutex, RwLock};
@@ -172,6 +174,12 @@ impl Light {
         self.0.trust.read().schedule().newest().version
     }
 
+    /// Where this machine keeps what it knows of `sender`'s orders apart from any wallet.
+    pub(crate) fn sent_dir(&self, sender: AccountId) -> Option<PathBuf> {
+        let state = self.0.options.anchors.as_ref()?;
+        Some(state.join(format!("{}.sent", self.network())).join(sender.to_string()))
+    }
+
     pub(crate) fn pool(&self) -> &Pool {
         &self.0.pool
     }
@@ -186,7 +194,7 @@ impl Light {
     }
 
     /// As [`Self::read`], for something that is known to be committed.
-    async fn read_known<T, F: Future<Output = Result<T>>>(
+    pub(crate) async fn read_known<T, F: Future<Output = Result<T>>>(
         &self,
         read: impl Fn(Node) -> F,
     ) -> Result<T> {

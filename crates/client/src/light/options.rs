@@ -21,7 +21,7 @@ pub enum Notice {
 #[derive(Clone)]
 pub struct Options {
     /// Where it remembers the newest committee that it has verified, by default
-    /// `$XDG_STATE_HOME/keyturn`. With `None`, each run trusts the keys of genesis again.
+    /// `$XDG_STATE_HOME/keyturn`, and the orders that it has sent for absent wallets. With `None`, each run trusts the keys of genesis again.
     pub anchors: Option<PathBuf>,
     /// Whether the newest state that any node proves will do, although that node sees no commits.
     /// It is off because a node that is cut off looks just like a halted chain, and its balances are

@@ -16,7 +16,6 @@ use keyturn_crypto::{Rule, Signer};
 
 pub use self::next::NextPayment;
 use self::tally::Tally;
-use crate::sent::Recent;
 use crate::{Answer, Client, Error, Light, Pending, Record, Result, Search};
 
 /// The most payments that wait for receipts at one time.
@@ -130,7 +129,7 @@ impl Client {
             light.note_signing(dir, open.map(|(payment, _)| payment.reference), proved)?;
         }
         let mut unsent: VecDeque<_> = (0..payments.list.len()).collect();
-        let (mut attempts, mut recent) = (FuturesUnordered::new(), Recent::empty());
+        let mut attempts = FuturesUnordered::new();
         loop {
             // New attempts need most of a window to live in, and so a newer proof of absence.
             if !unsent.is_empty() && light.height().since(proved) > window / 4 {
@@ -157,16 +156,13 @@ impl Client {
                 }
             }
             let Some((place, (paid, receipt))) = attempts.next().await else { break };
-            receipt.inspect(|receipt| recent.push(receipt));
+            receipt.filter(|_| cache.is_some()).inspect(|receipt| tally.recent.push(receipt));
             match paid {
                 Some(paid) => tally.note(place, paid, &mut on_result),
                 None => unsent.push_back(place),
             }
         }
-        if let Some(dir) = cache.filter(|_| light.version().has(Rule::SentRecords)) {
-            recent.add_to(dir);
-        }
-        Ok(tally.finish())
+        Ok(tally.finish(light, cache).await)
     }
 }
 

@@ -116,7 +116,7 @@ impl LastPayment {
     /// Whether a node says that the account has sent nothing since, so that its keys are the same,
     /// and that an order signed at this height has time to commit. A lie costs one refused attempt.
     async fn is_said_to_be_recent(&self, light: &Light) -> bool {
-        let height = self.header.height;
+        let (height, most_blocks) = (self.header.height, light.genesis().window_blocks / 2);
         let query = StatementQuery {
             hash_before: None,
             from: Some(height),
@@ -125,13 +125,17 @@ impl LastPayment {
         };
         let said = light.pool().ask(async |node| {
             let tip = node.status().await?.height;
-            Ok((tip, node.statement_page(self.account, &query).await?))
+            // The page may be long, so it is fetched only if it can help.
+            if tip.since(height) > most_blocks {
+                return Ok(None);
+            }
+            Ok(Some((tip, node.statement_page(self.account, &query).await?)))
         });
-        said.await.is_ok_and(|(tip, page)| {
+        said.await.ok().flatten().is_some_and(|(tip, page)| {
             let mut sent = page.entries.iter().filter(|entry| entry.role != Role::Receiver);
             sent.next_back().is_some_and(|newest| newest.height == height)
                 && page.header.height >= tip
-                && page.header.height.since(height) <= light.genesis().window_blocks / 2
+                && page.header.height.since(height) <= most_blocks
         })
     }
 }

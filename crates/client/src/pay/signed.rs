@@ -5,7 +5,7 @@ use std::ops::Range;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use keyturn_api::ErrorCode;
-use keyturn_chain::{Height, Transfer};
+use keyturn_chain::{Height, Receipt, Transfer};
 use keyturn_crypto::Hash;
 use tokio::time::sleep;
 
@@ -55,10 +55,12 @@ impl Client {
                 attempts.extend(self.attempts(transfer, places.clone()));
             }
         }
-        while let Some((place, paid)) = attempts.next().await {
+        while let Some((place, paid, receipt)) = attempts.next().await {
+            receipt.inspect(|receipt| tally.recent.push(receipt));
             tally.note(place, paid, &mut on_result);
         }
-        Ok(tally.finish())
+        let cache = payments.search.and_then(|search| search.cache.as_deref());
+        Ok(tally.finish(self.light(), cache).await)
     }
 
     /// Submits `transfer`. Each result comes with its place among `places`.
@@ -66,7 +68,7 @@ impl Client {
         &self,
         transfer: Transfer,
         places: Range<usize>,
-    ) -> impl Iterator<Item = impl Future<Output = (usize, Paid)>> {
+    ) -> impl Iterator<Item = impl Future<Output = (usize, Paid, Option<Box<Receipt>>)>> {
         let (last_valid, window) =
             (transfer.order.last_valid, self.light().genesis().window_blocks);
         // A long order outlives the hold on its reference, so no rival's receipt settles its fate.
@@ -78,7 +80,8 @@ impl Client {
         let valid = first..=last_valid;
         places.zip(self.submit_bulk(transfer, None)).map(move |(place, pending)| {
             let expired = Paid::Refused(Error::Expired { last_valid });
-            conclude(pending, valid.clone()).map(move |(paid, _)| (place, paid.unwrap_or(expired)))
+            conclude(pending, valid.clone())
+                .map(move |(paid, receipt)| (place, paid.unwrap_or(expired), receipt))
         })
     }
 
@@ -96,7 +99,7 @@ impl Client {
             let attempts: FuturesUnordered<_> =
                 self.attempts(transfer.clone(), places.clone()).collect();
             let mut results: Vec<_> = attempts.collect().await;
-            if results.iter().any(|(_, paid)| is_out_of_turn(paid)) {
+            if results.iter().any(|(_, paid, _)| is_out_of_turn(paid)) {
                 let (account, height) = light.account(order.sender).await?;
                 let (sent, last_valid) = (account.sent().hash, order.last_valid);
                 if row.last() == Some(&sent) && turn < TURNS {
@@ -107,11 +110,14 @@ impl Client {
                 tally.search(light, &tally.search_after(proved), height, on_result).await?;
                 let cause =
                     if row.contains(&sent) { Error::NotYet { last_valid } } else { Error::Voided };
-                for (_, paid) in results.iter_mut().filter(|(_, paid)| is_out_of_turn(paid)) {
+                for (_, paid, _) in results.iter_mut().filter(|(_, paid, _)| is_out_of_turn(paid)) {
                     *paid = Paid::Refused(cause.clone());
                 }
             }
-            results.into_iter().for_each(|(place, paid)| tally.note(place, paid, on_result));
+            for (place, paid, receipt) in results {
+                receipt.inspect(|receipt| tally.recent.push(receipt));
+                tally.note(place, paid, on_result);
+            }
             break;
         }
         Ok(())

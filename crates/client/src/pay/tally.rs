@@ -1,6 +1,7 @@
 //! What the statement and the receipts say of each payment of a run.
 
-use std::collections::{HashMap, hash_map};
+use std::collections::HashMap;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use keyturn_crypto::Hash;
 use tokio::time::Instant;
 
 use super::{Paid, Payments};
-use crate::sent::{Sent, Wanted};
+use crate::sent::{Recent, Sent, Wanted};
 use crate::{Light, Result, Search};
 
 /// What is known of each payment.
@@ -19,6 +20,8 @@ pub(super) struct Tally<'a> {
     wanted: Wanted,
     pub results: Vec<Option<Paid>>,
     pub was_sent: Vec<bool>,
+    /// The orders whose receipts have come.
+    pub recent: Recent,
 }
 
 impl<'a> Tally<'a> {
@@ -26,10 +29,13 @@ impl<'a> Tally<'a> {
         let own = payments.list.iter().map(|payment| payment.reference).zip(0..);
         let wanted = Wanted::new(own.chain(payments.former.iter().copied()));
         let count = payments.list.len();
-        Self { sender, payments, wanted, results: vec![None; count], was_sent: vec![false; count] }
+        let (results, was_sent) = (vec![None; count], vec![false; count]);
+        Self { sender, payments, wanted, results, was_sent, recent: Recent::empty() }
     }
 
-    pub fn finish(self) -> Vec<Paid> {
+    /// Keeps the receipts' orders in the wallet's `cache`, or with none on this machine.
+    pub async fn finish(self, light: &Light, cache: Option<&Path>) -> Vec<Paid> {
+        light.note_sent(self.sender, cache, self.recent).await;
         self.results.into_iter().map(|paid| paid.expect("each has ended")).collect()
     }
 
@@ -70,8 +76,8 @@ impl<'a> Tally<'a> {
 
     /// The search that goes on from one that ended at `proved`.
     pub fn search_after(&self, proved: Height) -> Search {
-        let cache = self.payments.search.and_then(|search| search.cache.clone());
-        Search { cache, ..Search::since(proved.next()) }
+        let first = self.payments.search.cloned().unwrap_or_default();
+        Search { since: proved.next(), signed: None, ..first }
     }
 
     pub async fn search(
@@ -89,15 +95,21 @@ impl<'a> Tally<'a> {
         found.sort_unstable_by_key(|&(place, sent)| (place, sent.record.height, sent.record.id));
         // An id covers a long order's `after`, which all of one sender's share in a block.
         let mut afters = HashMap::new();
-        for (_, Sent { record, .. }) in found.iter().filter(|(_, sent)| sent.record.id.is_long()) {
-            if let hash_map::Entry::Vacant(after) = afters.entry(record.height) {
-                after.insert(light.receipt_of(record).await?.transfer.order.after);
-            }
-        }
         for outcomes in found.chunk_by(|one, next| one.0 == next.0) {
-            let place = outcomes[0].0;
-            let judged = outcomes.iter().map(|(_, sent)| self.judge(place, sent, &afters));
-            self.note(place, judged.rev().max_by_key(Paid::weight).expect("it has one"), on_result);
+            let (place, mut judged) = (outcomes[0].0, Vec::new());
+            for (_, sent @ Sent { record, .. }) in outcomes {
+                let known = afters.get(&record.height).filter(|_| record.id.is_long());
+                let mut paid = self.judge(place, sent, known.cloned().flatten());
+                // A height can be a node's word, so only its own receipt shows a long order to differ.
+                if record.id.is_long() && matches!(paid, Paid::Conflict(_)) {
+                    let after = light.receipt_of(record).await?.transfer.order.after;
+                    paid = self.judge(place, sent, after.clone());
+                    afters.insert(record.height, after);
+                }
+                judged.push(paid);
+            }
+            let paid = judged.into_iter().rev().max_by_key(Paid::weight);
+            self.note(place, paid.expect("it has one"), on_result);
         }
         Ok(())
     }
@@ -107,9 +119,8 @@ impl<'a> Tally<'a> {
         &self,
         place: usize,
         &Sent { reference, record }: &Sent,
-        afters: &HashMap<Height, Option<Arc<Hash>>>,
+        after: Option<Arc<Hash>>,
     ) -> Paid {
-        let after = afters.get(&record.height).filter(|_| record.id.is_long()).cloned().flatten();
         let own = self.payments.list[place].order(self.sender, record.id.last_valid());
         match (Order { reference, after, ..own }).id() == record.id {
             true if self.was_sent[place] => Paid::Now(record),

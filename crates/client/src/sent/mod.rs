@@ -2,6 +2,7 @@
 //! saves reading it again (journal/paying-once.md).
 
 mod cache;
+mod lacking;
 mod matching;
 mod recent;
 mod run;
@@ -14,6 +15,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_api::ErrorCode;
 use keyturn_chain::{AccountId, Entry, Height, Outcome, Receipt, Reference, Role, TransferId};
+use keyturn_crypto::{Hash, Rule};
 use tokio::time::{Instant, sleep};
 
 use self::cache::{Cache, Range};
@@ -30,18 +32,21 @@ const SAVE_PERIOD: Duration = Duration::from_secs(10);
 pub struct Search {
     /// A height at or before the first attempt. 0 is always safe.
     pub since: Height,
-    /// A directory that keeps what has been read of this account's statement. If it is missing,
-    /// damaged or old, the search is slower. What it holds from before `since` is found too.
+    /// A directory that keeps the account's own orders. If it is missing, damaged or old, the search
+    /// is slower. With it, a search starts where that record does, or else at 0, whatever `since`
+    /// is. Only before protocol version 4 does it skip pruned blocks below `since`.
     pub cache: Option<PathBuf>,
     /// A wallet's directory of [`Signed`] references. The search starts early enough for each attempt
     /// that is recorded there, whatever `since` is, and a payment is recorded before it is sent.
     pub signed: Option<PathBuf>,
+    /// What a long order follows, below `since`. The search then needs no block from before that.
+    pub after: Option<Point>,
 }
 
 impl Search {
     /// A search of the statement alone.
     pub fn since(since: Height) -> Self {
-        Self { since, cache: None, signed: None }
+        Self { since, cache: None, signed: None, after: None }
     }
 }
 
@@ -77,6 +82,13 @@ impl Sent {
 /// References in order, each with the place of the payment that it may stand for.
 pub(crate) struct Wanted(Vec<(Reference, u32)>);
 
+/// The hash that an account's sent record may have had after the block at `height`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Point {
+    pub height: Height,
+    pub hash: Hash,
+}
+
 impl Wanted {
     pub fn new(references: impl Iterator<Item = (Reference, u32)>) -> Self {
         let mut sorted: Vec<_> = references.collect();
@@ -108,7 +120,13 @@ impl Light {
         if is_current(tip) { Ok(tip) } else { Err(Error::SinceAboveTip { since, tip }) }
     }
 
-    /// All that `sender` sent under the `wanted` references up to the height `to`, in order.
+    /// A search for a sender whose wallet is elsewhere. This machine keeps the record of its orders.
+    pub fn search_of(&self, sender: AccountId, since: Height) -> Search {
+        let has_records = self.version().has(Rule::SentRecords);
+        Search { cache: self.sent_dir(sender).filter(|_| has_records), ..Search::since(since) }
+    }
+
+    /// All that `sender` sent under the `wanted` references, at least up to the height `to`, in order.
     pub(crate) async fn search(
         &self,
         sender: AccountId,
@@ -118,17 +136,26 @@ impl Light {
     ) -> Result<Vec<Sent>> {
         let scan = async |since| {
             let mut found = self.scan(sender, wanted, search, since, to).await?;
-            found.retain(|sent| sent.record.height <= to);
             found.sort_by_key(|sent| (sent.record.height, sent.record.id));
             found.dedup();
             Ok::<_, Error>(found)
         };
-        let found = scan(search.since).await?;
-        let may_miss = search.since > Height::GENESIS;
+        // Another copy of the wallet may have paid before any `since`, and only the chain knows.
+        let recorded = |dir| Cache::open(dir, self.network(), sender).range().map(|it| it.from);
+        let start = search.cache.as_deref().map(|dir| recorded(dir).unwrap_or_default());
+        let start = start.map_or(search.since, |start| start.min(search.since));
+        let may_skip = start < search.since && !self.version().has(Rule::SentRecords);
+        let (found, since) = match scan(start).await {
+            Err(error) if may_skip && is_pruned(&error) => {
+                (scan(search.since).await?, search.since)
+            }
+            found => (found?, start),
+        };
+        let may_miss = since > Height::GENESIS;
         let Some(dir) = search.signed.as_ref().filter(|_| may_miss) else { return Ok(found) };
         let known: HashSet<_> = found.iter().map(|sent| sent.reference).collect();
         let open = wanted.0.iter().map(|it| it.0).filter(|reference| !known.contains(reference));
-        let missed = Signed::new(dir, self.network()).missed(open, search.since)?;
+        let missed = Signed::new(dir, self.network()).missed(open, since)?;
         let Some(Attempt { reference, after }) = missed else { return Ok(found) };
         scan(after.next()).await.map_err(|error| {
             if is_pruned(&error) { Error::SignedBefore { reference, after } } else { error }

@@ -2,26 +2,28 @@
 //! the wallet has had since. They count only once they lead to a newer proved hash, so the file may
 //! be missing, old or incomplete.
 
+use std::fs::File;
+use std::io;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_chain::{Format, Height, Receipt, SentOrder};
+use keyturn_chain::{Format, Height, Receipt};
 use keyturn_crypto::Hash;
 use keyturn_files::files;
 
-use super::{Record, Sent};
+use super::{Point, Record, Sent};
 use crate::checksummed;
 
 const FILE: &str = "recent";
-/// Every payment writes the file anew, so a longer list is left to the statement.
+/// Every payment writes the file anew, so this many orders are due to move into the cache.
+const FEW_ORDERS: usize = 1 << 10;
+/// If they cannot move, a later run drops the oldest beyond these.
 const MAX_ORDERS: usize = 1 << 16;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Recent {
     format: Format,
-    /// The sent record had `hash` after the block at `height`.
-    pub(super) height: Height,
-    pub(super) hash: Hash,
+    pub(super) point: Point,
     /// In order, each with its position in its block.
     orders: Vec<(Sent, u32)>,
 }
@@ -34,58 +36,68 @@ impl Recent {
     }
 
     pub(crate) fn empty() -> Self {
-        Self { format: Format, height: Height::GENESIS, hash: Hash::default(), orders: Vec::new() }
+        let point = Point { height: Height::GENESIS, hash: Hash::default() };
+        Self { format: Format, point, orders: Vec::new() }
+    }
+
+    /// Whether the last order in `dir` is at `height`.
+    pub(super) fn ends_at(dir: &Path, height: Height) -> bool {
+        Self::read(dir).orders.last().is_some_and(|(sent, _)| sent.record.height == height)
+    }
+
+    pub(super) fn orders(&self) -> impl Iterator<Item = Sent> + Clone {
+        self.orders.iter().map(|(sent, _)| *sent)
     }
 
     pub(crate) fn push(&mut self, receipt: &Receipt) {
         let (reference, record) = (receipt.transfer.order.reference, Record::of(receipt));
-        if self.orders.len() <= MAX_ORDERS {
-            self.orders.push((Sent { reference, record }, receipt.position));
-        }
+        self.orders.push((Sent { reference, record }, receipt.position));
     }
 
-    /// Adds its orders to those in `dir`.
-    pub(crate) fn add_to(self, dir: &Path) {
-        let mut all = Self::read(dir);
-        if self.orders.is_empty() || all.orders.len() + self.orders.len() > MAX_ORDERS {
-            return;
-        }
-        all.orders.extend(self.orders);
-        all.orders.sort_by_key(|(sent, position)| (sent.record.height, *position));
-        all.orders.dedup();
-        all.write(dir);
+    /// Itself, with the orders of `other` too.
+    pub(super) fn joined(mut self, other: Self) -> Self {
+        self.orders.extend(other.orders);
+        self.orders.sort_by_key(|(sent, position)| (sent.record.height, *position));
+        self.orders.dedup();
+        self
     }
 
-    /// Its orders above `height`, if they lead from the hash `before` to `proved`.
-    pub(super) fn leading_to(
-        &self,
-        proved: Hash,
-        (height, before): (Height, Hash),
-    ) -> Option<Vec<Sent>> {
-        let later = self.orders.iter().map(|it| it.0).filter(|sent| sent.record.height > height);
-        let link = |hash, Sent { reference, record }: Sent| {
-            SentOrder { transfer: record.id, reference, outcome: record.outcome }.hash_after(&hash)
+    /// Adds its orders to those in `dir`, and says whether they are due to move into the cache.
+    pub(super) fn add_to(self, dir: &Path) -> bool {
+        let (added, mut is_due) = (self.orders.len(), false);
+        let add = |old: Self| {
+            let (before, mut all) = (old.orders.len(), old.joined(self));
+            is_due = all.orders.len() / FEW_ORDERS > before / FEW_ORDERS;
+            all.orders.drain(..all.orders.len().saturating_sub(MAX_ORDERS + added));
+            all
         };
-        (later.clone().fold(before, link) == proved).then(|| later.collect())
+        added > 0 && Self::change(dir, add) && is_due
     }
 
-    /// Starts again from the `hash` that is proved at `height`.
-    pub(super) fn restart(dir: &Path, height: Height, hash: Hash) {
-        let mut recent = Self { height, hash, ..Self::read(dir) };
-        recent.orders.retain(|(sent, _)| sent.record.height > height);
-        recent.write(dir);
+    /// Starts again from the proved `point`, and says whether it could.
+    pub(super) fn restart(dir: &Path, point: Point) -> bool {
+        Self::change(dir, |mut recent| {
+            recent.orders.retain(|(sent, _)| sent.record.height > point.height);
+            Self { point, ..recent }
+        })
     }
 
     /// Keeps only the orders, which prove themselves.
     pub(super) fn forget_hash(dir: &Path) {
         if dir.join(FILE).exists() {
-            Self::restart(dir, Height::GENESIS, Hash::default());
+            Self::restart(dir, Self::empty().point);
         }
     }
 
-    /// Without the file, the next search only reads more of the statement.
-    fn write(&self, dir: &Path) {
-        let _ = files::create_directory(dir, 0o700)
-            .and_then(|()| files::replace(&dir.join(FILE), &checksummed::encode(self)));
+    /// Says whether it could write. Without the file, the next search only asks nodes for more.
+    fn change(dir: &Path, change: impl FnOnce(Self) -> Self) -> bool {
+        let write = || -> io::Result<()> {
+            files::create_directory(dir, 0o700)?;
+            // Runs that pay side by side must each leave their orders.
+            let lock = File::open(dir)?;
+            lock.lock()?;
+            files::replace(&dir.join(FILE), &checksummed::encode(&change(Self::read(dir))))
+        };
+        write().is_ok()
     }
 }

@@ -131,6 +131,6 @@ pub fn explain_pruned(error: keyturn_client::Error) -> anyhow::Error {
         return error.into();
     }
     let advice =
-        "cannot search the statement for earlier attempts; name a node that keeps all bodies";
+        "cannot search for earlier attempts; name a node that keeps all bodies, or has an archive";
     anyhow::Error::from(error).context(advice)
 }

@@ -36,6 +36,7 @@ async fn every_described_route_answers_as_described() {
         fill(paths::ACCOUNT, sender),
         fill(&fill(paths::REFERENCE, sender), transfer.order.reference),
         fill(paths::STATEMENT, sender),
+        fill(paths::SENT, sender) + &format!("?from=1&to={tip}"),
         fill(paths::BLOCK, 0),
         fill(paths::BLOCK, 1),
         fill(paths::NEXT_COMMITTEE, 1),

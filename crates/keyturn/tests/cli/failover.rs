@@ -13,7 +13,7 @@ use keyturn_chain::{
 };
 use keyturn_client::{Answer, Client, Light, Options, Pending};
 
-use crate::relay::{Fault, Relay};
+use crate::relay::{Fault, HISTORY, Relay};
 use crate::support::{DEADLINE, Sandbox, quick, until};
 
 /// Runs `story` with a client of `nodes`, and a source of fresh payments of 1 from `test:0`.
@@ -236,7 +236,7 @@ fn with_no_statement_to_search_a_named_payment_is_not_sent() {
     // An account that has sent nothing can prove that with no statement.
     sandbox.ok("transfer --from test:0 --to test:1 --amount 1");
     let pruned =
-        Relay::new(&net.network.validators[0].api, "statement", Fault::Refuse(ErrorCode::Pruned));
+        Relay::new(&net.network.validators[0].api, HISTORY, Fault::Refuse(ErrorCode::Pruned));
     let pay = format!(
         "transfer --from test:0 --to test:1 --amount 1 --reference rent --node {}",
         pruned.url

@@ -40,4 +40,6 @@ mod token;
 #[cfg(feature = "protocol-2")]
 mod upgrade;
 mod version_3;
+#[cfg(feature = "protocol-2")]
+mod version_4;
 mod wallets;

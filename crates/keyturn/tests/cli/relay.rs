@@ -16,6 +16,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Runtime;
 
+/// The routes from which a wallet learns of earlier payments.
+pub const HISTORY: &str = "statement|/sent";
+
 #[derive(Clone)]
 pub enum Fault {
     /// No answer at all.
@@ -91,11 +94,11 @@ impl Relay {
             seen.lock().push(path.clone());
             let (parts, body) = request.into_parts();
             let body = axum::body::to_bytes(body, usize::MAX).await.unwrap_or_default();
-            let drops_query = matches!(fault, Fault::NoQuery) && path.contains(route);
+            let drops_query = matches!(fault, Fault::NoQuery) && is_of(route, &path);
             let passed = if drops_query { parts.uri.path() } else { &path };
             let onward =
                 http.request(parts.method, upstream + passed).headers(parts.headers).body(body);
-            let count = seen.lock().iter().filter(|path| path.contains(route)).count();
+            let count = seen.lock().iter().filter(|path| is_of(route, path)).count();
             let fault = match fault {
                 Fault::Times(times, fault) => (count <= times).then_some(*fault),
                 Fault::PrunedBelow(first) => {
@@ -105,7 +108,7 @@ impl Relay {
                 }
                 fault => Some(fault),
             };
-            let answer = relay(onward, fault.filter(|_| path.contains(route))).await;
+            let answer = relay(onward, fault.filter(|_| is_of(route, &path))).await;
             answer.unwrap_or_else(|_| StatusCode::BAD_GATEWAY.into_response())
         };
         runtime.spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
@@ -114,8 +117,13 @@ impl Relay {
 
     /// The paths that were asked for and that hold `route`.
     pub fn requests(&self, route: &str) -> Vec<String> {
-        self.paths.lock().iter().filter(|path| path.contains(route)).cloned().collect()
+        self.paths.lock().iter().filter(|path| is_of(route, path)).cloned().collect()
     }
+}
+
+/// Whether `path` holds one of the parts of `route` between bars.
+fn is_of(route: &str, path: &str) -> bool {
+    route.split('|').any(|part| path.contains(part))
 }
 
 async fn relay(onward: reqwest::RequestBuilder, fault: Option<Fault>) -> reqwest::Result<Response> {

@@ -24,16 +24,23 @@ fn key(id: &[u8; 32]) -> u64 {
     u64::from_le_bytes(*id.last_chunk().expect("an id has 32 bytes"))
 }
 
+/// Finds an account's own orders among the payments that it receives.
+fn sender_key(sender: &AccountId) -> u64 {
+    !key(&sender.0)
+}
+
 fn reference_key(sender: &AccountId, reference: &Reference) -> u64 {
     key(&Hash::of(REFERENCE_KEY, &(sender, reference)).0)
 }
 
 pub(super) fn keys(body: &Body, ids: &[TransferId]) -> Vec<u64> {
     let orders = body.transfers.iter().map(|(transfer, _)| &transfer.order);
+    let senders = orders.clone().map(|order| sender_key(&order.sender));
     let references = orders.map(|order| (&order.sender, &order.reference));
     let references = Hash::of_each(REFERENCE_KEY, references).into_iter().map(|hash| hash.0);
     let accounts = body.postings.iter().map(|posting| posting.account.0);
-    ids.iter().map(|id| id.0).chain(references).chain(accounts).map(|id| key(&id)).collect()
+    let hashes = ids.iter().map(|id| id.0).chain(references).chain(accounts);
+    hashes.map(|id| key(&id)).chain(senders).collect()
 }
 
 fn still_building() -> io::Error {
@@ -73,8 +80,28 @@ impl ChainStore {
         heights: RangeInclusive<Height>,
         limit: usize,
     ) -> io::Result<Vec<Height>> {
+        self.first_heights(key(&account.0), heights, limit)
+    }
+
+    /// The same of the blocks with an order of `sender`. The index of release 0.2 lacks those, so
+    /// ask only for blocks of protocol version 4.
+    pub fn sender_heights(
+        &self,
+        sender: &AccountId,
+        heights: RangeInclusive<Height>,
+        limit: usize,
+    ) -> io::Result<Vec<Height>> {
+        self.first_heights(sender_key(sender), heights, limit)
+    }
+
+    fn first_heights(
+        &self,
+        key: u64,
+        heights: RangeInclusive<Height>,
+        limit: usize,
+    ) -> io::Result<Vec<Height>> {
         let mut found = Vec::new();
-        self.search(key(&account.0), heights, Direction::Rising, |height| {
+        self.search(key, heights, Direction::Rising, |height| {
             found.push(height);
             Ok((found.len() >= limit).then_some(()))
         })?;

@@ -1,6 +1,6 @@
-//! The index: which blocks may hold a transfer, a reference or an account's posting.
+//! The index: which blocks may hold a transfer, a reference, a sender or an account's posting.
 //!
-//! All three are one table from a 64-bit key to heights. Keys can collide, so the body has the last
+//! All four are one table from a 64-bit key to heights. Keys can collide, so the body has the last
 //! word. The newest keys are in memory, and the others in immutable [runs](run), which are
 //! later [merged](merge). Everything here follows from the bodies, so whatever a crash or damage
 //! takes is built again.

@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use futures_util::FutureExt;
 use keyturn_chain::control::Holder;
-use keyturn_chain::{AccountId, Action, Order, Reference, Rekeying};
-use keyturn_client::{Client, Error, Light, Paid, Payer, Payment, Payments, Wallet};
-use keyturn_crypto::{Signer, Suite};
+use keyturn_chain::{Action, Order, Reference, Rekeying};
+use keyturn_client::{AccountFile, Client, Error, Light, Paid, Payer, Payment, Payments, Wallet};
+use keyturn_crypto::{Owner, Signer, Suite};
 use keyturn_signer::{KeyStore, local_store};
 use serde_json::json;
 
@@ -39,6 +39,9 @@ pub struct Replace {
     /// The suite of the new keys, which has a post-quantum scheme
     #[arg(long, default_value = "lattice")]
     suite: Suite,
+    /// Make no keys, and ask for those or the holders of this account.json
+    #[arg(long, value_name = "FILE", conflicts_with = "suite")]
+    new_keys: Option<PathBuf>,
     #[command(flatten)]
     source: Source,
 }
@@ -56,8 +59,8 @@ pub struct Claim {
 
 impl Rekey {
     pub fn run(self) -> Result<Report> {
-        let (account, store) = (Wallet::open(&self.wallet)?.id, store(&self.wallet)?);
-        let keyring = store.keyring().code(BAD_INPUT)?;
+        let (wallet, store) = (Wallet::open(&self.wallet)?, store(&self.wallet)?);
+        let (account, keyring) = (wallet.id, store.keyring().code(BAD_INPUT)?);
         self.source.run("a receipt", async |light| {
             let payer = Payer::with_current_keys(&light, account, &keyring).await;
             let (old, new) =
@@ -67,7 +70,7 @@ impl Rekey {
             let proof = signed(|| new.sign(&light.network(), &rekeying))?;
             send(
                 &light,
-                account,
+                &wallet,
                 &old,
                 Payment { reference, action: Action::Rekey { keys, proof } },
             )
@@ -78,8 +81,9 @@ impl Rekey {
 
 impl Replace {
     pub fn run(self) -> Result<Report> {
-        if self.suite.strength() == 0 {
-            return Err(failure(USAGE, "the new keys need a post-quantum scheme"));
+        let given = self.new_keys.as_deref().map(AccountFile::read).transpose()?.map(|it| it.keys);
+        if given.as_ref().and_then(Owner::suite).unwrap_or(self.suite).strength() == 0 {
+            return Err(failure(USAGE, "the new keys of every holder need a post-quantum scheme"));
         }
         let id = Wallet::open(&self.wallet)?.id;
         let old = self.source.run("the account", async |light| {
@@ -89,9 +93,20 @@ impl Replace {
                              `account rekey` replaces its keys";
                 return Err(failure("refused", cause));
             }
+            if account.keys.sole().is_none() && given.is_none() {
+                return Err(failure(
+                    USAGE,
+                    "the account has several holders; name the new ones with --new-keys",
+                ));
+            }
             Ok(account.keys.fingerprint())
         })?;
-        let new = add_keys(&*store(&self.wallet)?, &self.wallet, self.suite)?.keys().fingerprint();
+        let new = match given {
+            Some(keys) => keys.fingerprint(),
+            None => {
+                add_keys(&*store(&self.wallet)?, &self.wallet, self.suite)?.keys().fingerprint()
+            }
+        };
         let text = format!(
             "Give the operators this row for their list, over a channel on which they know you:\n\
              holder,old_keys,new_keys\n{id},{old},{new}"
@@ -115,7 +130,7 @@ impl Claim {
                 let fields = json!({"account": wallet.id, "changed": false});
                 return Ok(Report::new(&fields, "The account has these keys already"));
             }
-            send(&light, wallet.id, &signer, claim).await
+            send(&light, &wallet, &signer, claim).await
         })
     }
 }
@@ -137,19 +152,14 @@ fn add_keys(store: &dyn KeyStore, wallet: &Path, suite: Suite) -> Result<Signer>
 }
 
 /// Sends a change of keys. It is signed here, since a token can fail to sign.
-async fn send(
-    light: &Light,
-    sender: AccountId,
-    signer: &Signer,
-    change: Payment,
-) -> Result<Report> {
+async fn send(light: &Light, wallet: &Wallet, signer: &Signer, change: Payment) -> Result<Report> {
     let client = Client::start_briefly(light.clone());
     let payments = Payments { list: std::slice::from_ref(&change), former: &[], search: None };
     let send = async {
         loop {
             let (Payment { reference, action }, height) = (change.clone(), light.height());
             let order = Order {
-                sender,
+                sender: wallet.id,
                 reference,
                 last_valid: light.last_valid(height),
                 after: None,
@@ -158,7 +168,14 @@ async fn send(
             let transfer = signed(|| order.sign(&light.network(), signer))?;
             match client.pay_signed(vec![transfer], payments, |_, _| ()).await?.remove(0) {
                 Paid::Refused(Error::Expired { .. }) if light.tip().await?.height > height => {}
-                paid => return report_paid(light, paid, None).await,
+                paid => {
+                    if let Paid::Now(record) = &paid
+                        && let Ok(receipt) = light.receipt_of(record).await
+                    {
+                        wallet.note_receipt(light, &receipt).await;
+                    }
+                    return report_paid(light, paid, None).await;
+                }
             }
         }
     };

@@ -51,6 +51,13 @@ pub enum Command {
     Replace(keys::Replace),
     /// Give a frozen account the keys that a proposal has granted it
     Claim(keys::Claim),
+    /// Give up the wallet's record of earlier orders, if no node has them. Those can then be paid again
+    Forget {
+        /// The account's wallet
+        wallet: PathBuf,
+        #[command(flatten)]
+        source: Source,
+    },
     /// List an account's entries in a range of heights or dates, proved complete
     Statement(statement::Args),
     /// List the payments that an account receives, verified, as they commit
@@ -101,6 +108,7 @@ impl Command {
             Self::Rekey(rekey) => rekey.run(),
             Self::Replace(args) => args.run(),
             Self::Claim(args) => args.run(),
+            Self::Forget { wallet, source } => forget(&Wallet::open(&wallet)?, &source),
             Self::Statement(args) => args.run(),
             Self::Follow(args) => args.run(),
             Self::Supply(source) => supply(&source),
@@ -118,8 +126,11 @@ impl Open {
 
 /// A freeze catches only classical keys, which are proved. That one is in force is the nodes' word.
 pub async fn is_frozen(light: &Light, account: &Account) -> Result<bool> {
-    let is_classical = account.keys.suite().is_some_and(|suite| suite.strength() == 0);
-    Ok(is_classical && light.is_said_to_be_frozen(account.posting.account).await?)
+    Ok(is_classical(account) && light.is_said_to_be_frozen(account.posting.account).await?)
+}
+
+fn is_classical(account: &Account) -> bool {
+    account.keys.suite().is_some_and(|suite| suite.strength() == 0)
 }
 
 fn show(account: &Party, source: &Source) -> Result<Report> {
@@ -132,11 +143,25 @@ fn show(account: &Party, source: &Source) -> Result<Report> {
         let frozen = is_frozen(&light, &account).await?;
         let (holders, threshold) = (joint::names(&account.keys), account.keys.threshold());
         let joint = joint::describe(&account.keys).map(|it| format!("\nholders  {it}")).unwrap_or_default();
-        let fields = json!({"id": id, "balance": balance, "height": height, "time": time, "suite": suite, "entries": entries, "frozen": frozen, "threshold": threshold, "holders": holders});
-        let state = if frozen { "\nfrozen   nodes say that it receives, but cannot pay or rekey" } else { "" };
+        let fields = json!({"id": id, "balance": balance, "height": height, "time": time, "suite": suite, "entries": entries, "frozen": frozen, "frozen_proved": !is_classical(&account), "threshold": threshold, "holders": holders});
+        let state = match (frozen, is_classical(&account)) {
+            (true, _) => "\nfrozen   yes, by the nodes' word, with no proof: it receives, but cannot pay or rekey",
+            (false, true) => "\nfrozen   no, by the nodes' word, with no proof",
+            (false, false) => "",
+        };
         let text = format!("account  {id}\nbalance  {balance}\nkeys     {suite}{joint}{state}\nentries  {entries}\nproved at height {height}, of {}", format_time(time));
         Ok(verified_report(light.checkpoint(), fields, text))
     })
+}
+
+fn forget(wallet: &Wallet, source: &Source) -> Result<Report> {
+    let since =
+        source.run("the account", async |light| Ok(wallet.forget_orders(&light).await?))?;
+    let text = format!(
+        "The wallet's record starts at height {since}, so pay with --since {since} from now on\n\
+         A reference that the account used before then can be paid again"
+    );
+    Ok(Report::new(&json!({"since": since}), text))
 }
 
 fn supply(source: &Source) -> Result<Report> {

@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use std::path::Path;
 
 use keyturn_api::Encoded;
+use keyturn_chain::control::GrantPath;
 use keyturn_chain::{
     AccountId, Action, Amount, Format, Height, Order, Reference, Rekeying, Transfer,
 };
@@ -40,7 +41,10 @@ pub struct Document {
     /// A change of the sender's keys, in place of payments.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rekey: Option<Rekey>,
-    /// The sender's keys when this was drafted.
+    /// In place of payments, a frozen account's claim of `keys`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub claim: Option<Claim>,
+    /// Whose signatures it takes: the sender's keys when this was drafted, unless it is a claim.
     pub keys: Owner,
     /// Those of a joint account's holders on the orders.
     #[serde(default, skip_serializing_if = "Approvals::is_empty")]
@@ -57,6 +61,12 @@ pub struct Rekey {
     /// Those of the new holders, who sign first.
     #[serde(default, skip_serializing_if = "Approvals::is_empty")]
     pub proofs: Approvals,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Claim {
+    pub reference: Reference,
+    pub grant: Encoded<GrantPath>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -86,8 +96,10 @@ impl Document {
         if !(1..=Order::MAX_MEMBERS).contains(&document.bulk_size) {
             return Err(bad("bulk_size must be from 1 to 256"));
         }
-        if document.rekey.is_some() && !document.payments.is_empty() {
-            return Err(bad("it has both payments and a change of keys"));
+        let kinds =
+            [document.rekey.is_some(), document.claim.is_some(), !document.payments.is_empty()];
+        if kinds.into_iter().filter(|&has| has).count() > 1 {
+            return Err(bad("it has more than one of payments, a rekey and a claim"));
         }
         let (mut payroll, mut seen) = (Payroll::default(), HashSet::new());
         for &Line { line, to, amount, ref reference } in &document.payments {
@@ -112,11 +124,34 @@ impl Document {
     }
 
     pub fn change_of_keys(&self) -> Result<Option<Payment>> {
+        if let Some(Claim { reference, grant }) = &self.claim {
+            let action = Action::Claim { keys: self.keys.clone(), grant: grant.0.clone() };
+            return Ok(Some(Payment { reference: *reference, action }));
+        }
         let Some(Rekey { reference, keys, proofs }) = &self.rekey else { return Ok(None) };
         let statements = &[Rekeying { account: self.sender, reference: *reference, keys }];
         let proof = Signing { owner: keys, network: self.network, statements }.join(proofs)?;
         let action = Action::Rekey { keys: keys.clone(), proof: proof[0].clone() };
         Ok(Some(Payment { reference: *reference, action }))
+    }
+
+    /// The keys that the account is to get.
+    pub fn new_keys(&self) -> Option<&Owner> {
+        self.rekey.as_ref().map(|it| &it.keys).or(self.claim.as_ref().map(|_| &self.keys))
+    }
+
+    /// Fails if the file was changed after anyone signed it.
+    pub fn check_signatures(&self, payroll: &Payroll) -> Result<()> {
+        let network = self.network;
+        if let Some(Rekey { reference, keys, proofs }) = &self.rekey {
+            let statements = &[Rekeying { account: self.sender, reference: *reference, keys }];
+            Signing { owner: keys, network, statements }.check(proofs)?;
+        }
+        if !self.approvals.is_empty() {
+            let statements = &self.orders(payroll)?;
+            Signing { owner: &self.keys, network, statements }.check(&self.approvals)?;
+        }
+        if self.signatures.is_empty() { Ok(()) } else { self.transfers(payroll).map(drop) }
     }
 
     /// Adds all the signatures that `keyring` can give by now.
@@ -129,7 +164,7 @@ impl Document {
             let statements = &[Rekeying { account: self.sender, reference: *reference, keys }];
             has_signed = Signing { owner: keys, network, statements }.sign(proofs, keyring)?;
             if !has_signed {
-                let cause = "the new holders sign first, and this wallet has none's keys";
+                let cause = "the new holders sign first, and this wallet is none of them";
                 return Err(failure("missing_key", cause));
             } else if proofs.lacking(keys) > 0 {
                 return Ok(());

@@ -89,7 +89,7 @@ impl<S: Signable + Sync> Signing<'_, S> {
     }
 
     /// The approvals of each statement, if all are valid.
-    fn check(&self, approvals: &Approvals) -> Result<Vec<Vec<Approval>>> {
+    pub fn check(&self, approvals: &Approvals) -> Result<Vec<Vec<Approval>>> {
         let valid = |(place, statement)| {
             let is_valid = |it: &Approval| match self.owner {
                 Owner::Sole(keys) => keys.verify(&self.network, statement, &it.signatures).is_ok(),

@@ -3,30 +3,33 @@
 
 mod document;
 mod holders;
+mod sign;
+mod summary;
 
 use std::fmt::Write;
 use std::path::PathBuf;
 
-use keyturn_chain::{Amount, Format, Height, Order, Reference};
-use keyturn_client::{
-    AccountFile, Attempt, Client, Light, Payments, ReferenceText, Search, Signed, Wallet,
-};
+use keyturn_api::Encoded;
+use keyturn_chain::control::{GrantPath, Holder};
+use keyturn_chain::{Account, Amount, Format, Height, Order, Reference};
+use keyturn_client::{AccountFile, Client, Light, Payments, Point, ReferenceText, Search};
 use keyturn_crypto::{Owner, Rule};
-use keyturn_signer::local_store;
 use serde_json::json;
 
-use self::document::{Document, Line, Rekey};
+use self::document::{Claim, Document, Line, Rekey};
 use self::holders::Approvals;
-use super::account::joint;
+use self::summary::VOIDING;
+use super::account::is_frozen;
 use super::pay::file::{Expected, Payroll, Row};
 use super::pay::forecast::Forecast;
-use super::pay::results::{LISTED_ROWS, Results};
+use super::pay::results::Results;
 use super::transfer::{explain_pruned, report_paid};
 use crate::destination::Destination;
-use crate::failure::{BAD_INPUT, Result, WithCode, failure};
-use crate::output::{Report, progress};
-use crate::party::Party;
-use crate::source::{Roots, Source, verified_report};
+use crate::failure::{BAD_INPUT, Result, failure};
+use crate::operator::grants;
+use crate::output::Report;
+use crate::party::{Party, about_sender};
+use crate::source::{Source, verified_report};
 
 /// How long the holders of a joint account have to sign, unless the draft says otherwise.
 const JOINT_HOURS: u32 = 24;
@@ -35,8 +38,10 @@ const JOINT_HOURS: u32 = 24;
 pub enum Command {
     /// Write the payments that have not been made yet to a file, unsigned. It needs no key
     Draft(Draft),
-    /// Show such a file, and add one holder's signatures. It asks no node
-    Sign(Sign),
+    /// Say in plain words what such a file orders, and who has signed it. It asks no node
+    Show(summary::Show),
+    /// Show such a file, and add one holder's signatures. It needs no node
+    Sign(sign::Sign),
     /// Send a signed file, and wait for the verified receipts. It is safe to run again
     Submit(Submit),
 }
@@ -61,6 +66,9 @@ pub struct Draft {
     /// In place of payments, give the account the keys or the holders of this account.json
     #[arg(long, value_name = "FILE", conflicts_with_all = ["file", "to"])]
     new_keys: Option<PathBuf>,
+    /// The list of grants, from which a frozen account claims the new keys
+    #[arg(long, value_name = "FILE", requires = "new_keys")]
+    grant_keys: Option<PathBuf>,
     /// Stay valid this long, or for 512 windows if that is less. Any other order of the account
     /// then voids the draft [default: 24 for several holders, else one window]
     #[arg(long, value_name = "HOURS", value_parser = clap::value_parser!(u32).range(1..))]
@@ -78,25 +86,6 @@ pub struct Draft {
 }
 
 #[derive(Debug, clap::Args)]
-pub struct Sign {
-    /// A file from `payment draft`
-    file: PathBuf,
-    /// The wallet of the sender or of one of its holders, or test:N
-    #[arg(long, value_name = "WALLET")]
-    from: Party,
-    /// The file to write
-    #[arg(long, value_name = "FILE")]
-    out: PathBuf,
-    /// Sign references that this holder has signed in another draft. Use it on a draft of your own
-    #[arg(long)]
-    again: bool,
-    #[command(flatten)]
-    expected: Expected,
-    #[command(flatten)]
-    roots: Roots,
-}
-
-#[derive(Debug, clap::Args)]
 pub struct Submit {
     /// A file from `payment sign`
     file: PathBuf,
@@ -111,6 +100,7 @@ impl Command {
     pub fn run(self) -> Result<Report> {
         match self {
             Self::Draft(draft) => draft.run(),
+            Self::Show(show) => show.run(),
             Self::Sign(sign) => sign.run(),
             Self::Submit(submit) => submit.run(),
         }
@@ -134,7 +124,13 @@ impl Draft {
     }
 
     async fn write(&self, light: &Light, payroll: &Payroll, out: &Destination) -> Result<Report> {
-        let (sender, search) = (self.from.id(&self.source.roots)?, self.from.search(self.since)?);
+        let sender = self.from.id(&self.source.roots)?;
+        let (account, _) = light.account(sender).await.map_err(about_sender)?;
+        let search = match self.from.search(self.since)? {
+            _ if self.new_keys.is_some() => Search::since(light.height().next()),
+            search if search.cache.is_some() => search,
+            _ => light.search_of(sender, self.since),
+        };
         let forecast = Forecast::ask(light, payroll, sender, &search, &self.source).await?;
         if let Some((code, cause)) = forecast.obstacle(payroll) {
             return Err(failure(code, cause));
@@ -142,8 +138,15 @@ impl Draft {
         let (earlier, unpaid_through) = (forecast.ended(), forecast.through);
         let open = payroll.rows.iter().zip(&forecast.earlier).filter(|(_, paid)| paid.is_none());
         let payments: Vec<_> = open.map(|(row, _)| Line::of(row)).collect();
-        let rekey = self.rekey(light, &forecast.keys)?;
-        let long_blocks = self.long_blocks(light, &forecast.keys)?;
+        let (mut keys, mut rekey, mut claim) = (forecast.keys, None, None);
+        if let Some(new) = self.new_keys(light, &account).await? {
+            let reference = Reference(rand::random());
+            match self.grant(&account, &new)? {
+                Some(grant) => (keys, claim) = (new, Some(Claim { reference, grant })),
+                None => rekey = Some(Rekey { reference, keys: new, proofs: Approvals::default() }),
+            }
+        }
+        let long_blocks = self.long_blocks(light, &keys)?;
         let last_valid =
             long_blocks.map_or(light.last_valid(unpaid_through), |it| unpaid_through + it);
         let rows = payments.len();
@@ -159,8 +162,9 @@ impl Draft {
             bulk_size: light.bulk_size(),
             payments,
             rekey,
+            claim,
             approvals: Approvals::default(),
-            keys: forecast.keys,
+            keys,
             signatures: Vec::new(),
         };
         out.write_json(&document)?;
@@ -170,29 +174,54 @@ impl Draft {
             "last_valid": last_valid, "seconds_left": seconds, "long": long_blocks.is_some(),
         });
         let out = self.out.display();
-        let mut text = match document.rekey {
+        let mut text = match self.new_keys {
             Some(_) => format!("the change of keys is in {out}; the new holders sign first\n"),
             None => format!(
                 "{rows} payments, {total} in all, are in {out}; {earlier} were settled before\n"
             ),
         };
-        write!(text, "sign and submit them by height {last_valid}, in about {seconds} s")?;
+        write!(
+            text,
+            "sign and submit them by height {last_valid}, in about {}",
+            summary::span(seconds)
+        )?;
         text.extend(long_blocks.map(|_| VOIDING));
         Ok(verified_report(light.checkpoint(), fields, text))
     }
 
-    fn rekey(&self, light: &Light, present: &Owner) -> Result<Option<Rekey>> {
+    /// The keys of `--new-keys`, if `account` can get them.
+    async fn new_keys(&self, light: &Light, account: &Account) -> Result<Option<Owner>> {
         let Some(path) = &self.new_keys else { return Ok(None) };
         let keys = AccountFile::read(path)?.keys;
         if keys.sole().is_none() {
             require(light, Rule::JointAccounts, "an account of several holders")?;
         }
         let strength = |owner: &Owner| owner.suite().map(|suite| suite.strength());
-        if strength(&keys) < strength(present) {
+        if strength(&keys) < strength(&account.keys) {
             let cause = "an account is as strong as its weakest holder, and may not get weaker";
             return Err(failure("rejected", cause));
         }
-        Ok(Some(Rekey { reference: Reference(rand::random()), keys, proofs: Approvals::default() }))
+        match (is_frozen(light, account).await?, self.grant_keys.is_some()) {
+            (true, false) => {
+                let remedy = "`account replace --new-keys` starts its recovery";
+                Err(failure("frozen", format!("the account is frozen; {remedy}")))
+            }
+            (false, true) => {
+                Err(failure("refused", "the account is not frozen, so it needs no grant"))
+            }
+            _ => Ok(Some(keys)),
+        }
+    }
+
+    /// The path of the grant of `keys` to `account`, if a list is given.
+    fn grant(&self, account: &Account, keys: &Owner) -> Result<Option<Encoded<GrantPath>>> {
+        let Some(list) = &self.grant_keys else { return Ok(None) };
+        let holder = Holder::Account(account.posting.account);
+        let (grant, path) = grants::find(&grants::read(list)?, holder)?;
+        if (grant.old, grant.new) != (account.keys.fingerprint(), keys.fingerprint()) {
+            return Err(failure(BAD_INPUT, "the list's row for this account names other keys"));
+        }
+        Ok(Some(Encoded(path)))
     }
 
     /// For how many blocks the orders are valid, if they are long.
@@ -209,125 +238,9 @@ impl Draft {
     }
 }
 
-const VOIDING: &str = "\nany other order of this account that comes first voids this file";
-
 fn require(light: &Light, rule: Rule, what: &str) -> Result<()> {
     let cause = format!("{what} needs protocol version {}, which is not in force", rule.since());
     if light.version().has(rule) { Ok(()) } else { Err(failure("refused", cause)) }
-}
-
-impl Sign {
-    fn run(self) -> Result<Report> {
-        let out = Destination::new(&self.out)?;
-        let (mut document, payroll) = Document::read(&self.file)?;
-        self.expected.check(&payroll)?;
-        let (genesis, sender) = (self.roots.genesis()?, document.sender);
-        document.require_network(genesis.hash())?;
-        let is_sole = document.keys.sole().is_some() && document.rekey.is_none();
-        if is_sole && self.from.id(&self.roots)? != sender {
-            return Err(failure(
-                BAD_INPUT,
-                format!("the payments are from another account, {sender}"),
-            ));
-        }
-        if document.after.is_none()
-            && document.last_valid > document.unpaid_through + genesis.window_blocks
-        {
-            let cause =
-                "they would be valid for longer than a reference is held, and could be paid twice";
-            return Err(failure(BAD_INPUT, cause));
-        }
-        let keyring = match &self.from {
-            Party::Path(wallet) => {
-                local_store(wallet).and_then(|keys| keys.keyring()).code(BAD_INPUT)?
-            }
-            other => other.keyring(&self.roots)?,
-        };
-        let signers = document.approvals.signers(&document.keys);
-        document.sign(&payroll, &keyring)?;
-        let is_new_holder = signers != document.approvals.signers(&document.keys);
-        if let Party::Path(wallet) = &self.from {
-            let signed = Wallet::open(wallet)?.signed_for(document.network, sender);
-            if is_new_holder && !self.again {
-                refuse_second_approval(&signed, &payroll)?;
-            }
-            note_signing(&signed, &document, &payroll)?;
-        }
-        out.write_json(&document)?;
-
-        let (rows, total, last_valid) = (payroll.rows.len(), payroll.total, document.last_valid);
-        let mut text = format!("from {sender}\n");
-        for Row { to, amount, reference, .. } in payroll.rows.iter().take(LISTED_ROWS) {
-            writeln!(text, "  to {to}  {amount:>16}  {}", reference.as_str())?;
-        }
-        if rows > LISTED_ROWS {
-            writeln!(text, "  and {} more", rows - LISTED_ROWS)?;
-        }
-        let mut lacking = 0;
-        if let Some(Rekey { keys, proofs, .. }) = &document.rekey {
-            let new = joint::describe(keys).unwrap_or_else(|| joint::names(keys)[0].to_string());
-            writeln!(text, "  the account and all its money go to the keys of {new}")?;
-            lacking += proofs.lacking(keys);
-            writeln!(text, "{lacking} more of those must sign first")?;
-        }
-        let seconds =
-            last_valid.since(document.unpaid_through) as f64 * f64::from(genesis.block_ms) / 1000.0;
-        write!(text, "signed {rows} payments, {total} in all, valid through height {last_valid}")?;
-        if document.after.is_some() {
-            write!(text, ", which its drafter says is in {:.1} hours{VOIDING}", seconds / 3600.0)?;
-        }
-        let signers = document.approvals.signers(&document.keys);
-        if document.keys.sole().is_some() {
-            lacking += usize::from(document.rekey.is_some() && document.signatures.is_empty());
-        } else {
-            let more = document.approvals.lacking(&document.keys);
-            signers.iter().try_for_each(|holder| write!(text, "\nholder {holder} has signed"))?;
-            write!(text, "\n{more} more of the account's holders must sign")?;
-            lacking += more;
-        }
-        let fields = json!({
-            "sender": sender, "rows": rows, "total": total.to_string(),
-            "signatures": document.signatures.len(), "last_valid": last_valid,
-            "signed_by": signers, "lacking": lacking,
-        });
-        Ok(Report::new(&fields, text))
-    }
-}
-
-/// That a draft's payments are unpaid is its drafter's word, and one holder must not be able to have
-/// another approve a payment twice.
-fn refuse_second_approval(signed: &Signed, payroll: &Payroll) -> Result<()> {
-    let references = payroll.payments.iter().map(|payment| payment.reference);
-    let Some(Attempt { reference, .. }) =
-        signed.missed(references, Height(u64::MAX)).code(BAD_INPUT)?
-    else {
-        return Ok(());
-    };
-    let cause = format!(
-        "this wallet has signed the reference {reference} in another draft, so it may be paid. Make \
-         the new draft yourself, and sign it with --again"
-    );
-    Err(failure(BAD_INPUT, cause))
-}
-
-/// Refuses a draft whose search started after one of this wallet's own signatures, and records the rest.
-fn note_signing(signed: &Signed, document: &Document, payroll: &Payroll) -> Result<()> {
-    let references = || payroll.payments.iter().map(|payment| payment.reference);
-    let missed = signed.missed(references(), document.since).code(BAD_INPUT)?;
-    if let Some(Attempt { reference, after }) = missed {
-        return Err(failure(
-            BAD_INPUT,
-            format_args!(
-                "this wallet signed the reference {reference} after height {after}, and the draft looked \
-             for it only from {}, so it may be paid. Draft again with --since {after}",
-                document.since
-            ),
-        ));
-    }
-    if !signed.add(references(), document.unpaid_through).code(BAD_INPUT)? {
-        progress("warning: the wallet is read-only, so it keeps no record of these payments");
-    }
-    Ok(())
 }
 
 impl Submit {
@@ -335,7 +248,9 @@ impl Submit {
         let (document, payroll) = Document::read(&self.file)?;
         document.require_network(self.source.roots.genesis()?.hash())?;
         let transfers = document.transfers(&payroll)?;
-        let search = Search::since(document.unpaid_through.next());
+        let height = document.unpaid_through;
+        let after = document.after.map(|hash| Point { height, hash });
+        let search = Search { after, ..Search::since(height.next()) };
         if let Some(change) = document.change_of_keys()? {
             let payments = Payments { list: &[change], former: &[], search: Some(&search) };
             return self.source.run("a receipt", async |light| {

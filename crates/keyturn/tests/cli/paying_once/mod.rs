@@ -10,7 +10,7 @@ use keyturn_chain::Amount;
 use keyturn_crypto::Hash;
 
 use crate::paying::{short_window, write_payments};
-use crate::relay::{Fault, Relay};
+use crate::relay::{Fault, HISTORY, Relay};
 use crate::support::{Sandbox, height, quick, wait_blocks};
 
 const PAY: &str = "transfer --from test:0 --to test:1 --amount 1";
@@ -55,7 +55,7 @@ fn a_look_up_names_every_outcome_and_money_that_moved_counts_most() {
     assert_eq!(sandbox.ok(pay)["id"], found["id"]);
 
     let api = &net.network.validators[0].api;
-    let pruned = Relay::new(api, "statement", Fault::Refuse(ErrorCode::Pruned));
+    let pruned = Relay::new(api, HISTORY, Fault::Refuse(ErrorCode::Pruned));
     let partly =
         sandbox.ok(&format!("receipt get --from test:0 --reference rent --node {}", pruned.url));
     assert_eq!(partly["complete"], false);

@@ -9,7 +9,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use super::{balance, shell, with_bank};
 use crate::paying::write_payments;
-use crate::relay::{Fault, Relay};
+use crate::relay::{Fault, HISTORY, Relay};
 use crate::support::{Sandbox, quick, until};
 
 const PAY: &str = "pay day.csv --from bank";
@@ -80,7 +80,7 @@ fn a_rejection_that_nothing_foretold_costs_only_its_row() {
         page.into()
     }));
     let api = &net.network.validators[0].api;
-    let relay = Relay::new(api, "statement", Fault::Times(1, Box::new(race)));
+    let relay = Relay::new(api, HISTORY, Fault::Times(1, Box::new(race)));
     let (status, report) = sandbox.run(&format!("{PAY} --results out.csv --node {}", relay.url));
     let [unpaid] = &report["unpaid"].as_array().unwrap()[..] else { panic!("{report}") };
     assert!(status == 1 && unpaid["line"] == 3 && unpaid["outcome"] == "rejected", "{report}");

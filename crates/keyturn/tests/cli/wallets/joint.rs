@@ -4,9 +4,10 @@ use keyturn::localnet::Localnet;
 use keyturn_api::{ErrorCode, paths};
 
 use super::{balance, shell, with_bank};
+use crate::operators::{activation, pass};
 use crate::paying::{short_window, write_payments};
 use crate::relay::{Fault, Relay};
-use crate::support::{Sandbox, quick, wait_blocks};
+use crate::support::{Sandbox, quick, until, wait_blocks};
 
 /// Runs `payment sign` on the file `draft` for each of `holders`, and says how many more must.
 fn sign(sandbox: &Sandbox, holders: &str) -> u64 {
@@ -73,9 +74,9 @@ fn two_holders_replace_the_third_and_that_voids_a_signed_draft() {
     assert!(status == 1 && report.to_string().contains("it is void"), "{report}");
     sandbox.ok(draft);
     sandbox.fails("missing_key", "payment sign draft --from cy --out draft");
-    let twice = sandbox.fails("bad_input", "payment sign draft --from ann --out draft");
+    let twice = sandbox.fails("bad_input", "payment sign draft --from ann --offline --out draft");
     assert!(twice.contains("in another draft"), "{twice}");
-    sandbox.ok("payment sign draft --from ann --again --out draft");
+    sandbox.ok("payment sign draft --from ann --offline --again --out draft");
     sign(&sandbox, "dee");
     sandbox.ok("payment submit draft");
     assert_eq!(balance(&sandbox), 993);
@@ -118,14 +119,82 @@ fn a_file_that_may_still_settle_is_not_called_void_or_in_conflict() {
     assert!(status == 1 && last.contains("may still take effect"), "{last}");
     assert_eq!(sandbox.ok("payment submit draft")["settled"], 300);
 
-    // A draft that starts its search too late does not see that the reference is held.
-    let used = sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference rent");
-    let since = used["height"].as_u64().unwrap() + 1;
-    let rent = format!("--to test:1 --amount 2 --reference rent --since {since}");
-    sandbox
-        .ok(&format!("payment draft --from bank/account.json {rent} --valid-hours 1 --out draft"));
-    shell(&sandbox, "rm -r bank/signed");
+    // This draft has not seen that its reference is held.
+    sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference rent");
+    let other = "--to test:1 --amount 2 --reference other";
+    sandbox.ok(&format!("payment draft --from bank {other} --valid-hours 1 --out draft"));
+    shell(&sandbox, "sed -i s/other/rent/ draft");
     sign(&sandbox, "bank");
     let (_, report) = sandbox.run("payment submit draft");
     assert!(report.to_string().contains("may still take"), "{report}");
+}
+
+#[test]
+fn a_holder_who_never_signed_a_payment_does_not_take_the_drafters_word_that_it_is_unpaid() {
+    let (sandbox, net) = with_board();
+    let draft = "payment draft --from bank --to test:1 --amount 7 --out draft --reference";
+    sandbox.ok(&format!("{draft} rent"));
+    shell(&sandbox, "cp draft first");
+    sign(&sandbox, "ann bob");
+    sandbox.ok("payment submit draft");
+    wait_blocks(&net, 0, 45);
+
+    sandbox.ok(&format!("{draft} other"));
+    shell(&sandbox, "sed s/other/rent/ draft > again");
+    sandbox.forget_anchors();
+    let paid = sandbox.fails("conflict", "payment sign again --from cy --out again");
+    assert!(paid.contains("paid twice"), "{paid}");
+    sandbox.fails("voided", "payment sign first --from cy --out first");
+    assert_eq!(sandbox.ok("payment sign draft --from cy --out draft")["checked"], true);
+    let unchecked = shell(&sandbox, "keyturn payment sign draft --from bob --offline --out draft");
+    assert!(unchecked.contains("the drafter's word"), "{unchecked}");
+}
+
+#[test]
+fn a_draft_is_shown_whole_with_its_signers_unless_it_was_altered() {
+    let (sandbox, _net) = with_board();
+    write_payments(&sandbox, 30);
+    sandbox.ok("payment draft day.csv --from bank --out draft");
+    let ann = sandbox.ok("payment sign draft --from ann --out draft")["signed_by"][0].take();
+    let shown = shell(&sandbox, "keyturn payment show draft");
+    for part in ["invoice-29", "30 in all", ann.as_str().unwrap(), "1 more of the 3 holders"] {
+        assert!(shown.contains(part), "{shown}");
+    }
+    shell(&sandbox, "sed -i s/invoice-29/invoice-30/ draft");
+    assert!(sandbox.fails("bad_input", "payment show draft").contains("was changed"));
+}
+
+#[test]
+fn holders_claim_a_frozen_account_together() {
+    let (sandbox, net) = with_bank(&quick(1));
+    for holder in ["ann", "bob", "cy"] {
+        sandbox.ok(&format!("account new {holder}"));
+    }
+    sandbox.ok("account new board --threshold 2 --holder ann bob cy");
+    sandbox.ok("account new weak --threshold 2 --holder ann bank");
+    activation(&sandbox, &net, &pass(&sandbox, 0..1, "--classical-accounts frozen"));
+    until("it is frozen", || sandbox.ok("account show bank")["frozen"] == true);
+    assert_eq!(sandbox.ok("account show bank")["frozen_proved"], false);
+    let draft = "payment draft --from bank --out draft --new-keys";
+    sandbox.fails("frozen", &format!("{draft} board"));
+    sandbox.fails("usage", "account replace bank --new-keys weak");
+
+    shell(&sandbox, "keyturn account replace bank --new-keys board | tail -n 2 > grants.csv");
+    let id =
+        sandbox.ok("schedule propose --home net/node0 --grant-keys grants.csv")["proposal"].take();
+    activation(&sandbox, &net, id.as_str().unwrap());
+    sandbox.fails("bad_input", &format!("{draft} ann --grant-keys grants.csv"));
+    sandbox.ok(&format!("{draft} board --grant-keys grants.csv"));
+    sandbox.fails("missing_key", "payment sign draft --from bank --out draft");
+    assert_eq!(sign(&sandbox, "cy cy"), 1);
+    sandbox.fails("too_few_signatures", "payment submit draft");
+    assert_eq!(sign(&sandbox, "ann"), 0);
+    let claim = sandbox.ok("payment submit draft");
+    assert_eq!(sandbox.ok("payment submit draft")["id"], claim["id"]);
+    let shown = sandbox.ok("account show bank");
+    assert_eq!((&shown["frozen"], &shown["frozen_proved"]), (&false.into(), &true.into()));
+    sandbox.ok("payment draft --from bank --to test:1 --amount 9 --reference rent --out draft");
+    sign(&sandbox, "bob cy");
+    sandbox.ok("payment submit draft");
+    assert_eq!(balance(&sandbox), 991);
 }

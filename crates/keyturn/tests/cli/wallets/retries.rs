@@ -1,18 +1,17 @@
 //! A wallet never repeats what it has signed, whatever `--since` says.
 
-use keyturn::localnet::Init;
 use keyturn_api::ErrorCode;
 
 use super::{balance, shell, with_bank};
 use crate::paying::{short_window, write_payments};
-use crate::relay::{Fault, Relay};
+use crate::relay::{Fault, HISTORY, Relay};
 use crate::support::{before_version_4, height, wait_blocks};
 
 const PAY: &str = "transfer --from bank --to test:1 --amount 1 --reference";
 
 #[test]
 fn a_later_since_repeats_nothing_that_the_wallet_has_signed() {
-    let (sandbox, net) = with_bank(&short_window(1));
+    let (sandbox, net) = with_bank(&before_version_4(short_window(1)));
     write_payments(&sandbox, 3);
     sandbox.ok("pay day.csv --from bank");
     let named = sandbox.ok(&format!("{PAY} rent"));
@@ -39,22 +38,12 @@ fn a_later_since_repeats_nothing_that_the_wallet_has_signed() {
 
 #[test]
 fn on_pruning_nodes_a_retry_stops_and_a_new_payment_goes_through() {
-    retries_on_pruning_nodes(&before_version_4(short_window(1)));
-}
-
-#[test]
-fn a_sent_record_that_the_wallet_cannot_match_changes_nothing_on_pruning_nodes() {
-    retries_on_pruning_nodes(&short_window(1));
-}
-
-fn retries_on_pruning_nodes(init: &Init) {
-    let (sandbox, net) = with_bank(init);
+    let (sandbox, net) = with_bank(&before_version_4(short_window(1)));
     // From here on the wallet is as release 0.2 left it: it has only its cache.
     let cached = sandbox.ok(&format!("{PAY} cached"));
     sandbox.ok(&format!("{PAY} cached"));
     shell(&sandbox, "rm -rf bank/signed");
     sandbox.ok(&format!("{PAY} rent"));
-    shell(&sandbox, "rm -f bank/sent/recent");
     wait_blocks(&net, 0, 45);
 
     let api = &net.network.validators[0].api;
@@ -71,4 +60,21 @@ fn retries_on_pruning_nodes(init: &Init) {
         sandbox.ok(&format!("{PAY} new {late}"));
     }
     assert_eq!(balance(&sandbox), 997);
+}
+
+#[test]
+fn a_wallet_that_cannot_match_its_sent_record_signs_nothing_on_pruning_nodes() {
+    let (sandbox, net) = with_bank(&short_window(1));
+    sandbox.ok(&format!("{PAY} rent"));
+    shell(&sandbox, "rm bank/sent/recent");
+    wait_blocks(&net, 0, 45);
+
+    let since = height(&net, 0);
+    let pruned = Relay::new(&net.network.validators[0].api, HISTORY, Fault::PrunedBelow(since));
+    for reference in ["rent", "new"] {
+        let late = format!("{PAY} {reference} --since {since} --node {}", pruned.url);
+        let advice = sandbox.fails("pruned", &late);
+        assert!(advice.contains("archive") && !advice.contains("--since"), "{advice}");
+    }
+    assert_eq!(balance(&sandbox), 999);
 }

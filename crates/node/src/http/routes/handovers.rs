@@ -106,7 +106,7 @@ async fn page(
     Ok(reader.slowly(read).await?.ok_or_else(|| ErrorCode::Pruned.because(lacks))?)
 }
 
-fn in_form(form: Form, answer: impl BorshSerialize + Serialize) -> Response {
+pub fn in_form(form: Form, answer: impl BorshSerialize + Serialize) -> Response {
     match form {
         Form::Binary => typed(BINARY, encode(&answer)),
         Form::Json => Json(answer).into_response(),

@@ -7,6 +7,7 @@ mod commits;
 mod governance;
 mod handovers;
 mod node;
+mod sent;
 mod statement;
 mod transfers;
 
@@ -54,6 +55,7 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(accounts::account))
         .routes(routes!(accounts::supply))
         .routes(routes!(statement::statement))
+        .routes(routes!(sent::sent))
         .routes(routes!(blocks::block))
         .routes(routes!(blocks::evidence))
         .routes(routes!(blocks::ancestry))

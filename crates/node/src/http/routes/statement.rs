@@ -20,7 +20,7 @@ use crate::http::extract::{Answer, Form, Path, Query, malformed, typed};
 use crate::reader::{AccountBlocks, Reader};
 
 /// A page ends early once its blocks hold this many transfers, which bounds the work of a request.
-const MAX_TRANSFERS_READ: usize = 200_000;
+pub const MAX_TRANSFERS_READ: usize = 200_000;
 
 #[derive(Clone, Copy)]
 struct Wanted {

@@ -1,0 +1,81 @@
+//! Fetching the orders that a wallet lacks, such as those that another copy of it has sent.
+
+use keyturn_api::{Encoded, ErrorCode, OwnOrder};
+use keyturn_chain::{Account, Height, SentOrder};
+use keyturn_crypto::Hash;
+
+use super::{Point, Record, Sent};
+use crate::{Light, Node, Notice, Result};
+
+impl Point {
+    /// Those of `orders` that come after it, if they lead from it to the hash `proved`.
+    pub(super) fn path_to(
+        self,
+        proved: Hash,
+        orders: impl Iterator<Item = Sent> + Clone,
+    ) -> Option<Vec<Sent>> {
+        let later = orders.filter(|sent| sent.record.height > self.height);
+        let link = |hash, Sent { reference, record }: Sent| {
+            SentOrder { transfer: record.id, reference, outcome: record.outcome }.hash_after(&hash)
+        };
+        (later.clone().fold(self.hash, link) == proved).then(|| later.collect())
+    }
+}
+
+impl Light {
+    /// One of `points`, and the orders that lead from it to the proved `account`, if a node has them
+    /// on its disk. The hash does not cover their heights, which are only known to lie in their lives.
+    pub(super) async fn fetch_path(
+        &self,
+        account: &Account,
+        points: &[Point],
+    ) -> Option<(Point, Vec<Sent>)> {
+        let from = points.iter().map(|point| point.height.next()).min()?;
+        let read = async |node: Node| {
+            let (orders, proved) = (self.said_orders(&node, account, from).await?, account.sent());
+            let path = |&it: &Point| Some((it, it.path_to(proved.hash, orders.iter().copied())?));
+            let lacks = || node.lacks(ErrorCode::Pruned, "it lacks some of the account's orders");
+            points.iter().find_map(path).ok_or_else(lacks)
+        };
+        // After any failure, the statement gives the same answer or names the cause.
+        self.read_known(read).await.ok()
+    }
+
+    async fn said_orders(&self, node: &Node, account: &Account, from: Height) -> Result<Vec<Sent>> {
+        let (id, proved, window) =
+            (account.posting.account, account.sent(), self.genesis().window_blocks);
+        let (mut orders, mut from, to) = (Vec::new(), from, proved.height);
+        while from <= to {
+            let page = node.sent(id, from, to).await?;
+            let mut earliest = from;
+            for Encoded(OwnOrder { reference, transfer: id, height, outcome }) in page.orders {
+                let life = earliest.max(id.first_valid(window))..=page.through.min(id.last_valid());
+                if !life.contains(&height) || orders.len() as u64 >= proved.count {
+                    return Err(node.bad_answer("it lists an order that the account cannot have"));
+                }
+                orders.push(Sent { reference, record: Record { id, height, outcome } });
+                earliest = height;
+            }
+            // A page ends early only with an order, so a liar cannot go on for ever.
+            let last = orders.last().map(|sent| sent.record.height);
+            if page.through != to
+                && (last != Some(page.through) || !(from..to).contains(&page.through))
+            {
+                return Err(node.bad_answer("its page of orders ends at a wrong height"));
+            }
+            self.notify(Notice::Statement { through: page.through, to });
+            from = page.through.next();
+        }
+        Ok(orders)
+    }
+
+    /// The last height before protocol version 4, by a node's word. A lie only costs time.
+    pub(super) async fn said_end_of_version_3(
+        &self,
+        account: &Account,
+        tip: Height,
+    ) -> Option<Height> {
+        let read = async |node: Node| node.sent(account.posting.account, tip, tip).await;
+        Some(self.pool().ask(read).await.ok()?.activation.min(tip).back(1))
+    }
+}

@@ -1,0 +1,127 @@
+//! A draft in plain words: the payer, the payees, the amounts, who has signed, and how long it lasts.
+
+use std::fmt::Write;
+use std::path::PathBuf;
+
+use keyturn_chain::Genesis;
+use keyturn_crypto::Owner;
+use serde_json::json;
+
+use super::document::{Document, Rekey};
+use super::holders::Approvals;
+use crate::commands::account::joint;
+use crate::commands::pay::file::{Payroll, Row};
+use crate::failure::Result;
+use crate::output::Report;
+use crate::source::Roots;
+
+pub const VOIDING: &str = "\nany other order of this account that comes first voids this file";
+
+#[derive(Debug, clap::Args)]
+pub struct Show {
+    /// A file from `payment draft` or `payment sign`
+    file: PathBuf,
+    #[command(flatten)]
+    roots: Roots,
+}
+
+pub struct Summary<'a> {
+    pub document: &'a Document,
+    pub payroll: &'a Payroll,
+    pub genesis: &'a Genesis,
+    /// Known if the chain has proved the draft right.
+    pub seconds_left: Option<u64>,
+}
+
+impl Show {
+    pub fn run(self) -> Result<Report> {
+        let ((document, payroll), genesis) = (&Document::read(&self.file)?, &self.roots.genesis()?);
+        document.require_network(genesis.hash())?;
+        document.check_signatures(payroll)?;
+        Summary { document, payroll, genesis, seconds_left: None }.report("it orders", usize::MAX)
+    }
+}
+
+impl Summary<'_> {
+    pub fn report(&self, verb: &str, most_rows: usize) -> Result<Report> {
+        let Self { document, payroll, seconds_left, .. } = *self;
+        let Document { sender, last_valid, keys, .. } = document;
+        let (rows, total) = (payroll.rows.len(), payroll.total);
+        let mut text = format!("from {sender}\n");
+        for Row { to, amount, reference, .. } in payroll.rows.iter().take(most_rows) {
+            writeln!(text, "  to {to}  {amount:>16}  {}", reference.as_str())?;
+        }
+        if rows > most_rows {
+            writeln!(text, "  and {} more, which `keyturn payment show` lists", rows - most_rows)?;
+        }
+        match document.new_keys() {
+            Some(new) => {
+                let new = joint::describe(new).unwrap_or_else(|| joint::names(new)[0].to_string());
+                write!(text, "{verb} a change of keys: the account and all its money go to {new}")?;
+            }
+            None => write!(text, "{verb} {rows} payments, {total} in all")?,
+        }
+        write!(text, "\nvalid through height {last_valid}, {}", self.life())?;
+        text.extend(document.after.map(|_| VOIDING));
+        if keys.sole().is_none() && rows > 0 {
+            text += match seconds_left {
+                Some(_) => "\nthe chain proves that none of these payments has been made",
+                None => {
+                    "\nunchecked: that none of these payments has been made is the drafter's word"
+                }
+            };
+        }
+        let mut lacking = 0;
+        if let Some(Rekey { keys, proofs, .. }) = &document.rekey {
+            lacking += list_signers(&mut text, "new holder", keys, proofs)?;
+        }
+        if keys.sole().is_none() {
+            lacking += list_signers(&mut text, "holder", keys, &document.approvals)?;
+        } else if document.signatures.is_empty() && (rows > 0 || document.new_keys().is_some()) {
+            text += "\nthe account's owner has yet to sign";
+            lacking += 1;
+        }
+        if lacking == 0 {
+            text += "\nit is ready for `keyturn payment submit`";
+        }
+        let fields = json!({
+            "sender": sender, "rows": rows, "total": total.to_string(),
+            "signatures": document.signatures.len(), "last_valid": last_valid,
+            "signed_by": document.approvals.signers(keys), "lacking": lacking,
+            "checked": seconds_left.is_some(),
+        });
+        Ok(Report::new(&fields, text))
+    }
+
+    fn life(&self) -> String {
+        let blocks = self.document.last_valid.since(self.document.unpaid_through);
+        let said = blocks.saturating_mul(self.genesis.block_ms.into()) / 1000;
+        match self.seconds_left {
+            Some(seconds) => format!("for about {} more", span(seconds)),
+            None => format!("about {} from its drafting, by its drafter's word", span(said)),
+        }
+    }
+}
+
+/// Names the holders of `owner` that have signed, and says how many more must.
+fn list_signers(
+    text: &mut String,
+    role: &str,
+    owner: &Owner,
+    approvals: &Approvals,
+) -> Result<usize> {
+    let (signers, lacking) = (approvals.signers(owner), approvals.lacking(owner));
+    signers.iter().try_for_each(|holder| write!(text, "\n{role} {holder} has signed"))?;
+    if lacking > 0 {
+        write!(text, "\n{lacking} more of the {} {role}s must sign", owner.holders().len())?;
+    }
+    Ok(lacking)
+}
+
+pub fn span(seconds: u64) -> String {
+    match seconds {
+        ..120 => format!("{seconds} s"),
+        120..7200 => format!("{} minutes", seconds / 60),
+        _ => format!("{:.1} hours", seconds as f64 / 3600.0),
+    }
+}

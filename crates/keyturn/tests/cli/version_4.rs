@@ -1,0 +1,125 @@
+//! A network that upgrades node by node, and raises its protocol version to 4 under load and kills.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::{env, thread};
+
+use keyturn::commands::block_on;
+use keyturn::load::{Load, Monitor, Outcome, Plan};
+use keyturn::localnet::Localnet;
+
+use crate::operators::{api, get, pass};
+use crate::support::{BINARY, DEADLINE, Sandbox, height, until, wait_blocks};
+
+/// Names the `keyturn` of release 0.2. Without it, this build stands in for that.
+const OLD_BUILD: &str = "KEYTURN_RELEASE_0_2";
+const BALANCE: i128 = 1_000_000_000;
+
+fn invoice(wallet: &str, number: u64) -> String {
+    format!("transfer --from {wallet} --to shop --amount 1 --reference invoice-{number}")
+}
+
+#[test]
+fn an_upgrade_with_kills_at_the_activation_loses_and_doubles_nothing() {
+    let sandbox = Sandbox::new();
+    let old_build = env::var(OLD_BUILD).unwrap_or_else(|_| BINARY.to_owned());
+    let old = |words: &str| {
+        let mut command = sandbox.command(&old_build);
+        let output = command.env("KEYTURN_NETWORK", "net/network.json").args(words.split(' '));
+        let output = output.output().unwrap();
+        assert!(output.status.success(), "{words}: {output:?}");
+    };
+    old(
+        "localnet up --dir net --protocol-version 3 --accounts 101 --block-ms 100 --window-blocks 100",
+    );
+    for wallet in ["bank", "shop"] {
+        old(&format!("account new {wallet}"));
+        old(&format!("account open {wallet} --from test:100 --amount 100000"));
+    }
+    old(&invoice("bank", 0));
+    assert!(sandbox.command("cp").args(["-a", "bank", "backup"]).status().unwrap().success());
+    old(&invoice("bank", 1));
+
+    let net = Localnet::open(&sandbox.path("net")).unwrap().with_binary(BINARY);
+    let plan = Plan::Rate { rate: 200.0, seconds: 3600.0, seed: 4 };
+    let mut load = Load::new(&net.network_file(), plan).unwrap();
+    (load.patience, load.keep_rows, load.accounts.count) = (DEADLINE, true, 100);
+    let (monitor, is_over) = (Monitor::default(), AtomicBool::new(false));
+    let (outcome, invoices) = thread::scope(|scope| {
+        let load = scope.spawn(|| block_on(load.run(&monitor)).unwrap());
+        let bank = scope.spawn(|| {
+            let numbers = (2..).take_while(|_| !is_over.load(Ordering::Relaxed));
+            let pay = |&n: &u64| until("it is paid", || sandbox.run(&invoice("bank", n)).0 == 0);
+            numbers.inspect(pay).last().unwrap() + 1
+        });
+        let upgrade = scope.spawn(|| upgrade(&sandbox, &net)).join();
+        monitor.stop();
+        is_over.store(true, Ordering::Relaxed);
+        upgrade.unwrap();
+        (load.join().unwrap(), bank.join().unwrap())
+    });
+
+    wait_blocks(&net, 0, 105);
+    let since = height(&net, 0);
+    for number in 0..invoices {
+        sandbox.ok(&format!("{} --since {since}", invoice("backup", number)));
+    }
+    assert_eq!(sandbox.ok("account show shop")["balance"], (100_000 + invoices).to_string());
+    assert_each_row_settled_once(&sandbox, &outcome);
+    let transfers = outcome.summary.offered + invoices + 2;
+    for index in net.all() {
+        let audit = format!("audit --genesis net/genesis.json --node {}", api(&net, index));
+        assert_eq!(
+            sandbox.ok(&format!("{audit} --depth transfers"))["transfers_checked"],
+            transfers
+        );
+    }
+    eprintln!("{invoices} invoices, and {:?}", outcome.summary);
+}
+
+fn upgrade(sandbox: &Sandbox, net: &Localnet) {
+    let come_back = |indexes: &[usize]| {
+        net.start(indexes).unwrap();
+        block_on(net.wait_until_voting(indexes)).unwrap();
+    };
+    for index in net.all() {
+        wait_blocks(net, index, 10);
+        net.stop(&[index]).unwrap();
+        come_back(&[index]);
+    }
+    pass(sandbox, 0..4, "--protocol-version 4");
+    let mut activation = None;
+    until("the activation is two blocks away", || {
+        let schedule = get(net, 0, "/v1/schedule");
+        activation = schedule["pending"]["activation_height"].as_u64();
+        activation.is_some_and(|at| height(net, 0) + 2 >= at)
+    });
+    let activation = activation.unwrap();
+    net.kill(&[2, 3]).unwrap();
+    eprintln!("half are killed at {}, for the activation at {activation}", height(net, 0));
+    come_back(&[2]);
+    until("version 4 is in force", || height(net, 0) >= activation);
+    net.kill(&[0, 1, 2]).unwrap();
+    come_back(&net.all());
+    wait_blocks(net, 3, 30);
+    assert_eq!(get(net, 3, "/v1/schedule")["version"], 4);
+}
+
+fn assert_each_row_settled_once(sandbox: &Sandbox, Outcome { summary, rows, .. }: &Outcome) {
+    assert_eq!((summary.settled, summary.bad_receipts), (summary.offered, 0), "{summary:?}");
+    let mut accounts = HashMap::<_, (i128, u64)>::new();
+    for row in rows {
+        for (account, sign) in [(row.from, -1), (row.to, 1)] {
+            let (balance, entries) = accounts.entry(account).or_insert((BALANCE, 0));
+            (*balance, *entries) = (*balance + sign * i128::from(row.amount.0), *entries + 1);
+        }
+    }
+    assert!(accounts.len() > 50);
+    for (account, (balance, entries)) in accounts {
+        let shown = sandbox.ok(&format!("account show {account}"));
+        assert_eq!(
+            (&shown["balance"], &shown["entries"]),
+            (&balance.to_string().into(), &entries.into())
+        );
+    }
+}

@@ -1,0 +1,75 @@
+//! An account's own orders. No block is read for the payments that it received.
+
+use std::io;
+use std::sync::Arc;
+
+use axum::extract::State;
+use keyturn_api::{Encoded, ErrorCode, OwnOrder, SentPage, SentQuery, paths};
+use keyturn_chain::{AccountId, Height};
+use keyturn_crypto::Rule;
+use keyturn_storage::Proofs;
+use keyturn_store::ChainStore;
+
+use super::handovers::in_form;
+use super::statement::MAX_TRANSFERS_READ;
+use crate::http::App;
+use crate::http::extract::{Answer, Form, Path, Query, malformed};
+use crate::reader::Reader;
+
+/// The most blocks on one page.
+const MAX_BLOCKS: usize = 1000;
+
+/// An account's own orders in a range of heights, as far as this node's disk holds them.
+#[utoipa::path(
+    get, path = paths::SENT, tag = "accounts",
+    params(("id" = String, Path, description = "The account's id."), SentQuery),
+    responses((status = OK, content(
+        (SentPage = "application/json"), ("application/octet-stream"),
+    ))),
+)]
+pub async fn sent(
+    Path(account): Path<AccountId>,
+    Query(SentQuery { from, to }): Query<SentQuery>,
+    State(app): State<Arc<App>>,
+    form: Form,
+    reader: Reader,
+) -> Answer {
+    if to < from {
+        return Err(malformed("`to` is below `from`"));
+    }
+    app.await_block(to).await;
+    reader.require_committed("orders", to)?;
+    let activation = reader.ledger(|ledger| {
+        let mut committees = ledger.schedule.committees().iter();
+        committees.find(|it| it.version.has(Rule::SentRecords)).map(|it| it.first_height)
+    })?;
+    let too_early = || ErrorCode::NeedsVersion4.because("accounts have no sent record yet");
+    let activation = activation.ok_or_else(too_early)?;
+    let read = move |store: &ChainStore| {
+        let (through, orders) = page(store, account, from.max(activation), to)?;
+        Ok(in_form(form, SentPage { activation, through, orders }))
+    };
+    Ok(reader.slowly(read).await?)
+}
+
+/// The first of the orders from `from` through `to`, and the height at which those end.
+fn page(
+    store: &ChainStore,
+    sender: AccountId,
+    from: Height,
+    to: Height,
+) -> io::Result<(Height, Vec<Encoded<OwnOrder>>)> {
+    let (mut orders, mut transfers_read) = (Vec::new(), 0);
+    for (count, height) in (1..).zip(store.sender_heights(&sender, from..=to, MAX_BLOCKS)?) {
+        let transfers = store.body(height)?.unwrap_or_default().transfers;
+        for (transfer, outcome) in transfers.iter().filter(|(it, _)| it.order.sender == sender) {
+            let (reference, transfer) = (transfer.order.reference, transfer.order.id());
+            orders.push(Encoded(OwnOrder { reference, transfer, height, outcome: *outcome }));
+        }
+        transfers_read += transfers.len();
+        if count == MAX_BLOCKS || transfers_read >= MAX_TRANSFERS_READ {
+            return Ok((height, orders));
+        }
+    }
+    Ok((to, orders))
+}
