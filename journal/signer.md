@@ -82,6 +82,20 @@ its own validator's answer does not count for it. It still takes over.
 record lacks, and counts as having a lost record, though only for that height's certificates. It is not held back for that, unless its peers lack a quorum of voters too: if a third of
 the weight loses power in those milliseconds together, their operators must run `resume`.
 
+### A signer that is restored whole
+
+Rule R9 took any guard that held a vote for complete. With a restored one, a standby signed at the open height as soon as a quorum had answered,
+against a vote that none of them had heard. So a signer made a restore less safe than key files do, where rule R3 protects a moving chain.
+
+| Option | Outcome |
+|---|---|
+| Notice a restore by the files' inodes or times | It misses a snapshot of the disk, and fires when a signer is moved |
+| Trust a guard only if its newest vote is near the open height | Every takeover on a moving chain would be slower, since the guard is then some heights behind |
+| **Trust only heights that the signer's process has seen from their beginning** | Chosen. A restore needs a start, and a takeover seldom follows one within three heights |
+
+In a stall, a node beside a restored signer still resumes by rule R5, and counts as faulty as any with a rolled-back record does. A snapshot of a
+running signer's memory goes unnoticed.
+
 ## Tokens
 
 Release 0.2 took every key with its label's prefix for its own, so `key retire` erased a wallet's keys in a shared token. Labels now name an

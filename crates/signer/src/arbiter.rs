@@ -10,7 +10,7 @@ use keyturn_storage::Log;
 use serde::{Deserialize, Serialize};
 
 use crate::link::ProcessId;
-use crate::{Guard, Role, policy};
+use crate::{Guard, Guarded, Role, policy};
 
 /// A node asks five times a second. One that is silent for this long gives way to a standby.
 pub const LEASE: Duration = Duration::from_secs(2);
@@ -38,8 +38,8 @@ pub struct Served {
 /// The answer to a process that asks to be served.
 pub enum Verdict {
     Kept,
-    /// It was not the last to be served. These are the guard's votes.
-    Taken(Vec<Vote>),
+    /// It was not the last to be served.
+    Taken(Guarded),
     Busy,
 }
 
@@ -65,7 +65,7 @@ impl<L: Log> Arbiter<L> {
         let verdict = match self.last_served {
             Some(last) if last == asker => Verdict::Kept,
             Some(_) if now < self.reserved_until => return Ok(Verdict::Busy),
-            _ => store().map(|()| Verdict::Taken(self.votes().to_vec()))?,
+            _ => store().map(|()| Verdict::Taken(self.guard.guarded()))?,
         };
         (self.last_served, self.holder, self.reserved_until) = (Some(asker), Some(id), now + LEASE);
         Ok(verdict)

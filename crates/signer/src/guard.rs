@@ -17,8 +17,25 @@ pub struct Guard<L = Mirrored> {
     record: L,
     /// Their `signer` means nothing, since a signer is not told whose keys it holds.
     votes: Vec<Vote>,
+    /// The height of the first vote that this process has signed.
+    began_at: Option<Height>,
     /// After a failed write, what the file holds is unknown.
     is_broken: bool,
+}
+
+/// What a guard gives to a node that it begins to serve.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Guarded {
+    pub votes: Vec<Vote>,
+    /// Whether no other vote can have been signed at their heights or above.
+    pub is_whole: bool,
+}
+
+impl Guarded {
+    /// The same, with `signer` named in each vote.
+    pub fn by(self, signer: ValidatorId) -> Self {
+        Self { votes: self.votes.into_iter().map(|vote| Vote { signer, ..vote }).collect(), ..self }
+    }
 }
 
 impl Guard {
@@ -39,13 +56,20 @@ impl<L: Log> Guard<L> {
             Record::Signed(vote) => Some(vote),
             _ => None,
         });
-        let mut guard = Self { record, votes: votes.collect(), is_broken: false };
+        let mut guard = Self { record, votes: votes.collect(), began_at: None, is_broken: false };
         guard.forget_old()?;
         Ok(guard)
     }
 
     pub fn votes(&self) -> &[Vote] {
         &self.votes
+    }
+
+    /// Files that were restored from a backup look whole, and so do those that were reset. So the guard
+    /// answers only for heights that this process has seen from their beginning.
+    pub fn guarded(&self) -> Guarded {
+        let is_whole = self.began_at.is_some_and(|began_at| began_at < self.floor());
+        Guarded { votes: self.votes.clone(), is_whole }
     }
 
     pub fn require_working(&self) -> Result<()> {
@@ -74,6 +98,7 @@ impl<L: Log> Guard<L> {
         self.is_broken = true;
         self.record.append_and_sync(&[Record::Signed(vote.clone())])?;
         self.votes.push(vote);
+        self.began_at.get_or_insert(height);
         self.forget_old()?;
         self.is_broken = false;
         Ok(signatures)

@@ -1,12 +1,12 @@
 //! A node's side of being the one that a signer serves.
 
 use anyhow::Result;
-use keyturn_chain::{ValidatorId, Vote};
+use keyturn_chain::ValidatorId;
 use keyturn_crypto::{Hash, Keyring};
 
 use crate::client::{Client, unexpected};
 use crate::link::{ProcessId, Reply, Request};
-use crate::{Credential, KeyStore};
+use crate::{Credential, Guarded, KeyStore};
 
 pub struct Lease {
     client: Client,
@@ -21,8 +21,8 @@ pub struct Lease {
 pub enum Renewal {
     /// This process was also the last to be served.
     Kept(Keyring),
-    /// Another may have signed since this one read its signing record. These are the guard's votes.
-    Taken(Keyring, Vec<Vote>),
+    /// Another may have signed since this one read its signing record.
+    Taken(Keyring, Guarded),
     /// Another node is served.
     Busy,
 }
@@ -45,7 +45,7 @@ impl Lease {
 
     /// Asks to be served. Call it several times a second, or a standby takes this node's place.
     pub fn renew(&mut self) -> Result<Renewal> {
-        let Self { network, process, validator: signer, .. } = *self;
+        let Self { network, process, validator, .. } = *self;
         let (continues, guarded, hash) =
             match self.client.ask(&Request::Acquire { network, process })? {
                 Reply::Acquired { continues, guarded, keys } => (continues, guarded, keys),
@@ -57,7 +57,7 @@ impl Lease {
             None => self.client.keyring()?,
         };
         self.keys = Some((hash, keyring.clone()));
-        let own = guarded.into_iter().map(|vote| Vote { signer, ..vote });
-        Ok(if continues { Renewal::Kept(keyring) } else { Renewal::Taken(keyring, own.collect()) })
+        let guarded = Guarded::from_wire(guarded).by(validator);
+        Ok(if continues { Renewal::Kept(keyring) } else { Renewal::Taken(keyring, guarded) })
     }
 }

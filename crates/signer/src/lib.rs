@@ -16,6 +16,8 @@ mod lease;
 mod link;
 mod mirror;
 mod policy;
+#[cfg(test)]
+mod restore_tests;
 mod server;
 mod store;
 mod tenure;
@@ -25,7 +27,7 @@ mod token;
 
 pub use arbiter::{Arbiter, Served, Verdict};
 pub use credential::{Credential, OPERATOR_CREDENTIAL_VARIABLE, Role};
-pub use guard::Guard;
+pub use guard::{Guard, Guarded};
 pub use lease::{Lease, Renewal};
 pub use mirror::Mirrored;
 pub use server::Server;

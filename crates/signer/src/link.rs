@@ -10,13 +10,13 @@ use anyhow::{Context, Result, ensure};
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use aws_lc_rs::hmac;
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_chain::{Vote, decode, encode};
+use keyturn_chain::{ValidatorId, Vote, decode, encode};
 use keyturn_crypto::{Hash, PublicKey, Scheme, Seed};
 use keyturn_tls::Tls;
 use rustls::{ConnectionCommon, SideData, StreamOwned};
 use zeroize::Zeroizing;
 
-use crate::{Credential, Role};
+use crate::{Credential, Guarded, Role};
 
 const PROTOCOL: &[u8] = b"keyturn-signer/1";
 /// The longest statement is an answer that shows a peer of release 0.2 all its votes of a long stall.
@@ -59,6 +59,22 @@ pub enum Reply {
     Added(Listed),
     Erased,
     Refused(String),
+}
+
+/// Release 0.2 refuses a new field, but ignores the `signer` of the guard's votes. So that field says
+/// whether they are whole.
+impl Guarded {
+    const WHOLE: ValidatorId = ValidatorId(0);
+    const IN_DOUBT: ValidatorId = ValidatorId(1);
+
+    pub(crate) fn into_wire(self) -> Vec<Vote> {
+        let mark = if self.is_whole { Self::WHOLE } else { Self::IN_DOUBT };
+        self.by(mark).votes
+    }
+
+    pub(crate) fn from_wire(votes: Vec<Vote>) -> Self {
+        Self { is_whole: votes.first().is_some_and(|vote| vote.signer == Self::WHOLE), votes }
+    }
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]

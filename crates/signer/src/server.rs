@@ -193,7 +193,7 @@ impl Server {
         let verdict = self.arbiter.lock().acquire(self.started.elapsed(), (id, asker), store)?;
         let (continues, guarded) = match verdict {
             Verdict::Kept => (true, Vec::new()),
-            Verdict::Taken(guarded) => (false, guarded),
+            Verdict::Taken(guarded) => (false, guarded.into_wire()),
             Verdict::Busy => return Ok(Reply::Busy),
         };
         Ok(Reply::Acquired { continues, guarded, keys: Hash::raw(&encode(&self.list(Role::Node))) })

@@ -5,7 +5,7 @@ use std::io;
 use keyturn_crypto::{Keyring, PublicKey};
 use keyturn_storage::{Log, Record, Recovered};
 
-use crate::Renewal;
+use crate::{Guarded, Renewal};
 
 /// Whether one process of a node is served, and with which keys.
 #[derive(Debug, Default)]
@@ -34,11 +34,10 @@ impl Tenure {
         record: &mut impl Log,
         recovered: &mut Recovered,
     ) -> io::Result<Self> {
-        let Some(Renewal::Taken(keyring, mut guarded)) = renewal else {
+        let Some(Renewal::Taken(keyring, Guarded { votes: mut guarded, is_whole })) = renewal
+        else {
             return Ok(Self::default());
         };
-        // A guard that is new, or was reset, knows nothing of what was signed before it.
-        let is_guarded = !guarded.is_empty();
         guarded.retain(|vote| {
             let is_it = |held: &Record| matches!(held, Record::Signed(own) if own.statement == vote.statement);
             !recovered.records.iter().any(is_it)
@@ -54,7 +53,7 @@ impl Tenure {
             recovered.records.extend(lacking);
             recovered.lost = true;
         }
-        Ok(Self { may_sign: true, is_guarded, keyring })
+        Ok(Self { may_sign: true, is_guarded: is_whole, keyring })
     }
 
     /// Takes a later answer, and says whether [`Self::keyring`] has changed.

@@ -12,7 +12,7 @@ use tempfile::TempDir;
 
 use crate::client::Client;
 use crate::guard::Guard;
-use crate::{Credential, KeyStore, Lease, Renewal, Role, Server};
+use crate::{Credential, Guarded, KeyStore, Lease, Renewal, Role, Server};
 
 const NETWORK: Hash = Hash([1; 32]);
 const ME: ValidatorId = ValidatorId(7);
@@ -49,11 +49,11 @@ impl Running {
 }
 
 /// Asks until `lease` is served, and gives the keys and the guard's votes.
-pub fn take(lease: &mut Lease) -> (Keyring, Vec<Vote>) {
+pub fn take(lease: &mut Lease) -> (Keyring, Guarded) {
     let started = Instant::now();
     loop {
-        if let Renewal::Taken(keyring, votes) = lease.renew().unwrap() {
-            return (keyring, votes);
+        if let Renewal::Taken(keyring, guarded) = lease.renew().unwrap() {
+            return (keyring, guarded);
         }
         assert!(started.elapsed() < Duration::from_secs(60));
         thread::sleep(Duration::from_millis(20));
@@ -182,7 +182,7 @@ fn one_node_is_served_at_a_time_and_its_successor_is_given_the_guard() {
     );
 
     // The active one falls silent with its connection open, as when it is paused.
-    assert_eq!(take(&mut standby).1, [cast]);
+    assert_eq!(take(&mut standby).1.votes, [cast]);
     assert!(refusal(vote(&keys, at(3, 1, Ballot::Skip))).contains("not the node that is served"));
     assert!(!matches!(active.renew().unwrap(), Renewal::Kept(_)));
 }

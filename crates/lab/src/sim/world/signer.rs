@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use keyturn_chain::Vote;
 use keyturn_crypto::{Custodian, Keyring, PublicKey, SecretKey, Signer, Unsigned};
 use keyturn_signer::{Arbiter, Guard, Renewal, Served, Tenure, Verdict};
 use parking_lot::Mutex;
@@ -168,10 +167,9 @@ impl Simulation {
             Served { network: *self.judge.network(), process: u128::from(life).to_le_bytes() };
         Some(match signer.arbiter.acquire(self.now, (life, asker), || Ok(())).ok()? {
             Verdict::Kept => Renewal::Kept(keyring),
-            Verdict::Taken(votes) => {
+            Verdict::Taken(guarded) => {
                 signer.served = life;
-                let own = votes.into_iter().map(|vote| Vote { signer: host.validator, ..vote });
-                Renewal::Taken(keyring, own.collect())
+                Renewal::Taken(keyring, guarded.by(host.validator))
             }
             Verdict::Busy => Renewal::Busy,
         })
