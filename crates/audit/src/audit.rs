@@ -8,9 +8,11 @@ use std::time::Instant;
 
 use keyturn_chain::{Checkpoint, Era, Genesis, Header, Height, History, Rejection, Schedule};
 use keyturn_crypto::Hash;
+use keyturn_ledger::{Redo, State};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use crate::epoch::Epoch;
+use crate::lead_in::{LeadIn, last_unexecuted, lead_in, load_snapshot};
 use crate::replay::Replay;
 use crate::{
     BlockTally, DatedEra, Depth, EpochRoots, Failure, Fault, Meter, Report, Seam, Source, Stretch,
@@ -44,6 +46,7 @@ pub fn audit(
         history: None,
         last: None,
         schedule: None,
+        redo: None,
         replay: None,
         head: Head::genesis(genesis),
         start_times: BTreeMap::from([(Height::GENESIS, genesis.time_ms)]),
@@ -70,6 +73,8 @@ struct Audit<'a> {
     /// The last header that is joined.
     last: Option<Header>,
     schedule: Option<Schedule>,
+    /// The state on its way from a snapshot to the range. Then `replay` takes it over.
+    redo: Option<Box<Redo>>,
     replay: Option<Replay>,
     /// The last block that is proved at this depth.
     head: Head,
@@ -195,9 +200,10 @@ impl Audit<'_> {
         self.base = from.back(1);
         if options.depth.includes(Depth::Transfers) {
             let snapshots = source.snapshots().map_err(|fault| fault.at(from))?;
-            self.base = snapshots.into_iter().rfind(|&height| height < from).unwrap_or_default();
+            let latest = last_unexecuted(epochs, from);
+            self.base = snapshots.into_iter().rfind(|&it| it <= latest).unwrap_or_default();
             if self.base == Height::GENESIS {
-                self.start_replay(None)?;
+                self.load_state(None)?;
             }
         }
         if source.head() == Height::GENESIS {
@@ -228,14 +234,33 @@ impl Audit<'_> {
         self.to.map_or(Height(u64::MAX), Height::next)
     }
 
-    fn start_replay(&mut self, base: Option<&Header>) -> Result<(), Failure> {
-        let what = match base {
-            Some(base) => format!("the snapshot at height {}", base.height),
-            None => "the genesis accounts".to_owned(),
-        };
-        let replay = Replay::new(self.source, self.genesis, base, self.from);
-        self.replay = Some(replay.map_err(|fault| fault.of(what).at(self.from))?);
+    fn load_state(&mut self, base: Option<&Header>) -> Result<(), Failure> {
+        let state = load_snapshot(self.source, self.genesis, base);
+        let state = state.map_err(|fault| fault.at(self.from))?;
+        if state.height() == last_unexecuted(self.genesis.epochs(), self.from) {
+            return self.start_replay(state);
+        }
+        self.redo = Some(Redo::new(state).into());
         Ok(())
+    }
+
+    fn start_replay(&mut self, state: State) -> Result<(), Failure> {
+        let replay = Replay::new(state, self.genesis.epochs(), self.from);
+        self.replay = Some(replay.map_err(|fault| fault.at(self.from))?);
+        Ok(())
+    }
+
+    /// Brings the state through the blocks of `joined` below `end`, if the depth asks for one.
+    fn execute(&mut self, joined: &[Epoch], end: Height) -> Result<(), Failure> {
+        if let Some(redo) = self.redo.take() {
+            let last = last_unexecuted(self.genesis.epochs(), self.from);
+            match lead_in(redo, self.source, joined, last)? {
+                LeadIn::Going(redo) => self.redo = Some(redo),
+                LeadIn::Arrived(state) => self.start_replay(*state)?,
+            }
+        }
+        let replay = self.replay.as_mut();
+        replay.map_or(Ok(()), |replay| replay.execute(self.source, &self.meter, joined, end))
     }
 
     /// Fails unless the chain so far reaches the start of `epoch`, and the schedule holds its
@@ -299,7 +324,7 @@ impl Audit<'_> {
         if self.options.depth.includes(Depth::Transfers)
             && let Some(base) = epoch.header(self.base)
         {
-            self.start_replay(Some(base))?;
+            self.load_state(Some(base))?;
         }
         let uncertified = epoch.uncertified.clone().filter(|it| it.first_bad_height < self.end());
         joined.push(epoch);
@@ -317,10 +342,7 @@ impl Audit<'_> {
         let first_bad = |result: &Result<(), Failure>| {
             result.as_ref().err().map_or(end, |failure| failure.first_bad_height.min(end))
         };
-        if let Some(replay) = &mut self.replay {
-            result =
-                replay.execute(self.source, &self.meter, joined, first_bad(&result)).and(result);
-        }
+        result = self.execute(joined, first_bad(&result)).and(result);
         let mut lasts = joined.iter().map(|epoch| &**epoch.run.last());
         let mut headers = joined.iter().flat_map(|epoch| &epoch.headers);
         let is_proved = |header: &&Header| header.height < first_bad(&result);

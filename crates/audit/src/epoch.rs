@@ -1,6 +1,8 @@
 //! The checks of one epoch that need no other epoch, and so run in parallel.
 
-use keyturn_chain::{CheckedRun, Header, Height, Schedule};
+use std::ops::Range;
+
+use keyturn_chain::{Body, CheckedRun, Header, Height, Schedule};
 use keyturn_crypto::Hash;
 use rayon::iter::{ParallelBridge, ParallelIterator};
 
@@ -61,8 +63,23 @@ impl Epoch {
     }
 }
 
+/// The blocks of `epochs` that are among `heights`. Nothing has checked their bodies.
+pub(crate) fn blocks<'a>(
+    source: &'a dyn Source,
+    epochs: &'a [Epoch],
+    heights: Range<Height>,
+) -> impl Iterator<Item = (&'a Header, Result<Body, Fault>)> + Send {
+    epochs.iter().flat_map(move |Epoch { headers, .. }| {
+        let below = |height| headers.partition_point(|header| header.height < height);
+        let headers = &headers[below(heights.start.min(heights.end))..below(heights.end)];
+        let ends = headers.first().zip(headers.last());
+        let bodies = ends.map(|(first, last)| source.bodies(first.height..=last.height));
+        bodies.into_iter().flat_map(|bodies| paired(headers, bodies))
+    })
+}
+
 /// Pairs each header with the stream's next value, and ends with the first that it lacks.
-pub(crate) fn paired<'a, T>(
+fn paired<'a, T>(
     headers: &'a [Header],
     mut stream: Stream<'a, T>,
 ) -> impl Iterator<Item = (&'a Header, Result<T, Fault>)> + Send {

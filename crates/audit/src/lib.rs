@@ -8,6 +8,7 @@ mod claims;
 mod epoch;
 mod export;
 mod fault;
+mod lead_in;
 mod meter;
 mod node;
 mod range;

@@ -3,11 +3,16 @@
 use std::str::FromStr;
 
 use keyturn_chain::merkle::{self, Frontier};
-use keyturn_chain::{Genesis, Height};
+use keyturn_chain::{Epochs, Genesis, Height};
 use keyturn_crypto::Hash;
 use serde::{Deserialize, Serialize};
 
 use crate::{Depth, Failure, Fault, Report, Source};
+
+/// The most epochs whose lengths are read to divide a history. Each takes up to 150 KB.
+const SAMPLED_EPOCHS: u64 = 256;
+/// An empty block takes about as long to execute as this many bytes of transfers.
+const BYTES_LIKE_A_BLOCK: u128 = 1000;
 
 /// The blocks to audit. The ones before them are taken on trust, until reports are [joined](join).
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -56,19 +61,56 @@ impl FromStr for Part {
 }
 
 impl Part {
-    /// Its share of the blocks up to `last`. A depth that executes them cuts at snapshots, which
-    /// nodes take after equal amounts of work. With too few of those, some parts are empty.
-    pub fn of(self, source: &dyn Source, depth: Depth, last: Height) -> Result<Stretch, Fault> {
-        let snapshots = depth.includes(Depth::Transfers).then(|| source.snapshots()).transpose()?;
+    /// Its share of the blocks up to `last`. A depth that executes them divides their bytes, since
+    /// one block can take a thousand times as long as another.
+    pub fn of(
+        self,
+        source: &dyn Source,
+        epochs: Epochs,
+        depth: Depth,
+        last: Height,
+    ) -> Result<Stretch, Fault> {
+        let work = match depth.includes(Depth::Transfers) {
+            true => work_up_to(source, epochs, last)?,
+            false => Vec::new(),
+        };
         let cut = |parts: u64| {
-            let share =
-                |of: u64| (u128::from(of) * u128::from(parts) / u128::from(self.count)) as u64;
-            let Some(snapshots) = &snapshots else { return Height(share(last.0)) };
-            let below = &snapshots[..snapshots.partition_point(|&height| height < last)];
-            below.get(share(below.len() as u64) as usize).copied().unwrap_or(last)
+            let share = |of: u128| of * u128::from(parts) / u128::from(self.count);
+            let Some(&(_, total)) = work.last().filter(|_| parts < self.count) else {
+                return Height(share(last.0.into()) as u64);
+            };
+            let within = &work[..work.partition_point(|&(_, so_far)| so_far <= share(total))];
+            within.last().map_or(Height::GENESIS, |&(height, _)| height)
         };
         Ok(Stretch { from: cut(self.number - 1).next(), to: Some(cut(self.number)) })
     }
+}
+
+/// Rising heights up to `last`, each with a measure of the work from genesis through that block.
+/// It is empty if the source cannot tell.
+///
+/// In a long history one epoch stands for several, and each of its blocks for as many.
+fn work_up_to(
+    source: &dyn Source,
+    epochs: Epochs,
+    last: Height,
+) -> Result<Vec<(Height, u128)>, Fault> {
+    let last_epoch = epochs.of(last.min(source.head()));
+    let stride = last_epoch / SAMPLED_EPOCHS + 1;
+    let sampled = Vec::from_iter((0..=last_epoch).step_by(stride as usize));
+    let lengths = source.body_lengths(&sampled)?;
+    let (mut work, mut so_far) = (Vec::new(), 0);
+    let Some(mut nearest) = lengths.iter().flatten().next() else { return Ok(work) };
+    for (&epoch, own) in sampled.iter().zip(&lengths) {
+        nearest = own.as_ref().unwrap_or(nearest);
+        let end = epochs.start(epoch + stride).min(last.next());
+        let heights = (epochs.first_header(epoch).0..end.0).step_by(stride as usize);
+        for (height, &length) in heights.zip(nearest.iter().cycle()) {
+            so_far += u128::from(length) + BYTES_LIKE_A_BLOCK;
+            work.push((Height(height), so_far));
+        }
+    }
+    Ok(work)
 }
 
 /// The report of one audit of all the ranges, in whatever order they come. It fails where they do

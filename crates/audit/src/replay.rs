@@ -1,4 +1,4 @@
-//! Depth `transfers`: executes every block again, from the genesis accounts or a later snapshot.
+//! Depth `transfers`: executes every block again, from the genesis accounts or a later state.
 //!
 //! Execution is serial, but signatures are most of the work. So while one group of blocks executes,
 //! the next has its signatures verified and the one after that is read.
@@ -7,12 +7,12 @@ use std::sync::Arc;
 
 use keyturn_api::Holding;
 use keyturn_chain::control::view::Ending;
-use keyturn_chain::{Body, Epochs, Genesis, Header, Height, decode};
-use keyturn_ledger::{Audited, Mismatch, Restore, State, Unaudited};
+use keyturn_chain::{Body, Epochs, Header, Height};
+use keyturn_ledger::{Audited, Mismatch, State, Unaudited};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-use crate::epoch::{Epoch, paired};
+use crate::epoch::{Epoch, blocks};
 use crate::{ApprovedChange, Claim, Failure, Fault, Meter, Source};
 
 /// A group ends at either limit. Three groups are in memory at once.
@@ -36,22 +36,9 @@ pub(crate) struct Replay {
 }
 
 impl Replay {
-    /// Starts from the snapshot whose root `base` has, or with none from that of genesis.
-    pub fn new(
-        source: &dyn Source,
-        genesis: &Genesis,
-        base: Option<&Header>,
-        counts_from: Height,
-    ) -> Result<Self, Fault> {
-        let mut parts = source.snapshot(base.map_or(Height::GENESIS, |base| base.height));
-        let mut next = || parts.next().unwrap_or_else(|| Err(Fault::missing("a part is lacking")));
-        let mut restore = Restore::new(genesis, decode(&next()?)?, base).map_err(Fault::bad)?;
-        for index in 0..restore.manifest().chunks() {
-            restore.add(index, &next()?).map_err(Fault::bad)?;
-        }
+    pub fn new(state: State, epochs: Epochs, counts_from: Height) -> Result<Self, Fault> {
         let pool = ThreadPoolBuilder::new().num_threads(rayon::current_num_threads().div_ceil(4));
         let pool = Arc::new(pool.build().map_err(Fault::missing)?);
-        let (state, epochs) = (restore.finish().map_err(Fault::bad)?, genesis.epochs());
         let (changes, claims) = Default::default();
         Ok(Self { state, pool, epochs, counts_from, due: None, transfers: 0, changes, claims })
     }
@@ -70,14 +57,7 @@ impl Replay {
         epochs: &[Epoch],
         end: Height,
     ) -> Result<(), Failure> {
-        let next = self.state.height().next();
-        let mut bodies = epochs.iter().flat_map(|Epoch { headers, .. }| {
-            let below = |height| headers.partition_point(|header| header.height < height);
-            let headers = &headers[below(next.min(end))..below(end)];
-            let heights = headers.first().zip(headers.last());
-            let bodies = heights.map(|(first, last)| source.bodies(first.height..=last.height));
-            bodies.into_iter().flat_map(|bodies| paired(headers, bodies))
-        });
+        let mut bodies = blocks(source, epochs, self.state.height().next()..end);
         let (mut read, mut verified) = (next_group(&mut bodies), Vec::new());
         let pool = Arc::clone(&self.pool);
         while !read.is_empty() || !verified.is_empty() {
@@ -126,7 +106,7 @@ impl Replay {
                 .extend(activated.map(|due| ApprovedChange { time: header.time_ms, ..due }));
             // Freeing each transfer's signatures is work that the serial part can do without.
             rayon::spawn(move || drop(body));
-            meter.count(1);
+            meter.count(counts.into());
         }
         Ok(())
     }

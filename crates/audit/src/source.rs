@@ -39,7 +39,12 @@ pub trait Source: Sync {
     /// `heights` are of one epoch.
     fn bodies(&self, heights: RangeInclusive<Height>) -> Stream<'_, Body>;
 
-    /// The heights of the snapshots from which an execution can start, rising. The first is 0.
+    /// The length of each body of each of `epochs`, where it can tell without reading them.
+    fn body_lengths(&self, epochs: &[u64]) -> Result<Vec<Option<Vec<u32>>>, Fault> {
+        Ok(vec![None; epochs.len()])
+    }
+
+    /// The heights of the snapshots from which an execution can start, rising.
     fn snapshots(&self) -> Result<Vec<Height>, Fault> {
         Ok(vec![Height::GENESIS])
     }
@@ -124,12 +129,12 @@ impl Source for ArchiveSource {
         self.stream(self.archive.series(Kind::Bodies, epoch).items_from(heights.start().0))
     }
 
-    /// One at an epoch's last block is left out. The approvals of a change that activates next are
-    /// told by the committee before that block.
+    fn body_lengths(&self, epochs: &[u64]) -> Result<Vec<Option<Vec<u32>>>, Fault> {
+        self.archive.body_lengths(epochs).map_err(|error| self.fault(error))
+    }
+
     fn snapshots(&self) -> Result<Vec<Height>, Fault> {
-        let held = self.archive.numbers(Kind::Snapshots)?.into_iter().map(Height);
-        let later = held.filter(|&it| it > Height::GENESIS && !self.archive.epochs().is_last(it));
-        Ok(iter::once(Height::GENESIS).chain(later).collect())
+        Ok(self.archive.numbers(Kind::Snapshots)?.into_iter().map(Height).collect())
     }
 
     fn snapshot(&self, height: Height) -> Stream<'_, Vec<u8>> {

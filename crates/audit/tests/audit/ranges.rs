@@ -24,7 +24,9 @@ fn between(archive: &Exported, depth: Depth, from: u64, to: u64) -> Report {
 
 fn parts(archive: &Exported, options: Options, count: u64) -> Vec<Report> {
     let part = |number| format!("{number}/{count}").parse::<Part>().unwrap();
-    let stretch = |number| part(number).of(&archive.source(), options.depth, LAST).unwrap();
+    let stretch = |number| {
+        part(number).of(&archive.source(), archive.genesis.epochs(), options.depth, LAST).unwrap()
+    };
     (1..=count).rev().map(|number| range(archive, options, stretch(number))).collect()
 }
 
@@ -104,15 +106,53 @@ fn a_damaged_object_fails_its_range_and_the_join() {
 #[test]
 fn a_false_snapshot_fails_the_range_that_starts_from_it() {
     let mut network = Network::new(LAST.0);
-    let options = Options { depth: Transfers, ..Options::default() };
     // Other balances under the true manifest, and then a whole other state.
     for false_from in [1, 0] {
         let other = network.snapshots[2].1.clone();
         network.snapshots[3].1[false_from..2].clone_from_slice(&other[false_from..2]);
         let archive = network.export();
-        let report = joined(&archive, parts(&archive, options, 7));
-        assert_eq!(verdict(&report), Some((Bad, 22)));
-        assert!(report.to_string().contains("the snapshot at height 21"), "{report}");
+        for cut in [21, 25] {
+            let halves = [(1, cut), (cut + 1, LAST.0)];
+            let halves = halves.map(|(from, to)| between(&archive, Transfers, from, to));
+            let report = joined(&archive, halves.into());
+            assert_eq!(verdict(&report), Some((Bad, cut + 1)));
+            assert!(report.to_string().contains("the snapshot at height 21"), "{report}");
+        }
+    }
+}
+
+#[test]
+fn a_false_body_between_the_snapshot_and_a_range_fails_that_range_and_the_one_that_has_it() {
+    let mut network = Network::new(LAST.0);
+    network.block(25).body.postings[0].balance.0 -= 1;
+    let archive = network.export();
+    let [before, after] =
+        [(1, 25), (26, 45)].map(|(from, to)| between(&archive, Transfers, from, to));
+    assert_eq!(verdict(&before), Some((Bad, 25)));
+    let failure = after.failure.unwrap();
+    assert_eq!((failure.problem, failure.first_bad_height), (Bad, Height(26)));
+}
+
+#[test]
+fn parts_have_equal_bytes_however_few_the_snapshots_and_however_long_the_history() {
+    for blocks in [400, 3000] {
+        // The last tenth of the blocks is many times as long as all the others.
+        let transfers = |height: u64| if height > blocks / 10 * 9 { 400 } else { 1 };
+        let mut network = Network::with(blocks, |height, body| {
+            body.transfers = vec![body.transfers[0].clone(); transfers(height.0)];
+        });
+        network.snapshots.truncate(1);
+        let (archive, epochs) = (network.export(), network.genesis.epochs());
+        let (source, mut next) = (archive.source(), Height(1));
+        for number in 1..=4 {
+            let part = format!("{number}/4").parse::<Part>().unwrap();
+            let Stretch { from, to } = part.of(&source, epochs, Transfers, Height(blocks)).unwrap();
+            assert_eq!(from, std::mem::replace(&mut next, to.unwrap().next()));
+            let share = (from.0..next.0).map(transfers).sum::<usize>() as f64
+                / (1..=blocks).map(transfers).sum::<usize>() as f64;
+            assert!(share < 0.33, "part {number} of {blocks} blocks has {share}");
+        }
+        assert_eq!(next, Height(blocks + 1));
     }
 }
 

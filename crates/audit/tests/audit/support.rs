@@ -108,7 +108,12 @@ impl Network {
             certificates
                 .fill(from..to, |at| Ok(Some(&block(at).certificate)), |_, _| Ok(()))
                 .unwrap();
-            bodies.fill(from..to + 1, |at| Ok(Some(&block(at).body)), |_, _| Ok(())).unwrap();
+            let filled = bodies.fill(from..to + 1, |at| Ok(Some(&block(at).body)), |_, _| Ok(()));
+            if epochs.is_last(last.header.height) {
+                bodies
+                    .put_table(&Vec::from_iter(filled.unwrap().places.into_iter().flatten()))
+                    .unwrap();
+            }
         }
         Exported { dir, genesis: self.genesis.clone() }
     }
