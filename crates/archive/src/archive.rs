@@ -5,16 +5,14 @@ use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use keyturn_chain::{Epochs, Format, Genesis, Handover, HeaderRun, Height};
+use keyturn_chain::{Epochs, Genesis, Handover, HeaderRun, Height};
 use keyturn_crypto::Hash;
 use keyturn_store::Preamble;
 
-use crate::bucket::{cut_short, damaged, if_present, is_loss};
+use crate::bucket::{cut_short, damaged, is_loss};
 use crate::fill::PART_BYTES;
 use crate::index::EPOCH_INDEXES;
 use crate::{Bucket, Kind, Location, Series};
-
-const GENESIS: &str = "genesis.json";
 
 /// It checks checksums. Hashes and signatures are the caller's to verify.
 #[derive(Debug, Clone)]
@@ -44,44 +42,11 @@ impl Archive {
         Ok(Self::new(Bucket::open(location, Default::default())?, genesis))
     }
 
-    /// Opens an archive to write to, which may be new, and refuses one of another network.
+    /// Opens an archive to write to, which may be new, and [claims](Self::claim) it.
     pub fn create(location: &Location, genesis: &Genesis) -> io::Result<Self> {
         location.prepare()?;
         let archive = Self::open(location, genesis)?;
         archive.claim(genesis).map(|()| archive)
-    }
-
-    /// Writes the genesis file unless the archive has one, and fails if that is another's.
-    pub fn claim(&self, genesis: &Genesis) -> io::Result<()> {
-        if self.claimed_network()?.is_none() {
-            let mut text = serde_json::to_vec_pretty(genesis)?;
-            text.push(b'\n');
-            self.bucket.create(GENESIS, text.into())?;
-        }
-        if self.claimed_network()? == Some(self.network) {
-            return Ok(());
-        }
-        Err(io::Error::new(io::ErrorKind::InvalidInput, "the archive is of another network"))
-    }
-
-    /// The hash of the archive's copy of the genesis file, if it has one.
-    pub fn claimed_network(&self) -> io::Result<Option<Hash>> {
-        /// Read apart, since another version is not bad data.
-        #[derive(serde::Deserialize)]
-        struct Version {
-            format: u16,
-        }
-        let Some(bytes) = if_present(self.bucket.get(GENESIS))? else { return Ok(None) };
-        let bad = |error| damaged(GENESIS, error);
-        if let Err(unknown) =
-            Format::try_from(serde_json::from_slice::<Version>(&bytes).map_err(bad)?.format)
-        {
-            return Err(io::Error::new(
-                io::ErrorKind::Unsupported,
-                format!("{GENESIS}: {unknown}"),
-            ));
-        }
-        Ok(Some(serde_json::from_slice::<Genesis>(&bytes).map_err(bad)?.hash()))
     }
 
     pub fn bucket(&self) -> &Bucket {

@@ -1,26 +1,31 @@
 //! Objects by name, with blocking calls.
 
 use std::error::Error;
+use std::ffi::OsString;
 use std::fmt::Display;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
-use std::{io, iter, thread};
+use std::{env, io, iter, thread};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
-use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{ListResult, ObjectStore, ObjectStoreExt, PutMode};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 use tracing::subscriber::{NoSubscriber, with_default};
 
-use crate::Location;
+use crate::{Location, Variables};
 
 /// The most that one request reads, so that a thin link finishes it within the client's timeout.
 pub(crate) const READ_BYTES: u64 = 16 << 20;
-const PARALLEL_READS: usize = 32;
+const PARALLEL_READS: usize = 64;
+/// How the library starts to tell of a refusal. The status and the whole answer follow.
+const REFUSAL: &str = "Server returned non-2xx status code: ";
+/// These come with the status 404, and say nothing of any object.
+const NO_BUCKET: [&str; 2] = ["NoSuchBucket", "ContainerNotFound"];
 
 /// Whether an object is absent or is not what was written, as against out of reach for now.
 pub fn is_loss(error: &io::Error) -> bool {
@@ -81,7 +86,19 @@ struct Shared {
 impl Bucket {
     /// Sends no request. Its threads inherit the caller's priority.
     pub fn open(location: &Location, traffic: Arc<Traffic>) -> io::Result<Self> {
-        let (store, secrets) = location.connect()?;
+        let text = |(name, value): (OsString, OsString)| {
+            name.into_string().ok().zip(value.into_string().ok())
+        };
+        Self::open_with(location, traffic, &env::vars_os().filter_map(text).collect())
+    }
+
+    /// The same, with other variables than those of the process.
+    pub fn open_with(
+        location: &Location,
+        traffic: Arc<Traffic>,
+        variables: &Variables,
+    ) -> io::Result<Self> {
+        let (store, secrets) = location.connect(variables)?;
         let mut runtime = Builder::new_multi_thread();
         let runtime = Some(runtime.worker_threads(2).thread_name("bucket").enable_all().build()?);
         let shared = Shared { location: location.clone(), store, secrets, traffic, runtime };
@@ -113,17 +130,21 @@ impl Bucket {
         request.await.map_err(|error| self.explain(name, &error))
     }
 
-    /// A store's refusal can quote the request with its credentials, so only its code is kept.
+    /// A store's refusal can quote the request with its credentials, so only its code or its
+    /// status is kept.
     fn explain(&self, name: &str, error: &object_store::Error) -> io::Error {
         let root = iter::successors(Some(error as &dyn Error), |&it| it.source()).last();
         let text = root.expect("there is the error itself").to_string();
         let code = text.split_once("<Code>").and_then(|(_, rest)| rest.split_once('<'));
-        let mut cause: String = code.map_or(&*text, |(code, _)| code).to_owned();
+        let status = || text.strip_prefix(REFUSAL)?.split_once(':');
+        let mut cause: String = code.or_else(status).map_or(&*text, |(code, _)| code).to_owned();
         for secret in &self.shared.secrets {
             cause = cause.replace(secret, "...");
         }
         let kind = match error {
-            object_store::Error::NotFound { .. } if cause != "NoSuchBucket" => return absent(name),
+            object_store::Error::NotFound { .. } if !NO_BUCKET.contains(&&*cause) => {
+                return absent(name);
+            }
             object_store::Error::AlreadyExists { .. } => io::ErrorKind::AlreadyExists,
             _ => io::ErrorKind::Other,
         };
@@ -237,14 +258,27 @@ impl Bucket {
         if self.get(name)? == bytes { Ok(()) } else { Err(damaged(name, "it reads back changed")) }
     }
 
-    /// The objects of a folder, with their sizes. The library follows the pages of a long listing.
-    pub(crate) fn list(&self, folder: &str) -> io::Result<Vec<(String, u64)>> {
+    /// The library follows the pages of a long listing.
+    fn listing(&self, folder: &str) -> io::Result<ListResult> {
         let path = folder.into();
-        let found = self.shared.store.list_with_delimiter(Some(&path));
-        let found = self.block_on(self.request(folder, found))?;
-        let name = |path: &object_store::path::Path| path.filename().unwrap_or_default().to_owned();
-        Ok(found.objects.iter().map(|it| (name(&it.location), it.size)).collect())
+        self.block_on(self.request(folder, self.shared.store.list_with_delimiter(Some(&path))))
     }
+
+    /// The objects of a folder, with their sizes.
+    pub(crate) fn list(&self, folder: &str) -> io::Result<Vec<(String, u64)>> {
+        let objects = self.listing(folder)?.objects;
+        Ok(objects.iter().map(|it| (last_name(&it.location), it.size)).collect())
+    }
+
+    /// The objects and folders at the top.
+    pub(crate) fn top_names(&self) -> io::Result<Vec<String>> {
+        let ListResult { objects, common_prefixes, .. } = self.listing("")?;
+        Ok(objects.iter().map(|it| &it.location).chain(&common_prefixes).map(last_name).collect())
+    }
+}
+
+fn last_name(path: &object_store::path::Path) -> String {
+    path.filename().unwrap_or_default().to_owned()
 }
 
 impl std::fmt::Debug for Shared {

@@ -9,6 +9,8 @@
 mod archive;
 mod bucket;
 mod cache;
+mod claim;
+mod clouds;
 mod fill;
 pub mod index;
 mod location;
@@ -17,6 +19,7 @@ mod table;
 
 pub use archive::{Archive, Inventory};
 pub use bucket::{Bucket, Traffic, is_loss};
+pub use clouds::{Cloud, Variables};
 pub use fill::Filled;
 pub use location::Location;
 pub use series::{Items, Kind, Place, Series};

@@ -30,6 +30,15 @@ pub enum Kind {
 }
 
 impl Kind {
+    pub(crate) const ALL: [Self; 6] = [
+        Self::Headers,
+        Self::Handovers,
+        Self::Certificates,
+        Self::Bodies,
+        Self::Unsigned,
+        Self::Snapshots,
+    ];
+
     pub(crate) fn name(self) -> &'static str {
         self.name_and_tag().0
     }

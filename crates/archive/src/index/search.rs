@@ -153,6 +153,11 @@ impl Descent {
 }
 
 impl Search<'_> {
+    /// For a caller that takes many heights: it reads many indexes at once from the start.
+    pub fn for_many(self) -> Self {
+        Self { rounds: WIDTHS.len() - 1, ..self }
+    }
+
     /// Whether it has left out no height so far, by roots that the searcher trusts.
     pub fn is_proved(&self) -> bool {
         self.is_proved

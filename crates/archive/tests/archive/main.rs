@@ -1,5 +1,7 @@
 //! Archives in a directory, which runs the same code as a bucket.
 
+mod claim;
+mod clouds;
 mod golden;
 mod index;
 mod series;

@@ -1,0 +1,144 @@
+//! What the clients of the three clouds send and conclude, against a mock on loopback.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpListener;
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+use std::sync::{Arc, mpsc};
+use std::{io, thread};
+
+use keyturn_archive::{Archive, Bucket, Kind, is_loss};
+
+use crate::support::genesis;
+
+/// Answers each request by its head, which it gives in lower case. Returns its URL.
+fn serve(answer: impl Fn(&str) -> (u16, String) + Send + 'static) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    thread::spawn(move || {
+        for mut client in listener.incoming().flatten().map(BufReader::new) {
+            let lines = client.by_ref().lines().map_while(Result::ok);
+            let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+            let head = head.join("\n").to_lowercase();
+            let sent = header(&head, "content-length").map_or(0, |it| it.parse().unwrap());
+            io::copy(&mut client.by_ref().take(sent), &mut io::sink()).unwrap();
+            let (status, body) = answer(&head);
+            let fields = format!("connection: close\r\ncontent-length: {}", body.len());
+            write!(client.get_mut(), "HTTP/1.1 {status} -\r\n{fields}\r\n\r\n{body}").unwrap();
+        }
+    });
+    url
+}
+
+fn header<'a>(head: &'a str, name: &str) -> Option<&'a str> {
+    head.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(": "))
+}
+
+fn refusal(status: u16, code: &str) -> (u16, String) {
+    (status, format!("<Error><Code>{code}</Code></Error>"))
+}
+
+fn open(scheme: &str, variables: &[(&str, &str)]) -> io::Result<Archive> {
+    let variables = variables.iter().map(|&(name, value)| (name.into(), value.into())).collect();
+    let location = format!("{scheme}://history/main").parse().unwrap();
+    Ok(Archive::new(Bucket::open_with(&location, Arc::default(), &variables)?, &genesis()))
+}
+
+/// The variables that name the server at `url`, and those of fixed credentials.
+fn settings<'a>(scheme: &str, url: &'a str) -> [Vec<(&'static str, &'a str)>; 2] {
+    match scheme {
+        "s3" => [
+            vec![("AWS_ENDPOINT_URL", url)],
+            vec![("AWS_ACCESS_KEY_ID", "id"), ("AWS_SECRET_ACCESS_KEY", "secret")],
+        ],
+        "gs" => [vec![("GOOGLE_BASE_URL", url)], vec![("GOOGLE_BEARER_TOKEN", "secret")]],
+        _ => [
+            vec![("AZURE_STORAGE_ENDPOINT", url), ("AZURE_STORAGE_ACCOUNT_NAME", "account")],
+            vec![("AZURE_STORAGE_ACCOUNT_KEY", "c2VjcmV0")],
+        ],
+    }
+}
+
+/// Opening sends no request, so this reaches no address even if it fails.
+#[test]
+fn credentials_are_never_looked_for_where_no_variable_points() {
+    let halves = vec![("AWS_ROLE_ARN", "role"), ("AZURE_CLIENT_ID", "client")];
+    for scheme in ["s3", "gs", "az"] {
+        let [server, _] = settings(scheme, "http://127.0.0.1:1");
+        let refusal = open(scheme, &[server, halves.clone()].concat()).unwrap_err();
+        assert!(refusal.to_string().contains("no credentials"), "{refusal}");
+    }
+}
+
+#[test]
+fn each_cloud_is_asked_only_to_create_and_a_missing_bucket_is_no_missing_object() {
+    for (scheme, condition, no_bucket) in [
+        ("s3", "if-none-match: *", "NoSuchBucket"),
+        ("gs", "x-goog-if-generation-match: 0", "NoSuchBucket"),
+        ("az", "if-none-match: *", "ContainerNotFound"),
+    ] {
+        let (writes, written) = mpsc::channel();
+        let url = serve(move |head| match head.split_once(' ').unwrap() {
+            ("put", _) => {
+                writes.send(head.to_owned()).unwrap();
+                refusal(412, "PreconditionFailed")
+            }
+            (_, rest) if rest.contains("genesis") => refusal(404, no_bucket),
+            _ => refusal(404, "NoSuchKey"),
+        });
+        let archive = open(scheme, &settings(scheme, &url).concat()).unwrap();
+        let error = archive.claimed_network().unwrap_err();
+        assert!(!is_loss(&error) && error.to_string().contains(no_bucket), "{scheme}: {error}");
+
+        // Another writer was quicker, which is no failure. The object is then read back.
+        let error = archive.series(Kind::Bodies, 0).put_table(&[]).unwrap_err();
+        assert_eq!(error.to_string(), "bodies/000000000000/table is absent", "{scheme}");
+        let [write] = &Vec::from_iter(written.try_iter())[..] else { panic!("{scheme}") };
+        assert!(write.lines().any(|line| line == condition), "{write}");
+    }
+}
+
+#[test]
+fn credentials_that_expire_are_renewed_and_a_failure_to_renew_them_is_no_loss() {
+    /// The issuer is down while the generation is this.
+    const DOWN: u32 = 3;
+    let generation = Arc::new(AtomicU32::new(1));
+    let current = generation.clone();
+    let url = serve(move |head| {
+        let current = current.load(SeqCst);
+        let token = format!("token-{current}");
+        match (head.starts_with("get /issuer"), current) {
+            (true, DOWN) => (404, format!("no role for {head}")),
+            (true, _) => {
+                // Only the last outlives the test.
+                let year = if current > DOWN { 9999 } else { 2000 };
+                let credentials = serde_json::json!({
+                    "AccessKeyId": "id", "SecretAccessKey": "secret", "Token": token,
+                    "Expiration": format!("{year}-01-01T00:00:00Z"),
+                });
+                (200, credentials.to_string())
+            }
+            _ if header(head, "x-amz-security-token") == Some(&token) => refusal(404, "NoSuchKey"),
+            _ => (400, format!("expired: {head}")),
+        }
+    });
+    let (identity, issuer) = (tempfile::NamedTempFile::new().unwrap(), format!("{url}/issuer"));
+    std::fs::write(&identity, "token-of-the-pod").unwrap();
+    let variables = [
+        ("AWS_ENDPOINT_URL", &*url),
+        ("AWS_CONTAINER_CREDENTIALS_FULL_URI", &issuer),
+        ("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", identity.path().to_str().unwrap()),
+    ];
+    let archive = open("s3", &variables).unwrap();
+    let read_in = |now| {
+        generation.store(now, SeqCst);
+        archive.claimed_network()
+    };
+    let assert_harmless = |error: io::Error| {
+        assert!(!is_loss(&error) && !error.to_string().contains("token-"), "{error}");
+    };
+    assert_eq!([1, 2].map(|now| read_in(now).unwrap()), [None; 2]);
+    assert_harmless(read_in(DOWN).unwrap_err());
+    assert_eq!(read_in(DOWN + 1).unwrap(), None);
+    // The store revokes credentials that have yet to expire, and quotes them.
+    assert_harmless(read_in(DOWN + 2).unwrap_err());
+}
