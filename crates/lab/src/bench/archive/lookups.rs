@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
@@ -40,6 +40,9 @@ pub struct Args {
     /// How many look-ups of each kind
     #[arg(long, value_name = "N", default_value_t = 100)]
     samples: usize,
+    /// Keep the network in this directory. A later run goes on with it, and need not fill it again
+    #[arg(long, value_name = "DIR")]
+    pub keep: Option<PathBuf>,
 }
 
 #[derive(Serialize)]
@@ -49,6 +52,7 @@ struct Figures {
     local_bodies: Height,
     /// After the filling, by the name in the node's data directory.
     local_bytes: BTreeMap<String, u64>,
+    /// In this run.
     uploaded_bytes: f64,
     peak_rss_mb: u64,
     /// The mean of the blocks that were looked up.
@@ -74,13 +78,15 @@ struct Sample {
 impl Args {
     pub async fn run(&self, bench: &super::Args, localnet: &Localnet) -> Result<Report> {
         start(localnet, bench.store_port).await?;
-        let (node, mut payments, mut slices) = (localnet.node(0)?, 0, 0..);
-        let first = node.status().await?.height.next();
+        let (node, tally) = (localnet.node(0)?, localnet.dir.join("payments"));
+        let earlier = tally.exists().then(|| fs_err::read_to_string(&tally)).transpose()?;
+        let mut payments: u64 = earlier.map_or(Ok(0), |text| text.trim().parse())?;
         while payments < self.payments {
             let step = Step { rate: self.rate, seconds: SLICE_SECONDS };
-            let load = bench.load(localnet, step, slices.next().unwrap_or_default())?;
+            let load = bench.load(localnet, step, payments)?;
             let load = Load { bulk: self.bulk, ..load };
             payments += load.run(&Monitor::default()).await?.summary.settled;
+            fs_err::write(&tally, payments.to_string())?;
             let Status { height, archived, .. } = node.status().await?;
             progress(format_args!("{payments} payments, height {height}, archived {archived:?}"));
         }
@@ -93,7 +99,7 @@ impl Args {
             ensure!(status.archive_trouble.is_none(), "{:?}", status.archive_trouble);
             tokio::time::sleep(Duration::from_secs(1)).await;
         };
-        let old = first..status.earliest.local_bodies;
+        let old = Height(1)..status.earliest.local_bodies;
         ensure!(!old.is_empty(), "nothing was pruned; give more --payments");
         let reading = Reading::take(&Reading::client()?, node.url()).await?;
         let (mut rng, mut samples) = (StdRng::seed_from_u64(bench.seed), Vec::new());

@@ -13,6 +13,7 @@ use keyturn::commands::block_on;
 use keyturn::failure::Result;
 use keyturn::load::{Load, Monitor, Plan, Step, Summary};
 use keyturn::localnet::{Init, Localnet, Owned};
+use keyturn::network::NETWORK_FILE;
 use keyturn::output::Report;
 use keyturn_archive::Location;
 use keyturn_chain::Height;
@@ -72,7 +73,7 @@ impl Args {
         let dir = scratch(self.dir.as_deref())?;
         match &self.measure {
             Measure::Lookups(args) => {
-                let localnet = self.init(dir.path(), true)?;
+                let localnet = self.init(args.keep.as_deref().unwrap_or(dir.path()), true)?;
                 block_on(args.run(&self, &localnet))
             }
             &Measure::Waits { rate, seconds } => block_on(self.waits(dir.path(), rate, seconds)),
@@ -84,7 +85,10 @@ impl Args {
         let new: Location = format!("s3://history/{:016x}", rand::random::<u64>()).parse()?;
         let archive = has_archive.then(|| self.network.archive.clone().unwrap_or(new));
         let body_blocks = self.network.body_blocks.or(Some(1));
-        let localnet = Localnet::init(dir, &Init { archive, body_blocks, ..self.network.clone() })?;
+        let localnet = match dir.join(NETWORK_FILE).exists() {
+            true => Localnet::open_or_init(dir, &self.network)?,
+            false => Localnet::init(dir, &Init { archive, body_blocks, ..self.network.clone() })?,
+        };
         Ok(Owned(Localnet { timeout: Duration::from_secs(600), ..localnet }))
     }
 
