@@ -7,17 +7,22 @@ use std::path::PathBuf;
 use borsh::BorshSerialize;
 use keyturn_archive::index::{EpochKeys, Root};
 use keyturn_archive::{Archive, Kind, Place, is_loss};
-use keyturn_chain::{Body, Handover, HeaderRun, Height, Schedule, Witnesses, decode};
+use keyturn_chain::{
+    Body, Genesis, Handover, HeaderRun, Height, Schedule, Witnesses, decode, encode,
+};
 use keyturn_ledger::Manifest;
 use keyturn_storage::{ChainReader, Proofs, damaged};
 use keyturn_store::ChainStore;
 
+use super::mirrors::{Mirror, Mirrors};
 use super::verified_body;
 
 pub struct Copier {
     pub archive: Archive,
     pub store: ChainStore,
+    pub genesis: Genesis,
     pub schedule: Schedule,
+    pub mirrors: Vec<Mirror>,
     pub keeps_certificates: bool,
     pub scratch: PathBuf,
 }
@@ -27,7 +32,7 @@ pub struct Copier {
 pub struct Copied {
     /// If the epoch is whole, and its index was asked for.
     pub root: Option<Root>,
-    /// The first body that neither the node nor the archive has.
+    /// The first body that the archive lacks, and that neither the node nor a mirror supplied.
     pub lacks: Option<Height>,
     pub damage: Option<io::Error>,
 }
@@ -53,11 +58,18 @@ impl Copier {
         let heights = epochs.first_header(epoch).0..epochs.start(epoch + 1).0;
         let mut keys = indexes.then(|| EpochKeys::new(&self.archive, epoch, &self.scratch));
         let mut places: Vec<Option<Place>> = vec![None; run.headers.len()];
+        let mirrors = Mirrors::new(&self.mirrors, &self.genesis);
         for kind in [Kind::Bodies, Kind::Unsigned] {
             let at = |height: u64| (height - heights.start) as usize;
+            let mut from_mirrors = mirrors.supply(epochs.last(epoch), |height, body| {
+                matches!(body.witnesses, Witnesses::Pruned(_)) == (kind == Kind::Unsigned)
+                    && body.contents().hash() == run.headers[at(height.0)].contents
+            });
             let supply = |height| match places[at(height)] {
                 Some(_) => Ok(None),
-                None => self.own_body(Height(height), kind),
+                None => Ok(self
+                    .own_body(Height(height), kind)?
+                    .or_else(|| from_mirrors(Height(height)).map(|body| Encoded(encode(&body))))),
             };
             let check = |height, bytes: &[u8]| {
                 let body = verified_body(Height(height), &run.headers[at(height)].contents, bytes)?;

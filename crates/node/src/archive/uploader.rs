@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use keyturn_archive::index::{Finder, Root, Span, Trusted};
 use keyturn_archive::{Archive, Bucket, Location, Tables, is_loss};
-use keyturn_chain::{Height, Schedule};
+use keyturn_chain::{Genesis, Height, Schedule};
 use keyturn_storage::{ChainReader, Proofs};
 use keyturn_store::Released;
 use rangemap::RangeSet;
@@ -97,7 +97,9 @@ fn open(node: &Handle, state: &ArchiveState, location: &Location) -> io::Result<
     Ok(Copier {
         archive: paced(Duration::ZERO),
         store: node.store.clone(),
+        genesis: Genesis::clone(&node.genesis),
         schedule,
+        mirrors: node.config.mend_from.iter().map(|it| it.within(node.home.dir())).collect(),
         keeps_certificates: node.config.retention.keep_certificates,
         scratch: node.home.data_dir(),
     })

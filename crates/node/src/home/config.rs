@@ -9,6 +9,8 @@ use keyturn_archive::Location;
 use keyturn_chain::{Checkpoint, ValidatorId};
 use serde::{Deserialize, Serialize};
 
+use crate::Mirror;
+
 /// The longest name that DNS allows.
 const MAX_HOST_BYTES: usize = 253;
 /// The default, on a machine with at least as many cores.
@@ -45,6 +47,9 @@ pub struct Config {
     /// Where it keeps its history: a directory, or `s3://BUCKET/PREFIX`. It prunes only what it has
     /// read back from there, and serves that from there. A relative directory is inside the home.
     pub archive: Option<Location>,
+    /// Other archives and nodes, from which it takes the bodies that its archive has lost.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub mend_from: Vec<Mirror>,
     pub retention: Retention,
 }
 
@@ -77,6 +82,7 @@ impl Default for Config {
             sync_mbit_s: const { NonZeroU32::new(400).unwrap() },
             uplink_mbit_s: None,
             archive: None,
+            mend_from: Vec::new(),
             retention: Retention::default(),
         }
     }

@@ -1,21 +1,20 @@
 //! The blocks that only the archive has. Each is checked against this node's own header.
 
 use std::collections::VecDeque;
-use std::io;
-use std::iter;
 use std::ops::RangeInclusive;
+use std::{io, iter, thread};
 
-use keyturn_archive::index::{Direction, Finder, Key, Span, Trusted};
+use keyturn_archive::index::{Direction, Finder, Key, Search, Span, Trusted};
 use keyturn_archive::{Tables, is_loss};
 use keyturn_chain::{AccountId, Body, Height, Order};
 use keyturn_storage::{ChainReader, Proofs};
 use keyturn_store::ChainStore;
 
 use super::loaded::LoadedBlock;
-use crate::archive::{ArchiveState, contents_hash, verified_body};
+use crate::archive::{ArchiveState, contents_hash, decoded_body, verified_body};
 
 /// The bodies that one look-up asks for at once.
-const BODIES_AT_ONCE: usize = 32;
+const BODIES_AT_ONCE: usize = 64;
 
 /// Its errors say "cannot tell". None of them means that there is no such transfer.
 #[derive(Clone, Copy)]
@@ -24,6 +23,7 @@ pub struct Past<'a> {
     state: &'a ArchiveState,
     finder: &'a Finder,
     tables: &'a Tables,
+    verifies_bodies: bool,
 }
 
 fn unchecked() -> io::Error {
@@ -34,7 +34,13 @@ impl<'a> Past<'a> {
     pub fn new(store: &'a ChainStore, state: &'a ArchiveState) -> io::Result<Self> {
         let (finder, tables) =
             state.readers().ok_or_else(|| io::Error::other("the archive is not open"))?;
-        Ok(Self { store, state, finder, tables })
+        Ok(Self { store, state, finder, tables, verifies_bodies: true })
+    }
+
+    /// For a caller that proves by other means all that it takes from the bodies. Hashing them is
+    /// most of the work of reading them.
+    pub fn unverified(self) -> Self {
+        Self { verifies_bodies: false, ..self }
     }
 
     /// The bodies of `heights` in that order. It ends after the first error.
@@ -52,7 +58,10 @@ impl<'a> Past<'a> {
             let body =
                 contents_hash(self.store, height).map_err(io::Error::other).and_then(|contents| {
                     let contents = contents.ok_or_else(unchecked)?;
-                    let body = bytes.and_then(|bytes| verified_body(height, &contents, &bytes));
+                    let body = bytes.and_then(|bytes| match self.verifies_bodies {
+                        true => verified_body(height, &contents, &bytes),
+                        false => decoded_body(height, &bytes),
+                    });
                     body.inspect_err(|error| self.blame(height, error))
                 });
             if body.is_err() {
@@ -108,7 +117,7 @@ impl<'a> Past<'a> {
         account: &AccountId,
         heights: RangeInclusive<Height>,
         direction: Direction,
-    ) -> impl Iterator<Item = io::Result<Height>> + use<'a> {
+    ) -> Search<'a> {
         self.finder.search(self.state, Key::account(account), heights, direction)
     }
 }
@@ -135,6 +144,21 @@ impl<'a> AccountBlocks<'a> {
 
     pub fn store(&self) -> &'a ChainStore {
         self.store
+    }
+
+    /// The results of two reads. From an archive they run at once, since each mostly waits.
+    pub fn both<A: Send, B>(
+        &self,
+        one: impl FnOnce() -> A + Send,
+        other: impl FnOnce() -> B,
+    ) -> (A, B) {
+        if self.past.is_none() {
+            return (one(), other());
+        }
+        thread::scope(|scope| {
+            let (one, other) = (scope.spawn(one), other());
+            (one.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)), other)
+        })
     }
 
     fn local_from(&self) -> Height {
@@ -168,7 +192,8 @@ impl<'a> AccountBlocks<'a> {
         let wants_more = |found: &[Height]| found.len() < limit && found.last() < Some(&enough);
         if let Some((past, local)) = self.past {
             let heights = from.max(Height(1))..=to.min(local.back(1));
-            let mut found = past.account_heights(&self.account, heights, Direction::Rising);
+            let mut found =
+                past.account_heights(&self.account, heights, Direction::Rising).for_many();
             while wants_more(&archived)
                 && let Some(height) = found.next()
             {

@@ -3,6 +3,7 @@
 mod bucket;
 mod damage;
 mod gate;
+mod mending;
 
 use std::fs;
 

@@ -75,8 +75,14 @@ pub async fn statement(
     let lacking = "this node does not hold all the bodies that the statement needs; ask another";
     let on_disk = on_disk.await?.ok_or_else(|| ErrorCode::Pruned.because(lacking));
     let answer = reader.or_from_archive(on_disk, move |past| {
-        let page = wanted.page(AccountBlocks::with_past(past, account, height), (proof, tip))?;
-        wanted.answer(page, form).ok_or_else(|| damaged("the statement lacks a block"))
+        let answer = |past| {
+            let blocks = AccountBlocks::with_past(past, account, height);
+            Ok(wanted.answer(wanted.page(blocks, (proof.clone(), tip.clone()))?, form))
+        };
+        // The running hash ties each entry to a header of this node. Only if that fails are the
+        // bodies verified one by one, which tells the uploader what is damaged.
+        let proved = answer(past.unverified()).transpose().or_else(|| answer(past).transpose());
+        proved.unwrap_or_else(|| Err(damaged("the statement lacks a block")))
     });
     Ok(answer.await?)
 }
@@ -86,16 +92,26 @@ impl Wanted {
     fn page(
         self,
         blocks: AccountBlocks<'_>,
+        own: (AccountProof, Header),
+    ) -> io::Result<StatementPage> {
+        let (lead_in, page) =
+            blocks.both(|| self.lead_in(blocks), || self.without_lead_in(blocks, own));
+        let ((hash_before, earlier), page) = (lead_in?, page?);
+        Ok(StatementPage { hash_before, entries: [earlier, page.entries].concat(), ..page })
+    }
+
+    fn without_lead_in(
+        self,
+        blocks: AccountBlocks<'_>,
         (proof, tip): (AccountProof, Header),
     ) -> io::Result<StatementPage> {
-        let (hash_before, mut entries) = self.lead_in(blocks)?;
         let bodies = blocks.within(self.from..=tip.height, self.to, self.limit)?;
-        let (most_entries, mut transfers_read) = (entries.len() + self.limit, 0);
+        let (hash_before, mut entries, mut transfers_read) = (Hash::default(), Vec::new(), 0);
         for (count, body) in (1..).zip(bodies) {
             let (height, body) = body?;
             entries.extend(Entry::of_account(&self.account, height, &body));
             transfers_read += body.transfers.len();
-            let is_full = entries.len() >= most_entries
+            let is_full = entries.len() >= self.limit
                 || count == self.limit
                 || transfers_read >= MAX_TRANSFERS_READ;
             if (is_full || height >= self.to)

@@ -1,0 +1,81 @@
+//! An archive that has lost bodies which its node has pruned, and the other copies of them.
+
+use std::fs;
+use std::path::Path;
+
+use keyturn_archive::{Archive, Kind};
+use keyturn_chain::{Body, Height};
+use keyturn_node::Config;
+
+use super::*;
+
+/// Raises the balances that a block leaves, under true checksums.
+fn forge_body(dir: &Path, net: &Localnet, height: Height) {
+    let archive = Archive::open(&Location::Directory(dir.into()), &net.genesis().unwrap()).unwrap();
+    let (series, first) = (archive.series(Kind::Bodies, height.0 / 10), height.0 / 10 * 10);
+    let mut bodies: Vec<Body> = series.items().unwrap().map(Result::unwrap).collect();
+    let postings = &mut bodies[(height.0 - first) as usize].postings;
+    postings.iter_mut().for_each(|posting| posting.balance.0 += 1);
+    fs::remove_file(dir.join(format!("bodies/{:012}.bodies", height.0 / 10))).unwrap();
+    let supply = |at: u64| Ok(Some(&bodies[(at - first) as usize]));
+    series.fill(first..first + 10, supply, |_, _| Ok(())).unwrap();
+}
+
+#[test]
+fn a_forged_or_lost_body_is_never_served_and_is_mended_from_a_node_or_another_archive() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&pruning(1, directory(&sandbox)));
+    let node = net.node(0).unwrap();
+    wait_blocks(&net, 0, 20);
+    let paid = sandbox.ok(&format!("{PAY} rent"));
+    let height = height_of(&paid);
+    new_home(&sandbox, "keeper", &[net.network.validators[0].p2p.clone()], "");
+    let (_, keeper) = start_home(&sandbox, &net, "keeper");
+    await_status(&keeper, "it has all", |now| {
+        now.height > height + 10 && now.earliest.bodies == Height(1)
+    });
+    for copy in ["copy", "forged"] {
+        sandbox.ok(&format!("export --node {} --archive {copy} --to {height}", keeper.url()));
+    }
+    forge_body(&sandbox.path("forged"), &net, height);
+    load_until_a_snapshot(&sandbox, &net);
+    await_pruning(&node, height + 40);
+
+    let restart = |mirrors: &[&str], fault: &dyn Fn()| {
+        net.stop(&[0]).unwrap();
+        fault();
+        let mend_from = mirrors.iter().map(|mirror| mirror.parse().unwrap()).collect();
+        net.home(0).write_config(&Config { mend_from, ..net.home(0).config().unwrap() }).unwrap();
+        net.start(&[0]).unwrap();
+        await_status(&node, "it votes", |now| now.voting && now.caught_up);
+    };
+    let await_mending = || {
+        until("it finds the payment again", || match look_up(&node, &paths_of(&paid)[0][0]) {
+            Ok(found) => found == height,
+            Err(Some(ErrorCode::Pruned)) => false,
+            Err(code) => panic!("it gave {code:?}"),
+        });
+        await_status(&node, "it has no gap", |now| now.archive_trouble.is_none());
+        assert_served(&node, &paid);
+        assert_eq!(sandbox.ok("account statement test:90")["debits"], "7");
+        assert!(metric(&node, "archive_damage_total") >= 1.0);
+        sandbox.ok(&format!("{AUDIT} --archive history --to {}", height + 20));
+    };
+
+    restart(&["../../forged", "../../absent"], &|| {
+        forge_body(&sandbox.path("history"), &net, height)
+    });
+    sandbox.fails("pruned", "account statement test:90");
+    await_status(&node, "it shows the gap", |now| {
+        now.archive_trouble.as_ref().is_some_and(|it| it.contains("does not match its header"))
+    });
+    restart(&["../../forged", "../../absent", "../../copy"], &|| ());
+    await_mending();
+
+    restart(&["../../forged", keeper.url()], &|| {
+        let epoch = sandbox.path(&format!("history/bodies/{:012}", height.0 / 10));
+        fs::remove_file(epoch.with_extension("bodies")).unwrap();
+        fs::remove_dir_all(epoch).unwrap();
+    });
+    await_mending();
+}
