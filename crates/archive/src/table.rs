@@ -11,6 +11,7 @@ use keyturn_chain::Height;
 
 use crate::bucket::{damaged, is_loss};
 use crate::cache::Cache;
+use crate::index::Excerpt;
 use crate::{Archive, Kind, Place, Series};
 
 const TAG: [u8; 4] = *b"tabl";
@@ -90,8 +91,11 @@ impl Tables {
         self.cache.remove(epoch);
     }
 
-    fn tables(&self, heights: &[Height]) -> BTreeMap<u64, io::Result<Arc<[Place]>>> {
-        let epochs = heights.iter().map(|&height| self.archive.epochs().of(height));
+    fn tables(
+        &self,
+        heights: impl Iterator<Item = Height>,
+    ) -> BTreeMap<u64, io::Result<Arc<[Place]>>> {
+        let epochs = heights.map(|height| self.archive.epochs().of(height));
         let cached = BTreeMap::from_iter(epochs.map(|epoch| (epoch, self.cache.get(epoch))));
         let name = |&epoch: &u64| self.archive.series(Kind::Bodies, epoch).table_name();
         let lacking = cached.iter().filter(|(_, table)| table.is_none()).map(|it| name(it.0));
@@ -109,12 +113,13 @@ impl Tables {
             .collect()
     }
 
-    /// The unchecked bodies of the first of `heights`: at least one, and as many as are soon read.
-    /// Only the last result can be an error that concerns a table.
-    pub fn bodies(&self, heights: &[Height]) -> Vec<io::Result<Bytes>> {
-        let (epochs, mut tables) = (self.archive.epochs(), self.tables(heights));
+    /// The unchecked bodies of the first of `blocks`, or the excerpt of each that names one: at least
+    /// one, and as many as are soon read. Only the last result can be an error that concerns a table.
+    pub fn bodies(&self, blocks: &[(Height, Option<Excerpt>)]) -> Vec<io::Result<Bytes>> {
+        let (epochs, mut tables) =
+            (self.archive.epochs(), self.tables(blocks.iter().map(|it| it.0)));
         let (mut wanted, mut bytes, mut failure) = (Vec::new(), 0, None);
-        for &height in heights {
+        for &(height, excerpt) in blocks {
             let epoch = epochs.of(height);
             let Some(Ok(table)) = tables.get(&epoch) else {
                 failure = tables.remove(&epoch).and_then(Result::err);
@@ -127,12 +132,14 @@ impl Tables {
                 failure = Some(damaged(&name, format_args!("it lacks block {height}")));
                 break;
             };
-            bytes += u64::from(place.len);
+            let body = place.offset..place.end();
+            let range = excerpt.map_or(body.clone(), |excerpt| excerpt.within(body));
+            bytes += range.end - range.start;
             if bytes > FETCH_BYTES && !wanted.is_empty() {
                 break;
             }
             let name = self.archive.series(place.kind, epoch).name(place.part);
-            wanted.push((name, place.offset..place.end()));
+            wanted.push((name, range));
         }
         let mut bodies = self.archive.bucket().read_ranges(&wanted);
         bodies.extend(failure.map(Err));

@@ -84,20 +84,35 @@ impl Entry {
     /// The entries that the block at `height` gives `account`, in order.
     pub fn of_account(account: &AccountId, height: Height, body: &Body) -> Vec<Self> {
         let Some((_, posting)) = body.posting(account) else { return Vec::new() };
+        let mut entries = Self::among(account, height, 0, &body.transfers);
+        Self::set_balances(&mut entries, posting.balance);
+        entries
+    }
+
+    /// The account's entries for a block's `transfers` from the position `first` on. They have no
+    /// [balances](Self::set_balances) yet.
+    pub fn among(
+        account: &AccountId,
+        height: Height,
+        first: u32,
+        transfers: &[(Transfer, Outcome)],
+    ) -> Vec<Self> {
         let mut entries = Vec::new();
-        for (position, (Transfer { order, .. }, outcome)) in (0..).zip(&body.transfers) {
+        for (position, (Transfer { order, .. }, outcome)) in (first..=u32::MAX).zip(transfers) {
             if order.sender == *account || order.effect().1 == *account {
                 let both = Self::of_transfer(height, position, (order.id(), order), *outcome);
                 entries.extend(both.filter(|(owner, _)| owner == account).map(|(_, entry)| entry));
             }
         }
-        // A body holds only the last balance, so the others follow backwards.
-        let mut balance = posting.balance;
+        entries
+    }
+
+    /// Works backwards from the `balance` after the last, since a body holds no other.
+    pub fn set_balances(entries: &mut [Self], mut balance: Amount) {
         for entry in entries.iter_mut().rev() {
             entry.balance = balance;
             balance = entry.balance_before();
         }
-        entries
     }
 
     /// What the entry added to the balance.

@@ -99,8 +99,9 @@ impl Archive {
             let moved = (child.epochs().start - span.epochs().start) as u32;
             let entries = self.leaves(child, root).flatten_ok();
             let kept = entries.take_while(|it| !it.as_ref().is_ok_and(|it| !it.key.is_in_tiers()));
-            kept.map_ok(move |Entry { key, offset }| Entry {
+            kept.map_ok(move |Entry { key, offset, .. }| Entry {
                 key,
+                excerpt: None,
                 offset: moved + if child.tier == 0 { 0 } else { offset },
             })
         });

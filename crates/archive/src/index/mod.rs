@@ -5,18 +5,20 @@
 //! children. A node that has worked out the [`Root`] itself can prove that a key is absent.
 //!
 //! Each epoch has an index from keys to blocks. Above them are tiers: every 16 spans have one
-//! from references and accounts to epochs, so a search of five years reads a few dozen indexes.
+//! from references, accounts and long orders to epochs, so a search of five years reads a few dozen indexes.
 
 mod build;
+mod excerpt;
 mod search;
 mod sort;
 
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_chain::{AccountId, Body, Order, Reference, TransferId};
+use keyturn_chain::{AccountId, Body, Order, Posting, Reference, TransferId};
 use keyturn_crypto::{Domain, Hash};
 
+pub use self::excerpt::Excerpt;
 pub use self::search::{Direction, Finder, Search, Trusted};
 pub use self::sort::EpochKeys;
 
@@ -35,7 +37,8 @@ const ROOT_TAG: [u8; 4] = *b"iroo";
 pub struct Key(u64);
 
 impl Key {
-    /// Marks the keys of transfers. An id names its own heights, so the tiers leave those out.
+    /// Marks the keys of transfers whose ids name a short stretch of heights, which the tiers leave
+    /// out. A long order can be in any of 86 epochs, by default.
     const TRANSFER: u64 = 1 << 63;
 
     fn of(hash: &[u8; 32]) -> Self {
@@ -43,7 +46,7 @@ impl Key {
     }
 
     pub fn transfer(id: &TransferId) -> Self {
-        Self(Self::of(&id.0).0 | Self::TRANSFER)
+        Self(Self::of(&id.0).0 | if id.is_long() { 0 } else { Self::TRANSFER })
     }
 
     pub fn reference(sender: &AccountId, reference: &Reference) -> Self {
@@ -57,14 +60,6 @@ impl Key {
     fn is_in_tiers(self) -> bool {
         self.0 < Self::TRANSFER
     }
-
-    fn all_of(body: &Body) -> impl Iterator<Item = Self> {
-        let orders = || body.transfers.iter().map(|(transfer, _)| &transfer.order);
-        let references = Hash::of_each(REFERENCE, orders().map(|it| (&it.sender, &it.reference)));
-        let transfers = Order::ids(orders()).map(|id| Self::transfer(&id));
-        let accounts = body.postings.iter().map(|posting| Self::account(&posting.account));
-        transfers.chain(references.into_iter().map(|hash| Self::of(&hash.0))).chain(accounts)
-    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -72,6 +67,28 @@ struct Entry {
     key: Key,
     /// Of the block in its epoch, or in a tier of the epoch in its span.
     offset: u32,
+    /// Only an account has one, and only at tier 0.
+    excerpt: Option<Excerpt>,
+}
+
+impl Entry {
+    fn all_of(body: &Body, offset: u32) -> impl Iterator<Item = Self> {
+        let orders = || body.transfers.iter().map(|(transfer, _)| &transfer.order);
+        let references = Hash::of_each(REFERENCE, orders().map(|it| (&it.sender, &it.reference)));
+        let transfers = Order::ids(orders()).map(|id| Key::transfer(&id));
+        let keys = transfers.chain(references.into_iter().map(|hash| Key::of(&hash.0)));
+        let excerpts = Excerpt::all_of(body);
+        let accounts = body.postings.iter().map(move |Posting { account, .. }| Self {
+            key: Key::account(account),
+            offset,
+            excerpt: excerpts.get(account).copied(),
+        });
+        keys.map(move |key| Self { key, offset, excerpt: None }).chain(accounts)
+    }
+
+    fn rank(&self) -> (Key, u32) {
+        (self.key, self.offset)
+    }
 }
 
 /// The epochs that one index covers. At tier 0 that is one.

@@ -8,12 +8,12 @@ use std::sync::Arc;
 use keyturn_chain::Height;
 use keyturn_crypto::Hash;
 
-use super::{Entry, Key, Page, ROOT_TAG, Root, Span, TOP_TIER};
+use super::{Entry, Excerpt, Key, Page, ROOT_TAG, Root, Span, TOP_TIER};
 use crate::Archive;
 use crate::bucket::{damaged, is_loss};
 use crate::cache::Cache;
 
-/// A branch takes up to 16 KB.
+/// A branch takes up to 20 KB.
 const CACHED_BRANCHES: usize = 2048;
 /// How many indexes a search reads at once, step by step. Most end in the first two.
 const WIDTHS: [usize; 3] = [2, 16, 64];
@@ -52,23 +52,24 @@ pub struct Search<'a> {
     queue: VecDeque<Step>,
     rounds: usize,
     is_proved: bool,
+    excerpt: Option<Excerpt>,
 }
 
 enum Step {
     Read(Span),
-    Found(Height),
+    Found(Height, Option<Excerpt>),
     /// What follows rests on a root that only the store vouches for.
     Unproved,
     Failed(io::Error),
 }
 
-/// One index on the way down: the pages to read next, and the offsets found so far.
+/// One index on the way down: the pages to read next, and the entries found so far.
 struct Descent {
     span: Span,
     is_proved: bool,
     offsets: RangeInclusive<u32>,
     pages: Vec<Root>,
-    found: io::Result<Vec<u32>>,
+    found: io::Result<Vec<Entry>>,
 }
 
 impl Finder {
@@ -84,8 +85,17 @@ impl Finder {
         direction: Direction,
     ) -> Search<'a> {
         let (finder, queue) = (self, VecDeque::new());
-        let mut search =
-            Search { finder, trusted, key, heights, direction, queue, rounds: 0, is_proved: true };
+        let mut search = Search {
+            finder,
+            trusted,
+            key,
+            heights,
+            direction,
+            queue,
+            rounds: 0,
+            is_proved: true,
+            excerpt: None,
+        };
         if !search.heights.is_empty() {
             let len = Span { tier: TOP_TIER, number: 0 }.epochs().end;
             let (first, last) = search.epochs().into_inner();
@@ -127,17 +137,15 @@ impl Finder {
 impl Descent {
     fn visit(&mut self, key: Key, page: &Page) {
         let Ok(found) = &mut self.found else { return };
-        let [low, high] =
-            [self.offsets.start(), self.offsets.end()].map(|&offset| Entry { key, offset });
+        let (low, high) = ((key, *self.offsets.start()), (key, *self.offsets.end()));
         match page {
             Page::Leaf(entries) => {
-                found.extend(
-                    entries.iter().filter(|it| (low..=high).contains(it)).map(|it| it.offset),
-                );
+                found.extend(entries.iter().filter(|it| (low..=high).contains(&it.rank())));
             }
             Page::Branch(children) => {
-                let from = children.partition_point(|(first, _)| *first <= low).saturating_sub(1);
-                let within = children[from..].iter().take_while(|(first, _)| *first <= high);
+                let from =
+                    children.partition_point(|(first, _)| first.rank() <= low).saturating_sub(1);
+                let within = children[from..].iter().take_while(|(first, _)| first.rank() <= high);
                 self.pages.extend(within.map(|(_, child)| child));
             }
         }
@@ -161,6 +169,11 @@ impl Search<'_> {
     /// Whether it has left out no height so far, by roots that the searcher trusts.
     pub fn is_proved(&self) -> bool {
         self.is_proved
+    }
+
+    /// Where the account's transfers are in the block that it gave last.
+    pub fn excerpt(&self) -> Option<Excerpt> {
+        self.excerpt
     }
 
     fn epochs(&self) -> RangeInclusive<u64> {
@@ -229,8 +242,8 @@ impl Search<'_> {
 
     /// What takes the place of an index that has been read.
     fn outcome(&self, Descent { span, is_proved, found, .. }: Descent) -> Vec<Step> {
-        let mut offsets = match found {
-            Ok(offsets) => offsets,
+        let mut entries = match found {
+            Ok(entries) => entries,
             Err(error) => {
                 if is_proved && is_loss(&error) {
                     self.trusted.report(span, &error);
@@ -241,14 +254,17 @@ impl Search<'_> {
                 return self.in_order(span.children().flat_map(|child| self.cover(child)));
             }
         };
-        offsets.sort_unstable();
-        offsets.dedup();
-        let step = |offset: u32| match span.tier {
-            0 => Step::Found(self.finder.archive.epochs().start(span.number) + u64::from(offset)),
+        entries.sort_unstable();
+        entries.dedup_by_key(|entry| entry.offset);
+        let step = |Entry { offset, excerpt, .. }| match span.tier {
+            0 => Step::Found(
+                self.finder.archive.epochs().start(span.number) + u64::from(offset),
+                excerpt,
+            ),
             _ => Step::Read(Span::epoch(span.epochs().start + u64::from(offset))),
         };
         let doubt = (!is_proved).then_some(Step::Unproved);
-        doubt.into_iter().chain(self.in_order(offsets.into_iter().map(step))).collect()
+        doubt.into_iter().chain(self.in_order(entries.into_iter().map(step))).collect()
     }
 
     /// Reads the next few indexes of the queue.
@@ -280,7 +296,10 @@ impl Iterator for Search<'_> {
     fn next(&mut self) -> Option<io::Result<Height>> {
         loop {
             match self.queue.pop_front()? {
-                Step::Found(height) => return Some(Ok(height)),
+                Step::Found(height, excerpt) => {
+                    self.excerpt = excerpt;
+                    return Some(Ok(height));
+                }
                 Step::Unproved => self.is_proved = false,
                 Step::Failed(error) => {
                     self.is_proved = false;

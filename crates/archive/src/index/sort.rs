@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use itertools::Itertools;
 use keyturn_chain::{Body, Height, encode};
 
-use super::{Entry, Key, Root, Span};
+use super::{Entry, Root, Span};
 use crate::Archive;
 
 const RUN_ENTRIES: usize = 1 << 20;
@@ -43,7 +43,7 @@ impl EpochKeys {
         let epochs = self.archive.epochs();
         assert_eq!(epochs.of(height), self.epoch);
         let offset = epochs.offset(height) as u32;
-        self.entries.extend(Key::all_of(body).map(|key| Entry { key, offset }));
+        self.entries.extend(Entry::all_of(body, offset));
         self.blocks += 1;
         if self.entries.len() >= RUN_ENTRIES { self.spill() } else { Ok(()) }
     }

@@ -2,6 +2,7 @@
 
 mod claim;
 mod clouds;
+mod excerpts;
 mod golden;
 mod index;
 mod series;

@@ -97,7 +97,7 @@ fn writers_that_race_leave_one_history_in_parts_and_each_body_can_be_read_alone(
     assert!(read(archive).unwrap() == whole(len) && !series.looks_whole().unwrap());
     series.put_table(&places[0]).unwrap();
     assert!(series.looks_whole().unwrap());
-    let bodies = Tables::new(archive.clone()).bodies(&[Height(17), Height(12)]);
+    let bodies = Tables::new(archive.clone()).bodies(&[(Height(17), None), (Height(12), None)]);
     assert!(bodies.into_iter().map(Result::unwrap).eq([17, 12].map(|it| encode(&value(it, len)))));
 
     fs::remove_file(scratch.path("bodies/000000000001/000000000013.bodies")).unwrap();

@@ -114,17 +114,9 @@ impl Trusted for ArchiveState {
 
 /// The body in `bytes`, if it is the one whose contents have this hash.
 pub fn verified_body(height: Height, contents: &Hash, bytes: &[u8]) -> io::Result<Body> {
-    let body = decoded_body(height, bytes)?;
-    if body.contents().hash() == *contents { Ok(body) } else { Err(wrong_body(height)) }
-}
-
-pub fn decoded_body(height: Height, bytes: &[u8]) -> io::Result<Body> {
-    decode(bytes).map_err(|_| wrong_body(height))
-}
-
-fn wrong_body(height: Height) -> io::Error {
-    let cause = format!("the archive's body of block {height} does not match its header");
-    io::Error::new(io::ErrorKind::InvalidData, cause)
+    let body = decode::<Body>(bytes).ok().filter(|body| body.contents().hash() == *contents);
+    let cause = || format!("the archive's body of block {height} does not match its header");
+    body.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, cause()))
 }
 
 /// The hash of the contents of a block, by the node's own header, unless it has yet to check that.

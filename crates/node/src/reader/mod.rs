@@ -29,7 +29,7 @@ use tokio::sync::{Semaphore, watch};
 use self::loaded::{Loaded, LoadedBlock};
 use self::newest::{Newest, bytes_in_memory};
 use self::old::OldReads;
-pub use self::past::AccountBlocks;
+pub use self::past::{AccountBlocks, BlockRead};
 use crate::Handle;
 use crate::priority::Priority;
 

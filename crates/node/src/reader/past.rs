@@ -1,17 +1,18 @@
-//! The blocks that only the archive has. Each is checked against this node's own header.
+//! The blocks that only the archive has. Each body is checked against this node's own header.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::{io, iter, thread};
 
-use keyturn_archive::index::{Direction, Finder, Key, Search, Span, Trusted};
+use bytes::Bytes;
+use keyturn_archive::index::{Direction, Excerpt, Finder, Key, Search, Span, Trusted};
 use keyturn_archive::{Tables, is_loss};
-use keyturn_chain::{AccountId, Body, Height, Order};
+use keyturn_chain::{AccountId, Body, Entry, Height, Order};
 use keyturn_storage::{ChainReader, Proofs};
 use keyturn_store::ChainStore;
 
 use super::loaded::LoadedBlock;
-use crate::archive::{ArchiveState, contents_hash, decoded_body, verified_body};
+use crate::archive::{ArchiveState, contents_hash, verified_body};
 
 /// The bodies that one look-up asks for at once.
 const BODIES_AT_ONCE: usize = 64;
@@ -23,7 +24,6 @@ pub struct Past<'a> {
     state: &'a ArchiveState,
     finder: &'a Finder,
     tables: &'a Tables,
-    verifies_bodies: bool,
 }
 
 fn unchecked() -> io::Error {
@@ -34,13 +34,25 @@ impl<'a> Past<'a> {
     pub fn new(store: &'a ChainStore, state: &'a ArchiveState) -> io::Result<Self> {
         let (finder, tables) =
             state.readers().ok_or_else(|| io::Error::other("the archive is not open"))?;
-        Ok(Self { store, state, finder, tables, verifies_bodies: true })
+        Ok(Self { store, state, finder, tables })
     }
 
-    /// For a caller that proves by other means all that it takes from the bodies. Hashing them is
-    /// most of the work of reading them.
-    pub fn unverified(self) -> Self {
-        Self { verifies_bodies: false, ..self }
+    /// What `take` makes of each of `blocks` and its unchecked bytes. It ends after the first error.
+    fn fetch<T>(
+        self,
+        blocks: Vec<(Height, Option<Excerpt>)>,
+        take: impl Fn(Height, Option<Excerpt>, io::Result<Bytes>) -> io::Result<T>,
+    ) -> impl Iterator<Item = io::Result<(Height, T)>> {
+        let (mut blocks, mut fetched) = (VecDeque::from(blocks), VecDeque::new());
+        iter::from_fn(move || {
+            if fetched.is_empty() && !blocks.is_empty() {
+                let next = Vec::from_iter(blocks.iter().copied().take(BODIES_AT_ONCE));
+                fetched = self.tables.bodies(&next).into();
+            }
+            let ((height, excerpt), bytes) = blocks.pop_front().zip(fetched.pop_front())?;
+            let taken = take(height, excerpt, bytes).inspect_err(|_| blocks.clear());
+            Some(taken.map(|taken| (height, taken)))
+        })
     }
 
     /// The bodies of `heights` in that order. It ends after the first error.
@@ -48,27 +60,15 @@ impl<'a> Past<'a> {
         self,
         heights: Vec<Height>,
     ) -> impl Iterator<Item = io::Result<(Height, Body)>> + 'a {
-        let (mut heights, mut fetched) = (VecDeque::from(heights), VecDeque::new());
-        iter::from_fn(move || {
-            if fetched.is_empty() && !heights.is_empty() {
-                let next = Vec::from_iter(heights.iter().copied().take(BODIES_AT_ONCE));
-                fetched = self.tables.bodies(&next).into();
-            }
-            let (height, bytes) = heights.pop_front().zip(fetched.pop_front())?;
-            let body =
-                contents_hash(self.store, height).map_err(io::Error::other).and_then(|contents| {
-                    let contents = contents.ok_or_else(unchecked)?;
-                    let body = bytes.and_then(|bytes| match self.verifies_bodies {
-                        true => verified_body(height, &contents, &bytes),
-                        false => decoded_body(height, &bytes),
-                    });
-                    body.inspect_err(|error| self.blame(height, error))
-                });
-            if body.is_err() {
-                heights.clear();
-            }
-            Some(body.map(|body| (height, body)))
-        })
+        let whole = heights.into_iter().map(|height| (height, None)).collect();
+        self.fetch(whole, move |height, _, bytes| self.verify(height, bytes))
+    }
+
+    fn verify(self, height: Height, bytes: io::Result<Bytes>) -> io::Result<Body> {
+        let contents = contents_hash(self.store, height).map_err(io::Error::other)?;
+        let contents = contents.ok_or_else(unchecked)?;
+        let body = bytes.and_then(|bytes| verified_body(height, &contents, &bytes));
+        body.inspect_err(|error| self.blame(height, error))
     }
 
     fn blame(&self, height: Height, error: &io::Error) {
@@ -122,6 +122,13 @@ impl<'a> Past<'a> {
     }
 }
 
+/// What was read of a block that gave an account entries.
+pub enum BlockRead {
+    Whole(Body),
+    /// Only those entries, with no balances. The reader has to prove them by the running hash.
+    Entries(Vec<Entry>),
+}
+
 /// The blocks that gave an account entries, from the disk and perhaps from the archive. Nothing
 /// proves that none is left out: the account's running hash does that.
 #[derive(Clone, Copy)]
@@ -130,16 +137,29 @@ pub struct AccountBlocks<'a> {
     /// With the height below which it answers.
     past: Option<(Past<'a>, Height)>,
     account: AccountId,
+    reads_excerpts: bool,
 }
 
 impl<'a> AccountBlocks<'a> {
     pub fn on_disk(store: &'a ChainStore, account: AccountId) -> Self {
-        Self { store, past: None, account }
+        Self { store, past: None, account, reads_excerpts: false }
     }
 
     pub fn with_past(past: Past<'a>, account: AccountId, tip: Height) -> Self {
         let local = past.store.extent().earliest_body(tip);
-        Self { store: past.store, past: Some((past, local)), account }
+        Self { store: past.store, past: Some((past, local)), account, reads_excerpts: false }
+    }
+
+    /// Of an archived block it then reads only the account's transfers, however large the block is.
+    pub fn in_excerpts(self) -> Self {
+        Self { reads_excerpts: true, ..self }
+    }
+
+    pub fn body(&self, height: Height, read: BlockRead) -> io::Result<Body> {
+        match read {
+            BlockRead::Whole(body) => Ok(body),
+            BlockRead::Entries(_) => self.past.expect("they are from the archive").0.body(height),
+        }
     }
 
     pub fn store(&self) -> &'a ChainStore {
@@ -187,9 +207,11 @@ impl<'a> AccountBlocks<'a> {
         heights: RangeInclusive<Height>,
         enough: Height,
         limit: usize,
-    ) -> io::Result<impl Iterator<Item = io::Result<(Height, Body)>> + 'a> {
+    ) -> io::Result<impl Iterator<Item = io::Result<(Height, BlockRead)>> + 'a> {
         let ((from, to), mut archived) = (heights.into_inner(), Vec::new());
-        let wants_more = |found: &[Height]| found.len() < limit && found.last() < Some(&enough);
+        let wants_more = |found: &[(Height, _)]| {
+            found.len() < limit && found.last().is_none_or(|last| last.0 < enough)
+        };
         if let Some((past, local)) = self.past {
             let heights = from.max(Height(1))..=to.min(local.back(1));
             let mut found =
@@ -197,14 +219,23 @@ impl<'a> AccountBlocks<'a> {
             while wants_more(&archived)
                 && let Some(height) = found.next()
             {
-                archived.push(height?);
+                archived.push((height?, found.excerpt().filter(|_| self.reads_excerpts)));
             }
         }
         let (rest, room) = (from.max(self.local_from())..=to, limit - archived.len());
         let on_disk =
             wants_more(&archived).then(|| self.store.account_heights(&self.account, rest, room));
-        let on_disk =
-            on_disk.transpose()?.into_iter().flatten().map(move |height| self.local(height));
-        Ok(self.past.map(|(past, _)| past.bodies(archived)).into_iter().flatten().chain(on_disk))
+        let on_disk = on_disk.transpose()?.into_iter().flatten().map(move |height| {
+            self.local(height).map(|(height, body)| (height, BlockRead::Whole(body)))
+        });
+        let archived = self.past.map(|(past, _)| {
+            past.fetch(archived, move |height, excerpt, bytes| match excerpt {
+                Some(excerpt) => {
+                    excerpt.entries(&self.account, height, &bytes?).map(BlockRead::Entries)
+                }
+                None => past.verify(height, bytes).map(BlockRead::Whole),
+            })
+        });
+        Ok(archived.into_iter().flatten().chain(on_disk))
     }
 }

@@ -9,13 +9,13 @@ use keyturn_node::Config;
 
 use super::*;
 
-/// Raises the balances that a block leaves, under true checksums.
+/// Changes the references of a block's transfers, under true checksums.
 fn forge_body(dir: &Path, net: &Localnet, height: Height) {
     let archive = Archive::open(&Location::Directory(dir.into()), &net.genesis().unwrap()).unwrap();
     let (series, first) = (archive.series(Kind::Bodies, height.0 / 10), height.0 / 10 * 10);
     let mut bodies: Vec<Body> = series.items().unwrap().map(Result::unwrap).collect();
-    let postings = &mut bodies[(height.0 - first) as usize].postings;
-    postings.iter_mut().for_each(|posting| posting.balance.0 += 1);
+    let transfers = &mut bodies[(height.0 - first) as usize].transfers;
+    transfers.iter_mut().for_each(|(transfer, _)| transfer.order.reference.0[0] ^= 1);
     fs::remove_file(dir.join(format!("bodies/{:012}.bodies", height.0 / 10))).unwrap();
     let supply = |at: u64| Ok(Some(&bodies[(at - first) as usize]));
     series.fill(first..first + 10, supply, |_, _| Ok(())).unwrap();

@@ -3,6 +3,8 @@
 mod bucket;
 mod damage;
 mod gate;
+#[cfg(feature = "protocol-2")]
+mod long_orders;
 mod mending;
 
 use std::fs;

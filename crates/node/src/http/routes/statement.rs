@@ -8,6 +8,7 @@ use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use keyturn_api::limits::MAX_STATEMENT_ENTRIES;
 use keyturn_api::{BINARY, Encoded, ErrorCode, StatementQuery, StatementRecord, paths};
+use keyturn_archive::is_loss;
 use keyturn_chain::{
     AccountId, AccountProof, Anchor, Entry, Header, Height, StatementPage, encode,
 };
@@ -17,7 +18,7 @@ use keyturn_storage::{ChainReader, damaged};
 use super::accounts::prove;
 use crate::http::App;
 use crate::http::extract::{Answer, Form, Path, Query, malformed, typed};
-use crate::reader::{AccountBlocks, Reader};
+use crate::reader::{AccountBlocks, BlockRead, Reader};
 
 /// A page ends early once its blocks hold this many transfers, which bounds the work of a request.
 pub const MAX_TRANSFERS_READ: usize = 200_000;
@@ -75,14 +76,17 @@ pub async fn statement(
     let lacking = "this node does not hold all the bodies that the statement needs; ask another";
     let on_disk = on_disk.await?.ok_or_else(|| ErrorCode::Pruned.because(lacking));
     let answer = reader.or_from_archive(on_disk, move |past| {
-        let answer = |past| {
-            let blocks = AccountBlocks::with_past(past, account, height);
-            Ok(wanted.answer(wanted.page(blocks, (proof.clone(), tip.clone()))?, form))
+        let answer = |blocks| {
+            let page = wanted.page(blocks, (proof.clone(), tip.clone()))?;
+            wanted.answer(page, form).ok_or_else(|| damaged("the statement lacks a block"))
         };
-        // The running hash ties each entry to a header of this node. Only if that fails are the
-        // bodies verified one by one, which tells the uploader what is damaged.
-        let proved = answer(past.unverified()).transpose().or_else(|| answer(past).transpose());
-        proved.unwrap_or_else(|| Err(damaged("the statement lacks a block")))
+        // The running hash ties each entry to a header of this node. Only if that fails are whole
+        // bodies read and verified, which tells the uploader what is damaged.
+        let blocks = AccountBlocks::with_past(past, account, height);
+        match answer(blocks.in_excerpts()) {
+            Err(error) if is_loss(&error) => answer(blocks),
+            answer => answer,
+        }
     });
     Ok(answer.await?)
 }
@@ -106,23 +110,38 @@ impl Wanted {
         (proof, tip): (AccountProof, Header),
     ) -> io::Result<StatementPage> {
         let bodies = blocks.within(self.from..=tip.height, self.to, self.limit)?;
-        let (hash_before, mut entries, mut transfers_read) = (Hash::default(), Vec::new(), 0);
-        for (count, body) in (1..).zip(bodies) {
-            let (height, body) = body?;
-            entries.extend(Entry::of_account(&self.account, height, &body));
-            transfers_read += body.transfers.len();
+        let (mut entries, mut transfers_read) = (Vec::new(), 0);
+        let mut end = (proof.account.posting.balance, Anchor::State(proof), tip);
+        for (count, block) in (1..).zip(bodies) {
+            let (height, read) = block?;
+            match &read {
+                BlockRead::Whole(body) => {
+                    entries.extend(Entry::of_account(&self.account, height, body));
+                    transfers_read += body.transfers.len();
+                }
+                BlockRead::Entries(own) => {
+                    entries.extend_from_slice(own);
+                    let ends = own.first().zip(own.last());
+                    transfers_read +=
+                        ends.map_or(0, |(first, last)| last.position - first.position + 1) as usize;
+                }
+            }
             let is_full = entries.len() >= self.limit
                 || count == self.limit
                 || transfers_read >= MAX_TRANSFERS_READ;
             if (is_full || height >= self.to)
-                && let Some(anchor) = Anchor::in_body(&self.account, &body)
+                && let Some(anchor @ Anchor::Posting { posting, .. }) =
+                    Anchor::in_body(&self.account, &blocks.body(height, read)?)
             {
                 let header =
                     blocks.store().header(height)?.ok_or_else(|| damaged("a header is missing"))?;
-                return Ok(StatementPage { hash_before, entries, anchor, header });
+                end = (posting.balance, anchor, header);
+                break;
             }
         }
-        Ok(StatementPage { hash_before, entries, anchor: Anchor::State(proof), header: tip })
+        let (balance, anchor, header) = end;
+        Entry::set_balances(&mut entries, balance);
+        Ok(StatementPage { hash_before: Hash::default(), entries, anchor, header })
     }
 
     /// The account's last entry before the range, if it has one, and the running hash before that.
