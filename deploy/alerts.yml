@@ -172,7 +172,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The archive of {{ $labels.instance }} lacks history that the node no longer has"
-          description: "`keyturn status` names the heights. Export them from a node that has them, or copy their objects from another archive."
+          description: "`keyturn status` names the heights. Add a node or an archive that has them to `mend_from` in config.toml, and restart."
 
   - name: keyturn-migration
     rules:
