@@ -34,14 +34,15 @@ fn bulks(net: &Net, first: u128) -> Vec<Transfer> {
     payments.chunks(Order::MAX_MEMBERS).map(|members| net.sign(0, bulk(members))).collect()
 }
 
+fn opening(net: &Net, sender: u64, number: u128) -> Transfer {
+    let seed = [number.to_le_bytes(), [sender as u8; 16]].concat().try_into().unwrap();
+    let keys = Signer::from(SecretKey::from_seed(Scheme::ED25519, &seed)).keys();
+    let action = Action::Open { keys: keys.into(), amount: Amount(0) };
+    net.sign(sender, Order { action, ..net.order(sender, 1, 0, number) })
+}
+
 fn openings(net: &Net, first: u128) -> Vec<Transfer> {
-    let opening = |at: u128| {
-        let seed = [at.to_le_bytes(), [7; 16]].concat().try_into().unwrap();
-        let keys = Signer::from(SecretKey::from_seed(Scheme::ED25519, &seed)).keys();
-        let action = Action::Open { keys: keys.into(), amount: Amount(0) };
-        net.sign(0, Order { action, ..net.order(0, 1, 0, at) })
-    };
-    (first..first + ITEMS).map(opening).collect()
+    (first..first + ITEMS).map(|number| opening(net, 0, number)).collect()
 }
 
 /// Keeps one request open at `node` for ever, and counts the outcomes. Like a real client, it sends
@@ -65,6 +66,7 @@ async fn flood(net: &Net, node: usize, next: impl Fn() -> Vec<Transfer>, outcome
     }
 }
 
+/// Every third of its transfers opens an account, and so needs the room that a flood of openings takes.
 async fn pay_once_a_second(net: &Net) {
     let address = IpAddr::from([127, 0, 0, 2]);
     let http = reqwest::Client::builder().no_proxy().local_address(address).build().unwrap();
@@ -73,7 +75,11 @@ async fn pay_once_a_second(net: &Net) {
         for node in 0..VALIDATORS {
             net.node(node).ready().await.unwrap_or_else(|why| panic!("node {node}: {why}"));
         }
-        let (node, payment) = (second as usize % VALIDATORS, net.pay(2, 3, 1, second.into()));
+        let payment = match second % 3 {
+            0 => opening(net, 2, second.into()),
+            _ => net.pay(2, 3, 1, second.into()),
+        };
+        let node = second as usize % VALIDATORS;
         let (sent_at, url) = (net.height(node).await, net.url(node, paths::TRANSFERS));
         let body = json!({ "transfer": hex_of(&payment) });
         // On a busy machine a node may trail its peers for a moment. The time still counts.
