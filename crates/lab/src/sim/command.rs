@@ -50,13 +50,48 @@ pub struct Run {
     pub claimed_seats: u64,
     pub claimed_accounts: u64,
     pub version_4: Version4,
-    /// In the trial of P7: the most blocks of honest leaders that anything took, the transfers, and
-    /// how often one had to be sent again.
-    pub longest_wait: u64,
-    pub tried: u64,
-    pub resends: u64,
+    pub trial: Trial,
     /// Depends on the time and order of every event, and on the chain.
     pub fingerprint: u64,
+}
+
+/// What the trials of P7 came to.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize)]
+pub struct Trial {
+    /// How many transfers and control messages waited for each number of honest leaders' blocks.
+    pub transfer_waits: BTreeMap<u64, u64>,
+    pub control_waits: BTreeMap<u64, u64>,
+    /// How often a transfer had to be sent again.
+    pub resends: u64,
+    /// The fewest blocks that honest validators led of any 100.
+    pub fewest_led: Option<usize>,
+}
+
+impl Trial {
+    fn of(seen: &Inclusion) -> Self {
+        let count = |waits: &[u64]| {
+            let mut counts = BTreeMap::new();
+            waits.iter().for_each(|wait| *counts.entry(*wait).or_default() += 1);
+            counts
+        };
+        Self {
+            transfer_waits: count(&seen.transfer_waits),
+            control_waits: count(&seen.control_waits),
+            resends: seen.resends,
+            fewest_led: seen.led_of_each_run().min(),
+        }
+    }
+
+    fn add(&mut self, other: Self) {
+        for (all, more) in [
+            (&mut self.transfer_waits, other.transfer_waits),
+            (&mut self.control_waits, other.control_waits),
+        ] {
+            more.into_iter().for_each(|(wait, count)| *all.entry(wait).or_default() += count);
+        }
+        self.resends += other.resends;
+        self.fewest_led = self.fewest_led.into_iter().chain(other.fewest_led).min();
+    }
 }
 
 #[derive(Debug, Default, Serialize)]
@@ -77,9 +112,7 @@ pub struct Summary {
     pub handovers: u64,
     pub acknowledged: u64,
     pub simulated_seconds: u64,
-    pub longest_wait: u64,
-    pub tried: u64,
-    pub resends: u64,
+    pub trial: Trial,
     pub fingerprint: String,
     pub failures: Vec<Failure>,
 }
@@ -121,12 +154,9 @@ impl Run {
         let bodies = || blocks.clone().map(|(_, body)| body);
         let requests = bodies().flat_map(|body| &body.controls).map(|(it, _)| &it.request);
         let actions = bodies().flat_map(|body| &body.transfers).map(|(it, _)| &it.order.action);
-        let Inclusion { transfer_waits, control_waits, resends, .. } = &world.judge.tried;
         Self {
             finding: verdict.err(),
-            longest_wait: transfer_waits.iter().chain(control_waits).copied().max().unwrap_or(0),
-            tried: transfer_waits.len() as u64,
-            resends: *resends,
+            trial: Trial::of(&world.judge.tried),
             claimed_seats: requests.filter(|it| matches!(it, Request::Claim(..))).count() as u64,
             claimed_accounts: actions.filter(|it| matches!(it, Action::Claim { .. })).count()
                 as u64,
@@ -186,9 +216,7 @@ impl Summary {
         self.handovers += run.handovers;
         self.acknowledged += run.acknowledged;
         self.simulated_seconds += run.simulated_seconds;
-        self.longest_wait = self.longest_wait.max(run.longest_wait);
-        self.tried += run.tried;
-        self.resends += run.resends;
+        self.trial.add(run.trial);
         match run.finding {
             None => {}
             Some(Finding::BeyondBound(_)) => self.beyond_fault_bound += 1,
@@ -228,11 +256,14 @@ impl std::fmt::Display for Summary {
             f,
             "{blocks} blocks, {handovers} handovers and {acknowledged} acknowledgements in {simulated_seconds} simulated seconds."
         )?;
-        let Self { longest_wait, tried, resends, .. } = self;
+        let Trial { transfer_waits, control_waits, resends, fewest_led } = &self.trial;
         writeln!(
             f,
-            "In the trials of P7 the longest wait was {longest_wait} honest blocks, and {tried} transfers needed {resends} resends."
+            "P7, by honest blocks waited: transfers {transfer_waits:?} with {resends} resends, control messages {control_waits:?}."
         )?;
+        if let Some(fewest) = fewest_led {
+            writeln!(f, "Honest validators led at least {fewest} of any 100 blocks.")?;
+        }
         writeln!(f, "Fingerprint {fingerprint}.")
     }
 }

@@ -30,6 +30,13 @@ pub struct Inclusion {
     pub(in crate::sim) open: Vec<(Accepted, u64)>,
 }
 
+impl Inclusion {
+    /// How many blocks honest validators led, of each run that is long enough to be judged.
+    pub fn led_of_each_run(&self) -> impl DoubleEndedIterator<Item = usize> {
+        self.led.windows(LEAST_LED.1).map(|run| run.iter().filter(|is_honest| **is_honest).count())
+    }
+}
+
 impl Accepted {
     fn is(self, transfer: Reference) -> bool {
         matches!(self, Self::Transfer { reference, .. } if reference == transfer)
@@ -81,8 +88,7 @@ impl Judge {
             }
         }
         let (least, run) = LEAST_LED;
-        let count = |last: &[bool]| last.iter().filter(|is_honest| **is_honest).count();
-        let count = led.windows(run).next_back().map_or(run, count);
+        let count = inclusion.led_of_each_run().next_back().unwrap_or(run);
         self.inclusion = Some(inclusion);
         require!(count >= least, Inclusion, "honest validators led {count} of {run} blocks")
     }
