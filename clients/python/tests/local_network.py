@@ -23,7 +23,7 @@ class LocalNetwork:
             "localnet",
             "init",
             "--dir=net",
-            "--accounts=4",
+            "--accounts=250",
             "--block-ms=100",
             "--epoch-blocks=20",
             f"--window-blocks={window_blocks}",

@@ -75,6 +75,24 @@ def test_a_list_with_an_unknown_receiver_uses_up_no_reference(client, bank, shop
     assert [(it.settled, it.earlier) for it in receipts] == [(True, False)] * 2
 
 
+@pytest.mark.parametrize("has_route", [True, False])
+def test_many_receivers_are_checked_in_few_requests(network, bank, has_route):
+    class Older(Counter):
+        def handle_request(self, request):
+            if request.url.path == "/v1/accounts":
+                request.url = request.url.copy_with(path="/v1/none")
+            return super().handle_request(request)
+
+    known = [Wallet.load_test(network.directory / "net", n).account for n in range(250)]
+    payments = [Payment(receiver, 1, f"PAY-{n}") for n, receiver in enumerate(known)]
+    with network.client(transport=(counter := Counter() if has_route else Older())) as client:
+        with pytest.raises(Invalid, match=f"the receiver {'00' * 32} has no account"):
+            client.pay_many(bank, [*payments, Payment(bytes(32), 1, "TYPO")])
+        counter.asked.clear()
+        assert all(receipt.settled for receipt in client.pay_many(bank, payments))
+    assert (counter.count("/v1/accounts") < 20) == has_route
+
+
 def test_a_repeated_list_fetches_no_receipt_until_its_proof_is_used(network, client, bank, shop):
     payments = [Payment(shop, number % 3, f"PAY-{number}") for number in range(256)]
     first = client.pay_many(bank, payments)

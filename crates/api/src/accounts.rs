@@ -63,6 +63,30 @@ pub struct StateQuery {
     pub stale: Option<bool>,
 }
 
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct StandingsQuery {
+    /// Up to 100 accounts' ids, with commas between them.
+    pub ids: String,
+}
+
+impl StandingsQuery {
+    /// So many fit the 8 KB that proxies usually allow a request's first line.
+    pub const MAX_IDS: usize = 100;
+}
+
+/// Those of some receivers that a payer should know about. It is the node's word, with no proof.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Standings {
+    /// These have no account.
+    #[schema(value_type = Vec<String>)]
+    pub unknown: Vec<AccountId>,
+    /// These can only receive.
+    #[schema(value_type = Vec<String>)]
+    pub frozen: Vec<AccountId>,
+}
+
 /// All of an account's entries from the height `from` through the height `through`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct StatementRecord {

@@ -17,6 +17,8 @@ pub const TRANSFER: &str = "/v1/transfers/{id}";
 
 /// [`AccountRecord`](crate::AccountRecord).
 pub const ACCOUNT: &str = "/v1/accounts/{id}";
+/// [`StandingsQuery`](crate::StandingsQuery) gives [`Standings`](crate::Standings).
+pub const STANDINGS: &str = "/v1/accounts";
 /// [`TransferRecord`](crate::TransferRecord) of the sender's newest transfer with this
 /// reference. It takes a [`ReferenceQuery`](crate::ReferenceQuery).
 pub const REFERENCE: &str = "/v1/accounts/{id}/references/{reference}";

@@ -6,6 +6,7 @@ from contextlib import suppress
 
 from .deadline import Deadline
 from .errors import Invalid, NodeError, Timeout, require
+from .node import field
 from .parallel import THREADS, for_each
 from .queries import Queries
 from .reader import Account, Reader
@@ -13,6 +14,10 @@ from .transfers import Pay
 
 # A warning must not hold up a payment.
 _PATIENCE_S = 5
+# nginx refuses a first line of more than 8 KB unless it is told otherwise.
+_IDS_A_REQUEST = 100
+# From a node of release 0.2, or from a proxy that takes no long request.
+_NO_SUCH_ROUTE = ("not_found", "unreachable", "unauthorized", "too_large")
 
 _log = logging.getLogger("keyturn")
 
@@ -29,7 +34,8 @@ def require_covered(sender: Account, payments: Collection[Pay]) -> None:
 
 def require_known(queries: Queries, receivers: Collection[bytes]) -> None:
     """Raises `Invalid` for one that most nodes do not know, and warns of those that are frozen."""
-    deadline, listed, known = queries.deadline(), list(receivers), set[bytes]()
+    deadline, known = queries.deadline(), set[bytes]()
+    listed = _doubtful(queries, list(receivers), deadline)
 
     def check(share: list[bytes]) -> None:
         # An attempt costs more than a request, so each makes many, and the next goes on from there.
@@ -50,6 +56,25 @@ def require_known(queries: Queries, receivers: Collection[bytes]) -> None:
             raise Invalid(f"the receiver {unknown.hex()} has no account; {remedy}") from None
 
     for_each([listed[at::THREADS] for at in range(min(THREADS, len(listed)))], check, deadline)
+
+
+def _doubtful(queries: Queries, receivers: list[bytes], deadline: Deadline) -> list[bytes]:
+    """Those that the first node to answer calls unknown or frozen. All, if it has no such route."""
+    parts = [receivers[at : at + _IDS_A_REQUEST] for at in range(0, len(receivers), _IDS_A_REQUEST)]
+
+    def screen(place: int) -> None:
+        def ask(reader: Reader) -> list[object]:
+            answer = reader.node.get(f"/v1/accounts?ids={','.join(map(bytes.hex, parts[place]))}")
+            return field(answer, "unknown", list) + field(answer, "frozen", list)
+
+        named = queries.ask(ask, deadline, _NO_SUCH_ROUTE)
+        parts[place] = [receiver for receiver in parts[place] if receiver.hex() in named]
+        deadline.restart()
+
+    if len(receivers) > 1:
+        with suppress(NodeError):
+            for_each(range(len(parts)), screen, deadline)
+    return [receiver for part in parts for receiver in part]
 
 
 def warn_if_frozen(queries: Queries, sender: Account, receiver: bytes) -> None:

@@ -34,6 +34,7 @@ async fn every_described_route_answers_as_described() {
     let in_json = [
         fill(paths::TRANSFER, transfer.order.id()),
         fill(paths::ACCOUNT, sender),
+        format!("{}?ids={sender},{}", paths::STANDINGS, "ab".repeat(32)),
         fill(&fill(paths::REFERENCE, sender), transfer.order.reference),
         fill(paths::STATEMENT, sender),
         fill(paths::SENT, sender) + &format!("?from=1&to={tip}"),
@@ -107,6 +108,8 @@ async fn every_error_has_the_standard_shape() {
         (fill(paths::BLOCK, -1), 400, "malformed"),
         (fill(paths::BLOCK, "%ff"), 400, "malformed"),
         (fill(paths::ACCOUNT, "abc"), 400, "malformed"),
+        (format!("{}?ids={known},abc", paths::STANDINGS), 400, "malformed"),
+        (format!("{}?ids={}", paths::STANDINGS, [&*unknown; 101].join(",")), 400, "malformed"),
         (fill(paths::ANCESTRY, 1), 400, "malformed"),
         (fill(paths::ANCESTRY, 1) + "?to=1", 400, "malformed"),
         (fill(paths::STATEMENT, known) + "?form=3", 400, "malformed"),

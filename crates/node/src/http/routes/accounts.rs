@@ -5,13 +5,15 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use keyturn_api::{
-    AccountRecord, ApiError, Encoded, ErrorCode, Holding, StateQuery, Supply, paths,
+    AccountRecord, ApiError, Encoded, ErrorCode, Holding, Standings, StandingsQuery, StateQuery,
+    Supply, paths,
 };
 use keyturn_chain::control::ClassicalAccounts;
 use keyturn_chain::{AccountId, AccountProof, Amount, Header};
+use keyturn_crypto::Suite;
 
 use crate::http::App;
-use crate::http::extract::{Answer, Path, Query};
+use crate::http::extract::{Answer, Path, Query, malformed};
 use crate::reader::Reader;
 
 /// An account's balance, with its proof.
@@ -36,11 +38,44 @@ pub async fn account(
         height: proof.state.height,
         time: header.as_ref().map_or(app.handle.genesis.time_ms, |header| header.time_ms),
         suite,
-        frozen: classical == ClassicalAccounts::Frozen && suite.strength() == 0,
+        frozen: is_frozen(classical, suite),
         entries: proof.account.posting.entries,
         proof: Encoded(proof),
         header: header.map(Encoded),
     }))
+}
+
+/// Which of some accounts do not exist, and which are frozen.
+#[utoipa::path(get, path = paths::STANDINGS, tag = "accounts", params(StandingsQuery), responses(
+    (status = OK, body = Standings),
+))]
+pub async fn standings(
+    Query(query): Query<StandingsQuery>,
+    State(app): State<Arc<App>>,
+    reader: Reader,
+) -> Answer<Json<Standings>> {
+    app.require_current(None)?;
+    let ids = query.ids.split(',').take(StandingsQuery::MAX_IDS + 1).map(str::parse);
+    let ids: Vec<AccountId> = ids.collect::<Result<_, _>>().map_err(malformed)?;
+    if ids.len() > StandingsQuery::MAX_IDS {
+        return Err(malformed(format_args!("give at most {} ids", StandingsQuery::MAX_IDS)));
+    }
+    let mut standings = Standings::default();
+    reader.ledger(|ledger| {
+        let classical = ledger.state.governance().account_rules().classical;
+        for id in ids {
+            match ledger.state.account(&id).and_then(|account| account.keys.suite()) {
+                None => standings.unknown.push(id),
+                Some(suite) if is_frozen(classical, suite) => standings.frozen.push(id),
+                Some(_) => {}
+            }
+        }
+    })?;
+    Ok(Json(standings))
+}
+
+fn is_frozen(classical: ClassicalAccounts, suite: Suite) -> bool {
+    classical == ClassicalAccounts::Frozen && suite.strength() == 0
 }
 
 /// The account at the tip, and the tip's header unless that is genesis.

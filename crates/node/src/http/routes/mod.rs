@@ -53,6 +53,7 @@ pub fn router(app: Arc<App>) -> Router {
         .routes(routes!(transfers::transfer))
         .routes(routes!(transfers::reference))
         .routes(routes!(accounts::account))
+        .routes(routes!(accounts::standings))
         .routes(routes!(accounts::supply))
         .routes(routes!(statement::statement))
         .routes(routes!(sent::sent))
