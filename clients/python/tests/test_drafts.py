@@ -170,13 +170,18 @@ def test_another_order_voids_a_draft(client, treasury, holders, shop, sign):
     assert client.account(treasury.account).balance == 998
 
 
-def test_a_paid_draft_is_never_called_void(client, treasury, holders, shop, sign):
+def test_a_paid_draft_is_never_called_void(
+    network, client, treasury, holders, shop, sign, tmp_path
+):
     draft = sign(client.draft(treasury, rows(shop, 2)), *holders[:2])
     paid = client.submit_draft(draft)
     client.submit_draft(sign(client.draft(treasury, rows(shop, 1, "LATER")), *holders[:2]))
+    wait_for(client, paid[0].height + 2 * network.genesis.window_blocks)
     # No signature covers that field.
-    for submitted in (draft, replace(draft, unpaid_through=paid[0].height)):
+    for submitted in (draft, replace(draft, unpaid_through=client.tip().height)):
         assert client.submit_draft(submitted) == paid
+        submitted.save(file := tmp_path / "draft.json")
+        assert network.run("payment", "submit", file)["earlier"] == 2
 
 
 def test_a_rejection_voids_the_rest_of_a_file(client, treasury, holders, shop, sign):
@@ -241,7 +246,7 @@ def test_one_holder_cannot_have_another_approve_a_payment_twice(
 
 
 def test_no_holder_signs_a_short_order_that_could_wake_after_the_payment(
-    client, treasury, holders, shop, sign
+    network, client, treasury, holders, shop, sign, tmp_path
 ):
     """No later order would void it, so it would pay again once the reference is released."""
     draft = client.draft(treasury, rows(shop, 1))
@@ -249,6 +254,9 @@ def test_no_holder_signs_a_short_order_that_could_wake_after_the_payment(
     sleeper = replace(draft, after=None, unpaid_through=later, last_valid=later + 1)
     with pytest.raises(Invalid, match="must be long"):
         sign(sleeper, holders[0])
+    sleeper.save(file := tmp_path / "draft.json")
+    with pytest.raises(AssertionError, match="must be long"):
+        network.run_offline("payment", "sign", file, "--from", holders[0].directory, "--out", file)
 
 
 @pytest.mark.parametrize("steps", ["pcpc", "cpcp"])
@@ -323,14 +331,14 @@ def test_an_account_becomes_joint_and_two_holders_replace_the_third(
     assert client.submit_draft(sign(draft, dee, bob))[0].settled
 
 
-def test_an_account_that_passes_to_one_new_holder_can_pay(
+def test_an_account_that_passes_to_one_new_holder_can_pay_in_both_clients(
     network, client, treasury, holders, shop, sign, tmp_path
 ):
     dee, file = Wallet.create(tmp_path / "dee", "lattice"), tmp_path / "draft.json"
     client.submit_draft(sign(client.draft_rekey(treasury, dee.keys), dee, *holders[:2]))
     assert client.submit_draft(sign(client.draft(treasury, rows(shop, 1)), dee))[0].settled
     client.draft(treasury, rows(shop, 2)).save(file)
-    sign(Draft.load(file), dee).save(file)
+    network.run("payment", "sign", file, "--from", dee.directory, "--out", file)
     assert network.run("payment", "submit", file)["paid_now"] == "1"
     with pytest.raises(Invalid, match="may not get weaker"):
         client.draft_rekey(treasury, holders[0].keys)
@@ -350,8 +358,9 @@ def test_a_frozen_joint_account_claims_new_holders(tmp_path, holders):
             client.draft_rekey(old, new)
         network.enact("--grant-keys", file)
         draft = client.draft_rekey(old, new, grants=file).sign(holders[1], network.genesis)
-        draft = Draft.from_text(draft.to_text()).sign(holders[2], network.genesis)
-        assert client.submit_draft(draft)[0].settled
+        draft.save(file := tmp_path / "draft.json")
+        network.run("payment", "sign", file, "--from", holders[2].directory, "--out", file)
+        assert client.submit_draft(Draft.load(file))[0].settled
         assert client.account(old.account).keys == new
 
 

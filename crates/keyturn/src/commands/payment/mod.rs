@@ -246,11 +246,17 @@ fn require(light: &Light, rule: Rule, what: &str) -> Result<()> {
 impl Submit {
     fn run(self) -> Result<Report> {
         let (document, payroll) = Document::read(&self.file)?;
-        document.require_network(self.source.roots.genesis()?.hash())?;
+        let genesis = self.source.roots.genesis()?;
+        document.require_network(genesis.hash())?;
         let transfers = document.transfers(&payroll)?;
         let height = document.unpaid_through;
         let after = document.after.map(|hash| Point { height, hash });
-        let search = Search { after, ..Search::since(height.next()) };
+        // No signature covers that height. Unless the account's later orders bear it out, only a
+        // search of a long order's whole life shows that it is unpaid.
+        let long = transfers.first().filter(|_| after.is_some());
+        let since =
+            long.map_or(height.next(), |it| it.order.id().first_valid(genesis.window_blocks));
+        let search = Search { after, ..Search::since(since) };
         if let Some(change) = document.change_of_keys()? {
             let payments = Payments { list: &[change], former: &[], search: Some(&search) };
             return self.source.run("a receipt", async |light| {
