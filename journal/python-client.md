@@ -95,3 +95,48 @@ else proves that the heights between are empty.
 
 The first version had its own append-only file with a running checksum. It was dropped for the command line's sorted runs: one
 wallet serves both clients, and with two records each would repeat what the other had sent.
+
+## The sent record
+
+The cache keeps the hash that its orders lead to, and the receipts that have come since, in two more rows. A new field in its summary would have been
+simpler, but release 0.2 would then take the file for damaged and delete it, and a wallet on a pruning node cannot read its history again.
+
+| Wrong guess | Now |
+|---|---|
+| A late `since` is safe enough if a wallet also reads up to 10,000 entries before it | Strangers decide how many entries there are. A wallet on disk searches its whole record, and only `forget` moves its start. A wallet with no directory has no record, so it keeps that bound |
+| A cache can be dropped before an earlier search starts | On a pruning node that lost a record which could not be read again. The first page is fetched first |
+| A listed order's height can go into the record of signed references | No hash covers it. The first valid height of its id is used |
+
+## Drafts
+
+Writing a second client found three faults in the first one's handling of drafts, and none in the ledger's rules.
+
+| Fault | Seen | Now |
+|---|---|---|
+| A holder drafts a *short* order for a joint account, dated far ahead, and another signs it. Told that it failed, the second drafts and pays it anew. Nothing voids the first, which wakes after the reference is released | The same reference was paid twice on a local network, through the command line alone | A holder of a joint account signs only long orders |
+| `unpaid_through` is not signed. Raised, it hid the draft's own outcome | A paid draft was reported as void | Orders since that height count only if they lead from the draft's hash to the proved one. Otherwise the whole life is searched |
+| An account that passed to another wallet's single key had no wallet with its id | `payment sign` refused the only holder | A wallet signs for whatever its keys hold |
+
+Left: an offline holder cannot tell whether `after` is a hash that is still to come. A drafter who guesses the exact height of that holder's own later
+draft could have both paid. Only a check against a node rules that out.
+
+## Lists of payments
+
+One local validator with a block every 100 ms, on a machine with three to four times as many busy threads as cores. Each figure is one run, in seconds of the
+client's processor time, since wall times varied threefold with the load.
+
+| Call | Release 0.2 | Before these changes | After |
+|---|---|---|---|
+| `pay_many` of 4,000 to 4,000 receivers | 0.75, with no check of receivers | 4.1 | 0.75 |
+| `pay_many` of 4,000 to one | 0.78 | 0.85 | 0.43 |
+| `pay_many` of 50,000 | 12.8 | 14.2 | 7.6 |
+| `statement` of 50,000 entries | 1.1 | 1.7 | 0.5 |
+| `pay` after 50,000 incoming payments | 1.1 | 0.07 | 0.06 |
+| `pay` by a wallet with no directory, after 58,000 of its own | 2.2 | 2.7 | 0.45 |
+
+The check of receivers took one request each, and a request costs about 1 ms in httpx. More threads cannot help with that, and checking only a sample would let a typo use up a
+reference. So nodes now answer for 100 ids at once, and only those that the answer names are looked up singly, which keeps the rule that most nodes must agree.
+It is a `GET`, since proxies often allow only known `POST`s. Against release 0.2 the client falls back to one request each.
+
+The rest came from decoding a block's header and contents once for all its receipts, and reading neighbouring fields with one `struct` call. Together those took
+the 50,000 from 15.0 to 9.9 s under a profiler. What remains is spread evenly. The binary form of submission would save the JSON, roughly a tenth by the profile, and was not tried.

@@ -29,14 +29,14 @@ def test_looking_up_many_senders_holds_the_caches_of_few(network, client, bank, 
 
 
 class Ports(Counter):
-    """Notes the local port of each request, and holds one for a statement until `holds` is set."""
+    """Notes the local port of each request, and holds one for the account's orders until `holds` is set."""
 
     def __init__(self):
         super().__init__()
         self.ports, self.holds, self.is_holding = set(), None, threading.Event()
 
     def handle_request(self, request):
-        if self.holds is not None and "/statement" in request.url.path:
+        if self.holds is not None and request.url.path.endswith(("/sent", "/statement")):
             holds, self.holds = self.holds, None
             self.is_holding.set()
             holds.wait(300)
@@ -60,7 +60,7 @@ def test_a_child_uses_neither_the_sockets_nor_the_locks_of_its_parent(network, b
         assert client.pay(bank, shop, 1, "CHILD").settled
         assert transport.ports.isdisjoint(inherited)
 
-    # An order from elsewhere makes the parent read the statement, under its cache's lock.
+    # An order from elsewhere makes the parent fetch it, under its cache's lock.
     network.run("transfer", "--from", bank.directory, "--to", shop.hex(), "--amount=1")
     with network.client(transport=(transport := Ports()), patience_s=300) as client:
         client.tip()

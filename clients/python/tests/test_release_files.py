@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from keyturn import Checkpoint, Genesis, ProofFile, Verifier, Wallet
+from keyturn import Checkpoint, Genesis, Outcome, ProofFile, Reason, Verifier, Wallet
 from keyturn.anchors import AnchorFile
 from keyturn.cursors import Cursor
 from keyturn.grants import claim, read_grants
@@ -69,3 +69,13 @@ def test_the_cursor_names_its_payment() -> None:
 def test_a_cursor_of_format_2_has_the_running_hash() -> None:
     cursor = Cursor.parse((GOLDEN.parent / "python-cursor-2").read_text())
     assert cursor == Cursor(bytes(range(12)), 22, 3, bytes(range(32)))
+
+
+def test_a_cache_with_a_sent_record_is_read_whole(tmp_path: Path) -> None:
+    store = SentStore(shutil.copy(GOLDEN.parent / "python-sent-1.sqlite", tmp_path))
+    held, recent = store.coverage(), store.recent()
+    found = store.find(held, [bytes([5]) * 16])
+    store.close()
+    assert (held.end, held.sent_hash) == (8, bytes([3]) * 32)
+    assert found == {bytes([5]) * 16: {(7, bytes([4]) * 32)}}
+    assert recent == [(9, 2, bytes([6]) * 32, bytes([7]) * 16, Outcome(Reason.ZERO_AMOUNT))]

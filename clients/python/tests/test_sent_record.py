@@ -1,11 +1,13 @@
 """Under version 4 a wallet reads no statement for its own orders, and still never pays twice."""
 
 import shutil
+from dataclasses import replace
 
 import httpx
 import pytest
 
-from keyturn import NodeError, Payment, Wallet, used
+from keyturn import NodeError, Payment, Wallet, decode, encode, used
+from keyturn.lacking import _Page
 from local_network import Counter, LocalNetwork
 from test_payments import wait_for
 from test_pruning import new_wallet, prune
@@ -27,7 +29,7 @@ def network(tmp_path_factory):
 
 class NoStatements(Counter):
     def handle_request(self, request):
-        if "/statement" not in request.url.path:
+        if not request.url.path.endswith(("/statement", "/sent")):
             return super().handle_request(request)
         return httpx.Response(410, json={"error": {"code": "pruned", "message": "it is gone"}})
 
@@ -76,12 +78,36 @@ def test_strangers_payments_are_not_read(network, client, bank, shop):
     flood(network, client, bank, bank.account.hex())
     with network.client(transport=(counter := Counter())) as watched:
         assert watched.pay(other, shop, 1, "INV-1") == first
-        assert {path.split("&")[1] for path in counter.asked if "/statement" in path} == {
-            f"to={first.height}"
-        }
-        counter.asked.clear()
-        assert watched.pay(bank, shop, 1, "INV-2").settled
-        assert counter.count("/statement") == 0
+        second = watched.pay(bank, shop, 1, "INV-2")
+        for wallet in (other, Wallet(bank.signer(bank.keys))):
+            assert watched.pay(wallet, shop, 1, "INV-2") == second
+        assert (counter.count("/statement"), counter.count("/sent")) == (0, 2)
+
+
+@pytest.mark.parametrize("lie", ["hidden", "late", "reference", "endless"])
+def test_a_false_list_of_orders_repeats_nothing(network, client, bank, shop, lie):
+    class Liar(Counter):
+        def handle_request(self, request):
+            response = super().handle_request(request)
+            if not request.url.path.endswith("/sent"):
+                return response
+            page = decode(_Page, response.read())
+            first, last = page.orders
+            false = {
+                "hidden": replace(page, orders=(last,)),
+                "late": replace(page, orders=(replace(first, height=last.height), last)),
+                "reference": replace(page, orders=(replace(first, reference=bytes(16)), last)),
+                "endless": replace(page, through=0, orders=()),
+            }
+            return httpx.Response(200, content=encode(false[lie]))
+
+    other = copy(bank, "other")
+    paid = [client.pay(bank, shop, 1, name) for name in ("INV-1", "INV-2")]
+    with network.client(transport=(liar := Liar())) as deceived:
+        assert deceived.pay(other, shop, 1, "INV-1") == paid[0]
+        since = deceived.forget(other)
+        assert deceived.pay(other, shop, 1, "INV-1", since=since) == paid[0]
+    assert (liar.count("/sent") > 0, liar.posted) == (True, [])
 
 
 def test_a_backup_from_before_the_activation_repeats_nothing(network, client):
@@ -103,6 +129,12 @@ def test_a_backup_from_before_the_activation_repeats_nothing(network, client):
                 assert restored.pay(wallet, early.account, 1, "OLD") == network.old
     assert client.account(early.account).entries == 8
 
+    flood(network, client, early, "EARLY")
+    last = client.pay(early, early.account, 1, "LAST")
+    with network.client(transport=(counter := Counter())) as restored:
+        assert restored.pay(keys_alone, early.account, 1, "LAST") == last
+    assert counter.count("/statement") == 1
+
 
 def test_a_late_since_on_another_machine_repeats_nothing(network, client, bank, shop, monkeypatch):
     def pay_late(wallet):
@@ -114,10 +146,10 @@ def test_a_late_since_on_another_machine_repeats_nothing(network, client, bank, 
     other = copy(bank, "other")
     paid = client.pay(bank, shop, 1, "INV-2")
     release_references(network, client)
-    assert pay_late(unused) == paid
-    # However many entries lie between, a record shows that it lacks an order.
+    assert pay_late(Wallet(bank.signer(bank.keys))) == paid
+    # A wallet on disk searches however long that takes.
     monkeypatch.setattr(used, "BRIDGED_ENTRIES", 0)
-    assert pay_late(other) == paid
+    assert pay_late(unused) == pay_late(other) == paid
     assert client.account(bank.account).balance == 998
 
 
@@ -141,8 +173,9 @@ def test_a_sole_and_a_joint_account_pay_on_a_pruning_node(tmp_path):
         pay_both("INV-1")
         prune(network, client)
         pay_both("INV-2")
-        for wallet in (bank, older):
-            with pytest.raises(NodeError, match="pruned"):
-                client.pay(wallet, joint.account, 1, "INV-1")
+        for wallet, note in ((bank, "have had an outcome"), (older, "Client.forget")):
+            with pytest.raises(NodeError, match=rf"(?s)pruned.*{note}"):
+                client.pay(wallet, joint.account, 1, "INV-1", since=client.tip().height + 1)
         pay_both("INV-3")
-        assert client.account(joint.account).balance == 97
+        assert client.pay(older, joint.account, 1, "INV-4", since=client.forget(older)).settled
+        assert client.account(joint.account).balance == 98

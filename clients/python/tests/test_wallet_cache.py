@@ -7,8 +7,16 @@ from contextlib import closing
 import pytest
 
 from keyturn import Payment, Wallet
-from local_network import Counter
+from local_network import Counter, LocalNetwork
 from test_payments import wait_for
+
+
+@pytest.fixture(scope="module", params=[3, 4])
+def network(request, tmp_path_factory):
+    """The cache is tied to the chain by the statement in one version, and by the sent record in the other."""
+    version = f"--protocol-version={request.param}"
+    with LocalNetwork(tmp_path_factory.mktemp("network"), version).running() as network:
+        yield network
 
 
 @pytest.fixture(scope="module")
@@ -37,11 +45,11 @@ def test_a_later_run_reads_no_entry_again(network, bank, shop):
     with network.client(transport=(counter := Counter())) as client:
         client.header(second.height)
         assert client.pay(bank, shop, 1, "PAY-7").height < second.height
-        (page,) = {path for path in counter.asked if "/statement" in path}
+        (page,) = {path for path in counter.asked if "/statement" in path or "/sent" in path}
         assert len(client.statement(bank.account, int(page.split("=")[1][:-3])).entries) == 1
         counter.asked.clear()
         client.pay(bank, shop, 1, "PAY-8")
-        assert counter.count("/statement") == 0
+        assert counter.count("/statement") + counter.count("/sent") == 0
 
 
 def drop_buckets(file):

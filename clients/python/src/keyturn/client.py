@@ -164,8 +164,8 @@ class Client:
     ) -> VerifiedReceipt:
         """Pays once for each reference, however often and whenever it is called.
 
-        It first searches the sender's statement from the height `since` on, which must not be
-        after the first attempt. A rejection is a receipt too, so read `settled`.
+        It first searches the sender's orders, at least from the height `since` on, which must not
+        be after the first attempt. A rejection is a receipt too, so read `settled`.
         """
         return self._once(wallet, Pay(receiver, amount), reference, since)
 
@@ -203,6 +203,16 @@ class Client:
         action = claim(read_grants(grants), wallet.account, signer.keys)
         wallet.add(signer)
         return self._once(wallet, action, reference, since)
+
+    def forget(self, wallet: Wallet) -> int:
+        """Starts the wallet's record of orders anew, for when no node has the earlier ones.
+
+        Returns the `since` to give from then on. An earlier payment can then be made again.
+        """
+        account = self._queries.account(wallet.account)
+        used = self._caches.of(wallet.account, wallet.directory)
+        used.forget(account, wallet.attempts(self.genesis.hash))
+        return account.height + 1
 
     def draft(
         self,

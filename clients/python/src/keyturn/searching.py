@@ -70,7 +70,19 @@ class Search:
         problem = f"since={since} is not a height that the chain has reached"
         require(since <= account.height + 1, f"{problem}: it is at {account.height}")
         cache = self._caches.of(account.id, self._directory)
-        found = cache.find(account, since, references, attempts)
+        try:
+            found = cache.find(account, since, references, attempts)
+        except NodeError as error:
+            if (
+                error.code == "pruned"
+                and self._directory
+                and self._queries.trust.committee.version >= 4
+            ):
+                error.add_note(
+                    "The wallet lacks some of the account's orders, whatever `since` says. Name a "
+                    "node with an archive. If there is none, see Client.forget."
+                )
+            raise
         # This comes second, because the cache may just have added to the attempts.
         own = attempts.earliest(set(references) - found.keys()) if attempts and since else {}
         if (first := min(own.values(), default=since) + 1) >= since:

@@ -135,13 +135,15 @@ class SentStore:
                             found[reference].add((height, transfer))
         return found
 
-    def references(self) -> Iterator[tuple[bytes, int]]:
-        """Every one that it holds, with its height."""
+    def references(self) -> Iterator[tuple[bytes, bytes]]:
+        """Every one that it holds, with its transfer's id."""
         with self._transaction("DEFERRED"):
             if (summary := self._summary()) is not None:
                 for bucket in range(BUCKETS):
-                    for reference, _, height in _RECORD.iter_unpack(self._records(summary, bucket)):
-                        yield reference, height
+                    for reference, transfer, _ in _RECORD.iter_unpack(
+                        self._records(summary, bucket)
+                    ):
+                        yield reference, transfer
 
     def _summary(self) -> _Summary | None:
         data = self._get(_SUMMARY)

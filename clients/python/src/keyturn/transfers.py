@@ -156,6 +156,12 @@ def last_valid_of(transfer_id: bytes) -> tuple[int, bool]:
     return number & ~_LONG_MARK, number >= _LONG_MARK
 
 
+def first_valid(transfer_id: bytes, window_blocks: int) -> int:
+    """The lowest height at which that order can have had its outcome."""
+    last_valid, is_long = last_valid_of(transfer_id)
+    return max(0, last_valid - window_blocks * (LONG_WINDOWS if is_long else 1))
+
+
 class Reason(IntEnum):
     INSUFFICIENT_FUNDS = 0
     UNKNOWN_RECEIVER = 1

@@ -2,8 +2,8 @@
 
 It is only a cache. Before each use it is tied to a verified account, by the hash of its sent record
 or of its entries. So one that is missing, damaged, restored or of another history makes a payment
-slower, never doubled. From protocol version 4 the sender's own receipts keep it up to date, and the
-statement is read only for orders that came from elsewhere.
+slower, never doubled. From protocol version 4 the sender's own receipts keep it up to date, and a
+node lists only the orders that came from elsewhere.
 """
 
 import logging
@@ -15,13 +15,15 @@ from dataclasses import replace
 from pathlib import Path
 from threading import Lock
 
-from . import forks
+from . import forks, lacking
 from .attempts import Attempts
-from .errors import Invalid, NodeError, require
+from .errors import Invalid, KeyFileError, NodeError, require
+from .lacking import Listed
 from .queries import Queries
 from .reader import Account, VerifiedReceipt
 from .sent import ZERO, SentOrder, hash_after
 from .sent_store import Coverage, SentStore
+from .transfers import first_valid
 
 FILE_NAME = "sent.sqlite"
 # A payment also searches the entries before its `since`, if it has no more than this many to read.
@@ -93,6 +95,7 @@ class UsedReferences:
     def __init__(self, queries: Queries, wallet_directory: Path | None) -> None:
         self._queries = queries
         self._file: Path | str = wallet_directory / FILE_NAME if wallet_directory else _TEMPORARY
+        self._is_a_wallets = wallet_directory is not None
         self._store: SentStore | None = None
         self._tied: Coverage | None = None
         """The newest that this process has tied to the chain."""
@@ -119,6 +122,15 @@ class UsedReferences:
         with self._lock, suppress(*_DAMAGE):
             self._open().add_recent(orders)
 
+    def forget(self, account: Account, attempts: Attempts) -> None:
+        """Starts anew after the account's height."""
+        with self._lock:
+            try:
+                self._start(self._held(account), account, account.height + 1, attempts)
+                self._tie(self._empty(account, account.height + 1), account)
+            except _DAMAGE as error:
+                raise KeyFileError(f"cannot write {self._file}: {error}; move it away") from error
+
     def entries_read(self) -> int:
         """At least how many of the account's first entries no search has to read again."""
         with self._lock, suppress(*_DAMAGE):
@@ -137,29 +149,35 @@ class UsedReferences:
     def _find(
         self, account: Account, since: int, references: Collection[bytes], attempts: Attempts | None
     ) -> Found:
-        store, network = self._open(), self._queries.trust.genesis.hash
-        # A payment must not rest on `since` where that can be helped, but a look-up may.
+        store, trust = self._open(), self._queries.trust
+        has_records = trust.committee.version >= 4
+        # Another copy of a wallet may have paid before `since`, so a payment searches further back
+        # where it can. A wallet on disk always does.
         may_bridge, is_payment = True, attempts is not None
+        if has_records and self._is_a_wallets:
+            since = min(since, held.first if (held := self._held(account)) else 0)
+        listed, may_list = None, has_records
         while True:
-            held = store.coverage()
-            if held and (held.network, held.account) != (network, account.id):
-                held = None
+            held = self._held(account)
             serving = held if held and held.first <= since else None
             if serving and serving == self._tied and serving.end > account.height:
                 if (found := store.find(serving, references)) is not None:
                     return found
-            elif self._match(store, held, account, since):
+            elif self._match(held, account, since, listed.orders if listed else store.recent()):
                 continue
+            elif may_list and (serving or since == 0 or (is_payment and _has_sent_few(account))):
+                listed = lacking.fetch(self._queries, account, serving.end if serving else 0)
+                may_list = False
             elif not serving or (
-                since > serving.end and not (may_bridge and _is_worth_bridging(serving, account))
+                since > serving.end and not (may_bridge and _is_near(serving, account))
             ):
                 is_short = account.entries <= BRIDGED_ENTRIES
                 first = 0 if is_payment and may_bridge and is_short and not held else since
-                self._start(store, held, account, first, attempts)
+                self._start(held, account, first, attempts)
             elif serving.entries_hash == account.entries_hash or (
                 serving.entries_hash is None and _is_silent_from(serving.first, account)
             ):
-                self._tie(store, serving, account)
+                self._tie(serving, account)
             elif serving.end > account.height:
                 # Another process has read further, unless no node has a newer block.
                 older, account = account, self._queries.account(account.id)
@@ -167,58 +185,67 @@ class UsedReferences:
                 require(is_explained, "the cache is of another history")
             else:
                 try:
-                    self._read_pages(store, serving, account)
+                    self._read_pages(serving, account, listed)
                 except NodeError as error:
                     if error.code != "pruned" or serving.end >= since:
                         raise
                     may_bridge = False
-                    if is_payment and serving.sent_hash:
+                    if is_payment and has_records:
                         _log.warning(_UNSEEN, serving.end, since)
 
-    def _match(self, store: SentStore, held: Coverage | None, account: Account, since: int) -> bool:
-        """Ties the store to the account if the orders that it knows lead to the proved sent record."""
+    def _held(self, account: Account) -> Coverage | None:
+        held, network = self._open().coverage(), self._queries.trust.genesis.hash
+        return held if held and (held.network, held.account) == (network, account.id) else None
+
+    def _match(
+        self, held: Coverage | None, account: Account, since: int, orders: list[SentOrder]
+    ) -> bool:
+        """Ties the store to the account if `orders` lead from it to the proved sent record."""
         if account.sent is None:
             return False
-        recent = [order for order in store.recent() if order.height <= account.height]
+        orders = [order for order in orders if order.height <= account.height]
         if held and held.first <= since:
-            later = [order for order in recent if order.height >= held.end]
+            later = [order for order in orders if order.height >= held.end]
             # The hash of its entries leads on only if the account's record started there.
             for start in filter(None, (held.sent_hash, held.entries_hash)):
                 if hash_after(start, later) == account.sent.hash:
-                    self._tie(store, held, account, later)
+                    self._tie(held, account, later)
                     return True
         is_ahead = held is not None and held.end > account.height + 1
-        if is_ahead or hash_after(ZERO, recent) != account.sent.hash:
+        if is_ahead or hash_after(ZERO, orders) != account.sent.hash:
             return False
-        store.start(empty := self._empty(account, 0))
-        self._tie(store, empty, account, recent)
+        self._open().start(empty := self._empty(account, 0))
+        self._tie(empty, account, orders)
         return True
 
     def _start(
-        self,
-        store: SentStore,
-        held: Coverage | None,
-        account: Account,
-        first: int,
-        attempts: Attempts | None,
+        self, held: Coverage | None, account: Account, first: int, attempts: Attempts | None
     ) -> None:
         """Replaces what the store holds by a range that starts at `first`."""
+        store, window = self._open(), self._queries.trust.genesis.window_blocks
         if held and first < held.first and not _is_silent_from(first, account):
             # If those blocks are pruned, what it holds cannot be read again either.
             next(self._queries.pages(account.id, first, first))
         if held and attempts:
-            attempts.add((it, height - 1) for it, height in store.references())
+            # A height may be a node's word, but an id shows when its order can have taken effect.
+            attempts.add((it, max(0, first_valid(id, window) - 1)) for it, id in store.references())
         store.start(self._empty(account, first))
 
     def _empty(self, account: Account, first: int) -> Coverage:
         return Coverage(self._queries.trust.genesis.hash, account.id, first, first, None, 0)
 
-    def _read_pages(self, store: SentStore, held: Coverage, account: Account) -> None:
+    def _read_pages(self, held: Coverage, account: Account, listed: Listed | None) -> None:
         """Reads up to the account's last order. Stores what it has read also if a page fails."""
         new, own, sent = held, list[SentOrder](), account.sent
         last = max(sent.height, held.end) if sent and sent.height else account.height
+        # Only the statement has what came before version 4, and the listed orders may go on from it.
+        stop = (
+            listed.activation - 1
+            if listed and max(held.end, 1) < listed.activation <= last
+            else last
+        )
         try:
-            for page in self._queries.pages(account.id, held.end, last, known=held.entries_hash):
+            for page in self._queries.pages(account.id, held.end, stop, known=held.entries_hash):
                 follows = new.entries_hash in (None, page.opening_hash)
                 require(follows, "the cache is of another history")
                 own += (orders := page.own_orders())
@@ -237,15 +264,13 @@ class UsedReferences:
                     break
         finally:
             if new is not held:
-                store.extend(held, new, own)
+                self._open().extend(held, new, own)
                 self._tied = new
 
-    def _tie(
-        self, store: SentStore, held: Coverage, account: Account, orders: Iterable[SentOrder] = ()
-    ) -> None:
+    def _tie(self, held: Coverage, account: Account, orders: Iterable[SentOrder] = ()) -> None:
         """Moves the end to the account's height, over heights at which it sent only `orders`."""
         self._tied = _through(account, held)
-        store.extend(held, self._tied, orders)
+        self._open().extend(held, self._tied, orders)
 
     def _discard(self) -> None:
         self._close()
@@ -276,10 +301,9 @@ def _is_silent_from(height: int, account: Account) -> bool:
     )
 
 
-def _is_worth_bridging(held: Coverage, account: Account) -> bool:
-    """Whether to read on from the end of `held`, although `since` is later."""
-    is_near = account.entries - held.least_entries <= BRIDGED_ENTRIES
-    # Under version 4, a store that has matched before lacks orders which another copy has sent.
-    return is_near or (
-        bool(held.sent_hash) and account.sent is not None and account.sent.height > 0
-    )
+def _is_near(held: Coverage, account: Account) -> bool:
+    return account.entries - held.least_entries <= BRIDGED_ENTRIES
+
+
+def _has_sent_few(account: Account) -> bool:
+    return account.sent is not None and account.sent.count <= BRIDGED_ENTRIES

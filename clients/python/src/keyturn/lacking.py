@@ -1,0 +1,65 @@
+"""Fetches an account's own orders, such as those that another copy of its wallet has sent."""
+
+from contextlib import suppress
+from dataclasses import dataclass
+
+from .encoding import U64, Hash
+from .errors import NodeError, require
+from .queries import Queries
+from .reader import Account, Reader
+from .references import Reference
+from .sent import Sent, SentOrder
+from .transfers import Outcome
+
+
+@dataclass(frozen=True)
+class _Own:
+    reference: Reference
+    transfer: Hash
+    height: U64
+    outcome: Outcome
+
+
+@dataclass(frozen=True)
+class _Page:
+    activation: U64
+    through: U64
+    orders: tuple[_Own, ...]
+
+
+@dataclass(frozen=True)
+class Listed:
+    """One node's word. The orders count only if they lead to a proved hash, which covers no height."""
+
+    activation: int
+    """The first height of protocol version 4."""
+    orders: list[SentOrder]
+
+
+def fetch(queries: Queries, account: Account, first: int) -> Listed | None:
+    """Those from the height `first` on. After a refusal, the statement has them or names the cause."""
+    if (sent := account.sent) is not None and sent.height >= max(first, 1):
+        with suppress(NodeError):
+            refusals = ("not_found", "pruned", "unauthorized", "bad_answer")
+            return queries.ask(lambda r: _read(r, account.id, sent, first), give_up_on=refusals)
+    return None
+
+
+def _read(reader: Reader, account: bytes, sent: Sent, first: int) -> Listed:
+    orders: list[SentOrder] = []
+    while True:
+        path = f"/v1/accounts/{account.hex()}/sent?from={first}&to={sent.height}"
+        page = reader.node.get_encoded(path, _Page)
+        for it in page.orders:
+            require(
+                first <= it.height <= page.through, "the orders are not in their heights' order"
+            )
+            orders.append(SentOrder(it.height, len(orders), it.transfer, it.reference, it.outcome))
+            first = it.height
+        require(len(orders) <= sent.count, "it lists more orders than the account has sent")
+        if page.through == sent.height:
+            return Listed(page.activation, orders)
+        # A page ends early only with an order, so a liar cannot go on for ever.
+        require(bool(page.orders) and first == page.through < sent.height, "a page ends too early")
+        first += 1
+        reader.node.note_progress()
