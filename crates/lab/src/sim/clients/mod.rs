@@ -8,10 +8,10 @@ mod owners;
 mod treasury;
 mod trial;
 
-use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use hashbrown::HashMap;
 use keyturn_api::{ErrorCode, Progress, Receipts};
 use keyturn_chain::{AccountId, Action, Height, Order, Outcome, Reference, Transfer};
 use keyturn_crypto::{Keys, ProtocolVersion, Suite};
@@ -340,7 +340,7 @@ impl Simulation {
             let transfers = chain.body(height).into_iter().flatten().flat_map(|it| it.transfers);
             transfers.map(move |(it, outcome)| (it.order.reference, (height, outcome)))
         });
-        let held: BTreeMap<_, _> = held.collect();
+        let held: HashMap<_, _> = held.collect();
         self.clients.acknowledged.iter().try_for_each(|&(reference, height, outcome)| {
             let is_kept = !(bodies_from..bodies_end).contains(&height)
                 || held.get(&reference) == Some(&(height, outcome));

@@ -1,7 +1,8 @@
 //! A second set of books, for the checks of exactly-once, of the account rules and of the supply.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
+use hashbrown::{HashMap, HashSet};
 use keyturn_chain::control::{AccountRules, ClassicalAccounts};
 use keyturn_chain::{
     AccountId, Action, Amount, Body, Height, Order, Outcome, Reference, TransferId,
@@ -17,9 +18,10 @@ pub struct Books {
     supply: u64,
     /// For each account of genesis: what it has opened once the common room was used up.
     quotas_used: BTreeMap<AccountId, usize>,
-    /// What the accounts' owners have really signed.
-    authorized: BTreeSet<TransferId>,
-    outcomes: BTreeMap<Reference, (Height, Outcome)>,
+    /// What the accounts' owners have really signed. It and `outcomes` are only looked into, so their
+    /// order decides nothing.
+    authorized: HashSet<TransferId>,
+    outcomes: HashMap<Reference, (Height, Outcome)>,
     /// The keys that each account has last given up.
     former_keys: BTreeMap<AccountId, Owner>,
 }
@@ -50,14 +52,14 @@ impl Books {
             accounts,
             supply,
             quotas_used,
-            authorized: BTreeSet::new(),
-            outcomes: BTreeMap::new(),
+            authorized: HashSet::new(),
+            outcomes: HashMap::new(),
             former_keys: BTreeMap::new(),
         }
     }
 
     pub fn authorize(&mut self, order: &Order) {
-        self.authorized.extend(order.members().map(|member| member.id()));
+        self.authorized.extend(Order::ids(order.members()));
     }
 
     /// Clients never use a reference for two payments.

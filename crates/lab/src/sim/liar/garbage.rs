@@ -6,7 +6,7 @@ use keyturn_chain::control::{Author, Control, ProposalId, Request};
 use keyturn_chain::{
     AccountId, Action, Amount, Height, Order, Reference, Round, Transfer, ValidatorId,
 };
-use keyturn_crypto::{Hash, Keys, SecretKey, Signer};
+use keyturn_crypto::{Approval, Digest, Hash, Keys, SecretKey, Signer};
 use keyturn_ledger::{Batch, Bundle, State};
 use keyturn_protocol::{Consensus, Draft, Limits};
 
@@ -125,11 +125,20 @@ impl Spammer<'_> {
         let sender = self.accounts[rng.index(self.accounts.len())];
         let action = Action::Pay { receiver: sender, amount: Amount(1) };
         let reference = Reference(rng.bytes());
-        let signer = impostor(self.state.account(&sender)?.keys.sole()?)?;
-        Some(
-            Order { sender, reference, last_valid, after: None, action }
-                .sign(&self.network, &signer),
-        )
+        let (order, keys) = (
+            Order { sender, reference, last_valid, after: None, action },
+            self.state.account(&sender)?.keys,
+        );
+        if let Some(keys) = keys.sole() {
+            return Some(order.sign(&self.network, &impostor(keys)?));
+        }
+        let approve = |(holder, own)| {
+            let signatures = impostor(own)?.sign(&self.network, &Digest::new(&keys, &order));
+            Some(Approval { holder, signatures })
+        };
+        let holders = (0..).zip(&keys.holders()[..keys.threshold()]);
+        let approvals: Vec<_> = holders.map(approve).collect::<Option<_>>()?;
+        Some(Transfer { signatures: keys.join(&approvals).ok()?, order })
     }
 
     fn control(&self, garbage: Garbage, count: u64, rng: &mut SimRng) -> Option<Control> {
