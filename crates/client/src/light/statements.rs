@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keyturn_api::{ErrorCode, StatementQuery};
 use keyturn_chain::{AccountId, Amount, Entry, Height, StatementPage};
@@ -13,6 +14,8 @@ use crate::{Node, Result};
 
 /// Enough to hide the round trips to a far node.
 const HEADERS_AT_ONCE: usize = 64;
+/// Each round trip of a search narrows its range to one of this many parts.
+const SEARCH_PARTS: u64 = 16;
 
 /// Every entry of one account in a range of heights, proved complete.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -129,15 +132,48 @@ impl Light {
     /// The first height whose block's time is `time_ms` or later, or the one after the trusted
     /// height `tip` if there is none up to that.
     pub async fn first_height_at(&self, time_ms: u64, tip: Height) -> Result<Height> {
-        let (mut low, mut high) = (Height::GENESIS, tip.next());
-        while low < high {
-            let middle = low + high.since(low) / 2;
-            if self.time(middle).await? < time_ms {
-                low = middle.next();
-            } else {
-                high = middle;
-            }
+        first_that(tip, async |height| Ok(self.time(height).await? >= time_ms)).await
+    }
+}
+
+/// The first height up to `tip` from which `holds` is true, or the one after `tip`.
+async fn first_that(tip: Height, holds: impl AsyncFn(Height) -> Result<bool>) -> Result<Height> {
+    let (mut low, mut high) = (Height::GENESIS, tip.next());
+    while low < high {
+        let step = high.since(low).div_ceil(SEARCH_PARTS);
+        let probes: Vec<_> =
+            (low.0 + step - 1..high.0).step_by(step as usize).map(Height).collect();
+        let found = try_join_all(probes.iter().map(|&height| holds(height))).await?;
+        let (before, from) = probes.split_at(found.partition_point(|holds| !holds));
+        low = before.last().map_or(low, |height| height.next());
+        high = from.first().copied().unwrap_or(high);
+    }
+    Ok(low)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Searches where each answer takes a second, and gives the result with the seconds that it took.
+    async fn search(tip: u64, first: u64) -> (u64, u64) {
+        let holds = async |height: Height| {
+            assert!(height.0 <= tip);
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            Ok(height.0 >= first)
+        };
+        let start = Instant::now();
+        (first_that(Height(tip), holds).await.unwrap().0, start.elapsed().as_secs())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_search_finds_every_height_and_takes_seven_round_trips_for_a_year_of_blocks() {
+        for (tip, first) in (0..70).flat_map(|tip| (0..=tip + 1).map(move |first| (tip, first))) {
+            assert_eq!(search(tip, first).await.0, first, "of {tip}");
         }
-        Ok(low)
+        for first in [0, 1, 31_415_926, 63_000_000, 63_000_001] {
+            let (found, round_trips) = search(63_000_000, first).await;
+            assert!(found == first && round_trips <= 7, "{found} for {first} in {round_trips}");
+        }
     }
 }
