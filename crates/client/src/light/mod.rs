@@ -8,6 +8,7 @@ mod newest;
 mod options;
 mod proofs;
 mod receipts;
+mod standings;
 mod statements;
 mod survey;
 

@@ -1,9 +1,8 @@
 //! What the chain says of a file before anything is sent. A rejected payment uses up its reference,
 //! so whatever `--dry-run` foresees also stops a real run.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
-use futures_util::{StreamExt, TryStreamExt, stream};
 use keyturn_chain::{AccountId, Amount, Height, Reason};
 use keyturn_client::{Light, Paid, Search, Standing};
 use keyturn_crypto::{Hash, Owner};
@@ -17,9 +16,6 @@ use crate::failure::Result;
 use crate::output::{List, Report};
 use crate::party::about_sender;
 use crate::source::Source;
-
-/// Enough to hide the round trips to a far node, and few enough for a proxy's connections.
-const RECEIVERS_AT_ONCE: usize = 128;
 
 pub struct Forecast {
     /// Each row's outcome up to the height `through`, if it has one.
@@ -54,13 +50,8 @@ impl Forecast {
         assert!(height <= through, "a long order must follow only orders that were searched");
         let open = || payroll.rows.iter().zip(&earlier).filter(|(_, paid)| paid.is_none());
         let receivers: HashSet<_> = open().map(|(row, _)| row.to).collect();
-        let standings = stream::iter(receivers).map(async |id| {
-            let standing = light.said_standing(id).await?;
-            source.note_progress();
-            Ok::<_, keyturn_client::Error>((id, standing))
-        });
-        let standings: HashMap<_, _> =
-            standings.buffer_unordered(RECEIVERS_AT_ONCE).try_collect().await?;
+        let standings =
+            light.said_standings(&Vec::from_iter(receivers), || source.note_progress()).await?;
         let to_frozen = open().filter(|(row, _)| standings[&row.to] == Standing::Frozen);
         to_frozen.take(LISTED_ROWS).for_each(|(row, _)| warn_of_frozen(row.to));
         let payable = open().filter(|(row, _)| standings[&row.to] != Standing::Unknown);

@@ -6,6 +6,7 @@ mod files_of_payments;
 mod frozen;
 #[cfg(feature = "protocol-2")]
 mod joint;
+mod many_receivers;
 mod outputs;
 mod retries;
 mod rotation;

@@ -1,0 +1,45 @@
+//! A file with more receivers than can be asked about one by one.
+
+use std::fmt::Write;
+use std::fs;
+use std::sync::Arc;
+
+use keyturn_api::{ErrorCode, Standings};
+
+use crate::operators::api;
+use crate::relay::{Fault, Relay};
+use crate::support::{Sandbox, quick};
+
+const LISTS: &str = "/v1/accounts?";
+
+#[test]
+fn receivers_are_looked_up_in_lists_and_old_or_lying_nodes_do_not_change_what_an_honest_one_says() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(1));
+    let known = sandbox.ok("account show test:1")["id"].take();
+    let mut file = format!("to,amount,reference\n{},7,KNOWN\n", known.as_str().unwrap());
+    (0..249).for_each(|row| writeln!(file, "{row:064x},1,R{row}").unwrap());
+    fs::write(sandbox.path("day.csv"), file).unwrap();
+    let forecast = |relays: &[&Relay]| {
+        let nodes: String = relays.iter().map(|relay| format!(" --node {}", relay.url)).collect();
+        let (_, report) = sandbox.run(&format!("pay day.csv --from test:0 --dry-run{nodes}"));
+        let rows = report["payments"].as_array().unwrap_or_else(|| panic!("{report}"));
+        rows.iter().filter(|row| !row["problem"].is_null()).count()
+    };
+    let relay = |route, fault| Relay::new(api(&net, 0), route, fault);
+
+    let honest = relay("/no-route", Fault::Swallow);
+    assert_eq!(forecast(&[&honest]), 249);
+    assert!(honest.requests(&format!("/v1/accounts/{:056}", 0)).is_empty());
+
+    assert_eq!(forecast(&[&relay(LISTS, Fault::Refuse(ErrorCode::NotFound))]), 249);
+    let known = known.as_str().unwrap().parse().unwrap();
+    let deny = move |bytes: axum::body::Bytes| {
+        let mut said: Standings = serde_json::from_slice(&bytes).unwrap();
+        said.unknown.push(known);
+        serde_json::to_vec(&said).unwrap()
+    };
+    let liar = relay(LISTS, Fault::Edit(Arc::new(deny)));
+    assert_eq!(forecast(&[&liar]), 250);
+    assert_eq!(forecast(&[&liar, &liar, &liar, &honest]), 249);
+}
