@@ -167,13 +167,6 @@ impl Cargo {
 
 impl Message {
     /// A release closes a link on a message that it does not know, so its links go without those.
-    pub fn is_understood_by_release_1(&self) -> bool {
-        match self {
-            Self::Request(request) => request.ask.is_understood_by_release_1(),
-            _ => self.is_understood_by_release_2(),
-        }
-    }
-
     pub fn is_understood_by_release_2(&self) -> bool {
         use Consensus::{Feed, Relayed, Vouch};
         let Self::Consensus(message) = self else { return true };

@@ -196,12 +196,12 @@ fn a_relay_that_forges_votes_gets_no_honest_signer_blamed() {
 }
 
 #[test]
-fn a_peer_of_the_first_release_gets_and_sends_every_vote_directly() {
+fn a_peer_of_release_0_2_gets_and_sends_every_vote_directly() {
     let mut network = relaying(5);
     network.kill(FAULTY);
     let old = FAULTY.end..FAULTY.end + 10;
     network.kill(old.clone());
-    let is_new = |message: &Message| !message.is_understood_by_release_1();
+    let is_new = |message: &Message| !message.is_understood_by_release_2();
     network.impose(Rule::lose(old.clone(), ALL).both_ways().only(is_new));
     network.start(old.clone());
     network.wait_until_voting(old);

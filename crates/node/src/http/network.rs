@@ -5,16 +5,12 @@ use std::time::{Duration, SystemTime};
 
 use keyturn_api::{Absence, Missing, NetworkStatus};
 use keyturn_chain::{Committee, Member, Weight};
-use keyturn_crypto::ProtocolVersion;
 use keyturn_protocol::{Attendance, Standing};
 use keyturn_storage::{ChainReader, Proofs};
 
 use super::App;
 use crate::mesh::Contact;
 use crate::runtime::DiskTrouble;
-
-/// The newest protocol version of the builds that tell their peers nothing about themselves.
-const VERSION_OF_SILENT_BUILDS: ProtocolVersion = ProtocolVersion(2);
 
 impl App {
     /// That of the open height, or the newest that the node knows while it has no ledger.
@@ -129,8 +125,7 @@ fn sight(
 ) -> Sight {
     let is_linked = contact.is_some_and(|contact| contact.is_linked);
     let condition = contact.and_then(|contact| contact.condition);
-    let version = condition.map_or(VERSION_OF_SILENT_BUILDS, |it| it.newest_version);
-    let is_old = !follows && contact.is_some() && version < committee.version;
+    let is_old = !follows && condition.is_some_and(|it| it.newest_version < committee.version);
     let said = condition.filter(|_| !follows).and_then(|condition| condition.trouble());
     Sight::Missing(match attendance {
         _ if !committee.is_keyed(member) => Absence::NoKey,

@@ -33,7 +33,7 @@ impl Condition {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Contact {
     pub is_linked: bool,
-    /// The last that it said. A build of the first dialect says nothing.
+    /// The last that it said. A validator says nothing while it loads its state.
     pub condition: Option<Condition>,
 }
 

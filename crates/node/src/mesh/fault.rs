@@ -23,6 +23,8 @@ pub enum Fault {
     Tls(#[from] rustls::Error),
     #[error("the peer has another genesis, with the hash {0}")]
     OtherGenesis(Hash),
+    #[error("the peer names no protocol: if it runs release 0.1, upgrade it to 0.2 first")]
+    NoDialect,
     #[error("{0}")]
     Rejected(#[from] Rejection),
     #[error("a frame is of the unknown kind {0}")]

@@ -18,29 +18,24 @@ use super::process::{Dialect, ProcessProof};
 pub const HEAD_BYTES: usize = 5;
 
 /// What the two ends of a link say about the link itself.
+///
+/// The tag 0 was the hello of release 0.1.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Signal {
-    Hello(Hello),
-    Proof(Proof),
-    Ping,
-    Pong,
+    Proof(Proof) = 1,
+    Ping = 2,
+    Pong = 3,
     /// The sender has moved to another link, and writes no more to this one.
-    Done,
-    /// The second dialect's hello. It and all that follow are unknown to the first dialect.
-    Introduction(Hello, Introduction),
-    Condition(Condition),
-    Address(Announcement),
+    Done = 4,
+    Hello(Hello) = 5,
+    Condition(Condition) = 6,
+    Address(Announcement) = 7,
     /// Asks for these validators' announcements, where they are later than the given time.
-    WantAddresses(Vec<(ValidatorId, u64)>),
+    WantAddresses(Vec<(ValidatorId, u64)>) = 8,
     /// The sender, which was loading its state at its hello, now wants votes and batches.
-    Loaded,
-}
-
-/// What the second dialect adds to a hello.
-#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
-pub struct Introduction {
-    pub process: ProcessProof,
-    pub is_loading: bool,
+    Loaded = 9,
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
@@ -50,6 +45,8 @@ pub struct Hello {
     /// The port on which the sender listens, which spares the receiver a second link to it.
     pub port: u16,
     pub proof: Option<Proof>,
+    pub process: ProcessProof,
+    pub is_loading: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -118,11 +115,8 @@ impl Encoded {
             }
             _ => Precedence::InTurn,
         };
-        let dialect = match message {
-            _ if message.is_understood_by_release_1() => Dialect::First,
-            _ if message.is_understood_by_release_2() => Dialect::Second,
-            _ => Dialect::Third,
-        };
+        let dialect =
+            if message.is_understood_by_release_2() { Dialect::Second } else { Dialect::Third };
         let is_request = matches!(
             message,
             Message::Request(_)
@@ -143,7 +137,7 @@ impl Encoded {
     pub(super) fn with(value: &impl BorshSerialize, precedence: Precedence) -> Self {
         let mut bytes = Vec::with_capacity(borsh::object_length(value).expect("it has a length"));
         value.serialize(&mut bytes).expect("a vector takes every write");
-        Self { bytes: bytes.into(), precedence, dialect: Dialect::First, is_request: false }
+        Self { bytes: bytes.into(), precedence, dialect: Dialect::OLDEST, is_request: false }
     }
 
     /// Keeps the message from links that do not understand `dialect`.

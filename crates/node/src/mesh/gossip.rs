@@ -14,7 +14,6 @@ use super::fault::Fault;
 use super::frame::Signal;
 use super::limits::{ASK_TICKS, SIGNATURE_COST_BYTES};
 use super::link::LinkId;
-use super::process::Dialect;
 use crate::clock;
 use crate::home::PeerAddress;
 
@@ -70,16 +69,14 @@ impl Mesh {
         self.ask_for_addresses();
     }
 
-    /// The links to validators that understand addresses.
-    fn listeners(&self) -> impl Iterator<Item = LinkId> {
-        let ids = self.routes.range(..Peer::Guest(0)).flat_map(|(_, ids)| ids).copied();
-        ids.filter(|id| self.links[id].dialect() >= Dialect::Second)
+    fn validator_links(&self) -> impl Iterator<Item = LinkId> {
+        self.routes.range(..Peer::Guest(0)).flat_map(|(_, ids)| ids).copied()
     }
 
     /// Signs this node's address, at the start and again under new keys.
     fn sign_address(&mut self) {
         let local = || {
-            let local = self.listeners().filter_map(|id| self.links[&id].channel.local_ip());
+            let local = self.validator_links().filter_map(|id| self.links[&id].channel.local_ip());
             Some(
                 SocketAddr::new(local.min_by_key(|ip| ip.is_loopback())?, self.address.port())
                     .into(),
@@ -105,7 +102,7 @@ impl Mesh {
         }
         let missing = self.other_members().filter(|id| !self.linked.validators.contains(id));
         let wanted = missing.map(|id| (id, self.directory.time_of(id))).collect();
-        if let Some(id) = self.listeners().choose(&mut rand::rng()) {
+        if let Some(id) = self.validator_links().choose(&mut rand::rng()) {
             let ask = Signal::WantAddresses(wanted);
             self.step(id, |mesh, id| mesh.link(id).map(|link| link.signal(&ask)));
         }

@@ -31,9 +31,9 @@ impl End {
 }
 
 #[derive(BorshSerialize)]
-struct Claim(End, ValidatorId);
+struct IdentityClaim(End, ValidatorId);
 
-impl Signable for Claim {
+impl Signable for IdentityClaim {
     const DOMAIN: Domain = Domain::new("keyturn/1/link");
 }
 
@@ -102,7 +102,7 @@ impl Credentials {
 impl Prover {
     /// `None` if a remote signer did not sign, as for [`Self::announce`].
     pub fn prove(&self, end: End) -> Option<Proof> {
-        let signatures = self.sign(&Claim(end, self.validator))?;
+        let signatures = self.sign(&IdentityClaim(end, self.validator))?;
         Some(Proof { validator: self.validator, keys: self.keys, signatures })
     }
 
@@ -159,7 +159,7 @@ impl Identity {
         let Some(Proof { validator, keys, signatures }) = &self.kept else { return Ok(()) };
         let mut recent = credentials.recent_keys(*validator);
         let Some(keys) = recent.find(|recent| recent.fingerprint() == *keys) else { return Ok(()) };
-        keys.verify(&credentials.network, &Claim(end, *validator), signatures)
+        keys.verify(&credentials.network, &IdentityClaim(end, *validator), signatures)
             .map_err(|error| Fault::BadProof(*validator, error))?;
         if self.recent_validator() != Some(*validator) {
             self.grace_ticks = 0;

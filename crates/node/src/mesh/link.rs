@@ -117,7 +117,7 @@ impl Link {
     }
 
     pub fn dialect(&self) -> Dialect {
-        self.session.as_ref().map_or(Dialect::First, |session| session.dialect)
+        self.session.as_ref().map_or(Dialect::OLDEST, |session| session.dialect)
     }
 
     /// Far peers come first, as near ones have time to spare. Peers alike come in random order, or
@@ -170,7 +170,7 @@ impl Link {
     pub fn tell(&mut self, condition: Condition, address: Option<&Announcement>) {
         let is_validator = matches!(self.peer(), Some(Peer::Validator(_)));
         let is_early = self.session.as_ref().is_some_and(|session| session.loaders.any());
-        if is_early || !(self.is_routed && is_validator && self.dialect() >= Dialect::Second) {
+        if is_early || !(self.is_routed && is_validator) {
             return;
         }
         if self.told_condition.replace(condition) != Some(condition) {

@@ -13,14 +13,13 @@ use super::identity::End;
 /// The set of messages that both ends of a link understand. TLS negotiates it, by ALPN.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Dialect {
-    /// That of release 0.1, which offers no ALPN name and closes a link on an unknown message.
-    First,
     /// That of release 0.2.
     Second,
     Third,
 }
 
 impl Dialect {
+    pub const OLDEST: Self = Self::Second;
     pub const NEWEST: Self = Self::Third;
     /// The newest comes first, since the acceptor takes the first of its own that the dialer offers.
     pub(super) const NAMES: [(Self, &[u8]); 2] =
@@ -32,14 +31,14 @@ impl Dialect {
 pub struct Instance {
     /// The hash of its TLS key.
     pub tls: Hash,
-    /// The fingerprint of its lattice key. A process of the first dialect has none.
+    /// The fingerprint of its lattice key, once its hello has proved that.
     pub lattice: Option<Hash>,
 }
 
 #[derive(BorshSerialize)]
-struct Claim(End);
+struct ProcessClaim(End);
 
-impl Signable for Claim {
+impl Signable for ProcessClaim {
     const DOMAIN: Domain = Domain::new("keyturn/1/process");
 }
 
@@ -58,7 +57,7 @@ impl ProcessKey {
     }
 
     pub fn prove(&self, network: &Hash, end: End) -> ProcessProof {
-        ProcessProof { keys: self.0.keys(), signatures: self.0.sign(network, &Claim(end)) }
+        ProcessProof { keys: self.0.keys(), signatures: self.0.sign(network, &ProcessClaim(end)) }
     }
 }
 
@@ -66,7 +65,7 @@ impl ProcessProof {
     /// The fingerprint of the lattice key that `end` holds.
     pub fn verify(&self, network: &Hash, end: End) -> Result<Hash, Fault> {
         let is_proved = self.keys.suite() == Some(Suite::LATTICE)
-            && self.keys.verify(network, &Claim(end), &self.signatures).is_ok();
+            && self.keys.verify(network, &ProcessClaim(end), &self.signatures).is_ok();
         let fault = Fault::Misbehaved("the proof of its process key fails");
         is_proved.then(|| self.keys.fingerprint()).ok_or(fault)
     }

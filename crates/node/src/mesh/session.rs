@@ -9,12 +9,12 @@ use keyturn_protocol::Peer;
 
 use super::dialer::TargetId;
 use super::fault::Fault;
-use super::frame::{Hello, Incoming, Introduction, Signal};
+use super::frame::{Hello, Incoming, Signal};
 use super::identity::{End, Identity, Side};
 use super::limits::MESSAGE_COST_BYTES;
 use super::link::{Greeting, Link, LinkId, Session};
 use super::loading::Loaders;
-use super::process::{Dialect, Instance};
+use super::process::Instance;
 use super::pulse::Pulse;
 use super::routes::guest_number;
 use super::{Mesh, News, tls};
@@ -61,7 +61,7 @@ impl Mesh {
         }
         let link = self.links.get_mut(&id).ok_or(Fault::Closed)?;
         let (own_end, dialect) =
-            (End { exporter, side: link.side }, tls::dialect(&link.channel.tls));
+            (End { exporter, side: link.side }, tls::dialect(&link.channel.tls)?);
         let proof = self.prover.as_ref().and_then(|prover| prover.prove(own_end));
         link.session = Some(Session {
             instance: Instance { tls: key, lattice: None },
@@ -70,20 +70,21 @@ impl Mesh {
             own_keys: proof.as_ref().map(|proof| proof.keys),
             pulse: Pulse::new(link.first_write.map(|at| at.elapsed()).unwrap_or_default()),
             identity: Identity::default(),
-            loaders: Loaders::new(self.is_loading && dialect >= Dialect::Second),
+            loaders: Loaders::new(self.is_loading),
             greeting: None,
             done_sent: false,
             done_received: false,
         });
-        let network = self.credentials.network;
-        let hello = Hello { format: Format, network, port: self.address.port(), proof };
-        link.signal(&match dialect {
-            Dialect::First => Signal::Hello(hello),
-            Dialect::Second | Dialect::Third => {
-                let process = self.process_key.prove(&network, own_end);
-                Signal::Introduction(hello, Introduction { process, is_loading: self.is_loading })
-            }
-        });
+        let (network, port) = (self.credentials.network, self.address.port());
+        let (process, is_loading) = (self.process_key.prove(&network, own_end), self.is_loading);
+        link.signal(&Signal::Hello(Hello {
+            format: Format,
+            network,
+            port,
+            proof,
+            process,
+            is_loading,
+        }));
         Ok(())
     }
 
@@ -91,10 +92,7 @@ impl Mesh {
         let link = self.links.get_mut(&id).ok_or(Fault::Closed)?;
         let (Some(peer), Some(session)) = (link.peer(), &mut link.session) else {
             return match incoming {
-                Incoming::Signal(Signal::Hello(hello)) => self.greet(id, hello, None),
-                Incoming::Signal(Signal::Introduction(hello, introduction)) => {
-                    self.greet(id, hello, Some(introduction))
-                }
+                Incoming::Signal(Signal::Hello(hello)) => self.greet(id, hello),
                 _ => Err(Fault::OutOfTurn),
             };
         };
@@ -105,9 +103,7 @@ impl Mesh {
                 self.counters.received_messages.fetch_add(1, Relaxed);
                 self.news.extend(is_linked.then_some(News::Message(peer, message, bytes)));
             }
-            Incoming::Signal(Signal::Hello(_) | Signal::Introduction(..)) => {
-                return Err(Fault::OutOfTurn);
-            }
+            Incoming::Signal(Signal::Hello(_)) => return Err(Fault::OutOfTurn),
             Incoming::Signal(Signal::Proof(proof)) => session.identity.keep(proof),
             Incoming::Signal(Signal::Loaded) => link.on_peer_loaded()?,
             Incoming::Signal(Signal::Ping) => link.signal(&Signal::Pong),
@@ -139,20 +135,14 @@ impl Mesh {
         Ok(())
     }
 
-    fn greet(
-        &mut self,
-        id: LinkId,
-        hello: Hello,
-        introduction: Option<Introduction>,
-    ) -> Result<(), Fault> {
+    fn greet(&mut self, id: LinkId, hello: Hello) -> Result<(), Fault> {
         let network = self.credentials.network;
         if hello.network != network {
             return Err(Fault::OtherGenesis(hello.network));
         }
         let session = self.link(id)?.session.as_ref().ok_or(Fault::OutOfTurn)?;
         let far_end = session.own_end.opposite();
-        let is_loading = introduction.as_ref().is_some_and(|it| it.is_loading);
-        let lattice = introduction.map(|it| it.process.verify(&network, far_end)).transpose()?;
+        let lattice = Some(hello.process.verify(&network, far_end)?);
         let (instance, mut identity) =
             (Instance { lattice, ..session.instance }, Identity::default());
         if let Some(proof) = hello.proof {
@@ -184,7 +174,7 @@ impl Mesh {
             .ok_or(Fault::OutOfTurn)?;
         (session.instance, session.identity) = (instance, identity);
         session.greeting = Some(Greeting { order: self.hellos, guest });
-        session.loaders.note_peer(is_loading);
+        session.loaders.note_peer(hello.is_loading);
         let peer = session.identity.validator().map_or(Peer::Guest(guest), Peer::Validator);
         self.give_up_calls(&called_there);
         self.reroute_peer(peer);

@@ -206,8 +206,7 @@ impl Peers {
         if !self.is_trusted(peer) {
             // Each unanswered request spaces the next one further. Bulk ones are spaced apart from
             // the others, or they could take every turn from those for the tip.
-            let owed = flights.filter(|flight| flight.ask.is_understood_by_release_1());
-            let alike = owed.filter(|flight| flight.ask.is_bulk() == is_bulk);
+            let alike = flights.filter(|flight| flight.ask.is_bulk() == is_bulk);
             let last = alike.clone().map(|flight| flight.sent_at).max().unwrap_or_default();
             free_at = free_at.max(last + self.patience(ask) * alike.count() as u32);
         }
@@ -287,9 +286,7 @@ impl Peers {
         self.banned.retain(|_, until| *until > now);
         self.flights.retain(|_, flight| flight.sent_at + LIFETIME > now);
         for flight in self.flights.values_mut() {
-            let is_overdue = flight.due_at.take_if(|due_at| *due_at <= now).is_some();
-            // Silence is no fault in a peer whose build may lack the request.
-            if is_overdue && flight.ask.is_understood_by_release_1() {
+            if flight.due_at.take_if(|due_at| *due_at <= now).is_some() {
                 self.backoff = (self.backoff + 1).min(MAX_WINDOW - MIN_WINDOW);
                 self.sources.entry(flight.peer).or_default().doubted_until = now + DOUBT;
             }

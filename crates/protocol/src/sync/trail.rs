@@ -41,8 +41,6 @@ pub(super) struct Trail {
     has_more: bool,
     /// Whether a peer has shown that it holds the proven header, or its parent if that is enough.
     is_confirmed: bool,
-    /// The header that names the committee before the newest.
-    earlier_naming: Option<Header>,
     handovers: Queue<Handover>,
 }
 
@@ -66,7 +64,6 @@ impl Trail {
             proven,
             has_more: false,
             is_confirmed: false,
-            earlier_naming: None,
             handovers: Queue::default(),
         })
     }
@@ -140,7 +137,6 @@ impl Trail {
         if !is_on_trail {
             self.schedule = Some(chain.schedule().clone());
             (self.proven, self.has_more, self.handovers) = (None, false, Queue::default());
-            self.earlier_naming = None;
         }
     }
 
@@ -292,9 +288,7 @@ impl Trail {
             chain.require_known(&header, committee)?;
         }
         let schedule = self.schedule.as_mut().expect("a handover follows a schedule");
-        let earlier_naming = schedule.naming_header().cloned();
         Arc::make_mut(schedule).append(&header, committee)?;
-        self.earlier_naming = earlier_naming;
         // The old committee has signed nothing above its handover, so a tip there was forged.
         self.is_confirmed &= header.height >= self.proven();
         self.proven = Some(header.into_inner());
@@ -330,31 +324,12 @@ impl Trail {
         if self.target(chain) != Some(Checkpoint::of(&ancestry.descendant)) {
             return Ok(Worth::Stale);
         }
-        let history = Some(History::at_epoch_of(chain.epochs(), &last, &ancestry)?);
+        let history = History::at_epoch_of(chain.epochs(), &last, &ancestry)?;
         if committee.hash() != ancestry.descendant.committee {
             return Err(Rejection::WrongCommittee(ancestry.descendant.height).into());
         }
         self.skip(chain, Landing { last: Checkpoint::of(&last), history, committee })?;
         Ok(Worth::Useful)
-    }
-
-    /// Skips to the newest dependable handover, if the chain must get past a trusted block and no peer has
-    /// proved where an epoch starts. One of release 0.1 cannot. The node then goes on only once it
-    /// has checked the whole past, or a peer has given that proof after all.
-    pub fn skip_by_handover(&mut self, chain: &mut Chain) -> Result<(), Stop> {
-        let Some((required, schedule)) = chain.required().zip(self.schedule()) else {
-            return Ok(());
-        };
-        let heights = required.block.height..=self.dependable_height(chain);
-        let is_fit =
-            |last: &&Header| chain.epochs().is_last(last.height) && heights.contains(&last.height);
-        match schedule.naming_header().into_iter().chain(&self.earlier_naming).find(is_fit) {
-            Some(last) if self.is_confirmed && chain.is_cut_off() => {
-                let committee = Committee::clone(schedule.committee_at(last.height.next()));
-                self.skip(chain, Landing { last: Checkpoint::of(last), history: None, committee })
-            }
-            _ => Ok(()),
-        }
     }
 
     fn skip(&mut self, chain: &mut Chain, landing: Landing) -> Result<(), Stop> {

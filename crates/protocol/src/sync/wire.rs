@@ -106,11 +106,6 @@ pub struct Piece {
 }
 
 impl Ask {
-    /// A peer of release 0.1 never gets any other. So none is sent a reply that it does not know.
-    pub fn is_understood_by_release_1(&self) -> bool {
-        !matches!(self, Self::NextCommittee { .. } | Self::EpochStart { .. })
-    }
-
     pub(super) fn is_bulk(&self) -> bool {
         matches!(self, Self::Runs { .. } | Self::Bodies { .. } | Self::Part { .. })
     }

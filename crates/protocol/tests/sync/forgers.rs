@@ -11,7 +11,7 @@ use keyturn_storage::{ChainReader, ChainWriter, MemoryChain};
 
 use crate::network::{LONG, Network, secret, settings};
 use crate::node::Node;
-use crate::skipping::{assert_ends_like, checkpoint, eager, no_long_stretch, released};
+use crate::skipping::{assert_ends_like, checkpoint, eager, no_long_stretch, no_proof_of_a_start};
 
 /// What the holder of every Ed25519 key can make: a longer classical chain, one that migrates to
 /// its own lattice keys, and another classical past that hands over to the true hybrid committee.
@@ -111,7 +111,7 @@ fn wiped(source: &MemoryChain) -> (&MemoryChain, MemoryChain) {
 #[test]
 fn a_forged_handover_to_the_anchors_committee_does_not_stop_a_node_with_an_older_checkpoint() {
     let (source, [.., past]) = (just_hybrid(), forgeries());
-    let mut node = misled_from_a_checkpoint(wiped(&source), (&past, 19), released);
+    let mut node = misled_from_a_checkpoint(wiped(&source), (&past, 19), no_proof_of_a_start);
     node.link(&source);
     assert_ends_like(&mut node, &source);
 }
@@ -155,14 +155,15 @@ fn a_node_forgets_a_forged_tip_once_it_has_a_handover_below_it() {
 }
 
 #[test]
-fn a_node_with_an_anchor_takes_no_forged_past_beside_peers_of_release_1() {
+fn a_node_with_an_anchor_takes_no_forged_past_from_peers_that_prove_no_start() {
     let (genesis, source) = &*LONG;
     for forgery in forgeries() {
         let mut node =
             Node::start(genesis, MemoryChain::new(genesis).with_anchor_of(source), settings());
-        (0..3)
-            .for_each(|_| node.link_with(&forgery, Height(300), |sent| boasting(released(sent)?)));
-        node.link_with(source, Height(205), released);
+        (0..3).for_each(|_| {
+            node.link_with(&forgery, Height(300), |sent| boasting(no_proof_of_a_start(sent)?))
+        });
+        node.link(source);
         assert_ends_like(&mut node, source);
     }
 }

@@ -7,7 +7,7 @@ use keyturn_chain::{Checkpoint, Height, decode, encode};
 use keyturn_crypto::{Hash, Suite};
 use keyturn_protocol::executor::Settings;
 use keyturn_protocol::sync::{Ask, Reply, Request, Response, serve};
-use keyturn_storage::{ChainReader, ChainWriter, MemoryChain, Proofs};
+use keyturn_storage::{ChainReader, ChainWriter, Gap, MemoryChain, Proofs};
 
 use crate::network::{LONG, Network, settings};
 use crate::node::Node;
@@ -20,8 +20,8 @@ pub fn checkpoint(disk: &MemoryChain, height: u64) -> Checkpoint {
     Checkpoint::of(&disk.header(Height(height)).unwrap().unwrap())
 }
 
-/// A peer of release 0.1, to which links never carry the newer requests.
-pub fn released(response: Response) -> Option<Response> {
+/// A peer that proves no checkpoint's committee and no epoch's start.
+pub fn no_proof_of_a_start(response: Response) -> Option<Response> {
     let is_new = matches!(response.reply, Reply::NextCommittee(_) | Reply::EpochStart(_));
     (!is_new).then_some(response)
 }
@@ -111,17 +111,30 @@ fn a_node_that_was_long_away_fetches_only_the_epochs_that_it_missed() {
 }
 
 #[test]
-fn a_wiped_node_starts_at_its_anchor_also_beside_peers_of_release_1() {
+fn a_wiped_node_starts_at_its_anchor() {
     let (genesis, source) = &*LONG;
     assert_eq!(source.anchor().unwrap().unwrap().block(), checkpoint(source, 39));
-    for conduct in [Some, released] {
-        let wiped = MemoryChain::new(genesis).with_anchor_of(source);
-        let mut node = Node::start(genesis, wiped, settings());
-        node.link_with(source, Height(205), conduct);
-        node.run_until(|node| node.disk.extent().headers > Height::GENESIS);
-        assert!(node.disk.extent().headers >= Height(29));
-        assert_ends_like(&mut node, source);
-    }
+    let wiped = MemoryChain::new(genesis).with_anchor_of(source);
+    let mut node = Node::start(genesis, wiped, settings());
+    node.link(source);
+    node.run_until(|node| node.disk.extent().headers > Height::GENESIS);
+    assert!(node.disk.extent().headers >= Height(29));
+    assert_ends_like(&mut node, source);
+}
+
+/// Release 0.2 left such a gap when it skipped beside peers of release 0.1.
+#[test]
+fn a_node_goes_on_from_a_gap_that_lacks_the_tree_of_epochs() {
+    let (genesis, source) = &*LONG;
+    let (last, mut disk) =
+        (checkpoint(source, 39), MemoryChain::new(genesis).with_anchor_of(source));
+    let committee = source.anchor().unwrap().unwrap().committee.into();
+    let earlier_tips = vec![Checkpoint { height: Height::GENESIS, hash: genesis.hash() }];
+    let epochs = 0..genesis.epochs().of(last.height.next());
+    disk.skip(Gap { epochs, last_hash: last.hash, committee, sealed: None, earlier_tips }).unwrap();
+    let mut node = Node::start(genesis, disk, settings());
+    node.link(source);
+    assert_ends_like(&mut node, source);
 }
 
 #[test]
@@ -263,18 +276,17 @@ fn catch_up_past_a_lone_holder(tip: u64) {
     let empty = || MemoryChain::new(&network.genesis);
     let checkpoint = Some(checkpoint(&honest, 25));
     for liar in liars {
-        let starts: [(_, _, Conduct); 5] = [
-            (empty(), settings(), Some),
-            (empty(), eager(), Some),
-            (empty(), Settings { checkpoint, ..eager() }, Some),
-            (empty().with_anchor_of(&anchored), settings(), Some),
-            (empty().with_anchor_of(&anchored), settings(), released),
+        let starts = [
+            (empty(), settings()),
+            (empty(), eager()),
+            (empty(), Settings { checkpoint, ..eager() }),
+            (empty().with_anchor_of(&anchored), settings()),
         ];
-        for (disk, settings, conduct) in starts {
+        for (disk, settings) in starts {
             let mut node = Node::start(&network.genesis, disk, settings);
             node.link_with(&network.node.disk, Height(tip), liar);
             node.run_until(|node| node.now > Duration::from_secs(2));
-            node.link_with(&honest, Height(tip - 1), conduct);
+            node.link_with(&honest, Height(tip - 1), Some);
             assert!(node.catch_up_with(&honest) < Duration::from_secs(15));
         }
     }

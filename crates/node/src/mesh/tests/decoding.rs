@@ -149,7 +149,11 @@ fn a_mangled_transfer_never_verifies() {
 
 fn hello() -> Encoded {
     let (format, network) = (Format, Hash([5; 32]));
-    Encoded::signal(&Signal::Hello(Hello { format, network, port: 1, proof: None }))
+    let process =
+        decode(&encode(&(keyturn_crypto::Keys::default(), keyturn_crypto::Signatures::default())))
+            .unwrap();
+    let hello = Hello { format, network, port: 1, proof: None, process, is_loading: false };
+    Encoded::signal(&Signal::Hello(hello))
 }
 
 /// A hello, every sample message and one of several pieces, as a link writes them.
@@ -207,6 +211,13 @@ fn a_mangled_stream_gets_named_faults_and_no_panic() {
         });
     }
     assert_eq!(faults, ["contents", "kind", "length"].into());
+}
+
+#[test]
+fn signals_keep_the_tags_of_release_0_2() {
+    let signals = [Signal::Ping, Signal::Pong, Signal::Done, Signal::Loaded];
+    assert_eq!(signals.map(|signal| encode(&signal)), [[2], [3], [4], [9]]);
+    assert_eq!(written([hello()])[HEAD_BYTES], 5);
 }
 
 #[test]

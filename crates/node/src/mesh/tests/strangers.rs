@@ -23,6 +23,15 @@ fn a_classical_key_exchange_is_refused() {
 }
 
 #[test]
+fn a_peer_that_names_no_dialect_is_refused() {
+    let mut nodes = vec![TestNode::dialing(Some(0), &[])];
+    nodes.push(TestNode::dialing(Some(1), &[nodes[0].address]));
+    nodes[1].mesh.tls = Tls::new(Vec::new()).unwrap();
+    run_until(&mut nodes, |nodes| nodes[0].refused() > 0);
+    assert!(nodes[0].peers.is_empty() && nodes[0].unlinks == 0);
+}
+
+#[test]
 fn bytes_that_are_not_tls_are_refused() {
     let mut nodes = vec![TestNode::dialing(Some(0), &[])];
     let mut caller = TcpStream::connect(nodes[0].address).unwrap();

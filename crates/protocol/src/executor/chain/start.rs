@@ -16,7 +16,7 @@ use crate::executor::{Settings, Stop};
 pub(crate) struct Landing {
     /// The last block before it.
     pub last: Checkpoint,
-    pub history: Option<History>,
+    pub history: History,
     pub committee: Committee,
 }
 
@@ -162,7 +162,7 @@ impl Chain {
             epochs,
             last_hash: last.hash,
             committee: Arc::new(committee),
-            sealed: history.as_ref().map(|history| history.sealed().clone()),
+            sealed: Some(history.sealed().clone()),
             earlier_tips,
         })?;
         tracing::info!(
@@ -170,7 +170,7 @@ impl Chain {
             to = last.height.0,
             "skipping ahead; the past is checked later"
         );
-        (self.height, self.history) = (last.height, history);
+        (self.height, self.history) = (last.height, Some(history));
         anchor.map_or(Ok(()), |anchor| self.remember(anchor))?;
         self.load_schedule()
     }

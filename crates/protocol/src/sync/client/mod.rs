@@ -86,7 +86,6 @@ impl Client {
     ) -> Result<(), Stop> {
         self.peers.expire();
         self.past.collect(chain, &mut self.peers)?;
-        self.trail.skip_by_handover(chain)?;
         // Peers work on these while this thread does.
         self.plan(chain, applied_state, out);
         let before = (chain.height(), applied_state.base());
