@@ -1,10 +1,13 @@
-//! What the replica and the executor say to each other.
+//! What the executor is asked to do, and what it reports to the replica and to admission.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use keyturn_chain::control::Control;
-use keyturn_chain::{AccountId, Certificate, Height, Round, Schedule, ValidatorId, Verified};
+use keyturn_chain::merkle::Levels;
+use keyturn_chain::{
+    AccountId, Body, Certificate, Contents, Header, Height, Round, Schedule, ValidatorId, Verified,
+};
 use keyturn_crypto::Hash;
 use keyturn_ledger::{Batch, Bundle, Leaders};
 
@@ -106,4 +109,16 @@ pub struct Tip {
     pub next_leaders: Leaders,
     /// The accounts that have got new keys since the last tip.
     pub rekeyed: BTreeSet<AccountId>,
+}
+
+/// A block that is durable here.
+#[derive(Debug)]
+pub struct Committed {
+    pub header: Header,
+    pub body: Arc<Body>,
+    pub contents: Contents,
+    /// The tree from which receipts take their paths.
+    pub levels: Arc<Levels>,
+    /// The block's own certificate. A block that was synced may have none.
+    pub certificate: Option<Arc<Verified<Certificate>>>,
 }

@@ -5,16 +5,13 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyturn_chain::merkle::Levels;
-use keyturn_chain::{
-    Body, Certificate, Checkpoint, Contents, Genesis, Header, Height, Rejection, Schedule,
-    ValidatorId, Verified,
-};
+use keyturn_chain::{Checkpoint, Genesis, Header, Height, Rejection, Schedule, ValidatorId};
 use keyturn_crypto::{Hash, Keyring, ProtocolVersion, Suite};
 use keyturn_ledger::{Mismatch, State};
 use parking_lot::RwLock;
 
 use super::{Job, Slice, VerifiedSlice};
+pub use crate::task::Committed;
 use crate::{Done, Peer, Task, sync};
 
 #[derive(Debug, Clone)]
@@ -85,17 +82,6 @@ pub enum Output {
     Verify(Slice),
     /// For a background thread.
     Job(Job),
-}
-
-#[derive(Debug)]
-pub struct Committed {
-    pub header: Header,
-    pub body: Arc<Body>,
-    pub contents: Contents,
-    /// The tree from which receipts take their paths.
-    pub levels: Arc<Levels>,
-    /// The block's own certificate. A block that was synced may have none.
-    pub certificate: Option<Arc<Verified<Certificate>>>,
 }
 
 /// The state, and the block that it follows.

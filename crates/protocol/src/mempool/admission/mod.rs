@@ -30,7 +30,7 @@ pub use self::reply::Reply;
 pub use self::shares::{Client, Places};
 use self::waiting::Waiting;
 pub use self::waiting::{Member, RequestId, Ticket};
-use crate::executor::Committed;
+use crate::task::Committed;
 use crate::{Standing, Status};
 
 #[derive(Debug)]

@@ -6,7 +6,7 @@ use keyturn_api::{ApiError, Inclusion, JointProgress, JointReceipts, Listing, Pr
 use keyturn_chain::merkle::Levels;
 use keyturn_chain::{Contents, Header};
 
-use crate::executor::Committed;
+use crate::task::Committed;
 
 /// Results by the indexes of their payments in a request.
 #[derive(Debug)]

@@ -16,7 +16,7 @@ use super::shares::{Client, Places};
 use super::window::Window;
 use super::{Output, is_opening};
 use crate::REOFFER_BLOCKS;
-use crate::executor::Committed;
+use crate::task::Committed;
 
 /// A resend is compared with only this many attempts, so that a flood of variants stays cheap.
 const COMPARED_ATTEMPTS: usize = 8;
