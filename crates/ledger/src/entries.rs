@@ -94,7 +94,7 @@ fn post_to(
 }
 
 /// An item of one of an account's running hashes.
-trait Link: Sized + 'static {
+trait Chained: Sized + 'static {
     fn running_hash(record: &mut Record) -> &mut Hash;
 
     fn hash_after(&self, before: &Hash) -> Hash;
@@ -102,7 +102,7 @@ trait Link: Sized + 'static {
     fn hashes_after<'a>(each: impl Iterator<Item = (&'a Hash, &'a Self)>) -> Vec<Hash>;
 }
 
-impl Link for Entry {
+impl Chained for Entry {
     #[inline]
     fn running_hash(record: &mut Record) -> &mut Hash {
         &mut record.posting.entries_hash
@@ -117,7 +117,7 @@ impl Link for Entry {
     }
 }
 
-impl Link for SentOrder {
+impl Chained for SentOrder {
     #[inline]
     fn running_hash(record: &mut Record) -> &mut Hash {
         &mut record.start_sent().hash
@@ -140,7 +140,7 @@ struct Unhashed<L> {
     queues: [VecDeque<L>; QUEUES],
 }
 
-impl<L: Link> Unhashed<L> {
+impl<L: Chained> Unhashed<L> {
     fn new() -> Self {
         Self { owners: [VACANT; QUEUES], queues: Default::default() }
     }

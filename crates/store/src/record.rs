@@ -31,7 +31,7 @@ const KIND: Kind = *b"sign";
 const PAGE_BYTES: usize = 4096;
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Entry<R> {
+struct RecordFrame<R> {
     oldest_needed: u64,
     lost: bool,
     records: R,
@@ -39,13 +39,13 @@ struct Entry<R> {
 
 /// A frame that the last durable one still needs.
 #[derive(Debug)]
-struct Held {
+struct NeededFrame {
     number: u64,
     place: Range<u64>,
     newest: Option<Height>,
 }
 
-impl Held {
+impl NeededFrame {
     fn new(number: u64, start: u64, bytes: u64, records: &[Record]) -> Self {
         let place = start..start + bytes.next_multiple_of(PAGE_BYTES as u64);
         Self { number, place, newest: records.iter().map(Record::height).max() }
@@ -57,7 +57,7 @@ impl Held {
 pub struct SigningRecord {
     file: File,
     framing: Framing,
-    held: VecDeque<Held>,
+    held: VecDeque<NeededFrame>,
     next_number: u64,
     lost: bool,
     discard_below: Height,
@@ -165,7 +165,7 @@ impl Log for SigningRecord {
         let needed = self.held.iter().find(|held| held.newest >= Some(self.discard_below));
         let oldest_needed = needed.map_or(number, |held| held.number);
         self.buffer.clear();
-        let entry = Entry { oldest_needed, lost: self.lost, records };
+        let entry = RecordFrame { oldest_needed, lost: self.lost, records };
         self.framing.push(&mut self.buffer, number, &entry)?;
         // Whole pages spare the kernel from reading the rest of the last one.
         self.buffer.resize(self.buffer.len().next_multiple_of(PAGE_BYTES), 0);
@@ -175,7 +175,7 @@ impl Log for SigningRecord {
         self.file.sync_data()?;
         // Only now is it durable that the older frames may go.
         self.held.retain(|held| held.number >= oldest_needed);
-        self.held.push_back(Held::new(number, start, bytes, records));
+        self.held.push_back(NeededFrame::new(number, start, bytes, records));
         self.next_number += 1;
         self.mark_synced()
     }
@@ -214,11 +214,11 @@ impl Scan {
                 frames.insert(head.key, payload);
             }
         }
-        let decode = |payload| borsh::from_slice::<Entry<Vec<Record>>>(payload).ok();
+        let decode = |payload| borsh::from_slice::<RecordFrame<Vec<Record>>>(payload).ok();
         let Some((&last, &payload)) = frames.last_key_value() else {
             return Self::default();
         };
-        let Some(Entry { oldest_needed, lost, .. }) = decode(payload) else {
+        let Some(RecordFrame { oldest_needed, lost, .. }) = decode(payload) else {
             return Self::default();
         };
         let entries = frames.range(oldest_needed..).filter_map(|(_, payload)| decode(payload));

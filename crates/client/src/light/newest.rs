@@ -34,7 +34,7 @@ pub enum Standing {
 }
 
 /// What one node says is current.
-struct Claim<'a, C> {
+struct Assertion<'a, C> {
     node: &'a Node,
     height: Height,
     content: C,
@@ -204,7 +204,7 @@ impl Light {
             if height < floor {
                 Err(behind(node, floor))
             } else {
-                Ok(Claim { node, height, content })
+                Ok(Assertion { node, height, content })
             }
         };
         let mut asked: FuturesUnordered<_> = (0..pool.nodes.len()).map(ask).collect();
@@ -250,7 +250,7 @@ impl Light {
     /// A false claim may hang instead of failing, so the next is tried beside one that takes long.
     async fn highest_proved<'a, C, T, P: Future<Output = Result<(Header, T)>>>(
         &'a self,
-        mut claims: Vec<Claim<'a, C>>,
+        mut claims: Vec<Assertion<'a, C>>,
         prove: &impl Fn(&'a Node, Height, C) -> P,
         mut note: impl FnMut(Error),
     ) -> Option<Proved<'a, T>> {
@@ -259,7 +259,7 @@ impl Light {
         let (mut proving, mut best) = (FuturesUnordered::new(), None::<Proved<T>>);
         loop {
             let next = claims.pop().filter(|_| best.is_none());
-            proving.extend(next.map(|Claim { node, height, content }| async move {
+            proving.extend(next.map(|Assertion { node, height, content }| async move {
                 let (header, value) = prove(node, height, content).await?;
                 Ok(Proved { node, header, value })
             }));

@@ -20,7 +20,7 @@ use serde_json::json;
 use super::block_on;
 use crate::failure::{BAD_INPUT, Result, WithCode, failure};
 use crate::operator::ceremony::{self, Candidate};
-use crate::operator::{Descriptor, Link, signed};
+use crate::operator::{Descriptor, NodeAccess, signed};
 use crate::output::Report;
 use crate::timeout::Timeout;
 use crate::{files, source};
@@ -132,7 +132,7 @@ impl Init {
             let founders = founder_ids(genesis, keyring).into_iter().map(|id| (id, true));
             return self.choose(&Vec::from_iter(founders))?.ok_or(failure(BAD_INPUT, why));
         };
-        let (link, network) = (Link::new(url)?, genesis.hash());
+        let (link, network) = (NodeAccess::new(url)?, genesis.hash());
         let find = |view: &GovernanceView| {
             link.require_network(view, network)?;
             let holders = view.validators.iter().filter_map(|each| {
@@ -164,7 +164,7 @@ impl Init {
 
 impl Join {
     pub fn run(self) -> Result<Report> {
-        let (link, genesis) = (Link::new(&self.node)?, files::read_genesis(&self.genesis)?);
+        let (link, genesis) = (NodeAccess::new(&self.node)?, files::read_genesis(&self.genesis)?);
         let network = genesis.hash();
         let view = block_on(self.timeout.wait_for("the node", link.view()))?;
         link.require_network(&view, network)?;

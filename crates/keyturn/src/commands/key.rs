@@ -15,7 +15,7 @@ use serde_json::json;
 use super::block_on;
 use super::homes::{Homes, Via};
 use crate::failure::{BAD_INPUT, Result, WithCode};
-use crate::operator::{Descriptor, Link, OperatorClient, Outcome, grants};
+use crate::operator::{Descriptor, NodeAccess, OperatorClient, Outcome, grants};
 use crate::output::{Report, progress};
 
 #[derive(Debug, clap::Subcommand)]
@@ -206,7 +206,7 @@ fn encrypt(dir: &Path) -> Result<Report> {
 fn list(home: &Home, via: &Via) -> Result<Report> {
     let config = home.config().code(BAD_INPUT)?;
     let files = store_of_home(home.dir()).and_then(|keys| keys.list()).code(BAD_INPUT)?;
-    let link = Link::new(via.node.as_deref().unwrap_or(&config.api_url()))?;
+    let link = NodeAccess::new(via.node.as_deref().unwrap_or(&config.api_url()))?;
     // The files are worth listing most of all when the node is down.
     let view = async {
         let view = link.node().schedule().await?.governance;

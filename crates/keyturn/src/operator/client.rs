@@ -15,7 +15,7 @@ use keyturn_node::Home;
 use keyturn_signer::{KeyStore, store_of_home};
 use serde::Serialize;
 
-use super::{Link, REFUSED, signed};
+use super::{NodeAccess, REFUSED, signed};
 use crate::failure::{BAD_INPUT, Result, WithCode, failure};
 
 /// Acts for one validator.
@@ -24,7 +24,7 @@ pub struct OperatorClient {
     pub(super) validator: ValidatorId,
     pub(super) network: Hash,
     pub(super) keys: Arc<dyn KeyStore>,
-    pub(super) link: Link,
+    pub(super) link: NodeAccess,
 }
 
 /// What a step came to.
@@ -69,7 +69,7 @@ impl OperatorClient {
             validator: config.validator.with_context(follower).code(BAD_INPUT)?,
             network: home.genesis().code(BAD_INPUT)?.hash(),
             keys: store_of_home(home.dir()).code(BAD_INPUT)?,
-            link: Link::new(url.unwrap_or(&config.api_url()))?,
+            link: NodeAccess::new(url.unwrap_or(&config.api_url()))?,
         })
     }
 
@@ -82,7 +82,7 @@ impl OperatorClient {
         (self.validator, self.network)
     }
 
-    pub fn link(&self) -> &Link {
+    pub fn link(&self) -> &NodeAccess {
         &self.link
     }
 

@@ -23,11 +23,11 @@ const LAG: Duration = Duration::from_secs(3);
 
 /// A node, and any others that may stand in while it fails.
 #[derive(Debug, Clone)]
-pub struct Link {
+pub struct NodeAccess {
     nodes: Vec<Node>,
 }
 
-impl Link {
+impl NodeAccess {
     pub fn new(url: &str) -> Result<Self> {
         Ok(Self { nodes: vec![Node::new(url)?] })
     }

@@ -13,7 +13,7 @@ mod migration;
 
 pub use client::{OperatorClient, Outcome, Proposed, Terms};
 pub use descriptor::Descriptor;
-pub use link::Link;
+pub use link::NodeAccess;
 pub use migration::{enact, migrate};
 
 use crate::failure::{Result, WithCode};

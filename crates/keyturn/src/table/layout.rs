@@ -2,7 +2,7 @@
 
 use std::cell::OnceCell;
 
-use super::{Columns, Record, at_line, records};
+use super::{Columns, RawRow, at_line, records};
 use crate::failure::Result;
 
 /// A cell with this many hex digits and nothing else is taken for an id.
@@ -48,7 +48,7 @@ impl<'a> Layout<'a> {
         Self { text, delimiter, titles, header, required, quantity, habits: OnceCell::new() }
     }
 
-    pub fn data(&self) -> impl Iterator<Item = Result<Record<'a>>> + use<'a> {
+    pub fn data(&self) -> impl Iterator<Item = Result<RawRow<'a>>> + use<'a> {
         records(self.text, self.delimiter).skip(self.titles + 1)
     }
 
@@ -65,7 +65,7 @@ impl<'a> Layout<'a> {
         self.check_lines(&header, 0)
     }
 
-    pub fn check(&self, record: &Record) -> Result<()> {
+    pub fn check(&self, record: &RawRow) -> Result<()> {
         self.check_lines(record, 1)?;
         let (values, columns) = (record.cells.len(), self.header.len());
         let counts = || format!("{values} values for {columns} columns");
@@ -87,7 +87,7 @@ impl<'a> Layout<'a> {
     }
 
     /// Two stray quotes make one value of all the lines between them.
-    fn check_lines(&self, record: &Record, most_rows: usize) -> Result<()> {
+    fn check_lines(&self, record: &RawRow, most_rows: usize) -> Result<()> {
         if !record.raw.trim_end().contains('\n') {
             return Ok(());
         }
@@ -113,7 +113,7 @@ impl<'a> Layout<'a> {
 
     /// A separator inside a value pushes the later ones to the right. If the last of them was
     /// empty, the row only looks as if it ended in a spare separator.
-    fn is_too_wide(&self, record: &Record) -> bool {
+    fn is_too_wide(&self, record: &RawRow) -> bool {
         let (cells, last) = (&record.cells, self.header.len() - 1);
         let hides_a_shift = || {
             !cells[last].is_empty()
@@ -124,7 +124,7 @@ impl<'a> Layout<'a> {
             && (cells.iter().skip(last + 1).any(|cell| !cell.is_empty()) || hides_a_shift())
     }
 
-    fn is_cut_off(&self, record: &Record) -> bool {
+    fn is_cut_off(&self, record: &RawRow) -> bool {
         self.is_short(record)
             && !record.raw.ends_with('\n')
             && self.required.contains(&(record.cells.len() - 1))
@@ -133,7 +133,7 @@ impl<'a> Layout<'a> {
 
     /// People leave out empty cells at a row's end. If an earlier one is what is missing, the
     /// quantity is read from the column after it.
-    fn may_lack_an_early_cell(&self, record: &Record) -> bool {
+    fn may_lack_an_early_cell(&self, record: &RawRow) -> bool {
         let is_complete = self.required.iter().all(|&place| place < record.cells.len());
         let Some(quantity) = self.quantity.filter(|_| is_complete && self.is_short(record)) else {
             return false;
@@ -143,7 +143,7 @@ impl<'a> Layout<'a> {
     }
 
     /// The two cells that `5,200` or `52,00` falls into when a spare column has room for the second.
-    fn split_quantity<'r>(&self, record: &'r Record) -> Option<(&'r str, &'r str)> {
+    fn split_quantity<'r>(&self, record: &'r RawRow) -> Option<(&'r str, &'r str)> {
         let (place, cells) = (self.quantity?, &record.cells);
         let (whole, rest) = (cells.get(place)?, cells.get(place + 1)?);
         let has_room = self.required.iter().all(|&required| required + 1 < cells.len());
@@ -164,7 +164,7 @@ impl<'a> Layout<'a> {
         (!stands_alone).then_some((whole, rest))
     }
 
-    fn is_short(&self, record: &Record) -> bool {
+    fn is_short(&self, record: &RawRow) -> bool {
         self.header.iter().skip(record.cells.len()).any(|name| !name.is_empty())
     }
 

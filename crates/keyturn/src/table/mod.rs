@@ -97,14 +97,14 @@ fn require_lines_of_text(text: &str) -> Result<()> {
 }
 
 /// A row that is not empty.
-struct Record<'a> {
+struct RawRow<'a> {
     line: u64,
     cells: StringRecord,
     /// As it stands in the file, with its line's end if it has one.
     raw: &'a str,
 }
 
-fn records(text: &str, delimiter: u8) -> impl Iterator<Item = Result<Record<'_>>> {
+fn records(text: &str, delimiter: u8) -> impl Iterator<Item = Result<RawRow<'_>>> {
     let mut builder = ReaderBuilder::new();
     builder.delimiter(delimiter).has_headers(false).flexible(true).trim(Trim::All);
     let mut reader = builder.from_reader(text.as_bytes());
@@ -121,7 +121,7 @@ fn records(text: &str, delimiter: u8) -> impl Iterator<Item = Result<Record<'_>>
         let start = cells.position().expect("a reader notes each record's position");
         let span = &text[start.byte() as usize..reader.position().byte() as usize];
         let raw = span.trim_start_matches('\n');
-        Some(Ok(Record { line: start.line() + (span.len() - raw.len()) as u64, cells, raw }))
+        Some(Ok(RawRow { line: start.line() + (span.len() - raw.len()) as u64, cells, raw }))
     })
 }
 

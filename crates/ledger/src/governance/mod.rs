@@ -44,7 +44,7 @@ pub struct Governance {
     committee: Arc<Committee>,
     /// From a cut-off to its epoch's end: the next epoch's committee, if that differs.
     successor: Option<Arc<Committee>>,
-    records: Cached<BTreeMap<ValidatorId, Record>>,
+    records: Cached<BTreeMap<ValidatorId, ValidatorRecord>>,
     agenda: Cached<Agenda>,
     /// The fingerprint of every key that was ever registered or scheduled.
     pub(crate) used_keys: UsedKeys,
@@ -68,7 +68,7 @@ impl Origin {
 
 /// What the chain knows of a validator, beyond its place in the committee.
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
-struct Record {
+struct ValidatorRecord {
     sequence: u64,
     /// Keys that no committee holds yet.
     registered: BTreeMap<Scheme, PublicKey>,
@@ -288,7 +288,7 @@ impl Governance {
         }
     }
 
-    fn record_mut(&mut self, validator: ValidatorId) -> &mut Record {
+    fn record_mut(&mut self, validator: ValidatorId) -> &mut ValidatorRecord {
         self.records.edit().entry(validator).or_default()
     }
 }

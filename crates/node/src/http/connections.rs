@@ -28,7 +28,7 @@ pub struct Connections {
     most: usize,
     /// One for each socket, which an evicted connection keeps until its task has closed it.
     sockets: Arc<Semaphore>,
-    shared: Mutex<Shared>,
+    shared: Mutex<SharedBlocks>,
     open: Mutex<HashMap<u64, Arc<Connection>>>,
     held: AtomicUsize,
     pub accepted: Counter,
@@ -37,7 +37,7 @@ pub struct Connections {
 
 /// A new block goes to every subscriber, but takes its memory once.
 #[derive(Default)]
-struct Shared {
+struct SharedBlocks {
     /// By address and length.
     holders: HashMap<(usize, usize), usize>,
     /// What the connections' charges count more than once.

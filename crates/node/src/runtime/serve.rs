@@ -22,7 +22,7 @@ pub fn run(
     requests: &Receiver<(Peer, sync::Request)>,
     inbox: &Inbox,
 ) {
-    let (mut turns, mut has_warned) = (Turns::new(mbit_s, Instant::now()), false);
+    let (mut turns, mut has_warned) = (FairQueue::new(mbit_s, Instant::now()), false);
     while let Some(requests) = take_all(requests, turns.patience(Instant::now())) {
         let now = Instant::now();
         requests.into_iter().for_each(|(peer, request)| turns.push(now, peer, request));
@@ -49,25 +49,25 @@ pub fn run(
 }
 
 /// A fair queue: the peer that has had least lately goes first.
-struct Turns<T> {
+struct FairQueue<T> {
     mbit_s: NonZeroU32,
     /// When the rate of all peers together allows the next answer.
     free_at: Instant,
-    peers: BTreeMap<Peer, Waiting<T>>,
+    peers: BTreeMap<Peer, Asker<T>>,
 }
 
-struct Waiting<T> {
+struct Asker<T> {
     free_at: Instant,
     requests: VecDeque<T>,
 }
 
-impl<T> Turns<T> {
+impl<T> FairQueue<T> {
     fn new(mbit_s: NonZeroU32, now: Instant) -> Self {
         Self { mbit_s, free_at: now, peers: BTreeMap::new() }
     }
 
     fn push(&mut self, now: Instant, peer: Peer, request: T) {
-        let fresh = || Waiting { free_at: now, requests: VecDeque::new() };
+        let fresh = || Asker { free_at: now, requests: VecDeque::new() };
         let waiting = self.peers.entry(peer).or_insert_with(fresh);
         if waiting.requests.len() < MAX_WAITING_A_PEER {
             waiting.requests.push_back(request);
@@ -112,7 +112,7 @@ mod tests {
         const MEGABYTE: usize = 1_000_000;
         let (validator, guest) = (Peer::Validator(ValidatorId(1)), Peer::Guest(7));
         let start = Instant::now();
-        let (mut turns, mut now) = (Turns::new(NonZeroU32::new(80).unwrap(), start), start);
+        let (mut turns, mut now) = (FairQueue::new(NonZeroU32::new(80).unwrap(), start), start);
         let mut served = BTreeMap::new();
         while now < start + Duration::from_secs(10) {
             for peer in [validator, guest, guest, guest] {

@@ -34,7 +34,7 @@ pub struct Watch {
     signals: UnixStream,
     is_stopping: Arc<AtomicBool>,
     keys: KeyDir,
-    files: BTreeMap<PathBuf, Seen>,
+    files: BTreeMap<PathBuf, ReadKey>,
     /// Takes the place of the files, if the home names a signer.
     remote: Option<RemoteKeys>,
     usable: Arc<RwLock<Vec<Hash>>>,
@@ -43,7 +43,7 @@ pub struct Watch {
 }
 
 /// A key file as it was last read.
-struct Seen {
+struct ReadKey {
     stamp: Stamp,
     secret: Option<SecretKey>,
 }
@@ -193,7 +193,8 @@ impl Watch {
             // A key in use outlives damage to its file, and goes only when the file does.
             let old = self.files.remove(&path).and_then(|seen| seen.secret);
             has_changed |= read.is_ok();
-            self.files.insert(path, Seen { stamp, secret: read.ok().map(|it| it.secret).or(old) });
+            self.files
+                .insert(path, ReadKey { stamp, secret: read.ok().map(|it| it.secret).or(old) });
         }
         (has_changed, errors)
     }

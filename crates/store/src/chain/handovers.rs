@@ -36,14 +36,14 @@ impl Outline {
 }
 
 #[derive(Debug)]
-struct Held {
+struct HeldCommittees {
     /// The committee after the store's gap, or genesis's. Its own handover is not held.
     lowest: Arc<Committee>,
     /// From the lowest on.
     outlines: VecDeque<Outline>,
 }
 
-impl Held {
+impl HeldCommittees {
     fn place_at(&self, height: Height) -> Option<usize> {
         self.outlines.partition_point(|outline| outline.era.from_height <= height).checked_sub(1)
     }
@@ -57,7 +57,7 @@ impl Held {
 pub(super) struct Handovers {
     files: FileSet,
     genesis: Arc<Committee>,
-    held: RwLock<Held>,
+    held: RwLock<HeldCommittees>,
     /// Each outline is stamped with its frame, which a later one can replace.
     cache: Cache<(Outline, (u32, u32))>,
     damaged: Mutex<BTreeSet<u32>>,
@@ -77,7 +77,8 @@ impl Handovers {
         let preamble = Preamble::new(*b"outl", genesis.hash());
         let cache = Cache::open(&data.join("committees.cache"), preamble, CACHED_BYTES)?;
         let genesis = Arc::new(genesis.committee());
-        let held = RwLock::new(Held { lowest: Arc::clone(&genesis), outlines: VecDeque::new() });
+        let held =
+            RwLock::new(HeldCommittees { lowest: Arc::clone(&genesis), outlines: VecDeque::new() });
         let handovers = Self { files, genesis, held, cache, damaged: Mutex::default() };
         handovers.hold_from(lowest)?;
         if handovers.newest() < synced {
@@ -107,7 +108,7 @@ impl Handovers {
                 _ => self.outline(&place.value()?)?,
             });
         }
-        *held = Held { lowest, outlines };
+        *held = HeldCommittees { lowest, outlines };
         Ok(())
     }
 

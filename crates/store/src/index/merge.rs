@@ -17,7 +17,7 @@ const MIN_STEP_ENTRIES: u64 = 1 << 15;
 
 /// A run that is being read. Its file is opened for each page, since a stretch may have thousands.
 #[derive(Debug)]
-struct Input {
+struct RunReader {
     heights: Range<u64>,
     unread: Range<u64>,
     page: vec::IntoIter<Entry>,
@@ -26,7 +26,7 @@ struct Input {
 #[derive(Debug)]
 pub(super) struct Merge {
     heights: Range<u64>,
-    inputs: Vec<Input>,
+    inputs: Vec<RunReader>,
     /// Each input's next entry, and its place in `inputs`.
     heads: BinaryHeap<Reverse<(Entry, usize)>>,
     step_entries: u64,
@@ -73,7 +73,7 @@ impl Index {
         for heights in runs.iter().cloned() {
             let sizes = self.read(heights.start, |run| Ok((run.pages, run.entries()?)))?;
             let Some((pages, entries)) = sizes else { return Ok(None) };
-            inputs.push(Input { heights, unread: 0..pages, page: Vec::new().into_iter() });
+            inputs.push(RunReader { heights, unread: 0..pages, page: Vec::new().into_iter() });
             total += entries;
         }
         let heights = runs[0].start..runs[runs.len() - 1].end;
@@ -90,7 +90,7 @@ impl Index {
 
     /// Moves an input's next entry, if it has one, to the heads. Returns whether the input is sound.
     fn pull(&self, merge: &mut Merge, at: usize) -> io::Result<bool> {
-        let Input { heights, unread, page } = &mut merge.inputs[at];
+        let RunReader { heights, unread, page } = &mut merge.inputs[at];
         if page.len() == 0
             && let Some(number) = unread.next()
         {

@@ -15,7 +15,7 @@ use self::action::Action;
 use super::block_on;
 use super::homes::{Homes, Via};
 use crate::failure::Result;
-use crate::operator::{Link, OperatorClient, Outcome, Proposed, Terms, grants};
+use crate::operator::{NodeAccess, OperatorClient, Outcome, Proposed, Terms, grants};
 use crate::output::{Report, progress};
 use crate::timeout::Timeout;
 
@@ -125,7 +125,7 @@ impl Command {
                 block_on(timeout.wait_for("the node", check::report(&node, suite, min_ready)))
             }
             Self::Wait { source: Source { node, timeout }, proposal } => {
-                let link = Link::new(&node)?;
+                let link = NodeAccess::new(&node)?;
                 let height =
                     block_on(timeout.wait_for("the activation", link.activation(proposal)))?;
                 let fields = json!({"proposal": proposal, "activation_height": height});

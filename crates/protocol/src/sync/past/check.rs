@@ -14,7 +14,7 @@ use crate::sync::headers::PARALLEL_BLOCKS;
 use crate::sync::queues::Queue;
 
 /// One job: it checks and stores the epochs at hand, one committee's at a time.
-pub(super) struct Check {
+pub(super) struct PastCheck {
     /// Of any committees of the network.
     pub schedule: Arc<Schedule>,
     pub first_committee: Arc<Committee>,
@@ -38,7 +38,7 @@ impl From<Stop> for Halt {
     }
 }
 
-impl Check {
+impl PastCheck {
     /// Whether the gap's last epoch is of the committee before the gap's.
     fn is_at_handover(&self) -> bool {
         self.gap.committee.first_height == self.schedule.epochs().start(self.gap.epochs.end)

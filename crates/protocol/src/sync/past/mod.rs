@@ -13,7 +13,7 @@ use std::time::Duration;
 use keyturn_chain::{Committee, Handover, HeaderRun, Rejection};
 use keyturn_storage::Gap;
 
-use self::check::Check;
+use self::check::PastCheck;
 use super::peers::{Peers, Worth};
 use super::queues::{Order, Queue, Wanted};
 use crate::Peer;
@@ -161,12 +161,12 @@ impl Past {
     }
 
     /// The work that can be done with what has come, if any.
-    fn next_check(&self, chain: &mut Chain, gap: Gap, most_epochs: u64) -> Option<Check> {
+    fn next_check(&self, chain: &mut Chain, gap: Gap, most_epochs: u64) -> Option<PastCheck> {
         let earlier = gap.earlier_tips.iter().map(|&block| RequiredBlock {
             block,
             source: "the chain in its data directory".to_owned(),
         });
-        let check = Check {
+        let check = PastCheck {
             schedule: chain.schedule().clone(),
             first_committee: self.first_committee.clone(),
             required: earlier.chain(chain.trusted.blocks.iter().cloned()).collect(),
