@@ -118,7 +118,8 @@ impl Agenda {
             approved.into_iter().chain(open)
         {
             if self.closed.len() >= MAX_CLOSED {
-                // One validator can close any number of its own, which must not push the rest out.
+                // Unapproved proposals are forgotten first. One validator can make and close any
+                // number of those, and must not push the approved ones out.
                 let unapproved = self.closed.iter().position(|closed| !closed.was_approved);
                 self.closed.remove(unapproved.unwrap_or(0));
             }

@@ -120,7 +120,8 @@ impl Governance {
 }
 
 fn check_suite(old: &Committee, suite: Suite) -> Result<(), Refusal> {
-    // First, since only a binary that knows a scheme knows its strength.
+    // The version is checked first, since the ratchet needs each scheme's strength, and a build
+    // knows that only for the schemes of its versions.
     require(suite.usable_in(old.version), Refusal::OutsideVersion)?;
     require(suite != old.suite, Refusal::NoChange)?;
     check_ratchet(old.suite, suite).map_err(|rejection| match rejection {

@@ -20,7 +20,7 @@ use super::changes::weight_after;
 pub struct DeadEnd(Weight);
 
 impl DeadEnd {
-    /// Whether `change` is one, for a committee of this `version` and these `members`.
+    /// The dead end that `change` leads to, if any, in a committee of this `version` and these `members`.
     pub fn of(
         change: &Change,
         version: ProtocolVersion,
@@ -31,7 +31,7 @@ impl DeadEnd {
         let staying = members.filter_map(|(id, weight)| weight_after(membership, id, weight));
         let weights = staying.chain(membership.add.iter().map(|new| new.weight));
         let after = Weight(weights.fold(0, |sum, weight| weight.0.saturating_add(sum)));
-        // One that takes away more is refused by the chain, with its own reason.
+        // The chain itself refuses a change that removes a third of the weight or more.
         let is_allowed = Weight(before.0.saturating_sub(after.0)).is_under_a_third_of(before);
         let can_change = |total| Weight(1).is_under_a_third_of(total);
         (is_allowed && after < before && !can_change(after) && !version.has(Rule::NoDeadEnds))

@@ -267,7 +267,8 @@ impl Governance {
             let is_granted = self.may_claim(control.validator, keys, path);
             return is_granted.then_some(keys).ok_or(Dropped::NotGranted);
         }
-        // More than two thirds have approved these keys, and their holder has no others.
+        // A validator that gets new keys by an approved proposal reports ready with those keys,
+        // since it has no others.
         if let Request::Ready(readiness) = &control.request
             && let Some(slot) = self.agenda.undecided()
             && let Some(keys) = slot.keys_for(control.validator)

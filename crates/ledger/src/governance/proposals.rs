@@ -18,7 +18,7 @@ impl Governance {
         proposal: &Proposal,
     ) -> Judgement {
         let Proposal { activation, min_ready, deadline, .. } = *proposal;
-        // The coming activation would void it.
+        // While another proposal is locked in, its activation would void this one.
         require(self.agenda.locked().is_none(), Refusal::LockedIn)?;
         self.check_change(&proposal.change)?;
         require(self.epochs.is_start(activation), Refusal::Unaligned)?;
@@ -28,7 +28,8 @@ impl Governance {
         require((Share::LEAST_READY..=Share::ALL).contains(&min_ready), Refusal::MinReady)?;
         let holder = self.agenda.slot.as_ref().map(|slot| slot.motion.proposer);
         require(holder != Some(proposer), Refusal::ProposerBusy)?;
-        // Nor may one validator take back what a quorum has approved and the slot has no room for.
+        // A new proposal replaces its proposer's open one. That is refused if a quorum has approved
+        // the open one, and it only waits for the slot.
         let is_waiting = |open: &Motion| open.proposer == proposer && self.has_quorum(open);
         let is_busy = self.has(Rule::UrgentRenewals) && self.agenda.open.iter().any(is_waiting);
         require(!is_busy, Refusal::ProposerBusy)?;
@@ -101,7 +102,8 @@ impl Governance {
     /// replaced only by cancelling a postponed migration.
     fn urgent_renewal(&self) -> Option<usize> {
         let slot = self.agenda.undecided().filter(|_| self.has(Rule::UrgentRenewals))?;
-        // Applicants are given their ids with the slot, and set up their nodes under those.
+        // A proposal that adds validators keeps the slot: their ids come with it, and they have set
+        // up their nodes under those ids.
         if slot.motion.renews_keys() || slot.applicants().next().is_some() {
             return None;
         }

@@ -44,7 +44,7 @@ impl Quotas {
 }
 
 impl Governance {
-    /// Those of the next block. Before protocol version 3, and for listed openers, all room is common.
+    /// The quotas of the next block. Before protocol version 3, and for listed openers, all room is common.
     pub(crate) fn quotas(&self) -> Quotas {
         let (rules, genesis_accounts) = (self.account_rules(), self.origin().accounts);
         let count = genesis_accounts.clamp(1, MAX_QUOTAS);

@@ -32,7 +32,7 @@ impl Governance {
         if !leaves_the_rest_open {
             agenda.close(Ending::Voided, self.height, |_| true);
         } else if let Change::Keys(Replacement { validator, .. }) = motion.proposal.change {
-            // Whoever stole the replaced keys may have said all this.
+            // A thief of the replaced keys may have sent this validator's approvals and cancellations.
             for open in &mut agenda.open {
                 open.approvals.remove(&validator);
                 open.cancellations.remove(&validator);

@@ -28,7 +28,7 @@ pub struct StateSize {
 
 impl State {
     pub fn size(&self) -> StateSize {
-        /// With an Ed25519 key.
+        /// The length of an account that has an Ed25519 key.
         const ACCOUNT_BYTES: u64 = 121;
         let references = u64::from(self.references.count()) * size_of::<Held>() as u64;
         let keys = u64::from(self.governance.used_keys.count()) * size_of::<Hash>() as u64;

@@ -34,11 +34,11 @@ pub struct Manifest {
 /// Room for the hashes of 262,144 chunks. That is two billion accounts with Ed25519 keys, or 33
 /// million if every stretch of them has the widest keys.
 const CHUNK_HASHES_BYTES: usize = 8 << 20;
-/// More than the closed proposals take, with the used keys that are in no chunk.
+/// Room for the closed proposals, and for the used keys that the manifest itself holds.
 const PAST_BYTES: usize = 4 << 20;
-/// A member's proposal, everyone's approval of it, and its present, coming and registered keys.
+/// Room for one member: its proposal, all approvals of that, and its present, coming and registered keys.
 const MEMBER_BYTES: usize = Control::MAX_BYTES + (24 << 10);
-/// Less than any outcome takes of a block's size.
+/// A lower bound on the bytes that one outcome counts toward a block's size.
 const MIN_TRANSFER_BYTES: usize = 128;
 
 impl Manifest {

@@ -23,7 +23,7 @@ pub(crate) struct KeyPlace {
     pub item: u32,
     pub suite: Suite,
     pub fingerprint: Hash,
-    /// Of their encoding.
+    /// Where the keys' encoding starts in the chunk.
     pub offset: u32,
     pub len: u32,
     /// As [`AccountKeys::width`].

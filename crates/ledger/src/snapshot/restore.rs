@@ -143,7 +143,7 @@ impl Restore {
         Ok(State::assemble(&genesis, height, accounts, references, governance, clock))
     }
 
-    /// Like the two after it, it says whether the chunk is right. `at` counts chunks of its kind.
+    /// Keeps a chunk of accounts if it is right, and says whether it is. `at` counts only such chunks.
     pub(super) fn add_accounts(&mut self, at: usize, mut records: Pages) -> bool {
         let (subtree, kept @ None) = &mut self.accounts[at] else { return true };
         if records.len() as usize != subtree.accounts.len() {

@@ -32,7 +32,7 @@ pub(super) struct Bodies {
     certificates: bool,
     first_settings: BlockSettings,
     usual_bytes: usize,
-    /// For an archive: those that bodies came without.
+    /// The certificates that an archive node still needs, since their bodies came without them.
     pub lacking: Certificates,
     whole: BTreeMap<Height, Fetched>,
     /// Pieces cannot be checked one by one, so a body comes from one peer, who can be blamed.
@@ -126,12 +126,12 @@ impl Bodies {
         for (height, piece) in (asked.start.0..asked.end.0).map(Height).zip(pieces) {
             let (offset, length) = (std::mem::take(&mut offset), piece.bytes.len());
             let settings = schedule.committee_at(height).block_settings(self.first_settings);
-            // A transfer's outcome and two postings are never twice as long as the transfer.
+            // A body adds an outcome and two postings to each transfer, which at most triples it.
             let max_bytes = 3 * settings.max_block_bytes as usize;
             if (!piece.is_last && length != PIECE_BYTES) || offset + length > max_bytes {
                 return Err(malformed());
             }
-            // It would fit its header, and leave this node without signatures that it is to keep.
+            // A pruned body would fit its header, but this node may have to keep its signatures.
             if offset == 0 && Body::is_pruned_encoding(&piece.bytes) {
                 return Err(Rejection::Malformed("a body lacks its signatures".to_owned()));
             }

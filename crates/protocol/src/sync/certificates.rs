@@ -12,9 +12,11 @@ use super::peers::{Peers, Worth};
 use crate::Peer;
 use crate::executor::{Chain, Failure};
 
-/// A peer has none for blocks that it synced itself, so several are asked, and then none for a while.
+/// How many peers are asked for a certificate before a pause. A peer has no certificates of the
+/// blocks that it synced itself.
 const TRIES: usize = 8;
-/// Beyond this many, the oldest are given up, which peers are the most likely to have pruned.
+/// The most missing certificates that are sought. The oldest are given up first, since peers are
+/// the most likely to have pruned those.
 const MAX_LACKING: usize = 1 << 16;
 const WINDOW: usize = 2;
 /// How many heights are looked into at the top of a gap.
@@ -63,7 +65,7 @@ impl Certificates {
             if peers.is_pending(&ask) {
                 continue;
             }
-            // It may have come with its header.
+            // The certificate may have come with its header meanwhile.
             let is_held =
                 asked.is_empty() && !matches!(chain.storage.certificate(height), Ok(None));
             let is_new = |peer| !asked.contains(&peer);

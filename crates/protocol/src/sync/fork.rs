@@ -49,7 +49,7 @@ pub(super) fn on_probe(chain: &mut Chain, reply: Reply) -> Result<(), Stop> {
         }
         _ => None,
     };
-    // The peer is banned already.
+    // A lie needs no further step here, since only a banned peer is probed.
     Failure::lie(rival.map_or(Ok(()), |rival| judge(chain, rival))).map(drop)
 }
 

@@ -13,8 +13,8 @@ pub(super) fn request(chain: &Chain) -> Option<Ask> {
     wanted(chain).map(|(ask, _)| ask)
 }
 
-/// Any peer that has got past the damage will do. Few are known to be at this node's own height,
-/// since of those that keep in step it hears late.
+/// Asks any peer whose chain reaches past the damage. To ask only peers at this node's own height
+/// would leave few, since the executor hears late of the heights of peers that keep in step.
 pub(super) fn plan(chain: &Chain, peers: &mut Peers) {
     if let Some((ask, height)) = wanted(chain) {
         peers.ask_once(ask, height);

@@ -13,8 +13,9 @@ use super::wire::MAX_ITEMS;
 use super::{Ask, Holdings, Request};
 use crate::Peer;
 
-/// Pending requests: of one peer, and of all while answers come in time or do not.
+/// The most pending bulk requests to one peer.
 const PEER_WINDOW: usize = 4;
+/// The most pending requests to all peers. The limit falls toward the minimum while answers are late.
 const MAX_WINDOW: usize = 32;
 const MIN_WINDOW: usize = 2;
 /// The delay that a kind of request is taken to have until one is answered.
@@ -125,7 +126,7 @@ impl Peers {
     pub fn ban(&mut self, peer: Peer, why: impl std::fmt::Display) {
         tracing::warn!(?peer, "a peer sent bad history, and is not asked for a while: {why}");
         self.banned.insert(peer, self.now + BAN);
-        // What it was asked is due from someone else now.
+        // The banned peer's requests must go to another peer at once.
         self.wake_by(self.now);
         self.flights.retain(|_, flight| flight.peer != peer);
     }

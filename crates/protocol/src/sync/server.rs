@@ -143,7 +143,7 @@ impl<R: ChainReader + ?Sized> Reading<'_, R> {
             if height > self.tip || !self.has_room(&pieces) {
                 break;
             }
-            // The asker may be one that keeps signatures, so it takes no body without them.
+            // A body whose signatures are pruned is not served, since the asker may have to keep them.
             let whole = self.chain.body_bytes(height)?.filter(|it| !Body::is_pruned_encoding(it));
             let Some(mut bytes) = whole else { break };
             bytes.drain(..std::mem::take(&mut offset).min(bytes.len()));

@@ -15,7 +15,7 @@ use crate::sync::queues::Queue;
 
 /// One job: it checks and stores the epochs at hand, one committee's at a time.
 pub(super) struct PastCheck {
-    /// Of any committees of the network.
+    /// A schedule of this network. It does not matter which committees it holds.
     pub schedule: Arc<Schedule>,
     pub first_committee: Arc<Committee>,
     pub required: Vec<RequiredBlock>,
