@@ -6,6 +6,7 @@
 mod applied_state;
 mod chain;
 mod executions;
+mod fetch;
 mod forwarded;
 mod inspection;
 mod interface;
@@ -21,11 +22,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub(crate) use applied_state::AppliedState;
-pub(crate) use chain::{Chain, Landing};
+use applied_state::AppliedState;
+use chain::{Chain, Landing};
 use executions::{Executions, Work};
+use fetch::Fetcher;
 use forwarded::Forwarded;
-pub(crate) use interface::Failure;
+use interface::Failure;
 pub use interface::{Applied, Committed, Input, Now, Output, Reached, Settings, Shared, Stop};
 pub use job::Job;
 use keyturn_chain::{Certificate, Genesis, Height, Verified};
@@ -33,10 +35,9 @@ use keyturn_crypto::ProtocolVersion;
 use keyturn_ledger::{Batch, Mismatch, Reporter};
 use parking_lot::RwLock;
 pub use slice::{Slice, VerifiedSlice};
-pub(crate) use snapshots::BLOCK_WORK;
-pub(crate) use trusted::RequiredBlock;
+use snapshots::BLOCK_WORK;
+use trusted::RequiredBlock;
 
-use crate::sync::Client;
 use crate::{Block, Done, Task, Tip};
 use keyturn_storage::ChainWriter;
 
@@ -46,7 +47,7 @@ pub struct Executor {
     applied_state: AppliedState,
     executions: Executions,
     forwarded: Forwarded,
-    client: Client,
+    fetcher: Fetcher,
     reporter: Reporter,
     /// The tip that the replica was last told of.
     announced: Option<Height>,
@@ -72,7 +73,7 @@ impl Executor {
             applied_state,
             executions: Executions::new(genesis, settings.workers.get()),
             forwarded: Forwarded::new(genesis),
-            client: Client::new(genesis, &settings, &chain)?,
+            fetcher: Fetcher::new(genesis, &settings, &chain)?,
             reporter: Reporter::default(),
             announced: None,
             announced_committee: Height::GENESIS,
@@ -109,7 +110,11 @@ impl Executor {
         let can_go_on =
             !pre_verifier.is_verifying() && (self.is_working() || pre_verifier.has_work());
         let is_busy = self.applied_state.is_loading() || can_go_on || self.forwarded.has_work();
-        if is_busy { Duration::ZERO } else { self.client.wake_at().min(self.executions.deadline()) }
+        if is_busy {
+            Duration::ZERO
+        } else {
+            self.fetcher.wake_at().min(self.executions.deadline())
+        }
     }
 
     /// Takes all inputs that have queued up, and calls `out` with each result as soon as it exists.
@@ -119,7 +124,7 @@ impl Executor {
         inputs: Vec<Input>,
         out: &mut dyn FnMut(Output),
     ) -> Result<(), Stop> {
-        self.client.begin(now);
+        self.fetcher.begin(now);
         let mut responses = Vec::new();
         for input in inputs {
             match input {
@@ -133,9 +138,9 @@ impl Executor {
             }
         }
         for (peer, response) in responses {
-            self.client.on_response(&mut self.chain, &mut self.applied_state, peer, response)?;
+            self.fetcher.on_response(&mut self.chain, &mut self.applied_state, peer, response)?;
         }
-        self.client.step(&mut self.chain, &mut self.applied_state, out)?;
+        self.fetcher.step(&mut self.chain, &mut self.applied_state, out)?;
         self.announce(&[], out)?;
         self.announce_certificate(out)?;
         self.work_a_slice(now, &mut |done| out(Output::Done(done)));
@@ -195,8 +200,8 @@ impl Executor {
                 self.commit(&block, &batches, certificate)?;
                 self.announce(&block.batches, out)?;
             }
-            Task::PeerAt(peer, height) => self.client.peer_at(peer, height),
-            Task::PeerGone(peer) => self.client.peer_gone(peer),
+            Task::PeerAt(peer, height) => self.fetcher.peer_at(peer, height),
+            Task::PeerGone(peer) => self.fetcher.peer_gone(peer),
         }
         Ok(())
     }

@@ -1,23 +1,10 @@
-//! Fetches history from peers, and serves it to them.
+//! The requests by which a node asks its peers for history, and the server that answers them.
 //!
-//! The client believes only evidence. A peer's claims decide whom it asks, and never what it waits
-//! for: whatever is overdue is asked of someone else.
+//! The side that asks is a part of the [executor](crate::executor).
 
-mod backfill;
-mod bodies;
-mod certificates;
-mod client;
-mod fork;
-mod headers;
-mod mend;
-mod past;
-mod peers;
-mod queues;
 mod server;
-mod snapshot;
-mod trail;
 mod wire;
 
-pub(crate) use client::Client;
 pub use server::serve;
 pub use wire::{Ask, EpochStartProof, Holdings, Piece, Reply, Request, Response, Stretch};
+pub(crate) use wire::{MAX_ITEMS, PIECE_BYTES, REPLY_BYTES};

@@ -11,11 +11,11 @@ use keyturn_crypto::Hash;
 use keyturn_storage::Extent;
 
 /// A reply takes no further epoch, handover or body once it is this long.
-pub(super) const REPLY_BYTES: usize = 1 << 20;
+pub(crate) const REPLY_BYTES: usize = 1 << 20;
 /// A longer body is sent in pieces of this length.
-pub(super) const PIECE_BYTES: usize = 2 << 20;
+pub(crate) const PIECE_BYTES: usize = 2 << 20;
 /// The most epochs, handovers or bodies in one reply, and snapshots in [`Holdings`].
-pub(super) const MAX_ITEMS: usize = 64;
+pub(crate) const MAX_ITEMS: usize = 64;
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Request {
@@ -106,16 +106,16 @@ pub struct Piece {
 }
 
 impl Ask {
-    pub(super) fn is_bulk(&self) -> bool {
+    pub(crate) fn is_bulk(&self) -> bool {
         matches!(self, Self::Runs { .. } | Self::Bodies { .. } | Self::Part { .. })
     }
 
-    pub(super) fn bodies(&self) -> Option<Range<Height>> {
+    pub(crate) fn bodies(&self) -> Option<Range<Height>> {
         let Self::Bodies { first, count, .. } = *self else { return None };
         Some(first..first + count.into())
     }
 
-    pub(super) fn epochs(&self) -> Option<Range<u64>> {
+    pub(crate) fn epochs(&self) -> Option<Range<u64>> {
         let Self::Runs { first, count } = *self else { return None };
         Some(first..first.saturating_add(count.into()))
     }

@@ -6,9 +6,9 @@ use std::time::Duration;
 use keyturn_chain::{Height, decode};
 use keyturn_ledger::{Restore, State};
 
-use super::Ask;
 use super::peers::{Peers, Worth};
 use crate::executor::{AppliedState, Chain, Failure};
+use crate::sync::Ask;
 
 /// How many peers are asked which snapshots they hold.
 const SURVEYED: usize = 12;

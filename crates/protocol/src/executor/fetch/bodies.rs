@@ -8,9 +8,8 @@ use keyturn_chain::{Body, Certificate, Genesis, Height, Rejection, Schedule};
 
 use super::certificates::Certificates;
 use super::peers::{Peers, Worth};
-use super::wire::{MAX_ITEMS, PIECE_BYTES};
-use super::{Ask, Piece};
 use crate::Peer;
+use crate::sync::{Ask, MAX_ITEMS, PIECE_BYTES, Piece};
 
 /// Small requests spread over more peers, whose links each start slowly.
 const REQUEST_BYTES: usize = 512 << 10;

@@ -3,14 +3,15 @@
 use keyturn_chain::{Height, Rejection};
 use keyturn_storage::Proofs;
 
-use super::{Client, is_ahead, unless_mendable};
+use super::{Fetcher, is_ahead, unless_mendable};
 use crate::Peer;
+use crate::executor::fetch::headers::Headers;
+use crate::executor::fetch::peers::{Flight, Worth};
+use crate::executor::fetch::{fork, mend};
 use crate::executor::{AppliedState, Chain, Failure, Stop};
-use crate::sync::headers::Headers;
-use crate::sync::peers::{Flight, Worth};
-use crate::sync::{Ask, Piece, Reply, Response, fork, mend};
+use crate::sync::{Ask, Piece, Reply, Response};
 
-impl Client {
+impl Fetcher {
     pub fn on_response(
         &mut self,
         chain: &mut Chain,

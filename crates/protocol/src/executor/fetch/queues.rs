@@ -6,10 +6,9 @@ use std::sync::Arc;
 
 use keyturn_chain::{Committee, Epochs, Handover, HeaderRun, Height, Rejection};
 
-use super::Ask;
 use super::peers::{Peers, Worth};
-use super::wire::{MAX_ITEMS, REPLY_BYTES};
 use crate::Peer;
+use crate::sync::{Ask, MAX_ITEMS, REPLY_BYTES};
 
 const STORED_HEADER_BYTES: usize = 76;
 

@@ -7,10 +7,10 @@ use std::time::Duration;
 use keyturn_chain::{Height, decode};
 use keyturn_ledger::Manifest;
 
-use super::Ask;
 use super::bodies::{Bodies, Fetched};
 use super::peers::{Peers, Worth};
 use crate::executor::{AppliedState, Chain, Failure, Output, Stop};
+use crate::sync::Ask;
 use keyturn_storage::{Proofs, SnapshotDraft};
 
 /// A slice ends after this many bytes or bodies, and the next waits for [`PAUSE`]. So a consensus

@@ -6,13 +6,13 @@ use std::ops::Range;
 use keyturn_chain::{HeaderRun, Height};
 use rayon::prelude::*;
 
+use super::fork;
 use super::peers::{Peers, Worth};
 use super::queues::{Order, Queue, Wanted};
 use super::trail::Trail;
-use super::wire::MAX_ITEMS;
-use super::{Ask, Stretch, fork};
 use crate::Peer;
 use crate::executor::{Chain, Failure, Stop};
+use crate::sync::{Ask, MAX_ITEMS, Stretch};
 
 /// How many requests' worth of epochs may wait for an earlier one.
 const REQUESTS_AHEAD: u64 = 64;

@@ -9,9 +9,9 @@ use keyturn_storage::{Gap, GapWriter, PastEpochs};
 
 use super::Verdict;
 use crate::Peer;
+use crate::executor::fetch::headers::PARALLEL_BLOCKS;
+use crate::executor::fetch::queues::Queue;
 use crate::executor::{RequiredBlock, Stop};
-use crate::sync::headers::PARALLEL_BLOCKS;
-use crate::sync::queues::Queue;
 
 /// One job: it checks and stores the epochs at hand, one committee's at a time.
 pub(super) struct PastCheck {

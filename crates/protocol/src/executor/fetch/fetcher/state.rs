@@ -5,10 +5,10 @@ use std::time::Duration;
 use keyturn_chain::{Body, Certificate, Height, decode};
 use keyturn_storage::Proofs;
 
-use super::Client;
+use super::Fetcher;
+use crate::executor::fetch::bodies::Fetched;
+use crate::executor::fetch::snapshot;
 use crate::executor::{AppliedState, BLOCK_WORK, Chain, Failure, Stop};
-use crate::sync::bodies::Fetched;
-use crate::sync::snapshot;
 
 /// The work that is replayed between two looks at the executor's inputs.
 const SLICE_WORK: u64 = 10_000;
@@ -19,7 +19,7 @@ const BODY_BYTES_A_WORK: u64 = 256;
 /// When no peer has given the next body for this long, a snapshot may lead past it.
 const STUCK: Duration = Duration::from_secs(2);
 
-impl Client {
+impl Fetcher {
     /// Takes the state of a finished snapshot. Two states might not fit in memory, so one that is
     /// far behind is freed while the other comes, and loaded again if that fails.
     pub(super) fn exchange_state(

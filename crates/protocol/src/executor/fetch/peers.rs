@@ -1,6 +1,6 @@
 //! Whom to ask, and what has been asked.
 //!
-//! Nothing else remembers a request. Each part of the client asks for whatever it lacks and is not
+//! Nothing else remembers a request. Each part of the fetcher asks for whatever it lacks and is not
 //! [pending](Peers::pending), so a request that is lost, late or half answered is asked again.
 
 use std::collections::BTreeMap;
@@ -9,9 +9,8 @@ use std::time::Duration;
 
 use keyturn_chain::Height;
 
-use super::wire::MAX_ITEMS;
-use super::{Ask, Holdings, Request};
 use crate::Peer;
+use crate::sync::{Ask, Holdings, MAX_ITEMS, Request};
 
 /// The most pending bulk requests to one peer.
 const PEER_WINDOW: usize = 4;

@@ -7,10 +7,10 @@ use std::time::Duration;
 use keyturn_chain::{Certificate, Height};
 use keyturn_storage::Proofs;
 
-use super::Ask;
 use super::peers::{Peers, Worth};
 use crate::Peer;
 use crate::executor::{Chain, Failure};
+use crate::sync::Ask;
 
 /// How many peers are asked for a certificate before a pause. A peer has no certificates of the
 /// blocks that it synced itself.

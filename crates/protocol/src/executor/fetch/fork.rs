@@ -11,9 +11,9 @@ use keyturn_chain::{
 use keyturn_storage::Proofs;
 
 use super::peers::Peers;
-use super::{Ask, Reply, Stretch};
 use crate::Peer;
 use crate::executor::{Chain, Failure, Stop};
+use crate::sync::{Ask, Reply, Stretch};
 
 /// Asks a peer whose headers were refused for all that could prove a fork. One of the three does,
 /// whether the peer has ended the epoch or not, and wherever the two histories part.

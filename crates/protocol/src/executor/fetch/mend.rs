@@ -3,10 +3,10 @@
 use keyturn_chain::{Handover, HeaderRun, Height, Rejection};
 use keyturn_storage::Damage;
 
-use super::Ask;
 use super::peers::{Peers, Worth};
 use super::queues::require_whole;
 use crate::executor::{Chain, Failure};
+use crate::sync::Ask;
 
 /// The request for what is damaged.
 pub(super) fn request(chain: &Chain) -> Option<Ask> {

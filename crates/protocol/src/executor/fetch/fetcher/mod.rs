@@ -26,7 +26,7 @@ const BODIES_WITH_HEADERS: u8 = 4;
 const REQUESTS_WHILE_LOADING: usize = 4;
 const LOG_EVERY: Duration = Duration::from_secs(5);
 
-pub(crate) struct Client {
+pub(crate) struct Fetcher {
     archive: bool,
     salt: u64,
     peers: Peers,
@@ -43,7 +43,7 @@ pub(crate) struct Client {
     logged_at: Duration,
 }
 
-impl Client {
+impl Fetcher {
     pub fn new(genesis: &Genesis, settings: &Settings, chain: &Chain) -> Result<Self, Stop> {
         Ok(Self {
             trail: Trail::new(chain, settings.skip_blocks)?,

@@ -17,11 +17,12 @@ use keyturn_chain::{
 };
 use rayon::prelude::*;
 
+use super::fork;
 use super::peers::{Peers, Worth};
 use super::queues::{Order, Queue, Wanted};
-use super::{Ask, EpochStartProof, fork};
 use crate::Peer;
 use crate::executor::{Chain, Failure, Landing, Stop};
+use crate::sync::{Ask, EpochStartProof};
 
 /// From this many epochs behind on, fetching them side by side pays for the extra round trip.
 const FAR_EPOCHS: u64 = 4;

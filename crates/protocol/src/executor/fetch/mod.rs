@@ -1,0 +1,19 @@
+//! Fetches history from peers, by the requests of [`sync`](crate::sync).
+//!
+//! The fetcher believes only evidence. A peer's claims decide whom it asks, and never what it waits
+//! for: whatever is overdue is asked of someone else.
+
+mod backfill;
+mod bodies;
+mod certificates;
+mod fetcher;
+mod fork;
+mod headers;
+mod mend;
+mod past;
+mod peers;
+mod queues;
+mod snapshot;
+mod trail;
+
+pub(super) use fetcher::Fetcher;
