@@ -1,7 +1,5 @@
 //! A simulated machine, and the node process that it runs.
 
-pub mod queues;
-
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -11,13 +9,13 @@ use keyturn_protocol::executor::Executor;
 use keyturn_protocol::{Replica, Status};
 use keyturn_storage::ChainReader;
 
-use self::queues::Queues;
-pub use self::queues::Thread;
 use super::Group;
 use super::admission::AdmissionShell;
 use super::disk::Disk;
 use super::liar::Liar;
 use super::operators::Operator;
+use super::queues::Queues;
+pub use super::queues::Thread;
 use super::world::{Remote, SharedSigner};
 
 /// All that outlives a process.

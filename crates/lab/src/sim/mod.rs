@@ -16,6 +16,7 @@ pub(crate) mod liar;
 mod machine;
 mod network;
 mod operators;
+mod queues;
 pub(crate) mod rng;
 mod scenario;
 mod schemes;

@@ -1,7 +1,5 @@
 //! What one liar can cost the others.
 
-mod wiring;
-
 use std::sync::Arc;
 use std::time::Duration;
 

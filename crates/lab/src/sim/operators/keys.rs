@@ -5,7 +5,6 @@ use std::time::Duration;
 use keyturn_chain::control::Change;
 use keyturn_chain::control::view::{GovernanceView, KeyState, ValidatorView};
 use keyturn_crypto::{Keyring, PublicKey, Scheme, SecretKey};
-use keyturn_protocol::{Input, executor};
 
 use super::Goal;
 use crate::sim::world::trace;
@@ -88,8 +87,7 @@ impl Simulation {
             self.machines[twin].keyring = keyring.clone();
             // A signer's nodes learn of it when they renew their lease.
             if self.machines[twin].signer.is_none() {
-                self.tell_replica(twin, Input::Keys(keyring.clone()));
-                self.tell_executor(twin, executor::Input::Keys(keyring.clone()));
+                self.give_keys(twin, keyring.clone());
             }
         }
     }

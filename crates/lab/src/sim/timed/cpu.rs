@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-pub use crate::sim::machine::queues::Thread;
+pub use crate::sim::queues::Thread;
 
 /// How long a thread keeps the core while others wait for it.
 const SLICE: Duration = Duration::from_millis(2);

@@ -11,8 +11,8 @@ use keyturn_signer::Tenure;
 use super::{Simulation, trace};
 use crate::sim::admission::AdmissionShell;
 use crate::sim::disk::{Disk, MemoryLog};
-use crate::sim::machine::queues::Queues;
 use crate::sim::machine::{Process, Thread};
+use crate::sim::queues::Queues;
 use crate::sim::{Group, Rule, RuleId};
 
 /// How long a clean stop waits for its goodbye to leave.

@@ -10,8 +10,8 @@ use keyturn_protocol::{Input, Message, Outgoing, Peer, To};
 
 use super::{Event, Simulation, trace};
 use crate::sim::describe::describe;
-use crate::sim::machine::{Machine, queues};
-use crate::sim::{Group, Schemes};
+use crate::sim::machine::Machine;
+use crate::sim::{Group, Schemes, queues};
 
 /// As in the node's mesh: a silent link is closed, and an identity outlives its keys for a while.
 const DEAD_AFTER: Duration = Duration::from_secs(5);

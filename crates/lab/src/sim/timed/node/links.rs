@@ -11,10 +11,9 @@ use keyturn_protocol::{Input, Message, Outgoing, Peer, To};
 
 use super::{Effect, Node};
 use crate::sim::describe::describe;
-use crate::sim::machine::queues;
 use crate::sim::timed::cpu::Thread;
 use crate::sim::timed::wire::{Frame, HEADER_BYTES, Payload, length};
-use crate::sim::{Kind, costs};
+use crate::sim::{Kind, costs, queues};
 
 /// These are as in the node's mesh.
 const TICK: Duration = Duration::from_millis(100);

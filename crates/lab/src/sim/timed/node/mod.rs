@@ -29,7 +29,7 @@ use super::wire::{Frame, Packet, Payload, Wire};
 use crate::sim::admission::AdmissionShell;
 use crate::sim::costs;
 use crate::sim::disk::MemoryLog;
-use crate::sim::machine::queues::Queues;
+use crate::sim::queues::Queues;
 use crate::sim::rng::SimRng;
 
 /// How long a clean stop waits for its goodbye to leave.
