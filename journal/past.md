@@ -17,7 +17,7 @@ epoch, votes, and checks the rest from the newest epoch back.
 
 To add a header, a node needs the right edge of the tree over all epoch roots. The path of that tree's
 last leaf is just that edge, so one ancestry from the previous epoch's last header gives it. Release
-0.1 cannot be asked for one. Beside such peers alone the node finishes the backward pass first.
+0.1 cannot be asked for one. Beside such peers alone, release 0.2 finished the backward pass first. That way went with the links to 0.1.
 
 A start now trusts the handovers on its own disk, under their checksums, and reads only the newest. A
 small cache gives the others' heights and hashes.
