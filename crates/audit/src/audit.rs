@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::Instant;
 
-use keyturn_chain::{Checkpoint, Era, Genesis, Header, Height, History, Rejection, Schedule};
+use keyturn_chain::{
+    Checkpoint, Era, Format, Genesis, Header, Height, History, Rejection, Schedule,
+};
 use keyturn_crypto::Hash;
 use keyturn_ledger::{Redo, State};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
@@ -131,6 +133,7 @@ impl Audit<'_> {
         let dated = |(&era, to_time)| DatedEra { era, from_time: start_time(&era), to_time };
         let sealed = self.sealed.into_iter().filter(|(last, _)| (from..=blocks).contains(last));
         let seam = Seam {
+            format: Format,
             from,
             parent_hash: self.parent_hash,
             epochs: sealed.map(|(_, roots)| roots).collect(),

@@ -3,7 +3,7 @@
 use std::str::FromStr;
 
 use keyturn_chain::merkle::{self, Frontier};
-use keyturn_chain::{Epochs, Genesis, Height};
+use keyturn_chain::{Epochs, Format, Genesis, Height};
 use keyturn_crypto::Hash;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,8 @@ pub struct Stretch {
 /// What ties the report of a range to those beside it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seam {
+    /// That of the whole report, which is kept in a file until it is joined.
+    pub format: Format,
     pub from: Height,
     /// The hash of the block before `from`, unless the audit failed before it got there.
     pub parent_hash: Option<Hash>,

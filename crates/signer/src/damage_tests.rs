@@ -7,6 +7,7 @@ use keyturn_chain::{Ballot, Statement};
 use keyturn_crypto::{Keys, Suite};
 use tempfile::TempDir;
 
+use crate::fingerprints::{last_served, note_served, served_path};
 use crate::tests::{A, B, Running, at, of_suite, take, vote};
 use crate::{Guard, Mirrored, Server, TokenSettings, local_store};
 
@@ -108,6 +109,7 @@ fn a_record_that_is_put_back_after_later_starts_is_mended_for_good() {
 fn the_files_that_release_0_3_added_are_still_read() {
     let golden = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../golden");
     let mut files = read_all(&golden.join("release-0.2/signer"));
+    files.retain(|(name, _)| name != Path::new("served.json"));
     files.extend(read_all(&golden.join("signer-0.3")));
     let dir = lay_out(&files);
     let token = TokenSettings::read(dir.path()).unwrap().unwrap();
@@ -119,4 +121,18 @@ fn the_files_that_release_0_3_added_are_still_read() {
     Server::open(dir.path()).unwrap();
     let guard = Guard::open(dir.path()).unwrap();
     assert_eq!(guard.votes().iter().map(|vote| vote.statement.height.0).max(), Some(83));
+}
+
+#[test]
+fn the_note_of_the_served_node_gains_a_format_and_a_later_one_is_refused() {
+    let golden = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../golden");
+    let dir = TempDir::new().unwrap();
+    let served = last_served(&golden.join("release-0.2/signer")).unwrap().unwrap();
+    note_served(dir.path(), served).unwrap();
+    let text = fs::read_to_string(served_path(dir.path())).unwrap();
+    assert_eq!(text, fs::read_to_string(golden.join("signer-0.3/served.json")).unwrap());
+
+    fs::write(served_path(dir.path()), text.replace("\"format\": 1", "\"format\": 2")).unwrap();
+    let error = format!("{:#}", last_served(dir.path()).err().unwrap());
+    assert!(error.contains(&keyturn_chain::Rejection::UnknownFormat(2).to_string()), "{error}");
 }

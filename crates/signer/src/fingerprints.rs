@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use borsh::BorshSerialize;
+use keyturn_chain::Format;
 use keyturn_crypto::{Domain, Hash};
 use keyturn_files::{KeyFile, files};
 use serde::{Deserialize, Serialize};
@@ -79,12 +80,25 @@ fn fingerprint(value: &impl BorshSerialize) -> Hash {
     Hash::of(Domain::new("keyturn/1/signer-file"), value)
 }
 
+#[derive(Serialize, Deserialize)]
+struct ServedFile {
+    /// Release 0.2 wrote none.
+    format: Option<Format>,
+    #[serde(flatten)]
+    served: Served,
+}
+
+pub fn note_served(dir: &Path, served: Served) -> std::io::Result<()> {
+    files::write_json(&served_path(dir), &ServedFile { format: Some(Format), served })
+}
+
 pub fn served_path(dir: &Path) -> PathBuf {
     dir.join("served.json")
 }
 
 pub fn last_served(dir: &Path) -> Result<Option<Served>> {
     let path = served_path(dir);
-    let served = path.exists().then(|| files::read_json(&path, "a signer's note")).transpose();
+    let read = || files::read_json(&path, "a signer's note").map(|file: ServedFile| file.served);
+    let served = path.exists().then(read).transpose();
     served.context("delete the file, and the signer serves the first node that asks")
 }

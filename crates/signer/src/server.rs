@@ -16,7 +16,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::arbiter::{Arbiter, ConnectionId, LEASE, Served, Verdict};
 use crate::faults::Faults;
-use crate::fingerprints::{Fingerprints, RESTORE, last_served, served_path};
+use crate::fingerprints::{Fingerprints, RESTORE, last_served, note_served, served_path};
 use crate::guard::Guard;
 use crate::link::{self, Link, Listed, Reply, Request};
 use crate::mirror::Mirrored;
@@ -183,7 +183,7 @@ impl Server {
         self.faults.lock().check(&keys)?;
         let store = || {
             let is_first = !served_path(&self.dir).exists();
-            files::write_json(&served_path(&self.dir), &asker)?;
+            note_served(&self.dir, asker)?;
             if is_first {
                 Fingerprints::of(&self.dir, &self.keys.read())?.write(&self.dir)?;
             }

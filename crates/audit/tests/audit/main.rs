@@ -3,5 +3,6 @@
 mod damage;
 mod dependencies;
 mod depths;
+mod golden;
 mod ranges;
 mod support;
