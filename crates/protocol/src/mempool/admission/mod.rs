@@ -197,7 +197,9 @@ impl Admission {
         let mut is_full = false;
         if let Some(census) = census {
             let window = &mut self.waiting.window;
-            window.note_block(now, held - window.outstanding(), census.block_time, census.share());
+            let (answered, carried) = (held - window.outstanding(), Places::of_block(&block.body));
+            let noted = window::Block { came: now, answered, carried };
+            window.note_block(noted, census.block_time, census.share());
             is_full = window.block_share.adapt(&block.body, census);
             self.openings.observe(census);
         }

@@ -3,6 +3,8 @@
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv6Addr};
 
+use keyturn_chain::{Body, Payment};
+
 /// So few clients hold more than twice the window only after it has shrunk. That must not keep out
 /// one that is owed room.
 const FEW_CLIENTS: usize = 3;
@@ -53,6 +55,14 @@ impl Places {
             bytes: combine(self.bytes, other.bytes),
             openings: combine(self.openings, other.openings),
         }
+    }
+
+    /// About what the transfers of `body` have held. It counts no openings.
+    pub fn of_block(body: &Body) -> Self {
+        /// What a bulk has of each payment.
+        const PAYMENT_BYTES: usize = size_of::<Payment>();
+        let transfers = body.transfers.len();
+        Self { transfers, bytes: transfers * PAYMENT_BYTES + body.signature_bytes(), openings: 0 }
     }
 
     #[cfg(test)]

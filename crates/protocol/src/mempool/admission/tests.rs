@@ -271,7 +271,7 @@ fn a_long_backlog_behind_large_blocks_makes_the_node_busy_and_is_not_offered_aga
         transfer
     };
     let (own, others): (Vec<_>, Vec<_>) =
-        ((0..5000).map(numbered).collect(), (5000..8000).map(numbered).collect());
+        ((0..5000).map(numbered).collect(), (5000..5800).map(numbered).collect());
     let mut entry = Entry::new();
     (entry.census.lanes, entry.census.capacity.outcomes) = (150, 131_072);
     entry.send(&own.iter().collect::<Vec<_>>());
@@ -286,7 +286,7 @@ fn a_long_backlog_behind_large_blocks_makes_the_node_busy_and_is_not_offered_aga
     entry.admission.set_status(&Status { backlogged: true, ..status() });
     (0..2).for_each(|_| _ = next_block(&mut entry));
     assert_eq!((next_block(&mut entry), next_block(&mut entry)), (0, 0));
-    assert_eq!((entry.refusal(), entry.admission.occupancy().1), (Some(ErrorCode::Busy), 900));
+    assert_eq!((entry.refusal(), entry.admission.occupancy().1), (Some(ErrorCode::Busy), 720));
 }
 
 #[test]
