@@ -135,6 +135,10 @@ impl Document {
         Ok(Some(Payment { reference: *reference, action }))
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.payments.is_empty() && self.new_keys().is_none()
+    }
+
     /// The keys that the account is to get.
     pub fn new_keys(&self) -> Option<&Owner> {
         self.rekey.as_ref().map(|it| &it.keys).or(self.claim.as_ref().map(|_| &self.keys))
@@ -192,7 +196,7 @@ impl Document {
     /// The signed orders, if all signatures are there and valid.
     pub fn transfers(&self, payroll: &Payroll) -> Result<Vec<Transfer>> {
         let (network, orders) = (self.network, self.orders(payroll)?);
-        let signatures = if self.keys.sole().is_some() {
+        let signatures = if self.keys.sole().is_some() || self.is_empty() {
             let signatures = Vec::from_iter(self.signatures.iter().map(|it| it.0.clone()));
             let is_valid = |(order, by)| self.keys.verify(&network, order, by).is_ok();
             let is_signed = orders.len() == signatures.len()

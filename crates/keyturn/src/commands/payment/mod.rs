@@ -180,12 +180,13 @@ impl Draft {
                 "{rows} payments, {total} in all, are in {out}; {earlier} were settled before\n"
             ),
         };
-        write!(
-            text,
-            "sign and submit them by height {last_valid}, in about {}",
-            summary::span(seconds)
-        )?;
-        text.extend(long_blocks.map(|_| VOIDING));
+        if document.is_empty() {
+            text += "nothing is left to sign";
+        } else {
+            let span = summary::span(seconds);
+            write!(text, "sign and submit them by height {last_valid}, in about {span}")?;
+            text.extend(long_blocks.map(|_| VOIDING));
+        }
         Ok(verified_report(light.checkpoint(), fields, text))
     }
 

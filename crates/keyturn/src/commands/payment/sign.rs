@@ -65,6 +65,11 @@ impl Sign {
             return Err(failure(BAD_INPUT, cause));
         }
         let keyring = match &self.from {
+            Party::Path(file) if !file.is_dir() => {
+                let cause =
+                    format!("{} is no wallet; give the directory with the keys", file.display());
+                return Err(failure(BAD_INPUT, cause));
+            }
             Party::Path(wallet) => {
                 local_store(wallet).and_then(|keys| keys.keyring()).code(BAD_INPUT)?
             }
@@ -120,6 +125,9 @@ async fn verdict(
         let cause = "the account has sent another order since this draft, or this very one; a new \
                      draft leaves out what is paid";
         return Ok(Err(failure("voided", format_args!("it is void: {cause}"))));
+    }
+    if document.claim.is_none() && document.keys != account.keys {
+        return Ok(Err(failure(BAD_INPUT, "the account has other keys or holders than it names")));
     }
     if last_valid <= height {
         return Ok(Err(failure(

@@ -74,10 +74,14 @@ impl Summary<'_> {
         let mut lacking = 0;
         if let Some(Rekey { keys, proofs, .. }) = &document.rekey {
             lacking += list_signers(&mut text, "new holder", keys, proofs)?;
+            if lacking > 0 {
+                text +=
+                    "\nthe present holders sign after that, also those who sign now as new ones";
+            }
         }
         if keys.sole().is_none() {
             lacking += list_signers(&mut text, "holder", keys, &document.approvals)?;
-        } else if document.signatures.is_empty() && (rows > 0 || document.new_keys().is_some()) {
+        } else if document.signatures.is_empty() && !document.is_empty() {
             text += "\nthe account's owner has yet to sign";
             lacking += 1;
         }

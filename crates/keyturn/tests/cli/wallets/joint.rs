@@ -7,6 +7,7 @@ use super::{balance, shell, with_bank};
 use crate::operators::{activation, pass};
 use crate::paying::{short_window, write_payments};
 use crate::relay::{Fault, Relay};
+use crate::signer::{new_token, succeed};
 use crate::support::{Sandbox, quick, until, wait_blocks};
 
 /// Runs `payment sign` on the file `draft` for each of `holders`, and says how many more must.
@@ -53,6 +54,7 @@ fn two_holders_pay_a_file_once_windows_after_its_draft_and_one_cannot() {
     wait_blocks(&net, 0, 45);
     assert_eq!(sandbox.ok("payment submit draft")["earlier"], 600);
     assert_eq!(sandbox.ok("payment draft day.csv --from bank --out again")["earlier"], 600);
+    assert_eq!(sandbox.ok("payment submit again")["rows"], 0);
     assert_eq!(balance(&sandbox), 405);
 }
 
@@ -144,6 +146,8 @@ fn a_holder_who_never_signed_a_payment_does_not_take_the_drafters_word_that_it_i
     sandbox.forget_anchors();
     let paid = sandbox.fails("conflict", "payment sign again --from cy --out again");
     assert!(paid.contains("paid twice"), "{paid}");
+    shell(&sandbox, r#"sed 's/"threshold": 2/"threshold": 3/' draft > stricter"#);
+    sandbox.fails("bad_input", "payment sign stricter --from cy --out stricter");
     sandbox.fails("voided", "payment sign first --from cy --out first");
     assert_eq!(sandbox.ok("payment sign draft --from cy --out draft")["checked"], true);
     let unchecked = shell(&sandbox, "keyturn payment sign draft --from bob --offline --out draft");
@@ -197,4 +201,27 @@ fn holders_claim_a_frozen_account_together() {
     sign(&sandbox, "bob cy");
     sandbox.ok("payment submit draft");
     assert_eq!(balance(&sandbox), 991);
+}
+
+#[test]
+#[ignore = "needs the token that scripts/build-token makes, in KEYTURN_PKCS11_MODULE"]
+fn holders_whose_keys_share_a_token_each_sign_only_for_themselves() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let (module, environment) = new_token(&sandbox);
+    let with_token = |words: &str| {
+        let mut command = sandbox.keyturn(words);
+        command.envs(environment.clone());
+        succeed(command)
+    };
+    for holder in ["ann", "bob"] {
+        with_token(&format!("account new {holder} --pkcs11 {module} --token test"));
+    }
+    sandbox.ok("account new board --threshold 2 --holder ann bob bank");
+    sandbox.ok("account open board --from bank --amount 600");
+    write_payments(&sandbox, 600);
+    sandbox.ok("payment draft day.csv --from board --out draft");
+    with_token("payment sign draft --from ann --out draft");
+    sandbox.fails("too_few_signatures", "payment submit draft");
+    with_token("payment sign draft --from bob --out draft");
+    assert_eq!(sandbox.ok("payment submit draft")["settled"], 600);
 }
