@@ -40,7 +40,8 @@ impl Light {
         let cache = dir.map(|dir| Cache::open(dir, self.network(), sender));
         let range = cache.as_ref().and_then(Cache::range).filter(|it| it.from <= since);
         let gap = to.since(range.map_or(since, |it| it.through));
-        // A statement that ends with the wallet's last payment needs no new certificate.
+        // A statement that ends with the wallet's last payment needs no new certificate. With no
+        // proved hash yet, it would carry the cache past the start of the sent record.
         let is_cheap =
             || gap <= self.genesis().window_blocks && dir.is_some_and(|it| Recent::ends_at(it, to));
         let Some((account, height)) = self.proof_for(sender, to, is_cheap).await? else {

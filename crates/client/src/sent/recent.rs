@@ -40,9 +40,11 @@ impl Recent {
         Self { format: Format, point, orders: Vec::new() }
     }
 
-    /// Whether the last order in `dir` is at `height`.
+    /// Whether the file in `dir` has a proved hash, and its last order is at `height`.
     pub(super) fn ends_at(dir: &Path, height: Height) -> bool {
-        Self::read(dir).orders.last().is_some_and(|(sent, _)| sent.record.height == height)
+        let Self { point, orders, .. } = Self::read(dir);
+        let last = orders.last().map(|(sent, _)| sent.record.height);
+        point.height > Height::GENESIS && last == Some(height)
     }
 
     pub(super) fn orders(&self) -> impl Iterator<Item = Sent> + Clone {

@@ -199,6 +199,18 @@ fn a_joint_account_is_proved_restored_and_redone() {
 }
 
 #[test]
+fn a_snapshot_of_version_4_keeps_its_bytes() {
+    let (mut bank, board) = (Bank::of_version_4(funded(3)), Board::new(2, &MIXED, 20));
+    bank.commit(&[bank.transfer(0, 1, board.opening())]);
+    let order = Order { sender: AccountId::of_owner(&board.owner), ..bank.order(0, 1, pay(1, 3)) };
+    assert_eq!(bank.commit(&[board.sign(&bank, &[0, 1], bank.long(order))]), [Settled]);
+    let parts = keyturn_chain::encode(&Vec::from_iter(bank.state.freeze().into_parts()));
+    let golden = concat!(env!("CARGO_MANIFEST_DIR"), "/../../golden/version-4/snapshot");
+    assert!(parts == std::fs::read(golden).unwrap());
+    assert_eq!(restore(&bank, bank.state.freeze()).root(), bank.state.root());
+}
+
+#[test]
 fn what_version_4_brings_counts_from_its_very_height_and_older_signatures_stay_valid() {
     let mut bank = Bank::of_version_3(funded(4));
     let activation = bank.pass(Change::Version(ProtocolVersion::V4));

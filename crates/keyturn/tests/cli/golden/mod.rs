@@ -3,6 +3,8 @@
 mod format_1;
 mod home;
 mod release_0_2;
+#[cfg(feature = "protocol-2")]
+mod version_4;
 
 use std::collections::BTreeMap;
 use std::fs::{self, Permissions};

@@ -33,15 +33,15 @@ fn read(sandbox: &Sandbox, file: &str) -> Vec<u8> {
 }
 
 /// A golden home's node, on free ports.
-struct Running {
+pub struct Running {
     process: Process,
     p2p: PeerAddress,
-    api: Node,
+    pub api: Node,
 }
 
 impl Running {
     /// It dials only `peer`, and none of the addresses that the home was recorded with.
-    fn start(sandbox: &Sandbox, name: &str, peer: Option<&Self>) -> Self {
+    pub fn start(sandbox: &Sandbox, name: &str, peer: Option<&Self>) -> Self {
         let (home, port) = (Home::new(sandbox.path(name)), free_ports(2).unwrap());
         let [p2p, api] = [port, port + 1].map(|port| ([127, 0, 0, 1], port).into());
         let peers = peer.iter().map(|peer| peer.p2p.clone()).collect();
@@ -69,11 +69,11 @@ impl Running {
         (node, signer)
     }
 
-    fn until(&self, what: &str, holds: impl Fn(&Status) -> bool) {
+    pub fn until(&self, what: &str, holds: impl Fn(&Status) -> bool) {
         until(what, || block_on(async { Ok(self.api.status().await?) }).is_ok_and(|it| holds(&it)));
     }
 
-    fn source(&self) -> String {
+    pub fn source(&self) -> String {
         format!("--genesis genesis.json --node {}", self.api.url())
     }
 
@@ -86,7 +86,7 @@ impl Running {
 }
 
 /// A command that is given no test network.
-fn ok(sandbox: &Sandbox, words: &str) -> Value {
+pub fn ok(sandbox: &Sandbox, words: &str) -> Value {
     let output = sandbox.keyturn(words).env_remove("KEYTURN_NETWORK").output().unwrap();
     assert!(output.status.success(), "{words}: {output:?}");
     serde_json::from_slice(&output.stdout).unwrap()

@@ -8,7 +8,7 @@ use super::{balance, shell, with_bank};
 use crate::operators::{activation, api, get, pass};
 use crate::paying::{short_window, write_payments};
 use crate::relay::{Fault, HISTORY, Relay};
-use crate::support::{Sandbox, before_version_4, height, until, wait_blocks};
+use crate::support::{Sandbox, before_version_4, height, quick, until, wait_blocks};
 
 fn pay(wallet: &str, reference: &str) -> String {
     format!("transfer --from {wallet} --to test:1 --amount 1 --reference {reference}")
@@ -158,4 +158,17 @@ fn a_wallet_from_before_a_payment_under_version_3_does_not_repeat_it_under_versi
     let (pages, end) = (watch.requests("statement"), format!("to={}", activated - 1));
     assert!(pages.len() == 2 && pages.iter().all(|page| page.ends_with(&end)), "{pages:?}");
     assert_eq!(balance(&sandbox), 1000);
+}
+
+#[test]
+fn a_wallet_that_pays_right_through_the_activation_needs_no_history_afterwards() {
+    let (sandbox, net) = with_bank(&before_version_4(quick(1)));
+    sandbox.ok(&pay("bank", "before"));
+    activation(&sandbox, &net, &pass(&sandbox, 0..1, "--protocol-version 4"));
+    for reference in ["first", "second", "third"] {
+        sandbox.ok(&pay("bank", reference));
+    }
+    let relay = without_history(&net);
+    sandbox.ok(&format!("{} --node {}", pay("bank", "later"), relay.url));
+    assert_eq!(balance(&sandbox), 995);
 }
