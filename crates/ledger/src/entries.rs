@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use keyturn_chain::{Amount, Entry, Height, Role, SentOrder};
+use keyturn_chain::{Amount, Entry, Height, Order, Role, SentOrder};
 use keyturn_crypto::{Hash, ProtocolVersion, Rule};
 
 use crate::accounts::Record;
@@ -14,8 +14,10 @@ use crate::touched::Touched;
 /// As many messages as the accelerator hashes at once.
 const QUEUES: usize = 16;
 /// An account with more than a sixteenth of all entries outruns the others. Its queue is hashed
-/// alone at this length, so that it stays in the cache.
-const LONGEST_QUEUE: usize = 128;
+/// alone at this size, so that it stays in the cache. The orders of a whole bulk must fit, or every
+/// bulk would be hashed alone.
+const LONGEST_QUEUE_BYTES: usize = 16 << 10;
+const _: () = assert!(Order::MAX_MEMBERS * size_of::<SentOrder>() < LONGEST_QUEUE_BYTES);
 const VACANT: u32 = u32::MAX;
 
 /// How many members' accounts are fetched from memory together. They must then stay in the cache.
@@ -65,7 +67,7 @@ fn post_to(
         let is_ours = |it: &Decided<'_>| own(it.sender).or(own(it.receiver)).is_some();
         ours.extend((start..).zip(some).filter(|(_, it)| is_ours(it)));
         for slot in ours.iter().flat_map(|(_, it)| [it.sender, it.receiver]) {
-            accounts[own(slot).unwrap_or(0)].1.warm_posting();
+            accounts[own(slot).unwrap_or(0)].1.warm_hashes();
         }
         for (position, &Decided { member, sender, receiver, outcome }) in ours.drain(..) {
             let transfer = (member.cleared.id, &member.order());
@@ -156,7 +158,7 @@ impl<L: Chained> Unhashed<L> {
         };
         self.owners[queue] = slot as u32;
         self.queues[queue].push_back(link);
-        if self.queues[queue].len() == LONGEST_QUEUE {
+        if self.queues[queue].len() == LONGEST_QUEUE_BYTES / size_of::<L>() {
             self.hash_queue(queue, accounts);
         }
     }

@@ -50,12 +50,16 @@ impl Record {
     /// Brings it into the cache. A loop that does only this lets the processor overlap its misses.
     #[inline]
     pub fn warm(&self) {
-        self.warm_posting();
-        std::hint::black_box((self.sent.is_some(), self.keys.identity().0));
+        self.warm_hashes();
+        std::hint::black_box(self.keys.identity().0);
     }
 
+    /// The same of the parts that an entry changes.
     #[inline]
-    pub fn warm_posting(&self) {
+    pub fn warm_hashes(&self) {
+        std::hint::black_box(
+            self.sent.as_ref().map(|sent| (sent.count, sent.height, sent.hash.0[0])),
+        );
         let Posting { account, entries, entries_hash, .. } = &self.posting;
         std::hint::black_box([account.0[0], entries_hash.0[31], *entries as u8]);
     }
