@@ -1,0 +1,177 @@
+"""Rival orders race through four nodes, and their blocks are held to the specification's version 4."""
+
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, replace
+from random import Random
+
+import httpx
+import pytest
+
+from keyturn import (
+    Invalid,
+    Joint,
+    JointSigner,
+    Open,
+    Order,
+    Outcome,
+    Pay,
+    Reason,
+    Signer,
+    Transfer,
+    Wallet,
+    decode_frames,
+    encode,
+)
+from keyturn.accounts import Posting
+from keyturn.encoding import U8, U32, U64, Hash
+from keyturn.owners import digest_statement, join_parts
+from keyturn.sent import ZERO, Sent, link
+from keyturn.transfers import LONG_WINDOWS, BulkPayment
+
+
+@dataclass(frozen=True)
+class Single:
+    signatures: bytes
+
+
+@dataclass(frozen=True)
+class OfRekey:
+    signatures: bytes
+    proof: bytes
+
+
+@dataclass(frozen=True)
+class Dropped:
+    place: U32
+    payment: BulkPayment
+
+
+@dataclass(frozen=True)
+class OfBulk:
+    signatures: bytes
+    members: U32
+    dropped: tuple[Dropped, ...]
+
+
+@dataclass(frozen=True)
+class Listed:
+    transfer: Transfer
+    outcome: Outcome
+
+
+@dataclass(frozen=True)
+class Body:
+    """One with its witnesses, and no control message."""
+
+    clock_ms: U64
+    batches: Hash
+    mark: U32
+    pruned: U8
+    witnesses: tuple[Single | OfRekey | OfBulk, ...]
+    controls: U32
+    transfers: tuple[Listed, ...]
+    postings: tuple[Posting, ...]
+
+    def signed(self):
+        """Each signed transfer, with those of its members that got an outcome."""
+        rest = list(self.transfers)
+        for witness in self.witnesses:
+            count = witness.members - len(witness.dropped) if isinstance(witness, OfBulk) else 1
+            listed, rest = rest[:count], rest[count:]
+            orders = [it.transfer.order for it in listed]
+            for dropped in getattr(witness, "dropped", ()):
+                pay = Pay(dropped.payment.receiver, dropped.payment.amount)
+                member = replace(orders[0], reference=dropped.payment.reference, action=pay)
+                orders.insert(dropped.place, member)
+            order = Order.bulk(orders) if isinstance(witness, OfBulk) else orders[0]
+            yield Transfer(order, witness.signatures), listed
+        assert rest == []
+
+
+def post(url, transfer):
+    body = {"transfers": [encode(transfer).hex()]}
+    return httpx.post(f"{url}/v1/transfers", json=body, trust_env=False, timeout=300).json()
+
+
+def bodies(network, first, last):
+    while first <= last:
+        url = f"{network.urls[0]}/v1/archive/bodies?from={first}&to={last}"
+        for body in decode_frames(Body, httpx.get(url, trust_env=False, timeout=300).content):
+            yield first, body
+            first += 1
+
+
+def test_rival_orders_take_effect_only_as_the_specification_says(network, client, bank, tmp_path):
+    random, genesis = Random(4), network.genesis
+    holders = [Wallet.create(tmp_path / it, it) for it in ("classical", "hybrid", "lattice")]
+    signers = [holder.signer(holder.keys) for holder in holders]
+    joint, sole = Joint.of(2, [signer.keys for signer in signers]), signers[1]
+    owners = {owner.account_id: owner for owner in (joint, sole.keys)}
+    first = min(client.open(bank, it, 100, it.account_id[:16]).height for it in owners.values())
+
+    def draw_rival(account, stale):
+        after = random.choice([None, account.sent.hash, account.sent.hash, stale])
+        return draw(account, after, 1 if after is None else random.choice([1, 500, 600]))
+
+    def draw(account, after, windows):
+        blocks = windows * genesis.window_blocks
+        members = [
+            Order(account.id, random.randbytes(16), account.height + blocks, pay, after=after)
+            for pay in (Pay(bank.account, random.randrange(3)) for _ in range(random.randint(1, 3)))
+        ]
+        order = members[0] if len(members) == 1 else Order.bulk(members)
+        if account.keys == joint:
+            return order.sign(JointSigner(joint, *random.sample(signers, 2)), genesis.hash)
+        if random.random() < 0.5:
+            return order.sign(sole, genesis.hash)
+        statement = digest_statement(sole.keys, "transfer", encode(order))
+        return Transfer(
+            order, join_parts(sole.keys, {0: sole.sign(genesis.hash, "digest", statement)})
+        )
+
+    with ThreadPoolExecutor(8) as pool:
+        stale = dict.fromkeys(owners, ZERO)
+        # However the races end, each account has a long order.
+        for account in map(client.account, owners):
+            client.submit_bulk(draw(account, ZERO, 500))
+        for _ in range(12):
+            accounts = [client.account(account) for account in owners]
+            rivals = [draw_rival(it, stale[it.id]) for it in accounts for _ in network.urls]
+            stale = {it.id: it.sent.hash for it in accounts}
+            list(pool.map(post, network.urls * 2, rivals))
+
+    for account in map(client.account, owners):
+        sent, kinds = Sent(0, ZERO, 0), Counter()
+        for height, body in bodies(network, first, account.height):
+            before = sent
+            for transfer, listed in body.signed():
+                if (order := transfer.order).sender != account.id:
+                    continue
+                transfer.check(account.keys, genesis.hash, 4)
+                windows = 1 if order.after is None else LONG_WINDOWS
+                assert height <= order.last_valid <= height + windows * genesis.window_blocks
+                assert order.after is None or (order.after, sent) == (before.hash, before)
+                kinds[order.after is None] += 1
+                for it in listed:
+                    member = it.transfer.order
+                    hashed = link(sent.hash, member.id, member.reference, it.outcome)
+                    sent = Sent(sent.count + 1, hashed, height)
+        assert (account.sent, len(kinds)) == (sent, 2)
+
+
+@pytest.mark.parametrize(("threshold", "count"), [(5, 6), (6, 6), (1, 7)])
+def test_the_chain_and_the_client_agree_on_which_holders_fit(
+    network, client, bank, threshold, count
+):
+    holders = (Signer.generate("ml-dsa-87").keys for _ in range(count))
+    joint = Joint(threshold, tuple(sorted(holders, key=lambda it: it.keys[0].key)))
+    order = Order(bank.account, bytes(16), client.tip().height + 200, Open(joint, 1))
+    post(network.urls[0], order.sign(bank.signer(bank.keys), network.genesis.hash))
+    if threshold == 5:
+        joint.check_size()
+        assert client.account(joint.account_id).keys == joint
+    else:
+        with pytest.raises(Invalid, match="do not fit"):
+            joint.check_size()
+        assert client.receipt(order.id).reason is Reason.BAD_KEYS
