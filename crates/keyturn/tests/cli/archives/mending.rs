@@ -9,13 +9,16 @@ use keyturn_node::Config;
 
 use super::*;
 
-/// Changes the references of a block's transfers, under true checksums.
-fn forge_body(dir: &Path, net: &Localnet, height: Height) {
+fn change_references(body: &mut Body) {
+    body.transfers.iter_mut().for_each(|(transfer, _)| transfer.order.reference.0[0] ^= 1);
+}
+
+/// Changes a body under true checksums.
+fn forge_body(dir: &Path, net: &Localnet, height: Height, change: fn(&mut Body)) {
     let archive = Archive::open(&Location::Directory(dir.into()), &net.genesis().unwrap()).unwrap();
     let (series, first) = (archive.series(Kind::Bodies, height.0 / 10), height.0 / 10 * 10);
     let mut bodies: Vec<Body> = series.items().unwrap().map(Result::unwrap).collect();
-    let transfers = &mut bodies[(height.0 - first) as usize].transfers;
-    transfers.iter_mut().for_each(|(transfer, _)| transfer.order.reference.0[0] ^= 1);
+    change(&mut bodies[(height.0 - first) as usize]);
     fs::remove_file(dir.join(format!("bodies/{:012}.bodies", height.0 / 10))).unwrap();
     let supply = |at: u64| Ok(Some(&bodies[(at - first) as usize]));
     series.fill(first..first + 10, supply, |_, _| Ok(())).unwrap();
@@ -37,7 +40,7 @@ fn a_forged_or_lost_body_is_never_served_and_is_mended_from_a_node_or_another_ar
     for copy in ["copy", "forged"] {
         sandbox.ok(&format!("export --node {} --archive {copy} --to {height}", keeper.url()));
     }
-    forge_body(&sandbox.path("forged"), &net, height);
+    forge_body(&sandbox.path("forged"), &net, height, change_references);
     load_until_a_snapshot(&sandbox, &net);
     await_pruning(&node, height + 40);
 
@@ -62,8 +65,13 @@ fn a_forged_or_lost_body_is_never_served_and_is_mended_from_a_node_or_another_ar
         sandbox.ok(&format!("{AUDIT} --archive history --to {}", height + 20));
     };
 
+    // A statement reads only the account's transfers, and a receipt needs the whole body.
+    restart(&[], &|| forge_body(&sandbox.path("history"), &net, height, |body| body.clock_ms += 1));
+    assert_eq!(sandbox.ok("account statement test:90")["debits"], "7");
+    assert_eq!(look_up(&node, &paths_of(&paid)[0][0]), Err(Some(ErrorCode::Pruned)));
+
     restart(&["../../forged", "../../absent"], &|| {
-        forge_body(&sandbox.path("history"), &net, height)
+        forge_body(&sandbox.path("history"), &net, height, change_references)
     });
     sandbox.fails("pruned", "account statement test:90");
     await_status(&node, "it shows the gap", |now| {
