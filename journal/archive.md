@@ -36,23 +36,46 @@ because one changed key would become a false "not found".
 A miss by reference then reads at most 55 indexes in five years, of one to four pages each, in three rounds. A statement needs no proof from the
 index, since the account's running hash shows any gap. So a new node serves statements and ids before it has worked out a single root.
 
+## Statements
+
+A statement first read each block that gave the account an entry, so its cost was that of other people's payments. These are statements with
+entries in 100 blocks, at 30 ms a read:
+
+| Design | Payments a block | Median | p99 |
+|---|---|---|---|
+| Whole bodies, each hashed, after a search for the entry before the range | 2,000 | 1.2 s | 2.8 s |
+| Whole bodies, not hashed, with that search at the same time and wider reads | 3,600 | 1.4 s | 3.2 s |
+| The index gives the place of the account's transfers in each body. Chosen | 3,300, the same history | 0.49 s | 1.15 s |
+
+The second row was a wrong guess: that hashing and round trips were the cost. A page read 33 MB for 17 to 40 blocks, and the node's own rate limit
+allows 50 MB a second. A busy block is also more likely to have any one account, so those blocks were twice the mean. Lattice signatures would have
+made it ten times worse.
+
+An excerpt cannot be checked against its header, and need not be: the account's running hash ties every entry to the page's last block, which is read
+whole. If that check fails, the node reads whole bodies, to learn which object is damaged. The place is counted from the end of the body, so copies
+with and without signatures give one index. The indexes grew from 38 to 55 bytes a payment, in a bucket of 247.
+
 ## Audits by ranges
 
-Snapshots fall where the work does, and not at the ends of epochs, so ranges are cut at snapshots. Each range also verifies the epoch of the
-block before it. Equal hashes at a seam then cover the state root and the committee. Only the tree of epochs cannot be checked alone, so a
-report lists its epochs' roots for the join. A snapshot at an epoch's last block is passed over, since it no longer has the committee that
-approved the next change.
+Each range also verifies the epoch of the block before it. Equal hashes at a seam then cover the state root and the committee. Only the tree of
+epochs cannot be checked alone, so a report lists its epochs' roots for the join.
 
-## What was measured
+Ranges were first cut at snapshots, with the same number in each. Sixteen parts were then 7.1 times as fast as one core: the history had only 33
+snapshots, and the largest part had 9.2% of the payments. More snapshots would have hidden the fault. A node uploads at most one an epoch, so in
+five years equal numbers mean equal times, whatever the traffic.
 
-[Performance](../docs/performance.md#history-in-an-archive) has the figures. Of 24 million payments in bulks, the bucket took 246 bytes each.
-In a run of 26 million, 61% of the bucket was bodies, 18% indexes and 21% snapshots.
+Now a range starts at any block. It takes in the bodies since the last snapshot as a restarting node does, with no signature or execution, and the
+state root proves the result. The cuts divide the bytes of the bodies, by the tables of at most 256 epochs. Bytes overrate lattice signatures, but
+a better measure would have to read bodies, and many small parts even out both that and unequal machines.
 
-Sixteen parts were 7.1 times as fast as one core. The history had only 33 snapshots, so the largest part had 9.2% of the payments, which allows
-10.9. The parts also shared a machine with each other and with builds. A history with ten snapshots a part should come closer to 16, but none was run.
+Of 101 million payments, the 16 parts had 6.1 to 6.5 million each, and the slowest took 6.9% of their CPU time. That allows a gain of 14.5 before
+what each part repeats. On 3 million singly signed payments the parts together took 12% more CPU time than the whole.
 
-A statement misses its goal of 2 s. Each page looks for the two blocks before it, then for its own, and then fetches them, all in turn. Doing
-the first two at once has not been tried.
+## Mending
+
+Sync fetches bodies only downwards from the tip, and a peer serves it only from its own disk. With every node pruning, no peer would have had the
+lost epoch. So a node mends from the archives and the HTTP APIs in `mend_from`, through the sources that audits use. A node's API also serves what
+only its archive has.
 
 ## What failed
 
@@ -60,11 +83,14 @@ the first two at once has not been tried.
   snapshot had let the others prune. Now only the audit passes over them.
 - An audit of a live archive would have failed whenever an epoch's bodies were up and its headers were not. In an archive that nodes fill,
   history now ends with the last headers.
+- A writer trusted any place with no genesis file. In a node's data directory, or another network's archive that had lost that file, it would
+  have taken the files for damage and replaced them.
+- A refusal with no error code was logged whole, and could quote credentials that had been renewed since the start.
 - The first benchmark counted only statements with 100 entries in 80 blocks or more, and found none: a bulk gives its sender 16 entries in one.
 
 ## Left as it is
 
-- A merge of 4,096 epochs reads about 530 GB, or three hours at the default rate, by calculation. No epoch is uploaded meanwhile, and after a
+- A merge of 4,096 epochs reads about 570 GB, or three hours at the default rate, by calculation. No epoch is uploaded meanwhile, and after a
   restart the merge starts again, though it writes nothing twice.
-- A node mends bodies only from its own disk. Those from a peer or another archive take an operator's `export` or copy.
+- An old snapshot is neither scrubbed nor mended. An audit names a damaged one, and does without it once it is deleted.
 - If two nodes cut an epoch into different parts at the same moment, its table is written again, and that counts as damage once.
