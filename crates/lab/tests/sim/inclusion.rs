@@ -78,7 +78,8 @@ fn honest_validators_that_have_each_failed_once_still_lead() {
         let rule = network.impose(Rule::lose(failing, ALL).of_kinds([Kind::Proposal]));
         network.run_until(open);
         network.lift(rule);
-        to_fail = to_fail - failing;
+        let validators = network.governance().validators;
+        to_fail = to_fail.filter(|&node| !validators[node].benched).collect();
     }
     let led_by_the_liar = |_: &u32| {
         let leader = network.leader(Round(0));
