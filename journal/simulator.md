@@ -143,3 +143,7 @@ With that change to the simulator and the node of `82a16e4`, seeds 6,300,000 to 
 **8131816, the one failure in 100,050 seeds on `82a16e4`, was a fault of the core.** A standby adopted a vote that the active node had signed at the open height, and marked its record as lost. Late
 answers from peers that were behind then, by my reading, made that same height the one of rule R3. A resume in a stall counted as settled, and cleared the mark, against rule R7. Nothing conflicting was signed. The mark now outlasts every adopted
 vote on both paths. The model check had not found it.
+
+**A halt with three lost records was a fault of the judge.** A standby had signed commit and lost the certificate. The round's leader was restored from a backup and proposed
+again, and a third validator had lost its keys. That is two of five faulty, and the first halt that the guarantees leave. The judge had an excuse for standbys, but it
+went by weights alone: it missed this run, and would have hidden any other halt beside a standby. It now names that one halt. Without any excuse, 3,000 seeds had no halt.

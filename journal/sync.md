@@ -54,3 +54,11 @@ The fault check found a wiped node that stopped fetching old bodies and logged n
 A body of over 2 MiB comes in pieces from one peer, who can then be blamed. Once that peer says that it lacks the body, it is rightly neither asked nor doubted. But it still
 counted as the body's sender, so nobody else was asked. Release 0.1 has the same code. A test shows that stall, and a sender now counts only while it may hold the body.
 That the check met this very case is an inference, since the body's length was not recorded. The simulator's bodies are far too short to show it.
+
+## A checkpoint that is older than the anchor
+
+Such a node follows the handovers from its checkpoint, since its operator may have named that to overrule the anchor. So it starts under keys that may be broken.
+A seed showed it stopping on a conflict. That looked like a safe stop which the judge should excuse, and was a breach of P6: the node had taken a forged tip
+under the old committee, kept it when the true handover came, and skipped there. Tests then showed that a forger who sends such a tip, or one handover, and
+goes silent held the node up for ever. Now a tip past the anchor under an older committee is a lie, a handover replaces any tip above it, and
+a disagreement below the anchor starts the trail again. Starting from the anchor would be simpler, but a node with a forged one would then vote before it met the checkpoint.
