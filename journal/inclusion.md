@@ -26,9 +26,12 @@ whole seeds a transfer took eight. So three cannot be promised while nodes pass 
 With half of the weight benched and a third lying, honest validators hold a third of the rest, so the promise is 25 of 100. The fewest in those
 trials were 42: a lane that gives its batch to the leader alone can still cost that leader a round, and so its place.
 
-**A control message that waited for 12 blocks.** A batch of them lives for two blocks, and the API offers them again every third. A lane with a slow
-clock was late for the first of the two, and a liar led the second, several times over. The lane now sends them again when their batch expires, so
-every leader has them. The same for transfers only took the resends in those trials from 27 to 13, and would repeat an overload, so it was left out.
+**A control message that waited for 12 blocks.** It had two causes, and mending the first made the seed pass, which nearly hid the second.
+
+- A batch of them lives for two blocks, and the API offers them again every third. The lane was late for the first of the two, and a liar led the second. The lane now
+  sends them again when their batch expires. The same for transfers only took the resends in those trials from 27 to 13, and would repeat an overload, so it was left out.
+- The leader distrusted that late lane, and needed word of who held its batches. With one tick, that word went only with the cut, and the leader's pace was ahead of
+  everyone's. Such nodes now also tell half a block before.
 
 **Relays that invent batches** could make most lanes look full, and a silent leader then cost 3.1 s and not 0.6. Only leaders are told which relayed batches are
 real, so a timeout now goes by the node's own column.

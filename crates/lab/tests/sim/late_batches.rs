@@ -53,3 +53,19 @@ fn a_pulled_batch_that_overtakes_its_block_costs_the_leader_no_round() {
     assert_eq!(network.header_at(open).round, Round(0));
     assert!(network.outcome_of(payment).is_some() && network.counts().pulled_batches > 0);
 }
+
+#[test]
+fn a_distrusted_lane_gets_in_though_the_others_cut_too_late_for_the_leader() {
+    let mut network = running_with(1, with_a_light_lane());
+    for _ in 0..4 {
+        let others = !Group::from(network.leader(Round(0)));
+        let rule = network.impose(Rule::lose(0, others).of_kinds([Kind::Batch]));
+        network.pay_at(0);
+        network.run_until(network.height().next());
+        network.lift(rule);
+    }
+    let is_word = |it: &Message| matches!(it, Message::Consensus(Consensus::Holding { .. }));
+    network.impose(Rule::new(ALL, ALL, Effect::Lag(Duration::from_millis(60))).only(is_word));
+    let waits = Vec::from_iter((0..5).map(|_| network.blocks_until_ruling(0)));
+    assert!(waits.iter().all(|blocks| *blocks <= 3), "{waits:?}");
+}

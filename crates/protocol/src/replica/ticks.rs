@@ -40,6 +40,8 @@ pub struct Ticks {
     has_leftovers: bool,
     /// Whether the last block committed before this lane's cut for it was due.
     is_overtaken: bool,
+    /// For a lane with no tick before its cut: the last height at which it has told early what it holds.
+    told: Height,
 }
 
 impl super::Replica {
@@ -126,6 +128,11 @@ impl Ticks {
             self.tick(lane, rounds, cx);
             self.plan_next(open, cx);
         }
+        let is_untold = self.told < open && cx.tuning.ticks(cx.columns).len() == 1;
+        if is_untold && cx.fx.reached(cx.pacemaker.due.saturating_sub(cx.pacemaker.block / 2)) {
+            self.told = open;
+            tell_holding(rounds, cx);
+        }
         // Word that goes with a late lane's next cut would be late again.
         if std::mem::take(&mut self.has_leftovers) || self.cut >= open {
             self.vouch(lane, rounds, cx);
@@ -164,11 +171,7 @@ impl Ticks {
         }
         self.cut = self.cuts.unwrap_or_default().max(self.cut);
         if self.cuts.unwrap_or(self.cut.next()) == rounds.vote_set.height {
-            // A leader names a distrusted lane's batch only once enough nodes say that they hold it.
-            // It does not wait for that, so word that goes only with the cut often comes too late.
-            if cx.batch_store.needs_holders(|lane| cx.health.is_distrusted(lane)) {
-                rounds.tell_holding(rounds.round, cx);
-            }
+            tell_holding(rounds, cx);
         }
         let is_urgent = has_room && cx.own_lane.has_lost();
         let transfers = cx.own_lane.take_transfers(if has_room { cx.limits.share } else { 0 });
@@ -234,5 +237,13 @@ impl Ticks {
             self.passes.add(peer, self.cut.next(), transfers.clone());
             cx.fx.send(to(peer), Consensus::Forward(Bundle { controls, transfers }));
         }
+    }
+}
+
+/// A leader names a distrusted lane's batch only once enough nodes say that they hold it. It does not
+/// wait for that, so word that goes only with the cut often comes too late.
+fn tell_holding(rounds: &Rounds, cx: &mut Context) {
+    if cx.batch_store.needs_holders(|lane| cx.health.is_distrusted(lane)) {
+        rounds.tell_holding(rounds.round, cx);
     }
 }
