@@ -16,14 +16,51 @@ The options were weighed on paper, and sizes are calculated.
 
 An Ed25519 leaf grows from 122 to 171 bytes, which is still three blocks of SHA-256. A link is 96 bytes, which is two.
 
-It is not free. In `bench ledger` with 200,000 accounts, on a busy machine and in a build without link-time optimization, executing a payment took
-a median of 2.7 µs of processor time under version 3 and 3.5 under version 4, of about 10 for all of the ledger's steps. Five runs each ranged from 2.5 to 2.7
-and from 2.4 to 3.7. Bodies kept their 232 bytes a payment. A record in memory grew from 120 to 176 bytes in every version.
+It is not free: a record in memory grew from 120 to 176 bytes in every version, and each order is hashed once more. Bodies keep their size.
+The first profile blamed the leaves of two lengths. The larger cost was that a bulk's 256 links overflowed a queue of 128, so each bulk was hashed
+alone. These are samples of `perf` on the timed thread of `bench ledger`, with the four builds side by side on a busy machine, two runs each.
+
+| Payments a signature | Release 0.2 | Version 3 | Version 4, queue of 128 | Version 4, queue of 16 KB |
+|---|---|---|---|---|
+| 256 | 8,785; 8,999 | 9,793; 9,796 | 11,077; 10,745 | 9,749; 10,369 |
+| 16 | 5,090; 5,828 | 6,040; 6,449 | 6,433; 7,029 | 5,863; 7,119 |
+| 1 | 4,030; 3,934 | 4,413; 4,612 | 4,718; 4,744 | 4,480; 4,217 |
+
+The last column also fetches a record's `sent` ahead of its use, and has larger runs of hashes. The two versions are now within the noise of each other.
+Three longer runs in bulks of 16 put the ledger 4 to 13% above release 0.2, and execution at 1.66 to 1.75 µs against 1.47 to 1.71.
+The larger record is the likely cause. Keeping `sent` in a table of its own was not tried.
 
 No block may work on all accounts, so the record starts at an account's first entry under version 4. From zero, a restored wallet would
 match at once, and pay again what it had paid under version 3. So it starts as the count and running hash of all entries so far. That takes no
 hashing, and an account that has no record yet reads as having that start. It must start at a *received* entry too, or strangers would go on
 moving it.
+
+## What a wallet lacks
+
+A restored wallet that was given a late `--since` paid again, since only the chain knows what another copy has sent.
+
+| Option | Against it |
+|---|---|
+| Never start later than the wallet's own record | The commonest backup is from before the first payment, and has no record |
+| Trust `--since` only for heights before version 4 | A payment just before the activation is made twice |
+| An option that makes `--since` binding | It ends up in scripts, which the restored copy runs too |
+| **Search the whole record, or refuse. `account forget` starts a new one** | A wallet whose old entries every node has pruned needs that step once |
+
+A wallet fetches the missing orders from a route that lists only those, by one more key in the node's index. The proved hash checks the list, but
+not its heights. A search used to drop what lay above its last height, so a node could have hidden an order by dating it later. It now keeps them.
+
+One validator settled a million payments to each of two accounts, on a busy machine. Each figure is one run of `keyturn transfer --reference`.
+
+| The payment | Release 0.2 | All bodies kept | Pruning | Pruning, with an archive |
+|---|---|---|---|---|
+| Of a new account | 0.26 s | 0.56 s | 0.23 s | 0.13 s |
+| The first after the million | 7.8 s | 0.50 s | 0.19 s | 0.15 s |
+| A repeat by a copy that lacks one old order | 8.3 s | 0.26 s | refused | 55 s |
+
+The archive's index has no key for senders, so the last figure reads the whole statement.
+
+**What went wrong.** A quick second payment reads a short statement, which saves a certificate. Across the activation that carried the cache past
+the start of the sent record before any hash of it was saved, and pruning nodes could then never serve that wallet. A golden file showed it.
 
 ## Long orders
 
@@ -97,4 +134,6 @@ A reading of the text and the code by another model found no fault in the ledger
 | An id tells which payment it is | A long one also covers `after` |
 | An order that is out of turn is void | It may be ahead in a row that is still live |
 
-One holder can still get a paid file approved by a holder who did not sign it the first time. Only a draft of one's own rules that out.
+That left a holder who had not signed the first time. `payment sign` now has nodes prove the draft, if any are named. A draft could instead carry
+every order that leads to its `after`, which an offline holder could check. But it would grow with the account's history, and pruning nodes
+cannot supply it. So an offline holder is still told that it trusts the drafter.
