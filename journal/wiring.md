@@ -25,7 +25,7 @@ simulators tested the real parts in a wiring that no node ran. Reading the three
 
 Only the last was built. The node has the threads, queues and wake-ups that it had. Its speed was not measured.
 
-It did not make the source shorter: the shells lost about 350 lines, and the shared wiring and the node's `Post` have about 480. Most of a
+It did not make the source shorter: the shells lost about 290 lines, and the shared wiring, the simulators' queues and the node's `Post` have about 490. Most of a
 shell is its clock, costs and judge, which cannot be shared.
 
 Three things stay with the shells. They read the replica's status and hand it to admission, since each also logs or judges it. Only the
