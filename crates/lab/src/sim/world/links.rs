@@ -30,6 +30,7 @@ struct End {
     far_life: u64,
     /// Who the far end is, to this one.
     peer: Peer,
+    opened_at: Duration,
     heard_at: Duration,
     proved_at: Option<Duration>,
 }
@@ -98,6 +99,7 @@ impl Simulation {
             link,
             far_life: self.process(far).expect("links open between processes").life,
             peer: self.peer(far, link, is_proved),
+            opened_at: self.now,
             heard_at: self.now,
             proved_at: is_proved.then_some(self.now),
         };
@@ -149,6 +151,11 @@ impl Simulation {
     /// Closes a link, and loses what is on its way. A liar dials again at once, and so does this.
     fn relink(&mut self, near: usize, far: usize) {
         let ends = [(near, far), (far, near)].map(|pair| self.mesh.ends.get(&pair).copied());
+        // Nothing has come over so young a link, so the notice is for the one before. Each new link
+        // brings a liar's votes again, and a link for each of them would multiply without end.
+        if ends[0].is_some_and(|own| self.now < own.opened_at + self.setup.latency / 2) {
+            return;
+        }
         self.close_end(near, far);
         let [Some(own), Some(other)] = ends else { return };
         if own.link == other.link {
