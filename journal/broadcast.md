@@ -55,6 +55,7 @@ Each gets 150 short messages just before it drafts.
 **Passing as transfers come, the oldest first.** It needs no timer and no lead, and the newest transfers take no extra hop.
 
 **Busy.** A node holds what it answered in three block *times*. Three *blocks*, however long they take, would have no fixed point: longer blocks answer more, and so admit more.
+[capacity.md](capacity.md#twice-the-saturation) has what an overload then taught about the burst.
 
 ## Limping
 
