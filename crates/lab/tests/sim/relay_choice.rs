@@ -9,7 +9,7 @@ use keyturn_chain::{Ballot, Round};
 use keyturn_lab::sim::{Effect, Group, Kind, Rule, Simulation};
 use keyturn_protocol::{Consensus, Feed, Message};
 
-use crate::relays::{COLUMNS, VALIDATORS, column, is_bundle, is_relayed_lead, relaying};
+use crate::relays::{COLUMNS, VALIDATORS, column, is_bundle, relaying};
 use crate::{ALL, is_commit, relay_votes, relayed_votes, tap, vote_in};
 
 /// The peers to which `from` sends a `noted` message from now on, in order.
@@ -152,25 +152,6 @@ fn a_relay_that_falls_silent_after_its_first_vote_is_replaced_in_mid_phase() {
     let open = network.height().next();
     network.wait_for(|network| network.signed_by(0, open).iter().any(is_commit));
     assert_eq!(signers.take(), [0; 0]);
-}
-
-#[test]
-fn a_stand_in_brings_the_proposal_that_a_relay_has_lost() {
-    let mut network = relaying(1);
-    let (open, leader) = (network.height().next(), network.leader(Round(0)));
-    let listener = (leader + 1) % VALIDATORS;
-    let asked = receivers(&mut network, listener, asks_to_relay);
-    // Nothing brings it until a stand-in is asked, and the votes leave time for that.
-    let standing_in = asked.clone();
-    network.impose(
-        Rule::lose(ALL, listener)
-            .only(move |it| is_relayed_lead(it) && standing_in.borrow().is_empty()),
-    );
-    network.impose(Rule::lose(leader, listener).of_kinds([Kind::Proposal]));
-    network.impose(Rule::new(ALL, ALL, Effect::Lag(Duration::from_millis(100))).only(is_bundle));
-    network.run_until(open);
-    let signed = network.signed_by(listener, open);
-    assert!(signed.iter().any(|it| matches!(it.ballot, Ballot::Prepare(_))), "{signed:?}");
 }
 
 #[test]

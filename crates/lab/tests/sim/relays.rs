@@ -97,16 +97,24 @@ fn a_neighbour_stands_in_for_a_silent_relay_and_no_signer_is_asked() {
 }
 
 #[test]
-fn a_leader_writes_to_its_own_column_alone() {
-    let is_lead = |it: &Message| {
-        matches!(it, Message::Consensus(Consensus::Draft(_) | Consensus::Proposal(_)))
+fn a_leader_writes_to_its_own_column_first_and_to_each_peer_once() {
+    let mut network = relaying(9);
+    network.run_for(Duration::from_millis(200));
+    let sent = tap(&mut network);
+    network.run_until(network.height().next());
+    let is_draft = |message| match message {
+        Message::Consensus(Consensus::Draft(_)) => Some(true),
+        Message::Consensus(Consensus::Proposal(_)) => Some(false),
+        _ => None,
     };
-    let messages = count_a_block(&mut relaying(9), is_lead);
-    assert!((2..VALIDATORS / 2).contains(&messages), "{messages}");
+    let leads: Vec<_> = sent.take().into_iter().filter_map(is_draft).collect();
+    let before_the_proposal = leads.iter().take_while(|is_draft| **is_draft).count();
+    assert!((1..VALIDATORS / 4).contains(&before_the_proposal), "{leads:?}");
+    assert_eq!(leads.len(), 2 * (VALIDATORS - 1));
 }
 
 #[test]
-fn a_proposal_that_no_relay_passes_on_is_asked_of_its_leader() {
+fn a_proposal_that_no_relay_passes_on_comes_from_its_leader() {
     let mut network = relaying(10);
     network.impose(Rule::lose(ALL, ALL).only(is_relayed_lead));
     for _ in 0..6 {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keyturn_chain::Round;
 use keyturn_lab::sim::timed::{Name, Scenario};
-use keyturn_lab::sim::{Effect, Kind, Rule, Setup, Simulation};
+use keyturn_lab::sim::{Effect, Group, Kind, Rule, Setup, Simulation};
 use keyturn_protocol::{Consensus, Message};
 
 use crate::predictions::scenario;
@@ -111,4 +111,24 @@ fn a_lane_is_not_blamed_for_the_batches_that_a_new_link_has_missed() {
     network.start(0);
     network.run_for(30 * STEP);
     assert!(!distrusts_after_pulling(&mut network, &[1]));
+}
+
+#[test]
+fn payments_make_their_block_though_its_leaders_relays_have_just_died() {
+    let mut network = in_one_room(1, 33);
+    let pay_at_once = |network: &mut Simulation, entries: &[usize]| {
+        let open = network.height().next();
+        let entries = entries.iter().cycle().take(990);
+        let payments: Vec<_> = entries.map(|&entry| network.pay_at(entry)).collect();
+        network.run_until(open);
+        payments.into_iter().filter(|&payment| network.outcome_of(payment).is_none()).count()
+    };
+    let all: Vec<_> = (0..33).collect();
+    (0..3).for_each(|_| _ = pay_at_once(&mut network, &all));
+    network.run_for(10 * STEP);
+    let leader = network.leader(Round(0));
+    let (dead, live): (Vec<_>, Vec<_>) = all.iter().partition(|&&id| id != leader && id < 8);
+    network.cut_power(Group::from_iter(dead));
+    let late = pay_at_once(&mut network, &live);
+    assert_eq!(late, 0);
 }

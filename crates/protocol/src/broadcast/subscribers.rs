@@ -125,7 +125,8 @@ impl Subscribers {
         let is_carried = self.columns.has_relays()
             && is_relayed(phase.round)
             && self.me.is_some_and(|me| self.columns.is_shared(origin, me))
-            && (self.open.back(1)..=self.open.next()).contains(&phase.height);
+            && (phase.step == Step::Batch
+                || (self.open.back(1)..=self.open.next()).contains(&phase.height));
         if !is_carried {
             return;
         }

@@ -1,7 +1,7 @@
 //! Which validators are slow, and which lanes withhold their batches (journal/health.md).
 //!
-//! Each node judges by what it sees, and only to choose whom it relies on itself: its relays, the peers
-//! that it passes transfers to or pulls from, and the lanes that it waits for as a leader.
+//! Each node judges by what it sees, and only to choose whom it relies on itself: its relays, and the
+//! peers that it passes transfers to or pulls from.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -52,7 +52,7 @@ impl Health {
         self.holds(lane, |record| record.withholds_until > self.open)
     }
 
-    /// Whether it is worth waiting for, passing to, or pulling from.
+    /// Whether it is worth passing to, or pulling from.
     pub fn is_sound(&self, id: ValidatorId) -> bool {
         self.is_prompt(id) && !self.is_distrusted(id)
     }

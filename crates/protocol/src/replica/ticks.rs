@@ -14,7 +14,7 @@ use keyturn_ledger::{Batch, Bundle};
 
 use super::Context;
 use super::rounds::Rounds;
-use super::tuning::PORTIONS_A_BATCH;
+use super::tuning::{PORTIONS_A_BATCH, PUT_OFF};
 use crate::Consensus;
 use crate::broadcast::Phase;
 use crate::effects::to;
@@ -133,8 +133,9 @@ impl Ticks {
             self.told = open;
             tell_holding(rounds, cx);
         }
-        // Word that goes with a late lane's next cut would be late again.
-        if std::mem::take(&mut self.has_leftovers) || self.cut >= open {
+        // Word that goes with a late lane's next cut would be late again. In a backlog, lanes are out
+        // of step with the leader.
+        if std::mem::take(&mut self.has_leftovers) || self.cut >= open || cx.is_backlogged() {
             self.vouch(lane, rounds, cx);
         }
     }
@@ -147,6 +148,10 @@ impl Ticks {
         for cycle in if is_owed { 0 } else { passed }.. {
             let (cut, mut earlier) = (first_cut + block * cycle, 1.0);
             for &before in cx.tuning.ticks(cx.columns) {
+                // Batches would hold up the open block's last votes, so they give those some time.
+                // In a backlog the rate matters more, and the verifiers must not idle.
+                let before =
+                    if cycle > 0 && !cx.is_backlogged() { before * PUT_OFF } else { before };
                 (self.next, self.part) =
                     (cut.saturating_sub(block.mul_f64(before)), earlier - before);
                 self.cuts = (before == 0.0).then_some(open + u64::from(cycle > 0));

@@ -140,10 +140,14 @@ pub const NEWCOMER_BLOCKS: u32 = 3;
 
 // Leading
 
-/// The longest that a leader waits past the due time for the lanes' cuts.
+/// The longest that a leader waits past the due time for the lanes' cuts, when blocks cost little.
 pub const LANE_PATIENCE: Duration = ms(35);
-/// It does not wait for this last part of a block, which is too small to lengthen the tail.
-pub const STRAGGLERS: f64 = 0.015;
+/// How long it waits for the `awaited` part of a block. Waiting delays the whole block, and going on
+/// delays that part by a block time. Its verifier is busy for most of a block's `cost` anyway.
+pub fn lane_patience(awaited: f64, block: Duration, cost: Duration) -> Duration {
+    let free = if awaited > 0.0 { cost * 3 / 4 } else { Duration::ZERO };
+    (free + block.mul_f64(awaited / 2.0)).min(LANE_PATIENCE + cost.min(block / 4))
+}
 
 // Skipping
 
@@ -157,6 +161,10 @@ const LEAST_SILENCE: Duration = ms(30);
 /// of all leaders exceed, and covers the leader's own wait for those lanes.
 pub fn draft_patience(to_proposal: Duration, lead: Duration) -> Duration {
     (to_proposal * 3 / 2).max(LANE_PATIENCE + lead + LEAST_SILENCE)
+}
+/// The same for the leader's cut, which leaves by the `lead` before its draft can.
+pub fn cut_patience(to_proposal: Duration, lead: Duration) -> Duration {
+    (to_proposal * 3 / 2).saturating_sub(lead).max(LANE_PATIENCE)
 }
 
 // Taking in votes
@@ -192,9 +200,10 @@ const LEAST_TO_RELAY: usize = 32;
 pub fn relay_wait(to_prepared: Duration) -> Duration {
     (to_prepared / 12).clamp(ms(4), ms(50))
 }
-/// How long a relay may stay silent once a third of the weight's votes have come through others.
-pub fn relay_silence(to_prepared: Duration) -> Duration {
-    (to_prepared / 5).max(ms(10))
+/// How long a relay may stay silent once a third of the weight's votes have come through others. A
+/// relay's core is busy for longer at a time when blocks `cost` more.
+pub fn relay_silence(to_prepared: Duration, cost: Duration) -> Duration {
+    (to_prepared / 5 + cost / 2).max(ms(10))
 }
 /// How long after its own vote a node waits for relays. Preparing takes two hops and this only one,
 /// so it is ample, and it grows with the load: asking for all votes directly would only add to that.
@@ -222,8 +231,6 @@ pub const MAX_CERTIFICATES: usize = 4;
 
 /// How long a batch may trail its proposal, at the least, before it is pulled.
 pub const PULL_GRACE: Duration = ms(30);
-/// How long no batch of a draft may come before stand-ins are asked. That is only a near hop.
-pub const DRAFT_GRACE: Duration = ms(10);
 /// How long a pull may take, beyond the way there and back, before another peer is asked.
 pub const PULL_RETRY: Duration = ms(100);
 
@@ -231,6 +238,8 @@ pub const PULL_RETRY: Duration = ms(100);
 
 /// How long before it is needed a cut should arrive. It covers the nodes' differing due times.
 pub const BATCH_MARGIN: Duration = ms(12);
+/// While the block before is undecided, a tick keeps only this part of its distance from the cut.
+pub const PUT_OFF: f64 = 2.0 / 3.0;
 /// What a lane may always write in one tick. It takes 8 ms at 1 Gbit/s.
 const TICK_EGRESS_BYTES: usize = 1 << 20;
 /// A node passes this part of what it keeps to one peer at a time.

@@ -6,10 +6,11 @@ use keyturn_chain::Round;
 use keyturn_consensus::{Input as CoreInput, Proposal};
 
 use super::Rounds;
-use crate::broadcast::{Haste, Item};
+use crate::broadcast::{Haste, Item, Phase};
+use crate::effects::to;
 use crate::message::short;
 use crate::replica::Context;
-use crate::replica::tuning::{LANE_PATIENCE, STRAGGLERS};
+use crate::replica::tuning::{LANE_PATIENCE, lane_patience};
 use crate::{BatchRef, Block, Consensus, Draft, Record, Task};
 
 impl Rounds {
@@ -46,7 +47,7 @@ impl Rounds {
     }
 
     /// Tells the peers which batches the block will name, so that they execute it while this node does.
-    pub fn on_drafted(&self, round: Round, batches: &[BatchRef], cx: &mut Context) {
+    pub fn on_drafted(&mut self, round: Round, batches: &[BatchRef], cx: &mut Context) {
         if round == self.round {
             let (height, late_us) = (self.vote_set.height, cx.pacemaker.late_us(cx.fx.now));
             let batches = batches.iter().map(|named| short(named.hash)).collect();
@@ -56,6 +57,19 @@ impl Rounds {
                 cx.fx.send(to, Consensus::Draft(draft.clone()));
             }
             cx.subscribers.offer(item, Haste::AtOnce, cx.fx.now);
+            self.draft = Some(draft);
+        }
+    }
+
+    /// Writes the draft and the `proposal` to those who take them from a relay too, once the relays have
+    /// them. A missing vote shows among the others, but nothing would show that a relay has lost these.
+    pub(super) fn back_up(&mut self, phase: Phase, proposal: &Consensus, cx: &mut Context) {
+        let draft = self.draft.take().filter(|draft| draft.round == phase.round);
+        for (id, _) in cx.peers.validators().filter(|(id, _)| !cx.subscribers.is_direct(*id, phase))
+        {
+            for message in draft.iter().cloned().map(Consensus::Draft).chain([proposal.clone()]) {
+                cx.fx.send_after_sync(to(id), message);
+            }
         }
     }
 
@@ -78,9 +92,12 @@ impl Rounds {
     }
 }
 
-/// Whether nearly all lanes have cut, or have had their time.
+/// Whether the lanes that have not cut have had their time.
 fn has_waited_for_lanes(cx: &mut Context) -> bool {
-    let is_worth_it = |lane| cx.peers.validator(lane).is_some() && cx.health.is_sound(lane);
-    cx.batch_store.awaited_part(is_worth_it) <= STRAGGLERS
-        || cx.fx.reached(cx.pacemaker.due + LANE_PATIENCE)
+    let is_worth_it = |lane| cx.peers.validator(lane).is_some() && !cx.health.is_distrusted(lane);
+    let awaited = cx.batch_store.awaited_part(is_worth_it);
+    // In a backlog the batches at hand are verified already, so no part of the wait is free.
+    let cost = cx.batch_store.last_block_cost * u32::from(!cx.is_backlogged());
+    let patience = lane_patience(awaited, cx.pacemaker.block, cost);
+    cx.fx.reached(cx.pacemaker.due + patience)
 }
