@@ -147,6 +147,11 @@ impl Sources {
         self.relays.values().filter_map(|relay| relay.stand_ins.first().copied())
     }
 
+    /// Whether a relay of the open height or the one before has gone since.
+    pub fn has_lost_a_relay(&self) -> bool {
+        self.former.iter().any(|former| self.relay_of(*former) != Some(*former))
+    }
+
     fn shun(&mut self, relay: ValidatorId, blocks: u64) {
         let until = self.shunned.entry(relay).or_default();
         *until = (self.open + blocks).max(*until);

@@ -9,7 +9,7 @@ use std::time::Duration;
 use keyturn_chain::{Committee, Height, ValidatorId};
 
 use super::peers::Peers;
-use super::tuning::{LATE_OF_LAST, WITHHOLDING_BLOCKS};
+use super::tuning::{EXCUSED_BLOCKS, LATE_OF_LAST, WITHHOLDING_BLOCKS};
 use crate::effects::Effects;
 
 #[derive(Debug, Default)]
@@ -30,6 +30,8 @@ pub struct Health {
     /// The height whose votes are judged next, and when.
     deadline: Option<(Height, Duration)>,
     judged: Height,
+    /// Until then, a batch that is missing here says nothing of its lane.
+    excused_until: Height,
 }
 
 impl Health {
@@ -89,9 +91,17 @@ impl Health {
         }
     }
 
+    /// This node is catching up or changing its relays, and misses batches by its own fault.
+    pub fn excuse_lanes(&mut self) {
+        self.excused_until = self.open + EXCUSED_BLOCKS;
+    }
+
     /// A batch of `lane` had to be pulled. Twice in a short while, and it is taken to withhold.
     pub fn on_pulled(&mut self, lane: ValidatorId) {
         let open = self.open;
+        if open < self.excused_until {
+            return;
+        }
         let last = self.record(lane).pulled.replace(open);
         if last.is_some_and(|last| last < open && last + WITHHOLDING_BLOCKS > open) {
             self.on_withheld(lane);

@@ -43,6 +43,9 @@ impl Replica {
             self.suspects.convict().for_each(|lane| cx.convict(lane));
         }
         cx.health.advance(open, committee);
+        if blocks > 1 || !cx.core.is_voting() || cx.sources.has_lost_a_relay() {
+            cx.health.excuse_lanes();
+        }
         cx.columns = cx.tuning.columns(committee.members.len());
         let wait = relay_wait(cx.pacemaker.to_prepared.typical());
         cx.subscribers.advance((open, cx.columns), cx.me, wait);

@@ -255,6 +255,8 @@ pub fn lateness(block: Duration, to_prepared: Duration) -> Duration {
 pub const LATE_OF_LAST: (u32, u32) = (3, 4);
 /// Two pulls within this many blocks make a lane distrusted for as many more.
 pub const WITHHOLDING_BLOCKS: u64 = 32;
+/// A node misses batches for up to this many blocks after it has caught up or lost a relay.
+pub const EXCUSED_BLOCKS: u64 = 6;
 
 // Peers
 
