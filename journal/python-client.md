@@ -103,7 +103,7 @@ simpler, but release 0.2 would then take the file for damaged and delete it, and
 
 | Wrong guess | Now |
 |---|---|
-| A late `since` is safe enough if a wallet also reads up to 10,000 entries before it | Strangers decide how many entries there are. A wallet on disk searches its whole record, and only `forget` moves its start. A wallet with no directory has no record, so it keeps that bound |
+| A late `since` is safe enough if a wallet also reads up to 10,000 entries before it | Strangers decide how many entries there are. Whatever is to be signed follows a search of the whole record, and only `forget` moves its start. A wallet with no directory kept that bound at first, and paid twice beyond it |
 | A cache can be dropped before an earlier search starts | On a pruning node that lost a record which could not be read again. The first page is fetched first |
 | A listed order's height can go into the record of signed references | No hash covers it. The first valid height of its id is used |
 

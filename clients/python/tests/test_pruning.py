@@ -12,9 +12,10 @@ from keyturn import NodeError, Payment, Wallet
 from local_network import LocalNetwork
 
 
-@pytest.fixture(scope="module")
-def network(tmp_path_factory):
-    options = ("--validators=1", "--body-blocks=1")
+@pytest.fixture(scope="module", params=[3, 4])
+def network(request, tmp_path_factory):
+    """Only before version 4 does `since` skip pruned blocks."""
+    options = ("--validators=1", "--body-blocks=1", f"--protocol-version={request.param}")
     network = LocalNetwork(tmp_path_factory.mktemp("network"), *options, window_blocks=100)
     with network.running():
         yield network
@@ -32,7 +33,7 @@ def new_wallet(network, client, directory):
         Wallet.create(directory, "classical"),
         Wallet.load_test(network.directory / "net", 0),
     )
-    opened = client.open(funder, wallet.keys, 1000, str(directory), since=client.tip().height + 1)
+    opened = client.open(funder, wallet.keys, 1000, str(directory), since=client.forget(funder))
     assert opened.settled
     return wallet
 

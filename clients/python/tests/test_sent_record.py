@@ -6,7 +6,7 @@ from dataclasses import replace
 import httpx
 import pytest
 
-from keyturn import NodeError, Payment, Wallet, decode, encode, used
+from keyturn import NodeError, Payment, Wallet, decode, encode
 from keyturn.lacking import _Page
 from local_network import Counter, LocalNetwork
 from test_payments import wait_for
@@ -136,7 +136,7 @@ def test_a_backup_from_before_the_activation_repeats_nothing(network, client):
     assert counter.count("/statement") == 1
 
 
-def test_a_late_since_on_another_machine_repeats_nothing(network, client, bank, shop, monkeypatch):
+def test_a_late_since_on_another_machine_repeats_nothing(network, client, bank, shop):
     def pay_late(wallet):
         with network.client() as late:
             return late.pay(wallet, shop, 1, "INV-2", since=late.tip().height + 1)
@@ -146,10 +146,7 @@ def test_a_late_since_on_another_machine_repeats_nothing(network, client, bank, 
     other = copy(bank, "other")
     paid = client.pay(bank, shop, 1, "INV-2")
     release_references(network, client)
-    assert pay_late(Wallet(bank.signer(bank.keys))) == paid
-    # A wallet on disk searches however long that takes.
-    monkeypatch.setattr(used, "BRIDGED_ENTRIES", 0)
-    assert pay_late(unused) == pay_late(other) == paid
+    assert pay_late(Wallet(bank.signer(bank.keys))) == pay_late(unused) == pay_late(other) == paid
     assert client.account(bank.account).balance == 998
 
 

@@ -124,7 +124,8 @@ class Client:
 
     def look_up(self, sender: bytes, reference: Name, *, since: int = 0) -> list[VerifiedReceipt]:
         """Every outcome that the sender's reference has had, oldest first."""
-        search, references = self._search(sender, since), known_as(reference)
+        search = Search(self._queries, self._caches, None, since, is_to_be_signed=False)
+        references = known_as(reference)
         return search.receipts(self._queries.account(_id(sender)), references)
 
     def statement(
@@ -164,8 +165,8 @@ class Client:
     ) -> VerifiedReceipt:
         """Pays once for each reference, however often and whenever it is called.
 
-        It first searches the sender's orders, at least from the height `since` on, which must not
-        be after the first attempt. A rejection is a receipt too, so read `settled`.
+        It first searches all the sender's orders. Only before protocol version 4 does it skip pruned
+        blocks below `since`, which must not be after the first attempt. A rejection is a receipt too, so read `settled`.
         """
         return self._once(wallet, Pay(receiver, amount), reference, since)
 
@@ -204,14 +205,16 @@ class Client:
         wallet.add(signer)
         return self._once(wallet, action, reference, since)
 
-    def forget(self, wallet: Wallet) -> int:
-        """Starts the wallet's record of orders anew, for when no node has the earlier ones.
+    def forget(self, sender: Wallet | bytes) -> int:
+        """Starts the sender's record of orders anew, for when no node has the earlier ones.
 
-        Returns the `since` to give from then on. An earlier payment can then be made again.
+        Returns the `since` to give from then on. An earlier payment can then be made again. Without
+        a wallet's directory, only this client keeps the record.
         """
-        account = self._queries.account(wallet.account)
-        used = self._caches.of(wallet.account, wallet.directory)
-        used.forget(account, wallet.attempts(self.genesis.hash))
+        account = self._queries.account(_id(sender))
+        wallet = sender if isinstance(sender, Wallet) else None
+        used = self._caches.of(account.id, wallet.directory if wallet else None)
+        used.forget(account, wallet.attempts(self.genesis.hash) if wallet else None)
         return account.height + 1
 
     def draft(

@@ -45,12 +45,25 @@ def check_intents(sender: bytes, intents: Sequence[Intent]) -> None:
 
 
 class Search:
-    """Of one sender's orders from the height `since` on, with its wallet's cache if there is one."""
+    """Of one sender's orders, with its wallet's cache if there is one.
 
-    def __init__(self, queries: Queries, caches: Caches, wallet: Wallet | None, since: int) -> None:
+    It covers the sender's whole record, whatever `since` says, unless nothing `is_to_be_signed`.
+    """
+
+    def __init__(
+        self,
+        queries: Queries,
+        caches: Caches,
+        wallet: Wallet | None,
+        since: int,
+        *,
+        is_to_be_signed: bool = True,
+    ) -> None:
         encode(since, U64)
         self._queries, self._caches, self.since = queries, caches, since
         self._directory = wallet.directory if wallet else None
+        # A later start would replace the record in the wallet.
+        self._is_whole = is_to_be_signed or self._directory is not None
         self._attempts = wallet.attempts(queries.trust.genesis.hash) if wallet else None
 
     def receipts(self, account: Account, references: Sequence[bytes]) -> list[VerifiedReceipt]:
@@ -71,15 +84,15 @@ class Search:
         require(since <= account.height + 1, f"{problem}: it is at {account.height}")
         cache = self._caches.of(account.id, self._directory)
         try:
-            found = cache.find(account, since, references, attempts)
+            found = cache.find(account, since, references, attempts, is_whole=self._is_whole)
         except NodeError as error:
             if (
                 error.code == "pruned"
-                and self._directory
+                and self._is_whole
                 and self._queries.trust.committee.version >= 4
             ):
                 error.add_note(
-                    "The wallet lacks some of the account's orders, whatever `since` says. Name a "
+                    "The search needs all the account's orders, whatever `since` says. Name a "
                     "node with an archive. If there is none, see Client.forget."
                 )
             raise
@@ -88,7 +101,7 @@ class Search:
         if (first := min(own.values(), default=since) + 1) >= since:
             return found
         try:
-            return cache.find(account, first, references, attempts)
+            return cache.find(account, first, references, attempts, is_whole=self._is_whole)
         except NodeError as error:
             error.add_note(
                 f"This wallet has signed {len(own)} of these references before, so the search starts "

@@ -32,7 +32,7 @@ class Submission:
         # `unpaid_through` is not signed, so a search that must be sure covers the orders' whole life.
         life = genesis.window_blocks * (1 if draft.after is None else LONG_WINDOWS)
         since = max(0, min(draft.unpaid_through + 1, draft.last_valid - life))
-        self._search = Search(queries, caches, wallet, since)
+        self._search = Search(queries, caches, wallet, since, is_to_be_signed=False)
         caches.of(draft.sender, wallet.directory if wallet else None)
         self._results: dict[bytes, Result] = {}
         self._sent: dict[bytes, int] = {}

@@ -6,7 +6,6 @@ slower, never doubled. From protocol version 4 the sender's own receipts keep it
 node lists only the orders that came from elsewhere.
 """
 
-import logging
 import sqlite3
 from collections import OrderedDict
 from collections.abc import Collection, Iterable
@@ -26,8 +25,6 @@ from .sent_store import Coverage, SentStore
 from .transfers import first_valid
 
 FILE_NAME = "sent.sqlite"
-# A payment also searches the entries before its `since`, if it has no more than this many to read.
-BRIDGED_ENTRIES = 10_000
 # A large write copies nearly the whole file, so a first reading makes few of them.
 ENTRIES_A_WRITE = 200_000
 
@@ -36,13 +33,6 @@ MAX_SENDERS = 32
 # SQLite keeps a database of this name in a temporary file once it outgrows that memory.
 _TEMPORARY, _IN_MEMORY = "", ":memory:"
 _DAMAGE = (Invalid, sqlite3.Error, UnicodeDecodeError)
-
-_UNSEEN = (
-    "the heights from %d to before since=%d are pruned, and were not searched. If another copy of "
-    "this wallet made the same payment there, it is made again"
-)
-
-_log = logging.getLogger("keyturn")
 
 Found = dict[bytes, set[tuple[int, bytes]]]
 
@@ -96,38 +86,48 @@ class UsedReferences:
         self._queries = queries
         self._file: Path | str = wallet_directory / FILE_NAME if wallet_directory else _TEMPORARY
         self._is_a_wallets = wallet_directory is not None
+        self._first = 0
+        """Where a record with no wallet starts. Its store cannot tell, since look-ups move that."""
         self._store: SentStore | None = None
         self._tied: Coverage | None = None
         """The newest that this process has tied to the chain."""
         self._lock = Lock()
 
     def find(
-        self, account: Account, since: int, references: Collection[bytes], attempts: Attempts | None
+        self,
+        account: Account,
+        since: int,
+        references: Collection[bytes],
+        attempts: Attempts | None,
+        *,
+        is_whole: bool,
     ) -> Found:
         """By reference, the height and id of its transfers, at least from `since` to the account's.
 
         If it has to forget what it has read, it first lists those references in `attempts`.
         """
+        find = self._find_in_whole_record if is_whole else self._find
         with self._lock:
             for next_file in (self._file, _TEMPORARY, _IN_MEMORY):
                 try:
-                    return self._find(account, since, references, attempts)
+                    return find(account, since, references, attempts)
                 except _DAMAGE:
                     self._discard()
                     self._file = next_file
-            return self._find(account, since, references, attempts)
+            return find(account, since, references, attempts)
 
     def note(self, orders: Collection[SentOrder]) -> None:
         """Keeps orders whose receipts have come, so that the next search need not read them."""
         with self._lock, suppress(*_DAMAGE):
             self._open().add_recent(orders)
 
-    def forget(self, account: Account, attempts: Attempts) -> None:
+    def forget(self, account: Account, attempts: Attempts | None) -> None:
         """Starts anew after the account's height."""
         with self._lock:
             try:
                 self._start(self._held(account), account, account.height + 1, attempts)
                 self._tie(self._empty(account, account.height + 1), account)
+                self._first = account.height + 1
             except _DAMAGE as error:
                 raise KeyFileError(f"cannot write {self._file}: {error}; move it away") from error
 
@@ -146,17 +146,28 @@ class UsedReferences:
         self._store = self._store or SentStore(self._file)
         return self._store
 
+    def _find_in_whole_record(
+        self, account: Account, since: int, references: Collection[bytes], attempts: Attempts | None
+    ) -> Found:
+        """Another copy of a wallet may have paid before any `since`, and only the chain knows.
+
+        Only before protocol version 4 does it skip pruned blocks below `since`.
+        """
+        held = self._held(account) if self._is_a_wallets else None
+        first = min(since, held.first if held else self._first)
+        try:
+            return self._find(account, first, references, attempts)
+        except NodeError as error:
+            may_skip = first < since and self._queries.trust.committee.version < 4
+            if error.code != "pruned" or not may_skip:
+                raise
+        found, self._first = self._find(account, since, references, attempts), since
+        return found
+
     def _find(
         self, account: Account, since: int, references: Collection[bytes], attempts: Attempts | None
     ) -> Found:
-        store, trust = self._open(), self._queries.trust
-        has_records = trust.committee.version >= 4
-        # Another copy of a wallet may have paid before `since`, so a payment searches further back
-        # where it can. A wallet on disk always does.
-        may_bridge, is_payment = True, attempts is not None
-        if has_records and self._is_a_wallets:
-            since = min(since, held.first if (held := self._held(account)) else 0)
-        listed, may_list = None, has_records
+        store, listed, may_list = self._open(), None, self._queries.trust.committee.version >= 4
         while True:
             held = self._held(account)
             serving = held if held and held.first <= since else None
@@ -165,15 +176,11 @@ class UsedReferences:
                     return found
             elif self._match(held, account, since, listed.orders if listed else store.recent()):
                 continue
-            elif may_list and (serving or since == 0 or (is_payment and _has_sent_few(account))):
+            elif may_list and (serving or since == 0):
                 listed = lacking.fetch(self._queries, account, serving.end if serving else 0)
                 may_list = False
-            elif not serving or (
-                since > serving.end and not (may_bridge and _is_near(serving, account))
-            ):
-                is_short = account.entries <= BRIDGED_ENTRIES
-                first = 0 if is_payment and may_bridge and is_short and not held else since
-                self._start(held, account, first, attempts)
+            elif not serving or since > serving.end:
+                self._start(held, account, since, attempts)
             elif serving.entries_hash == account.entries_hash or (
                 serving.entries_hash is None and _is_silent_from(serving.first, account)
             ):
@@ -184,14 +191,7 @@ class UsedReferences:
                 is_explained = account.height > older.height and account.entries > older.entries
                 require(is_explained, "the cache is of another history")
             else:
-                try:
-                    self._read_pages(serving, account, listed)
-                except NodeError as error:
-                    if error.code != "pruned" or serving.end >= since:
-                        raise
-                    may_bridge = False
-                    if is_payment and has_records:
-                        _log.warning(_UNSEEN, serving.end, since)
+                self._read_pages(serving, account, listed)
 
     def _held(self, account: Account) -> Coverage | None:
         held, network = self._open().coverage(), self._queries.trust.genesis.hash
@@ -299,11 +299,3 @@ def _is_silent_from(height: int, account: Account) -> bool:
     return height > account.height or (
         account.sent is not None and 0 < account.sent.height < height
     )
-
-
-def _is_near(held: Coverage, account: Account) -> bool:
-    return account.entries - held.least_entries <= BRIDGED_ENTRIES
-
-
-def _has_sent_few(account: Account) -> bool:
-    return account.sent is not None and account.sent.count <= BRIDGED_ENTRIES
