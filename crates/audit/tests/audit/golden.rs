@@ -1,6 +1,6 @@
-//! Reports of ranges that an earlier build wrote can still be joined.
+//! What an earlier build wrote can still be divided into ranges, and their reports joined.
 
-use keyturn_audit::{Report, join};
+use keyturn_audit::{ArchiveSource, Depth, Part, Report, Stretch, join};
 use keyturn_chain::{Genesis, Height, Rejection};
 
 const GENESIS: &str = include_str!("../../../../golden/release-0.2/genesis.json");
@@ -9,6 +9,19 @@ const PARTS: [&str; 2] = [
     include_str!("../../../../golden/audit-ranges-0.3/2.json"),
 ];
 const HEAD: &str = "7d74bd1e749e32452ca4949004e6ff10140571945ca645f3e06e8ec190dc6445";
+
+/// It has no tables of its bodies' lengths, and no snapshot but that of genesis.
+#[test]
+fn an_archive_of_release_0_2_is_divided_by_heights() {
+    let genesis: Genesis = serde_json::from_str(GENESIS).unwrap();
+    let location = concat!(env!("CARGO_MANIFEST_DIR"), "/../../golden/release-0.2/archive");
+    let source = ArchiveSource::open(&location.parse().unwrap(), &genesis).unwrap();
+    for (part, from, to) in [("1/2", 1, 41), ("2/2", 42, 83)] {
+        let part = part.parse::<Part>().unwrap();
+        let stretch = part.of(&source, genesis.epochs(), Depth::Transfers, Height(83)).unwrap();
+        assert_eq!(stretch, Stretch { from: Height(from), to: Some(Height(to)) });
+    }
+}
 
 #[test]
 fn the_reports_of_release_0_3_are_joined() {
