@@ -37,6 +37,11 @@ pub fn before_version_4(init: Init) -> Init {
     Init { protocol_version: Some(ProtocolVersion::V3.min(ProtocolVersion::newest())), ..init }
 }
 
+/// A wallet finds its earlier payments in the statement on the first, and by its sent record on the second.
+pub fn before_and_from_version_4(init: Init) -> [Init; 2] {
+    [before_version_4(init.clone()), init]
+}
+
 impl Sandbox {
     pub fn new() -> Self {
         Self(Scratch::new())

@@ -11,7 +11,7 @@ use std::path::PathBuf;
 
 use keyturn_api::Encoded;
 use keyturn_chain::control::{GrantPath, Holder};
-use keyturn_chain::{Account, Amount, Format, Height, Order, Reference};
+use keyturn_chain::{Account, Amount, Format, Height, Order, Reference, Transfer};
 use keyturn_client::{AccountFile, Client, Light, Payments, Point, ReferenceText, Search};
 use keyturn_crypto::{Owner, Rule};
 use serde_json::json;
@@ -253,10 +253,9 @@ impl Submit {
         let height = document.unpaid_through;
         let after = document.after.map(|hash| Point { height, hash });
         // No signature covers that height. Unless the account's later orders bear it out, only a
-        // search of a long order's whole life shows that it is unpaid.
-        let long = transfers.first().filter(|_| after.is_some());
-        let since =
-            long.map_or(height.next(), |it| it.order.id().first_valid(genesis.window_blocks));
+        // search of an order's whole life shows that it is unpaid.
+        let first_valid = |it: &Transfer| it.order.id().first_valid(genesis.window_blocks);
+        let since = transfers.iter().map(first_valid).fold(height.next(), Height::min);
         let search = Search { after, ..Search::since(since) };
         if let Some(change) = document.change_of_keys()? {
             let payments = Payments { list: &[change], former: &[], search: Some(&search) };
