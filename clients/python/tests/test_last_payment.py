@@ -17,6 +17,13 @@ def patient(tmp_path_factory):
         yield network
 
 
+@pytest.fixture(scope="module", params=[3, 4])
+def network(request, tmp_path_factory):
+    version = f"--protocol-version={request.param}"
+    with LocalNetwork(tmp_path_factory.mktemp("network"), version).running() as network:
+        yield network
+
+
 def fetches_the_tip(network, bank, reference):
     """Pays from a new client, and says whether it fetched any certificate but its receipt's."""
     receiver = Wallet.load_test(network.directory / "net", 1).account

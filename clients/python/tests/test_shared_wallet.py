@@ -17,17 +17,20 @@ def network(tmp_path_factory):
 
 @pytest.mark.parametrize("first", ["python", "command line"])
 def test_neither_client_repeats_what_the_other_has_signed(network, client, bank, shop, first):
-    def by_python(name, since):
-        return client.pay(Wallet.load(bank.directory), shop, 1, name, since=since).height
+    # Each forgets the account's orders first, so only the record of signatures can stop it.
+    def by_python(name):
+        wallet = Wallet.load(bank.directory)
+        return client.pay(wallet, shop, 1, name, since=client.forget(wallet)).height
 
-    def by_command_line(name, since):
+    def by_command_line(name):
+        since = network.run("account", "forget", bank.directory)["since"]
         paying = ("--from", bank.directory, "--to", shop.hex(), "--amount=1")
         return network.run("transfer", *paying, "--reference", name, "--since", since)["height"]
 
     pay, retry = (by_python, by_command_line)[:: 1 if first == "python" else -1]
-    height = pay("INV-1", client.tip().height)
+    height = pay("INV-1")
     # The ledger itself holds a reference for up to two windows.
     while client.tip().height <= height + 2 * network.genesis.window_blocks:
         time.sleep(0.1)
-    assert retry("INV-1", client.tip().height) == height
+    assert retry("INV-1") == height
     assert client.account(bank.account).balance == 999

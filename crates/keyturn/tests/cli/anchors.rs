@@ -3,14 +3,14 @@
 use std::fs;
 
 use keyturn::commands::block_on;
-use keyturn::localnet::Localnet;
+use keyturn::localnet::{Init, Localnet};
 use keyturn_api::ErrorCode;
 use keyturn_chain::Height;
 use keyturn_client::{Light, Options};
 use keyturn_crypto::Suite;
 
-use crate::relay::{Fault, Relay};
-use crate::support::{Sandbox, height, quick, wait_blocks};
+use crate::relay::{Fault, HISTORY, Relay};
+use crate::support::{Sandbox, before_and_from_version_4, height, quick, wait_blocks};
 
 const PAY: &str = "transfer --from test:0 --to test:1 --amount 1";
 
@@ -125,11 +125,17 @@ fn a_damaged_anchor_is_named_and_one_that_cannot_be_kept_is_a_warning() {
 
 #[test]
 fn a_payment_finds_the_one_node_that_keeps_the_past() {
+    before_and_from_version_4(quick(1)).iter().for_each(find_the_past);
+}
+
+fn find_the_past(init: &Init) {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&quick(1));
+    let net = sandbox.network(init);
     let (api, pay) = (&net.network.validators[0].api, format!("{PAY} --reference rent"));
     let first = sandbox.ok(&pay);
-    let pruning = [(); 7].map(|()| Relay::new(api, "statement", Fault::Refuse(ErrorCode::Pruned)));
+    // This machine's record of the account's orders goes with them.
+    sandbox.forget_anchors();
+    let pruning = [(); 7].map(|()| Relay::new(api, HISTORY, Fault::Refuse(ErrorCode::Pruned)));
     let urls: Vec<_> = pruning.iter().map(|relay| relay.url.as_str()).collect();
     assert_eq!(sandbox.ok(&format!("{pay} --node {},{api}", urls.join(","))), first);
 }

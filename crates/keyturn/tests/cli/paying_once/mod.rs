@@ -11,7 +11,7 @@ use keyturn_crypto::Hash;
 
 use crate::paying::{short_window, write_payments};
 use crate::relay::{Fault, HISTORY, Relay};
-use crate::support::{Sandbox, height, quick, wait_blocks};
+use crate::support::{Sandbox, before_and_from_version_4, height, quick, wait_blocks};
 
 const PAY: &str = "transfer --from test:0 --to test:1 --amount 1";
 const UUID: &str = "f81d4fae-7dec-11d0-a765-00a0c91e6bf6";
@@ -134,8 +134,12 @@ fn a_run_that_is_cut_short_writes_what_it_knows() {
 
 #[test]
 fn a_wallet_reads_only_what_is_new_and_no_state_of_its_cache_pays_twice() {
+    before_and_from_version_4(short_window(1)).iter().for_each(pay_with_each_state_of_the_cache);
+}
+
+fn pay_with_each_state_of_the_cache(init: &Init) {
     let sandbox = Sandbox::new();
-    let net = sandbox.network(&short_window(1));
+    let net = sandbox.network(init);
     let shell = |script: &str| {
         assert!(sandbox.command("sh").args(["-c", script]).status().unwrap().success())
     };
@@ -155,7 +159,11 @@ fn a_wallet_reads_only_what_is_new_and_no_state_of_its_cache_pays_twice() {
     let api = &net.network.validators[0].api;
     let counting = Relay::new(api, "no route", Fault::Hang);
     assert_eq!(sandbox.ok(&format!("{} --node {}", pay("bank", "remote"), counting.url)), remote);
-    assert!(counting.requests("statement").iter().all(|path| !path.contains("from=0&")));
+    let from = |path: &String| {
+        path.split(['?', '&']).find_map(|it| it.strip_prefix("from="))?.parse::<u64>().ok()
+    };
+    let pages = counting.requests(HISTORY);
+    assert!(pages.iter().map(from).min().flatten() > first["height"].as_u64(), "{pages:?}");
     for damage in [
         "true",
         "rm -r bank/sent; cp -rp backup/sent bank/",

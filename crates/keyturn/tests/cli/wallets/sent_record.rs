@@ -8,7 +8,9 @@ use super::{balance, shell, with_bank};
 use crate::operators::{activation, api, get, pass};
 use crate::paying::{short_window, write_payments};
 use crate::relay::{Fault, HISTORY, Relay};
-use crate::support::{Sandbox, before_version_4, height, quick, until, wait_blocks};
+use crate::support::{
+    Sandbox, before_and_from_version_4, before_version_4, height, quick, until, wait_blocks,
+};
 
 fn pay(wallet: &str, reference: &str) -> String {
     format!("transfer --from {wallet} --to test:1 --amount 1 --reference {reference}")
@@ -80,7 +82,7 @@ fn a_copy_fetches_only_the_orders_that_it_lacks_and_no_node_can_hide_one() {
 
 #[test]
 fn a_late_since_does_not_make_another_copy_of_a_wallet_pay_again() {
-    for init in [before_version_4(short_window(1)), short_window(1)] {
+    for init in before_and_from_version_4(short_window(1)) {
         let has_records = init.protocol_version.is_none();
         let (sandbox, net) = with_bank(&init);
         shell(&sandbox, "cp -a bank bare; cp -a bank offline");

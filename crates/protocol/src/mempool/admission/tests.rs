@@ -271,17 +271,19 @@ fn a_long_backlog_behind_large_blocks_makes_the_node_busy_and_is_not_offered_aga
         transfer
     };
     let (own, others): (Vec<_>, Vec<_>) =
-        ((0..5000).map(numbered).collect(), (5000..5800).map(numbered).collect());
+        ((0..5000).map(numbered).collect(), (5000..8000).map(numbered).collect());
     let mut entry = Entry::new();
     (entry.census.lanes, entry.census.capacity.outcomes) = (150, 131_072);
     entry.send(&own.iter().collect::<Vec<_>>());
     entry.admit_all();
     let mut parts = own.chunks(300);
-    let mut next_block = |entry: &mut Entry| {
-        entry.commit(&parts.next().unwrap().iter().chain(&others).collect::<Vec<_>>())
+    let mut block_with = |entry: &mut Entry, others: &[Transfer]| {
+        entry.commit(&parts.next().unwrap().iter().chain(others).collect::<Vec<_>>())
     };
 
-    (0..2).for_each(|_| _ = next_block(&mut entry));
+    // Light blocks leave it its burst.
+    (0..2).for_each(|_| _ = block_with(&mut entry, &others[..800]));
+    let mut next_block = |entry: &mut Entry| block_with(entry, &others);
     assert_eq!(entry.refusal(), None);
     entry.admission.set_status(&Status { backlogged: true, ..status() });
     (0..2).for_each(|_| _ = next_block(&mut entry));
