@@ -94,3 +94,12 @@ only its archive has.
   restart the merge starts again, though it writes nothing twice.
 - An old snapshot is neither scrubbed nor mended. An audit names a damaged one, and does without it once it is deleted.
 - If two nodes cut an epoch into different parts at the same moment, its table is written again, and that counts as damage once.
+
+## Five years, by calculation
+
+At 3,000 payments a second with Ed25519, five years take about 180 TB by calculation: 125 of bodies, 48 of indexes and 7 of
+snapshots. That is 22 million objects to write. Each node reads them about three times, in 65 million requests. With lattice accounts that sign singly it is
+1.7 PB, and ten times the requests. A node's own disk grows by its headers and seals, and 73 bytes an epoch.
+
+Eight reads for clients run at once, on threads of low priority, and share one `sync_mbit_s`. The scrub of an old epoch leaves out snapshots, and checks only the
+checksums of blocks' own certificates. Besides MinIO and the mocks, the stores ran once against SeaweedFS 4.18 and once against Azurite.

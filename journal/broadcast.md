@@ -85,3 +85,9 @@ Without limping, thin links and slow disks cost about what they did. Starved cor
 - **The guess that the light load would not notice.** The migration run's p99 went from 872 ms to 913 and 882 on the same machines, and its worst ten seconds from 1.19 s to 1.77 and 1.51.
   The three waves that go silent cost 1.5 to 2.0 s in their worst two seconds, against 1.2 to 1.3. The simulator had predicted no such loss. The cause is not found. The first
   suspect is that a dead relay now takes batches with it, and not only votes.
+
+## The admission window, exactly
+
+The window is what the node has answered in the last three block times, and at least its share of half a block. It is 8,192 payments and 16 MiB
+more, less three times what the lightest of the last blocks carried, so a quiet network takes a burst of that size. Once batches have waited for two
+block times, there is no burst, the window is a fifth smaller, and the least share of payments is a quarter of the usual. It is never more than half of a block.

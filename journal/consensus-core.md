@@ -46,3 +46,26 @@ ahead for ever, and never served the third.
 | The copy, once it has heard the first | Take over when that falls silent; stop for good | Stop. A pause of one second would otherwise leave two signers |
 | A node that kept its record but lost its chain could not sign at its last block's height | Prove from the record that it holds both heights; mark the record as lost | The mark. Records of release 0.1 hold one height, and look just like that of a node which had not voted at the other |
 | A validator with a third of the weight never lost its mark, as the others are no quorum | Clear it two heights after resuming; count itself among the voters that answer | The second. Restored peers can answer from an old height, and the first would clear the mark while the node still syncs past its old votes |
+
+## The model's scenarios
+
+| Scenario | The adversary may | Size |
+|---|---|---|
+| A liar and crashes | Sign anything as the fourth, and crash the others at will, also in the middle of a write | Two blocks. Three rounds for safety, and two with the check for dead ends |
+| A liar and lost disks | Also lie in answers, show replayed, re-signed and far-off votes, and empty or roll back a disk, or leave it only the votes of a signer's guard | Four heights with one lost disk, and three with two |
+| A lost disk in a stall | Keep the fourth down, take one validator's chain or record, and choose which of its votes are shown | Two heights of one round, and one of two |
+| A lost disk as the fourth dies | The same, but the fourth votes for a while first | One height of one round |
+| A standby | Beside a liar, leave one validator only its guard's votes or its record, at any height, and resume it in a stall. Wipe a second | Three heights |
+| An old committee's keys | Beside a liar, take one disk around a handover. Once that node knows the new committee, stall it and answer it as any member of the old one | Three heights |
+| A pause | Beside a liar or in a stall, later tell the validator that lost its disk, once, that it was left behind | Three heights beside a liar, and one in a stall |
+
+| It checks that | |
+|---|---|
+| There is no fork | No two blocks of a height have commit certificates |
+| Nobody equivocates | Nor signs at a height whose votes it has forgotten, unless it has resumed in a stall |
+| Nobody stops for a twin | There is none |
+| An old committee misleads nobody | On its word, no node adopts a vote, counts as caught up, clears its mark or votes at another height than the handover |
+| There is no dead end | From every state, a fair schedule gets all three voting past the next block, with no mark of a lost record. The fourth is silent for that, unless there is both a liar and a lost disk. States with two lost disks are left out, since they may need an operator |
+
+It runs all [rules for restarts](../docs/specification.md#restarts). It does not model changes of members, twins, or answers that
+are long on their way. So it shows that R4 and R10 do no harm, but not that they stop a copy. Only the simulator checks that.

@@ -31,3 +31,16 @@ two figures above are with the one that the binary uses.
 **Left.** A start verifies every stored seal again, at 7 ms each, and the light client fetches every
 handover even when it is anchored. Trusting the disk would be a second way into a schedule, and would
 still read every committee. Neither is fixed by a format.
+
+## What still grows
+
+These are for 150 hybrid validators. The five-year figures are calculated from single measured steps.
+
+| With each | This grows | After five years |
+|---|---|---|
+| Change of committee | `handovers/` by 0.65 MB, and so do [receipt files](../docs/integrating.md#anchor-to-a-checkpoint) with no checkpoint. A verifier that knows only genesis fetches half of that | At 3,000 changes, one a validator each quarter: 2 GB of disk |
+| Validator key | The state by 32 bytes, since no key may be used twice | 210 MB if everyone rotates one key every hour |
+| 61,440 blocks | `index/` by one file, into which their smaller files are merged | 5,100 files. A search over all heights opens them one by one |
+| Account | The state, and a snapshot by 170 bytes with an Ed25519 key | 2.9 GB at the default [limit](../docs/guarantees.md#the-state-is-bounded) of 16,777,216 accounts. Before protocol version 3, nodes only [ration](../docs/api.md#busy) openings |
+
+A merge needs room for a second copy of its files: 3 GB at 3,000 transfers/s.

@@ -50,3 +50,14 @@ each increment had 2.2 GB.
 **The two syncs before a receipt stay.** A quorum's signing records already hold the block, so it could
 not be lost without them. But after a power cut of all, no node would know the transfer until that
 height was decided again, and a client would be told "not found" for what it holds a receipt of.
+
+## How often they are written
+
+The heights
+follow from the traffic and the size of the state. A state of under 20 MB gets no increments.
+
+| Accounts | Transfers/s | Snapshot | A snapshot about every | An increment about every |
+|---|---|---|---|---|
+| 1 million | 3,000 | 160 MB | 9 minutes | 65 s |
+| 1 million, with lattice keys | 3,000 | 2.1 GB | 16 minutes | 65 s |
+| 10 million | 3,000 | 1.2 GB | 17 minutes | 200 s |

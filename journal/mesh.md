@@ -99,3 +99,26 @@ mostly bad.
 
 The longest messages still halve that pace, probably because a 36 MB batch is decoded and hashed on the network thread
 before the replica can refuse it.
+
+## The limits of a link
+
+| Limit | A validator, or a node at an address that it dials | A guest |
+|---|---|---|
+| Links | 6 for each | 64 in all and 16 from one IP address. One that proves keys of any of the last 16 committees has slots of its own. |
+| Longest batch | `max_block_bytes` divided by the members, + 96 KiB; at least 4 MiB | 4 MiB |
+| Longest certificate or answer to a restarted node | 1,026 votes under every scheme, about 8 MB | 4 MiB |
+| Longest sync response | 12 MiB + 88 KiB a member + 128 bytes a block of an epoch + 48 bytes a block of the window for each 4 MiB of `max_block_bytes` | 4 MiB |
+| Longest other message | 4 MiB | 4 MiB |
+| Rate read, where a message counts 16 KiB extra | 64 MiB/s; 1 MiB/s for ten minutes after a validator has sent forgeries | 4 MiB/s |
+| Bytes that a voting node reads unasked | 4 MiB/s, plus twice the last block for each block time | The same |
+| Waiting to be sent, in each of three queues | 16 MiB | 4 MiB |
+| Sync served | up to `sync_mbit_s` | a quarter of that |
+
+Votes go before transfers that have not left yet, and history goes last. A peer whose queue is full loses its own messages, and fetches what it missed. Half-read messages and unsent sync answers
+of all links together may take 64 MiB more than one longest message; past that, the link that holds most is closed.
+A link that is silent for 5 s is closed. One whose votes come through [relays](../docs/architecture.md#from-entry-to-block) may be silent for longer.
+An address with no link is dialled again every few seconds. A node accepts 200 connections a second, after a burst of 512.
+
+A node that is still [loading its state](../docs/sync.md#snapshots) dials its peers but accepts no link, and they send it no votes or batches.
+
+HTTP clients and strangers on the mesh together get under half of the limit on open files, so they cannot take the files that the disk needs.

@@ -147,3 +147,62 @@ vote on both paths. The model check had not found it.
 **A halt with three lost records was a fault of the judge.** A standby had signed commit and lost the certificate. The round's leader was restored from a backup and proposed
 again, and a third validator had lost its keys. That is two of five faulty, and the first halt that the guarantees leave. The judge had an excuse for standbys, but it
 went by weights alone: it missed this run, and would have hidden any other halt beside a standby. It now names that one halt. Without any excuse, 3,000 seeds had no halt.
+
+## What a run holds
+
+| | |
+|---|---|
+| Network | 4 to 10 validators, half of the time with unequal weights; epochs of 10 to 14 blocks; 1 to 120 ms one way. Half start at protocol version 1, and the others at version 3 or 4. Each draws its columns, its ticks and how much a lane keeps, so few validators meet the paths of many |
+| Threads | The replica, signature checks, the signing record, the executor, admission, the sync server and snapshots each work off their own queue, after a random delay. Each stays busy for as long as its signatures would take |
+| Links | They open, time out and prove keys as the node's do. A peer whose keys the receiver does not know is a guest |
+| Clients | They pay, retry at other nodes, sign again with a later expiry, and sometimes miss the answer. At least every second attempt goes singly to an honest node. They put one payment in many bulks, also after its outcome, and they open accounts, change keys and claim granted ones |
+| Version 4 | Accounts are opened with, or handed to, 2 to 8 holders of mixed suites. A treasury pays invoices by short orders and rows of long ones. Its wallet is restored from old backups and shown stale proofs, and what it has signed is sent late and again. A thief has one holder too few, and sends parts that are missing, repeated, out of order or for another policy |
+| Operators | Both migrations, unless ML-DSA is broken. In some runs, also a cancelled proposal, a change of members or weights, rotations, the replacement of lost keys, the erasing of old ones, new protocol versions with old builds, and ML-DSA-87. From version 3, short late-key windows, grants, closed and frozen accounts, limits on opening, and other block times and sizes |
+| Network faults | Loss, delay, reordering, repeats, partitions in one or both directions, loss of chosen kinds of vote, nodes that lack each other's addresses |
+| Machine faults | Pauses, slow threads, clocks that are 10% or a day off, clean stops, kills, power loss of some or all, failed and torn writes, wiped disks and restored backups with a kept, old or lost anchor or a checkpoint, lost signing records, slow catching up, missing key files |
+| A signer | In about a third of the runs, one validator has a signer, an active node and a standby. The guard and the lease are the product's. The active node is killed, paused and cut off, also in the middle of a request |
+| Faults that pile up | A quarter of the runs mostly have a standby, more pruning and more lost keys. Half of their faults are several at one height: a node gets ahead or alone holds a certificate and loses its disk, a lagging or fresh standby takes over, and the leader dies or loses its keys |
+| Liars | In about two runs of three, as much weight as stays under a third: twins that both sign, also after restarts, equivocating leaders and voters, invalid and unjustified blocks, withheld votes and batches, votes under the wrong suite, short certificates, replays, forged transfers, lies in sync and recovery, and batches, drafts and forwards full of garbage |
+| The forger | In half of the runs, an adversary has every Ed25519 secret that ever existed, or in the hybrid era every ML-DSA secret. It starts once no validator depends on the broken scheme alone, and acts through the liars and an outsider. It signs true votes anew, and forges proofs of links, votes, answers, certificates, control messages, transfers and claims under present and retired keys. It signs for the holders of frozen joint accounts, and has a liar register the classical half of a validator's new keys. It also forks the classical era, and serves that chain to every node with a later anchor or checkpoint |
+
+Most faults are aimed at the rounds around a cut-off or an epoch's start. After the storm comes a calm,
+in which only the liars go on. In it every planned change must activate, every honest node must vote
+again, check the past that it skipped and fetch all history, and every new payment must get its outcome, as must a long order that has its turn. Only claims are excused, and payments whose sender was frozen in their last twelve blocks. The mark of a lost record must
+clear wherever the other honest voters are a quorum. No fault or pruning takes the last copy of a body.
+With a forger, a node that the others can spare then returns from the backup of its first day.
+
+Most runs replace each signature scheme with a hash, for speed. These stand-ins have no scheme id, so no
+chain can schedule them, and the `keyturn` binary does not contain them. One seed in a hundred uses the
+real schemes and encodes every message. There a second library signs ML-DSA without randomness, so that
+the run replays, and the product's own code verifies.
+
+## What is checked
+
+The checks count weights, split signatures and keep balances with code of their own.
+
+| Check | What must hold |
+|---|---|
+| P1 | All nodes commit one chain. Each certificate holds one valid signature of every scheduled scheme, and no other, from distinct signers with more than 2/3 of the weight |
+| P2 | A block is durable before it is announced. Every acknowledged payment is in the chain at the end, on every honest disk that keeps bodies |
+| P3 | A separate ledger replays every block with all signatures checked. Every honest disk passes an audit of its headers, seals and handovers from genesis |
+| P4 | Every node has the same committee at each height. It changes only at an epoch's start, at the announced height, within the ratchet, and with enough approvals and timely reports of readiness. Parameters change only as a proposal says |
+| P5 | An honest quorum that is up, connected and holds its keys commits a block within 30 s |
+| P6 | All of the above holds against the forger. None of its control messages gets into a block, and no validator keeps keys of an earlier suite after the late-key window |
+| P7 | In the calm, the liars also censor, slander, flood control messages and fill blocks. What honest nodes accept gets its outcome within 12 blocks of honest leaders. One seed in ten runs on, and honest validators must lead 25 of any 100 blocks |
+| Exactly once | No reference has two outcomes, and no expired or forged transfer has one. Each receipt proves its payment, and no node calls a committed transfer expired. Each sent record matches the judge's own, and each long order has its turn |
+| Money | Every outcome, balance and account's keys match a second set of books, no frozen account pays, and the ledger's own total never changes. Each policy is sound, and exactly its threshold of holders have signed |
+| Voting rules | No honest node contradicts itself, signs without the quorums that the vote rests on, or sends a vote before it and its grounds are on disk |
+| Restarts | A node that forgot statements signs at their heights only after a stall in which a quorum answered it. No honest node stops for a twin |
+| Signer | It never signs two votes that conflict. In the calm, it signs a vote for the standby within 5 s of a failure of the active node, if the honest validators are a quorum |
+| Soundness | No node panics, spins, exits without cause or accuses an honest peer. No honest leader names over 1,000 forged control messages |
+
+The promises hold while the faulty weight is under a third. That is the liars, plus the nodes that
+resumed in a stall and signed at a height where they had forgotten statements. Disks that are lost while
+the chain moves do not count, and some runs lose more than a third of them. If the chain then stalls and
+the bound is passed, the run ends there and counts as `beyond_fault_bound`. So does a run that piles up faults, if a standby's lost record
+takes it past the bound and into [the halt after two proposals](../docs/guarantees.md#lost-and-rolled-back-records).
+
+With `min_ready` at 0.67, liars can help to activate a committee in which the honest validators with keys
+are no quorum. P5 promises nothing then, so the liars relent and the run goes on. If the chain stays halted
+and needs a liar that has signed commit at that height, the run counts as `without_honest_quorum`. Any other
+halt is a violation. The disks and acknowledgements of a run that ends early are still audited.

@@ -62,3 +62,28 @@ A seed showed it stopping on a conflict. That looked like a safe stop which the 
 under the old committee, kept it when the true handover came, and skipped there. Tests then showed that a forger who sends such a tip, or one handover, and
 goes silent held the node up for ever. Now a tip past the anchor under an older committee is a lie, a handover replaces any tip above it, and
 a disagreement below the anchor starts the trail again. Starting from the anchor would be simpler, but a node with a forged one would then vote before it met the checkpoint.
+
+## What a node fetches
+
+| Its situation | What it fetches |
+|---|---|
+| It holds a committed block, but has not verified all of it | Nothing. It takes the remaining signatures for valid, and checks them only if that gives another header |
+| Up to four blocks behind | Headers, the last one's certificate and the bodies, in one round trip. A follower tracks the chain this way |
+| Further behind | Headers with one certificate an epoch, then the bodies from up to 32 peers at once. It executes them with no signature checks |
+| Four epochs or more behind | First the committee changes and a certificate that proves the tip, then whole epochs from many peers, checked on `workers` threads |
+| 200,000 blocks or more behind, or behind its anchor or checkpoint | The committee changes and the tip, and then it **skips** to the epoch of the block before the tip. A quorum holds that block, while a liar may be alone in holding the tip |
+| No state, very far behind, or no peer has the next body | A snapshot, and then the bodies after it |
+
+Each body is checked against its header, and each part of a snapshot against the state root in a
+header. A validator that gets a block's header but not its body commits its own copy, if it has voted
+for that block. So the body outlasts a peer that alone had committed it, and then withholds or loses it.
+
+## Bad peers
+
+| The peer | The node |
+|---|---|
+| Claims a height that it cannot prove | Asks it ever more seldom, and waits for nothing |
+| Answers late or never | Asks another, and for a while uses this one only as a last resort |
+| Sends anything that fails a check | Drops all that it sent, logs a warning, and asks it nothing for a minute |
+| Offers a snapshot that few others hold | Takes the newest one that is widely held |
+| Offers another history that only an older committee has certified | Treats that as any other lie |

@@ -69,3 +69,12 @@ Leaving such a lane out needs proof that it is to blame. But an honest lane also
 become invalid, when their sender changes keys, so any client could get honest lanes shut out. Excusing senders that
 changed keys lately lets a faulty lane hide behind one. A sound rule would have each lane check its waiting transfers
 again at every change of keys, and judge a batch only by the state of its own height. That is not built.
+
+## What the load generator costs
+
+Against four validators on a busy machine, one run each, a payment took this much of the processor time of `keyturn load`. Allow it twice as much.
+
+| Payments a second | Ed25519 | Ed25519 in bulks of 16 | Lattice |
+|---|---|---|---|
+| 2,000 | 140 µs | | 340 µs |
+| 10,000 | 60 µs | 35 µs | |

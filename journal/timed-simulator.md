@@ -62,3 +62,16 @@ Votes' ML-DSA signatures are short in memory and counted whole. With that, 500 v
   3 s. The real client took it back after one probe, and that one line is the 20 s. So the simulator now runs the real failover.
 - That admission's thread could take its usual random delay in the seeded world. A story that pays at the instant of a commit went from
   16 to 74 late payments in 1,800: after a late block the next cut comes at once, and a millisecond decides.
+
+## The machines that it assumes
+
+| | |
+|---|---|
+| Machines | One for each validator, in four regions that are 80 ms apart. The clients' machine is in the first region, and is never busy |
+| Core | One a machine, which the node's threads share in slices of 2 ms. Hosts differ in pace, and now and then withhold the core |
+| Costs | Each signature that the code makes or verifies, by scheme and size of batch; each payment executed; each read, write and byte; each sync of the disk. They are in `crates/lab/src/sim/costs.rs` |
+| Links | 1 Gbit/s each way, with a queue. Each connection delivers in order, has a window, and waits to send a lost packet again |
+| Load | 3,000 payments a second on a fixed schedule. The busiest entry node takes a fifth |
+
+Each machine holds 2,000 accounts, and its snapshots are charged as if it held a million. A run's time grows with the square of the validators:
+1,000 take 20 minutes and 16 GB.
