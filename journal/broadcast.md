@@ -91,3 +91,33 @@ Without limping, thin links and slow disks cost about what they did. Starved cor
 The window is what the node has answered in the last three block times, and at least its share of half a block. It is 8,192 payments and 16 MiB
 more, less three times what the lightest of the last blocks carried, so a quiet network takes a burst of that size. Once batches have waited for two
 block times, there is no burst, the window is a fifth smaller, and the least share of payments is a quarter of the usual. It is never more than half of a block.
+
+## Every remedy
+
+[The architecture](../docs/architecture.md#when-something-fails) has the main ones.
+
+| Case | What happens |
+|---|---|
+| A draft names a batch that has not come | The node asks a near member of each column. If one has it, the relay has withheld it and is replaced |
+| A batch or block is missing even so | It is pulled from a validator that has sent prepare, a near one if possible, or from the leader |
+| Votes rest on a certificate that this node lacks | It asks one of their signers for it |
+| A relay brings no cut, or falls behind the others while votes are lacking | The node calls the other near members of that column. The first to answer stands in, and sends what the node lacks of the height |
+| The certificate is overdue even so | The node asks the signers themselves. A relay that had held their votes back is passed over for a while |
+| Nothing commits | Each validator sends its votes again, to everyone, and repeats what it has asked of relays |
+| A peer that was passed transfers sends no cut | The entry node takes them back for the next block |
+| No block has named a batch of control messages before it expires | Its lane sends them again at once |
+| A transfer has no outcome after three blocks | The entry node sends it again in its own lane, and straight to the coming leaders. A peer that lost it is passed no more for a while. The client can also resend anywhere |
+
+Nothing in a batch makes a block invalid: execution drops what is malformed, forged, expired or repeated. Liars can
+still cost time, which is bounded as follows.
+
+| Case | What happens |
+|---|---|
+| A lane sends forgeries | A leader names only batches that it has verified and that waste little. Voters skip a proposal that wastes much. Its peers then read the lane [slowly](mesh.md#the-limits-of-a-link) |
+| A client changes keys while its transfers are on their way | A bad signature of an account that got new keys within the window is no forgery. Nobody is blamed before this node has the blocks that the lane can have had |
+| A peer sends more than any lane needs | Unless it was asked for something, it is read no faster than an honest lane needs |
+| A validator sends many control messages | They go in batches of their own, which a leader may leave out for their cost |
+| A lane or a relay sends too much | Each pair of link and lane has an allowance of bytes and batches. The rest is dropped, unless a justified proposal names it |
+| A lane's batches keep having to be pulled, or a round has timed out | The leader names only batches that most of the weight says it holds |
+| A leader withholds what it names | It costs a round |
+| Batches wait for two block times | The node holds a fifth less than it has lately answered, so its clients slow down or go elsewhere |

@@ -66,3 +66,14 @@ A node that its peers do not hear kept its clients for up to 30 s. The first rul
 committed for five blocks. A check with real clients broke it at once: they also send to other nodes, so some of the node's transfers kept
 committing. Handing back everything after five blocks would instead turn a backlog into a storm of resends. The two differ in order: a backlog
 lets earlier transfers through, and other nodes carry later ones.
+
+## When a node gives up, exactly
+
+| The node | It notices | It takes transfers again |
+|---|---|---|
+| Is cut off from its peers | When no block has come for 2 s and two block times, and it hears nothing from over two thirds of the weight | When that ends |
+| Hears its peers, but is not heard | When five blocks and 2 s have gone by without any transfer that it offered | After ten blocks |
+
+Transfers that clients also sent elsewhere can hide the second case. So any one transfer that has waited five blocks
+and 2 s also gets `undecided`, unless one of the last two blocks held a transfer that this node offered no later, as in a
+backlog. The node then stays open.
