@@ -10,7 +10,7 @@ use keyturn_api::ErrorCode;
 use keyturn_chain::Height;
 use serde_json::Value;
 
-use super::gate::{Gate, Mode};
+use super::gate::{Gate, Mode, Request};
 use super::*;
 
 const KEY_ID: &str = "test-key-id";
@@ -133,18 +133,31 @@ fn a_node_that_is_killed_at_each_request_of_its_uploads_and_pruning_loses_nothin
     let (node, paid) = (net.node(0).unwrap(), sandbox.ok(&format!("{PAY} rent")));
     load_until_a_snapshot(&sandbox, &net);
     wait_blocks(&net, 0, 60);
-    // Each life gets one request further than the last, until it has pruned the payment.
-    let oldest =
-        net.home(0).data_dir().join(format!("bodies/{:012}.bodies", height_of(&paid).0 / 10));
-    let mut lives = 0;
-    while oldest.exists() {
+    let epoch = height_of(&paid).0 / 10;
+    let oldest = net.home(0).data_dir().join(format!("bodies/{epoch:012}.bodies"));
+    let has_hung = |method: &str, object: &str, is_written| {
+        let path = format!("/history/a/net/{object}");
+        server.gate.has_hung(&Request { method: method.to_owned(), path, is_written })
+    };
+    // Each life gets one request further than the last, until one goes on to the next epoch.
+    while !has_hung("GET", &format!("bodies/{:012}.bodies", epoch + 1), false) {
         net.kill(&[0]).unwrap();
-        server.gate.set(Mode::Counting(lives));
+        server.gate.set(Mode::Repeating);
         server.ok(&sandbox, "localnet start --dir net 0");
         until("a request hangs", || server.gate.mode() == Mode::Hanging);
-        lives += 1;
     }
-    assert!(lives > 20, "an epoch takes more requests than {lives}");
+    until("it prunes the payment", || !oldest.exists());
+    for object in [
+        "genesis.json".to_owned(),
+        format!("bodies/{epoch:012}.bodies"),
+        format!("bodies/{epoch:012}/table"),
+        format!("index/0/{epoch:012}/000000.pages"),
+        format!("index/0/{epoch:012}.root"),
+        format!("headers/{epoch:012}.headers"),
+    ] {
+        assert!(has_hung("PUT", &object, false), "it was not killed as it wrote {object}");
+        assert!(has_hung("GET", &object, true), "it was not killed as it read {object} back");
+    }
     net.kill(&[0]).unwrap();
     server.gate.set(Mode::Open);
     server.ok(&sandbox, "localnet start --dir net 0");

@@ -1,5 +1,6 @@
 //! A proxy on loopback between nodes and their store, which can fail as a store does.
 
+use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
@@ -15,29 +16,59 @@ pub enum Mode {
     Slow(Duration),
     /// It answers writes with this status and code.
     Refusing(u16, &'static str),
-    /// It passes so many more requests. Of the later ones it passes a few bytes, and then hangs.
-    Counting(u32),
+    /// It passes the requests that it has hung at before. At a new one it starts `Hanging`.
+    Repeating,
+    /// It passes a few bytes of each request, and no more.
     Hanging,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Request {
+    pub method: String,
+    pub path: String,
+    /// Whether a write to that path has been passed before.
+    pub is_written: bool,
+}
+
+struct State {
+    mode: Mode,
+    written: BTreeSet<String>,
+    hung: Vec<Request>,
+}
+
+impl State {
+    /// Takes in the first bytes of a request.
+    fn note(&mut self, head: &[u8]) {
+        let head = String::from_utf8_lossy(head);
+        let mut words = head.split(' ').map(str::to_owned);
+        let (method, path) = (words.next().unwrap(), words.next().unwrap());
+        let request = Request { is_written: self.written.contains(&path), method, path };
+        if !self.hung.contains(&request) {
+            self.mode = Mode::Hanging;
+            self.hung.push(request);
+        } else if request.method == "PUT" {
+            self.written.insert(request.path);
+        }
+    }
 }
 
 pub struct Gate {
     pub port: u16,
-    mode: Arc<Mutex<Mode>>,
+    state: Arc<Mutex<State>>,
 }
 
 impl Gate {
     pub fn before(store_port: u16) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let gate = Self {
-            port: listener.local_addr().unwrap().port(),
-            mode: Mutex::new(Mode::Open).into(),
-        };
-        let mode = gate.mode.clone();
+        let state = State { mode: Mode::Open, written: BTreeSet::new(), hung: Vec::new() };
+        let gate =
+            Self { port: listener.local_addr().unwrap().port(), state: Mutex::new(state).into() };
+        let state = gate.state.clone();
         thread::spawn(move || {
             for client in listener.incoming().flatten() {
-                let mode = mode.clone();
+                let state = state.clone();
                 thread::spawn(move || {
-                    let _ = pass(&client, store_port, &mode);
+                    let _ = pass(&client, store_port, &state);
                     client.shutdown(Shutdown::Both)
                 });
             }
@@ -46,15 +77,20 @@ impl Gate {
     }
 
     pub fn set(&self, mode: Mode) {
-        *self.mode.lock().unwrap() = mode;
+        self.state.lock().unwrap().mode = mode;
     }
 
     pub fn mode(&self) -> Mode {
-        *self.mode.lock().unwrap()
+        self.state.lock().unwrap().mode
+    }
+
+    /// Whether it has ever started to hang at `request`.
+    pub fn has_hung(&self, request: &Request) -> bool {
+        self.state.lock().unwrap().hung.contains(request)
     }
 }
 
-fn pass(mut client: &TcpStream, store_port: u16, mode: &Mutex<Mode>) -> io::Result<()> {
+fn pass(mut client: &TcpStream, store_port: u16, state: &Mutex<State>) -> io::Result<()> {
     let mut store = TcpStream::connect(("127.0.0.1", store_port))?;
     store.set_nodelay(true).and(client.set_nodelay(true))?;
     let (mut answers, mut back) = (store.try_clone()?, client.try_clone()?);
@@ -65,11 +101,11 @@ fn pass(mut client: &TcpStream, store_port: u16, mode: &Mutex<Mode>) -> io::Resu
         let is_request =
             ["GET /", "PUT /", "HEAD /"].iter().any(|it| bytes.starts_with(it.as_bytes()));
         let now = {
-            let mut mode = mode.lock().unwrap();
-            if let (Mode::Counting(left), true) = (*mode, is_request) {
-                *mode = left.checked_sub(1).map_or(Mode::Hanging, Mode::Counting);
+            let mut state = state.lock().unwrap();
+            if state.mode == Mode::Repeating && is_request {
+                state.note(bytes);
             }
-            *mode
+            state.mode
         };
         match now {
             Mode::Away => break,
