@@ -17,8 +17,11 @@ use super::{Group, Kind, Rule, Simulation};
 const PATIENCE: Duration = Duration::from_secs(180);
 /// A goal that takes this long may need the keys that were lost.
 const SEARCH_AFTER: Duration = Duration::from_secs(40);
-/// A standby votes this soon after the active node has failed.
+/// A standby votes this soon after the active node has failed. It waits for blocks, so it takes this
+/// many more block times for all that they exceed the usual one by.
 const TAKEOVER: Duration = Duration::from_secs(5);
+const TAKEOVER_BLOCKS: u32 = 3;
+const USUAL_BLOCK_TIME: Duration = Duration::from_millis(500);
 const STEP: Duration = Duration::from_millis(500);
 
 impl Simulation {
@@ -62,8 +65,10 @@ impl Simulation {
         // A node that is to lose a reply is sound, and keeps its lease, until it next votes.
         let has_failed = self.advance(PATIENCE, |world| !world.is_yet_to_lose_reply(active))?;
         require!(has_failed, Progress, "m{active} signs no vote: {}", self.standings())?;
-        let deadline = self.now + TAKEOVER;
-        let votes = self.advance(TAKEOVER, |world| world.has_been_given_a_vote(standby))?;
+        let block = self.genesis.block_settings(self.judge.committee()).block_time();
+        let takeover = TAKEOVER + block.saturating_sub(USUAL_BLOCK_TIME) * TAKEOVER_BLOCKS;
+        let deadline = self.now + takeover;
+        let votes = self.advance(takeover, |world| world.has_been_given_a_vote(standby))?;
         require!(votes, Progress, "{standby:?} does not take over: {}", self.standings())?;
         self.advance(deadline.saturating_sub(self.now), |_| false)?;
         self.bring_back(active);

@@ -46,7 +46,8 @@ impl Simulation {
         let mut steady = self.watch.steady & fit;
         // The block that only others hold may have to be decided again, by its own committee.
         let best = steady.filter_map(|machine| Some(self.process(machine)?.height)).max();
-        let earlier = self.judge.committee_at(best.unwrap_or(height).next()).clone();
+        let open = best.unwrap_or(height).next();
+        let earlier = self.judge.committee_at(open).clone();
         steady = steady & self.fit_in(&earlier);
         let is_promised = [committee, earlier]
             .iter()
@@ -56,7 +57,7 @@ impl Simulation {
             return;
         }
         self.watch.steady = steady;
-        if self.now >= self.watch.since + PATIENCE && self.is_halted_beyond_the_bound() {
+        if self.now >= self.watch.since + PATIENCE && self.is_halted_beyond_the_bound(open) {
             return self.check(Err(Finding::BeyondBound(height)));
         }
         let verdict = require!(
@@ -75,19 +76,25 @@ impl Simulation {
         })
     }
 
-    /// The first of the halts that the guarantees leave: a node has signed commit and lost the
-    /// certificate, in a round with two proposals. The judge of votes does not count a record that was
+    /// The first of the halts that the guarantees leave: a node has signed commit and lost the certificate,
+    /// in a round with two proposals or with a preparer that has lost its keys since. The judge of votes does not count a record that was
     /// lost behind a signer, which is faulty for P5 alone. Only runs that pile up faults go so far.
-    fn is_halted_beyond_the_bound(&self) -> bool {
+    fn is_halted_beyond_the_bound(&self, open: Height) -> bool {
         let (committee, doubtful) = (self.judge.committee(), self.doubtful());
-        let votes = self.judge.votes_at(self.judge.height().next());
+        let votes = self.judge.votes_at(open);
         let has_two_proposals = |round| {
             let said = votes.iter().map(|vote| vote.statement).filter(|it| it.round == round);
             said.filter(|it| matches!(it.ballot, Ballot::Propose { .. })).count() > 1
         };
+        let keyless = self.machines_that(|it| it.signer_in(committee).is_none()) - self.guarded();
+        let has_keyless_preparer = |round| {
+            let said = votes.iter().filter(|vote| vote.statement.round == round);
+            let mut prepares = said.filter(|it| matches!(it.statement.ballot, Ballot::Prepare(_)));
+            prepares.any(|vote| { keyless }.any(|it| self.machines[it].validator == vote.signer))
+        };
         let is_bound = |Vote { signer, statement, .. }: &Vote| {
             matches!(statement.ballot, Ballot::Commit(_))
-                && has_two_proposals(statement.round)
+                && (has_two_proposals(statement.round) || has_keyless_preparer(statement.round))
                 && (doubtful & self.guarded()).any(|it| self.machines[it].validator == *signer)
         };
         self.setup.piles_up
