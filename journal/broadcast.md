@@ -48,7 +48,7 @@ for each link would need no message, but only for leaders that the lane knows in
 Each gets 150 short messages just before it drafts.
 
 **Whom a leader waits for.** At first it waited for all but one lane in 64. That one was once the busiest, and a fifth of a block's transfers lost
-500 ms. It now waits for all but 1.5% of the bytes, by what each lane carried last.
+500 ms. It now goes by the bytes that each lane carried last.
 
 **How long a leader verifies.** With half of the last block's cost as its patience, it left out a fifth of two blocks in thirteen. It now has the whole cost, and at most 200 ms.
 
@@ -83,8 +83,7 @@ Without limping, thin links and slow disks cost about what they did. Starved cor
 - **Taking a pulled batch before its block.** A batch could overtake the block that it was sent with and be dropped, and its source would not send it twice. With lying lanes,
   honest leaders then led 15 of 100 blocks. Accepting it early hid from the puller which lane to blame. So the source now sends it once more.
 - **The guess that the light load would not notice.** The migration run's p99 went from 872 ms to 913 and 882 on the same machines, and its worst ten seconds from 1.19 s to 1.77 and 1.51.
-  The three waves that go silent cost 1.5 to 2.0 s in their worst two seconds, against 1.2 to 1.3. The simulator had predicted no such loss. The cause is not found. The first
-  suspect is that a dead relay now takes batches with it, and not only votes.
+  The three waves that go silent cost 1.5 to 2.0 s in their worst two seconds, against 1.2 to 1.3. The simulator had predicted no such loss. The causes are [below](#the-silent-waves).
 
 ## The admission window, exactly
 
@@ -121,3 +120,49 @@ still cost time, which is bounded as follows.
 | A lane's batches keep having to be pulled, or a round has timed out | The leader names only batches that most of the weight says it holds |
 | A leader withholds what it names | It costs a round |
 | Batches wait for two block times | The node holds a fifth less than it has lately answered, so its clients slow down or go elsewhere |
+
+## The silent waves
+
+The first build made the migration run worse than release 0.2, and the simulator did not show why. A timeline of each block on the 150 machines did.
+It now also notes when a node turned to another relay, asked a stand-in or pulled. Times are in ms after a block is due, for the median node.
+
+| Step | Floor | Calm | The block in which 30% fall silent: before | After |
+|---|---|---|---|---|
+| The leader drafts | 0 | 9 | 40 to 96 | 51 to 55 |
+| Prepare is sent, by the slowest tenth | 40 | 97 | 210 to 285 | 122 to 174 |
+| The block is stored | 120 | 200 | 348 to 415 | 242 to 312 |
+
+The two last columns are not alike: the first waves were partitions, which also disturb the survivors, and the later ones froze their nodes.
+With 30% down a quorum needs nearly every live node, so the unluckiest node sets the pace. Each cause below was some node's bad luck.
+
+| Cause | Change |
+|---|---|
+| Stand-ins were tried one at a time, 25 ms each, and after two dead ones the column's far members were asked | All are called at once, and the first to answer stands in |
+| A node whose relay for the leader's column had died learned of that only from others' prepare votes, and then asked the leader, 80 ms away | The leader writes its draft and proposal to everyone, after the relays. The rule for asking it is gone. In the calm this cost 2 ms or less |
+| One node in fourteen loses four of its six relays. It then never heard the third of the lanes or votes that made it look for silent relays | It looks once a few lanes have cut, and some time after its own vote |
+| Pulls went to a random holder, three times in four a far one | Near holders go first |
+| A dead leader was skipped only once its draft was overdue | Its missing cut now shows that one lead sooner |
+| A node that had just returned pulled whole blocks, and blamed their lanes. For 32 blocks it then left up to half of a block out when it led | Nobody is blamed for six blocks after a node has caught up or lost a relay. The cause is inferred from the heights of the short blocks |
+
+**Under heavy load** the leader's fixed 35 ms left out 10 to 37% of a block, and relays that were only busy were replaced by the hundred. Both waits now grow with what the last
+block cost. A leader also waits in proportion to what it lacks, which took the place of the rule for stragglers and of the one that it does not wait for slow lanes.
+
+Switches that changed every eight blocks compared rules within one run, on the same hosts. The figure is the median of the blocks' own p99 waits, in ms.
+
+| Rule | 3,000 Ed25519/s | 3,000 lattice/s |
+|---|---|---|
+| A wait for lanes of at most 35 ms, in another run | | 1,212 |
+| A wait of half the last block's cost; of all of it | | 1,101; 1,036 |
+| Relays get 0.6 of that cost to speak, and not 0.25 | | 1,012 against 1,101 |
+| The early tick gives way to an undecided block | | 963 to 975 against 1,014 |
+| A smaller margin on the cut; shorter gathering by relays; three ticks | 826; 828; 825, against 826 | |
+
+**What lost.**
+
+- **Small batches straight to the leader, in place of vouching** (commit 72f95c7). It should have saved the relay's 10 ms. But reading 150 messages takes the leader 15 to 20 ms, so
+  the p99 was the same. And a dying lane's batch now reached the leader alone: 99 of 106 nodes had to pull it.
+- **Keeping the pace after a late block** (commit 9a96790), since lanes cut on time anyway. At 21,000 transfers/s, four stretches of 20 s had p99s of 1,010 to 1,143 ms, against 1,024 to 1,905. At 29,000 it
+  was as often worse as better. That did not pay for a rule that changes what "the next block" means.
+- **Partitions as silent power cuts.** Changing the test network's partition stalls a fifth of the *other* machines for 200 ms, even when it is healed with the far side off. Several timelines
+  were of that alone. The silent waves now freeze their nodes, and cut the power later.
+- **The guess that dead relays mattered for their batches.** They mattered for the draft, and through the rules that were meant to find them.
