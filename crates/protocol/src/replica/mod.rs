@@ -50,7 +50,9 @@ use self::repair::Repair;
 use self::rounds::Rounds;
 use self::suspects::Suspects;
 use self::ticks::Ticks;
-use self::tuning::{BACKLOG_BLOCK_TIMES, BACKLOG_MEMORY_BLOCKS, FAR_BEHIND_BLOCKS, stall_after};
+use self::tuning::{
+    BACKLOG_BLOCK_TIMES, BACKLOG_MEMORY_BLOCKS, DIRECT_BLOCK_BYTES, FAR_BEHIND_BLOCKS, stall_after,
+};
 use crate::broadcast::{Columns, Haste, Item, Phase, Sources, Subscribers};
 use crate::effects::{EVERYONE, Effects, to};
 use crate::mempool::{BatchStore, Drafts, Limits, OwnLane, PreVerifying};
@@ -93,6 +95,12 @@ impl Context {
     /// After a halt or in an overload. Batches then go missing through no fault of their lanes.
     fn is_backlogged(&self) -> bool {
         self.core.height() < self.backlogged_until
+    }
+
+    /// Whether a second copy of each batch costs a leader less time than a relay would.
+    fn is_load_light(&self) -> bool {
+        (self.batch_store.last_block_bytes as f64)
+            < DIRECT_BLOCK_BYTES as f64 * crate::knob("direct", 1.0)
     }
 
     /// The peers to which this node writes its own item of `phase`, farthest first.

@@ -183,17 +183,21 @@ impl Ticks {
             }
             let waiting = Vec::from_iter(cx.batch_store.waiting_in(lane));
             let is_direct = cx.subscribers.is_direct(leader, Phase::cut(self.cut));
-            if !is_direct && !waiting.is_empty() {
+            if !is_direct && !waiting.is_empty() && !cx.is_load_light() {
                 let own = waiting.iter().map(|batch| short(batch.hash()));
                 cx.fx.send(to(leader), Consensus::Vouch(own.collect()));
             }
             for batch in &waiting {
                 // A leader that hears this lane directly now may not have when an old batch went.
-                if (self.urgent.contains(&batch.hash()) && !is_direct)
+                if ((self.urgent.contains(&batch.hash()) || cx.is_load_light()) && !is_direct)
                     || cx.batch_store.is_on_last_try(batch)
                 {
                     cx.fx.send(to(leader), Consensus::Batch(Arc::clone(batch)));
                 }
+            }
+            if !is_direct && cx.is_load_light() && waiting.iter().all(|it| it.height() < self.cut) {
+                let cut = Batch::new(lane, self.cut, Bundle::default());
+                cx.fx.send(to(leader), Consensus::Batch(Arc::new(cut)));
             }
         }
     }

@@ -31,8 +31,14 @@ impl Tuning {
     /// brings is verified while the block waits, so ticks come closer as it nears. But each costs as
     /// many messages as a phase of votes.
     pub(super) fn ticks(self, columns: Columns) -> &'static [f64] {
-        match self.ticks.unwrap_or(if columns.has_relays() { 2 } else { 4 }) {
+        match self.ticks.unwrap_or(if columns.has_relays() {
+            crate::knob("ticks", 2.0) as u32
+        } else {
+            4
+        }) {
             1 => &[0.0],
+            2 if crate::knob("tick", 0.45) == 0.3 => &[0.3, 0.0],
+            2 if crate::knob("tick", 0.45) == 0.2 => &[0.2, 0.0],
             2 => &[0.45, 0.0],
             3 => &[0.5, 0.2, 0.0],
             _ => &[0.6, 0.3, 0.1, 0.0],
@@ -44,7 +50,10 @@ impl Tuning {
     /// block, for the `part` of a block time that the tick covers.
     pub(super) fn keeps(self, columns: Columns, last_block_bytes: usize, part: f64) -> usize {
         let mean = (last_block_bytes as f64 * part) as usize / columns.members();
-        self.keeps.unwrap_or((TICK_EGRESS_BYTES / columns.length()).max(2 * mean))
+        self.keeps.unwrap_or(
+            ((TICK_EGRESS_BYTES as f64 * crate::knob("egress", 1.0)) as usize / columns.length())
+                .max(2 * mean),
+        )
     }
 
     /// A far relay would add a second long hop to each item.
@@ -142,8 +151,6 @@ pub const NEWCOMER_BLOCKS: u32 = 3;
 
 /// The longest that a leader waits past the due time for the lanes' cuts.
 pub const LANE_PATIENCE: Duration = ms(35);
-/// It does not wait for this last part of a block, which is too small to lengthen the tail.
-pub const STRAGGLERS: f64 = 0.015;
 
 // Skipping
 
@@ -190,11 +197,11 @@ const LEAST_TO_RELAY: usize = 32;
 /// The longest that a relay gathers for one message. It grows with the load, or a slow network would
 /// send each vote by itself, and get slower still.
 pub fn relay_wait(to_prepared: Duration) -> Duration {
-    (to_prepared / 12).clamp(ms(4), ms(50))
+    to_prepared.div_f64(crate::knob("wait", 12.0)).clamp(ms(2), ms(50))
 }
 /// How long a relay may stay silent once a third of the weight's votes have come through others.
 pub fn relay_silence(to_prepared: Duration) -> Duration {
-    (to_prepared / 5).max(ms(10))
+    to_prepared.div_f64(crate::knob("silence", 5.0)).max(ms(10))
 }
 /// How long after its own vote a node waits for relays. Preparing takes two hops and this only one,
 /// so it is ample, and it grows with the load: asking for all votes directly would only add to that.
@@ -233,6 +240,8 @@ pub const PULL_RETRY: Duration = ms(100);
 pub const BATCH_MARGIN: Duration = ms(12);
 /// What a lane may always write in one tick. It takes 8 ms at 1 Gbit/s.
 const TICK_EGRESS_BYTES: usize = 1 << 20;
+/// While blocks are no longer than this, the coming leaders get a lane's batches directly too.
+pub const DIRECT_BLOCK_BYTES: usize = TICK_EGRESS_BYTES;
 /// A node passes this part of what it keeps to one peer at a time.
 pub const PORTIONS_A_BATCH: usize = 3;
 

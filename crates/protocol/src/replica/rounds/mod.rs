@@ -18,7 +18,7 @@ use super::check::Proposed;
 use super::vote_batcher::VoteBatcher;
 use crate::broadcast::{Phase, Step};
 use crate::replica::tuning::{ROUNDS_AHEAD, lateness, relay_patience, relay_silence, stall_after};
-use crate::{Consensus, Event, Record, Tip};
+use crate::{Consensus, Draft, Event, Record, Tip};
 
 #[derive(Debug, Clone, Copy)]
 struct Offered {
@@ -55,10 +55,10 @@ pub struct Rounds {
     /// The first valid proposal of each round.
     proposals: BTreeMap<Round, Offered>,
     building: Option<Round>,
+    /// This node's draft, until its proposal follows.
+    draft: Option<Draft>,
     /// Whether a third of the lanes have cut.
     has_cuts: bool,
-    /// The last round in which a peer's prepare vote came before the proposal.
-    prepared_elsewhere: Option<Round>,
     gave_up: Option<Round>,
 }
 
@@ -76,8 +76,8 @@ impl Rounds {
             expects_commit: false,
             proposals: BTreeMap::new(),
             building: None,
+            draft: None,
             has_cuts: false,
-            prepared_elsewhere: None,
             gave_up: None,
         }
     }
@@ -224,10 +224,6 @@ impl Rounds {
         (!self.vote_set.certificates.justify(offered.proposal)).then(|| self.leader(round))
     }
 
-    pub fn has_proposal(&self, round: Round) -> bool {
-        self.proposals.contains_key(&round)
-    }
-
     /// Whether the height waits for more votes on `statement` than have come.
     pub fn lacks_votes(&self, statement: &Statement) -> bool {
         let is_passed = statement.ballot == Ballot::Skip && statement.round < self.round;
@@ -240,8 +236,7 @@ impl Rounds {
     /// Whether the height waits for more items of `phase` than have come.
     pub fn lacks(&self, phase: Phase) -> bool {
         match phase.step {
-            Step::Batch => self.proposals.is_empty(),
-            Step::Draft | Step::Propose => !self.has_proposal(phase.round),
+            Step::Batch | Step::Draft | Step::Propose => !self.blocks.has_begun(),
             Step::Prepare | Step::CommitOrSkip => {
                 let mut sent = self.vote_batcher.statements().filter(|it| Phase::of(it) == phase);
                 sent.all(|statement| self.lacks_votes(statement))
@@ -277,17 +272,6 @@ impl Rounds {
         }
         if was_few && !is_few(&self.vote_batcher) {
             cx.sources.expect(Phase::of(&statement), cx.fx.now + silence(cx), silence(cx));
-        }
-        let is_prepare = matches!(statement.ballot, Ballot::Prepare(_));
-        let lacks_proposal = statement.round == self.round && !self.has_proposal(self.round);
-        if is_prepare
-            && lacks_proposal
-            && self.prepared_elsewhere.replace(self.round) != Some(self.round)
-        {
-            // A liar can send that vote at any time, and would have everyone fall on the leader.
-            let usual = self.starts + cx.pacemaker.to_proposal.typical();
-            let by = usual.max(cx.fx.now) + silence(cx);
-            cx.sources.expect_proposal(self.round, self.leader(self.round), by);
         }
     }
 
@@ -354,7 +338,7 @@ impl Rounds {
         }
     }
 
-    fn cast(&self, vote: Vote, cx: &mut Context) {
+    fn cast(&mut self, vote: Vote, cx: &mut Context) {
         cx.fx.record(Record::Signed(vote.clone()));
         let (me, ballot) = (vote.signer, vote.statement.ballot);
         let phase = Phase::of(&vote.statement);
@@ -371,7 +355,10 @@ impl Rounds {
             drafted.block = Arc::new(drafted.block.with_batches(Vec::new()));
         }
         let hearers = cx.hearers(phase);
-        cx.fx.publish(me, hearers, message);
+        cx.fx.publish(me, hearers, message.clone());
+        if phase.step == Step::Propose {
+            self.back_up(phase, &message, cx);
+        }
     }
 
     /// This node's own statement as a message. A proposal goes with its block, if that is at hand.

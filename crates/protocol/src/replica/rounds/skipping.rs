@@ -75,7 +75,6 @@ impl Rounds {
         let silent = cx.batch_store.silent().filter(|lane| cx.health.is_sound(*lane)).count();
         let heard = cx.batch_store.heard().count();
         cx.drafts.due(leader, (self.vote_set.height, self.round)).is_none()
-            && self.prepared_elsewhere != Some(self.round)
             && silent > ((silent + heard) / 10).max(1)
             && 2 * heard >= silent
     }
