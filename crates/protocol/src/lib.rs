@@ -23,3 +23,16 @@ pub use message::{Cargo, Consensus, Draft, Feed, Message, Outgoing, Peer, Propos
 pub use ready::{Gated, Ready, Released};
 pub use replica::*;
 pub use task::{Done, Task, Tip, Verdict};
+
+// KNOBS
+static KNOBS: parking_lot::RwLock<Vec<(String, f64)>> = parking_lot::RwLock::new(Vec::new());
+pub fn knob(name: &str, default: f64) -> f64 {
+    KNOBS.read().iter().find(|it| it.0 == name).map_or(default, |it| it.1)
+}
+pub fn knobs(height: u64) {
+    let Ok(text) = std::fs::read_to_string("/tmp/knobs") else { return };
+    let lines = Vec::from_iter(text.trim().split('/'));
+    let line = lines[(height / 8) as usize % lines.len()];
+    let pair = |it: &str| it.split_once('=').map(|(k, v)| (k.to_owned(), v.parse().unwrap()));
+    *KNOBS.write() = line.split(',').filter_map(pair).collect();
+}

@@ -85,6 +85,18 @@ pub enum Consensus {
     Vouch(Vec<u64>),
 }
 
+impl Consensus {
+    /// Asks for a sign of life. Every build answers a request for the certificates of a height that it
+    /// has committed with its presence.
+    pub(crate) fn ping() -> Self {
+        Self::Want(Want::Certificates {
+            height: Height::GENESIS,
+            prepared: vec![],
+            skipped: vec![],
+        })
+    }
+}
+
 /// Which items the sender wants from the receiver, from now on.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Feed {

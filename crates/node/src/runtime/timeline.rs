@@ -6,7 +6,7 @@ use std::fmt::Write;
 use std::time::Duration;
 
 use keyturn_chain::Ballot;
-use keyturn_protocol::{Consensus, Done, Event, Input, Item, Message, Peer};
+use keyturn_protocol::{Consensus, Done, Event, Feed, Input, Item, Message, Peer, Want};
 use tracing::Level;
 
 #[derive(Default)]
@@ -50,9 +50,16 @@ impl Timeline {
     }
 
     pub fn sent(&mut self, now: Duration, message: &Message) {
-        if let Message::Consensus(Consensus::Batch(_)) = message {
-            self.note("sent_batch", now);
-        }
+        let step = match message {
+            Message::Consensus(Consensus::Batch(_)) => "sent_batch",
+            Message::Consensus(Consensus::Feed(Feed::Column { .. })) => "new_relay",
+            Message::Consensus(Consensus::Feed(Feed::Own)) => "no_relay",
+            Message::Consensus(Consensus::Feed(Feed::Votes)) => "asked_signer",
+            Message::Consensus(Consensus::Want(Want::Drafted(_))) => "asked_stand_in",
+            Message::Consensus(Consensus::Want(Want::Certificates { .. })) => "asked_certificate",
+            _ => return,
+        };
+        self.note(step, now);
     }
 
     pub fn event(&mut self, now: Duration, event: &Event) {

@@ -1,9 +1,10 @@
 //! From whom this node gets each validator's items, and what it does when they do not come.
 //!
 //! With 30% down a quorum needs nearly every live vote, and a relay that has lost power gives no sign.
-//! So there are two remedies. A relay that is silent while the others bring items is replaced by a
-//! *stand-in*, which costs one near message. If a certificate is overdue even so, the node asks the
-//! signers themselves, which costs hundreds of far ones.
+//! So there are two remedies. If a relay is silent while the others bring items, the node calls the
+//! other near members of its column, and the first to answer *stands in*. That costs two near round
+//! trips, however many have died. If a certificate is overdue even so, the node asks the signers
+//! themselves, which costs hundreds of far messages.
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,8 +19,8 @@ use crate::{Consensus, Feed};
 
 /// How often silent relays are looked for in one phase. By then the signers have been asked.
 const LOOKS: u32 = 8;
-/// With 30% down, a relay and this many stand-ins are all dead for one column in forty.
-const STAND_INS: usize = 2;
+/// The subscribers that a relay keeps room for as a stand-in.
+const SPARE_PLACES: usize = 2;
 /// Relays are dealt anew this seldom, and one that has held back or spoiled a vote sits out as long.
 const TERM_BLOCKS: u64 = 128;
 /// A silent relay is passed over until it would no longer seem to be alive.
@@ -39,8 +40,12 @@ struct Relay {
     brought: (Phase, usize),
     /// The latest cut that it has brought. Lanes do not wait for consensus, so that says nothing of votes.
     cut: Height,
-    /// Who takes its place if it fails at this height, the last one first.
+    /// When it last brought anything.
+    heard: Duration,
+    /// Who may take its place if it fails at this height.
     stand_ins: Vec<ValidatorId>,
+    /// Whether it has failed, and those have been called.
+    has_failed: bool,
 }
 
 /// A vote that was asked of its signer, since its relay had not brought it.
@@ -82,8 +87,6 @@ pub struct Sources {
     batches: BTreeSet<(u32, Height, u64)>,
     overdue: BTreeMap<ValidatorId, Overdue>,
     expected: Vec<Expected>,
-    /// A proposal that a peer has prepared, its leader, and when that is asked for it.
-    expected_proposal: Option<(Phase, ValidatorId, Duration)>,
     /// The phase of this node's last vote, and when it goes to the signers if that has no certificate.
     awaited: Option<(Phase, Duration)>,
 }
@@ -105,8 +108,8 @@ impl Sources {
         self.drop_relay(peer, fx);
     }
 
-    /// If `peer` is a relay, turns to its next stand-in. With none left, its column's members send
-    /// their own items until the next height.
+    /// If `peer` is a relay, calls its stand-ins. If it has none, its column's members send their own
+    /// items until the next height.
     pub fn drop_relay(&mut self, peer: ValidatorId, fx: &mut Effects) {
         let column = self.columns.column(peer);
         let Some(relay) = self.relays.get_mut(&column).filter(|relay| relay.id == peer) else {
@@ -114,11 +117,24 @@ impl Sources {
         };
         self.former.insert(peer);
         relay.stand_ins.retain(|id| self.asked.contains_key(id));
-        match relay.stand_ins.pop() {
-            Some(id) => (relay.id, (relay.brought, relay.cut)) = (id, Default::default()),
-            None => drop(self.relays.remove(&column)),
+        if relay.stand_ins.is_empty() {
+            self.relays.remove(&column);
+            self.ask_for_plan(|id| id == column, fx);
+        } else if !std::mem::replace(&mut relay.has_failed, true) {
+            relay.stand_ins.iter().for_each(|&id| fx.send(to(id), Consensus::ping()));
         }
-        self.ask_for_plan(|id| id == column, fx);
+    }
+
+    /// `peer` has said that it votes, perhaps in answer to a call.
+    pub fn on_present(&mut self, peer: ValidatorId, fx: &mut Effects) {
+        let column = self.columns.column(peer);
+        let is_called = |relay: &&mut Relay| relay.has_failed && relay.stand_ins.contains(&peer);
+        if let Some(relay) = self.relays.get_mut(&column).filter(is_called) {
+            relay.stand_ins.retain(|id| *id != peer);
+            (relay.id, relay.heard) = (peer, fx.now);
+            (relay.brought, relay.cut, relay.has_failed) = Default::default();
+            self.ask_for_plan(|id| id == column, fx);
+        }
     }
 
     /// The relay that brings the items of `origin`, if they do not come directly.
@@ -128,7 +144,7 @@ impl Sources {
 
     /// For each relayed column, a near member other than its relay.
     pub fn stand_ins(&self) -> impl Iterator<Item = ValidatorId> {
-        self.relays.values().filter_map(|relay| relay.stand_ins.last().copied())
+        self.relays.values().filter_map(|relay| relay.stand_ins.first().copied())
     }
 
     fn shun(&mut self, relay: ValidatorId, blocks: u64) {
@@ -146,7 +162,7 @@ impl Sources {
         fx: &mut Effects,
     ) {
         (self.open, self.columns, self.awaited) = (open, columns, None);
-        (self.expected, self.expected_proposal, self.reminded) = Default::default();
+        (self.expected, self.reminded) = Default::default();
         self.batches.retain(|(_, height, _)| height.next() >= open);
         // By now an honest relay has passed on whatever it got.
         for (_, vote) in self.overdue.extract_if(.., |_, vote| vote.phase.height.next() < open) {
@@ -178,21 +194,17 @@ impl Sources {
         };
         let choice = |(column, mut fit): (u32, Vec<ValidatorId>)| {
             let (turn, count) = (turn(column), fit.len());
-            let has_room = turn / count < self.columns.max_subscribers() - STAND_INS;
+            let has_room = turn / count < self.columns.max_subscribers() - SPARE_PLACES;
             let is_dealt = self.open.0.is_multiple_of(TERM_BLOCKS / 4);
-            let last = self.relays.get(&column).filter(|_| !is_dealt);
+            let last = self.relays.get(&column).filter(|it| !is_dealt && !it.has_failed);
             let kept = last.and_then(|last| fit.iter().position(|id| *id == last.id));
             let id = fit.remove(kept.unwrap_or(turn % count));
-            // One relay's subscribers spread over the rest. Neighbours by id tend to have one
-            // operator and to die together, so each stand-in is far from the last.
-            let stand_in = |step: usize| {
-                let at = (turn / count + step * count / STAND_INS).checked_rem(fit.len())?;
-                Some(fit.remove(at))
-            };
-            let stand_ins = (0..STAND_INS).filter_map(stand_in).collect();
+            // One relay's subscribers call the rest in different orders, and so spread over them.
+            let first = (turn / count).checked_rem(fit.len()).unwrap_or(0);
+            fit.rotate_left(first);
             let same = self.relays.get(&column).filter(|it| it.id == id);
-            let (brought, cut) = same.map(|it| (it.brought, it.cut)).unwrap_or_default();
-            let relay = Relay { id, brought, cut, stand_ins };
+            let (brought, cut, heard) = same.map(|it| (it.brought, it.cut, it.heard)).unwrap_or_default();
+            let relay = Relay { id, brought, cut, heard, stand_ins: fit, has_failed: false };
             (has_room || kept.is_some()).then_some((column, relay))
         };
         fit.into_iter().filter_map(choice).collect()
@@ -248,11 +260,12 @@ impl Sources {
     }
 
     /// Notes an item that `relay` has brought.
-    pub fn saw_relayed(&mut self, item: &Item, relay: ValidatorId) {
+    pub fn saw_relayed(&mut self, item: &Item, relay: ValidatorId, now: Duration) {
         let (origin, phase) = (item.origin(), item.phase());
         let current = self.relays.get_mut(&self.columns.column(origin));
         if let Some(current) = current.filter(|current| current.id == relay) {
             let (last, count) = current.brought;
+            current.heard = now;
             if phase.step == Step::Batch {
                 current.cut = current.cut.max(phase.height);
             } else if phase.step > Step::Propose {
@@ -298,15 +311,11 @@ impl Sources {
     /// A third of the weight has reached `phase`. Each relay has until `by` to bring some of it too,
     /// and each stand-in `patience` more.
     pub fn expect(&mut self, phase: Phase, by: Duration, patience: Duration) {
-        if !self.relays.is_empty() && is_relayed(phase.round) {
+        if let Some(known) = self.expected.iter_mut().find(|it| it.phase == phase) {
+            known.by = if known.looks == 0 { known.by.min(by) } else { known.by };
+        } else if !self.relays.is_empty() && is_relayed(phase.round) {
             self.expected.push(Expected { phase, patience, by, looks: 0 });
         }
-    }
-
-    /// A peer has prepared a proposal of `leader` that has not come here.
-    pub fn expect_proposal(&mut self, round: Round, leader: ValidatorId, by: Duration) {
-        let phase = Phase { height: self.open, round, step: Step::Propose };
-        self.expected_proposal = Some((phase, leader, by)).filter(|_| !self.relays.is_empty());
     }
 
     /// This node has voted in `phase`, and expects the certificate by `deadline`.
@@ -317,17 +326,11 @@ impl Sources {
 
     /// `lacks` says whether the height still waits for items of a phase.
     pub fn act(&mut self, lacks: impl Fn(Phase) -> bool, fx: &mut Effects) {
-        self.expected_proposal.take_if(|(phase, ..)| !lacks(*phase));
-        if let Some((phase, leader, _)) = self.expected_proposal.take_if(|it| fx.reached(it.2)) {
-            // A stand-in is quicker to answer, but may be dead too.
-            self.relay_of(leader).into_iter().for_each(|relay| self.drop_relay(relay, fx));
-            self.ask_signer(leader, phase, fx);
-        }
         for mut expected in std::mem::take(&mut self.expected) {
             if expected.looks < LOOKS && lacks(expected.phase) {
                 if fx.every(&mut expected.by, expected.patience) {
                     expected.looks += 1;
-                    self.replace_the_silent(expected.phase, fx);
+                    self.replace_the_silent(expected.phase, expected.patience, fx);
                 }
                 self.expected.push(expected);
             }
@@ -341,23 +344,35 @@ impl Sources {
         }
     }
 
-    /// Replaces the relays that have brought less than half as many votes of `phase` as the middle one.
-    /// A relay may die after its first message, and a liar cannot move the median. Batches are long, so
-    /// a relay that has brought any is only slow, and a second copy of them would make that worse.
-    fn replace_the_silent(&mut self, phase: Phase, fx: &mut Effects) {
+    /// Replaces the relays that have brought less than half as many votes of `phase` as the middle one,
+    /// and nothing lately. A relay may die after its first message, and a liar cannot move the median.
+    /// One that still brings batches is only slow, and a second copy of them would make that worse.
+    fn replace_the_silent(&mut self, phase: Phase, patience: Duration, fx: &mut Effects) {
         let count = |relay: &Relay| match relay.brought.0.cmp(&phase) {
             _ if phase.step == Step::Batch && relay.cut >= phase.height => self.columns.length(),
             Ordering::Less => 0,
             Ordering::Equal => relay.brought.1,
             Ordering::Greater => self.columns.length(),
         };
-        let mut counts: Vec<_> = self.relays.values().map(|it| (count(it), it.id)).collect();
+        let mut counts = Vec::from_iter(self.relays.values().map(count));
         counts.sort_unstable();
-        let middle = counts.get(counts.len() / 2).map_or(0, |(count, _)| *count);
-        for (_, relay) in counts.into_iter().filter(|(count, _)| 2 * count < middle.max(1)) {
-            self.shun(relay, SILENT_BLOCKS);
-            self.drop_relay(relay, fx);
+        let middle = counts.get(counts.len() / 2).map_or(1, |count| (*count).max(1));
+        let is_silent = |it: &Relay| 2 * count(it) < middle && it.heard + patience / 2 <= fx.now;
+        let silent = self.relays.iter().filter(|(_, it)| is_silent(it));
+        for column in Vec::from_iter(silent.map(|(column, _)| *column)) {
+            let relay = self.relays.get_mut(&column).expect("each was just listed");
+            if relay.has_failed {
+                relay.stand_ins.clear();
+            }
+            let id = relay.id;
+            self.shun(id, SILENT_BLOCKS);
+            self.drop_relay(id, fx);
         }
+    }
+
+    /// Whether the cut of `lane` would have come by now, since others of its column have.
+    pub fn would_have_its_cut(&self, lane: ValidatorId) -> bool {
+        self.relays.get(&self.columns.column(lane)).is_none_or(|relay| relay.cut >= self.open)
     }
 
     /// Whether a vote of `signer` in the phase before `round` of the open height would have come by

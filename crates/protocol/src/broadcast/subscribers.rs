@@ -125,7 +125,8 @@ impl Subscribers {
         let is_carried = self.columns.has_relays()
             && is_relayed(phase.round)
             && self.me.is_some_and(|me| self.columns.is_shared(origin, me))
-            && (self.open.back(1)..=self.open.next()).contains(&phase.height);
+            && (phase.step == Step::Batch
+                || (self.open.back(1)..=self.open.next()).contains(&phase.height));
         if !is_carried {
             return;
         }
@@ -142,7 +143,11 @@ impl Subscribers {
         self.needed += usize::from(haste != Haste::Spare);
         let wait = match haste {
             Haste::Spare => self.wait * BUNDLES_A_PHASE as u32,
-            Haste::Soon if self.needed * BUNDLES_A_PHASE < self.columns.length() => self.wait,
+            Haste::Soon
+                if self.needed * (crate::knob("bundles", 3.0) as usize) < self.columns.length() =>
+            {
+                self.wait
+            }
             Haste::Soon | Haste::AtOnce => Duration::ZERO,
         };
         self.due = Some(self.due.unwrap_or(Duration::MAX).min(now + wait));

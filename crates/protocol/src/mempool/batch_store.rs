@@ -67,8 +67,9 @@ pub struct BatchStore {
     by_short: HashMap<u64, Arc<Batch>>,
     /// What peers say that they hold.
     holders: BTreeMap<ValidatorId, BTreeSet<u64>>,
-    /// The batches of the last committed block.
+    /// The batches of the last committed block, and about how long they took to verify.
     pub last_block_bytes: usize,
+    pub last_block_cost: Duration,
 }
 
 impl BatchStore {
@@ -167,6 +168,7 @@ impl BatchStore {
             committed.iter().flat_map(|block| &block.batches).map(|named| named.hash).collect();
         if let Some(block) = committed {
             self.last_block_bytes = block.batches.iter().map(|named| named.bytes as usize).sum();
+            self.last_block_cost = done.iter().filter_map(|it| self.get(it)).map(|it| it.cost()).sum();
             self.lanes.values_mut().for_each(|lane| lane.carried = 0);
             for named in &block.batches {
                 self.lanes.entry(named.lane).and_modify(|it| it.carried += named.bytes as usize);

@@ -21,6 +21,8 @@ impl Drafts {
         let is_fit = draft.batches.len() <= Limits::BATCHES
             && BTreeSet::from_iter(&draft.batches).len() == draft.batches.len();
         if is_fit {
+            // The leader's own copy follows the relayed one, and would show a later due time.
+            let due = self.due(from, (draft.height, draft.round)).map_or(due, |it| it.min(due));
             self.0.insert(from, (draft, due));
         }
     }

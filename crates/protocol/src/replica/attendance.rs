@@ -10,8 +10,8 @@ use keyturn_consensus::VoteSet;
 
 use super::Context;
 use super::tuning::{PING_AFTER, ROLL_CALL_EVERY, VOTED_LATELY_BLOCKS, stall_after};
+use crate::Consensus;
 use crate::effects::to;
-use crate::{Consensus, Want};
 
 /// Whether a member of the committee votes, and if not, what this node sees of it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -103,19 +103,16 @@ impl RollCall {
         }
     }
 
-    /// In a stall, live peers may have nothing to say for seconds. Every build answers a request
-    /// for the certificates of a height that it has committed with its presence.
+    /// In a stall, live peers may have nothing to say for seconds.
     fn ping_the_quiet(&self, cx: &mut Context) {
         let quiet_for = cx.pacemaker.block + PING_AFTER;
         if cx.fx.now < cx.peers.opened + quiet_for {
             return;
         }
-        let ping =
-            Want::Certificates { height: Height::GENESIS, prepared: vec![], skipped: vec![] };
         for (id, _) in cx.peers.validators() {
             let last = self.seen.get(&id).map(|seen| seen.message.max(seen.voted_at));
             if last.is_none_or(|last| cx.fx.now >= last + quiet_for) {
-                cx.fx.send(to(id), Consensus::Want(ping.clone()));
+                cx.fx.send(to(id), Consensus::ping());
             }
         }
     }

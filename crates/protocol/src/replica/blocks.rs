@@ -11,7 +11,7 @@ use keyturn_crypto::Hash;
 use keyturn_ledger::Batch;
 
 use super::Context;
-use super::tuning::{DRAFT_GRACE, PULL_GRACE, PULL_RETRY};
+use super::tuning::{PULL_GRACE, PULL_RETRY};
 use crate::effects::to;
 use crate::mempool::Limits;
 use crate::{BatchRef, Block, Consensus, Event, Record, Task, Verdict, Want};
@@ -125,6 +125,11 @@ impl Blocks {
         self.known.entry(hash).and_modify(|known| known.verdict = Some(verdict));
     }
 
+    /// Whether the batches of some draft or proposal have all been here.
+    pub fn has_begun(&self) -> bool {
+        self.speculated.is_some() || self.known.values().any(|known| known.executing)
+    }
+
     pub fn is_committing(&self) -> bool {
         self.committing
     }
@@ -179,7 +184,9 @@ impl Blocks {
         let source = known.next_source(holders, &missing, cx);
         let round_trip = source.and_then(|id| cx.peers.validator(id)).map(|link| link.round_trip);
         known.pulls += 1;
-        let retry = round_trip.unwrap_or_default() + PULL_RETRY * (known.pulls / 2).clamp(1, 10);
+        // A node that has fallen behind pulls whole blocks, and a second copy would keep it behind.
+        let each = PULL_RETRY + 2 * cx.batch_store.last_block_cost;
+        let retry = round_trip.unwrap_or_default() + each * (known.pulls / 2).clamp(1, 10);
         cx.fx.reached(*known.pull_at.insert(cx.fx.now + retry));
         let want = match known.block {
             None => Want::Block(hash, lacking),
@@ -262,7 +269,9 @@ impl Blocks {
         }
         let lacking = cx.drafts.lacking(leader, at, &cx.batch_store);
         let unchanged = last.filter(|(_, count, _)| *count == lacking.len());
-        let mut ask_at = unchanged.map_or(cx.fx.now + DRAFT_GRACE, |(.., ask_at)| ask_at);
+        // A node near the leader gets the draft before far lanes' cuts can have been relayed.
+        let from = cx.fx.now.max(cx.pacemaker.due + cx.lead / 2);
+        let mut ask_at = unchanged.map_or(from + cx.relay_silence() / 2, |(.., ask_at)| ask_at);
         if !lacking.is_empty() && cx.fx.reached(ask_at) {
             ask_at = Duration::MAX;
             cx.batch_store.await_drafted(&lacking);
@@ -316,7 +325,7 @@ impl Blocks {
 
 impl KnownBlock {
     /// Whom to pull from. Every holder is asked once before any is asked again, and last those that
-    /// are unsound or whose own batch is `missing`. Nodes start at different holders, so that they do
+    /// are unsound or whose own batch is `missing`. Near ones go first. Nodes start at different holders, so that they do
     /// not all fall on the leader. Each attempt jumps far, since neighbours tend to have one operator
     /// and to die together.
     fn next_source(
@@ -334,6 +343,11 @@ impl KnownBlock {
         let is_likely = |id: &ValidatorId| !lanes.contains(id) && cx.health.is_sound(*id);
         if holders.iter().any(is_likely) {
             holders.retain(is_likely);
+        }
+        let reach = cx.tuning.reach(cx.peers.one_way());
+        let is_near = |id: &_| cx.peers.validator(*id).is_some_and(|it| it.round_trip <= reach);
+        if holders.iter().any(is_near) {
+            holders.retain(is_near);
         }
         let turn = u64::from(cx.me.map_or(0, |me| me.0)) + u64::from(self.pulls);
         let point = (turn as f64 * GOLDEN_RATIO).fract();

@@ -50,7 +50,7 @@ use self::repair::Repair;
 use self::rounds::Rounds;
 use self::suspects::Suspects;
 use self::ticks::Ticks;
-use self::tuning::{BACKLOG_BLOCK_TIMES, BACKLOG_MEMORY_BLOCKS, FAR_BEHIND_BLOCKS, stall_after};
+use self::tuning::{BACKLOG_BLOCK_TIMES, BACKLOG_MEMORY_BLOCKS, FAR_BEHIND_BLOCKS, relay_silence, stall_after};
 use crate::broadcast::{Columns, Haste, Item, Phase, Sources, Subscribers};
 use crate::effects::{EVERYONE, Effects, to};
 use crate::mempool::{BatchStore, Drafts, Limits, OwnLane, PreVerifying};
@@ -100,6 +100,10 @@ impl Context {
     fn waiting_cost(&self, committee: &Committee) -> Duration {
         let is_in_column = |lane| self.me.is_none_or(|me| self.columns.is_shared(me, lane));
         self.batch_store.waiting_cost(committee, is_in_column)
+    }
+
+    fn relay_silence(&self) -> Duration {
+        relay_silence(self.pacemaker.to_prepared.typical(), self.batch_store.last_block_cost)
     }
 
     /// The peers to which this node writes its own item of `phase`, farthest first.

@@ -21,6 +21,7 @@ impl Replica {
         if blocks == 0 {
             return;
         }
+        crate::knobs(open.0);
         self.look_for_backlog(Some(tip.hash));
         let cx = &mut self.cx;
         let closed = self.rounds.take().filter(|_| blocks == 1);
@@ -46,8 +47,10 @@ impl Replica {
         cx.columns = cx.tuning.columns(committee.members.len());
         let wait = relay_wait(cx.pacemaker.to_prepared.typical());
         cx.subscribers.advance((open, cx.columns), cx.me, wait);
-        let way = cx.peers.one_way() + cx.subscribers.longest_wait();
-        cx.lead = (way + BATCH_MARGIN).min(cx.pacemaker.block / 2);
+        let way =
+            cx.peers.one_way() + cx.subscribers.longest_wait();
+        cx.lead =
+            (way + BATCH_MARGIN.mul_f64(crate::knob("margin", 1.0))).min(cx.pacemaker.block / 2);
         cx.pacemaker.advance(cx.fx.now, open, blocks, cx.lead);
         let opened = CoreInput::Open(open, tip.schedule.clone());
         self.rounds.insert(Rounds::new(tip, cx)).step(opened, cx);

@@ -94,8 +94,9 @@ impl Pacemaker {
         self.glimpse = Some((height, due));
     }
 
-    /// Moves on by `blocks` heights, to `open`. A block is never due less than `lead` from now, so a late
-    /// block delays the later ones and causes no burst.
+    /// Moves on by `blocks` heights, to `open`. Lanes cut on time whatever the last block does, so a
+    /// late one moves the pace only if the next is overdue by half a block time. Otherwise each node
+    /// would move it by its own delay, and the slow ones would go on to lead late.
     pub fn advance(&mut self, now: Duration, open: Height, blocks: u64, lead: Duration) {
         // A node that sees a block commit before it is due runs far too late for small corrections.
         self.in_step &= now > self.due;
@@ -113,7 +114,8 @@ impl Pacemaker {
             Some((height, due)) if height == open => due.saturating_sub(self.block),
             _ => now,
         };
-        self.due = (last_due + self.block).clamp(now + lead, now + lead.max(self.block));
+        let earliest = if crate::knob("grid", 0.5) > 0.0 { now.saturating_sub(self.block.mul_f64(crate::knob("grid", 0.5))) } else { now + lead };
+        self.due = (last_due + self.block).clamp(earliest, now + self.block);
         // The block may have been late for this node alone, so it takes its cue from the next leader.
         self.in_step &= self.due == last_due + self.block;
         let worn = self.backoff.saturating_sub(u32::from(!self.timed_out));

@@ -26,8 +26,10 @@ impl Replica {
             (_, Consensus::Presence { height, voting }) => {
                 self.cx.peers.forget_claim(from);
                 self.cx.peers.saw_presence(from, height, voting, now);
-                if let (Peer::Validator(id), false) = (from, voting) {
-                    self.cx.sources.drop_relay(id, &mut self.cx.fx);
+                match (from, voting) {
+                    (Peer::Validator(id), true) => self.cx.sources.on_present(id, &mut self.cx.fx),
+                    (Peer::Validator(id), false) => self.cx.sources.drop_relay(id, &mut self.cx.fx),
+                    (Peer::Guest(_), _) => {}
                 }
                 // The executor also fetches old bodies, so it wants to know of peers that are not ahead.
                 if height <= self.open_height().back(1) {

@@ -33,7 +33,7 @@ impl Replica {
             if !is_asked {
                 continue;
             }
-            self.cx.sources.saw_relayed(item, relay);
+            self.cx.sources.saw_relayed(item, relay, self.cx.fx.now);
             match item.clone() {
                 Item::Batch(batch) => self.receive_batch(relay, true, batch),
                 Item::Draft(leader, draft) => self.note_draft(leader, draft),

@@ -140,6 +140,8 @@ impl Ticks {
         for cycle in if is_owed { 0 } else { passed }.. {
             let (cut, mut earlier) = (first_cut + block * cycle, 1.0);
             for &before in cx.tuning.ticks(cx.columns) {
+                // Batches would hold up the open block's last votes, so they give those some time.
+                let before = if cycle > 0 { before * crate::knob("yield", 0.66) } else { before };
                 (self.next, self.part) =
                     (cut.saturating_sub(block.mul_f64(before)), earlier - before);
                 self.cuts = (before == 0.0).then_some(open + u64::from(cycle > 0));

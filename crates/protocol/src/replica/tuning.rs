@@ -31,8 +31,14 @@ impl Tuning {
     /// brings is verified while the block waits, so ticks come closer as it nears. But each costs as
     /// many messages as a phase of votes.
     pub(super) fn ticks(self, columns: Columns) -> &'static [f64] {
-        match self.ticks.unwrap_or(if columns.has_relays() { 2 } else { 4 }) {
+        match self.ticks.unwrap_or(if columns.has_relays() {
+            crate::knob("ticks", 2.0) as u32
+        } else {
+            4
+        }) {
             1 => &[0.0],
+            2 if crate::knob("tick", 0.45) == 0.3 => &[0.3, 0.0],
+            2 if crate::knob("tick", 0.45) == 0.2 => &[0.2, 0.0],
             2 => &[0.45, 0.0],
             3 => &[0.5, 0.2, 0.0],
             _ => &[0.6, 0.3, 0.1, 0.0],
@@ -44,7 +50,10 @@ impl Tuning {
     /// block, for the `part` of a block time that the tick covers.
     pub(super) fn keeps(self, columns: Columns, last_block_bytes: usize, part: f64) -> usize {
         let mean = (last_block_bytes as f64 * part) as usize / columns.members();
-        self.keeps.unwrap_or((TICK_EGRESS_BYTES / columns.length()).max(2 * mean))
+        self.keeps.unwrap_or(
+            ((TICK_EGRESS_BYTES as f64 * crate::knob("egress", 1.0)) as usize / columns.length())
+                .max(2 * mean),
+        )
     }
 
     /// A far relay would add a second long hop to each item.
@@ -140,10 +149,14 @@ pub const NEWCOMER_BLOCKS: u32 = 3;
 
 // Leading
 
-/// The longest that a leader waits past the due time for the lanes' cuts.
+/// The longest that a leader waits past the due time for the lanes' cuts, when blocks cost little.
 pub const LANE_PATIENCE: Duration = ms(35);
-/// It does not wait for this last part of a block, which is too small to lengthen the tail.
-pub const STRAGGLERS: f64 = 0.015;
+/// How long it waits for the `awaited` part of a block. Waiting delays the whole block, and going on
+/// delays that part by a block time. Its verifier is busy for about half of a block's `cost` anyway.
+pub fn lane_patience(awaited: f64, block: Duration, cost: Duration) -> Duration {
+    let free = if awaited > 0.0 { cost.mul_f64(crate::knob("free", 0.75)) } else { Duration::ZERO };
+    (free + block.mul_f64(awaited * crate::knob("worth", 0.5))).min(LANE_PATIENCE + cost.mul_f64(crate::knob("cap", 1.0)).min(block / 4))
+}
 
 // Skipping
 
@@ -157,6 +170,10 @@ const LEAST_SILENCE: Duration = ms(30);
 /// of all leaders exceed, and covers the leader's own wait for those lanes.
 pub fn draft_patience(to_proposal: Duration, lead: Duration) -> Duration {
     (to_proposal * 3 / 2).max(LANE_PATIENCE + lead + LEAST_SILENCE)
+}
+/// The same for the leader's cut, which leaves by the `lead` before its draft can.
+pub fn cut_patience(to_proposal: Duration, lead: Duration) -> Duration {
+    (to_proposal * 3 / 2).saturating_sub(lead).max(LANE_PATIENCE)
 }
 
 // Taking in votes
@@ -190,11 +207,12 @@ const LEAST_TO_RELAY: usize = 32;
 /// The longest that a relay gathers for one message. It grows with the load, or a slow network would
 /// send each vote by itself, and get slower still.
 pub fn relay_wait(to_prepared: Duration) -> Duration {
-    (to_prepared / 12).clamp(ms(4), ms(50))
+    to_prepared.div_f64(crate::knob("wait", 12.0)).clamp(ms(2), ms(50))
 }
-/// How long a relay may stay silent once a third of the weight's votes have come through others.
-pub fn relay_silence(to_prepared: Duration) -> Duration {
-    (to_prepared / 5).max(ms(10))
+/// How long a relay may stay silent once a third of the weight's votes have come through others. A
+/// relay's core is busy for longer at a time when blocks `cost` more.
+pub fn relay_silence(to_prepared: Duration, cost: Duration) -> Duration {
+    (to_prepared / 5 + cost.mul_f64(crate::knob("silence", 0.5))).max(ms(10))
 }
 /// How long after its own vote a node waits for relays. Preparing takes two hops and this only one,
 /// so it is ample, and it grows with the load: asking for all votes directly would only add to that.
@@ -222,8 +240,6 @@ pub const MAX_CERTIFICATES: usize = 4;
 
 /// How long a batch may trail its proposal, at the least, before it is pulled.
 pub const PULL_GRACE: Duration = ms(30);
-/// How long no batch of a draft may come before stand-ins are asked. That is only a near hop.
-pub const DRAFT_GRACE: Duration = ms(10);
 /// How long a pull may take, beyond the way there and back, before another peer is asked.
 pub const PULL_RETRY: Duration = ms(100);
 

@@ -6,10 +6,11 @@ use keyturn_chain::Round;
 use keyturn_consensus::{Input as CoreInput, Proposal};
 
 use super::Rounds;
-use crate::broadcast::{Haste, Item};
+use crate::broadcast::{Haste, Item, Phase};
+use crate::effects::to;
 use crate::message::short;
 use crate::replica::Context;
-use crate::replica::tuning::{LANE_PATIENCE, STRAGGLERS};
+use crate::replica::tuning::{LANE_PATIENCE, lane_patience};
 use crate::{BatchRef, Block, Consensus, Draft, Record, Task};
 
 impl Rounds {
@@ -46,7 +47,7 @@ impl Rounds {
     }
 
     /// Tells the peers which batches the block will name, so that they execute it while this node does.
-    pub fn on_drafted(&self, round: Round, batches: &[BatchRef], cx: &mut Context) {
+    pub fn on_drafted(&mut self, round: Round, batches: &[BatchRef], cx: &mut Context) {
         if round == self.round {
             let (height, late_us) = (self.vote_set.height, cx.pacemaker.late_us(cx.fx.now));
             let batches = batches.iter().map(|named| short(named.hash)).collect();
@@ -56,6 +57,22 @@ impl Rounds {
                 cx.fx.send(to, Consensus::Draft(draft.clone()));
             }
             cx.subscribers.offer(item, Haste::AtOnce, cx.fx.now);
+            self.draft = Some(draft);
+        }
+    }
+
+    /// Writes the draft and the `proposal` to those who take them from a relay too, once the relays have
+    /// them. A missing vote shows among the others, but nothing would show that a relay has lost these.
+    pub(super) fn back_up(&mut self, phase: Phase, proposal: &Consensus, cx: &mut Context) {
+        let draft = self.draft.take().filter(|draft| draft.round == phase.round);
+        if crate::knob("backup", 1.0) == 0.0 {
+            return;
+        }
+        for (id, _) in cx.peers.validators().filter(|(id, _)| !cx.subscribers.is_direct(*id, phase))
+        {
+            for message in draft.iter().cloned().map(Consensus::Draft).chain([proposal.clone()]) {
+                cx.fx.send_after_sync(to(id), message);
+            }
         }
     }
 
@@ -78,9 +95,12 @@ impl Rounds {
     }
 }
 
-/// Whether nearly all lanes have cut, or have had their time.
+/// Whether the lanes that have not cut have had their time.
 fn has_waited_for_lanes(cx: &mut Context) -> bool {
-    let is_worth_it = |lane| cx.peers.validator(lane).is_some() && cx.health.is_sound(lane);
-    cx.batch_store.awaited_part(is_worth_it) <= STRAGGLERS
-        || cx.fx.reached(cx.pacemaker.due + LANE_PATIENCE)
+    let is_worth_it = |lane| cx.peers.validator(lane).is_some() && !cx.health.is_distrusted(lane) && (cx.health.is_sound(lane) || crate::knob("unsound", 1.0) > 0.0);
+    let awaited = cx.batch_store.awaited_part(is_worth_it);
+    let patience = lane_patience(awaited, cx.pacemaker.block, cx.batch_store.last_block_cost);
+    let done = cx.fx.reached(cx.pacemaker.due + patience);
+    if done { tracing::debug!(target: "timeline", "LEAD h={} at={} awaited={awaited:.3} all={:.3} late={:?}", cx.core.height().0, cx.pacemaker.late_us(cx.fx.now) / 1000, cx.batch_store.awaited_part(|_| true), Vec::from_iter(cx.batch_store.silent().map(|it| (it.0, u8::from(cx.health.is_sound(it)))).take(12))); }
+    done
 }

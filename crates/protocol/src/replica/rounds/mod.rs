@@ -17,8 +17,8 @@ use super::blocks::Blocks;
 use super::check::Proposed;
 use super::vote_batcher::VoteBatcher;
 use crate::broadcast::{Phase, Step};
-use crate::replica::tuning::{ROUNDS_AHEAD, lateness, relay_patience, relay_silence, stall_after};
-use crate::{Consensus, Event, Record, Tip};
+use crate::replica::tuning::{ROUNDS_AHEAD, lateness, relay_patience, stall_after};
+use crate::{Consensus, Draft, Event, Record, Tip};
 
 #[derive(Debug, Clone, Copy)]
 struct Offered {
@@ -55,10 +55,10 @@ pub struct Rounds {
     /// The first valid proposal of each round.
     proposals: BTreeMap<Round, Offered>,
     building: Option<Round>,
-    /// Whether a third of the lanes have cut.
+    /// This node's draft, until its proposal follows.
+    draft: Option<Draft>,
+    /// Whether some lanes have cut.
     has_cuts: bool,
-    /// The last round in which a peer's prepare vote came before the proposal.
-    prepared_elsewhere: Option<Round>,
     gave_up: Option<Round>,
 }
 
@@ -72,12 +72,12 @@ impl Rounds {
             blocks: Blocks::default(),
             round: Round(0),
             entered: cx.fx.now,
-            starts: cx.pacemaker.due,
+            starts: cx.pacemaker.due.max(cx.fx.now),
             expects_commit: false,
             proposals: BTreeMap::new(),
             building: None,
+            draft: None,
             has_cuts: false,
-            prepared_elsewhere: None,
             gave_up: None,
         }
     }
@@ -224,10 +224,6 @@ impl Rounds {
         (!self.vote_set.certificates.justify(offered.proposal)).then(|| self.leader(round))
     }
 
-    pub fn has_proposal(&self, round: Round) -> bool {
-        self.proposals.contains_key(&round)
-    }
-
     /// Whether the height waits for more votes on `statement` than have come.
     pub fn lacks_votes(&self, statement: &Statement) -> bool {
         let is_passed = statement.ballot == Ballot::Skip && statement.round < self.round;
@@ -240,8 +236,7 @@ impl Rounds {
     /// Whether the height waits for more items of `phase` than have come.
     pub fn lacks(&self, phase: Phase) -> bool {
         match phase.step {
-            Step::Batch => self.proposals.is_empty(),
-            Step::Draft | Step::Propose => !self.has_proposal(phase.round),
+            Step::Batch | Step::Draft | Step::Propose => !self.blocks.has_begun(),
             Step::Prepare | Step::CommitOrSkip => {
                 let mut sent = self.vote_batcher.statements().filter(|it| Phase::of(it) == phase);
                 sent.all(|statement| self.lacks_votes(statement))
@@ -249,17 +244,16 @@ impl Rounds {
         }
     }
 
-    /// A batch has come. Once a third of the lanes have cut, each relay should bring some cuts by the
-    /// time that the block is due. One that has died is so replaced before the draft needs it.
+    /// A batch has come. Once some lanes have cut, each relay should bring cuts by the time that the
+    /// block is due. One that has died is so replaced before the draft needs it.
     pub fn on_cut(&mut self, cx: &mut Context) {
-        let members = self.vote_set.committee.members.len();
         if cx.columns.has_relays()
             && !self.has_cuts
-            && 3 * cx.batch_store.heard().count() >= members
+            && (crate::knob("cuts", 3.0) * cx.batch_store.heard().count() as f64) as usize >= cx.columns.length()
         {
             self.has_cuts = true;
-            let patience = relay_silence(cx.pacemaker.to_prepared.typical());
-            let by = cx.pacemaker.due.max(cx.fx.now + patience);
+            let patience = cx.relay_silence();
+            let by = (cx.pacemaker.due + cx.batch_store.last_block_cost / 4).max(cx.fx.now + patience);
             cx.sources.expect(Phase::cut(self.vote_set.height), by, patience);
         }
     }
@@ -268,7 +262,6 @@ impl Rounds {
     pub fn add_unverified(&mut self, vote: Vote, cx: &mut Context) {
         let (statement, total) = (vote.statement, self.vote_set.committee.total_weight());
         let is_few = |it: &VoteBatcher| it.weight_on(&statement).is_under_a_third_of(total);
-        let silence = |cx: &Context| relay_silence(cx.pacemaker.to_prepared.typical());
         let was_few = is_few(&self.vote_batcher);
         let lacked = self.lacks_votes(&statement);
         self.vote_batcher.add(vote, &self.vote_set, cx.fx.now);
@@ -276,18 +269,8 @@ impl Rounds {
             cx.subscribers.hurry(cx.fx.now);
         }
         if was_few && !is_few(&self.vote_batcher) {
-            cx.sources.expect(Phase::of(&statement), cx.fx.now + silence(cx), silence(cx));
-        }
-        let is_prepare = matches!(statement.ballot, Ballot::Prepare(_));
-        let lacks_proposal = statement.round == self.round && !self.has_proposal(self.round);
-        if is_prepare
-            && lacks_proposal
-            && self.prepared_elsewhere.replace(self.round) != Some(self.round)
-        {
-            // A liar can send that vote at any time, and would have everyone fall on the leader.
-            let usual = self.starts + cx.pacemaker.to_proposal.typical();
-            let by = usual.max(cx.fx.now) + silence(cx);
-            cx.sources.expect_proposal(self.round, self.leader(self.round), by);
+            let silence = cx.relay_silence();
+            cx.sources.expect(Phase::of(&statement), cx.fx.now + silence, silence);
         }
     }
 
@@ -354,7 +337,7 @@ impl Rounds {
         }
     }
 
-    fn cast(&self, vote: Vote, cx: &mut Context) {
+    fn cast(&mut self, vote: Vote, cx: &mut Context) {
         cx.fx.record(Record::Signed(vote.clone()));
         let (me, ballot) = (vote.signer, vote.statement.ballot);
         let phase = Phase::of(&vote.statement);
@@ -362,7 +345,10 @@ impl Rounds {
             // An early skip may be this node's alone, and the round has yet to take its course.
             let patience = relay_patience(cx.pacemaker.to_prepared.typical());
             let from = if ballot == Ballot::Skip { self.starts } else { Duration::ZERO };
-            cx.sources.await_certificate(phase, cx.fx.now.max(from) + patience);
+            let (from, silence) = (cx.fx.now.max(from), cx.relay_silence());
+            // If most relays have died, a third of the votes never comes to show it.
+            cx.sources.expect(phase, from + patience.mul_f64(crate::knob("own", 0.66)), silence);
+            cx.sources.await_certificate(phase, from + patience);
         }
         let mut message = self.message(vote, cx);
         if let (Consensus::Proposal(drafted), Ballot::Propose { prepared: None, .. }) =
@@ -371,7 +357,10 @@ impl Rounds {
             drafted.block = Arc::new(drafted.block.with_batches(Vec::new()));
         }
         let hearers = cx.hearers(phase);
-        cx.fx.publish(me, hearers, message);
+        cx.fx.publish(me, hearers, message.clone());
+        if phase.step == Step::Propose {
+            self.back_up(phase, &message, cx);
+        }
     }
 
     /// This node's own statement as a message. A proposal goes with its block, if that is at hand.

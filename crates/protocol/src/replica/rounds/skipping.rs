@@ -10,7 +10,7 @@ use super::{Outlook, Rounds};
 use crate::effects::to;
 use crate::message::short;
 use crate::replica::Context;
-use crate::replica::tuning::{draft_patience, silence, work_allowance};
+use crate::replica::tuning::{cut_patience, draft_patience, silence, work_allowance};
 use crate::{Consensus, Event};
 
 impl Rounds {
@@ -65,17 +65,22 @@ impl Rounds {
             || (self.round == Round(0) && self.fell_with_many(leader, cx))
     }
 
-    /// Whether the leader's draft is overdue just as many lanes have fallen silent, while others have
+    /// Whether the leader's cut or draft is overdue just as many lanes have fallen silent, while others have
     /// not. A late draft alone is more likely a hiccup, and a skip that only some send costs a round.
     fn fell_with_many(&self, leader: ValidatorId, cx: &mut Context) -> bool {
-        let patience = draft_patience(cx.pacemaker.to_proposal.typical(), cx.lead);
+        let has_not_cut = !cx.batch_store.has_cut(leader, self.vote_set.height)
+            && cx.sources.would_have_its_cut(leader);
+        let usual = cx.pacemaker.to_proposal.typical();
+        let patience = match has_not_cut && crate::knob("early", 1.0) > 0.0 {
+            true => cut_patience(usual, cx.lead),
+            false => draft_patience(usual, cx.lead),
+        };
         if !self.is_overdue(self.starts + patience, cx) {
             return false;
         }
         let silent = cx.batch_store.silent().filter(|lane| cx.health.is_sound(*lane)).count();
         let heard = cx.batch_store.heard().count();
         cx.drafts.due(leader, (self.vote_set.height, self.round)).is_none()
-            && self.prepared_elsewhere != Some(self.round)
             && silent > ((silent + heard) / 10).max(1)
             && 2 * heard >= silent
     }
