@@ -203,7 +203,8 @@ impl Sources {
             let first = (turn / count).checked_rem(fit.len()).unwrap_or(0);
             fit.rotate_left(first);
             let same = self.relays.get(&column).filter(|it| it.id == id);
-            let (brought, cut, heard) = same.map(|it| (it.brought, it.cut, it.heard)).unwrap_or_default();
+            let (brought, cut, heard) =
+                same.map(|it| (it.brought, it.cut, it.heard)).unwrap_or_default();
             let relay = Relay { id, brought, cut, heard, stand_ins: fit, has_failed: false };
             (has_room || kept.is_some()).then_some((column, relay))
         };

@@ -168,7 +168,8 @@ impl BatchStore {
             committed.iter().flat_map(|block| &block.batches).map(|named| named.hash).collect();
         if let Some(block) = committed {
             self.last_block_bytes = block.batches.iter().map(|named| named.bytes as usize).sum();
-            self.last_block_cost = done.iter().filter_map(|it| self.get(it)).map(|it| it.cost()).sum();
+            self.last_block_cost =
+                done.iter().filter_map(|it| self.get(it)).map(|it| it.cost()).sum();
             self.lanes.values_mut().for_each(|lane| lane.carried = 0);
             for named in &block.batches {
                 self.lanes.entry(named.lane).and_modify(|it| it.carried += named.bytes as usize);

@@ -50,7 +50,9 @@ use self::repair::Repair;
 use self::rounds::Rounds;
 use self::suspects::Suspects;
 use self::ticks::Ticks;
-use self::tuning::{BACKLOG_BLOCK_TIMES, BACKLOG_MEMORY_BLOCKS, FAR_BEHIND_BLOCKS, relay_silence, stall_after};
+use self::tuning::{
+    BACKLOG_BLOCK_TIMES, BACKLOG_MEMORY_BLOCKS, FAR_BEHIND_BLOCKS, relay_silence, stall_after,
+};
 use crate::broadcast::{Columns, Haste, Item, Phase, Sources, Subscribers};
 use crate::effects::{EVERYONE, Effects, to};
 use crate::mempool::{BatchStore, Drafts, Limits, OwnLane, PreVerifying};

@@ -47,8 +47,7 @@ impl Replica {
         cx.columns = cx.tuning.columns(committee.members.len());
         let wait = relay_wait(cx.pacemaker.to_prepared.typical());
         cx.subscribers.advance((open, cx.columns), cx.me, wait);
-        let way =
-            cx.peers.one_way() + cx.subscribers.longest_wait();
+        let way = cx.peers.one_way() + cx.subscribers.longest_wait();
         cx.lead =
             (way + BATCH_MARGIN.mul_f64(crate::knob("margin", 1.0))).min(cx.pacemaker.block / 2);
         cx.pacemaker.advance(cx.fx.now, open, blocks, cx.lead);

@@ -114,7 +114,11 @@ impl Pacemaker {
             Some((height, due)) if height == open => due.saturating_sub(self.block),
             _ => now,
         };
-        let earliest = if crate::knob("grid", 0.5) > 0.0 { now.saturating_sub(self.block.mul_f64(crate::knob("grid", 0.5))) } else { now + lead };
+        let earliest = if crate::knob("grid", 0.5) > 0.0 {
+            now.saturating_sub(self.block.mul_f64(crate::knob("grid", 0.5)))
+        } else {
+            now + lead
+        };
         self.due = (last_due + self.block).clamp(earliest, now + self.block);
         // The block may have been late for this node alone, so it takes its cue from the next leader.
         self.in_step &= self.due == last_due + self.block;

@@ -155,7 +155,8 @@ pub const LANE_PATIENCE: Duration = ms(35);
 /// delays that part by a block time. Its verifier is busy for about half of a block's `cost` anyway.
 pub fn lane_patience(awaited: f64, block: Duration, cost: Duration) -> Duration {
     let free = if awaited > 0.0 { cost.mul_f64(crate::knob("free", 0.75)) } else { Duration::ZERO };
-    (free + block.mul_f64(awaited * crate::knob("worth", 0.5))).min(LANE_PATIENCE + cost.mul_f64(crate::knob("cap", 1.0)).min(block / 4))
+    (free + block.mul_f64(awaited * crate::knob("worth", 0.5)))
+        .min(LANE_PATIENCE + cost.mul_f64(crate::knob("cap", 1.0)).min(block / 4))
 }
 
 // Skipping

@@ -97,10 +97,16 @@ impl Rounds {
 
 /// Whether the lanes that have not cut have had their time.
 fn has_waited_for_lanes(cx: &mut Context) -> bool {
-    let is_worth_it = |lane| cx.peers.validator(lane).is_some() && !cx.health.is_distrusted(lane) && (cx.health.is_sound(lane) || crate::knob("unsound", 1.0) > 0.0);
+    let is_worth_it = |lane| {
+        cx.peers.validator(lane).is_some()
+            && !cx.health.is_distrusted(lane)
+            && (cx.health.is_sound(lane) || crate::knob("unsound", 1.0) > 0.0)
+    };
     let awaited = cx.batch_store.awaited_part(is_worth_it);
     let patience = lane_patience(awaited, cx.pacemaker.block, cx.batch_store.last_block_cost);
     let done = cx.fx.reached(cx.pacemaker.due + patience);
-    if done { tracing::debug!(target: "timeline", "LEAD h={} at={} awaited={awaited:.3} all={:.3} late={:?}", cx.core.height().0, cx.pacemaker.late_us(cx.fx.now) / 1000, cx.batch_store.awaited_part(|_| true), Vec::from_iter(cx.batch_store.silent().map(|it| (it.0, u8::from(cx.health.is_sound(it)))).take(12))); }
+    if done {
+        tracing::debug!(target: "timeline", "LEAD h={} at={} awaited={awaited:.3} all={:.3} late={:?}", cx.core.height().0, cx.pacemaker.late_us(cx.fx.now) / 1000, cx.batch_store.awaited_part(|_| true), Vec::from_iter(cx.batch_store.silent().map(|it| (it.0, u8::from(cx.health.is_sound(it)))).take(12)));
+    }
     done
 }

@@ -249,11 +249,13 @@ impl Rounds {
     pub fn on_cut(&mut self, cx: &mut Context) {
         if cx.columns.has_relays()
             && !self.has_cuts
-            && (crate::knob("cuts", 3.0) * cx.batch_store.heard().count() as f64) as usize >= cx.columns.length()
+            && (crate::knob("cuts", 3.0) * cx.batch_store.heard().count() as f64) as usize
+                >= cx.columns.length()
         {
             self.has_cuts = true;
             let patience = cx.relay_silence();
-            let by = (cx.pacemaker.due + cx.batch_store.last_block_cost / 4).max(cx.fx.now + patience);
+            let by =
+                (cx.pacemaker.due + cx.batch_store.last_block_cost / 4).max(cx.fx.now + patience);
             cx.sources.expect(Phase::cut(self.vote_set.height), by, patience);
         }
     }
