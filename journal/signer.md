@@ -79,8 +79,7 @@ hands its keys in again after any failure. And a standby is not vouched for as c
 its own validator's answer does not count for it. It still takes over.
 
 **A cost that remains.** The signer syncs a vote before the node does. A node that dies between the two finds a vote in the guard that its
-record lacks, and counts as having a lost record, though only for that height's certificates. It is not held back for that, unless its peers lack a quorum of voters too: if a third of
-the weight loses power in those milliseconds together, their operators must run `resume`.
+record lacks, and counts as having a lost record, though only for that height's certificates. It is not held back for that.
 
 ### A signer that is restored whole
 
@@ -95,6 +94,15 @@ against a vote that none of them had heard. So a signer made a restore less safe
 
 In a stall, a node beside a restored signer still resumes by rule R5, and counts as faulty as any with a rolled-back record does. A snapshot of a
 running signer's memory goes unnoticed.
+
+**What went wrong.** At first a guard that had just started counted for nothing. When all nodes and signers lost power between the guard's sync and
+the node's, every record was marked and every node held back, in 5 of 5 runs. Validators sign at about the same instant, so that is no rare case.
+
+| Option | Outcome |
+|---|---|
+| Mark a record only for votes that another process asked for | A standby may win the lease after the power cut, and would be held back. And the node still lacks the vote's certificate |
+| Trust any guard again (rule R9) | It brings back the double vote on a moving chain |
+| **In a stall, count a guard that holds any vote as an intact record (rule R5)** | Chosen. Nothing tells a power cut from a restore there, as with key files. A vote that a peer shows and the guard lacks ends that trust, until the node's next start |
 
 ## Tokens
 

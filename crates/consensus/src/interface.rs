@@ -19,8 +19,19 @@ pub struct Start {
     pub signed: Vec<Vote>,
     /// Whether that record is marked as lost.
     pub record_lost: bool,
-    /// Whether a signer's guard stands behind `signed`, which then holds every recent vote.
-    pub is_guarded: bool,
+    pub guarding: Guarding,
+}
+
+/// What a signer's guard, whose votes were merged into the signing record, says of that record.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum Guarding {
+    /// There is no guard, or it holds no vote.
+    #[default]
+    None,
+    /// It lacks no recent vote unless the signer was restored, as with any disk that looks intact.
+    Intact,
+    /// It lacks no recent vote.
+    Whole,
 }
 
 /// A block that is put forward in a round of the open height.

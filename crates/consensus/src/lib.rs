@@ -20,7 +20,7 @@ mod voting;
 
 pub use answer::{Answer, Inquiry, Report, VerifiedAnswer};
 pub use certificates::{Certificates, Certified};
-pub use interface::{Action, Input, Proposal, Standing, Start};
+pub use interface::{Action, Guarding, Input, Proposal, Standing, Start};
 pub use machine::Core;
 pub use recovery::SILENT_HEIGHTS;
 pub use signer::{Seat, Signer};

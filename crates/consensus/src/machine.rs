@@ -28,12 +28,12 @@ pub struct Core {
 
 impl Core {
     pub fn new(start: Start) -> Self {
-        let Start { validator, signer, nonce, signed, record_lost, is_guarded } = start;
+        let Start { validator, signer, nonce, signed, record_lost, guarding } = start;
         Self {
             validator,
             signer,
             own: OwnVotes::new(signed, record_lost),
-            recovery: Recovery::new(validator, nonce, is_guarded),
+            recovery: Recovery::new(validator, nonce, guarding),
             open: None,
             keys: Err(Standing::CatchingUp),
             holds_registered_keys: false,

@@ -12,7 +12,7 @@ use keyturn_crypto::Hash;
 
 use crate::own_votes::OwnVotes;
 use crate::voting::OpenHeight;
-use crate::{Action, Inquiry, Report, Standing, VerifiedAnswer};
+use crate::{Action, Guarding, Inquiry, Report, Standing, VerifiedAnswer};
 
 /// Rule R4. A live validator misses a height now and then, when a block commits before it has voted.
 pub const SILENT_HEIGHTS: u64 = 3;
@@ -34,6 +34,8 @@ pub struct Recovery {
     key_is_silent: bool,
     /// Whether its record is known to lack none of this validator's recent votes.
     knows_its_votes: bool,
+    /// Whether its record holds the votes of a guard, and no peer has shown one that both lacked.
+    has_intact_guard: bool,
     /// Whether the chain has stalled since the inquiry's current attempt began.
     stalled: bool,
     resumed: bool,
@@ -50,7 +52,7 @@ pub struct Recovery {
 }
 
 impl Recovery {
-    pub fn new(about: Option<ValidatorId>, nonce: [u8; 16], is_guarded: bool) -> Self {
+    pub fn new(about: Option<ValidatorId>, nonce: [u8; 16], guarding: Guarding) -> Self {
         Self {
             inquiry: Inquiry { nonce: Inquiry::nonce_from(nonce), attempt: 0, about },
             first_attempt: 0,
@@ -59,7 +61,8 @@ impl Recovery {
             last_shown: None,
             last_adopted: None,
             key_is_silent: false,
-            knows_its_votes: is_guarded,
+            knows_its_votes: guarding == Guarding::Whole,
+            has_intact_guard: guarding != Guarding::None,
             stalled: false,
             resumed: false,
             resumed_for_handover: false,
@@ -231,8 +234,8 @@ impl Recovery {
         if self.fresh_from.is_some_and(|from| height >= from) {
             self.twin = true;
         } else {
-            (self.knows_its_votes, self.last_adopted) =
-                (false, self.last_adopted.max(Some(height)));
+            (self.knows_its_votes, self.has_intact_guard) = (false, false);
+            self.last_adopted = self.last_adopted.max(Some(height));
             own.mark_lost(true, actions);
             own.adopt(vote, actions);
         }
@@ -252,7 +255,10 @@ impl Recovery {
             let weight = open.committee().weight_of(beyond.map(|(id, _)| id));
             self.key_is_silent = open.committee().is_quorum(weight);
             self.resume_with_known_votes(open, own);
-            self.resume_in_stall(open, own.is_lost());
+            // Its mark may stand only for the certificates and blocks that its votes rest on.
+            let has_its_votes =
+                (self.knows_its_votes || self.has_intact_guard) && open.height >= own.newest();
+            self.resume_in_stall(open, own.is_lost() && !has_its_votes);
         }
         // Rule R7. The others may never be a quorum without this node. Once it has resumed with a
         // lost record it counts as faulty anyway, so its own weight can stand in that quorum.

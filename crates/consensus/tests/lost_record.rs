@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use common::{key, schedule};
 use keyturn_chain::{Ballot, Height, Round, Statement, ValidatorId, Vote};
-use keyturn_consensus::{Core, Input, Report, Start};
+use keyturn_consensus::{Core, Guarding, Input, Report, Start};
 use keyturn_crypto::{Keyring, Signer};
 
 const ME: ValidatorId = ValidatorId(6);
@@ -29,7 +29,7 @@ fn the_mark_outlasts_a_vote_that_a_copy_signed_after_this_process_had_started() 
         nonce: [0; 16],
         signed: Vec::new(),
         record_lost: false,
-        is_guarded: false,
+        guarding: Guarding::None,
     });
     core.step(Input::Open(OPEN, schedule.clone()));
 

@@ -28,6 +28,7 @@ mod token;
 pub use arbiter::{Arbiter, Served, Verdict};
 pub use credential::{Credential, OPERATOR_CREDENTIAL_VARIABLE, Role};
 pub use guard::{Guard, Guarded};
+pub use keyturn_consensus::Guarding;
 pub use lease::{Lease, Renewal};
 pub use mirror::Mirrored;
 pub use server::Server;

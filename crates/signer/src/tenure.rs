@@ -2,6 +2,7 @@
 
 use std::io;
 
+use keyturn_consensus::Guarding;
 use keyturn_crypto::{Keyring, PublicKey};
 use keyturn_storage::{Log, Record, Recovered};
 
@@ -12,7 +13,7 @@ use crate::{Guarded, Renewal};
 pub struct Tenure {
     /// Whether this process was served at its start, when it held its record against the guard.
     may_sign: bool,
-    is_guarded: bool,
+    guarding: Guarding,
     /// Empty while it is not served.
     keyring: Keyring,
 }
@@ -38,6 +39,11 @@ impl Tenure {
         else {
             return Ok(Self::default());
         };
+        let guarding = match is_whole {
+            true => Guarding::Whole,
+            false if guarded.is_empty() => Guarding::None,
+            false => Guarding::Intact,
+        };
         guarded.retain(|vote| {
             let is_it = |held: &Record| matches!(held, Record::Signed(own) if own.statement == vote.statement);
             !recovered.records.iter().any(is_it)
@@ -53,7 +59,7 @@ impl Tenure {
             recovered.records.extend(lacking);
             recovered.lost = true;
         }
-        Ok(Self { may_sign: true, is_guarded: is_whole, keyring })
+        Ok(Self { may_sign: true, guarding, keyring })
     }
 
     /// Takes a later answer, and says whether [`Self::keyring`] has changed.
@@ -77,9 +83,9 @@ impl Tenure {
         &self.keyring
     }
 
-    /// Whether the record held every recent vote of the validator once this process had started.
-    pub fn is_guarded(&self) -> bool {
-        self.is_guarded
+    /// As of this process's start.
+    pub fn guarding(&self) -> Guarding {
+        self.guarding
     }
 }
 

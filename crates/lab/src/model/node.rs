@@ -1,7 +1,7 @@
 //! One honest validator: its core, its disk, and the checks on all that it signs.
 
 use keyturn_chain::{Ballot, Height, Round, Statement};
-use keyturn_consensus::{Action, Core, Input, Proposal, Standing, Start};
+use keyturn_consensus::{Action, Core, Guarding, Input, Proposal, Standing, Start};
 
 use super::statements::{Id, Statements, block};
 use super::world::{HANDOVER, LIAR, Reply, Shown, World};
@@ -174,8 +174,8 @@ impl Node {
         }
     }
 
-    fn start(&mut self, open: Height, is_guarded: bool, world: &World) -> Verdict {
-        self.core = Core::new(Start { is_guarded, ..world.start(self.disk.votes, self.disk.lost) });
+    fn start(&mut self, open: Height, guarding: Guarding, world: &World) -> Verdict {
+        self.core = Core::new(Start { guarding, ..world.start(self.disk.votes, self.disk.lost) });
         (self.held, self.has_stalled, self.is_superseded) = (Statements::default(), false, false);
         self.step(Input::Open(open, world.schedule(open).clone()))?;
         self.restore_certificates(world)
@@ -190,7 +190,7 @@ impl Node {
 
     /// An intact record holds all that peers could show, so it does not matter which of them answer.
     fn reboot(&mut self, height: Height, world: &World) -> Verdict {
-        self.start(height, false, world)?;
+        self.start(height, Guarding::None, world)?;
         self.step(Input::Stalled)?;
         [1, LIAR].into_iter().try_for_each(|from| {
             let reply =
@@ -213,7 +213,8 @@ impl Node {
         let forgotten = (before - self.disk.votes).iter().last().map(|id| id.statement().height);
         self.forgotten = self.forgotten.max(forgotten.unwrap_or_default());
         (self.lost_disks, self.fate) = (self.lost_disks + 1, Some(fate));
-        self.start(open, fate == RecordFate::Guarded, world)
+        let is_guarded = fate == RecordFate::Guarded;
+        self.start(open, if is_guarded { Guarding::Whole } else { Guarding::None }, world)
     }
 
     /// Whether it has lost its disk, but none of its votes.

@@ -9,7 +9,9 @@ use keyturn_chain::{
     Amount, Ballot, Committee, Founder, Genesis, Header, Height, Roster, Round, Schedule,
     Statement, ValidatorId, Verified, Vote, Weight,
 };
-use keyturn_consensus::{Certified, Core, PartlyPrepared, Report, Start, VerifiedAnswer, VoteSet};
+use keyturn_consensus::{
+    Certified, Core, Guarding, PartlyPrepared, Report, Start, VerifiedAnswer, VoteSet,
+};
 use keyturn_crypto::registry::{self, Algorithm, Claim, Sign};
 use keyturn_crypto::{Hash, Keyring, Scheme, SecretKey, Seed};
 use keyturn_ledger::allocation;
@@ -88,7 +90,7 @@ impl World {
             nonce: [0; 16],
             signed: signed.iter().map(|id| self.vote(0, id.statement())).collect(),
             record_lost,
-            is_guarded: false,
+            guarding: Guarding::None,
         }
     }
 

@@ -75,8 +75,8 @@ fn start_and_run(home: &Home) -> Result<()> {
         ..ExecutorSettings::default()
     };
     let executor = Executor::new(&genesis, settings, store.clone())?;
-    let (nonce, is_guarded) = (rand::random(), watch.is_guarded());
-    let settings = Settings { validator, keyring: keyring.clone(), nonce, is_guarded };
+    let (nonce, guarding) = (rand::random(), watch.guarding());
+    let settings = Settings { validator, keyring: keyring.clone(), nonce, guarding };
     let replica = Replica::new(&genesis, settings, recovered);
 
     let (counters, origin) = (Arc::<Counters>::default(), Instant::now());

@@ -13,7 +13,7 @@ use anyhow::{Context, Result};
 use keyturn_chain::ValidatorId;
 use keyturn_crypto::{Hash, Keyring, SecretKey};
 use keyturn_protocol::{Input, wiring};
-use keyturn_signer::{Credential, Lease};
+use keyturn_signer::{Credential, Guarding, Lease};
 use keyturn_storage::{Log, Recovered};
 use parking_lot::RwLock;
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -108,9 +108,8 @@ impl Watch {
         Ok(())
     }
 
-    /// Whether the signing record holds all that a signer's guard does.
-    pub fn is_guarded(&self) -> bool {
-        self.remote.as_ref().is_some_and(|remote| remote.tenure.is_guarded())
+    pub fn guarding(&self) -> Guarding {
+        self.remote.as_ref().map(|remote| remote.tenure.guarding()).unwrap_or_default()
     }
 
     fn publish_usable(&self) {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keyturn_chain::{Height, Round, ValidatorId, Vote};
-use keyturn_consensus::Standing;
+use keyturn_consensus::{Guarding, Standing};
 use keyturn_crypto::Keyring;
 use keyturn_ledger::Bundle;
 
@@ -20,8 +20,7 @@ pub struct Settings {
     pub keyring: Keyring,
     /// Fresh random bytes for each start.
     pub nonce: [u8; 16],
-    /// Whether the signing record has just been merged with the votes of a signer's guard.
-    pub is_guarded: bool,
+    pub guarding: Guarding,
 }
 
 #[derive(Debug)]

@@ -33,7 +33,7 @@ pub use check::{Check, Checked};
 pub use interface::{Event, Input, Settings, Status};
 use keyturn_chain::control::BlockSettings;
 use keyturn_chain::{Committee, Genesis, Height, ValidatorId};
-pub use keyturn_consensus::{Answer, Inquiry, Report, Standing};
+pub use keyturn_consensus::{Answer, Guarding, Inquiry, Report, Standing};
 use keyturn_consensus::{Core, Input as CoreInput, Start, VoteSet};
 use keyturn_crypto::Hash;
 use keyturn_ledger::{Batch, Bundle};
@@ -163,7 +163,7 @@ pub struct Replica {
 
 impl Replica {
     pub fn new(genesis: &Genesis, settings: Settings, record: Recovered) -> Self {
-        let Settings { validator: me, keyring, nonce, is_guarded } = settings;
+        let Settings { validator: me, keyring, nonce, guarding } = settings;
         let block = genesis.first_block_settings().block_time();
         let (mut signed, mut recorded) = (Vec::new(), Vec::new());
         for entry in record.records {
@@ -176,14 +176,7 @@ impl Replica {
         let cx = Context {
             me,
             fx: Effects::default(),
-            core: Core::new(Start {
-                validator: me,
-                signer,
-                nonce,
-                signed,
-                record_lost,
-                is_guarded,
-            }),
+            core: Core::new(Start { validator: me, signer, nonce, signed, record_lost, guarding }),
             pacemaker: Pacemaker::new(block),
             peers: Peers::default(),
             sources: Sources::default(),

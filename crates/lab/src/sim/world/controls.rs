@@ -36,8 +36,8 @@ impl Simulation {
         self.note_recorded_votes(machine);
         let (host, tenure) = (&mut self.machines[machine], remote.as_ref().map(|it| &it.tenure));
         let keyring = tenure.map_or(&host.keyring, Tenure::keyring).clone();
-        let (validator, is_guarded) =
-            (Some(host.validator), tenure.is_some_and(Tenure::is_guarded));
+        let (validator, guarding) =
+            (Some(host.validator), tenure.map(Tenure::guarding).unwrap_or_default());
         let settings = executor::Settings {
             validator,
             keyring: keyring.clone(),
@@ -52,7 +52,7 @@ impl Simulation {
             Ok(executor) => executor,
             Err(stop) => return self.executor_stopped(machine, &stop),
         };
-        let settings = Settings { validator, keyring, nonce: self.rng.bytes(), is_guarded };
+        let settings = Settings { validator, keyring, nonce: self.rng.bytes(), guarding };
         let replica = Replica::new(&self.genesis, settings, host.disk.log.held.clone())
             .tuned(self.setup.tuning);
         host.process = Some(Process {

@@ -13,7 +13,7 @@ use keyturn_client::failover::RequestId;
 use keyturn_ledger::Bundle;
 use keyturn_protocol::executor::{self, Executor};
 use keyturn_protocol::wiring::Mail;
-use keyturn_protocol::{Input, Replica, Settings, Status};
+use keyturn_protocol::{Guarding, Input, Replica, Settings, Status};
 use keyturn_storage::MemoryChain;
 
 pub use self::diary::{Diary, Moment, Usage};
@@ -156,7 +156,8 @@ impl<'a> Node<'a> {
         let settings = executor::Settings { validator, keyring: keyring.clone(), ..<_>::default() };
         let executor = Executor::new(genesis, settings, self.chain.clone());
         let executor = executor.unwrap_or_else(|stop| panic!("m{} stops: {stop}", self.me));
-        let settings = Settings { validator, keyring, nonce: self.rng.bytes(), is_guarded: false };
+        let settings =
+            Settings { validator, keyring, nonce: self.rng.bytes(), guarding: Guarding::None };
         let replica = Replica::new(genesis, settings, self.log.held.clone())
             .tuned(self.stage.scenario.tuning);
         self.has_power = true;
