@@ -12,6 +12,8 @@ from random import Random
 
 from keyturn.errors import KeyturnError
 
+from .apart import layout, operators
+from .apart.host import Host
 from .driver import forger, loopback, machines, network, scenario, storms
 from .driver.faults import Faults
 from .judge.verdicts import judge
@@ -77,6 +79,22 @@ async def _record(args: argparse.Namespace) -> list[Stuck]:
     return await record(args.network, args.node, args.out, args.seed, args.rate, wait)
 
 
+async def _conduct(args: argparse.Namespace) -> list[Stuck]:
+    async with operators.running(args.network, args.out / "net", args.start) as part:
+
+        async def play(tap: Tap) -> None:
+            over = asyncio.Event()
+            if args.hold:
+                asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, over.set)
+            else:
+                over.set()
+            async with _background(tap, part.net.directory, args.background_rate):
+                with (args.out / TIMELINE).open("a", encoding="utf-8") as timeline:
+                    await part.play(tap, timeline, over)
+
+        return await record(part.net.directory, [], args.out, args.seed, args.rate, play)
+
+
 def _judge(directory: Path, timeline: Path | None, partial: bool, timed: bool) -> bool:
     verdicts = judge(Record.load(directory, timeline), timed)
     print(*verdicts, sep="\n")
@@ -90,13 +108,27 @@ def _parser() -> argparse.ArgumentParser:
     run.add_argument("--validators", type=int, default=4)
     run.add_argument("--machines", action="store_true", help="own disks and networks; needs root")
     run.add_argument("--round-trip-ms", type=int, default=0, help="between regions of --machines")
-    run.add_argument("--prune", action="store_true", help="every fourth node prunes")
+    run.add_argument("--prune", action="store_true", help="half of the nodes prune")
     run.add_argument("--rounds", type=int, default=1, help="how often each episode is played")
     watch = commands.add_parser("record", help="record a running network")
     watch.add_argument("--network", type=Path, required=True, help="holds network.json")
     watch.add_argument("--node", action="append", default=[], help="each validator's URL, in order")
     watch.add_argument("--seconds", type=float, required=True, help="SIGTERM ends the load sooner")
-    for command in (run, watch):
+    found = commands.add_parser("found", help="write a network for separate machines")
+    found.add_argument("--validators", nargs="+", required=True, metavar="HOST")
+    found.add_argument("--recorder", required=True, metavar="HOST")
+    found.add_argument("--seed", type=int, default=0, help="fixes the plan of faults")
+    found.add_argument("--prune", action="store_true", help="half of the nodes prune")
+    host = commands.add_parser("host", help="run one of its validators, and that one's faults")
+    host.add_argument("--validator", type=int, required=True)
+    host.add_argument("--home", type=Path, required=True, help="made unless it exists")
+    conduct = commands.add_parser("conduct", help="make its changes, and record it")
+    conduct.add_argument("--hold", action="store_true", help="go on after the plan, until SIGUSR1")
+    for command in (found, host, conduct):
+        command.add_argument("--network", type=Path, required=True, help="what `found` writes")
+    for command in (host, conduct):
+        command.add_argument("--start", type=float, required=True, help="in seconds since 1970")
+    for command in (run, watch, conduct):
         command.add_argument("--out", type=Path, required=True, help="a new directory")
         command.add_argument("--seed", type=int, default=0)
         command.add_argument("--rate", type=float, default=20, help="payment stories a second")
@@ -113,7 +145,7 @@ def _parser() -> argparse.ArgumentParser:
 def main(argv: list[str] | None = None) -> int:
     parser = _parser()
     args = parser.parse_args(argv)
-    if args.command != "judge" and args.rate <= 0:
+    if "rate" in args and args.rate <= 0:
         parser.error("--rate must be above 0")
     if args.command == "run":
         most = (machines if args.machines else loopback).MAX_VALIDATORS
@@ -121,7 +153,16 @@ def main(argv: list[str] | None = None) -> int:
             parser.error(f"--validators must be from 4 to {most} on these hosts")
         if args.round_trip_ms and not args.machines:
             parser.error("--round-trip-ms needs --machines")
+    if args.command == "found" and not 4 <= len(args.validators) <= layout.MAX_VALIDATORS:
+        parser.error(f"--validators must name 4 to {layout.MAX_VALIDATORS} hosts")
     try:
+        if args.command == "found":
+            places = layout.Layout(args.validators, args.recorder, args.seed, args.prune)
+            asyncio.run(layout.found(args.network, places))
+            return 0
+        if args.command == "host":
+            asyncio.run(Host(args.network, args.validator, args.home).run(args.start))
+            return 0
         if args.command == "judge":
             return 0 if _judge(args.out, args.timeline, args.partial, args.timed) else 1
         if args.command == "run" and args.machines and not machines.is_enclosed():
@@ -131,8 +172,10 @@ def main(argv: list[str] | None = None) -> int:
         args.out.mkdir(parents=True)
         # The clients' anchors of a test network do not belong in the user's home.
         os.environ["XDG_STATE_HOME"] = str(args.out.resolve() / "state")
-        failures = asyncio.run(_run(args) if args.command == "run" else _record(args))
-        held = args.command == "record" or _judge(args.out, None, partial=False, timed=args.timed)
+        failures = asyncio.run(
+            {"run": _run, "record": _record, "conduct": _conduct}[args.command](args)
+        )
+        held = args.command != "run" or _judge(args.out, None, partial=False, timed=args.timed)
     except (Stuck, OSError, ValueError, KeyturnError) as error:
         print(f"error: {error}", file=sys.stderr)
         return 1

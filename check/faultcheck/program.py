@@ -21,11 +21,13 @@ def binary() -> Path:
     return Path(os.environ.get("KEYTURN_BIN", default))
 
 
-async def _run(*command: object, text: str = "") -> tuple[int, bytes, str]:
+async def _run(
+    *command: object, text: str = "", environment: dict[str, str] | None = None
+) -> tuple[int, bytes, str]:
     """The exit status, the output and the end of the log. Cancelling this kills the program."""
     pipe = asyncio.subprocess.PIPE
     process = await asyncio.create_subprocess_exec(
-        *map(str, command), stdin=pipe, stdout=pipe, stderr=pipe
+        *map(str, command), stdin=pipe, stdout=pipe, stderr=pipe, env=environment
     )
     try:
         out, log = await process.communicate(text.encode())
@@ -43,10 +45,9 @@ async def tool(*command: object, text: str = "") -> None:
         raise Stuck(f"{' '.join(map(str, command))}: {log.strip()}")
 
 
-async def attempt(*arguments: object, state: Path | None = None) -> dict[str, Any]:
-    """The command's JSON, whether it succeeded or not. `state` is another home for its anchors."""
-    environment = ("env", f"XDG_STATE_HOME={state.resolve()}") if state else ()
-    _, out, log = await _run(*environment, binary(), *arguments, "--json")
+async def attempt(*arguments: object, environment: dict[str, str] | None = None) -> dict[str, Any]:
+    """The command's JSON, whether it succeeded or not."""
+    _, out, log = await _run(binary(), *arguments, "--json", environment=environment)
     try:
         return dict(json.loads(out))
     except ValueError:

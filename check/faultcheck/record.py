@@ -7,9 +7,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Self, TextIO
 
-from keyturn.encoding import decode
 from keyturn.genesis import Genesis
-from keyturn.keys import Keys
+from keyturn.owners import Owner, owner_from_json
 
 EXCHANGES = "exchanges.jsonl"
 TIMELINE = "timeline.jsonl"
@@ -32,6 +31,7 @@ NOTICE_S = 4.0
 # Only a timed run is held to these, since they need a release build and spare cores.
 RESUME_LIMIT_S = 10.0
 STOP_LIMIT_S = 1.0
+TAKEOVER_LIMIT_S = 5.0
 
 # How long an outside tool may take to inject or undo a fault, unless its timeline says.
 DEFAULT_MARGIN_S = 2.0
@@ -40,7 +40,9 @@ LOST_DISKS = frozenset({"old_disk", "empty_disk", "wiped_data", "damaged_disk", 
 FAILED_WRITES = frozenset({"full_disk", "failed_disk"})
 RESTARTS = LOST_DISKS | FAILED_WRITES | {"kill", "stop", "power_loss"}
 KEY_FAULTS = frozenset({"missing_key", "unkeyed", "unready", "rotation", "twin", "standby"})
-KINDS = RESTARTS | KEY_FAULTS | {"pause", "partition", "muted", "held_back", "damaged_body"}
+STORE_FAULTS = frozenset({"failed_store", "slow_store", "damaged_store"})
+OTHER_FAULTS = frozenset({"pause", "partition", "muted", "held_back", "damaged_body"})
+KINDS = RESTARTS | KEY_FAULTS | STORE_FAULTS | OTHER_FAULTS
 
 _CLOCK_ORIGIN = time.time() - time.monotonic()
 
@@ -109,7 +111,7 @@ class Fault:
 @dataclass(frozen=True)
 class Record:
     genesis: Genesis
-    accounts: dict[bytes, Keys]
+    accounts: dict[bytes, Owner]
     exchanges: list[Exchange]
     faults: list[Fault]
 
@@ -121,7 +123,7 @@ class Record:
                 "Wait for its recorder to exit, or record again if that was cut short"
             )
         listed = json.loads((directory / ACCOUNTS).read_text())
-        accounts = [decode(Keys, bytes.fromhex(keys)) for keys in listed]
+        accounts = map(owner_from_json, listed)
         return cls(
             Genesis.load(directory / GENESIS),
             {keys.account_id: keys for keys in accounts},

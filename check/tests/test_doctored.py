@@ -6,11 +6,31 @@ from typing import Any
 
 import pytest
 
-from faultcheck.judge import anchors, chain, disks, isolation, money, nodes, progress, version_3
-from faultcheck.judge.facts import Facts, parse
+from faultcheck.judge import (
+    anchors,
+    archives,
+    chain,
+    disks,
+    inclusion,
+    isolation,
+    money,
+    nodes,
+    progress,
+    version_3,
+    version_4,
+)
+from faultcheck.judge.facts import Facts, Send, parse
 from faultcheck.judge.verdicts import RULES, Rule, apply
-from faultcheck.record import COMMIT_LIMIT_S, RESUME_LIMIT_S, STOP_LIMIT_S, Exchange, Fault, Record
-from keyturn.accounts import StatementPage
+from faultcheck.record import (
+    COMMIT_LIMIT_S,
+    RESUME_LIMIT_S,
+    STOP_LIMIT_S,
+    TAKEOVER_LIMIT_S,
+    Exchange,
+    Fault,
+    Record,
+)
+from keyturn.accounts import AccountProof, StatementPage
 from keyturn.blocks import Certificate, Evidence
 from keyturn.encoding import encode
 from keyturn.transfers import Transfer
@@ -443,7 +463,7 @@ def a_standby_never_signs(r: Record) -> Record:
 
 @breaks(anchors.forger_misleads_nobody, "it followed the forger")
 def a_wiped_node_forgets_its_anchor(r: Record) -> Record:
-    return answering(r, last(r, "tempted", lambda e: e.args["who"] == "node"), height=7)
+    return answering(r, tempted_node(r), height=7)
 
 
 @breaks(anchors.forger_misleads_nobody, "it believed the forger")
@@ -467,6 +487,177 @@ def a_thief_rekeys_a_frozen_account(r: Record) -> Record:
 def an_incoming_payment_is_written_twice(r: Record) -> Record:
     old = last(r, "follow")
     return answering(r, old, written=old.answer["written"] + old.answer["written"][-1:])
+
+
+def tempted_node(r: Record) -> Exchange:
+    return last(r, "tempted", lambda e: e.args["who"] == "node")
+
+
+@breaks(anchors.forger_misleads_nobody, "did not cut it off")
+def the_wiped_node_is_not_cut_off(r: Record) -> Record:
+    return replace(r, faults=[fault for fault in r.faults if fault.kind != "partition"])
+
+
+@breaks(anchors.forger_misleads_nobody, "did not cut it off")
+def the_wiped_node_meets_a_true_peer(r: Record) -> Record:
+    return answering(r, tempted_node(r), **last(r, "status").answer)
+
+
+@breaks(anchors.forger_misleads_nobody, "never met the forger")
+def the_wiped_node_meets_nobody(r: Record) -> Record:
+    return changed(r, tempted_node(r), args={"who": "node", "links": 0})
+
+
+def made_long_order(facts: Facts) -> Send:
+    return next(
+        send
+        for send in reversed(facts.sends)
+        if send.order.after and send.order.id in facts.by_id and "transfer" in send.exchange.args
+    )
+
+
+def moved(r: Record, height: Callable[[int], int]) -> Facts:
+    """Changes the height of a long order in the proved ledger."""
+    facts = Facts(r)
+    transfer = made_long_order(facts).order.id
+    entry = facts.by_id[transfer]
+    facts.by_id[transfer] = replace(entry, height=height(entry.height))
+    return facts
+
+
+@breaks(version_4.starts_at_its_height, "it came too early")
+def a_long_order_commits_under_version_3(r: Record) -> Facts:
+    return moved(r, lambda _: Facts(r).first_of_version(4) - 1)
+
+
+@breaks(version_4.starts_at_its_height, "it refused the order")
+def a_node_refuses_long_orders_in_version_4(r: Record) -> Record:
+    return failing(r, made_long_order(Facts(r)).exchange, 400, "needs_version4")
+
+
+@breaks(version_4.holders_sign_together, "paid without its holders")
+def one_holder_pays_alone(r: Record) -> Record:
+    def halved(e: Exchange) -> Exchange:
+        transfer = parse(Transfer, e.args["transfer"])
+        half = replace(transfer, signatures=transfer.signatures[: len(transfer.signatures) // 2])
+        return replace(e, args={"transfer": encode(half).hex()})
+
+    return replace(r, exchanges=[halved(e) if "transfer" in e.args else e for e in r.exchanges])
+
+
+@breaks(version_4.holders_sign_together, "its holders were refused")
+def two_true_holders_are_refused(r: Record) -> Record:
+    joint = {account.hex() for account, owner in r.accounts.items() if owner.threshold > 1}
+    facts = Facts(r)
+    sends = (s for s in facts.sends if s.result.get("sender") in joint)
+    return failing(r, next(s for s in sends if s.transfer in facts.genuine).exchange, 400, "forged")
+
+
+@breaks(version_4.long_orders_take_turns, "it committed out of turn")
+def a_void_order_commits(r: Record) -> Facts:
+    return moved(r, lambda height: height + 1)
+
+
+@breaks(version_4.long_orders_take_turns, "it was its turn")
+def a_long_order_is_refused_in_its_turn(r: Record) -> Record:
+    """The order that waited for version 4 had its turn all along."""
+    facts = Facts(r)
+    before = facts.known.reached(facts.first_of_version(4) - 5)
+    early = (s.exchange for s in facts.sends if s.error == "needs_version4")
+    old = max((e for e in early if e.done < before), key=facts.own_height)
+    return failing(r, old, 400, "out_of_turn")
+
+
+@breaks(version_4.right_sent_records, "its record is")
+def a_sent_record_forgets_the_past(r: Record) -> Record:
+    old = last(r, "account")
+    proof = parse(AccountProof, old.answer["proof"])
+    forgetful = replace(proof, sent=replace(proof.sent_record, hash=bytes(32)))
+    return answering(r, old, proof=encode(forgetful).hex())
+
+
+@breaks(version_4.backup_pays_nothing_again, "did not find the first payment")
+def a_backup_pays_again(r: Record) -> Record:
+    return answering(r, last(r, "restored"), again={"id": OTHER_HASH})
+
+
+@breaks(version_4.treasury_pays_once, "the voided draft")
+def a_void_draft_is_paid(r: Record) -> Record:
+    return answering(r, last(r, "treasury"), **{"voided draft": {"unpaid": []}})
+
+
+@breaks(version_4.treasury_pays_once, "it left")
+def a_treasury_pays_a_row_twice(r: Record) -> Record:
+    old = last(r, "treasury")
+    return changed(r, old, args=old.args | {"rest": old.args["rest"] + 1})
+
+
+def saying(r: Record, **fields: Any) -> Record:
+    """Changes every status."""
+    told = (
+        replace(e, answer=e.answer | fields) if e.route == "status" and e.ok else e
+        for e in r.exchanges
+    )
+    return replace(r, exchanges=list(told))
+
+
+@breaks(archives.votes_without_its_store, "it did not vote on")
+def a_failed_store_stops_the_votes(r: Record) -> Record:
+    return saying(r, voting=False)
+
+
+@breaks(archives.votes_without_its_store, "it named no trouble")
+def a_failed_store_goes_unreported(r: Record) -> Record:
+    return saying(r, archive_trouble=None)
+
+
+@breaks(archives.prunes_only_what_is_stored, "the store lacked")
+def a_node_trusts_a_write_that_was_not_kept(r: Record) -> Record:
+    old = last(r, "store")
+    kept = [change for change in old.answer["changes"] if "000000000005.bodies" not in change[2]]
+    return answering(r, old, changes=kept)
+
+
+@breaks(archives.prunes_only_what_is_stored, "the store lacked")
+def a_node_prunes_what_it_has_not_uploaded(r: Record) -> Record:
+    fault = Facts(r).timeline.of_kind("failed_store")[0]
+    old = last(r, "status", lambda e: e.node in fault.nodes and e.done < fault.sure_until)
+    return answering(r, old, earliest={"local_bodies": old.answer["height"] + 20})
+
+
+@breaks(archives.prunes_only_what_is_stored, "tried to delete")
+def a_node_deletes_an_object(r: Record) -> Record:
+    old = last(r, "store")
+    return answering(r, old, changes=[*old.answer["changes"], [old.sent, "deleted", "main/index"]])
+
+
+@breaks(archives.history_outlasts_the_store, "the audit failed")
+def a_lost_object_stays_lost(r: Record) -> Record:
+    old = last(r, "store")
+    return answering(r, old, audit=old.answer["audit"] | {"ok": False})
+
+
+@breaks(archives.history_outlasts_the_store, "no old receipt")
+def an_archived_receipt_is_gone(r: Record) -> Record:
+    return failing(r, last(r, "transfer", lambda e: e.closing), 410, "pruned")
+
+
+@breaks(disks.unstored_votes_cost_nothing, "were held back")
+def a_power_cut_with_signers_needs_operators(r: Record) -> Record:
+    return answering(r, last(r, "unstored"), held_back=[0, 1])
+
+
+@breaks(progress.takes_over_in_time, "it took")
+def a_slow_takeover(r: Record) -> Record:
+    return answering(r, last(r, "takeover"), took_s=TAKEOVER_LIMIT_S + 1)
+
+
+@breaks(inclusion.accepted_is_included, "it waited")
+def accepted_payments_are_passed_over(r: Record) -> Facts:
+    facts = Facts(r)
+    for held, entry in facts.by_reference.items():
+        facts.by_reference[held] = replace(entry, height=entry.height + inclusion.LIMIT_BLOCKS + 1)
+    return facts
 
 
 @pytest.mark.parametrize(("rule", "words", "doctor"), CASES, ids=[c[2].__name__ for c in CASES])

@@ -1,4 +1,4 @@
-"""The changes of a run: two migrations, protocol version 3, a freeze, and a late-key window."""
+"""The changes of a run: two migrations, two protocol versions, a freeze, and a late-key window."""
 
 import asyncio
 import json
@@ -15,6 +15,7 @@ from .faults import Faults
 from .governance import activate_under_faults, activation, await_pending, insist, propose, register
 from .network import EPOCH_BLOCKS
 from .storms import storm
+from .treasury import restored_wallet
 
 
 async def to_hybrid(f: Faults) -> None:
@@ -44,9 +45,20 @@ async def to_lattice(f: Faults) -> None:
 
 
 async def to_version_3(f: Faults) -> None:
+    await _raise_the_version(f, 3)
+
+
+async def to_version_4(f: Faults) -> None:
+    async with restored_wallet(f):
+        await _raise_the_version(f, 4)
+        await await_rejoin(f.tap)
+    await until(lambda: f.tap.has_joint_accounts, REJOIN_LIMIT_S, "the joint accounts")
+
+
+async def _raise_the_version(f: Faults, version: int) -> None:
     """The operators approve it during a storm, and try again whatever fails."""
     first, *rest = (f.net.home_options([node]) for node in f.net.nodes)
-    made = await keyturn("schedule", "propose", *first, "--protocol-version", 3)
+    made = await keyturn("schedule", "propose", *first, "--protocol-version", version)
     approve = ("schedule", "approve", "--proposal", made["proposal"])
     await asyncio.gather(storm(f), *(insist(*approve, *home) for home in rest))
     await await_rejoin(f.tap)

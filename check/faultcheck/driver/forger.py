@@ -1,11 +1,11 @@
 """Whoever has broken Ed25519: a second network, from the same genesis and its validators' keys."""
 
 import asyncio
-import json
+import os
 import shutil
 import socket
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from typing import Any
@@ -15,7 +15,7 @@ from ..record import NOTICE_S, REJOIN_LIMIT_S, now
 from ..recorder.closing import await_rejoin
 from .episodes import BLOCKS
 from .faults import Faults
-from .network import Network
+from .network import Network, config
 
 CLIENT_PATIENCE_S = 5
 
@@ -27,7 +27,7 @@ class Forger:
 
     async def tempt(self, f: Faults) -> None:
         """Offers its history to clients, to a wiped node that meets nobody else, and then to all."""
-        await self._tempt_clients(f)
+        await self.tempt_clients(f)
         [node] = f.pick(1)
         async with f.split([[node], f.others([node])]):
             async with f.down("wiped_data", [node]):
@@ -38,13 +38,12 @@ class Forger:
             )
             began = now()
             await asyncio.gather(f.blocks(BLOCKS), asyncio.sleep(NOTICE_S))
-            status = await f.tap.ask(node, "status", closing=True)
-            f.tap.report(node, "tempted", {"who": "node"}, began, status.answer)
+            await report_on(f, node, began)
         f.net.introduce(f.net.nodes, self.peers)
         await await_rejoin(f.tap)
         await f.blocks(2 * BLOCKS)
 
-    async def _tempt_clients(self, f: Faults) -> None:
+    async def tempt_clients(self, f: Faults) -> None:
         network, true = ("--network", f.net.directory / "network.json"), f.tap.urls[0]
         checkpoint = (await keyturn("checkpoint", "take", *network))["checkpoint"]
 
@@ -52,9 +51,11 @@ class Forger:
             options: list[object] = [*network, "--node", ",".join(urls)]
             options += ["--checkpoint", checkpoint] if anchor == "checkpoint" else []
             options += [] if true in urls or anchor == "none" else ["--timeout", CLIENT_PATIENCE_S]
-            state = None if anchor == "remembered" else f.net.directory / f"state-{anchor}"
+            state = {"XDG_STATE_HOME": f"{f.net.directory.resolve()}/state-{anchor}"}
+            environment = None if anchor == "remembered" else os.environ | state
             args: dict[str, Any] = {"who": "client", "anchor": anchor, "alone": true not in urls}
-            f.tap.report(0, "tempted", args, now(), await attempt(*command, *options, state=state))
+            began, answer = now(), await attempt(*command, *options, environment=environment)
+            f.tap.report(0, "tempted", args, began, answer)
 
         # With no anchor a client believes the forger, which shows that the forgery is a good one.
         await ask("none", [self.url], "light")
@@ -69,19 +70,25 @@ class Forger:
         )
 
 
+async def report_on(f: Faults, node: int, began: float) -> None:
+    status = await f.tap.ask(node, "status", closing=True)
+    f.tap.report(node, "tempted", {"who": "node", "links": f.tap.links[node]}, began, status.answer)
+
+
 @contextmanager
-def running(net: Network) -> Iterator[Forger]:
+def running(
+    net: Network, addresses: list[str] | None = None, listening: Callable[[str], str] = str
+) -> Iterator[Forger]:
     """Begins before the true network and never stalls, so that its history is the longer one."""
     quorum = net.nodes[: 2 * len(net.nodes) // 3 + 1]
-    addresses = _free_addresses(net.hosts.signer().rpartition(":")[0], 2 * len(quorum))
+    host = net.hosts.store().rpartition(":")[0]
+    addresses = (addresses or _free_addresses(host, 2 * len(quorum)))[: 2 * len(quorum)]
     peers, apis = addresses[::2], addresses[1::2]
     with ExitStack() as stack:
         for node in quorum:
             home = shutil.copytree(net.home(node), net.directory / f"forger{node}")
-            (home / "config.toml").write_text(
-                f'validator = {node}\np2p = "{peers[node]}"\napi = "{apis[node]}"\n'
-                f"peers = {json.dumps(peers)}\nworkers = 1\n"
-            )
+            own = listening(peers[node]), listening(apis[node])
+            (home / "config.toml").write_text(config(node, *own, peers, discover=True))
             log = stack.enter_context((net.directory / f"logs/{home.name}.log").open("a"))
             command = [f"{binary()}", "node", f"--home={home}"]
             process = stack.enter_context(subprocess.Popen(command, stdout=log, stderr=log))

@@ -21,7 +21,7 @@ class Hosts(Protocol):
     def peer(self, dialer: int, target: int) -> str:
         """The address at which `dialer` reaches `target`."""
 
-    def signer(self) -> str:
+    def store(self) -> str:
         """An address of the driver's own machine that every host reaches."""
 
     def launcher(self, node: int) -> list[str]:

@@ -34,7 +34,7 @@ class Loopback:
     def peer(self, dialer: int, target: int) -> str:
         return f"{HOST}:{self.relays.port(dialer, target)}"
 
-    def signer(self) -> str:
+    def store(self) -> str:
         return f"{HOST}:{self._base_port + PORT_BLOCKS.step - 2}"
 
     def launcher(self, node: int) -> list[str]:

@@ -15,7 +15,7 @@ from .hosts import Direction
 MAX_VALIDATORS = 64
 P2P_PORT = 7600
 API_PORT = 7601
-SIGNER_PORT = 7650
+STORE_PORT = 7650
 ENCLOSED = "FAULTCHECK_ENCLOSED"
 
 
@@ -61,8 +61,8 @@ class Machines:
     def peer(self, dialer: int, target: int) -> str:
         return self.p2p(target)
 
-    def signer(self) -> str:
-        return f"{self._emulator.addresses[-1]}:{SIGNER_PORT}"
+    def store(self) -> str:
+        return f"{self._emulator.addresses[-1]}:{STORE_PORT}"
 
     def launcher(self, node: int) -> list[str]:
         return self._emulator.launcher(node)

@@ -17,7 +17,7 @@ from urllib.request import ProxyHandler, build_opener
 
 from ..program import Stuck, binary, keyturn, say, until
 from ..record import COMMIT_LIMIT_S
-from . import files, loopback
+from . import files, loopback, store
 from .hosts import Hosts
 from .machines import Machines
 
@@ -27,11 +27,57 @@ EPOCH_BLOCKS = 10
 PRUNING_WINDOW_BLOCKS = 300
 
 
+async def init(
+    directory: Path, count: int, prune: bool, p2p: Callable[[int], str], api: Callable[[int], str]
+) -> None:
+    """Writes a network of protocol version 1, and lists those addresses for it."""
+    shape = ["--validators", count, "--accounts", 1000, "--base-port", 7600]
+    shape += ["--protocol-version", 1]
+    pace = ["--block-ms", BLOCK_MS, "--epoch-blocks", EPOCH_BLOCKS]
+    window = ["--window-blocks", PRUNING_WINDOW_BLOCKS] if prune else []
+    await keyturn("localnet", "init", "--dir", directory, *shape, *pace, *window)
+    (directory / "logs").mkdir(exist_ok=True)
+    listing = json.loads((directory / "network.json").read_text())
+    for node, validator in enumerate(listing["validators"]):
+        validator |= {"api": f"http://{api(node)}", "p2p": p2p(node)}
+    (directory / "network.json").write_text(json.dumps(listing))
+
+
+def config(validator: int, p2p: str, api: str, peers: list[str], discover: bool) -> str:
+    return (
+        f'validator = {validator}\np2p = "{p2p}"\napi = "{api}"\npeers = {json.dumps(peers)}\n'
+        f"workers = 1\ndiscover = {json.dumps(discover)}\n"
+    )
+
+
+def archivers(nodes: Sequence[int]) -> list[int]:
+    return [node for node in nodes if node % 4 == 2]
+
+
+def history(validator: int, prune: bool, keeper: str) -> str:
+    """The end of its `config.toml`. Of each four nodes, the third has an archive."""
+    lines = ["[retention]"]
+    if archivers([validator]):
+        copies = [f'mend_from = ["http://{keeper}"]'] if prune else []
+        lines = [f'archive = "{store.ARCHIVE}"', *copies, *lines]
+    if prune and validator % 4 >= 2:
+        lines.append(f"body_blocks = {EPOCH_BLOCKS}")
+    if not prune or validator % 4 != 3:
+        lines.append("keep_certificates = true")
+    return "".join(f"{line}\n" for line in lines)
+
+
 class Network:
-    def __init__(self, directory: Path, homes: list[Path], hosts: Hosts, prune: bool) -> None:
+    def __init__(
+        self, directory: Path, homes: list[Path], hosts: Hosts, objects: store.Store, prune: bool
+    ) -> None:
         self.directory = directory
         self.hosts = hosts
         *self.nodes, self.twin = range(len(homes))
+        self.store = objects
+        self.archivers = archivers(self.nodes)
+        self.environment = store.environment(hosts.store())
+        self.options = ("--network", directory / "network.json")
         self._homes = homes
         self._prune = prune
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
@@ -43,20 +89,11 @@ class Network:
         return [word for node in nodes for word in ("--home", self.home(node))]
 
     async def found(self) -> None:
-        # The hosts' own addresses replace those that `init` writes.
-        shape = ["--validators", len(self.nodes), "--accounts", 1000, "--base-port", 7600]
-        shape += ["--protocol-version", 1]
-        pace = ["--block-ms", BLOCK_MS, "--epoch-blocks", EPOCH_BLOCKS]
-        window = ["--window-blocks", PRUNING_WINDOW_BLOCKS] if self._prune else []
-        await keyturn("localnet", "init", "--dir", self.directory, *shape, *pace, *window)
-        (self.directory / "logs").mkdir(exist_ok=True)
-        listing = json.loads((self.directory / "network.json").read_text())
-        for node, validator in enumerate(listing["validators"]):
-            validator |= {"api": f"http://{self.hosts.api(node)}", "p2p": self.hosts.p2p(node)}
+        await init(self.directory, len(self.nodes), self._prune, self.hosts.p2p, self.hosts.api)
+        for node in self.nodes:
             first = self.home(node).rename(self.directory / "first")
             await self.install(node, first, first / "data")
             shutil.rmtree(first)
-        (self.directory / "network.json").write_text(json.dumps(listing))
 
     def start(self, nodes: list[int]) -> None:
         for node in nodes:
@@ -67,7 +104,9 @@ class Network:
                 f"--home={self.home(node)}",
             ]
             with self._log(node).open("a") as log:
-                self._processes[node] = subprocess.Popen(command, stdout=log, stderr=log)
+                self._processes[node] = subprocess.Popen(
+                    command, stdout=log, stderr=log, env=self.environment
+                )
 
     def signal(self, nodes: list[int], number: int) -> None:
         for node in nodes:
@@ -166,7 +205,7 @@ class Network:
         await self.hosts.flush(node)
 
     def prunes(self, validator: int) -> bool:
-        return self._prune and validator % 4 == 3
+        return self._prune and validator % 4 >= 2
 
     @asynccontextmanager
     async def running_twin(self, validator: int, disk: Path | None) -> AsyncIterator[None]:
@@ -184,16 +223,12 @@ class Network:
 
     def _configure(self, node: int, validator: int, strangers: Sequence[str] = ()) -> None:
         peers = [self.hosts.peer(node, other) for other in self.nodes if other != validator]
-        peers += strangers
-        prunes = self.prunes(validator)
-        retention = f"body_blocks = {EPOCH_BLOCKS}" if prunes else "keep_certificates = true"
-        (self.home(node) / "config.toml").write_text(
-            f'validator = {validator}\np2p = "{self.hosts.p2p(node)}"\n'
-            f'api = "{self.hosts.api(node)}"\npeers = {json.dumps(peers)}\nworkers = 1\n'
-            # Announced addresses would lead around the relays.
-            f"discover = {json.dumps(self.hosts.peer(0, 1) == self.hosts.p2p(1))}\n"
-            f"[retention]\n{retention}\n"
-        )
+        own = self.hosts.p2p(node), self.hosts.api(node)
+        # Announced addresses would lead around the relays.
+        discover = self.hosts.peer(0, 1) == self.hosts.p2p(1)
+        text = config(validator, *own, [*peers, *strangers], discover)
+        text += history(validator, self._prune, self.hosts.api(0))
+        (self.home(node) / "config.toml").write_text(text)
 
 
 @asynccontextmanager
@@ -207,7 +242,8 @@ async def running(
             hosts = await Machines.start(homes, directory.parent)
         else:
             hosts = await stack.enter_async_context(loopback.running(homes))
-        net = Network(directory, homes, hosts, prune)
+        objects = await stack.enter_async_context(store.running(hosts.store()))
+        net = Network(directory, homes, hosts, objects, prune)
         stack.callback(net.close)
         await net.found()
         yield net

@@ -3,19 +3,26 @@
 from ..program import say, until
 from ..record import REJOIN_LIMIT_S
 from ..recorder.closing import await_rejoin
-from . import changes, episodes
+from . import archive, changes, episodes
 from .episodes import Episode
 from .faults import Faults
 from .follower import follow_payments
 from .forger import Forger
-from .standby import signer_failover
+from .standby import power_cut_with_signers, signer_failover, unstored_votes
 from .storms import storm
+from .treasury import treasury
 
 # What ends each era's episodes.
 CHANGES: list[list[Episode]] = [
-    [changes.to_hybrid, changes.to_version_3],
-    [changes.freeze_and_thaw, changes.to_lattice],
-    [changes.miss_the_window],
+    [archive.damaged_store, changes.to_hybrid, changes.to_version_3],
+    [changes.to_version_4, changes.freeze_and_thaw, changes.to_lattice],
+    [
+        treasury,
+        unstored_votes,
+        changes.miss_the_window,
+        archive.failing_store,
+        archive.restart_without_the_store,
+    ],
 ]
 
 
@@ -32,6 +39,12 @@ async def play(f: Faults, forger: Forger, rounds: int) -> None:
                 await _play(f, episode)
         for ending in endings:
             await _play(f, ending)
+    if f.net.hosts.disks:
+        await _play(f, power_cut_with_signers)
+    if f.net.prunes(f.net.archivers[0]):
+        # By now the store has the nodes' only copy, so they must mend it from another node.
+        await _play(f, archive.damaged_store)
+    await _play(f, archive.inspect_the_store)
     await _play(f, forger.tempt)
 
 

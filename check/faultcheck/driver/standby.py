@@ -1,25 +1,24 @@
-"""An episode for the remote signer: a validator's node and its standby fail in turn."""
+"""Episodes for the remote signer: a node and its standby fail in turn, and nodes die unanswered."""
 
-import shutil
 import signal
-import subprocess
-from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager
-from pathlib import Path
+from collections.abc import AsyncIterator
+from contextlib import AsyncExitStack, asynccontextmanager
 
-from ..program import binary, keyturn, tool, until
-from ..record import REJOIN_LIMIT_S, now
+from ..program import attempt, keyturn, until
+from ..record import COMMIT_LIMIT_S, REJOIN_LIMIT_S, now
 from ..recorder.closing import await_rejoin
+from . import trap, vault
 from .episodes import BLOCKS
 from .faults import Faults
+from .files import RECORD
+from .trap import Trap
+from .vault import Vault
 
 
 async def signer_failover(f: Faults) -> None:
     """The standby runs on the spare host. Unlike a twin, it excuses no conflicting vote."""
     [node], standby = f.pick(1), f.net.twin
-    vault = f.net.directory / f"vault{f.tap.height}"
-    await keyturn("signer", "init", "--dir", vault, "--address", f.net.hosts.signer())
-    async with f.noted("standby", [node]), _signer(vault) as restart, _moved(f, node, vault):
+    async with _with_signers(f, [node]) as [(signer, _)]:
         await await_rejoin(f.tap)
         async with f.net.running_twin(node, None):
             await until(
@@ -34,7 +33,7 @@ async def signer_failover(f: Faults) -> None:
             await _takes_over(f, node, node, "pause")
             f.net.signal([standby], signal.SIGCONT)
             await f.blocks(BLOCKS)
-            restart()
+            signer.restart()
             await f.blocks(BLOCKS)
         await await_rejoin(f.tap)
         await f.blocks(3)
@@ -61,44 +60,69 @@ async def _takes_over(f: Faults, validator: int, host: int, cause: str) -> None:
     )
 
 
+async def unstored_votes(f: Faults) -> None:
+    """All nodes die just after their signers have signed, and before they have stored those votes."""
+    await _die_unanswered(f, signers_die=False)
+
+
+async def power_cut_with_signers(f: Faults) -> None:
+    """The same, but the signers die too."""
+    await _die_unanswered(f, signers_die=True)
+
+
+async def _die_unanswered(f: Faults, signers_die: bool) -> None:
+    async with _with_signers(f, f.net.nodes) as signers:
+        await await_rejoin(f.tap)
+        await f.blocks(BLOCKS)
+        for _, relay in signers:
+            relay.set()
+        await until(lambda: all(r.has_sprung for _, r in signers), COMMIT_LIMIT_S, "their votes")
+        async with f.down(f.outage, f.net.nodes):
+            for signer, relay in signers:
+                relay.clear()
+                if signers_die:
+                    signer.restart()
+        began, held = now(), await _bring_back(f)
+        f.tap.report(0, "unstored", {"signers_die": signers_die}, began, {"held_back": held})
+        await await_rejoin(f.tap)
+        await f.blocks(3)
+        await until(f.tap.all_records_are_whole, REJOIN_LIMIT_S, "whole records")
+
+
+async def _bring_back(f: Faults) -> list[int]:
+    """Waits for three blocks. Returns the nodes that it had to resume for that."""
+    height, resumed = f.tap.height + 2, list[int]()
+
+    def held() -> list[int]:
+        return [n for n in f.net.nodes if f.tap.says(n, "held back") and n not in resumed]
+
+    while f.tap.height <= height:
+        await until(lambda: f.tap.height > height or held(), REJOIN_LIMIT_S, "the nodes' return")
+        for node in held():
+            resumed.append(node)
+            await attempt("resume", *f.net.home_options([node]))
+    return resumed
+
+
 @asynccontextmanager
-async def _signer(vault: Path) -> AsyncIterator[Callable[[], None]]:
-    """Runs the signer. What it gives kills it and starts it again."""
-    processes: list[subprocess.Popen[bytes]] = []
-    log_file = vault.parent / f"logs/{vault.name}.log"
-
-    def end() -> None:
-        for process in processes:
-            process.kill()
-            process.wait()
-
-    def restart() -> None:
-        end()
-        with log_file.open("a") as log:
-            command = [f"{binary()}", "signer", f"--dir={vault}"]
-            processes.append(subprocess.Popen(command, stdout=log, stderr=log))
-
-    restart()
-    try:
-        await until(lambda: "signing" in log_file.read_text(), REJOIN_LIMIT_S, "the signer")
-        yield restart
-    finally:
-        end()
-
-
-@asynccontextmanager
-async def _moved(f: Faults, node: int, vault: Path) -> AsyncIterator[None]:
-    """The node's keys are in the signer meanwhile, and then in its own files again."""
-    home, old = f.net.home(node), vault.with_suffix(".keys")
-    credential = f"KEYTURN_SIGNER_CREDENTIAL={vault / 'operator.json'}"
-    async with f.down("stop", [node]):
-        shutil.move(home / "keys", old)
-        shutil.copy(vault / "node.json", home / "signer.json")
-        await tool("env", credential, binary(), "key", "import", "--home", home, *old.glob("*.key"))
-    try:
-        yield
-    finally:
-        async with f.down("stop", [node]):
-            (home / "signer.json").unlink()
-            shutil.move(old, home / "keys")
-            await f.net.hosts.flush(node)
+async def _with_signers(f: Faults, nodes: list[int]) -> AsyncIterator[list[tuple[Vault, Trap]]]:
+    """Each node's keys are in a signer of its own meanwhile, and then in its files again."""
+    async with f.noted("standby", nodes), AsyncExitStack() as stack:
+        signers, host = [], f.net.hosts.store().rpartition(":")[0]
+        for node in nodes:
+            directory = f.net.directory / f"vault{node}.{f.tap.height}"
+            relay = stack.enter_context(trap.running(directory / RECORD, host))
+            await keyturn("signer", "init", "--dir", directory, "--address", f"{host}:{relay.port}")
+            process = vault.running(directory, f"{trap.SIGNER_HOST}:{relay.port}")
+            signers.append((await stack.enter_async_context(process), relay))
+        async with f.down("stop", nodes):
+            for node, (signer, _) in zip(nodes, signers, strict=True):
+                await signer.take(f.net.home(node))
+                await f.net.hosts.flush(node)
+        try:
+            yield signers
+        finally:
+            async with f.down("stop", nodes):
+                for node in nodes:
+                    vault.use_files(f.net.home(node))
+                    await f.net.hosts.flush(node)

@@ -57,6 +57,19 @@ def _is_past(facts: Facts, sample: Exchange, time: float) -> bool:
     return bool(sound and sample.sent > time and gauges["height"] > facts.known.at(time) + 2)
 
 
+def unstored_votes_cost_nothing(facts: Facts, tally: Tally) -> None:
+    """Nodes that die between their signers' votes and their own writes need no operator"""
+    marks = 0
+    for trial in facts.asked("unstored"):
+        with tally.case(trial):
+            held = trial.answer["held_back"]
+            require(not held, f"nodes {held} were held back after a crash with intact disks")
+        since = (e for e in facts.answered("status") if trial.sent < e.sent < trial.done)
+        marks += len({e.node for e in since if e.answer.get("record_lost")})
+    tally.applies = tally.cases > 0
+    tally.note = f"{marks} nodes marked their records"
+
+
 def held_back(facts: Facts, tally: Tally) -> None:
     """With a third of the records lost in a stall, under a third resume without their operators"""
     members = facts.genesis.committee.members

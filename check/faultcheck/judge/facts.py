@@ -9,7 +9,7 @@ from typing import Any, TypeVar, cast
 
 from keyturn.accounts import Entry, Role, Statement, StatementPage
 from keyturn.blocks import Evidence, Handover, Header
-from keyturn.encoding import decode, encode, from_hex
+from keyturn.encoding import decode, from_hex
 from keyturn.errors import Invalid, require
 from keyturn.schedule import Schedule
 from keyturn.transfers import Order, Transfer
@@ -22,6 +22,7 @@ T = TypeVar("T")
 Life = tuple[int, int | None]
 """A node, and how often it has restarted if that is certain."""
 
+NEWEST_VERSION = 4
 # Stands in where an answer has too few results. No rule allows its code.
 NO_RESULT = {"error": {"code": "no result"}}
 
@@ -116,6 +117,10 @@ class Facts:
         final = self.headers[height].hash if height else self.genesis.hash
         require(block == final, f"block {height} is {block.hex()} here and finally {final.hex()}")
 
+    def first_of_version(self, version: int) -> int | None:
+        heights = (h for h in self.headers if self.schedule.committee(h).version >= version)
+        return min(heights, default=None)
+
     def statement(self, exchange: Exchange) -> Statement:
         page = parse(StatementPage, exchange.answer["page"])
         self.require_on_chain(page.header.height, page.header.hash)
@@ -172,9 +177,7 @@ class Facts:
         for transfer in {send.transfer for send in self.sends}:
             keys = self.record.accounts[transfer.order.sender]
             with suppress(Invalid):
-                keys.check(
-                    transfer.signatures, self.genesis.hash, "transfer", encode(transfer.order)
-                )
+                transfer.check(keys, self.genesis.hash, NEWEST_VERSION)
                 genuine.add(transfer)
         return genuine
 

@@ -148,11 +148,7 @@ def pays_once(facts: Facts, tally: Tally) -> None:
     for run in facts.asked("pay"):
         with tally.case(run):
             require(run.answer.get("unpaid") == [], f"it did not pay all: {run.answer}")
-            *_, read = (
-                e for e in facts.answered("payer") if e.args["account"] == run.args["payer"]
-            )
-            balance = _proved_balance(facts, read)
-            require(balance == run.args["rest"], f"it left {balance}")
+            require_rest(facts, run)
     for run in facts.asked("load"):
         with tally.case(run):
             # It cannot start while every node is down.
@@ -160,6 +156,13 @@ def pays_once(facts: Facts, tally: Tally) -> None:
                 require(run.answer.get("bad_receipts") == 0, f"the load failed: {run.answer}")
     settled = sum(run.answer.get("settled", 0) for run in facts.asked("load"))
     tally.note = f"{settled} background transfers"
+
+
+def require_rest(facts: Facts, run: Exchange) -> None:
+    """The payer's last proved balance is what the run should have left."""
+    *_, read = (e for e in facts.answered("payer") if e.args["account"] == run.args["payer"])
+    balance = _proved_balance(facts, read)
+    require(balance == run.args["rest"], f"it left {balance}")
 
 
 def follows_once(facts: Facts, tally: Tally) -> None:

@@ -21,6 +21,8 @@ ERRORS = {
         "beyond_window",
         "frozen",
         "needs_version3",
+        "needs_version4",
+        "out_of_turn",
     },
     404: {"not_found"},
     408: {"timeout"},

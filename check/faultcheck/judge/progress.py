@@ -4,7 +4,7 @@ from itertools import pairwise
 
 from keyturn.errors import require
 
-from ..record import COMMIT_LIMIT_S, REJOIN_LIMIT_S, RESUME_LIMIT_S, STOP_LIMIT_S
+from ..record import COMMIT_LIMIT_S, REJOIN_LIMIT_S, RESUME_LIMIT_S, STOP_LIMIT_S, TAKEOVER_LIMIT_S
 from .facts import Facts
 from .tally import Tally
 
@@ -68,6 +68,15 @@ def resumes_in_time(facts: Facts, tally: Tally) -> None:
                 require(took_s <= RESUME_LIMIT_S, f"three blocks took {took_s:.1f} s")
     _limit_gaps(facts, tally, RESUME_LIMIT_S)
     tally.note = f"worst of {returns} returns {worst_s:.1f} s"
+
+
+def takes_over_in_time(facts: Facts, tally: Tally) -> None:
+    """A standby votes within five seconds of the active node's failure"""
+    for takeover in facts.asked("takeover"):
+        with tally.case(takeover):
+            took_s = takeover.answer["took_s"]
+            require(took_s <= TAKEOVER_LIMIT_S, f"it took {took_s:.1f} s")
+    tally.applies = tally.cases > 0
 
 
 def stops_in_time(facts: Facts, tally: Tally) -> None:

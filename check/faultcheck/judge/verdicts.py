@@ -3,7 +3,19 @@
 from collections.abc import Callable
 
 from ..record import Record
-from . import anchors, chain, disks, isolation, money, nodes, progress, version_3
+from . import (
+    anchors,
+    archives,
+    chain,
+    disks,
+    inclusion,
+    isolation,
+    money,
+    nodes,
+    progress,
+    version_3,
+    version_4,
+)
 from .facts import Facts
 from .tally import Tally
 
@@ -55,8 +67,26 @@ RULES: list[Rule] = [
     anchors.forger_misleads_nobody,
     version_3.owner_returns,
     money.follows_once,
+    version_4.starts_at_its_height,
+    version_4.holders_sign_together,
+    version_4.long_orders_take_turns,
+    version_4.right_sent_records,
+    version_4.backup_pays_nothing_again,
+    version_4.treasury_pays_once,
+    archives.votes_without_its_store,
+    archives.prunes_only_what_is_stored,
+    archives.history_outlasts_the_store,
+    disks.unstored_votes_cost_nothing,
+    progress.takes_over_in_time,
+    inclusion.accepted_is_included,
 ]
-TIMED: set[Rule] = {progress.resumes_in_time, progress.stops_in_time, isolation.hands_back_in_time}
+TIMED: set[Rule] = {
+    progress.resumes_in_time,
+    progress.stops_in_time,
+    isolation.hands_back_in_time,
+    progress.takes_over_in_time,
+    inclusion.accepted_is_included,
+}
 
 
 def apply(rule: Rule, facts: Facts) -> Tally:

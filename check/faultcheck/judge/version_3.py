@@ -17,9 +17,7 @@ REFUSALS = {
 
 def bulks_start_with_it(facts: Facts, tally: Tally) -> None:
     """A bulk counts from version 3's first block on, and not before"""
-    start = next(
-        (h for h in sorted(facts.headers) if facts.schedule.committee(h).version >= 3), None
-    )
+    start = facts.first_of_version(3)
     bulks = [send for send in facts.sends if isinstance(send.transfer.order.action, Bulk)]
     alone = {send.order.id for send in facts.sends if send.order == send.transfer.order}
     committed = {s.order.id for s in bulks if s.order.id in facts.by_id} - alone

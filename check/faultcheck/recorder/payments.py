@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import deque
+from collections.abc import Coroutine
 from dataclasses import replace
 from random import Random
 from typing import Any
@@ -10,18 +11,21 @@ from keyturn.encoding import encode
 from keyturn.signer import Signer
 from keyturn.transfers import Order, Pay, Transfer
 
+from .accounts import FUNDS, Board
 from .tap import Tap
 
-FUNDS = 1_000_000
 GROUP_SIZE = 12
 BULK_SIZE = 8
 MAX_BACKOFF_S = 2.0
-FINAL_ERRORS = {"conflict", "expired", "forged", "malformed", "unknown_sender"}
+FINAL_ERRORS = {"conflict", "expired", "forged", "malformed", "unknown_sender", "out_of_turn"}
 
 
 class Payments:
     def __init__(self, tap: Tap, signers: list[Signer], random: Random) -> None:
-        self.signers = {signer.keys.account_id: signer for signer in signers}
+        self.signers: dict[bytes, Signer | Board] = {s.keys.account_id: s for s in signers}
+        self.senders = list(self.signers)
+        """Those that pay each other at random. The rest pay by long orders."""
+        self.is_over = False
         self.orders: list[Order] = []
         self.recent: deque[Order] = deque(maxlen=50)
         """Those that were last sent or answered, where a stale node would show."""
@@ -32,7 +36,7 @@ class Payments:
     async def send(self, rate: float) -> None:
         """Starts stories at this rate, whatever became of the earlier ones."""
         weights = {
-            self._pay: 8,
+            self.pay: 8,
             self._pay_through_two_nodes: 2,
             self._resend_later: 2,
             self._conflict: 2,
@@ -45,49 +49,67 @@ class Payments:
         while True:
             await asyncio.sleep(self._random.expovariate(rate))
             [story] = self._random.choices(list(weights), list(weights.values()))
-            task = asyncio.create_task(story(self._order()))
-            self.open.add(task)
-            task.add_done_callback(self.open.discard)
+            self.begin(story(self._order()))
 
-    async def _pay(self, order: Order) -> None:
-        await self._insist(self._sign(order))
+    def begin(self, story: Coroutine[None, None, None]) -> None:
+        task = asyncio.create_task(story)
+        self.open.add(task)
+        task.add_done_callback(self.open.discard)
+
+    def add(self, board: Board) -> None:
+        """It pays and is paid from now on, and a thief tries it at once."""
+        self.signers[board.keys.account_id] = board
+        self.senders.append(board.keys.account_id)
+        self.begin(self._forge(self._order(board.keys.account_id)))
+
+    async def give(self, receiver: bytes) -> None:
+        """Pays a little from an account that no freeze stops."""
+        strong = [a for a in self.senders if self.signers[a].keys.suite.strength > 0]
+        order = replace(self._order(self._random.choice(strong)), action=Pay(receiver, 1))
+        await self.pay(order)
+
+    async def pay(self, order: Order) -> None:
+        await self.insist(self.sign(order))
 
     async def _pay_through_two_nodes(self, order: Order) -> None:
-        await asyncio.gather(self._pay(order), self._pay(self._renewed(order)), self._pay(order))
+        await asyncio.gather(self.pay(order), self.pay(self._renewed(order)), self.pay(order))
 
     async def _resend_later(self, order: Order) -> None:
-        transfer = self._sign(order)
-        await self._insist(transfer)
+        transfer = self.sign(order)
+        await self.insist(transfer)
         await asyncio.sleep(self._random.uniform(0, 5))
-        await self._insist(transfer)
-        await self._pay(self._renewed(order))
+        await self.insist(transfer)
+        await self.pay(self._renewed(order))
 
     async def _conflict(self, order: Order) -> None:
         async def rival() -> None:
             await asyncio.sleep(self._random.choice([0, 0, 0.2, 3]))
-            await self._pay(replace(order, action=self._action()))
+            await self.pay(replace(order, action=self._action()))
 
-        await asyncio.gather(self._pay(order), rival())
+        await asyncio.gather(self.pay(order), rival())
 
     async def _doomed(self, order: Order) -> None:
         receiver = self._action().receiver
         overdraft = Pay(receiver, FUNDS * len(self.signers) + 1)
         actions = [overdraft, Pay(receiver, 0), Pay(self._random.randbytes(32), 1)]
-        await self._pay(replace(order, action=self._random.choice(actions)))
+        await self.pay(replace(order, action=self._random.choice(actions)))
 
     async def _short_lived(self, order: Order) -> None:
         last_valid = self._tap.height + self._random.randrange(4)
-        if await self._insist(self._sign(replace(order, last_valid=last_valid))) == "expired":
-            await self._pay(order)
+        if await self.insist(self.sign(replace(order, last_valid=last_valid))) == "expired":
+            await self.pay(order)
 
     async def _forge(self, order: Order) -> None:
         """Of a hybrid sender's signatures, these leave one half or spoil one."""
-        good = self._sign(order).signatures
+        good = self.sign(order).signatures
         spoiled = good[:-20] + bytes([good[-20] ^ 1]) + good[-19:]
         halves = [half for half in (good[:64], good[64:]) if half != good]
         stranger = self._random.choice([s for a, s in self.signers.items() if a != order.sender])
         others = order.sign(stranger, self._tap.genesis.hash).signatures
-        await self._insist(Transfer(order, self._random.choice([spoiled, others, *halves])))
+        forgeries = [self._random.choice([spoiled, others, *halves])]
+        if isinstance(board := self.signers[order.sender], Board):
+            forgeries += board.forgeries(order, self._tap.genesis.hash)
+        await asyncio.gather(*(self.insist(Transfer(order, forgery)) for forgery in forgeries))
 
     async def _overlapping_bulks(self, order: Order) -> None:
         """Each payment races in two bulks, and one also alone and one against a rival.
@@ -97,7 +119,7 @@ class Payments:
         references = (self._random.randbytes(16) for _ in range(self._random.randint(2, BULK_SIZE)))
         orders = [replace(order, reference=r, action=self._action()) for r in references]
         if self._tap.version < 3:
-            body = {"transfers": [encode(self._sign(Order.bulk(orders))).hex()]}
+            body = {"transfers": [encode(self.sign(Order.bulk(orders))).hex()]}
             await self._tap.ask(self._node(), "submit", body)
             await self._pay_all(orders)
             return
@@ -108,40 +130,44 @@ class Payments:
         await asyncio.gather(self._pay_all([*bulks, orders[-1], twice]), self._forge(bulks[0]))
 
     async def _pay_all(self, orders: list[Order]) -> None:
-        await asyncio.gather(*map(self._pay, orders))
+        await asyncio.gather(*map(self.pay, orders))
 
     async def _pay_a_group(self, order: Order) -> None:
-        transfers = [self._sign(order), *(self._sign(self._order()) for _ in range(GROUP_SIZE))]
+        transfers = [self.sign(order), *(self.sign(self._order()) for _ in range(GROUP_SIZE))]
         exchange = await self._tap.ask(
             self._node(), "submit", {"transfers": [encode(t).hex() for t in transfers]}
         )
         results = exchange.answer["results"] if exchange.ok else [None] * len(transfers)
         pairs = zip(transfers, results, strict=True)
-        await asyncio.gather(*(self._insist(t) for t, result in pairs if not _ending(result)))
+        await asyncio.gather(*(self.insist(t) for t, result in pairs if not _ending(result)))
 
-    async def _insist(self, transfer: Transfer) -> str:
+    async def insist(self, transfer: Transfer) -> str:
         """Sends the same bytes to one node after another, until an answer is final."""
-        encoded, members, backoff_s = encode(transfer).hex(), transfer.order.members(), 0.1
-        body = {"transfer": encoded} if len(members) == 1 else {"transfers": [encoded]}
-        while not (ending := _ending((await self._tap.ask(self._node(), "submit", body)).answer)):
+        backoff_s = 0.1
+        while not (ending := await self.send_once(transfer)):
             await asyncio.sleep(backoff_s)
             backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
-        self.recent += members
+        self.recent += transfer.order.members()
         return ending
 
-    def _order(self) -> Order:
-        sender = self._random.choice(list(self.signers))
+    async def send_once(self, transfer: Transfer) -> str | None:
+        encoded, is_single = encode(transfer).hex(), len(transfer.order.members()) == 1
+        body = {"transfer": encoded} if is_single else {"transfers": [encoded]}
+        return _ending((await self._tap.ask(self._node(), "submit", body)).answer)
+
+    def _order(self, sender: bytes | None = None) -> Order:
+        sender = sender or self._random.choice(self.senders)
         last_valid = self._tap.height + self._tap.genesis.window_blocks // 2
         return Order(sender, self._random.randbytes(16), last_valid, self._action())
 
     def _action(self) -> Pay:
         """Large enough that accounts run dry, so outcomes depend on the order of execution."""
-        return Pay(self._random.choice(list(self.signers)), self._random.randrange(1, FUNDS // 4))
+        return Pay(self._random.choice(self.senders), self._random.randrange(1, FUNDS // 4))
 
     def _renewed(self, order: Order) -> Order:
         return replace(order, last_valid=order.last_valid + 1)
 
-    def _sign(self, order: Order) -> Transfer:
+    def sign(self, order: Order) -> Transfer:
         self.orders += order.members()
         self.recent += order.members()
         return order.sign(self.signers[order.sender], self._tap.genesis.hash)

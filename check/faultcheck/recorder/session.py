@@ -11,19 +11,23 @@ from typing import Any
 
 import aiohttp
 
-from keyturn.encoding import encode
 from keyturn.genesis import Genesis
 from keyturn.signer import Signer
 
-from ..program import Stuck, keyturn, say, until
+from ..program import Stuck, say, until
 from ..record import ACCOUNTS, EXCHANGES, FINISHED, GENESIS, REJOIN_LIMIT_S, WALLETS
 from . import closing
+from .accounts import Board, Opener
 from .forgery import audit_forgeries
-from .payments import FUNDS, Payments
+from .long_orders import LongOrders
+from .payments import Payments
 from .reads import keep_reading
 from .tap import Tap
 
 SUITES = ["classical"] * 8 + ["hybrid", "hybrid", "lattice"]
+# The holders of the joint accounts. A freeze catches the first, by its weakest holder.
+BOARDS = [["classical", "hybrid", "lattice"], ["lattice"] * 4]
+TREASURY = ["hybrid", "lattice", "lattice"]
 
 
 async def record(
@@ -39,14 +43,15 @@ async def record(
     urls = [url.rstrip("/") for url in urls or (validator["api"] for validator in validators)]
     if len(urls) != len(validators):
         raise Stuck(f"give a URL for each of the {len(validators)} validators, in order")
-    retention = [_retention(Path(validator["home"])) for validator in validators]
+    retention = [_retention(network / f"node{node}") for node in range(len(validators))]
     shutil.copy(network / GENESIS, out / GENESIS)
-    signers = await asyncio.gather(*(_open(network, urls, out, i) for i in range(len(SUITES))))
-    (out / ACCOUNTS).write_text(json.dumps([encode(signer.keys).hex() for signer in signers]))
+    opener = Opener(
+        out / WALLETS, ("--network", network / "network.json", "--node", ",".join(urls))
+    )
     with (out / EXCHANGES).open("w", encoding="utf-8") as file:
         async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
             tap = Tap(Genesis.load(out / GENESIS), urls, session, file)
-            failures = await _record(tap, retention, signers, out, Random(seed), rate, meanwhile)
+            failures = await _record(tap, retention, opener, out, Random(seed), rate, meanwhile)
     (out / FINISHED).touch()
     return failures
 
@@ -55,22 +60,37 @@ def _retention(home: Path) -> dict[str, Any]:
     """Unknown, and so the default, for a home on another machine."""
     config = home / "config.toml"
     settings = tomllib.loads(config.read_text()) if config.exists() else {}
-    return dict(settings.get("retention", {}))
+    retention = dict(settings.get("retention", {}))
+    if "archive" in settings:
+        # It must still serve what it prunes.
+        retention.pop("body_blocks", None)
+    return retention
 
 
-async def _open(network: Path, urls: list[str], out: Path, index: int) -> Signer:
-    """New accounts, so that the record holds every payment that they ever make."""
-    wallet = out / WALLETS / str(index)
-    await keyturn("account", "new", wallet, "--suite", SUITES[index])
-    source = ("--network", network / "network.json", "--node", ",".join(urls), "--from", "test:0")
-    await keyturn("account", "open", wallet / "account.json", "--amount", FUNDS, *source)
-    return Signer.load(*wallet.glob("keys/*.key"))
+def _pay_by_long_orders(
+    tap: Tap, payments: Payments, signer: Signer | Board, random: Random
+) -> None:
+    payments.signers[signer.keys.account_id] = signer
+    payments.begin(LongOrders(tap, payments, signer.keys.account_id, random).send())
+
+
+async def _add_joint_accounts(tap: Tap, payments: Payments, opener: Opener, random: Random) -> None:
+    while tap.version < 4:
+        if payments.is_over:
+            return
+        await asyncio.sleep(0.1)
+    for number, suites in enumerate(BOARDS):
+        payments.add(await opener.joint(tap, f"board{number}", suites, random))
+    _pay_by_long_orders(
+        tap, payments, await opener.joint(tap, "treasury", TREASURY, random), random
+    )
+    tap.has_joint_accounts = True
 
 
 async def _record(
     tap: Tap,
     retention: list[dict[str, Any]],
-    signers: list[Signer],
+    opener: Opener,
     out: Path,
     random: Random,
     rate: float,
@@ -86,11 +106,15 @@ async def _record(
             say(f"stuck: {stuck}")
             failures.append(stuck)
 
+    suites = enumerate([*SUITES, "hybrid"])
+    *signers, patient = await asyncio.gather(*(opener.sole(f"{n}", suite) for n, suite in suites))
     payments = Payments(tap, signers, Random(random.random()))
     async with asyncio.TaskGroup() as group:
         watchers = [group.create_task(tap.watch(node)) for node in tap.nodes]
         await step(closing.await_rejoin(tap))
         sender = group.create_task(payments.send(rate))
+        _pay_by_long_orders(tap, payments, patient, Random(random.random()))
+        payments.begin(_add_joint_accounts(tap, payments, opener, Random(random.random())))
         readers = [
             group.create_task(keep_reading(tap, node, payments, Random(random.random())))
             for node in tap.nodes
@@ -99,6 +123,7 @@ async def _record(
         await step(meanwhile(tap))
         say("closing")
         sender.cancel()
+        payments.is_over = True
         await step(until(lambda: not payments.open, REJOIN_LIMIT_S, "the last payments"))
         for task in [*readers, *payments.open]:
             task.cancel()
@@ -114,4 +139,6 @@ async def _record(
         for task in watchers:
             task.cancel()
     await step(closing.read_chain(tap))
+    owners = [signer.keys.to_json() for signer in payments.signers.values()]
+    (out / ACCOUNTS).write_text(json.dumps(owners))
     return failures

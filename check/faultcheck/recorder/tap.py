@@ -16,6 +16,7 @@ REQUEST_TIMEOUT_S = 5.0
 CLOSING_TIMEOUT_S = 30.0
 STATUS_EVERY_S = 0.1
 STREAM_LINES = 3
+FIRST_RECEIPTS = 20
 METRICS_EVERY_POLLS = 5
 GAUGES = re.compile(
     r"^keyturn_(height|voting|record_lost|p2p_validators|p2p_guests) (\d+)", re.MULTILINE
@@ -58,6 +59,10 @@ class Tap:
         self.suite = str(genesis.suite)
         self.version = genesis.version
         """The newest that any node has shown to be in force."""
+        self.acknowledged = 0
+        """The highest block in which a node has acknowledged a payment."""
+        self.first_receipts: list[dict[str, Any]] = []
+        self.has_joint_accounts = False
         self._session = session
         self._file = file
 
@@ -65,7 +70,8 @@ class Tap:
         self, node: int, route: str, args: dict[str, Any] | None = None, closing: bool = False
     ) -> Exchange:
         args = args or {}
-        sent, status, answer, failure = now(), 0, None, None
+        sent, status, failure = now(), 0, None
+        answer: Any = None
         try:
             async with asyncio.timeout(CLOSING_TIMEOUT_S if closing else REQUEST_TIMEOUT_S):
                 status, answer = await self._request(node, route, args)
@@ -85,6 +91,10 @@ class Tap:
                 self.suite = self.statuses[node]["suite"]
         elif route == "metrics" and exchange.ok:
             self.links[node] = exchange.answer["p2p_validators"] + exchange.answer["p2p_guests"]
+        elif route == "submit" and exchange.ok:
+            receipts = [r for r in answer.get("results", [answer]) if "outcome" in r]
+            self.acknowledged = max([self.acknowledged, *(r["height"] for r in receipts)])
+            self.first_receipts += receipts[: FIRST_RECEIPTS - len(self.first_receipts)]
         elif route == "schedule" and exchange.ok:
             self.version = max(self.version, exchange.answer["version"])
         return exchange

@@ -1,0 +1,1 @@
+"""A run on separate machines, which share nothing but a plan and the time."""

@@ -1,0 +1,101 @@
+"""Episodes for the nodes that keep their history in an object store, which fails."""
+
+import asyncio
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+
+from ..program import attempt, until
+from ..record import GENESIS, REJOIN_LIMIT_S, now
+from ..recorder.closing import audit, await_backfill, await_rejoin
+from .faults import Faults, Held
+from .network import EPOCH_BLOCKS
+from .store import ARCHIVE, Trouble, garbled
+
+# The docs promise no alert for a store that is only slow.
+SLOW = (Trouble.HUNG, Trouble.MUTE)
+
+
+async def failing_store(f: Faults) -> None:
+    """It fails in each way for more than an epoch, and the nodes then catch up with it."""
+    nodes = f.net.archivers
+    for trouble in f.random.sample(list(Trouble), len(Trouble)):
+        await _await_archived(f)
+        async with _troubled(f, trouble):
+            await f.blocks(EPOCH_BLOCKS + 3)
+            if trouble not in SLOW:
+                await until(
+                    lambda: all(f.tap.statuses[node].get("archive_trouble") for node in nodes),
+                    REJOIN_LIMIT_S,
+                    f"an alert of a store that {trouble.value}",
+                )
+
+
+async def restart_without_the_store(f: Faults) -> None:
+    """One node is wiped and the others lose power, and all must vote while the store is away."""
+    wiped, *rest = f.net.archivers
+    async with _troubled(f, Trouble.AWAY, "slow_store"):
+        async with (
+            f.down("wiped_data", [wiped]),
+            f.down(f.outage, [*rest, *f.others([wiped, *rest])[:1]]),
+        ):
+            pass
+        await await_rejoin(f.tap)
+        await f.blocks(3)
+
+
+def _troubled(f: Faults, trouble: Trouble, kind: str = "") -> Held:
+    @asynccontextmanager
+    async def held() -> AsyncIterator[None]:
+        f.net.store.trouble = trouble
+        try:
+            yield
+        finally:
+            f.net.store.trouble = None
+
+    kind = kind or ("slow_store" if trouble in SLOW else "failed_store")
+    return f.noted(kind, f.net.archivers, held())
+
+
+async def damaged_store(f: Faults) -> None:
+    """It loses one of the first epochs' bodies, and changes a byte of another's."""
+    await f.blocks(max(0, 3 * EPOCH_BLOCKS - f.tap.height))
+    await _await_archived(f)
+    objects = f.net.store.objects
+    lost, changed = f.random.sample([f"main/bodies/{epoch:012}.bodies" for epoch in range(3)], 2)
+    async with f.noted("damaged_store", f.net.archivers):
+        objects.pop(lost, None)
+        if changed in objects:
+            objects[changed] = garbled(objects[changed])
+
+
+async def inspect_the_store(f: Faults) -> None:
+    """Each node must serve all history, and the store must then hold it by itself."""
+    tap, genesis = f.tap, f.net.directory / GENESIS
+    await await_backfill(tap, {node: {} for node in f.net.archivers})
+    for node in f.net.archivers:
+        await audit(tap, node, genesis, "transfers", "served")
+        for answer in tap.first_receipts:
+            held = {"account": answer["sender"], "reference": answer["reference"]}
+            await asyncio.gather(
+                tap.ask(node, "transfer", {"id": answer["id"]}, closing=True),
+                tap.ask(node, "reference", held, closing=True),
+            )
+    height = await _await_archived(f)
+    options = ("--genesis", genesis, "--archive", ARCHIVE, "--depth", "transfers", "--to", height)
+    began, report = now(), await attempt("audit", *options, environment=f.net.environment)
+    answer = {"audit": report, "changes": f.net.store.changes}
+    tap.report(0, "store", {"nodes": f.net.archivers, "through": height}, began, answer)
+
+
+async def _await_archived(f: Faults) -> int:
+    """Waits until every node has the last finished epoch in the store, and returns its end."""
+    height = max(0, f.tap.height // EPOCH_BLOCKS * EPOCH_BLOCKS - 1)
+
+    def is_done(node: int) -> bool:
+        status = f.tap.statuses[node]
+        return (status.get("archived") or 0) >= height and not status.get("archive_trouble")
+
+    await until(
+        lambda: all(map(is_done, f.net.archivers)), REJOIN_LIMIT_S, f"block {height} to be archived"
+    )
+    return height
