@@ -138,6 +138,17 @@ fn an_archive_gets_every_certificate_that_any_peer_has() {
 }
 
 #[test]
+fn a_node_that_keeps_certificates_gets_those_of_the_bodies_that_it_does_not_keep() {
+    let (genesis, source) = &*LONG;
+    let own = Settings { archive: true, body_blocks: Some(50), ..settings() };
+    let mut node = Node::start(genesis, MemoryChain::new(genesis), own);
+    node.link(source);
+    while node.step().unwrap() {}
+    assert_eq!(node.disk.extent().bodies_from, Height(156));
+    assert_eq!(node.disk.certificate_gap(), None);
+}
+
+#[test]
 fn a_synced_node_proves_every_block_and_serves_the_next_node() {
     let (genesis, source) = &*LONG;
     let mut first = Node::start(genesis, MemoryChain::new(genesis), settings());

@@ -7,6 +7,7 @@ use std::time::Duration;
 use keyturn_chain::{Certificate, Height};
 use keyturn_storage::Proofs;
 
+use super::backfill::Backfill;
 use super::peers::{Peers, Worth};
 use crate::Peer;
 use crate::executor::{Chain, Failure};
@@ -40,24 +41,25 @@ impl Certificates {
         }
     }
 
-    /// Notes the highest gap among the blocks whose bodies are held. Others come with their bodies.
-    fn note_gap(&mut self, chain: &Chain, peers: &Peers) {
+    /// Notes the highest gap, unless its certificates will come with their bodies.
+    fn note_gap(&mut self, chain: &Chain, backfill: &Backfill, peers: &Peers) {
         let Some(top) = chain.storage.certificate_gap() else { return };
         let lowest = match self.last_gap.filter(|&(last, _)| last == top) {
             Some((_, since)) if peers.now() < since + RETRY => return,
             Some(_) => top,
             None => top.back(GAP_BLOCKS - 1),
         };
-        let first_body = chain.storage.extent().bodies_from;
-        if top >= first_body && peers.anyone_suits(&Ask::Certificate { height: top }, top) {
-            (lowest.max(first_body).0..=top.0).for_each(|height| self.note(Height(height)));
+        if !backfill.wants(top) && peers.anyone_suits(&Ask::Certificate { height: top }, top) {
+            let lowest = lowest.max(chain.storage.headers_from()).max(Height(1));
+            let heights = (lowest.0..=top.0).map(Height).filter(|it| !backfill.wants(*it));
+            heights.for_each(|height| self.note(height));
             self.last_gap = Some((top, peers.now()));
         }
     }
 
-    pub fn plan(&mut self, chain: &Chain, peers: &mut Peers) {
+    pub fn plan(&mut self, chain: &Chain, backfill: &Backfill, peers: &mut Peers) {
         if self.tries.is_empty() {
-            self.note_gap(chain, peers);
+            self.note_gap(chain, backfill, peers);
         }
         let newest: Vec<_> = self.tries.keys().rev().take(WINDOW).copied().collect();
         for (height, ask) in newest.into_iter().map(|at| (at, Ask::Certificate { height: at })) {

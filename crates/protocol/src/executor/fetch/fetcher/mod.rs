@@ -106,7 +106,7 @@ impl Fetcher {
                 self.backfill.step((chain, applied_state), &mut self.peers, &mut self.bodies, out);
             unless_mendable(chain, filled)?;
             if self.archive {
-                self.bodies.lacking.plan(chain, &mut self.peers);
+                self.bodies.lacking.plan(chain, &self.backfill, &mut self.peers);
             }
             self.past.step(chain, &mut self.peers, Some(out))?;
         } else if applied_state.base().is_none() && !self.snapshot.is_restoring() {
