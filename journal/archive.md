@@ -103,3 +103,9 @@ snapshots. That is 22 million objects to write. Each node reads them about three
 
 Eight reads for clients run at once, on threads of low priority, and share one `sync_mbit_s`. The scrub of an old epoch leaves out snapshots, and checks only the
 checksums of blocks' own certificates. Besides MinIO and the mocks, the stores ran once against SeaweedFS 4.18 and once against Azurite.
+
+## Sixteen machines
+
+Seven million singly signed payments took one machine 113 to 160 s, with a median of 140.5. Sixteen parts cut by bytes took 13.05 s with their join, which is 10.8 times as fast. A queue of 52 parts was meant to even
+out unequal processors, and lost with 16.07 s: each part loads a snapshot, so the parts took 138 s of processor time against 121.5. A missing range, a lost object, a flipped bit and a false snapshot were each caught,
+there and on 20 million payments. The run on 20 million gave no ratio, since its script did not wait for the whole audit.

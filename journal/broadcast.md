@@ -166,3 +166,15 @@ Switches that changed every eight blocks compared rules within one run, on the s
 - **Partitions as silent power cuts.** Changing the test network's partition stalls a fifth of the *other* machines for 200 ms, even when it is healed with the far side off. Several timelines
   were of that alone. The silent waves now freeze their nodes, and cut the power later.
 - **The guess that dead relays mattered for their batches.** They mattered for the draft, and through the rules that were meant to find them.
+
+## The whole runs
+
+| Migration run on 150 machines, in this order | p99, ms | Worst ten seconds | Longest gap |
+|---|---|---|---|
+| Release 0.2 | 893 | 1,272 | 986 |
+| All of the above but the rule on blame | 901 | 1,204 | 867 |
+| With it | 868 | 1,155 | 777 |
+
+**The same run with lattice accounts collapsed, and the cause is not traced.** It kept up while all were there, on cores that were three quarters busy. The first wave took the p99 to 3 s and more, and from the second
+on the backlog only grew, to waits of two minutes and a gap of 20 s. Two things are suspect. With 30% down the slowest live machines set the pace, where before they could trail. And each node that returns fetches
+410 MB from those machines. Bodies without their signatures would cut that to a twentieth. The next step is a timeline of the first wave.

@@ -84,3 +84,8 @@ cores, before any that a network takes. Deriving keys ahead and waking once a bu
 | Keeping the state tree's leaves, under version 4 | Execution took 1.37 µs against 1.43 in bulks, and the same singly, for 32 MB a million accounts |
 | Huge pages, with `MIMALLOC_ALLOW_THP=1` | A node took 6% less in bulks, in one pair of runs. They stay off, for the memory that they take |
 | Twice the patience for a leader that verifies a backlog | No gain that showed in one run |
+
+## 150 machines of four cores
+
+[Performance](../docs/performance.md#more-load) has the rates. 130,000 Ed25519 transfers a second waited 1.1 to 1.3 s for 100 of 120 s, and then up to 2.9 s for six seconds. That episode is not traced, and
+neither is the limit of 300,000 in bulks, since those runs kept no timelines. Returning under lattice load took 17 to 24 s, where four validators on loopback had taken 8 or 9.

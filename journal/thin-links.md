@@ -65,3 +65,12 @@ two votes each hold it for about 50 ms. Pacing gains little on these machines, w
 - A paced link wrote all that waited for a peer at once. So the leader's vote went along with its proposal, and in a model of
   a thinner link the last peers got that after the votes on it, and fell out of step.
 - A lead that adapts to missed blocks was planned next. Once the uplink was paced, no batch in 1,813 reached its leader late.
+
+## Pacing, in release 0.1
+
+These are from before batches took relays, in a hybrid era with no waves.
+
+| Every link is thin | p99 without `uplink_mbit_s` | With it |
+|---|---|---|
+| 150 separate machines at 100 Mbit/s | 1,241 ms | 1,160 ms |
+| 50 validators on one machine at 33 Mbit/s and 1,000 transfers/s, with a 30 ms queue | 2,937 ms | 877 ms |
