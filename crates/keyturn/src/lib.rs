@@ -11,6 +11,7 @@ pub mod operator;
 pub mod output;
 mod party;
 mod period;
+mod setting;
 mod source;
 pub mod table;
 pub mod test_accounts;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::failure::{BAD_INPUT, Result, failure};
 use crate::files;
+use crate::setting::Setting;
 
 pub const NETWORK_FILE: &str = "network.json";
 pub const GENESIS_FILE: &str = "genesis.json";
@@ -52,5 +53,17 @@ impl Network {
     /// Every validator's base URL.
     pub fn apis(&self) -> Vec<String> {
         self.validators.iter().map(|validator| validator.api.clone()).collect()
+    }
+}
+
+/// The nodes to ask, if any are named: `nodes`, unless an option for a network beats their variable.
+pub(crate) fn node_urls(
+    nodes: &[Setting<String>],
+    network: Option<&Setting<PathBuf>>,
+) -> Result<Option<Vec<String>>> {
+    let origin = nodes.first().map(|node| node.origin);
+    match network.filter(|network| Some(network.origin) > origin) {
+        Some(network) => Ok(Some(Network::read(&network.value)?.apis())),
+        None => Ok(origin.map(|_| nodes.iter().map(|node| node.value.clone()).collect())),
     }
 }

@@ -1,5 +1,6 @@
 //! The options that say which network a command trusts, and which nodes it asks.
 
+use std::cmp::Ordering;
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -14,8 +15,9 @@ use tokio::sync::Notify;
 use crate::commands::block_on;
 use crate::failure::{BAD_INPUT, Result, TIMEOUT, USAGE, code_of, failure};
 use crate::files;
-use crate::network::Network;
+use crate::network::{Network, node_urls};
 use crate::output::{Report, progress};
+use crate::setting::Setting;
 use crate::test_accounts::TestAccounts;
 use crate::timeout::{Timeout, seconds};
 
@@ -29,10 +31,10 @@ const PROGRESS_PERIOD: Duration = Duration::from_secs(2);
 pub struct Roots {
     /// The network's genesis file
     #[arg(long, value_name = "FILE", env = "KEYTURN_GENESIS")]
-    genesis: Option<PathBuf>,
+    genesis: Option<Setting<PathBuf>>,
     /// A test network's network.json, which gives the genesis, the nodes and the accounts test:N
     #[arg(long, value_name = "FILE", env = "KEYTURN_NETWORK")]
-    network: Option<PathBuf>,
+    network: Option<Setting<PathBuf>>,
     /// Believe only the history of this block: HEIGHT:HASH, or a file from `checkpoint take`
     #[arg(long, value_name = "CHECKPOINT", env = "KEYTURN_CHECKPOINT")]
     checkpoint: Option<String>,
@@ -46,7 +48,7 @@ pub struct Source {
     /// A node's base URL. Give several, and any may fail
     #[arg(long = "node", value_name = "URL", env = "KEYTURN_NODES", value_delimiter = ',')]
     #[arg(hide_env_values = true)]
-    nodes: Vec<String>,
+    nodes: Vec<Setting<String>>,
     /// Take the newest state that any node proves, even if that node sees no commits
     #[arg(long)]
     allow_stale: bool,
@@ -73,17 +75,40 @@ impl Roots {
     }
 
     pub fn test_accounts(&self) -> Result<TestAccounts> {
-        let network = self.network.as_ref();
+        let network = self.test_network()?;
         let network =
             network.ok_or_else(|| failure(USAGE, "the accounts test:N need --network"))?;
-        TestAccounts::read(files::directory_of(network))
+        TestAccounts::read(files::directory_of(&network.value))
     }
 
     pub fn genesis(&self) -> Result<Genesis> {
-        match (&self.genesis, &self.network) {
-            (Some(genesis), _) => files::read_genesis(genesis),
-            (None, Some(network)) => files::read_genesis(&Network::read(network)?.genesis),
+        match (self.test_network()?, &self.genesis) {
+            (Some(network), _) => genesis_of(network),
+            (None, Some(genesis)) => files::read_genesis(&genesis.value),
             (None, None) => Err(failure(USAGE, "give --genesis FILE or --network FILE")),
+        }
+    }
+
+    /// The test network in use. If a genesis names another network, an option beats a variable.
+    fn test_network(&self) -> Result<Option<&Setting<PathBuf>>> {
+        let (Some(network), Some(genesis)) = (&self.network, &self.genesis) else {
+            return Ok(self.network.as_ref());
+        };
+        let is_same =
+            || -> Result<bool> { Ok(genesis_of(network)? == files::read_genesis(&genesis.value)?) };
+        match network.origin.cmp(&genesis.origin) {
+            Ordering::Greater => Ok(Some(network)),
+            Ordering::Less => Ok(is_same().is_ok_and(|same| same).then_some(network)),
+            Ordering::Equal if is_same()? => Ok(Some(network)),
+            Ordering::Equal => Err(failure(
+                USAGE,
+                format_args!(
+                    "{} and {} are of two networks. Name one, by --genesis or --network, or else \
+                     by KEYTURN_GENESIS or KEYTURN_NETWORK",
+                    genesis.value.display(),
+                    network.value.display()
+                ),
+            )),
         }
     }
 
@@ -91,6 +116,10 @@ impl Roots {
     fn checkpoint(&self) -> Result<Option<(Checkpoint, Option<Header>)>> {
         self.checkpoint.as_deref().map(read_checkpoint).transpose()
     }
+}
+
+fn genesis_of(network: &Setting<PathBuf>) -> Result<Genesis> {
+    files::read_genesis(&Network::read(&network.value)?.genesis)
 }
 
 /// Reads `HEIGHT:HASH`, or a file from `checkpoint take`, which also has the header.
@@ -110,11 +139,8 @@ pub fn read_checkpoint(text: &str) -> Result<(Checkpoint, Option<Header>)> {
 impl Source {
     fn light(&self) -> Result<Light> {
         let genesis = self.roots.genesis()?;
-        let nodes = match &self.roots.network {
-            _ if !self.nodes.is_empty() => self.nodes.clone(),
-            Some(network) => Network::read(network)?.apis(),
-            None => return Err(failure(USAGE, "give --node URL or --network FILE")),
-        };
+        let nodes = node_urls(&self.nodes, self.roots.test_network()?)?;
+        let nodes = nodes.ok_or_else(|| failure(USAGE, "give --node URL or --network FILE"))?;
         let checkpoint = self.roots.checkpoint()?.map(|(checkpoint, _)| checkpoint);
         let on_notice = Arc::new(self.notice_printer());
         let options = Options { allow_stale: self.allow_stale, on_notice, ..Options::default() };
@@ -123,7 +149,7 @@ impl Source {
 
     /// Whether any nodes are named.
     pub fn has_nodes(&self) -> bool {
-        !self.nodes.is_empty() || self.roots.network.is_some()
+        !self.nodes.is_empty() || !matches!(self.roots.test_network(), Ok(None))
     }
 
     /// Runs `work` with a light client, within the timeout.

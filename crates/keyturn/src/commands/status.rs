@@ -10,8 +10,9 @@ use serde::Serialize;
 
 use super::block_on;
 use crate::failure::{BAD_INPUT, Result, USAGE, WithCode, failure};
-use crate::network::Network;
+use crate::network::node_urls;
 use crate::output::Report;
+use crate::setting::Setting;
 use crate::timeout::Timeout;
 
 #[derive(Debug, clap::Args)]
@@ -19,13 +20,13 @@ pub struct Args {
     /// A node's base URL. Of several, the first that answers is shown
     #[arg(long = "node", value_name = "URL", env = "KEYTURN_NODES", value_delimiter = ',')]
     #[arg(hide_env_values = true)]
-    nodes: Vec<String>,
+    nodes: Vec<Setting<String>>,
     /// Ask the node of this home
     #[arg(long, value_name = "H")]
     home: Option<PathBuf>,
     /// A test network's network.json, which gives the nodes
     #[arg(long, value_name = "FILE", env = "KEYTURN_NETWORK")]
-    network: Option<PathBuf>,
+    network: Option<Setting<PathBuf>>,
     #[command(flatten)]
     timeout: Timeout,
 }
@@ -40,11 +41,10 @@ struct Seen {
 
 impl Args {
     pub fn run(self) -> Result<Report> {
-        let urls = match (&self.home, &self.network) {
-            (Some(home), _) => vec![Home::new(home).config().code(BAD_INPUT)?.api_url()],
-            _ if !self.nodes.is_empty() => self.nodes.clone(),
-            (None, Some(network)) => Network::read(network)?.apis(),
-            (None, None) => return Err(failure(USAGE, "give --node URL or --home H")),
+        let urls = match &self.home {
+            Some(home) => vec![Home::new(home).config().code(BAD_INPUT)?.api_url()],
+            None => node_urls(&self.nodes, self.network.as_ref())?
+                .ok_or_else(|| failure(USAGE, "give --node URL or --home H"))?,
         };
         let ask = async |url: &String| {
             let node = Node::new(url)?;
