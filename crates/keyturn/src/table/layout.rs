@@ -62,7 +62,18 @@ impl<'a> Layout<'a> {
             }
         }
         let header = records(self.text, self.delimiter).nth(self.titles).expect("it was found")?;
-        self.check_lines(&header, 0)
+        self.check_lines(&header, 0)?;
+        if self.holds_a_row(&header) {
+            let cause = "a data row stands on the header's line; end each line with a line feed";
+            return Err(at_line(header.line, cause));
+        }
+        Ok(())
+    }
+
+    /// If the header's line has no end, its last name runs into the next row's first value.
+    fn holds_a_row(&self, header: &RawRow) -> bool {
+        let mut hex_runs = header.raw.split(|letter: char| !letter.is_ascii_hexdigit());
+        hex_runs.any(is_id) || (header.cells.iter().any(is_number) && self.habits().full_rows == 0)
     }
 
     pub fn check(&self, record: &RawRow) -> Result<()> {

@@ -6,6 +6,7 @@
 
 mod layout;
 mod quotes;
+mod spreadsheet;
 #[cfg(test)]
 mod tests;
 mod write;
@@ -18,9 +19,10 @@ use std::path::Path;
 use std::str::FromStr;
 
 use anyhow::Context;
-use csv::{ReaderBuilder, StringRecord, Trim};
+use csv::{ReaderBuilder, StringRecord};
 
 use self::layout::Layout;
+pub(crate) use self::spreadsheet::outlasts_a_spreadsheet;
 pub(crate) use self::write::{Writer, unescaped};
 use crate::failure::{BAD_INPUT, Result, failure};
 use crate::files;
@@ -41,7 +43,7 @@ pub struct Columns<'a> {
 /// One data row. Its errors name the line, the column and the value.
 pub struct Row<'a> {
     header: &'a [String],
-    record: &'a StringRecord,
+    record: &'a RawRow<'a>,
     /// The row's line in the file, from 1.
     pub line: u64,
 }
@@ -74,11 +76,7 @@ pub fn from_text<T>(
     for record in layout.data() {
         let record = record?;
         layout.check(&record)?;
-        rows.push(parse(&Row {
-            header: &layout.header,
-            record: &record.cells,
-            line: record.line,
-        })?);
+        rows.push(parse(&Row { header: &layout.header, record: &record, line: record.line })?);
     }
     Ok(rows)
 }
@@ -100,28 +98,31 @@ fn require_lines_of_text(text: &str) -> Result<()> {
 struct RawRow<'a> {
     line: u64,
     cells: StringRecord,
+    /// The same, with the white space around them.
+    padded: StringRecord,
     /// As it stands in the file, with its line's end if it has one.
     raw: &'a str,
 }
 
 fn records(text: &str, delimiter: u8) -> impl Iterator<Item = Result<RawRow<'_>>> {
     let mut builder = ReaderBuilder::new();
-    builder.delimiter(delimiter).has_headers(false).flexible(true).trim(Trim::All);
+    builder.delimiter(delimiter).has_headers(false).flexible(true);
     let mut reader = builder.from_reader(text.as_bytes());
     std::iter::from_fn(move || {
-        let mut cells = StringRecord::new();
+        let mut padded = StringRecord::new();
         loop {
-            match reader.read_record(&mut cells) {
+            match reader.read_record(&mut padded) {
                 Err(error) => return Some(Err(failure(BAD_INPUT, error))),
                 Ok(false) => return None,
-                Ok(true) if cells.iter().all(str::is_empty) => {}
+                Ok(true) if padded.iter().all(|cell| cell.trim().is_empty()) => {}
                 Ok(true) => break,
             }
         }
-        let start = cells.position().expect("a reader notes each record's position");
+        let start = padded.position().expect("a reader notes each record's position");
         let span = &text[start.byte() as usize..reader.position().byte() as usize];
         let raw = span.trim_start_matches('\n');
-        Some(Ok(RawRow { line: start.line() + (span.len() - raw.len()) as u64, cells, raw }))
+        let line = start.line() + (span.len() - raw.len()) as u64;
+        Some(Ok(RawRow { line, cells: padded.iter().map(str::trim).collect(), padded, raw }))
     })
 }
 
@@ -164,13 +165,22 @@ fn at_line(line: u64, message: impl Display) -> anyhow::Error {
 impl Row<'_> {
     /// The cell's text, trimmed. It is empty if the file has no such column.
     pub fn text(&self, column: &str) -> &str {
+        self.padded(column).trim()
+    }
+
+    /// As [`Self::text`], with the white space around it.
+    pub fn padded(&self, column: &str) -> &str {
         let index = self.header.iter().position(|name| name == column);
-        index.and_then(|index| self.record.get(index)).unwrap_or_default()
+        index.and_then(|index| self.record.padded.get(index)).unwrap_or_default()
     }
 
     /// Each cell that is not empty, after its column's name.
     pub fn cells(&self) -> impl Iterator<Item = (&str, &str)> {
-        self.header.iter().map(String::as_str).zip(self.record).filter(|(_, cell)| !cell.is_empty())
+        self.header
+            .iter()
+            .map(String::as_str)
+            .zip(&self.record.cells)
+            .filter(|(_, cell)| !cell.is_empty())
     }
 
     pub fn get<T: FromStr<Err: Display + Any>>(&self, column: &str) -> Result<T> {

@@ -63,6 +63,9 @@ fn no_row_is_swallowed_or_passed_over() {
         ("reference,to,amount,\"note\nA,@,52,x\"\nB,@,47,\n", "swallows line 2"),
         ("\"Payroll\nreference,to,amount\nA,@,52\n", "line 1: a quote is opened and never"),
         ("A,@,52\nreference,to,amount\nB,@,47\n", "line 1: this reads as a data row"),
+        ("reference,to,amount,noteA,@,52,x\nB,@,47,y\n", "line 1: a data row stands on the"),
+        ("to,amount,reference,note@,52,A,x\n@,47,B,y\n", "line 1: a data row stands on the"),
+        ("reference,to,amount,note\u{85}A,@,52,x\u{85}", "line 1: a data row stands on the"),
         ("Payroll\n@,\"5,200\",A\nreference,to,amount\n", "line 2: this reads as a data row"),
     ]);
 }
@@ -93,6 +96,8 @@ fn a_table_without_ids_loses_no_row_either() {
         Columns { required: &["validator", "operator", "weight"], quantity: Some("weight") };
     let count = |text| from_text(text, columns, |_| Ok(())).map(|rows| rows.len());
     assert_eq!(count("Weights, 2027\nvalidator,operator,weight\n0,alder,5\n").unwrap(), 1);
+    assert_eq!(count("validator,operator,weight,2026\n0,alder,5,4\n").unwrap(), 1);
+    assert!(count("validator,operator,weight,note0,alder,5,x\n1,birch,5,y\n").is_err());
     assert!(count("0,alder,5\nvalidator,operator,weight\n1,birch,5\n").is_err());
     assert!(count("validator,operator,weight\n0,\"alder,5\n1,birch\",5\n").is_err());
 }

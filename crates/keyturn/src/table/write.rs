@@ -2,11 +2,9 @@
 
 use serde_json::Value;
 
+use super::spreadsheet::FORMULA_STARTS;
 use crate::destination::{Destination, Writing};
 use crate::failure::Result;
-
-/// A spreadsheet would run text that starts with one of these, so it is written after a `'`.
-const FORMULA_STARTS: [char; 6] = ['=', '+', '-', '@', '\t', '\r'];
 
 /// A CSV file that appears, whole, once it is finished.
 pub struct Writer {
@@ -27,7 +25,7 @@ impl Writer {
         Ok(Self { to: to.clone(), columns, csv })
     }
 
-    /// Writes those fields of the object `row` that are columns.
+    /// Writes those fields of the object `row` that are columns. A formula gets a `'` in front.
     pub fn write(&mut self, row: &Value) -> Result<()> {
         let cells = self.columns.iter().map(|&column| match &row[column] {
             Value::Null => String::new(),

@@ -88,8 +88,9 @@ fn each_row_gets_its_outcome_and_text_stays_text() {
     let receiver = sandbox.ok("account show test:1")["id"].take();
     sandbox.ok("transfer --from test:0 --to test:2 --amount 9 --reference used");
     let nobody = "0".repeat(64);
+    let hex = "=A1+1".parse::<keyturn_client::ReferenceText>().unwrap().reference();
     let rows = format!(
-        "To;Amount;Reference\r\n{receiver};5;=A1+1\r\n{nobody};5;b\r\n{receiver};5;used\r\n"
+        "To;Amount;Reference;Reference hex\r\n{receiver};5;=A1+1;{hex}\r\n{nobody};5;b;\r\n{receiver};5;used;\r\n"
     );
     fs::write(sandbox.path("day.csv"), rows).unwrap();
 

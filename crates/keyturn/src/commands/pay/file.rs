@@ -9,20 +9,14 @@ use keyturn_client::{Payment, Payments, ReferenceText, Search};
 use crate::failure::{BAD_INPUT, Result, failure};
 use crate::table;
 
-/// The most digits of a number that a spreadsheet keeps.
-const EXACT_DIGITS: usize = 15;
-const HEX_DIGITS: usize = 32;
-const UUID_LENGTH: usize = 36;
-const MONTHS: &str =
-    "january february march april may june july august september october november december";
-
-/// Columns that say who pays. They must agree with `--from`.
-const SENDER_COLUMNS: &str = "from sender payer debtor from_account sender_account payer_account \
-                              debtor_account source_account debit_account";
+/// Columns that say who pays. They must agree with `--from`. Names are letters and digits alone.
+const SENDER_COLUMNS: &str = "from sender payer debtor fromaccount senderaccount payeraccount \
+                              debtoraccount sourceaccount debitaccount";
 /// Columns that would have a row paid in another unit, in another direction or on another day.
-const UNSUPPORTED_COLUMNS: &str = "currency currency_code ccy asset token unit denomination decimals \
-                                   direction debit_credit credit_debit execution_date value_date \
-                                   requested_execution_date scheduled_date";
+const UNSUPPORTED_COLUMNS: &str = "ccy asset token unit denomination decimals direction";
+/// The same, wherever these stand in a name.
+const UNSUPPORTED_WORDS: &str =
+    "currency debitcredit creditdebit executiondate valuedate scheduleddate";
 
 /// Figures from outside the file. Only these show that a file was cut off at the end of a line.
 #[derive(Debug, clap::Args)]
@@ -75,12 +69,6 @@ impl Payroll {
             let (to, amount, reference): (_, Amount, _) =
                 (row.get("to")?, row.get("amount")?, reference_of(row)?);
             let text = reference.as_str();
-            if !outlasts_a_spreadsheet(text) {
-                return Err(row.error(format_args!(
-                    "a spreadsheet takes the reference {text:?} for a number or a date and saves it \
-                     changed, so the row could be paid twice. Give references a prefix such as PAY-"
-                )));
-            }
             if amount == Amount(0) {
                 return Err(row.error("the amount is zero"));
             }
@@ -115,10 +103,13 @@ impl Expected {
 /// Other columns are passed over, unless the row would then be paid otherwise than it says.
 fn check_other_columns(row: &table::Row, sender: AccountId) -> Result<()> {
     for (column, cell) in row.cells() {
-        let is_among = |names: &str| names.split(' ').any(|name| name == column);
+        let plain = column.replace(|letter: char| !letter.is_alphanumeric(), "");
+        let is_among = |names: &str| names.split(' ').any(|name| name == plain);
         let rule = if is_among(SENDER_COLUMNS) && cell.parse().ok() != Some(sender) {
             format!("every row is paid from --from, whose id is {sender}")
-        } else if is_among(UNSUPPORTED_COLUMNS) {
+        } else if is_among(UNSUPPORTED_COLUMNS)
+            || UNSUPPORTED_WORDS.split(' ').any(|word| plain.contains(word))
+        {
             "every row is paid now, to its receiver, in the network's one unit".to_owned()
         } else {
             continue;
@@ -129,54 +120,31 @@ fn check_other_columns(row: &table::Row, sender: AccountId) -> Result<()> {
     Ok(())
 }
 
-/// A file of results has `'@A` for the reference `@A`, and also for `'@A`. Its hex tells which.
+/// The row's reference, unless a spreadsheet may have changed it, or may do so later.
+///
+/// The column `reference_hex` of a file of results shows any change. It also tells whether `'@A`
+/// stands for the reference `@A`.
 fn reference_of(row: &table::Row) -> Result<ReferenceText> {
-    let written: ReferenceText = row.get("reference")?;
-    let Some(bare) = table::unescaped(written.as_str()) else { return Ok(written) };
-    let hex: Option<Reference> = row.optional("reference_hex")?;
-    let mut readings = bare.parse().into_iter().chain([written.clone()]);
-    readings.find(|it: &ReferenceText| Some(it.reference()) == hex).ok_or_else(|| {
+    row.get::<ReferenceText>("reference")?;
+    // Release 0.1 hashed the white space around a reference, so the search needs it.
+    let written: ReferenceText = row.padded("reference").parse().map_err(|it| row.error(it))?;
+    let text = written.as_str();
+    let Some(hex) = row.optional::<Reference>("reference_hex")? else {
+        if table::outlasts_a_spreadsheet(text) {
+            return Ok(written);
+        }
+        return Err(row.error(format_args!(
+            "a spreadsheet takes the reference {text:?} for a number, a date or a formula and saves \
+             it changed, so the row could be paid twice. If no run has paid the row, give its \
+             reference a prefix such as PAY-. If one may have, use that run's --results"
+        )));
+    };
+    let bare = table::unescaped(text).and_then(|bare| bare.parse().ok());
+    let mut readings = bare.into_iter().chain([written.clone()]);
+    readings.find(|it: &ReferenceText| it.reference() == hex).ok_or_else(|| {
         row.error(format_args!(
-            "the reference {:?} may stand for {bare:?}, so the row could be paid twice. Remove the \
-             ' if --results added it, or keep that file's column reference_hex",
-            written.as_str()
+            "the reference {text:?} is not that of reference_hex, so the row could be paid twice. \
+             Put back what a spreadsheet has changed. For a new payment, empty reference_hex"
         ))
     })
-}
-
-/// Whether a spreadsheet saves this reference either unchanged, or in a form that fails this test.
-fn outlasts_a_spreadsheet(text: &str) -> bool {
-    if text.bytes().all(|byte| byte.is_ascii_digit()) {
-        // Hex can be all digits by chance. A number that long is saved with an exponent.
-        let is_hex = text.len() == HEX_DIGITS && !text.starts_with("00000000");
-        return is_hex || text == "0" || (text.len() <= EXACT_DIGITS && !text.starts_with('0'));
-    }
-    // A UUID may be all digits by chance, and no spreadsheet reads five groups as a date.
-    if text.len() == UUID_LENGTH && text.split('-').count() == 5 {
-        return true;
-    }
-    let mantissa = text.split_once("E+").map_or(text, |(mantissa, _)| mantissa);
-    let letters = mantissa.to_ascii_lowercase().replace(|c: char| !c.is_ascii_alphabetic(), "");
-    let is_month = letters.len() >= 3 && MONTHS.split(' ').any(|month| month.starts_with(&letters));
-    !letters.is_empty() && !is_month
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn references_that_a_spreadsheet_changes_are_told_from_those_that_it_keeps() {
-        let (hex, counter) = ("07".repeat(16), format!("{:032x}", 5));
-        for kept in ["0", "123", "123456789012345", "INV-0012", "SIZE+1", "PAY-MAR-27", "0a", &hex]
-        {
-            assert!(outlasts_a_spreadsheet(kept), "{kept}");
-        }
-        assert!(outlasts_a_spreadsheet("12345678-1234-4234-8234-123456789012"));
-        let numbers =
-            ["00123", "1234567890123456", "1.10", "+5", "1.23457E+15", "1,2E+15", &counter];
-        for changed in numbers.into_iter().chain(["2027-01-06", "1/2", "10:30", "MAR-27"]) {
-            assert!(!outlasts_a_spreadsheet(changed), "{changed}");
-        }
-    }
 }

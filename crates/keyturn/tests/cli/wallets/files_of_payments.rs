@@ -4,6 +4,7 @@ use std::fs;
 use std::process::Stdio;
 use std::sync::Arc;
 
+use keyturn_client::ReferenceText;
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -23,8 +24,11 @@ fn write(sandbox: &Sandbox, text: &str) {
 #[test]
 fn results_are_read_back_as_the_same_payments_and_say_when_each_was_paid() {
     let (sandbox, _net) = with_bank(&quick(1));
-    let rows = "TO,1,@A\nTO,1,+B\nTO,1,-C\nTO,1,=D\nTO,1,'E\nTO,1,\"F,\"\"G\"\n";
-    write(&sandbox, &format!("to,amount,reference\n{rows}"));
+    let rows = ["@A", "+B", "-C", "=D", "'E", "F,\"G"].map(|text| {
+        let hex = text.parse::<ReferenceText>().unwrap().reference();
+        format!("TO,1,\"{}\",{hex}\n", text.replace('"', "\"\""))
+    });
+    write(&sandbox, &format!("to,amount,reference,reference_hex\n{}", rows.concat()));
     assert_eq!(sandbox.ok(&format!("{PAY} --results first.csv"))["rows"], 6);
     let again = sandbox.ok("pay first.csv --from bank --results second.csv");
     assert_eq!((&again["earlier"], &again["paid_now"]), (&6.into(), &"0".into()));
@@ -37,6 +41,34 @@ fn results_are_read_back_as_the_same_payments_and_say_when_each_was_paid() {
     write(&sandbox, "to,amount,reference\nTO,1,'@A\n");
     assert!(sandbox.fails("bad_input", PAY).contains("could be paid twice"));
     assert_eq!(balance(&sandbox), 994);
+}
+
+#[test]
+fn a_reference_that_changes_on_its_way_is_not_paid_again() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    for changing in ["=\"PAY-1\"", "'PAY-2", "1234e05", "true"] {
+        write(&sandbox, &format!("to,amount,reference\nTO,1,{changing}\n"));
+        assert!(sandbox.fails("bad_input", PAY).contains("could be paid twice"));
+    }
+    let hex = "'PAY-2".parse::<ReferenceText>().unwrap().reference();
+    write(&sandbox, &format!("to,amount,reference,reference_hex\nTO,1,PAY-2,{hex}\n"));
+    assert!(sandbox.fails("bad_input", PAY).contains("could be paid twice"));
+
+    // As the Python client of release 0.1 paid a column of fixed width.
+    let former = &keyturn_crypto::Hash::raw(b"INV-1    ").to_string()[..32];
+    sandbox.ok(&format!("transfer --from bank --to test:1 --amount 1 --reference {former}"));
+    write(&sandbox, "to,amount,reference\nTO,1,INV-1    \n");
+    assert_eq!(sandbox.ok(PAY)["earlier"], 1);
+    assert_eq!(balance(&sandbox), 999);
+}
+
+#[test]
+fn a_column_that_changes_a_rows_meaning_is_refused_in_any_spelling() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    for column in ["ValueDate", "Value date (UTC)", "CurrencyCode", "Pay.Currency", "FromAccount"] {
+        write(&sandbox, &format!("to,amount,reference,{column}\nTO,1,A,other\n"));
+        assert!(sandbox.fails("bad_input", PAY).contains("rename that column"), "{column}");
+    }
 }
 
 #[test]

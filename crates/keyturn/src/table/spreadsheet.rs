@@ -1,0 +1,86 @@
+//! Which texts a spreadsheet changes when it opens a CSV file and saves it.
+
+/// A spreadsheet runs text that starts with one of these.
+pub(super) const FORMULA_STARTS: [char; 6] = ['=', '+', '-', '@', '\t', '\r'];
+/// The most digits of a number that a spreadsheet keeps.
+const EXACT_DIGITS: usize = 15;
+const HEX_DIGITS: usize = 32;
+const UUID_LENGTH: usize = 36;
+const MONTHS: &str =
+    "january february march april may june july august september october november december";
+const TRUTH_VALUES: [&str; 2] = ["true", "false"];
+
+/// Whether a spreadsheet saves this text either unchanged, or in a form that fails this test.
+pub fn outlasts_a_spreadsheet(text: &str) -> bool {
+    // Hex can be a number by chance. A number that long is saved with `E+`.
+    let is_hex = text.len() == HEX_DIGITS && text.bytes().all(|byte| byte.is_ascii_hexdigit());
+    if is_hex && !text.starts_with("00000000") {
+        return true;
+    }
+    if text.bytes().all(|byte| byte.is_ascii_digit()) {
+        return text == "0" || (text.len() <= EXACT_DIGITS && !text.starts_with('0'));
+    }
+    // A leading `'` marks text, and is dropped.
+    if text.starts_with(FORMULA_STARTS) || text.starts_with('\'') {
+        return false;
+    }
+    // A UUID may be all digits by chance, and no spreadsheet reads five groups as a date.
+    if text.len() == UUID_LENGTH && text.split('-').count() == 5 {
+        return true;
+    }
+    let text = text.to_ascii_lowercase();
+    !(TRUTH_VALUES.contains(&&*text) || is_error(&text) || is_number(&text) || is_date(&text))
+}
+
+/// What a formula that failed is saved as, such as `#NAME?` or `Err:501`.
+fn is_error(text: &str) -> bool {
+    text == "#n/a"
+        || text.starts_with("err:")
+        || (text.starts_with('#') && text.ends_with(['!', '?']))
+}
+
+/// Digits with signs and separators, and at most an exponent.
+fn is_number(text: &str) -> bool {
+    let is_numeric = |part: &str| !part.contains(char::is_alphabetic);
+    let has_digit = |part: &str| part.contains(|letter: char| letter.is_ascii_digit());
+    match text.split_once('e') {
+        Some((mantissa, exponent)) => {
+            [mantissa, exponent].into_iter().all(|part| is_numeric(part) && has_digit(part))
+        }
+        None => is_numeric(text),
+    }
+}
+
+/// Whether its only words are those of a date or of a time of day.
+fn is_date(text: &str) -> bool {
+    let has_clock = text.contains(':');
+    let starts_with_digit = text.starts_with(|letter: char| letter.is_ascii_digit());
+    let mut words = text.split(|letter: char| !letter.is_alphabetic()).filter(|it| !it.is_empty());
+    words.all(|word| match word {
+        "am" | "pm" => has_clock || starts_with_digit,
+        "a" | "p" => starts_with_digit && (has_clock || text.contains(' ')),
+        "t" | "z" => starts_with_digit && has_clock,
+        _ => word.len() >= 3 && MONTHS.split(' ').any(|month| month.starts_with(word)),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn texts_that_a_spreadsheet_changes_are_told_from_those_that_it_keeps() {
+        let (hex, counter) = ("07".repeat(16), format!("{:032x}", 5));
+        let numbers = ["0", "123", "123456789012345", &hex, "12345678-1234-4234-8234-123456789012"];
+        let words = ["INV-0012", "SIZE+1", "PAY-MAR-27", "0a", "E100", "T-100", "#A7", "AM-7"];
+        for kept in numbers.into_iter().chain(words) {
+            assert!(outlasts_a_spreadsheet(kept), "{kept}");
+        }
+        let numbers = ["00123", "1234567890123456", "1.10", "+5", "1,2E+15", "1234e05", "1E-5"];
+        let dates = ["2027-01-06", "1/2", "10:30", "MAR-27", "10:30 am", "2027-01-06T10:30:00"];
+        let others = ["=\"PAY-1\"", "+A1", "'PAY-2", "true", "FALSE", "#NAME?", "#N/A", &counter];
+        for changed in numbers.into_iter().chain(dates).chain(others) {
+            assert!(!outlasts_a_spreadsheet(changed), "{changed}");
+        }
+    }
+}

@@ -1,0 +1,21 @@
+# A reference changed on its way, and was paid again
+
+**Found by** a tester of wallets, with Gnumeric, and a tester of the Python client.
+
+**How it showed.** A file was paid, saved by a spreadsheet and paid again. `="PAY-001"`, `'PAY-002`, `1234e05` and `true` had each become another text that was accepted too.
+And `INV-1001` in a column of fixed width, which the Python client of release 0.1 had paid under the hash of the padded text, was due again in `Client.draft` and `keyturn pay`.
+
+**Cause.** The test for texts that a spreadsheet changes passed anything with a letter. The CSV reader and `Client.draft` trimmed a reference before the search saw it.
+
+**Fix.** Of a text and what a spreadsheet makes of it, at least one must be refused. So `table/spreadsheet.rs` also refuses the start of a formula, a leading `'`, exponents, truth values,
+times of day, and what a failed formula is saved as. A row with `reference_hex` may have any reference, since the hex shows a change; for that reason it is now compared in every row.
+References reach the search, and drafts, with their padding.
+
+The old message advised a prefix for the reference. For a row that was paid already, that would have paid it again, so the message now tells the two cases apart.
+
+**Tests.** `a_reference_that_changes_on_its_way_is_not_paid_again`, `texts_that_a_spreadsheet_changes_are_told_from_those_that_it_keeps`, and Python's
+`test_a_draft_finds_what_was_paid_under_a_padded_reference`.
+
+**Cost.** A file with such a reference needs `reference_hex`. Whoever gives a row of a results file a new reference must empty that cell.
+
+**Left.** The test knows English words only. A spreadsheet in another language may read `wahr` or `3-Okt` as a value.
