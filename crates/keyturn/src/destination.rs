@@ -141,6 +141,28 @@ impl Destination {
         self.write((serde_json::to_string_pretty(value)? + "\n").as_bytes())
     }
 
+    /// As [`Self::write_json`], for state that a kill must not destroy. It never writes in place, so
+    /// a file's other names keep the old contents.
+    pub fn replace_json(&self, value: &impl Serialize) -> Result<()> {
+        let Some(path) = &self.file else { return self.write_json(value) };
+        let replace = || -> io::Result<()> {
+            let mut new = stand_in(path).or_else(|_| beside(path))?;
+            if let Ok(old) = path.metadata() {
+                new.as_file().set_permissions(old.permissions())?;
+            }
+            new.write_all((serde_json::to_string_pretty(value)? + "\n").as_bytes())?;
+            new.as_file().sync_all()?;
+            new.persist(path)?;
+            File::open(directory_of(path))?.sync_all()
+        };
+        self.blame(replace())
+    }
+
+    /// Opens a destination that [`Self::is_stream`].
+    pub fn open_stream(&self) -> Result<File> {
+        self.blame(open_stream(&self.given))
+    }
+
     /// Names the destination in the error of a write.
     pub fn blame<T>(&self, written: io::Result<T>) -> Result<T> {
         written.with_context(|| format!("cannot write {self}"))

@@ -1,6 +1,7 @@
 //! `keyturn account follow`.
 
-use std::io::{self, Write};
+use std::io;
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use serde_json::{Value, json};
 
 use super::lines::{Lines, Lock};
 use super::statement::describe_entry;
+use super::stream::Stream;
 use crate::commands::interruptible;
 use crate::destination::Destination;
 use crate::failure::{BAD_INPUT, Result, failure};
@@ -67,13 +69,17 @@ struct Saved {
     cursor: Cursor,
     /// The length of `--out` up to the cursor. Any more was written by a run that then crashed.
     out_bytes: u64,
+    /// The last line that a pipe's reader took. It may have died before it used that, so the line is
+    /// sent again unless the run ended by itself.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    last_line: Option<String>,
 }
 
 /// Where the lines go.
 enum Out<'a> {
     File(Lines<'a>),
     /// Nothing can be read back from it, so a crash may repeat the last lines.
-    Stream(Box<dyn Write>),
+    Stream(Stream),
 }
 
 impl Saved {
@@ -98,7 +104,7 @@ impl Saved {
     fn write(&self, to: &Destination) -> Result<()> {
         let mut fields = json!(self);
         fields["checksum"] = checksum(&fields);
-        to.write_json(&files::versioned(fields))
+        to.replace_json(&files::versioned(fields))
     }
 
     /// Follows a rotation of `--out`, before any line goes to the new file.
@@ -123,9 +129,9 @@ impl Args {
         let cursor = Destination::new(&self.cursor)?;
         let (to, lock) = (Destination::optional(self.out.as_deref())?, Lock::take(&self.cursor)?);
         let out = match &to {
-            Some(to) if to.is_stream() => Out::Stream(Box::new(to.start()?)),
+            Some(to) if to.is_stream() => Out::Stream(Stream::new(to.open_stream()?)),
             Some(to) => Out::File(Lines::open(to, &lock)?),
-            None => Out::Stream(Box::new(io::stdout())),
+            None => Out::Stream(Stream::new(io::stdout().as_fd().try_clone_to_owned()?.into())),
         };
         to.clone().map(|to| to.apart_from(&self.cursor)).transpose()?;
         self.source.run("the account", async |light| {
@@ -141,8 +147,9 @@ impl Args {
         cursor: &Destination,
         mut out: Out<'_>,
     ) -> Result<Report> {
-        if let Out::File(lines) = &mut out {
-            saved.find_place(lines, cursor)?;
+        match &mut out {
+            Out::File(lines) => saved.find_place(lines, cursor)?,
+            Out::Stream(stream) => self.print(stream, saved.last_line.as_slice()).await?,
         }
         let mut count = 0;
         loop {
@@ -163,6 +170,9 @@ impl Args {
                 }
                 Err(error) => return Err(error),
             }
+        }
+        if saved.last_line.take().is_some() {
+            saved.write(cursor)?;
         }
         let through = saved.cursor.next.back(1);
         let fields = json!({"id": saved.cursor.account, "count": count, "through": through});
@@ -196,7 +206,7 @@ impl Args {
             Start::Now => light.cursor_now(id).await?,
         };
         lock.clear()?;
-        let saved = Saved { cursor: start, out_bytes: 0 };
+        let saved = Saved { cursor: start, out_bytes: 0, last_line: None };
         saved.write(cursor).map(|()| saved)
     }
 
@@ -216,11 +226,12 @@ impl Args {
         while let Some(Incoming { payments, cursor }) = light.incoming(saved.cursor, tip).await? {
             let line =
                 |(entry, time): &(_, u64)| format!("{}\n", describe_entry(entry, json!(time)));
-            let lines: String = payments.iter().map(line).collect();
+            let mut lines: Vec<_> = payments.iter().map(line).collect();
             match out {
                 Out::File(file) => {
                     saved.find_place(file, cursor_file)?;
                     if let Some((last, _)) = payments.last() {
+                        let lines = lines.concat();
                         file.append(
                             saved.out_bytes,
                             lines.as_bytes(),
@@ -230,12 +241,22 @@ impl Args {
                         saved.out_bytes += lines.len() as u64;
                     }
                 }
-                Out::Stream(to) => to.write_all(lines.as_bytes()).context("cannot print")?,
+                Out::Stream(stream) => {
+                    self.print(stream, &lines).await?;
+                    if !lines.is_empty() && stream.has_reader()? {
+                        saved.last_line = lines.pop();
+                    }
+                }
             }
             (saved.cursor, *count) = (cursor, *count + payments.len());
             saved.write(cursor_file)?;
         }
         Ok(())
+    }
+
+    /// A slow reader is no reason to give up.
+    async fn print(&self, stream: &mut Stream, lines: &[String]) -> Result<()> {
+        stream.deliver(lines, || self.source.note_progress()).await.context("cannot print")
     }
 }
 

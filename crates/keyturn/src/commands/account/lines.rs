@@ -92,8 +92,17 @@ impl<'a> Lines<'a> {
         if there.iter().zip(lines).any(|(&old, &new)| old != new && old != 0) {
             return Err(self.mismatch("has other lines than the cursor has written"));
         }
-        let begun = self.lock.last_begun().map_or(last, |begun| begun.max(last));
-        self.to.blame(self.lock.note(begun).and_then(|()| self.file.write_all_at(lines, end)))?;
+        let noted = self.lock.last_begun();
+        let begun = noted.map_or(last, |noted| noted.max(last));
+        let written = self.lock.note(begun).and_then(|()| self.file.write_all_at(lines, end));
+        // On a full disk no line may have gone out, and an empty file then shows no rotation.
+        if written.is_err() && self.length()? == end {
+            match noted {
+                Some(noted) => self.to.blame(self.lock.note(noted))?,
+                None => self.lock.clear()?,
+            }
+        }
+        self.to.blame(written)?;
         // A file that still has its name holds these lines before anyone compresses it.
         let was_moved = self.is_moved();
         self.to.blame(self.file.sync_data().and_then(|()| self.lock.file.sync_data()))?;

@@ -5,6 +5,7 @@ pub mod joint;
 mod keys;
 mod lines;
 mod statement;
+mod stream;
 
 use std::fmt::Write;
 use std::path::PathBuf;

@@ -8,10 +8,12 @@ mod frozen;
 mod joint;
 mod many_receivers;
 mod outputs;
+mod pipes;
 mod retries;
 mod rotation;
 #[cfg(feature = "protocol-2")]
 mod sent_record;
+mod two_networks;
 
 use keyturn::localnet::{Init, Localnet};
 

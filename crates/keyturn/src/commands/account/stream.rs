@@ -1,0 +1,64 @@
+//! The output of `account follow`, if that is a pipe, a device or standard output.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::unix::fs::FileTypeExt;
+use std::time::Duration;
+
+use tokio::io::Interest;
+use tokio::net::unix::pipe;
+
+/// An empty pipe takes this much at once, without blocking.
+const PIPE_BYTES: usize = 4096;
+const SHORTEST_PAUSE: Duration = Duration::from_millis(1);
+const LONGEST_PAUSE: Duration = Duration::from_millis(50);
+
+pub struct Stream(File);
+
+impl Stream {
+    pub fn new(file: File) -> Self {
+        Self(file)
+    }
+
+    /// Whether lines go to another program, which may die with one in its hands.
+    pub fn has_reader(&self) -> io::Result<bool> {
+        let kind = self.0.metadata()?.file_type();
+        Ok(kind.is_fifo() || kind.is_socket())
+    }
+
+    /// Returns once the lines are on disk, or a pipe's reader has taken them. It calls `waiting`
+    /// for as long as the reader keeps it waiting.
+    ///
+    /// The last line goes by itself. A reader that comes for it has used up the others, whatever
+    /// buffer it has.
+    pub async fn deliver(&mut self, lines: &[String], waiting: impl Fn()) -> io::Result<()> {
+        let Some((last, others)) = lines.split_last() else { return Ok(()) };
+        let kind = self.0.metadata()?.file_type();
+        if !kind.is_fifo() {
+            self.0.write_all(lines.concat().as_bytes())?;
+            return if kind.is_file() { self.0.sync_data() } else { Ok(()) };
+        }
+        let longest = lines.iter().map(String::len).fold(1, usize::max);
+        for some in others.chunks((PIPE_BYTES / longest).max(1)) {
+            self.hand_over(&some.concat(), &waiting).await?;
+        }
+        self.hand_over(last, &waiting).await
+    }
+
+    async fn hand_over(&mut self, text: &str, waiting: &impl Fn()) -> io::Result<()> {
+        self.0.write_all(text.as_bytes())?;
+        // The kernel reports when a pipe has lost its reader, but not when it is empty.
+        let pipe = pipe::Sender::from_file_unchecked(self.0.try_clone()?)?;
+        let is_empty = || rustix::io::ioctl_fionread(&self.0).map(|unread| unread == 0);
+        let mut pause = SHORTEST_PAUSE;
+        while !is_empty()? {
+            let is_closed = tokio::time::timeout(pause, pipe.ready(Interest::ERROR)).await.is_ok();
+            if is_closed && !is_empty()? {
+                return Err(io::ErrorKind::BrokenPipe.into());
+            }
+            pause = (pause * 2).min(LONGEST_PAUSE);
+            waiting();
+        }
+        Ok(())
+    }
+}

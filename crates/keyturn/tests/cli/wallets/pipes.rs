@@ -1,0 +1,75 @@
+//! `account follow` is killed, or its output cannot be written.
+
+use std::collections::HashSet;
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+use super::{shell, with_bank};
+use crate::support::{Sandbox, quick, until};
+
+const FOLLOW: &str = "account follow bank --cursor cursor";
+
+/// The account then has one more entry than `count`, for its opening.
+fn receive(sandbox: &Sandbox, count: usize) {
+    let to = sandbox.ok("account show bank")["id"].take();
+    let rows: String = (0..count).map(|row| format!("{to},1,PAY-{row}\n")).collect();
+    fs::write(sandbox.path("day.csv"), format!("to,amount,reference\n{rows}")).unwrap();
+    sandbox.ok("pay day.csv --from test:0");
+}
+
+fn id_in(line: &str) -> Option<String> {
+    serde_json::from_str::<Value>(line).unwrap()["transfer"].as_str().map(str::to_owned)
+}
+
+#[test]
+fn a_reader_that_dies_with_any_line_in_its_hands_misses_no_payment() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    receive(&sandbox, 30);
+    for booked_before in [3, 29, 30] {
+        shell(&sandbox, "rm -f cursor");
+        let mut follower = sandbox.keyturn(FOLLOW).stdout(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(follower.stdout.take().unwrap()).lines().map(Result::unwrap);
+        let mut booked: HashSet<_> =
+            lines.by_ref().take(booked_before).filter_map(|line| id_in(&line)).collect();
+        lines.next().unwrap();
+        // Time for the cursor to move, if it is going to.
+        sandbox.ok("transfer --from test:0 --to test:1 --amount 1 --reference WAIT");
+        follower.kill().unwrap();
+        follower.wait().unwrap();
+
+        let rest = sandbox.keyturn(&format!("{FOLLOW} --once")).output().unwrap().stdout;
+        booked.extend(String::from_utf8(rest).unwrap().lines().filter_map(id_in));
+        assert_eq!(booked.len(), 31, "after {booked_before} lines");
+        assert_eq!(sandbox.ok(&format!("{FOLLOW} --once"))["count"], 0);
+    }
+}
+
+#[test]
+fn a_pipe_that_nobody_reads_holds_up_no_signal_and_its_closing_is_an_error() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    receive(&sandbox, 500);
+    for is_closed in [false, true] {
+        let mut follower = sandbox.keyturn(FOLLOW).stdout(Stdio::piped()).spawn().unwrap();
+        let pipe = follower.stdout.take().unwrap();
+        until("it prints", || rustix::io::ioctl_fionread(&pipe).unwrap() > 0);
+        match is_closed {
+            true => drop(pipe),
+            false => kill_process(Pid::from_child(&follower), Signal::TERM).unwrap(),
+        }
+        until("it ends", || follower.try_wait().unwrap().is_some());
+        assert_eq!(follower.wait().unwrap().code(), Some(1));
+    }
+}
+
+#[test]
+fn a_cursor_with_a_second_name_is_never_rewritten_in_place() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    let once = format!("keyturn {FOLLOW} --out in --once");
+    shell(&sandbox, &format!("{once}; chmod 640 cursor; ln cursor backup; cp cursor copy"));
+    receive(&sandbox, 1);
+    shell(&sandbox, &format!("{once}; cmp backup copy; test $(stat -c %a cursor) = 640"));
+}
