@@ -3,6 +3,7 @@
 import json
 import os
 import subprocess
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -95,6 +96,30 @@ class Meddler(httpx.HTTPTransport):
         if request.url.path == "/readyz" or "octet-stream" in request.headers["Accept"]:
             return response
         return httpx.Response(200, json=self.meddle(request, json.loads(response.read())))
+
+
+class Replayer(httpx.HTTPTransport):
+    """Makes the first node show the account as it is now, until `catch_up` is called."""
+
+    def __init__(self, network: LocalNetwork, account: bytes) -> None:
+        super().__init__()
+        # The node may be a block behind the one that has opened the account.
+        with network.client(remember=False) as client:
+            height = client.account(account).height
+        with Client(network.genesis, network.urls[:1], remember=False, timeout_s=300) as client:
+            while client.tip().height < height:
+                time.sleep(0.05)
+        paths = ("/v1/status", f"/v1/accounts/{account.hex()}")
+        urls = (network.urls[0] + path for path in paths)
+        self._old = {url: httpx.get(url, trust_env=False, timeout=300).json() for url in urls}
+
+    def catch_up(self) -> None:
+        self._old = {}
+
+    def handle_request(self, request: httpx.Request) -> httpx.Response:
+        if (old := self._old.get(str(request.url))) is not None:
+            return httpx.Response(200, json=old)
+        return super().handle_request(request)
 
 
 class Counter(httpx.HTTPTransport):

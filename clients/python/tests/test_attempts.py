@@ -17,8 +17,8 @@ def test_writers_that_race_lose_no_attempt_and_leave_few_files(tmp_path):
 
     with ThreadPoolExecutor(8) as pool:
         list(pool.map(add, range(16)))
-    expected = {reference(number): (number - 1) // 100 for number in range(1, 1601)}
+    added = [(reference(at * 100 + n), at) for at in range(16) for n in range(101)]
     attempts = Attempts(tmp_path, {})
-    assert attempts.earliest({*expected, reference(1601)}) == expected
-    assert all(attempts.earliest([it]) == {it: expected[it]} for it in expected)
+    assert sorted(attempts.heights({*dict(added), reference(1601)})) == sorted(added)
+    assert all(it in attempts.heights([it[0]]) for it in added)
     assert len(list(tmp_path.iterdir())) <= 5

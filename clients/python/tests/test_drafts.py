@@ -23,6 +23,7 @@ from keyturn import (
     Reason,
     Timeout,
     TooFewSignatures,
+    Unchecked,
     Voided,
     Wallet,
     WrongHolder,
@@ -55,9 +56,9 @@ def treasury(network, holders, tmp_path):
 
 @pytest.fixture
 def sign(network):
-    def sign(draft, *wallets, again=False):
+    def sign(draft, *wallets):
         for wallet in wallets:
-            draft = Draft.from_text(draft.sign(wallet, network.genesis, again=again).to_text())
+            draft = Draft.from_text(draft.sign(wallet, network.genesis).to_text())
         return draft
 
     return sign
@@ -218,8 +219,8 @@ def test_a_file_goes_on_where_an_outage_stopped_it(network, client, treasury, ho
 
 
 def test_an_expired_draft_is_void(client, bank, shop, sign):
-    for options in ({}, {"valid_hours": 1}):
-        draft = client.draft(bank, rows(shop, 2), **options)
+    for name, options in (("SHORT", {}), ("LONG", {"valid_hours": 1})):
+        draft = client.draft(bank, rows(shop, 2, name), **options)
         draft = sign(replace(draft, last_valid=draft.unpaid_through), bank)
         with pytest.raises(Voided, match="expired"):
             client.submit_draft(draft)
@@ -232,17 +233,68 @@ def test_one_holder_cannot_have_another_approve_a_payment_twice(
     draft = client.draft(treasury, rows(shop, 1))
     client.submit_draft(sign(draft, ann, bob))
     forged = replace(draft, after=client.account(treasury.account).sent.hash)
-    with pytest.raises(Invalid, match="in another draft"):
-        sign(forged, bob)
-    # Cy has no record of it, and asks the chain.
-    with pytest.raises(Invalid, match="have had an outcome"):
-        client.check_draft(forged)
-
     fresh = client.draft(treasury, rows(shop, 1, "NEW"))
+    # Cy has not signed it before. Whatever history the drafter gives, it does not now.
+    for history, problem in (
+        (draft.history, "does not lead"),
+        (fresh.history, "has had an outcome"),
+        (None, "does not show"),
+    ):
+        for holder in (bob, cy):
+            with pytest.raises(Invalid, match=problem):
+                replace(forged, history=history).sign(holder, client.genesis, again=True)
+    for check in (client.check_draft, lambda it: client.sign_draft(it, cy)):
+        with pytest.raises(Invalid, match="have had an outcome"):
+            check(replace(forged, history=None))
+
     with pytest.raises(Invalid, match="dated ahead"):
         client.check_draft(replace(fresh, last_valid=10**9))
-    sign(fresh, cy)
-    assert sign(fresh, cy, again=True).lacking == 1
+    assert [sign(fresh, cy).lacking for _ in range(2)] == [1, 1]
+    assert client.sign_draft(replace(fresh, history=None), cy).lacking == 1
+
+
+def test_a_check_that_cannot_be_made_signs_nothing(network, client, treasury, holders, shop):
+    draft = client.draft(treasury, rows(shop, 1))
+    down = httpx.MockTransport(lambda _: httpx.Response(502))
+    with network.client(transport=down, timeout_s=1) as cut, pytest.raises(Timeout):
+        cut.sign_draft(draft, holders[0])
+    assert not (holders[0].directory / "signed").exists()
+
+
+def test_a_sole_signer_signs_no_paid_row_and_none_is_sent(
+    network, client, bank, shop, sign, tmp_path
+):
+    restored = Wallet.load(shutil.copytree(bank.directory, tmp_path / "restored"))
+    paid = client.pay_many(bank, rows(shop, 1))[0]
+    wait_for(client, paid.height + 2 * network.genesis.window_blocks + 1)
+    draft = client.draft(bank, rows(shop, 2))
+    lines = (draft.payments[0]._replace(reference="PAY-0", line=1), *draft.payments)
+    forged = replace(draft, payments=lines)
+    for wallet, unsigned in (
+        (bank, forged),
+        (restored, replace(forged, since=draft.unpaid_through)),
+        (Wallet(bank.signer(bank.keys)), forged),
+    ):
+        with pytest.raises(Unchecked):
+            sign(unsigned, wallet)
+    with pytest.raises(Invalid, match="have had an outcome"):
+        client.sign_draft(forged, restored)
+    # Offline, the restored copy cannot know. Whoever submits does.
+    with pytest.raises(NodeError, match="would be paid again"):
+        client.submit_draft(sign(forged, restored))
+    assert client.account(bank.account).balance == 999
+
+
+def test_a_draft_that_is_dated_ahead_holds_back_its_payment(client, bank, shop, sign):
+    draft = client.draft(bank, rows(shop, 1))
+    sign(replace(draft, unpaid_through=10**6, last_valid=10**6 + 1), bank)
+    with pytest.raises(NodeError, match="undecided"):
+        client.pay_many(bank, rows(shop, 1))
+
+
+def test_a_change_of_keys_has_no_total(client, bank, holders):
+    with pytest.raises(Invalid, match="other keys"):
+        assert client.draft_rekey(bank, holders[0].keys).total == 0
 
 
 def test_no_holder_signs_a_short_order_that_could_wake_after_the_payment(
@@ -261,9 +313,11 @@ def test_no_holder_signs_a_short_order_that_could_wake_after_the_payment(
 
 @pytest.mark.parametrize("steps", ["pcpc", "cpcp"])
 def test_a_draft_passes_between_python_and_the_command_line(
-    network, client, treasury, holders, shop, tmp_path, steps
+    network, client, treasury, holders, shop, tmp_path, sign, steps
 ):
     """Each of drafting, signing twice and submitting is Python's or the command line's."""
+    # So that each client reads a history from the other.
+    client.submit_draft(sign(client.draft(treasury, rows(shop, 1, "FIRST")), *holders[:2]))
     file, table = tmp_path / "draft.json", tmp_path / "day.csv"
     table.write_text(
         "to,amount,reference\n" + "".join(f"{shop.hex()},1,PAY-{n}\n" for n in range(257))
@@ -272,21 +326,15 @@ def test_a_draft_passes_between_python_and_the_command_line(
         client.draft(treasury, rows(shop, 257)).save(file)
     else:
         network.run("payment", "draft", table, "--from", treasury.directory, "--out", file)
-    shutil.copy(file, unsigned := tmp_path / "unsigned.json")
     for step, holder in zip(steps[1:3], holders[1:], strict=True):
-        by_command_line = ("payment", "sign", "--from", holder.directory, "--out", file)
         if step == "p":
-            Draft.load(file).sign(holder, network.genesis).save(file)
-            with pytest.raises(AssertionError, match="in another draft"):
-                network.run_offline(*by_command_line, unsigned)
+            client.sign_draft(Draft.load(file), holder).save(file)
         else:
-            network.run(*by_command_line, file)
-            with pytest.raises(Invalid, match="in another draft"):
-                Draft.load(unsigned).sign(holder, network.genesis)
+            network.run_offline("payment", "sign", "--from", holder.directory, "--out", file, file)
     if steps[3] == "c":
         assert network.run("payment", "submit", file)["paid_now"] == "257"
     assert {it.earlier for it in client.submit_draft(Draft.load(file))} == {steps[3] == "c"}
-    assert client.account(treasury.account).balance == 743
+    assert client.account(treasury.account).balance == 742
 
 
 @pytest.mark.parametrize("options", [{}, {"valid_hours": 1}])

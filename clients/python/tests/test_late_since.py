@@ -1,9 +1,16 @@
 """No `since` makes a payment twice, also for a sender of whose orders this machine keeps no record."""
 
+import pickle
+import shutil
+from dataclasses import replace
+from hashlib import sha256
+
 import pytest
 
-from keyturn import Invalid, NodeError, Payment, Wallet
-from local_network import LocalNetwork
+from keyturn import Draft, Invalid, NodeError, Order, Pay, Payment, Wallet
+from keyturn.parts import FileParts
+from keyturn.sent_store import Coverage, SentStore
+from local_network import Counter, LocalNetwork
 from test_payments import wait_for
 from test_pruning import new_wallet, prune
 
@@ -38,19 +45,71 @@ def test_a_draft_by_the_accounts_id_leaves_out_what_is_paid(network, client, ban
         late.check_draft(unsigned, since=since)
 
 
-def test_on_a_pruning_node_nothing_is_signed_until_the_sender_forgets(tmp_path):
-    network = LocalNetwork(tmp_path, "--validators=1", "--body-blocks=1", window_blocks=100)
+@pytest.mark.parametrize("version", [3, 4])
+def test_a_wallet_whose_orders_are_gone_signs_only_a_new_reference(tmp_path, version):
+    options = ("--validators=1", "--body-blocks=1", f"--protocol-version={version}")
+    network = LocalNetwork(tmp_path, *options, window_blocks=100)
     with network.running(), network.client() as client:
         bank = new_wallet(network, client, tmp_path / "bank")
+        backup = Wallet.load(shutil.copytree(bank.directory, tmp_path / "backup"))
         client.pay(bank, bank.account, 1, "INV-1")
         prune(network, client)
+        # A search from a later height starts with the entry before it, which the node must hold.
+        heir = new_wallet(network, client, tmp_path / "heir")
+        client.pay(heir, bank.account, 1, "IN")
         keys_alone, payments = Wallet(bank.signer(bank.keys)), [Payment(bank.account, 1, "INV-1")]
-        for make, sender in ((client.pay_many, keys_alone), (client.draft, bank.account)):
-            with pytest.raises(NodeError, match=r"(?s)pruned.*Client\.forget"):
+        for make, sender in (
+            (client.pay_many, keys_alone),
+            (client.pay_many, backup),
+            (client.draft, bank.account),
+        ):
+            with pytest.raises(NodeError, match=r"(?s)pruned.*Client\.new_reference"):
                 make(sender, payments, since=client.tip().height + 1)
 
-        since = client.forget(bank.account)
-        paid = client.pay(bank, bank.account, 1, "INV-2")
-        wait_for(client, paid.height + 1)
-        assert client.pay(keys_alone, bank.account, 1, "INV-2", since=paid.height + 1) == paid
-        assert client.pay(keys_alone, bank.account, 1, "INV-3", since=since).settled
+        new = client.new_reference(backup)
+        moved = client.pay(backup, heir.account, 500, new)
+        wait_for(client, moved.height + network.genesis.window_blocks + 1)
+        with network.client() as later:
+            again = later.pay(backup, heir.account, 500, pickle.loads(pickle.dumps(new)))
+        assert (again, moved.earlier, again.earlier) == (moved, False, True)
+        rest = client.draft_move(backup, heir.account, 501).sign(backup, network.genesis)
+        assert client.submit_draft(rest)[0].settled
+        assert client.account(bank.account).balance == 0
+
+
+def test_a_record_that_an_earlier_release_began_late_is_rebuilt(network, client, bank, shop):
+    paid = client.pay(Wallet(bank.signer(bank.keys)), shop, 1, "INV-1")
+    wait_for(client, paid.height + network.genesis.window_blocks + 1)
+    account, store = (
+        client.account(bank.account),
+        SentStore(FileParts(bank.directory / "sent.sqlite")),
+    )
+    since, hashes = account.height + 1, (account.entries_hash, account.entries, account.sent_hash)
+    store.begin(Coverage(network.genesis.hash, bank.account, since, since, *hashes))
+    with network.client() as upgraded:
+        assert upgraded.pay(bank, shop, 1, "INV-1", since=since) == paid
+    assert store.coverage().first == 0
+
+
+def test_an_order_that_its_caller_has_signed_repeats_nothing(network, client, bank, shop):
+    def order(number):
+        return Order(bank.account, bytes([number]) * 16, client.tip().height + 40, Pay(shop, 1))
+
+    signer = bank.signer(bank.keys)
+    paid = client.submit(order(1).sign(signer, network.genesis.hash))
+    wait_for(client, paid.height + 2 * network.genesis.window_blocks + 1)
+    with network.client(transport=(counter := Counter())) as later:
+        again = later.submit((first := order(1)).sign(signer, network.genesis.hash))
+        bulk = Order.bulk([first, replace(order(2), last_valid=first.last_valid)])
+        with pytest.raises(NodeError, match="would be paid again"):
+            later.submit_bulk(bulk.sign(signer, network.genesis.hash))
+    assert (again, again.earlier, counter.posted) == (paid, True, [])
+
+
+def test_a_draft_finds_what_was_paid_under_a_padded_reference(client, bank, shop):
+    padded = "INV-1001    "
+    unsigned = client.draft(bank, [Payment(shop, 1, padded)])
+    client.pay(bank, shop, 1, sha256(padded.encode()).digest()[:16])
+    assert client.draft(bank, [Payment(shop, 1, padded)]).payments == ()
+    with pytest.raises(Invalid, match="have had an outcome"):
+        client.check_draft(Draft.from_text(unsigned.to_text()))

@@ -11,7 +11,7 @@ import httpx
 import pytest
 
 from keyturn import Client, Conflict, Genesis, KeyturnError, NodeError, Wallet
-from keyturn.sent_store import SentStore
+from keyturn.used import Record
 from local_network import Counter
 from test_inputs import GENESIS
 
@@ -25,7 +25,7 @@ def test_looking_up_many_senders_holds_the_caches_of_few(network, client, bank, 
     with ThreadPoolExecutor(8) as pool:
         list(pool.map(open_and_look_up, range(64)))
     gc.collect()
-    assert sum(isinstance(it, SentStore) for it in gc.get_objects()) <= 32
+    assert sum(isinstance(it, Record) for it in gc.get_objects()) <= 32
 
 
 class Ports(Counter):

@@ -14,7 +14,6 @@ from local_network import LocalNetwork
 
 @pytest.fixture(scope="module", params=[3, 4])
 def network(request, tmp_path_factory):
-    """Only before version 4 does `since` skip pruned blocks."""
     options = ("--validators=1", "--body-blocks=1", f"--protocol-version={request.param}")
     network = LocalNetwork(tmp_path_factory.mktemp("network"), *options, window_blocks=100)
     with network.running():
@@ -33,7 +32,7 @@ def new_wallet(network, client, directory):
         Wallet.create(directory, "classical"),
         Wallet.load_test(network.directory / "net", 0),
     )
-    opened = client.open(funder, wallet.keys, 1000, str(directory), since=client.forget(funder))
+    opened = client.open(funder, wallet.keys, 1000, client.new_reference(funder))
     assert opened.settled
     return wallet
 
@@ -53,10 +52,7 @@ def test_a_wallet_never_repeats_what_it_has_sent_whatever_since_says(
             loaded = Wallet.load(wallet.directory) if wallet.directory else wallet
             with pytest.raises(NodeError, match="pruned"):
                 other.pay(loaded, shop, 1, name, since=other.tip().height + 1)
-    # A search from a committed height starts with the entry before it, which the node must hold.
-    network.run("transfer", "--from=test:0", "--to", stored.directory, "--amount=10")
-    assert client.pay(stored, shop, 1, "NEW", since=client.tip().height + 1).settled
-    assert [client.account(it.account).balance for it in (stored, old)] == [1008, 998]
+    assert [client.account(it.account).balance for it in (stored, old)] == [999, 998]
 
 
 def test_a_quiet_account_is_followed_after_its_last_entry_is_pruned(network, client, tmp_path):

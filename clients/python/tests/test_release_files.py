@@ -10,6 +10,7 @@ from keyturn.anchors import AnchorFile
 from keyturn.cursors import Cursor
 from keyturn.grants import claim, read_grants
 from keyturn.last_payment import LastPayment
+from keyturn.parts import FileParts
 from keyturn.references import make_reference
 from keyturn.sent_store import SentStore
 
@@ -53,10 +54,9 @@ def test_the_last_payment_and_the_grant_lead_to_the_claim_on_the_chain(bank: Pat
 
 
 def test_the_cache_of_references_is_read_whole(bank: Path) -> None:
-    store = SentStore(bank / "sent.sqlite")
+    store = SentStore(FileParts(bank / "sent.sqlite"))
     names = {make_reference(name): name for name in ("BULK-1", "BULK-5", "short", "never sent")}
     found = store.find(store.coverage(), names)
-    store.close()
     heights = {names[key]: [height for height, _ in sent] for key, sent in found.items()}
     assert heights == {"BULK-1": [21], "BULK-5": [21], "short": [81]}
 
@@ -72,10 +72,11 @@ def test_a_cursor_of_format_2_has_the_running_hash() -> None:
 
 
 def test_a_cache_with_a_sent_record_is_read_whole(tmp_path: Path) -> None:
-    store = SentStore(shutil.copy(GOLDEN.parent / "python-sent-1.sqlite", tmp_path))
+    store = SentStore(
+        FileParts(Path(shutil.copy(GOLDEN.parent / "python-sent-1.sqlite", tmp_path)))
+    )
     held, recent = store.coverage(), store.recent()
     found = store.find(held, [bytes([5]) * 16])
-    store.close()
     assert (held.end, held.sent_hash) == (8, bytes([3]) * 32)
     assert found == {bytes([5]) * 16: {(7, bytes([4]) * 32)}}
     assert recent == [(9, 2, bytes([6]) * 32, bytes([7]) * 16, Outcome(Reason.ZERO_AMOUNT))]

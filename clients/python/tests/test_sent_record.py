@@ -105,8 +105,6 @@ def test_a_false_list_of_orders_repeats_nothing(network, client, bank, shop, lie
     paid = [client.pay(bank, shop, 1, name) for name in ("INV-1", "INV-2")]
     with network.client(transport=(liar := Liar())) as deceived:
         assert deceived.pay(other, shop, 1, "INV-1") == paid[0]
-        since = deceived.forget(other)
-        assert deceived.pay(other, shop, 1, "INV-1", since=since) == paid[0]
     assert (liar.count("/sent") > 0, liar.posted) == (True, [])
 
 
@@ -164,15 +162,16 @@ def test_a_sole_and_a_joint_account_pay_on_a_pruning_node(tmp_path):
             with network.client() as anew:
                 assert anew.pay(Wallet.load(bank.directory), joint.account, 1, name).settled
                 draft = anew.draft(joint, [Payment(bank.account, 2, name)])
+                signed = anew.sign_draft(draft, holders[0], joint)
             with network.client() as anew:
-                assert anew.submit_draft(draft.sign(holders[0], network.genesis), joint)[0].settled
+                assert anew.submit_draft(signed, joint)[0].settled
 
         pay_both("INV-1")
         prune(network, client)
         pay_both("INV-2")
-        for wallet, note in ((bank, "have had an outcome"), (older, "Client.forget")):
+        for wallet, note in ((bank, "have had an outcome"), (older, "Client.new_reference")):
             with pytest.raises(NodeError, match=rf"(?s)pruned.*{note}"):
                 client.pay(wallet, joint.account, 1, "INV-1", since=client.tip().height + 1)
         pay_both("INV-3")
-        assert client.pay(older, joint.account, 1, "INV-4", since=client.forget(older)).settled
+        assert client.pay(older, joint.account, 1, client.new_reference(older)).settled
         assert client.account(joint.account).balance == 98

@@ -17,15 +17,13 @@ def network(tmp_path_factory):
 
 @pytest.mark.parametrize("first", ["python", "command line"])
 def test_neither_client_repeats_what_the_other_has_signed(network, client, bank, shop, first):
-    # Each forgets the account's orders first, so only the record of signatures can stop it.
     def by_python(name):
         wallet = Wallet.load(bank.directory)
-        return client.pay(wallet, shop, 1, name, since=client.forget(wallet)).height
+        return client.pay(wallet, shop, 1, name, since=client.tip().height).height
 
     def by_command_line(name):
-        since = network.run("account", "forget", bank.directory)["since"]
-        paying = ("--from", bank.directory, "--to", shop.hex(), "--amount=1")
-        return network.run("transfer", *paying, "--reference", name, "--since", since)["height"]
+        paying = ("--from", bank.directory, "--to", shop.hex(), "--amount=1", "--reference", name)
+        return network.run("transfer", *paying, "--since", client.tip().height)["height"]
 
     pay, retry = (by_python, by_command_line)[:: 1 if first == "python" else -1]
     height = pay("INV-1")

@@ -14,6 +14,7 @@ from .errors import (
     NodeError,
     Timeout,
     TooFewSignatures,
+    Unchecked,
     Voided,
     WrongHolder,
 )
@@ -26,6 +27,7 @@ from .proofs import Checkpoint, ProofFile
 from .reader import Account, VerifiedReceipt
 from .references import make_reference
 from .schedule import Schedule
+from .searching import NewReference
 from .sending import Conflict
 from .signer import JointSigner, Signer
 from .transfers import Claim, Open, Order, Outcome, Pay, Reason, Receipt, Rekey, Transfer
@@ -53,6 +55,7 @@ __all__ = [
     "KeyFileError",
     "Keys",
     "KeyturnError",
+    "NewReference",
     "NodeError",
     "Open",
     "Order",
@@ -71,6 +74,7 @@ __all__ = [
     "Timeout",
     "TooFewSignatures",
     "Transfer",
+    "Unchecked",
     "VerifiedReceipt",
     "Verifier",
     "Voided",

@@ -1,11 +1,12 @@
 """A wallet's record of the references that it has signed, each written before it is sent.
 
-A search that starts at a late `since` would miss an earlier attempt, and pay again. So the search
-for a recorded reference starts early enough. The command line shares the record.
+The chain shows what has had an outcome, but not a signature that may still take effect. Nor can a
+signer with no network ask it. The command line shares the record.
 """
 
 import errno
 import logging
+import os
 from collections.abc import Collection, Iterable
 from pathlib import Path
 
@@ -42,17 +43,25 @@ class Attempts:
                 if not self._in_memory:
                     cost = "only this process knows what the wallet has signed"
                     _log.warning("cannot write in %s, so %s", self._directory, cost)
-        _keep_lowest(self._in_memory, attempts)
+        for reference, height in attempts:
+            self._in_memory[reference] = max(height, self._in_memory.get(reference, height))
 
-    def earliest(self, references: Collection[bytes]) -> dict[bytes, int]:
-        """The lowest height of each of these that is recorded."""
-        found = {it: self._in_memory[it] for it in references if it in self._in_memory}
+    def is_kept(self) -> bool:
+        """Whether what is added outlasts this process."""
+        if self._directory is None:
+            return False
+        made = next(it for it in (self._directory, *self._directory.parents) if it.exists())
+        return os.name == "posix" and os.access(made, os.W_OK)
+
+    def heights(self, references: Collection[bytes]) -> list[Item]:
+        """Every attempt that is recorded under one of these."""
+        found = [(it, self._in_memory[it]) for it in references if it in self._in_memory]
         if self._directory is not None and self._directory.exists():
             wanted = sorted(references)
             try:
                 with locked_directory(self._directory):
                     for run in Run.all_in(self._directory):
-                        _keep_lowest(found, run.find(wanted))
+                        found += run.find(wanted)
             except (OSError, Invalid) as error:
                 raise self._unusable(error) from None
         return found
@@ -61,12 +70,7 @@ class Attempts:
         problem = f"cannot use the record of signed references in {self._directory}: {error}"
         if isinstance(error, Invalid):
             problem += (
-                ". Restore that file from a backup, or move it away. Without it, only a search of "
-                "the whole statement finds the payments that it lists"
+                ". Restore that file from a backup, or move it away. Without it, the wallet does "
+                "not know of the drafts that it has signed"
             )
         return KeyFileError(problem)
-
-
-def _keep_lowest(heights: dict[bytes, int], attempts: Iterable[Item]) -> None:
-    for reference, height in attempts:
-        heights[reference] = min(height, heights.get(reference, height))

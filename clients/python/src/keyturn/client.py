@@ -1,7 +1,9 @@
 """The client: pays once, fails over, and returns only what it has verified."""
 
+import secrets
 from collections.abc import Iterable, Iterator, Sequence
 from datetime import UTC, date, tzinfo
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple, Self
 from uuid import UUID
@@ -12,7 +14,7 @@ from .accounts import Statement
 from .anchors import AnchorFile, default_directory
 from .blocks import Header
 from .connections import Connections
-from .drafting import check_draft, draft_payments, draft_rekey
+from .drafting import approve_online, check_draft, draft_move, draft_payments, draft_rekey
 from .drafts import Draft, Line
 from .encoding import U64, Hash, encode
 from .errors import require
@@ -25,16 +27,16 @@ from .paying import Payer
 from .proofs import Checkpoint
 from .queries import PAGE_ENTRIES, Queries
 from .reader import Account, Reader, VerifiedReceipt
+from .records import Records
 from .references import known_as, make_reference
-from .searching import Intent, Search
-from .sending import Conflict, Result, Sending, describe_doubt, receipts_of
+from .searching import Intent, NewReference, Search, receipts_in
+from .sending import Conflict, Result
 from .signer import Signer
 from .statements import statement
-from .submitting import Submission
+from .submitting import Submission, submit_signed
 from .times import block_times
 from .transfers import Action, Bulk, Open, Pay, Rekey, Transfer
 from .trust import Trust
-from .used import Caches
 from .verifier import Verifier
 from .wallet import Wallet
 
@@ -78,8 +80,8 @@ class Client:
         self._connections = Connections(transport)
         failover = Nodes(nodes, self._connections, patience_s, lambda: trust.block_s)
         self._queries = Queries(failover, trust, timeout_s)
-        self._caches = Caches(self._queries)
-        self._payer = Payer(self._queries, self._caches)
+        self._records = Records(self._queries)
+        self._payer = Payer(self._queries, self._records)
         self._verifier = Verifier(genesis, checkpoint)
 
     @property
@@ -94,9 +96,8 @@ class Client:
         return self._verifier
 
     def close(self) -> None:
-        """Closes connections and files. A receipt's `proof` can still open one."""
+        """Closes its connections. A receipt's `proof` can still open one."""
         self._connections.close()
-        self._caches.close()
 
     def __enter__(self) -> Self:
         return self
@@ -123,10 +124,16 @@ class Client:
         return self._queries.receipt(transfer_id)
 
     def look_up(self, sender: bytes, reference: Name, *, since: int = 0) -> list[VerifiedReceipt]:
-        """Every outcome that the sender's reference has had, oldest first."""
-        search = Search(self._queries, self._caches, None, since, is_to_be_signed=False)
+        """Every outcome that the sender's reference has had, oldest first.
+
+        Those before the height `since` may be left out.
+        """
         references = known_as(reference)
-        return search.receipts(self._queries.account(_id(sender)), references)
+        self._check_since(_id(sender), since)
+        account = self._queries.account(_id(sender))
+        return receipts_in(
+            self._queries, self._records.since(account.id, since), account, references
+        )
 
     def statement(
         self,
@@ -161,12 +168,18 @@ class Client:
         return follow(self._queries, account, cursor, since)
 
     def pay(
-        self, wallet: Wallet, receiver: bytes, amount: int, reference: Name, *, since: int = 0
+        self,
+        wallet: Wallet,
+        receiver: bytes,
+        amount: int,
+        reference: Name | NewReference,
+        *,
+        since: int = 0,
     ) -> VerifiedReceipt:
         """Pays once for each reference, however often and whenever it is called.
 
-        It first searches all the sender's orders. Only before protocol version 4 does it skip pruned
-        blocks below `since`, which must not be after the first attempt. A rejection is a receipt too, so read `settled`.
+        It first searches all the sender's orders, whatever `since` says. A rejection is a receipt
+        too, so read `settled`.
         """
         return self._once(wallet, Pay(receiver, amount), reference, since)
 
@@ -180,42 +193,54 @@ class Client:
         call it again with the same payments.
         """
         intents = [Intent.of(Pay(to, amount), reference) for to, amount, reference in payments]
-        return self._payer.pay_many(wallet, intents, since)
+        self._check_since(wallet.account, since)
+        return self._payer.pay_many(wallet, intents)
 
     def open(
-        self, wallet: Wallet, keys: Owner, amount: int, reference: Name, *, since: int = 0
+        self,
+        wallet: Wallet,
+        keys: Owner,
+        amount: int,
+        reference: Name | NewReference,
+        *,
+        since: int = 0,
     ) -> VerifiedReceipt:
         """Opens and funds the account `keys.account_id`. It is as safe to repeat as `pay`."""
         wallet.keep_opened(keys)
         return self._once(wallet, Open(keys, amount), reference, since)
 
     def rekey(
-        self, wallet: Wallet, signer: Signer, reference: Name, *, since: int = 0
+        self, wallet: Wallet, signer: Signer, reference: Name | NewReference, *, since: int = 0
     ) -> VerifiedReceipt:
         """Adds the keys of `signer` to the wallet, on disk too, and then gives them to the account."""
-        action = Rekey.to(signer, self.genesis.hash, wallet.account, make_reference(reference))
+        action = Rekey.to(
+            signer, self.genesis.hash, wallet.account, make_reference(_name(reference))
+        )
         wallet.add(signer)
         return self._once(wallet, action, reference, since)
 
     def claim(
-        self, wallet: Wallet, signer: Signer, grants: str | Path, reference: Name, *, since: int = 0
+        self,
+        wallet: Wallet,
+        signer: Signer,
+        grants: str | Path,
+        reference: Name | NewReference,
+        *,
+        since: int = 0,
     ) -> VerifiedReceipt:
         """Gives a frozen account the keys of `signer`, which the proposal of the file `grants` names."""
         action = claim(read_grants(grants), wallet.account, signer.keys)
         wallet.add(signer)
         return self._once(wallet, action, reference, since)
 
-    def forget(self, sender: Wallet | bytes) -> int:
-        """Starts the sender's record of orders anew, for when no node has the earlier ones.
+    def new_reference(self, sender: Wallet | bytes) -> NewReference:
+        """A random reference, which no search of earlier orders is needed for.
 
-        Returns the `since` to give from then on. An earlier payment can then be made again. Without
-        a wallet's directory, only this client keeps the record.
+        With it a wallet whose orders no node has any more can still move its money to a new
+        account. A call is safe to repeat with the same object, which can be pickled.
         """
         account = self._queries.account(_id(sender))
-        wallet = sender if isinstance(sender, Wallet) else None
-        used = self._caches.of(account.id, wallet.directory if wallet else None)
-        used.forget(account, wallet.attempts(self.genesis.hash) if wallet else None)
-        return account.height + 1
+        return NewReference(secrets.token_bytes(16), self.genesis.hash, account)
 
     def draft(
         self,
@@ -231,13 +256,22 @@ class Client:
         up to 511 windows, any other order of the account that comes first voids it.
         """
         lines = [
-            Line(
-                to, amount, name.strip() if isinstance(name, str) else make_reference(name).hex(), n
-            )
+            Line(to, amount, name if isinstance(name, str) else make_reference(name).hex(), n)
             for n, (to, amount, name) in enumerate(payments, 1)
         ]
         search = self._search(sender, since)
         return draft_payments(self._queries, search, _id(sender), lines, valid_hours)
+
+    def draft_move(
+        self,
+        sender: Wallet | bytes,
+        receiver: bytes,
+        amount: int,
+        *,
+        valid_hours: float | None = None,
+    ) -> Draft:
+        """One payment under a new reference, for an account whose orders no node has any more."""
+        return draft_move(self._queries, _id(sender), Pay(receiver, amount), valid_hours)
 
     def draft_rekey(
         self,
@@ -256,10 +290,18 @@ class Client:
     def check_draft(self, draft: Draft, wallet: Wallet | None = None, *, since: int = 0) -> float:
         """Proves what a holder would otherwise take on the drafter's word: that none of the payments
         has had an outcome, and that the draft can take effect now. Returns about how many seconds it
-        stays valid. `wallet` is the account's own, whose cache then serves the search.
+        stays valid. `wallet` is the account's own, whose record then serves the search.
         """
-        require(_id(wallet or draft.sender) == draft.sender, "the wallet is not the sender's")
-        return check_draft(self._queries, self._search(wallet or draft.sender, since), draft)
+        search = self._search(_sender(draft.sender, wallet), since)
+        height = check_draft(self._queries, search, draft).account.height
+        return (draft.last_valid - height) * self._queries.trust.block_s
+
+    def sign_draft(self, draft: Draft, holder: Wallet, wallet: Wallet | None = None) -> Draft:
+        """As `Draft.sign`, once `check_draft` has passed. Any error signs nothing."""
+        wallet = wallet or (holder if holder.account == draft.sender else None)
+        unpaid = check_draft(self._queries, self._search(_sender(draft.sender, wallet)), draft)
+        approve = partial(approve_online, self._queries, draft, unpaid)
+        return draft._sign(holder, self.genesis, approve)
 
     def submit_draft(
         self, draft: Draft, wallet: Wallet | None = None
@@ -269,35 +311,59 @@ class Client:
         It raises `Voided` once the rest can never take effect. `wallet` is the account's own, which
         then keeps the orders for its next draft.
         """
-        require(_id(wallet or draft.sender) == draft.sender, "the wallet is not the sender's")
-        return Submission(self._queries, self._caches, draft, wallet).run()
+        _sender(draft.sender, wallet)
+        return Submission(self._queries, self._records, draft, wallet).run()
 
-    def submit(self, transfer: Transfer) -> VerifiedReceipt:
-        """Sends the same bytes to one node after another, until one proves their outcome."""
+    def submit(self, transfer: Transfer, wallet: Wallet | None = None) -> VerifiedReceipt:
+        """Sends the same bytes to one node after another, until one proves their outcome.
+
+        It first searches the sender's orders as `pay` does, and sends no payment that has had an
+        outcome. `wallet` is the sender's own, whose record then serves the search.
+        """
         require(not isinstance(transfer.order.action, Bulk), "send a bulk with submit_bulk")
-        return _receipt(self.submit_bulk(transfer)[0])
+        return _receipt(self.submit_bulk(transfer, wallet)[0])
 
-    def submit_bulk(self, transfer: Transfer) -> list[VerifiedReceipt | Conflict]:
+    def submit_bulk(
+        self, transfer: Transfer, wallet: Wallet | None = None
+    ) -> list[VerifiedReceipt | Conflict]:
         """As `submit`, with a result for each of the order's members."""
-        references = [member.reference for member in transfer.order.members()]
-        require(len(set(references)) == len(references), "the bulk repeats a reference")
-        sending = Sending(self._queries, [transfer])
-        try:
-            sending.run(self._queries.deadline())
-        except BaseException as error:
-            error.add_note(describe_doubt(len(references), set(sending.results), sending.sent))
-            raise
-        finally:
-            self._caches.note(transfer.order.sender, receipts_of(sending.results))
-        return [sending.results[reference] for reference in references]
+        _sender(transfer.order.sender, wallet)
+        return submit_signed(self._queries, self._records, transfer, wallet)
 
-    def _search(self, sender: Wallet | bytes, since: int) -> Search:
-        return Search(
-            self._queries, self._caches, sender if isinstance(sender, Wallet) else None, since
-        )
+    def _search(self, sender: Wallet | bytes, since: int = 0) -> Search:
+        self._check_since(_id(sender), since)
+        directory = sender.directory if isinstance(sender, Wallet) else None
+        return Search(self._queries, self._records, _id(sender), directory)
 
-    def _once(self, wallet: Wallet, action: Action, reference: Name, since: int) -> VerifiedReceipt:
-        return _receipt(self._payer.pay(wallet, Intent.of(action, reference), since))
+    def _check_since(self, sender: bytes, since: int) -> None:
+        """A date or a time in its place is a mistake that the caller should hear of."""
+        encode(since, U64)
+        if since > self._queries.trust.height + 1:
+            height = self._queries.account(sender).height
+            problem = f"since={since} is not a height that the chain has reached"
+            require(since <= height + 1, f"{problem}: it is at {height}")
+
+    def _once(
+        self, wallet: Wallet, action: Action, reference: Name | NewReference, since: int
+    ) -> VerifiedReceipt:
+        intent = Intent.of(action, _name(reference))
+        new = reference if isinstance(reference, NewReference) else None
+        if new is not None:
+            require(new.drawn_after.id == wallet.account, "the reference is for another account")
+            require(new.network == self.genesis.hash, "the reference is for another network")
+            # No search may end before the state that it starts from.
+            self._queries.account(wallet.account, at_least=new.drawn_after.height)
+        self._check_since(wallet.account, since)
+        return _receipt(self._payer.pay(wallet, intent, new))
+
+
+def _name(reference: Name | NewReference) -> Name:
+    return reference.reference if isinstance(reference, NewReference) else reference
+
+
+def _sender(account: bytes, wallet: Wallet | None) -> Wallet | bytes:
+    require(_id(wallet or account) == account, "the wallet is not the sender's")
+    return wallet or account
 
 
 def _id(sender: Wallet | bytes) -> bytes:

@@ -1,34 +1,43 @@
 """Makes drafts of what is still unpaid, and checks those of others against the chain."""
 
+import logging
 import secrets
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
+from .approving import Approval, approve_checked
+from .attempts import Attempts
 from .drafts import Draft, GrantPath, KeyChange, KeyClaim, Line
-from .errors import AlteredDraft, Invalid, NodeError, Voided, require
+from .encoding import encode
+from .errors import AlteredDraft, Invalid, NodeError, OrdersPruned, Voided, require
 from .grants import claim, read_grants
+from .lacking import Listing
 from .owners import Joint, Owner
 from .queries import Queries
 from .reader import Account
 from .receivers import require_covered, require_known
-from .searching import Intent, Search, check_intents
+from .searching import Intent, Search, Unpaid, check_intents, require_awake
 from .sending import Conflict
+from .sent import SentOrder, hash_after
+from .sent_history import fetch_history, fresh_reference
 from .signer import check_can_receive
 from .transfers import LONG_WINDOWS, MAX_BULK_PAYMENTS, Pay
 
 # How long the holders of a joint account have to sign, unless the draft says otherwise.
 JOINT_HOURS = 24
 
+_log = logging.getLogger("keyturn")
+
 
 def draft_payments(
     queries: Queries, search: Search, sender: bytes, lines: Sequence[Line], hours: float | None
 ) -> Draft:
     """Refuses a list that would meet a rejection, since that voids the rest of a long draft."""
-    intents = _intents(sender, lines)
-    account = queries.account(sender)
+    intents, account = intents_of(sender, lines), search.newest_account()
     draft = _empty_draft(queries, account, hours, isinstance(account.keys, Joint))
-    results, unpaid = search.results(account, intents), []
+    (results, _), unpaid = search.sort(account, intents), []
     for line, intent in zip(lines, intents, strict=True):
         if (result := results.get(intent.references[0])) is None:
             unpaid.append(line)
@@ -38,13 +47,23 @@ def draft_payments(
         elif result.reason is not None:
             cause = f"was rejected before as {result.reason.name}; give it a new reference"
             raise Invalid(f"payment {line.line}, {line.reference!r}, {cause}")
-    if unpaid:
-        _require_not_frozen(account)
-    require_covered(account, [Pay(line.receiver, line.amount) for line in unpaid])
-    for line in unpaid:
-        require(line.amount > 0, f"payment {line.line}, {line.reference!r}, has no amount")
-    require_known(queries, {line.receiver for line in unpaid})
-    return replace(draft, since=search.since, payments=tuple(unpaid))
+    _require_no_rejection(queries, account, unpaid)
+    history = fetch_history(queries, account) if unpaid and draft.after else None
+    if unpaid and draft.after and history is None:
+        cost = "a joint account's holders must sign it with Client.sign_draft"
+        _log.warning("the draft lacks the account's orders, which are pruned or too many: %s", cost)
+    return replace(draft, payments=tuple(unpaid), history=history)
+
+
+def draft_move(queries: Queries, sender: bytes, payment: Pay, hours: float | None) -> Draft:
+    """One payment under a reference that cannot have been used, so it needs no search."""
+    encode(payment)
+    account, has_long_orders = queries.account(sender), queries.trust.committee.version >= 4
+    draft = _empty_draft(queries, account, hours, is_slow=has_long_orders)
+    reference = fresh_reference(draft.after) if draft.after else secrets.token_bytes(16)
+    line = Line(payment.receiver, payment.amount, reference.hex(), 1)
+    _require_no_rejection(queries, account, [line])
+    return replace(draft, payments=(line,))
 
 
 def draft_rekey(
@@ -65,26 +84,84 @@ def draft_rekey(
     return replace(draft, keys=keys, claim=KeyClaim(secrets.token_bytes(16), grant))
 
 
-def check_draft(queries: Queries, search: Search, draft: Draft) -> float:
-    """Returns about how many seconds it stays valid."""
+def check_draft(queries: Queries, search: Search, draft: Draft) -> Unpaid:
+    """Raises unless the draft can take effect now, and none of its payments has had an outcome."""
     genesis = queries.trust.genesis
     require(draft.network == genesis.hash, "the draft is for another network")
-    intents, account = _intents(draft.sender, draft.payments), queries.account(draft.sender)
-    if paid := search.results(account, intents):
-        line = next(
-            it for it, at in zip(draft.payments, draft.references, strict=True) if at in paid
-        )
-        count = f"{len(paid)} of its references have had an outcome"
-        raise Invalid(f"{count}, first that of payment {line.line}, {line.reference!r}")
+    # A node that has not reached the drafter's state knows nothing of the draft.
+    account = search.newest_account(at_least=draft.unpaid_through)
+    unpaid = _require_unpaid(search, draft, account)
     if draft.after is not None and draft.after != account.sent_hash:
-        raise Voided("the draft does not follow the account's last order; draft it again")
+        if orders_since_drafting(queries, draft, account) is None:
+            raise undecided()
+        raise Voided("another order of the account came before the draft; draft it again")
     if draft.last_valid <= account.height:
         raise Voided(f"the draft expired at height {draft.last_valid}; draft it again")
     require_keys(draft, account)
     life = genesis.window_blocks * (1 if draft.after is None else LONG_WINDOWS)
     blocks = draft.last_valid - account.height
     require(blocks <= life, f"the draft is dated ahead: it would wait for {blocks - life} blocks")
-    return blocks * queries.trust.block_s
+    return unpaid
+
+
+def approve_online(queries: Queries, draft: Draft, unpaid: Unpaid, attempts: Attempts) -> Approval:
+    if not isinstance(draft.keys, Joint):
+        require_awake(unpaid.last_attempt(attempts), unpaid.account.height)
+    return approve_checked(draft, queries.trust.genesis)
+
+
+def orders_since_drafting(
+    queries: Queries, draft: Draft, account: Account
+) -> list[SentOrder] | None:
+    """The orders that lead from a long draft's `after` to the proved hash, if nodes show any."""
+    after, first, sent = draft.after, draft.unpaid_through + 1, account.sent
+    if after is None or sent is None:
+        return None
+
+    def leads(orders: list[SentOrder]) -> bool:
+        return hash_after(after, orders) == sent.hash
+
+    if (orders := Listing(queries, account).fetch([], first, leads)) is not None:
+        return orders
+    with suppress(NodeError):
+        pages = queries.pages(account.id, first, sent.height)
+        if leads(orders := [order for page in pages for order in page.own_orders()]):
+            return orders
+    return None
+
+
+def undecided() -> NodeError:
+    problem = (
+        "the draft does not follow the account's last order, and no node shows that it is past"
+    )
+    return NodeError("undecided", f"{problem}. It may still take effect until it expires")
+
+
+def _require_unpaid(search: Search, draft: Draft, account: Account) -> Unpaid:
+    intents = intents_of(draft.sender, draft.payments)
+    if not intents:
+        return Unpaid(account, intents)
+    try:
+        paid, unpaid = search.sort(account, intents)
+    except OrdersPruned:
+        if draft.after == account.sent_hash and draft.proves_unpaid():
+            return Unpaid(account, intents)
+        raise
+    for line, reference in zip(draft.payments, draft.references, strict=True):
+        count = f"{len(paid)} of its references have had an outcome"
+        require(
+            reference not in paid, f"{count}, first that of payment {line.line}, {line.reference!r}"
+        )
+    return unpaid
+
+
+def _require_no_rejection(queries: Queries, account: Account, lines: Sequence[Line]) -> None:
+    if lines:
+        _require_not_frozen(account)
+    require_covered(account, [Pay(line.receiver, line.amount) for line in lines])
+    for line in lines:
+        require(line.amount > 0, f"payment {line.line}, {line.reference!r}, has no amount")
+    require_known(queries, {line.receiver for line in lines})
 
 
 def require_keys(draft: Draft, account: Account) -> None:
@@ -97,7 +174,7 @@ def _require_not_frozen(account: Account) -> None:
         raise NodeError("frozen", "the account is frozen, and must first claim new keys")
 
 
-def _intents(sender: bytes, lines: Sequence[Line]) -> list[Intent]:
+def intents_of(sender: bytes, lines: Sequence[Line]) -> list[Intent]:
     intents = [Intent.of(Pay(line.receiver, line.amount), line.reference) for line in lines]
     check_intents(sender, intents)
     return intents
@@ -118,7 +195,6 @@ def _empty_draft(queries: Queries, account: Account, hours: float | None, is_slo
         network=trust.genesis.hash,
         sender=account.id,
         keys=account.keys,
-        since=0,
         unpaid_through=account.height,
         last_valid=account.height + blocks,
         after=None if hours is None else account.sent_hash,

@@ -4,11 +4,14 @@ Its orders are built from its readable fields each time, so what a person checks
 """
 
 import json
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple, Self
 
+from .approving import Approval, approve_offline
+from .attempts import Attempts
 from .caching import cached_property
 from .encoding import FORMAT_VERSION, U32, U64, Hash, decode, encode, from_hex
 from .errors import (
@@ -22,8 +25,9 @@ from .files import parse_json, read_json, write_file
 from .genesis import Genesis
 from .holders import Approvals, Signing
 from .owners import Joint, Owner, owner_from_json
-from .references import Reference, make_reference
+from .references import Reference, known_as, make_reference
 from .sent import link
+from .sent_history import SentHistory, fresh_reference
 from .transfers import MAX_BULK_PAYMENTS, Action, Claim, Order, Outcome, Pay, Rekey, Transfer
 from .wallet import Wallet
 
@@ -67,12 +71,15 @@ class Draft:
     sender: bytes
     keys: Owner
     """Whose signatures it takes: the sender's when it was drafted, or the ones that it claims."""
-    since: int
+    since: int = 0
+    """Where the search of a drafter of an earlier release began."""
     unpaid_through: int
-    """Its drafter says that no payment had an outcome from `since` through this height."""
+    """Its drafter says that no payment had an outcome through this height. Nobody signs this."""
     last_valid: int
     after: bytes | None
     """Makes its orders long: the hash of the sender's sent record when it was drafted."""
+    history: SentHistory | None = field(default=None, repr=False)
+    """The sender's orders that lead to `after`, by which a signer needs no node."""
     bulk_size: int
     payments: tuple[Line, ...] = ()
     rekey: KeyChange | None = None
@@ -106,7 +113,7 @@ class Draft:
             "format": FORMAT_VERSION,
             "network": self.network.hex(),
             "sender": self.sender.hex(),
-            "since": self.since,
+            "since": self.since or None,
             "unpaid_through": self.unpaid_through,
             "last_valid": self.last_valid,
             "after": self.after and self.after.hex(),
@@ -116,6 +123,7 @@ class Draft:
                 for to, amount, reference, line in self.payments
             ],
             "keys": self.keys.to_json(),
+            "history": self.history and encode(self.history).hex(),
         }
         if rekey := self.rekey:
             new = {"reference": rekey.reference.hex(), "keys": rekey.keys.to_json()}
@@ -133,6 +141,8 @@ class Draft:
 
     @property
     def total(self) -> int:
+        """Of its payments. A change of keys has none to go by, since it gives away all the money."""
+        require(not (self.rekey or self.claim), "the draft gives the account to other keys")
         return sum(line.amount for line in self.payments)
 
     @property
@@ -175,10 +185,17 @@ class Draft:
     def sign(self, wallet: Wallet, genesis: Genesis, *, again: bool = False) -> Self:
         """The draft with all the signatures that the wallet can give by now.
 
-        A holder of a joint account refuses references that it has signed in another draft, since
-        they may be paid. Give `again` only for a draft that `Client.check_draft` has passed.
+        It asks no node, and raises `Unchecked` if the payments may be paid already. `again` has no
+        effect.
         """
+        return self._sign(wallet, genesis, partial(approve_offline, self, genesis))
+
+    def _sign(
+        self, wallet: Wallet, genesis: Genesis, approve: Callable[[Attempts], Approval]
+    ) -> Self:
+        """`approve` is given what the wallet has signed before, and raises unless it may sign."""
         self._check(genesis)
+        attempts = wallet.attempts(self.network, self.sender)
         signed, has_proved = self, False
         if self.rekey and self._lacking_proofs:
             # The order covers the proof, so that takes no further holder once it is whole.
@@ -192,7 +209,10 @@ class Draft:
             if has_proved:
                 return signed
             raise WrongHolder(f"this wallet is no holder of the account {self.sender.hex()}")
-        self._note_signing(wallet, again)
+        if set(wallet.holders_among(self.keys)) <= self.approvals.keys():
+            return signed
+        after = approve(attempts).after
+        attempts.add((reference, after) for reference in self.references)
         return replace(signed, approvals={**self.approvals, **signed._approving.sign(wallet)})
 
     def transfers(self) -> list[Transfer]:
@@ -217,6 +237,30 @@ class Draft:
     @cached_property
     def references(self) -> list[bytes]:
         return [make_reference(line.reference) for line in self.payments]
+
+    @cached_property
+    def all_references(self) -> set[bytes]:
+        """With those under which an earlier release may have made the payments."""
+        return {reference for line in self.payments for reference in known_as(line.reference)}
+
+    def proves_unpaid(self) -> bool:
+        """Whether it shows that its references are absent from the orders that lead to `after`.
+
+        It raises `Invalid` if it shows that one of them is among those.
+        """
+        if self.after is None:
+            return False
+        if self.history is None:
+            return self.references == [fresh_reference(self.after)]
+        self._check_history()
+        for line in self.payments:
+            is_unused = self.history.references.isdisjoint(known_as(line.reference))
+            require(is_unused, f"payment {line.line}, {line.reference!r}, has had an outcome")
+        return True
+
+    def _check_history(self) -> None:
+        if self.history is not None and self.history.hash != self.after:
+            raise AlteredDraft("the draft's history does not lead to its `after`")
 
     def _check_references(self) -> None:
         """The orders of a row can be more than a window apart, and would then both be paid."""
@@ -261,22 +305,7 @@ class Draft:
                 self._approving.check(self.approvals)
             except TooFewSignatures:
                 raise AlteredDraft("a new holder's signature was taken out of the draft") from None
-
-    def _note_signing(self, wallet: Wallet, again: bool) -> None:
-        """Refuses what may be paid by one of this wallet's own signatures, and records the rest."""
-        attempts = wallet.attempts(self.network, self.sender)
-        earlier = attempts.earliest(self.references)
-        is_new = not set(wallet.holders_among(self.keys)) <= self.approvals.keys()
-        for line, reference in zip(self.payments, self.references, strict=True):
-            if (height := earlier.get(reference)) is None:
-                continue
-            problem = f"this wallet has signed the reference {line.reference!r} before"
-            if isinstance(self.keys, Joint) and is_new:
-                remedy = "If Client.check_draft passes, sign with again=True"
-                require(again, f"{problem} in another draft, so it may be paid. {remedy}")
-            remedy = f"the draft looked for it only from {self.since}; draft with since={height}"
-            require(self.since <= height + 1, f"{problem}, after height {height}, and {remedy}")
-        attempts.add((reference, self.unpaid_through) for reference in self.references)
+        self._check_history()
 
     @classmethod
     def _from_fields(cls, fields: Any) -> Self:
@@ -294,6 +323,7 @@ class Draft:
             approvals = fields.get("approvals", {})
         else:
             approvals = {"0": fields["signatures"]} if fields.get("signatures") else {}
+        history = fields.get("history")
         draft = cls(
             network=from_hex(fields["network"]),
             sender=from_hex(fields["sender"]),
@@ -302,6 +332,7 @@ class Draft:
             unpaid_through=fields["unpaid_through"],
             last_valid=fields["last_valid"],
             after=None if after is None else encode(from_hex(after), Hash),
+            history=None if history is None else decode(SentHistory, from_hex(history)),
             bulk_size=fields["bulk_size"],
             payments=tuple(map(_read_line, fields["payments"])),
             rekey=rekey,

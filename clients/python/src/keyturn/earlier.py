@@ -16,7 +16,7 @@ from .transfers import Order, Pay, last_valid_of
 MIN_TRANSFERS_A_PAGE = 8
 
 Use = tuple[int, bytes]
-"""The height and id of a transfer."""
+"""The height and id of a transfer. The height is only a hint."""
 
 
 def receipts(queries: Queries, sender: bytes, uses: Iterable[Use]) -> dict[bytes, VerifiedReceipt]:
@@ -44,12 +44,12 @@ def _from_statement(
 
     A long order also takes its `after`, which all of a sender's in one block share.
     """
+    # The height may be a node's word. And a page, unlike a receipt, needs the entry before it.
+    if not 0 < height <= queries.trust.height:
+        return {}
     try:
         (page,) = queries.pages(sender, height, height)
-    except NodeError as error:
-        # A page also needs the block of the entry before it, and a receipt does not.
-        if error.code != "pruned":
-            raise
+    except NodeError:
         return {}
     header, found = queries.ask(lambda reader: reader.header(height, known=True)), {}
     after = None

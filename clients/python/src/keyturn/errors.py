@@ -28,6 +28,10 @@ class AlteredDraft(Invalid):
     """A draft is not what its holders signed, or names other holders than its account has."""
 
 
+class Unchecked(Invalid):
+    """A draft is not signed, since its signer cannot tell that its payments are unpaid."""
+
+
 class WrongHolder(KeyFileError):
     """The wallet has the keys of no holder whose turn it is to sign."""
 
@@ -56,6 +60,16 @@ class NodeError(KeyturnError):
 
     def __str__(self) -> str:
         return ": ".join(self.args)
+
+
+class OrdersPruned(NodeError):
+    """A search needs orders that neither the sender's record nor any node has."""
+
+    def __str__(self) -> str:
+        return (
+            f"{super().__str__()}. The search needs all the account's orders, so name a node with "
+            "an archive. If there is none, move the money to a new account: see Client.new_reference"
+        )
 
 
 class Timeout(KeyturnError):

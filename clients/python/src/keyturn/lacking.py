@@ -1,5 +1,6 @@
 """Fetches an account's own orders, such as those that another copy of its wallet has sent."""
 
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -36,16 +37,37 @@ class Listed:
     orders: list[SentOrder]
 
 
-def fetch(queries: Queries, account: Account, first: int) -> Listed | None:
-    """Those from the height `first` on. After a refusal, the statement has them or names the cause."""
-    if (sent := account.sent) is not None and sent.height >= max(first, 1):
+class Listing:
+    """Asks one node after another, until one lists orders that lead to the proved hash."""
+
+    def __init__(self, queries: Queries, account: Account) -> None:
+        self._queries, self._account = queries, account
+        self.activation = 0
+        """The first height of protocol version 4, if a node has named it. This is unproved."""
+
+    def fetch(
+        self, known: list[SentOrder], first: int, leads: Callable[[list[SentOrder]], bool]
+    ) -> list[SentOrder] | None:
+        """`known`, and the orders from the height `first` on.
+
+        After a refusal, the statement has them or names the cause.
+        """
+        if (sent := self._account.sent) is None or sent.height < max(first, 1):
+            return None
+
+        def ask(reader: Reader) -> list[SentOrder]:
+            listed = read(reader, self._account.id, sent, first)
+            self.activation = listed.activation
+            require(leads(orders := known + listed.orders), "the orders do not give the hash")
+            return orders
+
         with suppress(NodeError):
             refusals = ("not_found", "pruned", "unauthorized", "bad_answer")
-            return queries.ask(lambda r: _read(r, account.id, sent, first), give_up_on=refusals)
-    return None
+            return self._queries.ask(ask, give_up_on=refusals)
+        return None
 
 
-def _read(reader: Reader, account: bytes, sent: Sent, first: int) -> Listed:
+def read(reader: Reader, account: bytes, sent: Sent, first: int) -> Listed:
     orders: list[SentOrder] = []
     while True:
         path = f"/v1/accounts/{account.hex()}/sent?from={first}&to={sent.height}"

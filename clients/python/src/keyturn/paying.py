@@ -1,5 +1,6 @@
 """Makes each payment take effect once, however often and whenever it is asked for."""
 
+import secrets
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -12,11 +13,12 @@ from .keys import Keys
 from .last_payment import LastPayment
 from .queries import Queries
 from .reader import Account, VerifiedReceipt
-from .receivers import needed, require_covered, require_known, warn_if_frozen
-from .searching import Intent, Search, check_intents
-from .sending import Result, Sending, describe_doubt, mark_earlier, receipts_of
-from .transfers import MAX_BULK_PAYMENTS, Claim, Open, Order, Pay
-from .used import Caches
+from .receivers import require_covered, require_known, warn_if_frozen
+from .records import Records
+from .searching import Intent, NewReference, Search, Unpaid, check_intents, require_awake
+from .sending import Result
+from .tally import Tally
+from .transfers import MAX_BULK_PAYMENTS, Claim, Open, Order, Pay, Transfer
 from .wallet import Wallet
 
 # How many payments are on their way at a time. A node takes a burst of 8,192.
@@ -30,17 +32,17 @@ _OUTDATED = ("expired", "pruned", "stale")
 class Payer:
     """Threads may share one."""
 
-    def __init__(self, queries: Queries, caches: Caches) -> None:
-        self._queries, self._caches = queries, caches
+    def __init__(self, queries: Queries, records: Records) -> None:
+        self._queries, self._records = queries, records
         forks.register(self)
 
     def renew(self) -> None:
         self._alone = Lock()
         """Held by the one payment that uses `last-payment`. Others share its certificates."""
 
-    def pay(self, wallet: Wallet, intent: Intent, since: int) -> Result:
-        with self._run(wallet, [intent], since) as run:
-            if wallet.directory and self._alone.acquire(blocking=False):
+    def pay(self, wallet: Wallet, intent: Intent, new: NewReference | None) -> Result:
+        with self._run(wallet, [intent], new) as run:
+            if wallet.directory and new is None and self._alone.acquire(blocking=False):
                 try:
                     run.pay_after_last(wallet.directory, intent)
                 finally:
@@ -49,47 +51,42 @@ class Payer:
                 run.pay_group([intent], run.account())
             return run.results[intent.references[0]]
 
-    def pay_many(self, wallet: Wallet, intents: Sequence[Intent], since: int) -> list[Result]:
-        with self._run(wallet, intents, since) as run:
+    def pay_many(self, wallet: Wallet, intents: Sequence[Intent]) -> list[Result]:
+        with self._run(wallet, intents, None) as run:
             if intents:
                 run.pay_all(intents)
             return [run.results[intent.references[0]] for intent in intents]
 
     @contextmanager
-    def _run(self, wallet: Wallet, intents: Sequence[Intent], since: int) -> Iterator["_Run"]:
+    def _run(
+        self, wallet: Wallet, intents: Sequence[Intent], new: NewReference | None
+    ) -> Iterator["_Run"]:
         check_intents(wallet.account, intents)
         forks.renew_if_forked()
-        run = _Run(self._queries, self._caches, wallet, since)
-        try:
-            yield run
-        except BaseException as error:
-            error.add_note(describe_doubt(len(intents), run.results, run.sent))
-            raise
+        search = Search(self._queries, self._records, wallet.account, wallet.directory, new)
+        tally = Tally(self._queries, self._records, wallet.account, len(intents))
+        with tally.noting_doubt():
+            yield _Run(self._queries, wallet, search, tally)
 
 
 class _Run:
     """One call's payments from one wallet."""
 
-    def __init__(self, queries: Queries, caches: Caches, wallet: Wallet, since: int) -> None:
-        self._queries, self._caches = queries, caches
-        self._wallet, self._since, self._genesis = wallet, since, queries.trust.genesis
-        self._earlier = Search(queries, caches, wallet, since)
+    def __init__(self, queries: Queries, wallet: Wallet, search: Search, tally: Tally) -> None:
+        self._queries, self._wallet, self._search, self._tally = queries, wallet, search, tally
+        self._genesis = queries.trust.genesis
         self._attempts = wallet.attempts(self._genesis.hash)
-        self.results: dict[bytes, Result] = {}
-        self.sent: dict[bytes, int] = {}
-        """As in `Sending`, over all attempts."""
+        self.results = tally.results
         self._known_receivers: set[bytes] = set()
 
     def account(self, known: Account | None = None) -> Account:
         # An old height is safe to sign at, so the first try does not wait to hear from all nodes.
         account = known or self._queries.ask(lambda reader: reader.account(self._wallet.account))
-        if self._since > account.height + 1 or not self._wallet.holds(account.keys):
-            return self._queries.account(account.id)
-        return account
+        return account if self._wallet.holds(account.keys) else self._queries.account(account.id)
 
     def pay_after_last(self, directory: Path, intent: Intent) -> None:
         last, sender = LastPayment.take(directory), self._wallet.account
-        read = self._caches.of(sender, directory).entries_read()
+        read = self._search.record.entries_read()
         then = last.account_then(self._queries, sender, read) if last else None
         signed_as = self.pay_group([intent], self.account(then))
         result, keys = self.results[intent.references[0]], signed_as.keys
@@ -101,11 +98,8 @@ class _Run:
 
     def pay_all(self, intents: Sequence[Intent]) -> None:
         """Sends none if it foresees a rejection, since that uses up its reference."""
-        account = self.account()
-        unpaid = self._search(account, intents)
-        if needed(account, _payments(unpaid)) > account.balance:
-            account = self._queries.account(account.id)
-            unpaid = self._search(account, unpaid)
+        account = self._search.newest_account()
+        unpaid = self._unpaid(account, intents).intents
         require_covered(account, _payments(unpaid))
         self._known_receivers = _receivers(unpaid)
         require_known(self._queries, self._known_receivers)
@@ -114,32 +108,28 @@ class _Run:
 
     def pay_group(self, intents: Sequence[Intent], account: Account) -> Account:
         """Returns the account as it was when the last attempt was signed."""
-        unpaid = self._search(account, intents)
-        for receiver in _receivers(unpaid) - self._known_receivers:
+        unpaid = self._unpaid(account, intents)
+        for receiver in _receivers(unpaid.intents) - self._known_receivers:
             warn_if_frozen(self._queries, account, receiver)
         deadline = self._queries.deadline()
-        while unpaid:
-            sending, held = self._sign(account, unpaid), account.keys
-            self._attempts.add((intent.references[0], account.height) for intent in unpaid)
+        while unpaid.intents:
+            transfers, held = self._sign(unpaid), unpaid.account.keys
             try:
-                try:
-                    sending.run(deadline, _OUTDATED)
-                finally:
-                    self.results |= sending.results
-                    self.sent |= sending.sent
-                    self._caches.note(account.id, receipts_of(sending.results))
+                self._tally.send(transfers, deadline, _OUTDATED)
                 break
             except NodeError as error:
                 account = self._queries.account(account.id, deadline)
                 if error.code not in _OUTDATED and account.keys == held:
                     raise
-                unpaid = self._search(account, unpaid)
-        return account
+                unpaid = self._unpaid(account, unpaid.intents)
+        return unpaid.account
 
-    def _sign(self, account: Account, intents: Sequence[Intent]) -> Sending:
+    def _sign(self, unpaid: Unpaid) -> list[Transfer]:
+        (account, intents), window = unpaid, self._genesis.window_blocks
         # None of these has had an outcome up to the account's height. So an attempt that commits
-        # holds its reference past this expiry, whether alone or in a bulk.
-        last_valid = account.height + self._genesis.window_blocks
+        # holds its reference past this expiry, whether alone or in a bulk. It is drawn so that two
+        # calls seldom sign the same order, and each can tell whose has settled.
+        last_valid = account.height + window - secrets.randbelow(window // 16 + 1)
         orders = [intent.order(account.id, last_valid) for intent in intents]
         action = intents[0].action
         has_bulks = self._queries.trust.committee.version >= 3
@@ -148,13 +138,24 @@ class _Run:
             orders = [Order.bulk(orders[at : at + MAX_BULK_PAYMENTS]) for at in starts]
         owner = action.keys if isinstance(action, Claim) else account.keys
         signer = self._wallet.signer_for(owner)
-        return Sending(self._queries, [order.sign(signer, self._genesis.hash) for order in orders])
+        self._attempts.add((intent.references[0], account.height) for intent in intents)
+        return [order.sign(signer, self._genesis.hash) for order in orders]
 
-    def _search(self, account: Account, intents: Sequence[Intent]) -> list[Intent]:
+    def _unpaid(self, account: Account, intents: Sequence[Intent]) -> Unpaid:
         """Takes the results of those whose reference has had an outcome, and returns the others."""
+        unpaid = self._sort(account, intents)
+        if (signed_at := unpaid.last_attempt(self._attempts)) > account.height:
+            # Another thread or process may have signed at a newer height.
+            unpaid = self._sort(self._queries.account(account.id), unpaid.intents)
+            if unpaid.intents:
+                require_awake(signed_at, unpaid.account.height)
+        return unpaid
+
+    def _sort(self, account: Account, intents: Sequence[Intent]) -> Unpaid:
         intents = [intent for intent in intents if intent.references[0] not in self.results]
-        self.results |= mark_earlier(self._earlier.results(account, intents), self.sent)
-        return [intent for intent in intents if intent.references[0] not in self.results]
+        results, unpaid = self._search.sort(account, intents)
+        self._tally.take(results)
+        return unpaid
 
 
 def _payments(intents: Sequence[Intent]) -> list[Pay]:

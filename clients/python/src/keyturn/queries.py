@@ -41,18 +41,25 @@ class Queries:
             give_up_on,
         )
 
-    def ask_newest(self, question: Callable[[Reader], T], deadline: Deadline | None = None) -> T:
+    def ask_newest(
+        self, question: Callable[[Reader], T], deadline: Deadline | None = None, at_least: int = 0
+    ) -> T:
         """For a question about the present, to which a node that is cut off has an old answer."""
-        floor = self._floor()
+        floor = max(self._floor(), at_least)
         return self.nodes.ask_newest(
             lambda claim, node: question(self._reader(node, max(floor, claim))),
             deadline or self.deadline(),
         )
 
     def account(
-        self, account: bytes, deadline: Deadline | None = None, stale: bool = False
+        self,
+        account: bytes,
+        deadline: Deadline | None = None,
+        stale: bool = False,
+        at_least: int = 0,
     ) -> Account:
-        return self.ask_newest(lambda reader: reader.account(account, stale), deadline)
+        """The newest state that a node proves. It waits for one at the height `at_least`."""
+        return self.ask_newest(lambda reader: reader.account(account, stale), deadline, at_least)
 
     def receipt(self, transfer: bytes, deadline: Deadline | None = None) -> VerifiedReceipt:
         return self.ask(lambda reader: reader.receipt(transfer), deadline)

@@ -79,7 +79,7 @@ class VerifiedReceipt:
     header: Header = attribute(repr=False, compare=False)
     _write_proof: Callable[[], ProofFile] = attribute(repr=False, compare=False)
     earlier: bool = attribute(default=False, compare=False)
-    """Whether a call that pays found it in the statement, and so sent nothing for it."""
+    """Whether it is the outcome of an order that an earlier call has sent."""
     position: int = attribute(default=0, repr=False, compare=False)
     """In its block."""
 

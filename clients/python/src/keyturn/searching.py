@@ -1,21 +1,32 @@
 """Finds out which payments have had an outcome, before any of them is signed or sent."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Self
+from pathlib import Path
+from typing import NamedTuple, Self
 from uuid import UUID
 
 from . import earlier
+from .attempts import Attempts
 from .earlier import Use
-from .encoding import U64, encode
-from .errors import Invalid, NodeError, require
+from .encoding import encode
+from .errors import Invalid, NodeError, OrdersPruned
 from .queries import Queries
 from .reader import Account, VerifiedReceipt
+from .records import Records
 from .references import known_as
 from .sending import Conflict, Result
 from .transfers import Action, Order
-from .used import Caches, Found
-from .wallet import Wallet
+from .used import Found, Record
+
+
+@dataclass(frozen=True)
+class NewReference:
+    """A random reference from `Client.new_reference`. No order up to that state can have it."""
+
+    reference: bytes
+    network: bytes
+    drawn_after: Account
 
 
 @dataclass(frozen=True)
@@ -44,70 +55,78 @@ def check_intents(sender: bytes, intents: Sequence[Intent]) -> None:
         seen.add(intent.references[0])
 
 
-class Search:
-    """Of one sender's orders, with its wallet's cache if there is one.
+class Unpaid(NamedTuple):
+    """None of the account's orders, up to its height, has one of these references.
 
-    It covers the sender's whole record, whatever `since` says, unless nothing `is_to_be_signed`.
+    It comes from `Search.sort`, or from a draft that proves it. A client signs nothing without one.
+    """
+
+    account: Account
+    intents: Sequence[Intent]
+
+    def last_attempt(self, attempts: Attempts) -> int:
+        """The highest height above which one of the wallet's signatures on these takes effect."""
+        return max((height for _, height in attempts.heights(_references(self.intents))), default=0)
+
+
+def require_awake(last_attempt: int, height: int) -> None:
+    """A signature that is dated ahead could wake once a payment made now has released its hold."""
+    if last_attempt > height:
+        problem = "this wallet has signed one of the references in a draft that may take effect"
+        remedy = f"Submit that draft, or try again once the chain has passed height {last_attempt}"
+        raise NodeError("undecided", f"{problem} later. {remedy}")
+
+
+class Search:
+    """Of all of one sender's orders since its opening, with its wallet's record if there is one.
+
+    For a `new` reference, those since it was drawn are all that can have it.
     """
 
     def __init__(
         self,
         queries: Queries,
-        caches: Caches,
-        wallet: Wallet | None,
-        since: int,
-        *,
-        is_to_be_signed: bool = True,
+        records: Records,
+        sender: bytes,
+        directory: Path | None,
+        new: NewReference | None = None,
     ) -> None:
-        encode(since, U64)
-        self._queries, self._caches, self.since = queries, caches, since
-        self._directory = wallet.directory if wallet else None
-        # A later start would replace the record in the wallet.
-        self._is_whole = is_to_be_signed or self._directory is not None
-        self._attempts = wallet.attempts(queries.trust.genesis.hash) if wallet else None
+        self._queries, self._sender = queries, sender
+        self.record = records.whole(sender, directory)
+        self._record = self.record if new is None else records.after(new.drawn_after)
 
-    def receipts(self, account: Account, references: Sequence[bytes]) -> list[VerifiedReceipt]:
-        """Of every order under these references, oldest first."""
-        uses = _uses(self._find(account, references), references)
-        receipts = earlier.receipts(self._queries, account.id, uses)
-        return [receipts[transfer] for _, transfer in uses]
+    def newest_account(self, at_least: int = 0) -> Account:
+        """The newest state that any node proves, and none from before the wallet's last order."""
+        at_least = max(at_least, self.record.known_height())
+        return self._queries.account(self._sender, at_least=at_least)
 
-    def results(self, account: Account, intents: Sequence[Intent]) -> dict[bytes, Result]:
-        """By reference, for each that has had an outcome up to the account's height."""
-        found = self._find(account, {it for intent in intents for it in intent.references})
-        return results_of(self._queries, account.id, intents, found)
-
-    def _find(self, account: Account, references: Collection[bytes]) -> Found:
-        """Searches from `since`, or from the wallet's own first attempt if that is earlier."""
-        since, attempts = self.since, self._attempts
-        problem = f"since={since} is not a height that the chain has reached"
-        require(since <= account.height + 1, f"{problem}: it is at {account.height}")
-        cache = self._caches.of(account.id, self._directory)
+    def sort(
+        self, account: Account, intents: Sequence[Intent]
+    ) -> tuple[dict[bytes, Result], Unpaid]:
+        """By reference, the result of each that has had an outcome. And then the others."""
         try:
-            found = cache.find(account, since, references, attempts, is_whole=self._is_whole)
+            found = self._record.find(account, _references(intents))
         except NodeError as error:
-            if (
-                error.code == "pruned"
-                and self._is_whole
-                and self._queries.trust.committee.version >= 4
-            ):
-                error.add_note(
-                    "The search needs all the account's orders, whatever `since` says. Name a "
-                    "node with an archive. If there is none, see Client.forget."
-                )
+            if error.code == "pruned":
+                raise OrdersPruned(*error.args) from None
             raise
-        # This comes second, because the cache may just have added to the attempts.
-        own = attempts.earliest(set(references) - found.keys()) if attempts and since else {}
-        if (first := min(own.values(), default=since) + 1) >= since:
-            return found
-        try:
-            return cache.find(account, first, references, attempts, is_whole=self._is_whole)
-        except NodeError as error:
-            error.add_note(
-                f"This wallet has signed {len(own)} of these references before, so the search starts "
-                f"at height {first} whatever `since` says. Name a node that keeps those blocks."
-            )
-            raise
+        results = results_of(self._queries, account.id, intents, found)
+        return results, Unpaid(account, [it for it in intents if it.references[0] not in results])
+
+
+def results_in(
+    queries: Queries, record: Record, account: Account, intents: Sequence[Intent]
+) -> dict[bytes, Result]:
+    """What a record that may start late shows. That it lacks a reference proves nothing."""
+    return results_of(queries, account.id, intents, record.find(account, _references(intents)))
+
+
+def receipts_in(
+    queries: Queries, record: Record, account: Account, references: Sequence[bytes]
+) -> list[VerifiedReceipt]:
+    """Of every order in the record that has one of these references, oldest first."""
+    uses = _uses(record.find(account, references), references)
+    return _oldest_first(earlier.receipts(queries, account.id, uses), uses)
 
 
 def results_of(
@@ -120,14 +139,13 @@ def results_of(
     try:
         receipts = earlier.receipts(queries, sender, (it for each in uses for it in each))
     except NodeError as error:
-        heights = [height for each in uses for height, _ in each]
         error.add_note(
-            f"{len(heights)} of these references have had an outcome, the first at height "
-            f"{min(heights)}, so none of them is sent again. Their receipts are what is missing."
+            f"{sum(map(bool, uses))} of these references have had an outcome, so none of them is "
+            "sent again. Their receipts are what is missing."
         )
         raise
     for intent, each in zip(intents, uses, strict=True):
-        if outcomes := [receipts[transfer] for _, transfer in each]:
+        if outcomes := _oldest_first(receipts, each):
             same = [receipt for receipt in outcomes if receipt.order.has_action(intent.action)]
             # If one attempt was rejected and another settled, the money has moved.
             best = max(same, key=lambda receipt: receipt.settled, default=None)
@@ -135,6 +153,15 @@ def results_of(
     return results
 
 
+def _references(intents: Sequence[Intent]) -> set[bytes]:
+    return {reference for intent in intents for reference in intent.references}
+
+
 def _uses(found: Found, references: Sequence[bytes]) -> list[Use]:
-    """The transfers that had any of these references, oldest first."""
-    return sorted([use for reference in references for use in found.get(reference, ())])
+    """The transfers that had any of these references."""
+    return [use for reference in references for use in found.get(reference, ())]
+
+
+def _oldest_first(receipts: dict[bytes, VerifiedReceipt], uses: list[Use]) -> list[VerifiedReceipt]:
+    own = (receipts[transfer] for transfer in {transfer for _, transfer in uses})
+    return sorted(own, key=lambda receipt: (receipt.height, receipt.position))

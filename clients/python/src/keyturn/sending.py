@@ -47,6 +47,7 @@ class Sending:
         """By reference. After an error it holds those that were proved before it."""
         self.sent: dict[bytes, int] = {}
         """By reference, the last valid height of each that may have reached a node."""
+        self.sent_ids: set[bytes] = set()
 
     def run(self, deadline: Deadline, give_up_on: Collection[str] = ()) -> None:
         def send(request: _Request) -> None:
@@ -64,12 +65,14 @@ class Sending:
         if not unanswered:
             return
         self.sent.update((order.reference, order.last_valid) for order in orders)
+        self.sent_ids.update(order.id for order in orders)
         body = {"transfers": [encoded for _, encoded in unanswered]}
         answer = reader.node.request("POST", "/v1/transfers", body)
         if "error" in answer:
             raise refusal(answer)
         results = field(answer, "results", list)
         require(len(results) == len(orders), "the answer has another number of results")
+        window = self._queries.trust.genesis.window_blocks
         refusals, decoder = list[NodeError](), ReceiptDecoder()
         for order, result in zip(orders, results, strict=True):
             require(isinstance(result, dict), "a result is not an object")
@@ -79,7 +82,7 @@ class Sending:
             try:
                 encoded = field(result.get("first") or result, "receipt", str)
                 receipt = reader.verify_receipt(decoder.decode(from_hex(encoded)))
-                self.results[order.reference] = self._judge(order, receipt)
+                self.results[order.reference] = judge(order, receipt, window)
             except NodeError as error:
                 if error.code != "conflict":
                     raise
@@ -88,41 +91,33 @@ class Sending:
         if refusals:
             raise refusals[0]
 
-    def _judge(self, order: Order, receipt: VerifiedReceipt) -> Result:
-        other = receipt.order
-        is_rival = other.sender == order.sender and other.reference == order.reference
-        require(is_rival, "the receipt is of another transfer")
-        if other.has_action(order.action):
-            return receipt
-        window = self._queries.trust.genesis.window_blocks
-        if order.after is None and 0 <= order.last_valid - receipt.height <= window:
-            return Conflict(receipt)
-        # That payment holds the reference for only some of the heights at which ours is valid.
-        raise NodeError("conflict", f"the reference was used at height {receipt.height}")
+
+def judge(order: Order, receipt: VerifiedReceipt, window: int) -> Result:
+    """What a receipt under the same reference means for a signed order."""
+    other = receipt.order
+    is_rival = other.sender == order.sender and other.reference == order.reference
+    require(is_rival, "the receipt is of another transfer")
+    if other.has_action(order.action):
+        return receipt
+    if order.after is None and 0 <= order.last_valid - receipt.height <= window:
+        return Conflict(receipt)
+    # That payment holds the reference for only some of the heights at which ours is valid.
+    raise NodeError("conflict", f"the reference was used at height {receipt.height}")
 
 
-def receipts_of(results: Mapping[bytes, Result]) -> list[VerifiedReceipt]:
-    """Those of the sender's own orders, also of the ones that made a conflict."""
-    return [it.first if isinstance(it, Conflict) else it for it in dict(results).values()]
-
-
-def mark_earlier(found: Mapping[bytes, Result], sent: Collection[bytes]) -> dict[bytes, Result]:
-    """Marks what a search has found, unless this call has sent it."""
-    return {
-        reference: it if isinstance(it, Conflict) or reference in sent else it.as_earlier()
-        for reference, it in found.items()
-    }
-
-
-def describe_doubt(count: int, results: Collection[bytes], sent: Mapping[bytes, int]) -> str:
-    """What became of `count` payments, for a note on the exception that ended their call."""
-    open_until = [height for reference, height in dict(sent).items() if reference not in results]
-    doubt = f", which may commit up to height {max(open_until)}" if open_until else ""
-    return (
-        f"Payments with an outcome: {len(results)}. In doubt: {len(open_until)}{doubt}. "
-        f"Not sent by this call: {count - len(results) - len(open_until)}. Nothing more is sent. "
-        "The same call is safe to repeat."
-    )
+def require_no_repeat(
+    members: Sequence[Order], results: Mapping[bytes, Result], window: int
+) -> None:
+    """A bulk is sent whole, so the chain must still hold the reference of each that is paid."""
+    for member in members:
+        if (result := results.get(member.reference)) is None:
+            continue
+        receipt = result.first if isinstance(result, Conflict) else result
+        is_same = receipt.order.reference == member.reference
+        if not (is_same and member.after is None and member.last_valid <= receipt.height + window):
+            problem = f"one of its references had an outcome at height {receipt.height}"
+            remedy = "Let nobody send these bytes. Once they have expired, sign the others anew"
+            raise NodeError("conflict", f"{problem}, and would be paid again. {remedy}")
 
 
 def _requests(transfers: Sequence[Transfer]) -> Iterator[_Request]:

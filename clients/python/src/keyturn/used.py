@@ -1,253 +1,182 @@
 """The references that a sender has used: read from its statement once, and then kept up to date.
 
-It is only a cache. Before each use it is tied to a verified account, by the hash of its sent record
-or of its entries. So one that is missing, damaged, restored or of another history makes a payment
-slower, never doubled. From protocol version 4 the sender's own receipts keep it up to date, and a
-node lists only the orders that came from elsewhere.
+Before each use the record is tied to a verified account, by the hash of its sent record or of its
+entries. So one that is missing, damaged or restored never doubles a payment. But once nodes have
+pruned the orders it is their only copy, so nothing is ever taken out of it.
+
+From protocol version 4 the sender's own receipts keep it up to date, and a node lists only the
+orders that came from elsewhere.
 """
 
-import sqlite3
-from collections import OrderedDict
-from collections.abc import Collection, Iterable
-from contextlib import suppress
+import logging
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from threading import Lock
+from typing import TypeVar
 
 from . import forks, lacking
-from .attempts import Attempts
-from .errors import Invalid, KeyFileError, NodeError, require
-from .lacking import Listed
+from .errors import KeyFileError, Timeout
+from .parts import Damaged, MemoryParts
 from .queries import Queries
-from .reader import Account, VerifiedReceipt
+from .reader import Account
+from .record_files import RecordFiles
 from .sent import ZERO, SentOrder, hash_after
 from .sent_store import Coverage, SentStore
-from .transfers import first_valid
 
-FILE_NAME = "sent.sqlite"
+T = TypeVar("T")
+
 # A large write copies nearly the whole file, so a first reading makes few of them.
 ENTRIES_A_WRITE = 200_000
-
-# How many senders' caches a client holds open. Each takes up to 2 MB of memory.
-MAX_SENDERS = 32
-# SQLite keeps a database of this name in a temporary file once it outgrows that memory.
-_TEMPORARY, _IN_MEMORY = "", ":memory:"
-_DAMAGE = (Invalid, sqlite3.Error, UnicodeDecodeError)
+# After how many of its newest receipts a wallet tries to go on with a node's list.
+MAX_JOINS = 4
+# The record may be damaged in each of its two files.
+_TRIES = 3
 
 Found = dict[bytes, set[tuple[int, bytes]]]
+"""By reference, the height and id of its transfers. The height may be a node's word."""
+
+_log = logging.getLogger("keyturn")
 
 
-class Caches:
-    """Those of the senders that were asked for last. Threads may share it."""
+class Record:
+    """One sender's orders from the height `first` on. Threads may share it.
 
-    def __init__(self, queries: Queries) -> None:
+    `start` is the account just before that height, if the caller has it.
+    """
+
+    def __init__(
+        self,
+        queries: Queries,
+        sender: bytes,
+        directory: Path | None = None,
+        first: int = 0,
+        start: Account | None = None,
+    ) -> None:
         self._queries = queries
-        self._open: OrderedDict[tuple[bytes, Path | None], UsedReferences] = OrderedDict()
-        self._inherited: list[UsedReferences] = []
-        """SQLite forbids a child to use a connection of its parent, even to close it."""
+        self._empty = Coverage(queries.trust.genesis.hash, sender, first, first, None, 0)
+        if start is not None:
+            self._empty = _through(start, self._empty)
+        self._files = RecordFiles(directory, self._empty) if directory else None
+        self._memory = SentStore(MemoryParts())
+        """The record, if it has no file. Otherwise a file that starts too late is rebuilt here."""
+        self._tied: Coverage | None = None
+        """The newest that this process has tied to the chain."""
         forks.register(self)
 
     def renew(self) -> None:
-        self._inherited += self._open.values()
-        self._open.clear()
         self._lock = Lock()
 
-    def of(self, sender: bytes, directory: Path | None) -> "UsedReferences":
-        forks.renew_if_forked()
-        with self._lock:
-            used = self._open.pop((sender, directory), None)
-            used = self._open[sender, directory] = used or UsedReferences(self._queries, directory)
-            oldest = self._open.popitem(last=False)[1] if len(self._open) > MAX_SENDERS else None
-        if oldest is not None:
-            oldest.close()
-        return used
+    @property
+    def has_been_read(self) -> bool:
+        return self._tied is not None
 
-    def note(self, sender: bytes, receipts: Iterable[VerifiedReceipt]) -> None:
-        """Tells each open cache of the sender about its own orders."""
-        with self._lock:
-            held = [used for (account, _), used in self._open.items() if account == sender]
-        if held and self._queries.trust.committee.version >= 4:
-            orders = [receipt.sent_order() for receipt in receipts]
-            for used in held:
-                used.note(orders)
-
-    def close(self) -> None:
-        forks.renew_if_forked()
-        with self._lock:
-            held = list(self._open.values())
-        for used in held:
-            used.close()
-
-
-class UsedReferences:
-    """Threads may share one."""
-
-    def __init__(self, queries: Queries, wallet_directory: Path | None) -> None:
-        self._queries = queries
-        self._file: Path | str = wallet_directory / FILE_NAME if wallet_directory else _TEMPORARY
-        self._is_a_wallets = wallet_directory is not None
-        self._first = 0
-        """Where a record with no wallet starts. Its store cannot tell, since look-ups move that."""
-        self._store: SentStore | None = None
-        self._tied: Coverage | None = None
-        """The newest that this process has tied to the chain."""
-        self._lock = Lock()
-
-    def find(
-        self,
-        account: Account,
-        since: int,
-        references: Collection[bytes],
-        attempts: Attempts | None,
-        *,
-        is_whole: bool,
-    ) -> Found:
-        """By reference, the height and id of its transfers, at least from `since` to the account's.
-
-        If it has to forget what it has read, it first lists those references in `attempts`.
-        """
-        find = self._find_in_whole_record if is_whole else self._find
-        with self._lock:
-            for next_file in (self._file, _TEMPORARY, _IN_MEMORY):
-                try:
-                    return find(account, since, references, attempts)
-                except _DAMAGE:
-                    self._discard()
-                    self._file = next_file
-            return find(account, since, references, attempts)
+    def find(self, account: Account, references: Collection[bytes]) -> Found:
+        """Their transfers, at least up to the account's height."""
+        return self._use(partial(self._find, account, references))
 
     def note(self, orders: Collection[SentOrder]) -> None:
         """Keeps orders whose receipts have come, so that the next search need not read them."""
-        with self._lock, suppress(*_DAMAGE):
-            self._open().add_recent(orders)
-
-    def forget(self, account: Account, attempts: Attempts | None) -> None:
-        """Starts anew after the account's height."""
-        with self._lock:
-            try:
-                self._start(self._held(account), account, account.height + 1, attempts)
-                self._tie(self._empty(account, account.height + 1), account)
-                self._first = account.height + 1
-            except _DAMAGE as error:
-                raise KeyFileError(f"cannot write {self._file}: {error}; move it away") from error
+        try:
+            self._use(lambda: self._kept()[0].add_recent(orders))
+        except KeyFileError as error:
+            _log.warning("the next payment must read %d orders again: %s", len(orders), error)
 
     def entries_read(self) -> int:
         """At least how many of the account's first entries no search has to read again."""
-        with self._lock, suppress(*_DAMAGE):
-            if held := self._open().coverage():
-                return held.least_entries
-        return 0
+        return self._use(lambda: self._open()[1].least_entries)
 
-    def close(self) -> None:
+    def known_height(self) -> int:
+        """The highest at which it has seen the account, or a receipt of its own."""
+
+        def read() -> int:
+            store, held = self._kept()
+            return max([held.end - 1, *(order.height for order in store.recent())])
+
+        return self._use(read)
+
+    def _use(self, work: Callable[[], T]) -> T:
+        forks.renew_if_forked()
         with self._lock:
-            self._close()
+            for _ in range(_TRIES):
+                try:
+                    return work()
+                except Damaged as damage:
+                    self._tied, self._memory = None, SentStore(MemoryParts())
+                    if self._files is not None:
+                        self._files.set_aside(damage)
+            return work()
 
-    def _open(self) -> SentStore:
-        self._store = self._store or SentStore(self._file)
-        return self._store
+    def _kept(self) -> tuple[SentStore, Coverage]:
+        return (
+            self._files.open() if self._files else (self._memory, self._memory.begin(self._empty))
+        )
 
-    def _find_in_whole_record(
-        self, account: Account, since: int, references: Collection[bytes], attempts: Attempts | None
-    ) -> Found:
-        """Another copy of a wallet may have paid before any `since`, and only the chain knows.
+    def _open(self) -> tuple[SentStore, Coverage]:
+        """Earlier releases began a file at a `since`. It shows nothing about the orders before."""
+        store, held = self._kept()
+        if held.first == self._empty.first:
+            return store, held
+        if self._memory.coverage() is None:
+            self._memory.add_recent(store.recent())
+        return self._memory, self._memory.begin(self._empty)
 
-        Only before protocol version 4 does it skip pruned blocks below `since`.
-        """
-        held = self._held(account) if self._is_a_wallets else None
-        first = min(since, held.first if held else self._first)
-        try:
-            return self._find(account, first, references, attempts)
-        except NodeError as error:
-            may_skip = first < since and self._queries.trust.committee.version < 4
-            if error.code != "pruned" or not may_skip:
-                raise
-        found, self._first = self._find(account, since, references, attempts), since
-        return found
-
-    def _find(
-        self, account: Account, since: int, references: Collection[bytes], attempts: Attempts | None
-    ) -> Found:
-        store, listed, may_list = self._open(), None, self._queries.trust.committee.version >= 4
+    def _find(self, account: Account, references: Collection[bytes]) -> Found:
+        listed_from, activation = None, 0
         while True:
-            held = self._held(account)
-            serving = held if held and held.first <= since else None
-            if serving and serving == self._tied and serving.end > account.height:
-                if (found := store.find(serving, references)) is not None:
+            store, held = self._open()
+            is_tied = held == self._tied or _is_state_of(held, account)
+            if is_tied and held.end > account.height:
+                if (found := store.find(held, references)) is not None:
+                    self._keep_rebuilt(store)
                     return found
-            elif self._match(held, account, since, listed.orders if listed else store.recent()):
-                continue
-            elif may_list and (serving or since == 0):
-                listed = lacking.fetch(self._queries, account, serving.end if serving else 0)
-                may_list = False
-            elif not serving or since > serving.end:
-                self._start(held, account, since, attempts)
-            elif serving.entries_hash == account.entries_hash or (
-                serving.entries_hash is None and _is_silent_from(serving.first, account)
+            elif held.end > account.height + 1:
+                account = self._account_at(held)
+            elif _leads(held, account, recent := _between(store.recent(), held, account)):
+                self._tie(store, held, account, recent)
+            elif _is_state_of(held, account) or (
+                held.entries_hash is None and _is_silent_from(held.first, account)
             ):
-                self._tie(serving, account)
-            elif serving.end > account.height:
-                # Another process has read further, unless no node has a newer block.
-                older, account = account, self._queries.account(account.id)
-                is_explained = account.height > older.height and account.entries > older.entries
-                require(is_explained, "the cache is of another history")
+                self._tie(store, held, account)
+            elif held.end > account.height:
+                raise Damaged("it is of another history")
+            elif listed_from is None or listed_from < activation == held.end:
+                listed_from, listing = held.end, lacking.Listing(self._queries, account)
+                if (orders := _join(listing, held, account, recent)) is not None:
+                    self._tie(store, held, account, orders)
+                activation = listing.activation
             else:
-                self._read_pages(serving, account, listed)
+                self._read_pages(store, held, account, activation)
 
-    def _held(self, account: Account) -> Coverage | None:
-        held, network = self._open().coverage(), self._queries.trust.genesis.hash
-        return held if held and (held.network, held.account) == (network, account.id) else None
+    def _keep_rebuilt(self, store: SentStore) -> None:
+        """It has all that the file has, and the earlier orders too."""
+        if self._files is not None and store is self._memory:
+            kept, held = self._files.open()
+            if (own := store.coverage()) and held.first > own.first and held.end <= own.end:
+                kept.copy_from(store, replacing=held)
+                self._memory = SentStore(MemoryParts())
 
-    def _match(
-        self, held: Coverage | None, account: Account, since: int, orders: list[SentOrder]
-    ) -> bool:
-        """Ties the store to the account if `orders` lead from it to the proved sent record."""
-        if account.sent is None:
-            return False
-        orders = [order for order in orders if order.height <= account.height]
-        if held and held.first <= since:
-            later = [order for order in orders if order.height >= held.end]
-            # The hash of its entries leads on only if the account's record started there.
-            for start in filter(None, (held.sent_hash, held.entries_hash)):
-                if hash_after(start, later) == account.sent.hash:
-                    self._tie(held, account, later)
-                    return True
-        is_ahead = held is not None and held.end > account.height + 1
-        if is_ahead or hash_after(ZERO, orders) != account.sent.hash:
-            return False
-        self._open().start(empty := self._empty(account, 0))
-        self._tie(empty, account, orders)
-        return True
+    def _account_at(self, held: Coverage) -> Account:
+        """Another process has read further than the node that this one has asked."""
+        try:
+            return self._queries.account(held.account, at_least=held.end - 1)
+        except Timeout as error:
+            error.add_note(f"The wallet's record has seen height {held.end - 1} of this network.")
+            raise
 
-    def _start(
-        self, held: Coverage | None, account: Account, first: int, attempts: Attempts | None
+    def _read_pages(
+        self, store: SentStore, held: Coverage, account: Account, activation: int
     ) -> None:
-        """Replaces what the store holds by a range that starts at `first`."""
-        store, window = self._open(), self._queries.trust.genesis.window_blocks
-        if held and first < held.first and not _is_silent_from(first, account):
-            # If those blocks are pruned, what it holds cannot be read again either.
-            next(self._queries.pages(account.id, first, first))
-        if held and attempts:
-            # A height may be a node's word, but an id shows when its order can have taken effect.
-            attempts.add((it, max(0, first_valid(id, window) - 1)) for it, id in store.references())
-        store.start(self._empty(account, first))
-
-    def _empty(self, account: Account, first: int) -> Coverage:
-        return Coverage(self._queries.trust.genesis.hash, account.id, first, first, None, 0)
-
-    def _read_pages(self, held: Coverage, account: Account, listed: Listed | None) -> None:
         """Reads up to the account's last order. Stores what it has read also if a page fails."""
         new, own, sent = held, list[SentOrder](), account.sent
         last = max(sent.height, held.end) if sent and sent.height else account.height
-        # Only the statement has what came before version 4, and the listed orders may go on from it.
-        stop = (
-            listed.activation - 1
-            if listed and max(held.end, 1) < listed.activation <= last
-            else last
-        )
+        # Only the statement has what came before version 4, and a node's list may go on from it.
+        stop = activation - 1 if max(held.end, 1) < activation <= last else last
         try:
             for page in self._queries.pages(account.id, held.end, stop, known=held.entries_hash):
-                follows = new.entries_hash in (None, page.opening_hash)
-                require(follows, "the cache is of another history")
+                if new.entries_hash not in (None, page.opening_hash):
+                    raise Damaged("it is of another history")
                 own += (orders := page.own_orders())
                 new = replace(
                     new,
@@ -264,24 +193,45 @@ class UsedReferences:
                     break
         finally:
             if new is not held:
-                self._open().extend(held, new, own)
+                store.extend(held, new, own)
                 self._tied = new
 
-    def _tie(self, held: Coverage, account: Account, orders: Iterable[SentOrder] = ()) -> None:
+    def _tie(
+        self, store: SentStore, held: Coverage, account: Account, orders: Iterable[SentOrder] = ()
+    ) -> None:
         """Moves the end to the account's height, over heights at which it sent only `orders`."""
         self._tied = _through(account, held)
-        self._open().extend(held, self._tied, orders)
+        store.extend(held, self._tied, orders)
 
-    def _discard(self) -> None:
-        self._close()
-        if isinstance(self._file, Path):
-            with suppress(OSError):
-                self._file.unlink()
 
-    def _close(self) -> None:
-        if self._store is not None:
-            self._store.close()
-        self._store = self._tied = None
+def _join(
+    listing: lacking.Listing, held: Coverage, account: Account, recent: list[SentOrder]
+) -> list[SentOrder] | None:
+    """The orders after `held`. If their blocks are pruned, its own receipts may be the first."""
+    heights = sorted({order.height + 1 for order in recent}, reverse=True)
+    for first in (held.end, *heights[:MAX_JOINS]):
+        own = [order for order in recent if order.height < first]
+        if (orders := listing.fetch(own, first, partial(_leads, held, account))) is not None:
+            return orders
+    return None
+
+
+def _between(orders: list[SentOrder], held: Coverage, account: Account) -> list[SentOrder]:
+    return [order for order in orders if held.end <= order.height <= account.height]
+
+
+def _leads(held: Coverage, account: Account, orders: list[SentOrder]) -> bool:
+    """Whether `orders` are all that the account has sent since `held`."""
+    # The hash of its entries leads on only if the account's sent record started there.
+    starts = (ZERO,) if held.entries_hash is None else (held.sent_hash, held.entries_hash)
+    ends = (hash_after(start, orders) for start in starts if start)
+    return account.sent is not None and account.sent.hash in ends
+
+
+def _is_state_of(held: Coverage, account: Account) -> bool:
+    """Whether the account has the entries, or the orders, with which the record ends."""
+    is_silent = account.sent is not None and held.sent_hash == account.sent.hash
+    return is_silent or held.entries_hash == account.entries_hash
 
 
 def _through(account: Account, held: Coverage) -> Coverage:

@@ -1,0 +1,71 @@
+"""The records of orders that one client holds."""
+
+from collections import OrderedDict
+from collections.abc import Iterable
+from pathlib import Path
+from threading import Lock
+
+from . import forks
+from .queries import Queries
+from .reader import Account, VerifiedReceipt
+from .used import Record
+
+# How many records a client keeps that it could read again, from a file or for a look-up.
+MAX_SPARE_RECORDS = 32
+
+_Key = tuple[bytes, Path | None, int]
+
+
+class Records:
+    """Threads may share it."""
+
+    def __init__(self, queries: Queries) -> None:
+        self._queries = queries
+        self._only_copies: dict[bytes, Record] = {}
+        """By sender, those that have served a payment and have no file."""
+        self._spare: OrderedDict[_Key, Record] = OrderedDict()
+        forks.register(self)
+
+    def renew(self) -> None:
+        self._lock = Lock()
+
+    def whole(self, sender: bytes, directory: Path | None) -> Record:
+        """All the sender's orders: in its wallet, or else in memory for as long as the client."""
+        forks.renew_if_forked()
+        with self._lock:
+            if directory is not None:
+                return self._keep((sender, directory, 0))
+            if sender not in self._only_copies:
+                read = self._spare.pop((sender, None, 0), None)
+                self._only_copies[sender] = read or Record(self._queries, sender)
+            return self._only_copies[sender]
+
+    def since(self, sender: bytes, first: int) -> Record:
+        """At least the orders from the height `first` on. No signature may rest on it."""
+        forks.renew_if_forked()
+        with self._lock:
+            whole = self._only_copies.get(sender)
+            return whole if whole and whole.has_been_read else self._keep((sender, None, first))
+
+    def after(self, account: Account) -> Record:
+        """The orders that follow that state, for a reference that was drawn after it."""
+        forks.renew_if_forked()
+        with self._lock:
+            return self._keep((account.id, None, account.height + 1), account)
+
+    def note(self, sender: bytes, receipts: Iterable[VerifiedReceipt]) -> None:
+        """Tells each record of the sender about its own orders."""
+        with self._lock:
+            held = [record for (account, *_), record in self._spare.items() if account == sender]
+            held += filter(None, [self._only_copies.get(sender)])
+        if self._queries.trust.committee.version >= 4:
+            orders = [receipt.sent_order() for receipt in receipts]
+            for record in held if orders else ():
+                record.note(orders)
+
+    def _keep(self, key: _Key, start: Account | None = None) -> Record:
+        record = self._spare.pop(key, None) or Record(self._queries, *key, start=start)
+        self._spare[key] = record
+        if len(self._spare) > MAX_SPARE_RECORDS:
+            self._spare.popitem(last=False)
+        return record

@@ -1,0 +1,87 @@
+"""All of an account's own orders, in the form that proves itself against its sent record's hash."""
+
+import logging
+from collections.abc import Iterator
+from dataclasses import dataclass
+from hashlib import sha256
+
+from . import lacking
+from .accounts import Entry, Role
+from .caching import cached_property
+from .encoding import Hash
+from .errors import NodeError, require
+from .queries import PAGE_ENTRIES, Queries
+from .reader import Account, Reader
+from .references import Reference
+from .sent import ZERO, Sent, link
+from .transfers import Outcome
+
+# A draft carries no longer one.
+MAX_LENGTH = 1 << 20
+
+_log = logging.getLogger("keyturn")
+
+
+@dataclass(frozen=True)
+class Link:
+    transfer: Hash
+    reference: Reference
+    outcome: Outcome
+
+
+@dataclass(frozen=True)
+class SentHistory:
+    entries: tuple[Entry, ...]
+    """All the account's entries before protocol version 4."""
+    orders: tuple[Link, ...]
+
+    def hashes(self) -> Iterator[bytes]:
+        """That of the sent record at its start, and after each order."""
+        running = ZERO
+        for entry in self.entries:
+            running = entry.hash_after(running)
+        yield running
+        for order in self.orders:
+            yield (running := link(running, order.transfer, order.reference, order.outcome))
+
+    @cached_property
+    def hash(self) -> bytes:
+        *_, last = self.hashes()
+        return last
+
+    @cached_property
+    def references(self) -> set[bytes]:
+        own = {entry.reference for entry in self.entries if entry.role is not Role.RECEIVER}
+        return own | {order.reference for order in self.orders}
+
+
+def fresh_reference(after: bytes) -> bytes:
+    """A reference that none of the orders which lead to the hash `after` can have."""
+    return sha256(b"keyturn/1/fresh-reference" + after).digest()[:16]
+
+
+def fetch_history(queries: Queries, account: Account) -> SentHistory | None:
+    """None if it is too long, or if the nodes have pruned a part of it."""
+    if (sent := account.sent) is None or sent.count > MAX_LENGTH:
+        return None
+    try:
+        return queries.ask(lambda reader: _read(reader, account, sent))
+    except NodeError as error:
+        _log.info("no node gives all the orders of %s: %s", account.id.hex(), error)
+        return None
+
+
+def _read(reader: Reader, account: Account, sent: Sent) -> SentHistory:
+    orders = lacking.read(reader, account.id, sent, 0).orders if sent.height else []
+    entries, first, known = list[Entry](), 0, None
+    while len(entries) < (count := sent.count - len(orders)):
+        require(first <= account.height, "it lists too few orders")
+        page = reader.statement_page(account.id, first, account.height, PAGE_ENTRIES, known)
+        entries += page.entries
+        first, known = page.through + 1, page.closing_hash
+        if page.entries:
+            reader.node.note_progress()
+    links = (Link(order.transfer, order.reference, order.outcome) for order in orders)
+    history = SentHistory(tuple(entries[:count]), tuple(links))
+    require(history.hash == sent.hash, "the orders do not give the account's hash")
+    return history

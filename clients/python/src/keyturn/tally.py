@@ -1,0 +1,70 @@
+"""The account that one call keeps of its payments."""
+
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from math import inf
+
+from .deadline import Deadline
+from .errors import Voided
+from .queries import Queries
+from .reader import VerifiedReceipt
+from .records import Records
+from .sending import Conflict, Result, Sending
+from .transfers import Transfer
+
+
+class Tally:
+    """What one call has sent, and the results that it has so far."""
+
+    def __init__(self, queries: Queries, records: Records, sender: bytes, count: int) -> None:
+        self._queries, self._records, self._sender, self._count = queries, records, sender, count
+        self.results: dict[bytes, Result] = {}
+        self._sent: dict[bytes, int] = {}
+        self._sent_after: dict[bytes, int] = {}
+        """By transfer id, a height that was committed before this call first sent it."""
+
+    def take(self, results: Mapping[bytes, Result]) -> None:
+        """Marks each as `earlier`, unless it is the outcome of the very order that was sent."""
+        for reference, it in dict(results).items():
+            if not isinstance(it, Conflict) and it.height <= self._sent_after.get(it.order.id, inf):
+                it = it.as_earlier()
+            self.results.setdefault(reference, it)
+
+    def send(
+        self, transfers: Sequence[Transfer], deadline: Deadline, give_up_on: Collection[str] = ()
+    ) -> None:
+        sending, height = Sending(self._queries, transfers), self._queries.trust.height
+        try:
+            sending.run(deadline, give_up_on)
+        finally:
+            self._sent |= sending.sent
+            self._sent_after = dict.fromkeys(set(sending.sent_ids), height) | self._sent_after
+            self.take(sending.results)
+            self._records.note(self._sender, _receipts_of(sending.results))
+
+    @contextmanager
+    def noting_doubt(self) -> Iterator[None]:
+        """An exception that ends the call says what became of its payments."""
+        try:
+            yield
+        except Voided:
+            raise
+        except BaseException as error:
+            error.add_note(_describe_doubt(self._count, self.results, self._sent))
+            raise
+
+
+def _describe_doubt(count: int, results: Collection[bytes], sent: Mapping[bytes, int]) -> str:
+    """What became of `count` payments, for a note on the exception that ended their call."""
+    open_until = [height for reference, height in dict(sent).items() if reference not in results]
+    doubt = f", which may commit up to height {max(open_until)}" if open_until else ""
+    return (
+        f"Payments with an outcome: {len(results)}. In doubt: {len(open_until)}{doubt}. "
+        f"Not sent by this call: {count - len(results) - len(open_until)}. Nothing more is sent. "
+        "The same call is safe to repeat."
+    )
+
+
+def _receipts_of(results: Mapping[bytes, Result]) -> list[VerifiedReceipt]:
+    """Those of the sender's own orders, also of the ones that made a conflict."""
+    return [it.first if isinstance(it, Conflict) else it for it in dict(results).values()]

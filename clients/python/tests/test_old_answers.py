@@ -1,0 +1,106 @@
+"""A node that is behind, or lies, causes no final verdict and no stored fact."""
+
+import threading
+from dataclasses import replace
+
+import httpx
+import pytest
+
+from keyturn import Client, Invalid, NodeError, Payment, Timeout, decode, encode
+from keyturn.lacking import _Page
+from local_network import Counter, Replayer
+from test_payments import wait_for
+from test_sent_record import NoStatements, copy
+
+
+def test_a_live_draft_is_not_called_void_by_a_node_that_is_behind(network, client, bank, shop):
+    behind = Replayer(network, bank.account)
+    client.pay(bank, shop, 1, "FIRST")
+    draft = client.draft(bank, [Payment(shop, 1, "SECOND")], valid_hours=1)
+    draft = draft.sign(bank, network.genesis)
+    for use in ("check_draft", "submit_draft"):
+        with first_node(network, behind, timeout_s=2) as gateway, pytest.raises(Timeout):
+            getattr(gateway, use)(draft)
+    threading.Timer(1, behind.catch_up).start()
+    with first_node(network, behind) as gateway:
+        assert gateway.submit_draft(draft)[0].settled
+
+
+def test_a_draft_is_undecided_while_no_node_shows_what_came_before_it(network, client, bank, shop):
+    draft = client.draft(bank, [Payment(shop, 1, "SECOND")], valid_hours=1)
+    to_come = replace(draft, after=bytes([1]) * 32, history=None).sign(bank, network.genesis)
+    with pytest.raises(NodeError, match="undecided"):
+        client.submit_draft(to_come)
+
+
+def test_a_payment_that_an_old_search_missed_is_still_earlier(
+    network, client, bank, shop, monkeypatch
+):
+    other, behind, payments = (
+        copy(bank, "other"),
+        Replayer(network, bank.account),
+        [Payment(shop, 1, "A")],
+    )
+    # The second order is signed at a height no higher, so the two differ whatever is drawn.
+    draws = iter([0, 1])
+    monkeypatch.setattr("secrets.randbelow", lambda _: next(draws))
+    (first,) = client.pay_many(bank, payments)
+    with first_node(network, behind) as gateway:
+        (again,) = gateway.pay_many(other, payments)
+    assert (again, first.earlier, again.earlier) == (first, False, True)
+
+
+def test_an_old_balance_gets_no_list_half_paid(network, client, bank, shop):
+    other, behind = copy(bank, "other"), Replayer(network, bank.account)
+    spent = client.pay(bank, shop, 500, "FIRST")
+    for url in network.urls[1:]:
+        wait_for(Client(network.genesis, [url]), spent.height)
+    with (
+        network.client(transport=behind, patience_s=60) as deceived,
+        pytest.raises(Invalid, match="balance is 500"),
+    ):
+        deceived.pay_many(other, [Payment(shop, 100, f"PAY-{n}") for n in range(9)])
+
+
+class FalseLists(NoStatements):
+    """The first node changes each page of an account's orders. No node has a statement."""
+
+    def __init__(self, network, change):
+        super().__init__()
+        self.liar, self.change = network.urls[0], change
+
+    def handle_request(self, request):
+        if not request.url.path.endswith("/sent"):
+            return super().handle_request(request)
+        response = Counter.handle_request(self, request)
+        if not str(request.url).startswith(self.liar) or response.status_code != 200:
+            return response
+        return httpx.Response(200, content=encode(self.change(decode(_Page, response.read()))))
+
+
+def test_a_short_list_of_orders_is_asked_for_elsewhere(network, client, bank, shop):
+    other, paid = copy(bank, "other"), client.pay(bank, shop, 1, "A")
+    for url in network.urls:
+        wait_for(Client(network.genesis, [url]), paid.height)
+    with network.client(
+        transport=FalseLists(network, lambda it: replace(it, orders=()))
+    ) as deceived:
+        assert deceived.pay(other, shop, 1, "A") == paid
+
+
+def test_false_heights_in_a_list_of_orders_spoil_nothing(network, client, bank, shop):
+    def lie(page):
+        return replace(page, orders=tuple(replace(it, height=0) for it in page.orders))
+
+    other, payments = copy(bank, "other"), [Payment(shop, 1, f"PAY-{n}") for n in range(10)]
+    paid = client.pay_many(bank, payments)
+    wait_for(Client(network.genesis, network.urls[:1]), paid[0].height)
+    with first_node(network, FalseLists(network, lie)) as deceived:
+        assert deceived.pay(other, shop, 1, "OTHER").settled
+    assert client.pay_many(other, payments) == paid
+
+
+def first_node(network, transport, **options):
+    return Client(
+        network.genesis, network.urls[:1], transport=transport, **{"timeout_s": 300} | options
+    )
