@@ -34,8 +34,8 @@ pub enum Error {
     )]
     SinceAboveTip { since: Height, tip: Height },
     #[error(
-        "this wallet signed the reference {reference} after height {after}, so it may be paid, and \
-         is not sent again. These nodes have pruned those blocks; name a node that keeps all bodies"
+        "this wallet has signed the reference {reference} in a draft that may still take effect. It \
+         is not signed again before the chain has reached height {after}"
     )]
     SignedBefore { reference: Reference, after: Height },
     #[error(
@@ -53,10 +53,15 @@ pub enum Error {
     )]
     Voided,
     #[error(
-        "it waits for an earlier payment of its file, and may still take effect up to height \
-         {last_valid}. Submit the file again"
+        "it has no outcome yet, and may still take effect up to height {last_valid}. Submit the \
+         file again, or draft the same references anew"
     )]
     NotYet { last_valid: Height },
+    #[error(
+        "its bulk was not sent, since that would repeat a payment of height {used}. Draft the same \
+         references anew, which leaves that one out"
+    )]
+    Repeats { used: Height },
     #[error(
         "the proof would be longer than 1 GiB, which no verifier reads; give a recent checkpoint"
     )]
@@ -98,6 +103,17 @@ impl Error {
             || self.api_code().is_some_and(ErrorCode::is_transient)
     }
 
+    /// Whether a payment that was refused with it is proved never to take effect as it was signed.
+    /// After any other refusal it is in doubt, and safe to repeat under the same reference.
+    pub fn is_proved_end(&self) -> bool {
+        matches!(self, Self::Expired { .. } | Self::Voided)
+    }
+
+    /// Whether no node that was asked has the old blocks.
+    pub fn is_pruned(&self) -> bool {
+        self.api_code() == Some(ErrorCode::Pruned)
+    }
+
     /// Whether two histories are both certified, so that nothing more can be believed.
     pub(crate) fn is_conflict(&self) -> bool {
         matches!(self, Self::AnchorConflict(_) | Self::Distrust(Distrust::Conflict { .. }))
@@ -137,7 +153,7 @@ impl Error {
             Self::Api { .. } | Self::Reused { .. } | Self::Stale { .. } => 4,
             Self::SinceAboveTip { .. } | Self::File(_) | Self::MissingKey(_) => 4,
             Self::Expired { .. } | Self::SignedBefore { .. } | Self::OtherCursor => 4,
-            Self::Voided | Self::NotYet { .. } => 4,
+            Self::Voided | Self::NotYet { .. } | Self::Repeats { .. } => 4,
             Self::BadAnswer { .. } | Self::Distrust(_) => 5,
             Self::Disagreement { .. } | Self::BadAnchor(_) | Self::AnchorConflict(_) => 6,
             Self::ProofTooLong => 6,
@@ -156,13 +172,13 @@ impl Error {
             Self::Voided => "voided",
             Self::Unreachable { .. } => "unreachable",
             Self::Unauthorized { .. } => "unauthorized",
-            Self::SignedBefore { .. } => "pruned",
+            Self::Repeats { .. } => "conflict",
             Self::BadAnswer { .. } => "bad_answer",
             Self::Disagreement { .. }
             | Self::AnchorConflict(_)
             | Self::Distrust(Distrust::Conflict { .. }) => "nodes_disagree",
             Self::Distrust(_) => "invalid",
-            Self::Reused { .. } | Self::NotYet { .. } => "undecided",
+            Self::Reused { .. } | Self::NotYet { .. } | Self::SignedBefore { .. } => "undecided",
             Self::Api { error, .. } => {
                 return serde_json::json!(error.code).as_str().unwrap_or_default().to_owned();
             }

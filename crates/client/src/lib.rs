@@ -31,8 +31,8 @@ pub use http::{Frames, Node};
 pub use light::{
     Commits, Cursor, Incoming, Light, Lookup, Notice, Options, Standing, Statement, Survey,
 };
-pub use pay::{NextPayment, Paid, Payer, Payment, Payments};
+pub use pay::{Drawn, NextPayment, Paid, Payer, Payment, Payments};
 pub use reference::ReferenceText;
-pub use sent::{Attempt, Point, Record, Search, Signed};
+pub use sent::{Attempt, History, Point, Record, Search, Signed};
 pub use submit::{Answer, Client, Pending, Statistics};
 pub use wallet::{AccountFile, Wallet};

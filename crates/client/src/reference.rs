@@ -30,10 +30,21 @@ impl FromStr for ReferenceText {
     }
 }
 
+impl From<Reference> for ReferenceText {
+    fn from(reference: Reference) -> Self {
+        Self(reference.to_string().into())
+    }
+}
+
 impl ReferenceText {
     /// Without the white space around it.
     pub fn as_str(&self) -> &str {
         self.0.trim()
+    }
+
+    /// With that white space, which [`Self::former`] needs.
+    pub fn as_given(&self) -> &str {
+        &self.0
     }
 
     pub fn reference(&self) -> Reference {

@@ -43,6 +43,10 @@ impl Party {
         }
     }
 
+    pub fn is_wallet(&self) -> bool {
+        matches!(self, Self::Path(path) if path.is_dir())
+    }
+
     /// Every private key that it has.
     pub fn keyring(&self, roots: &Roots) -> Result<Keyring> {
         match self {
@@ -74,7 +78,7 @@ impl Party {
     /// A search of what it has sent, which a wallet's cache makes short.
     pub fn search(&self, since: Height) -> Result<Search> {
         match self {
-            Self::Path(wallet) if wallet.is_dir() => Ok(Wallet::open(wallet)?.search(since)),
+            Self::Path(wallet) if self.is_wallet() => Ok(Wallet::open(wallet)?.search(since)),
             _ => Ok(Search::since(since)),
         }
     }

@@ -147,13 +147,19 @@ impl<T: Clone> Failover<T> {
         }
     }
 
-    /// Asks elsewhere, and then again after a block, in which a lagging node catches up.
+    /// Asks elsewhere, and then again after a block, in which a lagging node catches up. One node's
+    /// word ends the transfer only if no other node is up.
     fn refused(&mut self, now: Duration, request: RequestId, id: TicketId) {
         let ticket = self.tickets.get_mut(&id).filter(|ticket| ticket.owner == Some(request));
         let Some(ticket) = ticket else { return };
-        ticket.refusals += 1;
-        if ticket.refusals < REFUSALS {
-            let pause = self.block_time * (ticket.refusals - 1);
+        let node = self.requests[&request].node;
+        let is_alone = ticket.refusals == 0 || ticket.lone_refuser == Some(node);
+        ticket.lone_refuser = is_alone.then_some(node);
+        ticket.refusals = ticket.refusals.saturating_add(1);
+        let mut others = self.nodes.iter().enumerate().filter(|&(other, _)| other != node);
+        let awaits_other = is_alone && others.any(|(_, it)| it.health.reach == Reach::Up);
+        if ticket.refusals < REFUSALS || awaits_other {
+            let pause = self.block_time * (ticket.refusals.min(REFUSALS) - 1);
             return self.hand_on(now, request, id, Setback::Failure, pause);
         }
         self.outputs.push(Output::Refused(ticket.cargo.clone()));

@@ -32,6 +32,8 @@ pub(super) struct Ticket<T> {
     pub tries: u32,
     /// How often a node has said that the ledger drops it.
     pub refusals: u32,
+    /// The first node that said so, until a second has.
+    pub lone_refuser: Option<usize>,
     /// Nodes that have taken it and have not answered.
     pub holders: u32,
     pub heard_busy: bool,
@@ -47,6 +49,7 @@ impl<T> Ticket<T> {
             owner: None,
             tries,
             refusals,
+            lone_refuser: None,
             holders,
             heard_busy: false,
             heard_other: false,

@@ -71,6 +71,8 @@ struct Shared {
     page_time: Mutex<Duration>,
     /// The newest trusted height. It signals each newly trusted header, older ones too.
     tip: watch::Sender<Height>,
+    /// A height that the chain is known to have reached, from an earlier run.
+    expected: Mutex<Height>,
     /// The first sign of two certified histories. From then on nothing is believed.
     conflict: Mutex<Option<Error>>,
     /// These make each certificate the work of one task, however many wait for it.
@@ -115,6 +117,7 @@ impl Light {
             last_account: Mutex::default(),
             page_time: Mutex::default(),
             tip: watch::Sender::default(),
+            expected: Mutex::default(),
             conflict: Mutex::default(),
             verifying: Turn::default(),
             fetching: Mutex::default(),

@@ -148,9 +148,15 @@ impl Light {
     }
 
     /// No answer about the current state may be older than this.
-    pub(super) fn floor(&self) -> Height {
+    pub(crate) fn floor(&self) -> Height {
         let base = self.0.trust.read().base().map_or(Height(1), |base| base.height);
-        self.height().max(base)
+        self.height().max(base).max(*self.0.expected.lock())
+    }
+
+    /// Raises [`Self::floor`] to a height that an earlier run verified.
+    pub(crate) fn expect_height(&self, height: Height) {
+        let mut expected = self.0.expected.lock();
+        *expected = height.max(*expected);
     }
 
     /// Whether `header` is of a moment ago, by this machine's clock.

@@ -6,8 +6,8 @@ use keyturn_api::{ErrorCode, TransferRecord};
 use keyturn_chain::{AccountId, Height, Order, Outcome, Receipt, Reference, TransferId};
 
 use super::Light;
-use crate::sent::{Record, Search, Wanted};
-use crate::{Node, Result};
+use crate::sent::{Extent, Record, Search, Wanted};
+use crate::{Error, Node, Result};
 
 /// The result of a search for a sender's reference.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -56,9 +56,16 @@ impl Light {
         self.tip().await?;
         let through = self.end_of_search(search.since).await?;
         let wanted = Wanted::new(references.iter().map(|&reference| (reference, 0)));
-        let records: Vec<_> = match self.search(sender, &wanted, search, through).await {
+        let part = Extent::Since(search.since, search.after);
+        let first = search.cache.as_deref().map_or(part, |top| Extent::Whole(Some(top)));
+        let mut found = self.search(sender, &wanted, first, through).await;
+        let may_skip = search.cache.is_some() && search.since > Height::GENESIS;
+        if may_skip && found.as_ref().is_err_and(Error::is_pruned) {
+            found = self.search(sender, &wanted, part, through).await;
+        }
+        let records: Vec<_> = match found {
             Ok(found) => found.into_iter().map(|sent| sent.record).collect(),
-            Err(error) if error.api_code() == Some(ErrorCode::Pruned) => {
+            Err(error) if error.is_pruned() => {
                 for &reference in references {
                     if let Ok(receipt) = self.holder(sender, reference).await {
                         return Ok((Lookup::Found(receipt.into()), None));

@@ -6,7 +6,6 @@ mod tally;
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
-use std::path::Path;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -14,9 +13,9 @@ use keyturn_api::ErrorCode;
 use keyturn_chain::{AccountId, Action, Height, Order, Receipt, Reference};
 use keyturn_crypto::{Rule, Signer};
 
-pub use self::next::NextPayment;
-use self::tally::Tally;
-use crate::{Answer, Client, Error, Light, Pending, Record, Result, Search};
+pub use self::next::{Drawn, NextPayment};
+use self::tally::{Tally, Unused};
+use crate::{Answer, Client, Error, Light, Pending, Record, Result, Search, Signed};
 
 /// The most payments that wait for receipts at one time.
 const IN_FLIGHT: usize = 16_384;
@@ -42,32 +41,33 @@ pub struct Payments<'a> {
     /// Other references that a payment may have been made under, each with its place in the list.
     /// See [`ReferenceText::former`](crate::ReferenceText::former).
     pub former: &'a [(Reference, u32)],
-    /// `None` says that the references have never been used.
+    /// `None` leaves the record of the account's orders to this machine.
     pub search: Option<&'a Search>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Paid {
-    /// It was submitted, and this is its receipt.
+    /// This run made it, and this is its receipt.
     Now(Record),
-    /// The statement already held it.
+    /// An earlier attempt made it.
     Before(Record),
     /// This other payment has its reference, so it was not made.
     Conflict(Record),
-    /// As [`Answer::Refused`].
+    /// It has no outcome, and may still get one unless [`Error::is_proved_end`].
     Refused(Error),
 }
 
 impl Light {
-    /// What has become of each of `payments` already, and the height up to which that is proved.
+    /// What has become of each of `payments` since the account was opened, and the height up to which
+    /// that is proved. A program that signs by itself takes [`Self::last_valid`] of that height.
     pub async fn earlier_attempts(
         &self,
         sender: AccountId,
         payments: Payments<'_>,
     ) -> Result<(Vec<Option<Paid>>, Height)> {
-        let mut tally = Tally::new(sender, payments);
-        let proved = tally.search_through(self, None, &mut |_, _| ()).await?;
-        Ok((tally.results, proved))
+        let mut tally = Tally::new(self, sender, payments);
+        let unused = tally.search_all(None, &mut |_, _| ()).await?;
+        Ok((tally.results, unused.through()))
     }
 
     /// The most payments that one signature can cover under the newest committee that it knows.
@@ -80,10 +80,9 @@ impl Client {
     /// Makes each of `payments`, whose references differ, take effect at most once, and returns
     /// what became of each. `on_result` sees each as it ends.
     ///
-    /// A reference is held only for a window of blocks, so the statement is read first: `since` is
-    /// a height at or before the first attempt at any of them. `None` says that the references have
-    /// never been used. A payment that expires with no outcome is signed again. From protocol
-    /// version 3, one signature covers many payments.
+    /// A reference is held only for a window of blocks, so all the account's orders are searched
+    /// first, whatever `since` is. If no node has them, nothing is signed. A payment that expires
+    /// with no outcome is signed again. From protocol version 3, one signature covers many payments.
     ///
     /// Dropping the future sends nothing more. Each payment that `on_result` has not seen is then in
     /// doubt, and the same call finishes it.
@@ -107,42 +106,53 @@ impl Client {
         payments: Payments<'_>,
         on_result: impl FnMut(usize, &Paid),
     ) -> Result<Vec<Paid>> {
-        let cache = payments.search.and_then(|search| search.cache.as_deref());
-        self.pay_at(None, cache, payer, payments, on_result).await
+        self.pay_at(None, payer, payments, on_result).await
     }
 
     /// As [`Self::pay_all`]. The first attempts are signed at the verified `height`, or at the tip.
-    /// The wallet's `cache` is told of the receipts.
     async fn pay_at(
         &self,
         height: Option<Height>,
-        cache: Option<&Path>,
         payer: &Payer,
         payments: Payments<'_>,
         mut on_result: impl FnMut(usize, &Paid),
     ) -> Result<Vec<Paid>> {
+        let mut tally = Tally::new(self.light(), payer.account, payments);
+        let unused = tally.search_all(height, &mut on_result).await?;
+        self.sign_and_send(payer, payments, tally, unused, on_result).await
+    }
+
+    /// Signs and sends the payments that `tally` has open, until each has an outcome.
+    async fn sign_and_send(
+        &self,
+        payer: &Payer,
+        payments: Payments<'_>,
+        mut tally: Tally<'_>,
+        mut unused: Unused,
+        mut on_result: impl FnMut(usize, &Paid),
+    ) -> Result<Vec<Paid>> {
         let (light, window) = (self.light(), self.light().genesis().window_blocks);
-        let mut tally = Tally::new(payer.account, payments);
-        let mut proved = tally.search_through(light, height, &mut on_result).await?;
         if let Some(dir) = payments.search.and_then(|search| search.signed.as_ref()) {
-            let open = payments.list.iter().zip(0..).filter(|&(_, place)| tally.is_open(place));
-            light.note_signing(dir, open.map(|(payment, _)| payment.reference), proved)?;
+            let open: Vec<_> = tally.open_references().collect();
+            light.require_none_dormant(&Signed::new(dir, light.network()), open.clone()).await?;
+            light.note_signing(dir, open, unused.through())?;
         }
+        // Two runs that sign at one height would make the same id, and both claim its receipt.
+        let shortening = rand::random_range(0..=window / 16);
         let mut unsent: VecDeque<_> = (0..payments.list.len()).collect();
+        unsent.retain(|&place| tally.is_open(place));
         let mut attempts = FuturesUnordered::new();
         loop {
             // New attempts need most of a window to live in, and so a newer proof of absence.
-            if !unsent.is_empty() && light.height().since(proved) > window / 4 {
-                let (search, to) = (tally.search_after(proved), light.height());
-                tally.search(light, &search, to, &mut on_result).await?;
-                proved = to;
+            if !unsent.is_empty() && light.height().since(unused.through()) > window / 4 {
+                unused = tally.search_on(unused, light.height(), &mut on_result).await?;
             }
             while attempts.len() + Order::MAX_MEMBERS <= IN_FLIGHT && !unsent.is_empty() {
                 let open =
                     std::iter::from_fn(|| unsent.pop_front()).filter(|&at| tally.is_open(at));
                 let places: Vec<_> = open.take(Order::MAX_MEMBERS).collect();
-                let (open, last_valid) =
-                    (places.iter().map(|&at| &payments.list[at]), light.last_valid(proved));
+                let open = places.iter().map(|&at| &payments.list[at]);
+                let last_valid = light.last_valid(unused.through()).back(shortening);
                 let orders = Payment::orders(open, payer.account, last_valid, light.bulk_size());
                 let signed = orders.into_iter().map(|it| it.sign(&light.network(), &payer.signer));
                 let signed: Vec<_> = signed.collect();
@@ -150,48 +160,67 @@ impl Client {
                 tokio::task::yield_now().await;
                 let pending = signed.into_iter().flat_map(|it| self.submit_bulk(it, None));
                 for (place, pending) in places.into_iter().zip(pending) {
-                    tally.was_sent[place] = true;
+                    tally.note_sending(place, last_valid);
                     let valid = last_valid.back(window)..=last_valid;
                     attempts.push(async move { (place, conclude(pending, valid).await) });
                 }
             }
-            let Some((place, (paid, receipt))) = attempts.next().await else { break };
-            receipt.filter(|_| cache.is_some()).inspect(|receipt| tally.recent.push(receipt));
-            match paid {
+            let Some((place, ending)) = attempts.next().await else { break };
+            match tally.paid(place, ending) {
                 Some(paid) => tally.note(place, paid, &mut on_result),
                 None => unsent.push_back(place),
             }
         }
-        Ok(tally.finish(light, cache).await)
+        Ok(tally.finish().await)
     }
 }
 
-/// What became of an attempt, or `None` if it must be signed again. Only a rival at one of the
-/// `valid` heights holds the reference for as long as the attempt lives. A committed attempt
-/// comes with its receipt.
-async fn conclude(
-    mut pending: Pending,
-    valid: RangeInclusive<Height>,
-) -> (Option<Paid>, Option<Box<Receipt>>) {
-    let paid = match pending.answer().await {
-        Answer::Committed(receipt) => {
-            return (Some(Paid::Now(Record::of(&receipt))), Some(receipt));
+/// How one attempt at a payment ended.
+enum Ending {
+    Committed(Box<Receipt>),
+    /// As [`Paid::Conflict`].
+    Conflict(Record),
+    /// Nodes say that it needs a new signature.
+    Outdated,
+    /// Nodes say that it must wait for another order, or that one has voided it.
+    OutOfTurn,
+    Refused(Error),
+}
+
+impl Tally<'_> {
+    /// What `ending` makes of the payment at `place`. `None` if it says only that the signature is
+    /// of no use at present, which is the nodes' word.
+    fn paid(&mut self, place: usize, ending: Ending) -> Option<Paid> {
+        match ending {
+            Ending::Committed(receipt) => {
+                self.recent.push(&receipt);
+                Some(self.own(place, Record::of(&receipt)))
+            }
+            Ending::Conflict(rival) => Some(Paid::Conflict(rival)),
+            Ending::Outdated | Ending::OutOfTurn => None,
+            Ending::Refused(error) => Some(Paid::Refused(error)),
         }
+    }
+}
+
+/// Only a rival at one of the `valid` heights holds the reference for as long as the attempt lives.
+async fn conclude(mut pending: Pending, valid: RangeInclusive<Height>) -> Ending {
+    match pending.answer().await {
+        Answer::Committed(receipt) => Ending::Committed(receipt),
         Answer::Conflict(receipt) if !valid.contains(&receipt.header.height) => {
-            Some(Paid::Refused(Error::Reused {
-                used: receipt.header.height,
-                last_valid: *valid.end(),
-            }))
+            Ending::Refused(Error::Reused { used: receipt.header.height, last_valid: *valid.end() })
         }
-        Answer::Conflict(receipt) => Some(Paid::Conflict(Record::of(&receipt))),
+        Answer::Conflict(receipt) => Ending::Conflict(Record::of(&receipt)),
         Answer::Refused(error) => match error.api_code() {
             // A bulk is stale if it would outlive the hold on another member's reference. That member
             // has its answer by now, and is left out of the next.
-            Some(ErrorCode::Expired | ErrorCode::Stale | ErrorCode::NeedsVersion3) => None,
-            _ => Some(Paid::Refused(error)),
+            Some(ErrorCode::Expired | ErrorCode::Stale | ErrorCode::NeedsVersion3) => {
+                Ending::Outdated
+            }
+            Some(ErrorCode::OutOfTurn) => Ending::OutOfTurn,
+            _ => Ending::Refused(error),
         },
-    };
-    (paid, None)
+    }
 }
 
 impl Payment {

@@ -13,6 +13,7 @@ use keyturn_chain::{AccountId, Action, Format, Header, Height, Reference, Role};
 use keyturn_crypto::{Hash, Keys};
 use keyturn_files::files;
 
+use super::tally::{Tally, Unused};
 use crate::{Client, Light, Paid, Payer, Payment, Payments, Result, Search, Wallet, checksummed};
 
 /// More entries than this since the last payment cost more to read twice than a certificate does.
@@ -25,6 +26,21 @@ pub struct NextPayment {
     payer: Payer,
     height: Height,
     wallet: Option<Wallet>,
+}
+
+/// A reference that has just been drawn at random, so that no order can have it. It serves once.
+#[derive(Debug)]
+pub struct Drawn(Reference);
+
+impl Drawn {
+    pub fn random() -> Self {
+        Self(Reference(rand::random()))
+    }
+
+    /// Keep it before sending: an attempt that is in doubt is finished under this reference.
+    pub fn reference(&self) -> Reference {
+        self.0
+    }
 }
 
 /// The wallet's file `last-payment`, which the Python client shares.
@@ -63,12 +79,12 @@ impl NextPayment {
         Self { light: light.clone(), payer, height: light.height(), wallet: None }
     }
 
-    /// A verified height before this attempt, from which a retry may search.
+    /// A verified height before this attempt.
     pub fn height(&self) -> Height {
         self.height
     }
 
-    /// Makes `payment` take effect at most once, as [`Client::pay`] does with the same `since`.
+    /// Makes `payment` take effect at most once, as [`Client::pay`] does.
     /// `former` is from [`ReferenceText::former`](crate::ReferenceText::former).
     pub async fn send(
         self,
@@ -76,23 +92,35 @@ impl NextPayment {
         former: &[Reference],
         since: Option<Height>,
     ) -> Result<Paid> {
-        let Self { light, payer, height, wallet } = self;
-        let keeps_keys = matches!(payment.action, Action::Pay { .. } | Action::Open { .. });
         let former: Vec<_> = former.iter().map(|&reference| (reference, 0)).collect();
-        let search = since.map(|since| match &wallet {
-            Some(wallet) => wallet.search(since),
-            None => Search::since(since),
-        });
-        if let (Some(wallet), None, true) = (&wallet, since, keeps_keys) {
-            light.note_signing(&wallet.signed_dir(), [payment.reference], height)?;
-        }
-        let payments = Payments { list: &[payment], former: &former, search: search.as_ref() };
-        // A search that starts above the height needs the tip, to tell a height from a mistake.
-        let height = Some(height).filter(|height| since.is_none_or(|since| since <= height.next()));
-        let client = Client::start_briefly(light.clone());
-        let cache = wallet.as_ref().map(Wallet::cache_dir);
-        let paid =
-            client.pay_at(height, cache.as_deref(), &payer, payments, |_, _| ()).await?.remove(0);
+        let (list, search) = (&[payment], self.search(since.unwrap_or_default()));
+        let payments = Payments { list, former: &former, search: Some(&search) };
+        let client = Client::start_briefly(self.light.clone());
+        let paid = client.pay_at(Some(self.height), &self.payer, payments, |_, _| ()).await?;
+        Ok(self.remember(&list[0], paid).await)
+    }
+
+    /// Makes a new payment. This needs none of the account's earlier orders, so an account whose
+    /// orders no node has any more can still move its money.
+    pub async fn send_new(self, reference: Drawn, action: Action) -> Result<Paid> {
+        let list = &[Payment { reference: reference.reference(), action }];
+        let search = self.search(Height::GENESIS);
+        let payments = Payments { list, former: &[], search: Some(&search) };
+        let tally = Tally::new(&self.light, self.payer.account, payments);
+        let unused = Unused::of_drawn(reference, self.height);
+        let client = Client::start_briefly(self.light.clone());
+        let paid = client.sign_and_send(&self.payer, payments, tally, unused, |_, _| ()).await?;
+        Ok(self.remember(&list[0], paid).await)
+    }
+
+    fn search(&self, since: Height) -> Search {
+        self.wallet.as_ref().map_or(Search::since(since), |wallet| wallet.search(since))
+    }
+
+    /// Leaves the block of `payment` for the next one to sign at, and returns its result.
+    async fn remember(&self, payment: &Payment, mut results: Vec<Paid>) -> Paid {
+        let (Self { light, payer, wallet, .. }, paid) = (self, results.remove(0));
+        let keeps_keys = matches!(payment.action, Action::Pay { .. } | Action::Open { .. });
         if let (Paid::Now(record), Some(wallet), true) = (&paid, wallet, keeps_keys)
             && let Ok(header) = light.header(record.height).await
         {
@@ -101,7 +129,7 @@ impl NextPayment {
             // Without the file, the next payment only fetches one more certificate.
             let _ = files::replace(&wallet.last_payment_file(), &checksummed::encode(&last));
         }
-        Ok(paid)
+        paid
     }
 }
 

@@ -1,129 +1,215 @@
 //! Sending payments that were signed elsewhere.
+//!
+//! Their bytes are out, so nodes' refusals end nothing. A payment is called expired or void only on
+//! a proved state, and after a search through its height (journal/bug-live-draft-called-void.md).
 
 use std::ops::Range;
 
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use keyturn_api::ErrorCode;
-use keyturn_chain::{Height, Receipt, Transfer};
+use keyturn_chain::{Account, AccountId, Height, Order, Transfer};
 use keyturn_crypto::Hash;
 use tokio::time::sleep;
 
 use super::tally::Tally;
-use super::{Paid, Payments, conclude};
-use crate::{Client, Error, Result};
+use super::{Ending, Paid, Payments, conclude};
+use crate::{Client, Error, Light, Point, Record, Result, Search};
 
 /// A node may call a long order out of turn since it has not seen the block before. It is sent
-/// again this often, a block apart, while the proved state shows that it is next.
+/// again this often, a block apart, unless the proved state shows that it is not next.
 const TURNS: usize = 20;
+
+impl Light {
+    /// As [`Self::earlier_attempts`], for payments that are signed already. If nodes have pruned, it
+    /// searches only from [`Search::since`](crate::Search::since), or gives only what is known here.
+    /// So it does not show that a payment is safe to sign.
+    pub async fn known_attempts(
+        &self,
+        sender: AccountId,
+        payments: Payments<'_>,
+    ) -> Result<(Vec<Option<Paid>>, Height)> {
+        let (mut tally, to) =
+            (Tally::new(self, sender, payments), self.end_of_search(Height::GENESIS).await?);
+        tally.search_signed(to, &mut |_, _| ()).await?;
+        Ok((tally.results, to))
+    }
+
+    /// Whether the proved `account` has sent an order after `point`. Another hash alone does not show
+    /// that, since the state may be from before `point`.
+    pub async fn has_sent_after(&self, account: &Account, point: Point) -> Result<bool> {
+        match self.orders_after(account, point).await {
+            Err(error) if error.is_pruned() => Ok(false),
+            orders => Ok(orders?.is_some_and(|orders| !orders.is_empty())),
+        }
+    }
+}
+
+/// One run of [`Client::pay_signed`].
+struct Submission<'a, F> {
+    client: &'a Client,
+    tally: Tally<'a>,
+    on_result: F,
+    /// The newest verified height when it began.
+    start: Height,
+}
 
 impl Client {
     /// As [`Self::pay_all`], for payments that were signed elsewhere: `transfers` has them as its
     /// members, in order. One that expires is refused, since it cannot be signed again here. Long
-    /// orders go one after the other.
+    /// orders go one after the other. With no `payments.search`, they were never sent before.
     pub async fn pay_signed(
         &self,
         transfers: Vec<Transfer>,
         payments: Payments<'_>,
-        mut on_result: impl FnMut(usize, &Paid),
+        on_result: impl FnMut(usize, &Paid),
     ) -> Result<Vec<Paid>> {
-        let Some(first) = transfers.first() else { return Ok(Vec::new()) };
-        let mut tally = Tally::new(first.order.sender, payments);
-        let proved = tally.search_through(self.light(), None, &mut on_result).await?;
-        let (mut attempts, mut places) = (FuturesUnordered::new(), 0..0);
-        let mut row = Vec::new();
+        let Some(Transfer { order: first, .. }) = transfers.first() else { return Ok(Vec::new()) };
+        let (light, window) = (self.light(), self.light().genesis().window_blocks);
+        let life = Search::since(first.id().first_valid(window));
+        let drafted = payments.search.and_then(|search| search.after).map(|point| point.height);
+        let drafted = drafted.unwrap_or(life.since.back(1));
+        let searched = Payments { search: payments.search.or(Some(&life)), ..payments };
+        let (tally, start) = (
+            Tally::new(light, first.sender, searched),
+            light.end_of_search(Height::GENESIS).await?,
+        );
+        let mut run = Submission { client: self, tally, on_result, start };
+        let is_searched =
+            payments.search.is_none() || run.tally.search_signed(start, &mut run.on_result).await?;
+        let (mut attempts, mut places, mut row) = (FuturesUnordered::new(), 0..0, Vec::new());
         for transfer in transfers {
             row.extend(transfer.order.after.as_deref());
             places = places.end..places.end + transfer.order.member_count();
             let last_valid = transfer.order.last_valid;
-            if last_valid <= proved {
-                let expired = Paid::Refused(Error::Expired { last_valid });
-                places.clone().for_each(|at| tally.note(at, expired.clone(), &mut on_result));
+            if is_searched && last_valid <= start {
+                run.refuse(places.clone(), &Error::Expired { last_valid });
+            } else if let Some(used) = run.repeated(&transfer.order, places.clone()) {
+                run.refuse(places.clone(), &Error::Repeats { used });
             }
-            if places.clone().all(|place| !tally.is_open(place)) {
+            if places.clone().all(|place| !run.tally.is_open(place)) {
                 continue;
             }
-            if transfer.order.after.is_some() {
-                self.send_long(
-                    transfer,
-                    (&row, places.clone()),
-                    (&mut tally, proved),
-                    &mut on_result,
-                )
-                .await?;
-            } else {
-                attempts.extend(self.attempts(transfer, places.clone()));
+            match transfer.order.after {
+                Some(_) => run.send_long(transfer, places.clone(), &row, drafted).await?,
+                None => attempts.extend(run.send(transfer, places.clone())),
             }
         }
-        while let Some((place, paid, receipt)) = attempts.next().await {
-            receipt.inspect(|receipt| tally.recent.push(receipt));
-            tally.note(place, paid, &mut on_result);
-        }
-        let cache = payments.search.and_then(|search| search.cache.as_deref());
-        Ok(tally.finish(self.light(), cache).await)
-    }
-
-    /// Submits `transfer`. Each result comes with its place among `places`.
-    fn attempts(
-        &self,
-        transfer: Transfer,
-        places: Range<usize>,
-    ) -> impl Iterator<Item = impl Future<Output = (usize, Paid, Option<Box<Receipt>>)>> {
-        let (last_valid, window) =
-            (transfer.order.last_valid, self.light().genesis().window_blocks);
-        // A long order outlives the hold on its reference, so no rival's receipt settles its fate.
-        let first = if transfer.order.after.is_some() {
-            last_valid.next()
-        } else {
-            last_valid.back(window)
-        };
-        let valid = first..=last_valid;
-        places.zip(self.submit_bulk(transfer, None)).map(move |(place, pending)| {
-            let expired = Paid::Refused(Error::Expired { last_valid });
-            conclude(pending, valid.clone())
-                .map(move |(paid, receipt)| (place, paid.unwrap_or(expired), receipt))
-        })
-    }
-
-    /// Sends a long order until it has outcomes, or is shown not to be its sender's next. `row` has the
-    /// `after` of this order and of those before it, and `proved` is the height through which `tally` has searched.
-    async fn send_long(
-        &self,
-        transfer: Transfer,
-        (row, places): (&[Hash], Range<usize>),
-        (tally, proved): (&mut Tally<'_>, Height),
-        on_result: &mut impl FnMut(usize, &Paid),
-    ) -> Result<()> {
-        let (light, order) = (self.light(), &transfer.order);
-        for turn in 1..=TURNS {
-            let attempts: FuturesUnordered<_> =
-                self.attempts(transfer.clone(), places.clone()).collect();
-            let mut results: Vec<_> = attempts.collect().await;
-            if results.iter().any(|(_, paid, _)| is_out_of_turn(paid)) {
-                let (account, height) = light.account(order.sender).await?;
-                let (sent, last_valid) = (account.sent().hash, order.last_valid);
-                if row.last() == Some(&sent) && turn < TURNS {
-                    sleep(light.block_time()).await;
-                    continue;
-                }
-                // Someone else may have sent this very order.
-                tally.search(light, &tally.search_after(proved), height, on_result).await?;
-                let cause =
-                    if row.contains(&sent) { Error::NotYet { last_valid } } else { Error::Voided };
-                for (_, paid, _) in results.iter_mut().filter(|(_, paid, _)| is_out_of_turn(paid)) {
-                    *paid = Paid::Refused(cause.clone());
-                }
+        let mut outdated = Vec::new();
+        while let Some((place, last_valid, ending)) = attempts.next().await {
+            if !run.note(place, ending) {
+                outdated.push((place, last_valid));
             }
-            for (place, paid, receipt) in results {
-                receipt.inspect(|receipt| tally.recent.push(receipt));
-                tally.note(place, paid, on_result);
-            }
-            break;
         }
-        Ok(())
+        run.end_outdated(outdated).await?;
+        Ok(run.tally.finish().await)
     }
 }
 
-fn is_out_of_turn(paid: &Paid) -> bool {
-    matches!(paid, Paid::Refused(error) if error.api_code() == Some(ErrorCode::OutOfTurn))
+impl<F: FnMut(usize, &Paid)> Submission<'_, F> {
+    /// Gives `cause` to those of `places` that have no outcome.
+    fn refuse(&mut self, places: impl IntoIterator<Item = usize>, cause: &Error) {
+        for place in places {
+            self.tally.note(place, Paid::Refused(cause.clone()), &mut self.on_result);
+        }
+    }
+
+    /// Says whether `ending` has ended the payment.
+    fn note(&mut self, place: usize, ending: Ending) -> bool {
+        let paid = match self.tally.paid(place, ending) {
+            // The same bytes were sent before.
+            Some(Paid::Now(record)) if record.height <= self.start => Paid::Before(record),
+            Some(paid) => paid,
+            None => return false,
+        };
+        self.tally.note(place, paid, &mut self.on_result);
+        true
+    }
+
+    /// The height of an outcome that `order` would repeat, since it outlives the hold on that.
+    fn repeated(&self, order: &Order, places: Range<usize>) -> Option<Height> {
+        let window = self.client.light().genesis().window_blocks;
+        let used = self.tally.results[places].iter().filter_map(|paid| match paid {
+            Some(Paid::Before(Record { height, .. }) | Paid::Conflict(Record { height, .. })) => {
+                Some(*height)
+            }
+            _ => None,
+        });
+        used.min().filter(|&used| order.after.is_some() || used + window < order.last_valid)
+    }
+
+    /// Submits `transfer`. Each ending comes with its place among `places`, and its last valid height.
+    fn send(
+        &mut self,
+        transfer: Transfer,
+        places: Range<usize>,
+    ) -> Vec<impl Future<Output = (usize, Height, Ending)> + use<F>> {
+        let (last_valid, window) =
+            (transfer.order.last_valid, self.client.light().genesis().window_blocks);
+        // A long order outlives the hold on its reference, so no rival's receipt settles its fate.
+        let first = match transfer.order.after {
+            Some(_) => last_valid.next(),
+            None => last_valid.back(window),
+        };
+        places.clone().for_each(|place| self.tally.note_sending(place, last_valid));
+        let attempt = |(place, pending)| {
+            conclude(pending, first..=last_valid).map(move |ending| (place, last_valid, ending))
+        };
+        places.zip(self.client.submit_bulk(transfer, None)).map(attempt).collect()
+    }
+
+    /// Ends the payments whose signatures, by the nodes' word, are of no more use.
+    async fn end_outdated(&mut self, outdated: Vec<(usize, Height)>) -> Result<()> {
+        if outdated.is_empty() {
+            return Ok(());
+        }
+        let tip = self.client.light().tip().await?.height;
+        let is_searched = self.tally.search_signed(tip, &mut self.on_result).await?;
+        for (place, last_valid) in outdated {
+            match is_searched && last_valid <= tip {
+                true => self.refuse([place], &Error::Expired { last_valid }),
+                false => self.refuse([place], &Error::NotYet { last_valid }),
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends a long order until it has outcomes, or is shown not to be its sender's next. `row` has
+    /// the `after` of this order and of those before it. The first was the account's at `drafted`.
+    async fn send_long(
+        &mut self,
+        transfer: Transfer,
+        places: Range<usize>,
+        row: &[Hash],
+        drafted: Height,
+    ) -> Result<()> {
+        let (light, Order { sender, last_valid, .. }) = (self.client.light(), &transfer.order);
+        let mut turns = 1..TURNS;
+        let open = loop {
+            let attempts = FuturesUnordered::from_iter(self.send(transfer.clone(), places.clone()));
+            let (mut open, mut is_out_of_turn) = (Vec::new(), false);
+            for (place, _, ending) in attempts.collect::<Vec<_>>().await {
+                is_out_of_turn |= matches!(ending, Ending::OutOfTurn);
+                open.extend((!self.note(place, ending)).then_some((place, *last_valid)));
+            }
+            if !is_out_of_turn {
+                break open;
+            }
+            let (account, height) = light.account(*sender).await?;
+            let (sent, start) = (account.sent().hash, Point { height: drafted, hash: row[0] });
+            if !row.contains(&sent) && light.has_sent_after(&account, start).await? {
+                // Someone else may have sent this very order.
+                if self.tally.search_signed(height, &mut self.on_result).await? {
+                    self.refuse(places, &Error::Voided);
+                    return Ok(());
+                }
+                break open;
+            }
+            let waits_for_earlier = row[..row.len() - 1].contains(&sent);
+            if waits_for_earlier || turns.next().is_none() {
+                break open;
+            }
+            sleep(light.block_time()).await;
+        };
+        self.end_outdated(open).await
+    }
 }

@@ -1,41 +1,81 @@
-//! What the statement and the receipts say of each payment of a run.
+//! What the account's orders and the receipts say of each payment of a run.
+//!
+//! The chain forgets a reference after a window. So a payment is signed only at a height up to which
+//! a [`Tally`] has seen that none of the account's orders has its reference, and nothing that a
+//! caller passes can shorten that search (journal/one-search-before-signing.md).
 
-use std::collections::HashMap;
-use std::path::Path;
+use std::collections::{HashMap, HashSet};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keyturn_chain::{AccountId, Height, Order, Outcome};
+use keyturn_chain::{AccountId, Height, Order, Outcome, Reference};
 use keyturn_crypto::Hash;
 use tokio::time::Instant;
 
-use super::{Paid, Payments};
-use crate::sent::{Recent, Sent, Wanted};
-use crate::{Light, Result, Search};
+use super::{Drawn, Paid, Payments};
+use crate::sent::{Extent, Recent, Sent, Wanted};
+use crate::{Light, Record, Result, Search};
 
 /// What is known of each payment.
 pub(super) struct Tally<'a> {
+    light: &'a Light,
     sender: AccountId,
     payments: Payments<'a>,
     wanted: Wanted,
+    /// The directory of the account's record: a wallet's, or this machine's.
+    record: Option<PathBuf>,
     pub results: Vec<Option<Paid>>,
-    pub was_sent: Vec<bool>,
+    was_sent: Vec<bool>,
+    /// The last valid heights of what this run has sent, which tell its attempts from others.
+    sent_until: HashSet<Height>,
     /// The orders whose receipts have come.
     pub recent: Recent,
 }
 
-impl<'a> Tally<'a> {
-    pub fn new(sender: AccountId, payments: Payments<'a>) -> Self {
-        let own = payments.list.iter().map(|payment| payment.reference).zip(0..);
-        let wanted = Wanted::new(own.chain(payments.former.iter().copied()));
-        let count = payments.list.len();
-        let (results, was_sent) = (vec![None; count], vec![false; count]);
-        Self { sender, payments, wanted, results, was_sent, recent: Recent::empty() }
+/// A verified height up to which no payment that a [`Tally`] has open had an outcome. Only a search
+/// makes one.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Unused {
+    through: Height,
+    /// Whether the account's record gave it, so that the record can also carry it further.
+    is_recorded: bool,
+}
+
+impl Unused {
+    /// A reference that has just been drawn needs no search.
+    pub fn of_drawn(_: Drawn, through: Height) -> Self {
+        Self { through, is_recorded: false }
     }
 
-    /// Keeps the receipts' orders in the wallet's `cache`, or with none on this machine.
-    pub async fn finish(self, light: &Light, cache: Option<&Path>) -> Vec<Paid> {
-        light.note_sent(self.sender, cache, self.recent).await;
+    pub fn through(self) -> Height {
+        self.through
+    }
+}
+
+impl<'a> Tally<'a> {
+    pub fn new(light: &'a Light, sender: AccountId, payments: Payments<'a>) -> Self {
+        let own = payments.list.iter().map(|payment| payment.reference).zip(0..);
+        let count = payments.list.len();
+        let record = payments.search.and_then(|search| search.cache.clone());
+        Self {
+            light,
+            sender,
+            payments,
+            wanted: Wanted::new(own.chain(payments.former.iter().copied())),
+            record: record.or_else(|| light.sent_dir(sender)),
+            results: vec![None; count],
+            was_sent: vec![false; count],
+            sent_until: HashSet::new(),
+            recent: Recent::default(),
+        }
+    }
+
+    /// Keeps the receipts' orders in the account's record.
+    pub async fn finish(self) -> Vec<Paid> {
+        if let Some(record) = &self.record {
+            self.light.note_sent(self.sender, record, self.recent).await;
+        }
         self.results.into_iter().map(|paid| paid.expect("each has ended")).collect()
     }
 
@@ -43,51 +83,110 @@ impl<'a> Tally<'a> {
         self.results[place].is_none()
     }
 
-    /// Searches through the verified `height`, or through the tip, and returns where it ended.
-    pub async fn search_through(
+    /// The references of the payments that have no outcome.
+    pub fn open_references(&self) -> impl Iterator<Item = Reference> {
+        let places = self.payments.list.iter().enumerate();
+        places.filter(|&(place, _)| self.is_open(place)).map(|(_, payment)| payment.reference)
+    }
+
+    pub fn note_sending(&mut self, place: usize, last_valid: Height) {
+        self.was_sent[place] = true;
+        self.sent_until.insert(last_valid);
+    }
+
+    /// Searches all the account's orders through the verified `height`, or through the tip.
+    pub async fn search_all(
         &mut self,
-        light: &Light,
-        mut height: Option<Height>,
+        height: Option<Height>,
         on_result: &mut impl FnMut(usize, &Paid),
-    ) -> Result<Height> {
-        let mut search = self.payments.search.cloned();
+    ) -> Result<Unused> {
+        let (light, record) = (self.light, self.record.clone());
+        let since = self.payments.search.map(|search| search.since).unwrap_or_default();
+        let through = match height.filter(|height| since <= height.next()) {
+            Some(height) => height,
+            None => light.end_of_search(since).await?,
+        };
+        let mut unused = Unused { through, is_recorded: record.is_some() };
+        let mut started = Instant::now();
+        match self.search(Extent::Whole(record.as_deref()), through, on_result).await {
+            // Nothing is left to sign, so nothing need be shown to be unused.
+            Err(error) if error.is_pruned() && self.are_known_settled(on_result).await => {
+                return Ok(unused);
+            }
+            searched => searched?,
+        }
         // A first reading of a long statement can outlast the window, and is then continued.
         let longest = light.block_time().mul_f64(light.genesis().window_blocks as f64 / 4.0);
         let mut last_took = Duration::MAX;
-        loop {
-            let end = match height.take() {
-                Some(height) => height,
-                None => {
-                    let since = search.as_ref().map(|search| search.since);
-                    light.end_of_search(since.unwrap_or_default()).await?
-                }
-            };
-            let Some(part) = &search else { return Ok(end) };
-            let started = Instant::now();
-            self.search(light, part, end, on_result).await?;
-            let took = started.elapsed();
-            let is_catching_up = took < last_took / 2;
-            if took < longest || !is_catching_up {
-                return Ok(end);
-            }
-            (search, last_took) = (Some(self.search_after(end)), took);
+        while started.elapsed() >= longest && started.elapsed() < last_took / 2 {
+            (last_took, started) = (started.elapsed(), Instant::now());
+            let to = light.end_of_search(Height::GENESIS).await?;
+            unused = self.search_on(unused, to, on_result).await?;
         }
+        Ok(unused)
     }
 
-    /// The search that goes on from one that ended at `proved`.
-    pub fn search_after(&self, proved: Height) -> Search {
-        let first = self.payments.search.cloned().unwrap_or_default();
-        Search { since: proved.next(), signed: None, ..first }
-    }
-
-    pub async fn search(
+    /// Goes on through the verified height `to`.
+    pub async fn search_on(
         &mut self,
-        light: &Light,
-        search: &Search,
+        unused: Unused,
+        to: Height,
+        on_result: &mut impl FnMut(usize, &Paid),
+    ) -> Result<Unused> {
+        let record = self.record.clone();
+        let extent = match unused.is_recorded {
+            true => Extent::Whole(record.as_deref()),
+            false => Extent::Since(unused.through.next(), None),
+        };
+        self.search(extent, to, on_result).await?;
+        Ok(Unused { through: to.max(unused.through), ..unused })
+    }
+
+    /// Searches for payments that are signed already, through the verified height `to`. It does with
+    /// less than [`Self::search_all`] if nodes have pruned and the caller says where their lives
+    /// start. It says whether it has found every outcome that they have had in those.
+    pub async fn search_signed(
+        &mut self,
+        to: Height,
+        on_result: &mut impl FnMut(usize, &Paid),
+    ) -> Result<bool> {
+        let record = self.record.clone();
+        let Search { since, after, .. } = self.payments.search.cloned().unwrap_or_default();
+        let mut searched = self.search(Extent::Whole(record.as_deref()), to, on_result).await;
+        let is_pruned = |searched: &Result<()>| searched.as_ref().is_err_and(|it| it.is_pruned());
+        if is_pruned(&searched) && (since > Height::GENESIS || after.is_some()) {
+            let known = self.light.known_orders(self.sender, &self.wanted, record.as_deref());
+            self.judge_all(known, on_result).await?;
+            searched = self.search(Extent::Since(since, after), to, on_result).await;
+            if is_pruned(&searched) {
+                return Ok(false);
+            }
+        }
+        searched.map(|()| true)
+    }
+
+    /// Whether what is known with no node shows every payment to be settled.
+    async fn are_known_settled(&mut self, on_result: &mut impl FnMut(usize, &Paid)) -> bool {
+        let mut known = self.light.known_orders(self.sender, &self.wanted, self.record.as_deref());
+        known.retain(|sent| sent.record.outcome == Outcome::Settled);
+        self.judge_all(known, on_result).await.is_ok() && !self.results.contains(&None)
+    }
+
+    async fn search(
+        &mut self,
+        extent: Extent<'_>,
         to: Height,
         on_result: &mut impl FnMut(usize, &Paid),
     ) -> Result<()> {
-        let mut found = light.search(self.sender, &self.wanted, search, to).await?;
+        let found = self.light.search(self.sender, &self.wanted, extent, to).await?;
+        self.judge_all(found, on_result).await
+    }
+
+    async fn judge_all(
+        &mut self,
+        mut found: Vec<Sent>,
+        on_result: &mut impl FnMut(usize, &Paid),
+    ) -> Result<()> {
         // In this order, look-ups among millions of references stay in the processor's cache.
         found.sort_unstable_by_key(|sent| sent.reference);
         let places = |sent: Sent| self.wanted.places(sent.reference).map(move |at| (at, sent));
@@ -102,7 +201,7 @@ impl<'a> Tally<'a> {
                 let mut paid = self.judge(place, sent, known.cloned().flatten());
                 // A height can be a node's word, so only its own receipt shows a long order to differ.
                 if record.id.is_long() && matches!(paid, Paid::Conflict(_)) {
-                    let after = light.receipt_of(record).await?.transfer.order.after;
+                    let after = self.light.receipt_of(record).await?.transfer.order.after;
                     paid = self.judge(place, sent, after.clone());
                     afters.insert(record.height, after);
                 }
@@ -123,9 +222,17 @@ impl<'a> Tally<'a> {
     ) -> Paid {
         let own = self.payments.list[place].order(self.sender, record.id.last_valid());
         match (Order { reference, after, ..own }).id() == record.id {
-            true if self.was_sent[place] => Paid::Now(record),
-            true => Paid::Before(record),
+            true => self.own(place, record),
             false => Paid::Conflict(record),
+        }
+    }
+
+    /// The outcome `record` of the payment at `place`. A node answers a repeat with the first receipt,
+    /// so this run made the payment only if that is of its own attempt.
+    pub fn own(&self, place: usize, record: Record) -> Paid {
+        match self.was_sent[place] && self.sent_until.contains(&record.id.last_valid()) {
+            true => Paid::Now(record),
+            false => Paid::Before(record),
         }
     }
 

@@ -1,7 +1,7 @@
 //! Fetching the orders that a wallet lacks, such as those that another copy of it has sent.
 
 use keyturn_api::{Encoded, ErrorCode, OwnOrder};
-use keyturn_chain::{Account, Height, SentOrder};
+use keyturn_chain::{Account, Height};
 use keyturn_crypto::Hash;
 
 use super::{Point, Record, Sent};
@@ -15,14 +15,41 @@ impl Point {
         orders: impl Iterator<Item = Sent> + Clone,
     ) -> Option<Vec<Sent>> {
         let later = orders.filter(|sent| sent.record.height > self.height);
-        let link = |hash, Sent { reference, record }: Sent| {
-            SentOrder { transfer: record.id, reference, outcome: record.outcome }.hash_after(&hash)
-        };
+        let link = |hash, sent: Sent| sent.link().hash_after(&hash);
         (later.clone().fold(self.hash, link) == proved).then(|| later.collect())
     }
 }
 
 impl Light {
+    /// The orders that lead from `point` to the proved `account`. `None` if its orders above that
+    /// height do not.
+    pub(crate) async fn orders_after(
+        &self,
+        account: &Account,
+        point: Point,
+    ) -> Result<Option<Vec<Sent>>> {
+        if let Some(orders) = self.listed_path(account, point).await {
+            return Ok(Some(orders));
+        }
+        let (id, proved) = (account.posting.account, account.sent());
+        let (mut orders, mut from) = (Vec::new(), point.height.next());
+        while from <= proved.height {
+            let page = self.statement_page(id, from, proved.height).await?;
+            orders.extend(page.entries.iter().filter_map(Sent::of));
+            from = page.through.next();
+        }
+        Ok(point.path_to(proved.hash, orders.into_iter()))
+    }
+
+    /// As [`Self::orders_after`], from this machine's receipts or a node's list.
+    pub(super) async fn listed_path(&self, account: &Account, point: Point) -> Option<Vec<Sent>> {
+        let known = self.receipts_on_machine(account.posting.account);
+        match point.path_to(account.sent().hash, known.orders()) {
+            Some(orders) => Some(orders),
+            None => Some(self.fetch_path(account, &[point]).await?.1),
+        }
+    }
+
     /// One of `points`, and the orders that lead from it to the proved `account`, if a node has them
     /// on its disk. The hash does not cover their heights, which are only known to lie in their lives.
     pub(super) async fn fetch_path(

@@ -1,53 +1,63 @@
-//! Searching what an account has sent for some references. The statement is the truth, and a cache
-//! saves reading it again (journal/paying-once.md).
+//! Searching what an account has sent for some references. The chain is the truth, and a record of
+//! the account's orders saves reading it again (journal/paying-once.md).
 
 mod cache;
+mod history;
 mod lacking;
 mod matching;
+mod place;
 mod recent;
 mod run;
 mod signed;
+mod statement;
 
-use std::collections::HashSet;
+use std::io;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keyturn_api::ErrorCode;
-use keyturn_chain::{AccountId, Entry, Height, Outcome, Receipt, Reference, Role, TransferId};
-use keyturn_crypto::{Hash, Rule};
-use tokio::time::{Instant, sleep};
+use keyturn_chain::{
+    AccountId, Entry, Height, Outcome, Receipt, Reference, Role, SentOrder, TransferId,
+};
+use keyturn_crypto::Hash;
+use tokio::time::sleep;
 
-use self::cache::{Cache, Range};
+use self::cache::Cache;
+pub use self::history::History;
 pub(crate) use self::recent::Recent;
 pub use self::signed::{Attempt, Signed};
 use crate::{Error, Light, Notice, Result};
 
-/// A long search saves its progress after this many transfers, or this long.
-const SAVE_TRANSFERS: usize = 1 << 18;
-const SAVE_PERIOD: Duration = Duration::from_secs(10);
+/// Where the sent record of an account starts that had no entry before protocol version 4.
+const ORIGIN: Point = Point { height: Height::GENESIS, hash: Hash([0; 32]) };
 
 /// Where to look for earlier attempts at a payment.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Search {
-    /// A height at or before the first attempt. 0 is always safe.
+    /// Where a look-up starts, or the search for transfers that are signed already, if no node has
+    /// the earlier blocks. Whatever signs searches from genesis.
     pub since: Height,
-    /// A directory that keeps the account's own orders. If it is missing, damaged or old, the search
-    /// is slower. With it, a search starts where that record does, or else at 0, whatever `since`
-    /// is. Only before protocol version 4 does it skip pruned blocks below `since`.
+    /// A directory that keeps the account's own orders. Without it, this machine keeps them.
     pub cache: Option<PathBuf>,
-    /// A wallet's directory of [`Signed`] references. The search starts early enough for each attempt
-    /// that is recorded there, whatever `since` is, and a payment is recorded before it is sent.
+    /// A wallet's directory of [`Signed`] references. A payment is recorded there before it is sent.
     pub signed: Option<PathBuf>,
-    /// What a long order follows, below `since`. The search then needs no block from before that.
+    /// What a long order follows. A search from `since` then needs no block from before that.
     pub after: Option<Point>,
 }
 
 impl Search {
-    /// A search of the statement alone.
+    /// A search for a sender whose wallet is elsewhere.
     pub fn since(since: Height) -> Self {
         Self { since, cache: None, signed: None, after: None }
     }
+}
+
+/// How much of an account's past a search covers.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Extent<'a> {
+    /// All of it, with the help of the record in this directory.
+    Whole(Option<&'a Path>),
+    /// As [`Search::since`] and [`Search::after`]. It neither reads nor writes a record.
+    Since(Height, Option<Point>),
 }
 
 /// A committed transfer, proved by its receipt or by the statement.
@@ -77,6 +87,11 @@ impl Sent {
         let record = Record { id: entry.transfer, height: entry.height, outcome: entry.outcome };
         (entry.role != Role::Receiver).then_some(Self { reference: entry.reference, record })
     }
+
+    fn link(self) -> SentOrder {
+        let Self { reference, record } = self;
+        SentOrder { transfer: record.id, reference, outcome: record.outcome }
+    }
 }
 
 /// References in order, each with the place of the payment that it may stand for.
@@ -100,14 +115,18 @@ impl Wanted {
         let from = &self.0[self.0.partition_point(|&(other, _)| other < reference)..];
         from.iter().take_while(move |(other, _)| *other == reference).map(|&(_, at)| at as usize)
     }
+
+    fn has(&self, sent: &Sent) -> bool {
+        self.places(sent.reference).next().is_some()
+    }
 }
 
 impl Light {
-    /// A recent verified height, up to which a search from `since` goes. A `since` that lies beyond
-    /// it would find no earlier attempt now, nor this one later.
+    /// A recent verified height, up to which a search goes. A `since` that lies beyond it is the
+    /// caller's mistake.
     pub(crate) async fn end_of_search(&self, since: Height) -> Result<Height> {
         let is_current = |height: Height| since <= height.next();
-        let recent = self.newest().filter(|header| self.is_recent(header));
+        let recent = self.newest().filter(|it| self.is_recent(it) && it.height >= self.floor());
         if let Some(header) = recent.filter(|header| is_current(header.height)) {
             return Ok(header.height);
         }
@@ -122,8 +141,15 @@ impl Light {
 
     /// A search for a sender whose wallet is elsewhere. This machine keeps the record of its orders.
     pub fn search_of(&self, sender: AccountId, since: Height) -> Search {
-        let has_records = self.version().has(Rule::SentRecords);
-        Search { cache: self.sent_dir(sender).filter(|_| has_records), ..Search::since(since) }
+        Search { cache: self.sent_dir(sender), ..Search::since(since) }
+    }
+
+    /// From now on, takes no state as current that is older than the record which `search` uses.
+    pub fn recall_record(&self, sender: AccountId, search: &Search) {
+        if let Some(top) = search.cache.clone().or_else(|| self.sent_dir(sender)) {
+            // The search itself reports a record that cannot be read.
+            let _ = self.open_record(&top, sender);
+        }
     }
 
     /// All that `sender` sent under the `wanted` references, at least up to the height `to`, in order.
@@ -131,56 +157,65 @@ impl Light {
         &self,
         sender: AccountId,
         wanted: &Wanted,
-        search: &Search,
+        extent: Extent<'_>,
         to: Height,
     ) -> Result<Vec<Sent>> {
-        let scan = async |since| {
-            let mut found = self.scan(sender, wanted, search, since, to).await?;
-            found.sort_by_key(|sent| (sent.record.height, sent.record.id));
-            found.dedup();
-            Ok::<_, Error>(found)
-        };
-        // Another copy of the wallet may have paid before any `since`, and only the chain knows.
-        let recorded = |dir| Cache::open(dir, self.network(), sender).range().map(|it| it.from);
-        let start = search.cache.as_deref().map(|dir| recorded(dir).unwrap_or_default());
-        let start = start.map_or(search.since, |start| start.min(search.since));
-        let may_skip = start < search.since && !self.version().has(Rule::SentRecords);
-        let (found, since) = match scan(start).await {
-            Err(error) if may_skip && is_pruned(&error) => {
-                (scan(search.since).await?, search.since)
-            }
-            found => (found?, start),
-        };
-        let may_miss = since > Height::GENESIS;
-        let Some(dir) = search.signed.as_ref().filter(|_| may_miss) else { return Ok(found) };
-        let known: HashSet<_> = found.iter().map(|sent| sent.reference).collect();
-        let open = wanted.0.iter().map(|it| it.0).filter(|reference| !known.contains(reference));
-        let missed = Signed::new(dir, self.network()).missed(open, since)?;
-        let Some(Attempt { reference, after }) = missed else { return Ok(found) };
-        scan(after.next()).await.map_err(|error| {
-            if is_pruned(&error) { Error::SignedBefore { reference, after } } else { error }
-        })
+        let mut found = self.scan(sender, wanted, extent, to).await?;
+        found.sort_by_key(|sent| (sent.record.height, sent.record.id));
+        found.dedup();
+        Ok(found)
     }
 
-    /// Also gives `cache` back, if it is still true and in step with the disk.
-    async fn scan_statement(
+    /// Those of `sender`'s orders that are known here, with no node. There may be others.
+    pub(crate) fn known_orders(
         &self,
         sender: AccountId,
         wanted: &Wanted,
-        cache: Option<Cache>,
-        since: Height,
-        to: Height,
-    ) -> Result<(Vec<Sent>, Option<Cache>)> {
-        let mut scan = Scan { light: self, sender, wanted, to, cache, found: Vec::new() };
-        let cached = scan.go_on_from_cache(since).await?;
-        if cached == Cached::Useless {
-            scan.found.clear();
-            scan.cache.iter_mut().for_each(Cache::clear);
+        top: Option<&Path>,
+    ) -> Vec<Sent> {
+        let listed = |top| self.open_record(top, sender).ok()?.0.find(&wanted.0).ok();
+        let mut known = top.and_then(listed).unwrap_or_default();
+        known.extend(self.receipts_on_machine(sender).orders().filter(|sent| wanted.has(sent)));
+        known
+    }
+
+    /// The record of `sender` on this network, in the directory `top`.
+    fn open_record(&self, top: &Path, sender: AccountId) -> io::Result<(Cache, Recent)> {
+        let dir = place::of_network(top, self.network())?;
+        // In this order, an order that another process moves into the cache is in one of the two.
+        let recent = Recent::read(&dir)?;
+        let cache = Cache::open(&dir, self.network(), sender)?;
+        // A node that has not got as far as the record lags. The record is not wrong.
+        cache.range().inspect(|range| self.expect_height(range.through));
+        Ok((cache, recent))
+    }
+
+    /// The orders of `sender` that this machine has sent with no wallet.
+    fn receipts_on_machine(&self, sender: AccountId) -> Recent {
+        self.sent_dir(sender).and_then(|dir| Recent::read(&dir).ok()).unwrap_or_default()
+    }
+
+    fn warn_of_record(&self, dir: &Path, error: &io::Error) {
+        let cost = "so nodes are asked for the account's orders";
+        self.notify(Notice::Warning(format!("cannot use {}: {error}, {cost}", dir.display())));
+    }
+
+    /// Fails if a signature in `signed` for one of `references` is dated ahead. No search finds
+    /// that, and it could take effect after a new signature has, and its hold has lapsed.
+    pub async fn require_none_dormant(
+        &self,
+        signed: &Signed,
+        references: impl IntoIterator<Item = Reference>,
+    ) -> Result<()> {
+        let latest = signed.attempts(references)?.into_iter().max_by_key(|it| it.after);
+        let Some(Attempt { reference, after }) = latest.filter(|it| it.after > self.height())
+        else {
+            return Ok(());
+        };
+        match self.end_of_search(after.next()).await {
+            Err(Error::SinceAboveTip { .. }) => Err(Error::SignedBefore { reference, after }),
+            reached => reached.map(drop),
         }
-        if cached != Cached::Whole {
-            scan.read(since, None).await?;
-        }
-        Ok((scan.found, scan.cache))
     }
 
     /// Records in the wallet's directory `dir` that `references` are about to be signed.
@@ -195,106 +230,5 @@ impl Light {
             self.notify(Notice::Warning(format!("{} is read-only, {cost}", dir.display())));
         }
         Ok(())
-    }
-}
-
-fn is_pruned(error: &Error) -> bool {
-    error.api_code() == Some(ErrorCode::Pruned)
-}
-
-/// What a cache, and the statement after it, give of a search.
-#[derive(PartialEq)]
-enum Cached {
-    Whole,
-    /// It starts too late, or ends before the blocks that nodes still hold. Its transfers are true.
-    Part,
-    /// It is missing, damaged or of another history.
-    Useless,
-}
-
-struct Scan<'a> {
-    light: &'a Light,
-    sender: AccountId,
-    wanted: &'a Wanted,
-    to: Height,
-    cache: Option<Cache>,
-    found: Vec<Sent>,
-}
-
-impl Scan<'_> {
-    async fn go_on_from_cache(&mut self, since: Height) -> Result<Cached> {
-        let read = |cache: &Cache| cache.range().zip(cache.find(&self.wanted.0).ok());
-        let Some((range, found)) = self.cache.as_ref().and_then(read) else {
-            return Ok(Cached::Useless);
-        };
-        self.found = found;
-        let is_whole = if range.through < self.to {
-            self.read(range.through.next(), Some(range)).await
-        } else if range.through <= self.light.height()
-            || range.through <= self.light.tip().await?.height
-        {
-            self.is_of_this_history(range).await
-        } else {
-            Ok(false)
-        };
-        match is_whole {
-            Ok(true) if range.from <= since => Ok(Cached::Whole),
-            Ok(true) => Ok(Cached::Part),
-            Ok(false) => Ok(Cached::Useless),
-            Err(error) if is_pruned(&error) && range.through < since => Ok(Cached::Part),
-            Err(error) => Err(error),
-        }
-    }
-
-    /// Whether the account had the running hash of `range`, which ends at a committed height.
-    async fn is_of_this_history(&self, Range { through, entries_hash, .. }: Range) -> Result<bool> {
-        let (light, sender) = (self.light, self.sender);
-        match light.statement_page(sender, through, through).await {
-            Err(error) if is_pruned(&error) => {}
-            page => return page.map(|page| page.closing_hash == entries_hash),
-        }
-        // That page starts with the account's last entry. Its present state needs only later ones.
-        let (account, height) = light.account(sender).await?;
-        if height <= through {
-            return Ok(account.posting.entries_hash == entries_hash);
-        }
-        let after = light.statement_page_after(Some(entries_hash), sender, through.next(), height);
-        Ok(after.await?.opening_hash == entries_hash)
-    }
-
-    /// Reads the statement from `from` on. Returns false if it does not continue `before`.
-    async fn read(&mut self, mut from: Height, mut before: Option<Range>) -> Result<bool> {
-        let (mut unsaved, mut saved_at) = (Vec::new(), Instant::now());
-        while from <= self.to {
-            let known = before.map(|before| before.entries_hash);
-            let page = self.light.statement_page_after(known, self.sender, from, self.to).await?;
-            if known.is_some_and(|known| known != page.opening_hash) {
-                return Ok(false);
-            }
-            let sent = page.entries.iter().filter_map(Sent::of);
-            let is_wanted = |sent: &Sent| self.wanted.places(sent.reference).next().is_some();
-            self.found.extend(sent.clone().filter(is_wanted));
-            let range = Range {
-                from: before.map_or(from, |before| before.from),
-                through: page.through,
-                entries_hash: page.closing_hash,
-            };
-            (from, before) = (page.through.next(), Some(range));
-            let Some(cache) = &mut self.cache else { continue };
-            unsaved.extend(sent);
-            if from > self.to || unsaved.len() >= SAVE_TRANSFERS || saved_at.elapsed() > SAVE_PERIOD
-            {
-                match cache.extend(range, std::mem::take(&mut unsaved)) {
-                    Ok(true) => saved_at = Instant::now(),
-                    Ok(false) => self.cache = None,
-                    Err(error) => {
-                        let cost = "so the next payment reads the statement again";
-                        self.light.notify(Notice::Warning(format!("{error}, {cost}")));
-                        self.cache = None;
-                    }
-                }
-            }
-        }
-        Ok(true)
     }
 }

@@ -8,10 +8,10 @@ use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{Format, Height, Receipt};
-use keyturn_crypto::Hash;
 use keyturn_files::files;
 
-use super::{Point, Record, Sent};
+use super::place::{read_if_present, set_aside};
+use super::{ORIGIN, Point, Record, Sent};
 use crate::checksummed;
 
 const FILE: &str = "recent";
@@ -19,8 +19,10 @@ const FILE: &str = "recent";
 const FEW_ORDERS: usize = 1 << 10;
 /// If they cannot move, a later run drops the oldest beyond these.
 const MAX_ORDERS: usize = 1 << 16;
+/// An order that is not written now may be pruned before the next payment looks for it.
+const WRITE_TRIES: usize = 3;
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Recent {
     format: Format,
     pub(super) point: Point,
@@ -28,23 +30,23 @@ pub(crate) struct Recent {
     orders: Vec<(Sent, u32)>,
 }
 
+impl Default for Recent {
+    fn default() -> Self {
+        Self { format: Format, point: ORIGIN, orders: Vec::new() }
+    }
+}
+
 impl Recent {
-    /// A file that cannot be read counts as one from genesis with no orders.
-    pub(super) fn read(dir: &Path) -> Self {
-        let read = files::read(&dir.join(FILE)).ok().and_then(|bytes| checksummed::decode(&bytes));
-        read.unwrap_or_else(Self::empty)
+    /// A file that is missing or damaged counts as one from genesis with no orders.
+    pub(super) fn read(dir: &Path) -> io::Result<Self> {
+        let bytes = read_if_present(&dir.join(FILE))?;
+        Ok(bytes.and_then(|bytes| checksummed::decode(&bytes)).unwrap_or_default())
     }
 
-    pub(crate) fn empty() -> Self {
-        let point = Point { height: Height::GENESIS, hash: Hash::default() };
-        Self { format: Format, point, orders: Vec::new() }
-    }
-
-    /// Whether the file in `dir` has a proved hash, and its last order is at `height`.
-    pub(super) fn ends_at(dir: &Path, height: Height) -> bool {
-        let Self { point, orders, .. } = Self::read(dir);
-        let last = orders.last().map(|(sent, _)| sent.record.height);
-        point.height > Height::GENESIS && last == Some(height)
+    /// Whether it has a proved hash, and its last order is at `height`.
+    pub(super) fn ends_at(&self, height: Height) -> bool {
+        let last = self.orders.last().map(|(sent, _)| sent.record.height);
+        self.point.height > Height::GENESIS && last == Some(height)
     }
 
     pub(super) fn orders(&self) -> impl Iterator<Item = Sent> + Clone {
@@ -65,19 +67,19 @@ impl Recent {
     }
 
     /// Adds its orders to those in `dir`, and says whether they are due to move into the cache.
-    pub(super) fn add_to(self, dir: &Path) -> bool {
+    pub(super) fn add_to(&self, dir: &Path) -> io::Result<bool> {
         let (added, mut is_due) = (self.orders.len(), false);
-        let add = |old: Self| {
-            let (before, mut all) = (old.orders.len(), old.joined(self));
+        Self::change(dir, |old| {
+            let (before, mut all) = (old.orders.len(), old.joined(self.clone()));
             is_due = all.orders.len() / FEW_ORDERS > before / FEW_ORDERS;
             all.orders.drain(..all.orders.len().saturating_sub(MAX_ORDERS + added));
             all
-        };
-        added > 0 && Self::change(dir, add) && is_due
+        })?;
+        Ok(is_due)
     }
 
-    /// Starts again from the proved `point`, and says whether it could.
-    pub(super) fn restart(dir: &Path, point: Point) -> bool {
+    /// Starts again from the proved `point`, up to which the cache has all orders.
+    pub(super) fn restart(dir: &Path, point: Point) -> io::Result<()> {
         Self::change(dir, |mut recent| {
             recent.orders.retain(|(sent, _)| sent.record.height > point.height);
             Self { point, ..recent }
@@ -85,21 +87,26 @@ impl Recent {
     }
 
     /// Keeps only the orders, which prove themselves.
-    pub(super) fn forget_hash(dir: &Path) {
-        if dir.join(FILE).exists() {
-            Self::restart(dir, Self::empty().point);
-        }
+    pub(super) fn forget_hash(dir: &Path) -> io::Result<()> {
+        if dir.join(FILE).try_exists()? { Self::restart(dir, ORIGIN) } else { Ok(()) }
     }
 
-    /// Says whether it could write. Without the file, the next search only asks nodes for more.
-    fn change(dir: &Path, change: impl FnOnce(Self) -> Self) -> bool {
-        let write = || -> io::Result<()> {
+    fn change(dir: &Path, mut change: impl FnMut(Self) -> Self) -> io::Result<()> {
+        let path = dir.join(FILE);
+        with_retries(|| {
             files::create_directory(dir, 0o700)?;
             // Runs that pay side by side must each leave their orders.
             let lock = File::open(dir)?;
             lock.lock()?;
-            files::replace(&dir.join(FILE), &checksummed::encode(&change(Self::read(dir))))
-        };
-        write().is_ok()
+            let old = read_if_present(&path)?.map(|bytes| checksummed::decode(&bytes));
+            if let Some(None) = old {
+                set_aside(dir, std::slice::from_ref(&path))?;
+            }
+            files::replace(&path, &checksummed::encode(&change(old.flatten().unwrap_or_default())))
+        })
     }
+}
+
+pub(super) fn with_retries<T>(mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    (1..WRITE_TRIES).fold(write(), |written, _| written.or_else(|_| write()))
 }

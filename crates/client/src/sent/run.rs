@@ -34,11 +34,8 @@ pub(super) struct RunName {
 }
 
 impl RunName {
-    /// Whether `path` is a run's, or that of a file which was never finished.
-    pub fn is_left_over(path: &Path) -> bool {
-        let is_unfinished =
-            path.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(b".tmp"));
-        is_unfinished || path.extension().is_some_and(|extension| extension == EXTENSION)
+    pub fn is_run(path: &Path) -> bool {
+        path.extension().is_some_and(|extension| extension == EXTENSION)
     }
 
     fn checksum(self, page: u64, content: &[u8]) -> Hash {
@@ -122,11 +119,15 @@ impl<T: Item> Run<T> {
         Ok(())
     }
 
+    /// An error of the kind `InvalidData` means damage. Any other may pass.
     fn page(&self, page: u64) -> io::Result<Vec<T>> {
         let mut bytes = [0; PAGE_BYTES];
-        let is_read = self.file.read_exact_at(&mut bytes, page * PAGE_BYTES as u64).is_ok();
+        let is_whole = match self.file.read_exact_at(&mut bytes, page * PAGE_BYTES as u64) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => false,
+            read => read.map(|()| true)?,
+        };
         let (checksum, mut content) = bytes.split_at(size_of::<Hash>());
-        if !is_read || checksum != self.name.checksum(page, content).0 {
+        if !is_whole || checksum != self.name.checksum(page, content).0 {
             let cause = format!("{} is damaged", self.path.display());
             return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
         }

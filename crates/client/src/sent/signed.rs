@@ -1,5 +1,6 @@
 //! A wallet's record of the references that it has signed, each written before its signature leaves.
-//! It keeps a search from starting after the wallet's own attempt (journal/paying-once.md).
+//! It shows signatures that the chain cannot: those that an offline wallet has given, and those
+//! that are dated ahead (journal/bug-drafter-gets-a-paid-row-signed.md).
 //!
 //! The record is every run in one directory. No file lists them, so putting back an older copy of
 //! any file only repeats items.
@@ -16,7 +17,7 @@ use keyturn_files::{FileError, files};
 use super::Wanted;
 use super::run::{Item, Run, RunName};
 
-/// A signature that can take effect only above the height `after`.
+/// A signature. Another for its reference is safe only if it takes effect above the height `after`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Attempt {
     pub reference: Reference,
@@ -70,21 +71,22 @@ impl Signed {
         add().map(|()| true).or_else(failed)
     }
 
-    /// The earliest attempt under one of `references` that a search from `since` could miss.
-    pub fn missed(
+    /// Every attempt under one of `references`.
+    pub fn attempts(
         &self,
         references: impl IntoIterator<Item = Reference>,
-        since: Height,
-    ) -> Result<Option<Attempt>, FileError> {
-        if since == Height::GENESIS || !self.dir.exists() {
-            return Ok(None);
-        }
+    ) -> Result<Vec<Attempt>, FileError> {
         let wanted = Wanted::new(references.into_iter().map(|reference| (reference, 0)));
         let mut found = Vec::new();
-        self.open()
-            .and_then(|(_lock, runs)| runs.iter().try_for_each(|it| it.find(&wanted.0, &mut found)))
-            .map_err(|error| self.unusable(&error))?;
-        Ok(found.into_iter().filter(|it| it.after.next() < since).min_by_key(|it| it.after))
+        let mut read = || {
+            if !self.dir.try_exists()? {
+                return Ok(());
+            }
+            let (_lock, runs) = self.open()?;
+            runs.iter().try_for_each(|run| run.find(&wanted.0, &mut found))
+        };
+        read().map_err(|error| self.unusable(&error))?;
+        Ok(found)
     }
 
     /// The runs from large to small, and a lock that keeps other processes from merging them.
@@ -109,8 +111,8 @@ impl Signed {
     fn unusable(&self, error: &io::Error) -> FileError {
         let remedy = match error.kind() {
             io::ErrorKind::InvalidData => {
-                ". Restore that file from a backup, or move it away. Without it, only a search of \
-                 the whole statement finds the payments that it lists"
+                ". Restore that file from a backup, or move it away. Without it, sign only with \
+                 nodes named, which find the payments that it lists"
             }
             _ => "",
         };
@@ -128,8 +130,8 @@ mod tests {
         Reference(*Hash::raw(&number.to_le_bytes()).0.first_chunk().unwrap())
     }
 
-    fn missed(signed: &Signed, number: u64, since: u64) -> Option<u64> {
-        signed.missed([reference(number)], Height(since)).unwrap().map(|attempt| attempt.after.0)
+    fn earliest(signed: &Signed, number: u64) -> Option<u64> {
+        signed.attempts([reference(number)]).unwrap().iter().map(|attempt| attempt.after.0).min()
     }
 
     #[test]
@@ -142,9 +144,9 @@ mod tests {
                 scope.spawn(move || assert!(signed.add(references, Height(height)).unwrap()));
             }
         });
-        assert!((1..=1600).all(|number| missed(signed, number, 99) == Some((number - 1) / 100)));
-        assert_eq!([missed(signed, 550, 6), missed(signed, 550, 7)], [None, Some(5)]);
-        assert_eq!(missed(signed, 1601, 99), None);
+        assert!((1..=1600).all(|number| earliest(signed, number) == Some((number - 1) / 100)));
+        assert_eq!(signed.attempts([reference(500)]).unwrap().len(), 2);
+        assert_eq!(earliest(signed, 1601), None);
         assert!(fs::read_dir(&signed.dir).unwrap().count() <= 5);
     }
 
@@ -152,6 +154,6 @@ mod tests {
     fn the_record_of_format_1_is_read_whole() {
         let dir = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../golden/signed-references");
         let signed = Signed { dir };
-        assert!((0..200).all(|number| missed(&signed, number, 99) == Some(7)));
+        assert!((0..200).all(|number| earliest(&signed, number) == Some(7)));
     }
 }

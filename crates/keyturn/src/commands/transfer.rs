@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use anyhow::Context;
 use futures_util::FutureExt;
-use keyturn_chain::{AccountId, Action, Amount, Height, Outcome, Reference};
-use keyturn_client::{Light, Paid, Payment, Record, ReferenceText, Standing};
+use keyturn_chain::{AccountId, Action, Amount, Height, Outcome};
+use keyturn_client::{Drawn, Light, Paid, Payment, Record, ReferenceText, Standing};
 
 use super::interruptible;
 use super::pay::results::judge;
 use super::receipt::report_receipt;
 use crate::destination::Destination;
-use crate::failure::{Result, failure};
+use crate::failure::{Result, code_of, failure};
 use crate::output::{Report, progress};
 use crate::party::Party;
 use crate::source::Source;
@@ -39,11 +39,12 @@ pub struct Args {
 
 #[derive(Debug, clap::Args)]
 pub struct Sending {
-    /// Names this payment, so that running the command again never pays twice [default: random]
+    /// Names this payment, so that running the command again never pays twice [default: a new
+    /// one, so that each run is another payment]
     #[arg(long, value_name = "TEXT")]
     reference: Option<ReferenceText>,
-    /// Look for an earlier attempt from this height on. It must not be after the first attempt
-    #[arg(long, value_name = "HEIGHT", default_value = "0", requires = "reference")]
+    /// Has no effect: all the account's orders are searched
+    #[arg(long, value_name = "HEIGHT", default_value = "0", requires = "reference", hide = true)]
     since: Height,
     /// Write the receipt to this file, for `receipt verify`
     #[arg(long, value_name = "FILE")]
@@ -62,25 +63,34 @@ impl Sending {
     /// Sends an order for `action`, and reports its receipt.
     pub fn run(&self, source: &Source, sender: &Party, action: Action) -> Result<Report> {
         let out = Destination::optional(self.receipt.as_deref())?;
-        let named = self.reference.as_ref();
-        let reference = named.map_or_else(|| Reference(rand::random()), ReferenceText::reference);
-        let former = named.map(ReferenceText::former).unwrap_or_default();
-        let doubt = format!("it may still commit, so retry only with --reference {reference}");
-        source.run(&format!("a receipt; {doubt}"), async |light| {
+        let (named, drawn) = (self.reference.as_ref(), Drawn::random());
+        let reference = named.map_or(drawn.reference(), ReferenceText::reference);
+        let mut has_begun = false;
+        let work = async |light: Light| {
             let check = check_receiver(&light, &action).map(Ok);
             let (next, ()) = tokio::try_join!(sender.next_payment(&source.roots, &light), check)?;
-            if named.is_none() {
-                let since = next.height();
-                progress(format_args!("sending with --reference {reference} --since {since}"));
-            }
-            let send = async {
-                let payment = Payment { reference, action };
-                let paid = next.send(payment, &former, named.map(|_| self.since)).await;
-                Ok(async { report_paid(&light, paid.map_err(explain_pruned)?, out.as_ref()).await }
-                    .await)
+            has_begun = true;
+            let paid = match named {
+                Some(text) => {
+                    next.send(Payment { reference, action }, &text.former(), Some(self.since)).await
+                }
+                None => {
+                    progress(format_args!("sending with --reference {reference}"));
+                    next.send_new(drawn, action).await
+                }
             };
-            let interrupted = |_| failure("interrupted", format_args!("interrupted; {doubt}"));
-            interruptible(send).await.map_err(interrupted)?
+            report_paid(&light, paid.map_err(explain_pruned)?, out.as_ref()).await
+        };
+        let sent = source.run("a receipt", async |light| interruptible(work(light)).await);
+        sent.map_err(|error| {
+            let code = code_of(&error);
+            // With no reference of the user's, the same command would be another payment.
+            let is_cut_short = ["interrupted", "timeout"].contains(&code.as_str());
+            if !is_cut_short && (named.is_some() || !has_begun) {
+                return error;
+            }
+            let doubt = format!("it may still commit, so retry only with --reference {reference}");
+            failure(&code, format_args!("{error:#}; {doubt}"))
         })
     }
 }
@@ -112,7 +122,10 @@ pub async fn report_paid(light: &Light, paid: Paid, out: Option<&Destination>) -
             let message = format!("another payment has this reference: {id} at height {height}");
             return Err(failure("conflict", message));
         }
-        Paid::Refused(error) => return Err(error.into()),
+        Paid::Refused(error) if error.api_code().is_none() => return Err(error.into()),
+        Paid::Refused(error) => {
+            return Err(anyhow::Error::from(error).context("it has no outcome yet"));
+        }
     };
     let report = async { report_receipt(light, light.receipt_of(&record).await?, out).await };
     let outcome = judge(&Paid::Now(record)).0;
@@ -127,7 +140,7 @@ pub async fn report_paid(light: &Light, paid: Paid, out: Option<&Destination>) -
 
 /// Says what to do when no node has the old part of a statement.
 pub fn explain_pruned(error: keyturn_client::Error) -> anyhow::Error {
-    if error.api_code() != Some(keyturn_api::ErrorCode::Pruned) {
+    if !error.is_pruned() {
         return error.into();
     }
     let advice =

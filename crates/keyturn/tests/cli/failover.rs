@@ -233,8 +233,10 @@ fn a_false_balance_or_a_shortened_statement_is_caught() {
 fn with_no_statement_to_search_a_named_payment_is_not_sent() {
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(1));
-    // An account that has sent nothing can prove that with no statement.
+    // An account that has sent nothing can prove that with no statement, and so can the machine
+    // that has sent all its orders.
     sandbox.ok("transfer --from test:0 --to test:1 --amount 1");
+    sandbox.forget_anchors();
     let pruned =
         Relay::new(&net.network.validators[0].api, HISTORY, Fault::Refuse(ErrorCode::Pruned));
     let pay = format!(

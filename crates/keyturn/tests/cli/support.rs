@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use keyturn::commands::block_on;
 use keyturn::localnet::{Init, Localnet, Process};
+use keyturn_client::{Light, Options};
 use keyturn_crypto::ProtocolVersion;
 use keyturn_node::Home;
 use rustix::process::Signal;
@@ -80,6 +81,13 @@ impl Sandbox {
         command.env("XDG_STATE_HOME", self.path("state-home"));
         command.current_dir(self.0.path()).env("PATH", format!("{}:{path}", binaries.display()));
         command
+    }
+
+    /// A client of `net` that remembers nothing between runs.
+    pub fn light(&self, net: &Localnet) -> Light {
+        let genesis = keyturn_files::files::read_genesis(&self.path("net/genesis.json")).unwrap();
+        let options = Options { anchors: None, ..Options::default() };
+        Light::with_options(genesis, None, &net.network.apis(), options).unwrap()
     }
 
     /// Makes the next command one of a machine that has never run any.

@@ -52,13 +52,6 @@ pub enum Command {
     Replace(keys::Replace),
     /// Give a frozen account the keys that a proposal has granted it
     Claim(keys::Claim),
-    /// Give up the wallet's record of earlier orders, if no node has them. Those can then be paid again
-    Forget {
-        /// The account's wallet
-        wallet: PathBuf,
-        #[command(flatten)]
-        source: Source,
-    },
     /// List an account's entries in a range of heights or dates, proved complete
     Statement(statement::Args),
     /// List the payments that an account receives, verified, as they commit
@@ -109,7 +102,6 @@ impl Command {
             Self::Rekey(rekey) => rekey.run(),
             Self::Replace(args) => args.run(),
             Self::Claim(args) => args.run(),
-            Self::Forget { wallet, source } => forget(&Wallet::open(&wallet)?, &source),
             Self::Statement(args) => args.run(),
             Self::Follow(args) => args.run(),
             Self::Supply(source) => supply(&source),
@@ -153,16 +145,6 @@ fn show(account: &Party, source: &Source) -> Result<Report> {
         let text = format!("account  {id}\nbalance  {balance}\nkeys     {suite}{joint}{state}\nentries  {entries}\nproved at height {height}, of {}", format_time(time));
         Ok(verified_report(light.checkpoint(), fields, text))
     })
-}
-
-fn forget(wallet: &Wallet, source: &Source) -> Result<Report> {
-    let since =
-        source.run("the account", async |light| Ok(wallet.forget_orders(&light).await?))?;
-    let text = format!(
-        "The wallet's record starts at height {since}, so pay with --since {since} from now on\n\
-         A reference that the account used before then can be paid again"
-    );
-    Ok(Report::new(&json!({"since": since}), text))
 }
 
 fn supply(source: &Source) -> Result<Report> {

@@ -85,6 +85,10 @@ impl Payroll {
 }
 
 impl Expected {
+    pub fn is_given(&self) -> bool {
+        self.expect_rows.is_some() || self.expect_total.is_some()
+    }
+
     pub fn check(&self, payroll: &Payroll) -> Result<()> {
         let (rows, total) = (payroll.rows.len(), payroll.total);
         if self.expect_rows.is_some_and(|it| it != rows)

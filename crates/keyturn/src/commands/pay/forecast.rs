@@ -3,9 +3,8 @@
 
 use std::collections::HashSet;
 
-use keyturn_chain::{AccountId, Amount, Height, Reason};
+use keyturn_chain::{Account, AccountId, Height, Reason};
 use keyturn_client::{Light, Paid, Search, Standing};
-use keyturn_crypto::{Hash, Owner};
 use serde_json::{Value, json};
 
 use super::file::Payroll;
@@ -21,15 +20,23 @@ pub struct Forecast {
     /// Each row's outcome up to the height `through`, if it has one.
     pub earlier: Vec<Option<Paid>>,
     pub through: Height,
-    /// The sender's current keys.
-    pub keys: Owner,
-    /// The hash of its sent record, at `through` or before.
-    pub sent: Hash,
+    /// The sender as of `height`, which is `through` or before.
+    pub account: Account,
+    pub height: Height,
     /// The rows that would not be paid, by their places, each with its cause.
     pub problems: Vec<(usize, String)>,
-    balance: Amount,
     due: u128,
     is_frozen: bool,
+}
+
+/// What the rows are looked up for.
+#[derive(Clone, Copy)]
+pub enum Purpose {
+    Sign,
+    /// Their references have just been drawn.
+    SignNew,
+    /// They are signed already.
+    Submit,
 }
 
 /// The file, and its forecast if nodes were named.
@@ -41,11 +48,17 @@ impl Forecast {
         payroll: &Payroll,
         sender: AccountId,
         search: &Search,
+        purpose: Purpose,
         source: &Source,
     ) -> Result<Self> {
+        light.recall_record(sender, search);
         // The balance comes first, so a row that another run pays meanwhile is never counted twice.
         let (account, height) = light.account(sender).await.map_err(about_sender)?;
-        let earlier = light.earlier_attempts(sender, payroll.payments(search)).await;
+        let earlier = match purpose {
+            Purpose::Sign => light.earlier_attempts(sender, payroll.payments(search)).await,
+            Purpose::SignNew => Ok((vec![None; payroll.rows.len()], height)),
+            Purpose::Submit => light.known_attempts(sender, payroll.payments(search)).await,
+        };
         let (earlier, through) = earlier.map_err(explain_pruned)?;
         assert!(height <= through, "a long order must follow only orders that were searched");
         let open = || payroll.rows.iter().zip(&earlier).filter(|(_, paid)| paid.is_none());
@@ -64,12 +77,11 @@ impl Forecast {
         };
         let problems = (0..earlier.len()).filter_map(|at| Some((at, problem(at)?))).collect();
         let is_frozen = open().next().is_some() && is_frozen(light, &account).await?;
-        let (sent, keys, balance) = (account.sent().hash, account.keys, account.posting.balance);
-        Ok(Self { earlier, through, keys, sent, problems, balance, due, is_frozen })
+        Ok(Self { earlier, through, account, height, problems, due, is_frozen })
     }
 
     pub fn shortfall(&self) -> u128 {
-        self.due.saturating_sub(self.balance.0.into())
+        self.due.saturating_sub(self.account.posting.balance.0.into())
     }
 
     pub fn problem(&self, place: usize) -> Option<&str> {
@@ -108,7 +120,8 @@ pub(super) fn dry_run(payroll: Payroll, forecast: Option<Forecast>) -> Report {
         let fields = json!({"rows": rows.len(), "total": total.to_string(), "checked": false});
         return Report::new(&fields, text).with_list(DryRun(payroll, None));
     };
-    let (earlier, Forecast { due, balance, problems, .. }) = (known.ended(), known);
+    let (earlier, Forecast { due, problems, .. }) = (known.ended(), known);
+    let balance = known.account.posting.balance;
     text +=
         &format!("{earlier} have their outcome already; {due} is due, of a balance of {balance}");
     let obstacle = known.obstacle(&payroll);

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use keyturn_chain::Height;
 
 use self::file::{Expected, Payroll};
-use self::forecast::{Forecast, dry_run};
+use self::forecast::{Forecast, Purpose, dry_run};
 use self::results::Results;
 use super::transfer::explain_pruned;
 use crate::failure::Result;
@@ -24,8 +24,8 @@ pub struct Args {
     /// The sender: a wallet, or test:N
     #[arg(long, value_name = "WALLET")]
     from: Party,
-    /// Look for earlier attempts from this height on. It must not be after the first attempt
-    #[arg(long, value_name = "HEIGHT", default_value = "0")]
+    /// Has no effect: all the account's orders are searched
+    #[arg(long, value_name = "HEIGHT", default_value = "0", hide = true)]
     since: Height,
     /// Write each row's outcome to this CSV file
     #[arg(long, value_name = "FILE")]
@@ -45,14 +45,28 @@ impl Args {
         let (payroll, search) = (Payroll::read(&self.file, sender)?, self.from.search(self.since)?);
         self.expected.check(&payroll)?;
         if self.dry_run {
-            let ask = async |light| Forecast::ask(&light, &payroll, sender, &search, source).await;
+            let ask = async |light| {
+                let forecast =
+                    Forecast::ask(&light, &payroll, sender, &search, Purpose::Sign, source).await?;
+                // An id or an account file asks only about the file.
+                if forecast.earlier.contains(&None) && self.from.is_wallet() {
+                    self.from.payer(&source.roots, &light).await?;
+                }
+                Ok(forecast)
+            };
             let forecast = source.has_nodes().then(|| source.run("the nodes", ask)).transpose()?;
             return Ok(dry_run(payroll, forecast));
         }
         let results = Results::new(sender, &self.file, self.results.as_deref())?;
-        results.run(payroll, &search, source, async |client, payments, note| {
-            let payer = self.from.payer(&source.roots, client.light()).await?;
-            client.pay_all(&payer, payments, note).await.map_err(explain_pruned)
-        })
+        results.run(
+            payroll,
+            &search,
+            Some(&self.from),
+            source,
+            async |client, payer, payments, note| {
+                let payer = payer.expect("a sender was given");
+                client.pay_all(&payer, payments, note).await.map_err(explain_pruned)
+            },
+        )
     }
 }

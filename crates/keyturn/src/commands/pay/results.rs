@@ -5,15 +5,16 @@ use std::path::Path;
 
 use futures_util::{StreamExt, stream};
 use keyturn_chain::{AccountId, Checkpoint, Height, Outcome};
-use keyturn_client::{Client, Light, Paid, Payments, Record, Search};
+use keyturn_client::{Client, Light, Paid, Payer, Payments, Record, Search};
 use serde_json::{Value, json};
 
 use super::file::Payroll;
-use super::forecast::Forecast;
+use super::forecast::{Forecast, Purpose};
 use crate::commands::interruptible;
 use crate::destination::Destination;
 use crate::failure::{Result, code_of, failure};
 use crate::output::{List, Report, progress};
+use crate::party::Party;
 use crate::period::format_time;
 use crate::source::{Source, verified_report};
 use crate::table;
@@ -59,20 +60,33 @@ impl Results {
     }
 
     /// Calls `pay` unless the forecast stops it. The file is written also if the run is cut short.
+    /// `pay` gets the keys of `signer`, which is `None` if the payments are signed already.
     pub fn run(
         mut self,
         payroll: Payroll,
         search: &Search,
+        signer: Option<&Party>,
         source: &Source,
-        pay: impl AsyncFnOnce(&Client, Payments, &mut dyn FnMut(usize, &Paid)) -> Result<Vec<Paid>>,
+        pay: impl AsyncFnOnce(
+            &Client,
+            Option<Payer>,
+            Payments,
+            &mut dyn FnMut(usize, &Paid),
+        ) -> Result<Vec<Paid>>,
     ) -> Result<Report> {
         self.paid = vec![None; payroll.rows.len()];
         let work = async |light: Light| {
-            let forecast = Forecast::ask(&light, &payroll, self.sender, search, source).await?;
+            let purpose = if signer.is_some() { Purpose::Sign } else { Purpose::Submit };
+            let forecast =
+                Forecast::ask(&light, &payroll, self.sender, search, purpose, source).await?;
             self.paid.clone_from(&forecast.earlier);
             if let Some((_, cause)) = forecast.obstacle(&payroll) {
                 self.stop = Some((forecast, cause));
             } else if self.paid.contains(&None) {
+                let payer = match signer {
+                    Some(signer) => Some(signer.payer(&source.roots, &light).await?),
+                    None => None,
+                };
                 self.has_begun_sending = true;
                 let (client, mut done) = (Client::start_briefly(light.clone()), 0_usize);
                 let mut note = |place: usize, paid: &Paid| {
@@ -82,7 +96,7 @@ impl Results {
                         progress(format_args!("{done} of {} done", self.paid.len()));
                     }
                 };
-                let paid = pay(&client, payroll.payments(search), &mut note).await?;
+                let paid = pay(&client, payer, payroll.payments(search), &mut note).await?;
                 self.paid = paid.into_iter().map(Some).collect();
             }
             self.learn_times(&light, source).await;
@@ -233,6 +247,10 @@ pub fn judge(paid: &Paid) -> (&'static str, Option<String>) {
         Paid::Conflict(other) => {
             ("conflict", Some(format!("the payment {} has this reference", other.id)))
         }
-        Paid::Refused(error) => ("refused", Some(error.to_string())),
+        Paid::Refused(error) if error.is_proved_end() => ("refused", Some(error.to_string())),
+        Paid::Refused(error) if error.api_code().is_none() => ("unknown", Some(error.to_string())),
+        Paid::Refused(error) => {
+            ("unknown", Some(format!("{error}. That proves nothing; run the same command again")))
+        }
     }
 }

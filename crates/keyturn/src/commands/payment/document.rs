@@ -9,13 +9,14 @@ use keyturn_chain::control::GrantPath;
 use keyturn_chain::{
     AccountId, Action, Amount, Format, Height, Order, Reference, Rekeying, Transfer,
 };
-use keyturn_client::Payment;
+use keyturn_client::{History, Payment, Point};
 use keyturn_crypto::{Hash, Keyring, Owner, Signatures};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+use super::check::Cleared;
 use super::holders::{Approvals, Signing};
-use crate::commands::pay::file::{Payroll, Row};
+use crate::commands::pay::file::{Expected, Payroll, Row};
 use crate::failure::{BAD_INPUT, Result, WithCode, failure};
 use crate::files;
 use crate::operator::signed;
@@ -27,9 +28,10 @@ pub struct Document {
     /// The genesis hash.
     pub network: Hash,
     pub sender: AccountId,
-    /// None of the payments had an outcome from `since` up to `unpaid_through`.
+    /// Where the drafter's search began. Only earlier releases wrote one above genesis.
     #[serde(default, skip_serializing_if = "is_genesis")]
     pub since: Height,
+    /// By the drafter's word, none of the payments had an outcome up to this height.
     pub unpaid_through: Height,
     pub last_valid: Height,
     /// Makes the orders long: the hash of the sender's sent record when this was drafted.
@@ -52,6 +54,9 @@ pub struct Document {
     /// One for each order, once a sole holder has signed.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub signatures: Vec<Encoded<Signatures>>,
+    /// All that the account had sent before `after`, for a signer with no network.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub history: Option<Encoded<History>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -84,7 +89,7 @@ fn is_genesis(height: &Height) -> bool {
 
 impl Line {
     pub fn of(Row { line, reference, to, amount }: &Row) -> Self {
-        Self { line: *line, to: *to, amount: *amount, reference: reference.as_str().to_owned() }
+        Self { line: *line, to: *to, amount: *amount, reference: reference.as_given().to_owned() }
     }
 }
 
@@ -100,6 +105,9 @@ impl Document {
             [document.rekey.is_some(), document.claim.is_some(), !document.payments.is_empty()];
         if kinds.into_iter().filter(|&has| has).count() > 1 {
             return Err(bad("it has more than one of payments, a rekey and a claim"));
+        }
+        if document.history.as_ref().is_some_and(|it| Some(it.0.hash()) != document.after) {
+            return Err(bad("the file was changed: its history does not lead to its `after`"));
         }
         let (mut payroll, mut seen) = (Payroll::default(), HashSet::new());
         for &Line { line, to, amount, ref reference } in &document.payments {
@@ -135,6 +143,26 @@ impl Document {
         Ok(Some(Payment { reference: *reference, action }))
     }
 
+    /// What its first order follows, if that is long.
+    pub fn start(&self) -> Option<Point> {
+        self.after.map(|hash| Point { height: self.unpaid_through, hash })
+    }
+
+    /// Whether it is one payment, under a reference that the account cannot have used.
+    pub fn is_fresh(&self, payroll: &Payroll) -> bool {
+        let fresh = self.after.map(History::fresh_reference);
+        matches!(&payroll.payments[..], [only] if Some(only.reference) == fresh)
+    }
+
+    /// A change of keys moves all the money, whatever figures are expected.
+    pub fn check_expected(&self, expected: &Expected, payroll: &Payroll) -> Result<()> {
+        if self.new_keys().is_some() && expected.is_given() {
+            let cause = "payments are expected, and the file gives the account to other keys";
+            return Err(failure(BAD_INPUT, cause));
+        }
+        expected.check(payroll)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.payments.is_empty() && self.new_keys().is_none()
     }
@@ -159,7 +187,7 @@ impl Document {
     }
 
     /// Adds all the signatures that `keyring` can give by now.
-    pub fn sign(&mut self, payroll: &Payroll, keyring: &Keyring) -> Result<()> {
+    pub fn sign(&mut self, payroll: &Payroll, keyring: &Keyring, _: Cleared) -> Result<()> {
         let (network, mut has_signed) = (self.network, false);
         if let Some(Rekey { reference, keys, proofs }) = &mut self.rekey
             && proofs.lacking(keys) > 0

@@ -1,6 +1,7 @@
 //! `keyturn payment`: paying with keys that are never on a machine with a network, or that several
 //! holders keep.
 
+mod check;
 mod document;
 mod holders;
 mod sign;
@@ -12,7 +13,7 @@ use std::path::PathBuf;
 use keyturn_api::Encoded;
 use keyturn_chain::control::{GrantPath, Holder};
 use keyturn_chain::{Account, Amount, Format, Height, Order, Reference, Transfer};
-use keyturn_client::{AccountFile, Client, Light, Payments, Point, ReferenceText, Search};
+use keyturn_client::{AccountFile, Client, History, Light, Payments, ReferenceText, Search};
 use keyturn_crypto::{Owner, Rule};
 use serde_json::json;
 
@@ -21,14 +22,14 @@ use self::holders::Approvals;
 use self::summary::VOIDING;
 use super::account::is_frozen;
 use super::pay::file::{Expected, Payroll, Row};
-use super::pay::forecast::Forecast;
+use super::pay::forecast::{Forecast, Purpose};
 use super::pay::results::Results;
 use super::transfer::{explain_pruned, report_paid};
 use crate::destination::Destination;
 use crate::failure::{BAD_INPUT, Result, failure};
 use crate::operator::grants;
-use crate::output::Report;
-use crate::party::{Party, about_sender};
+use crate::output::{Report, progress};
+use crate::party::Party;
 use crate::source::{Source, verified_report};
 
 /// How long the holders of a joint account have to sign, unless the draft says otherwise.
@@ -40,7 +41,7 @@ pub enum Command {
     Draft(Draft),
     /// Say in plain words what such a file orders, and who has signed it. It asks no node
     Show(summary::Show),
-    /// Show such a file, and add one holder's signatures. It needs no node
+    /// Check such a file, and add one holder's signatures. It needs no node
     Sign(sign::Sign),
     /// Send a signed file, and wait for the verified receipts. It is safe to run again
     Submit(Submit),
@@ -55,12 +56,12 @@ pub struct Draft {
     #[arg(long, value_name = "ACCOUNT")]
     from: Party,
     /// The receiver of a single payment
-    #[arg(long, value_name = "ACCOUNT", requires_all = ["amount", "reference"])]
+    #[arg(long, value_name = "ACCOUNT", requires = "amount")]
     to: Option<Party>,
     /// Its amount
     #[arg(long, requires = "to")]
     amount: Option<Amount>,
-    /// Its reference
+    /// Its reference [default: a new one, so that each draft is another payment]
     #[arg(long, value_name = "TEXT", requires = "to")]
     reference: Option<ReferenceText>,
     /// In place of payments, give the account the keys or the holders of this account.json
@@ -73,8 +74,8 @@ pub struct Draft {
     /// then voids the draft [default: 24 for several holders, else one window]
     #[arg(long, value_name = "HOURS", value_parser = clap::value_parser!(u32).range(1..))]
     valid_hours: Option<u32>,
-    /// Look for earlier attempts from this height on. It must not be after the first attempt
-    #[arg(long, value_name = "HEIGHT", default_value = "0")]
+    /// Has no effect: all the account's orders are searched
+    #[arg(long, value_name = "HEIGHT", default_value = "0", hide = true)]
     since: Height,
     /// The file to write
     #[arg(long, value_name = "FILE")]
@@ -114,51 +115,70 @@ impl Draft {
             out = out.apart_from(path)?;
             payroll = Payroll::read(path, self.from.id(&self.source.roots)?)?;
         }
-        if let (Some(to), Some(amount), Some(reference)) = (&self.to, self.amount, &self.reference)
-        {
-            let (to, reference) = (to.id(&self.source.roots)?, reference.clone());
-            payroll.push(Row { line: 1, reference, to, amount });
+        if let (Some(to), Some(amount)) = (&self.to, self.amount) {
+            if amount == Amount(0) {
+                return Err(failure(BAD_INPUT, "the amount is zero"));
+            }
+            let reference = self.reference.clone();
+            let reference = reference.unwrap_or_else(|| Reference(rand::random()).into());
+            payroll.push(Row { line: 1, reference, to: to.id(&self.source.roots)?, amount });
         }
         self.expected.check(&payroll)?;
         self.source.run("the nodes", async |light| self.write(&light, &payroll, &out).await)
     }
 
     async fn write(&self, light: &Light, payroll: &Payroll, out: &Destination) -> Result<Report> {
-        let sender = self.from.id(&self.source.roots)?;
-        let (account, _) = light.account(sender).await.map_err(about_sender)?;
-        let search = match self.from.search(self.since)? {
-            _ if self.new_keys.is_some() => Search::since(light.height().next()),
-            search if search.cache.is_some() => search,
-            _ => light.search_of(sender, self.since),
-        };
-        let forecast = Forecast::ask(light, payroll, sender, &search, &self.source).await?;
+        let (sender, search) = (self.from.id(&self.source.roots)?, self.from.search(self.since)?);
+        let is_named = self.file.is_some() || self.reference.is_some();
+        let purpose = if is_named { Purpose::Sign } else { Purpose::SignNew };
+        let forecast =
+            Forecast::ask(light, payroll, sender, &search, purpose, &self.source).await?;
         if let Some((code, cause)) = forecast.obstacle(payroll) {
             return Err(failure(code, cause));
         }
-        let (earlier, unpaid_through) = (forecast.ended(), forecast.through);
+        let (earlier, account) = (forecast.ended(), &forecast.account);
         let open = payroll.rows.iter().zip(&forecast.earlier).filter(|(_, paid)| paid.is_none());
-        let payments: Vec<_> = open.map(|(row, _)| Line::of(row)).collect();
-        let (mut keys, mut rekey, mut claim) = (forecast.keys, None, None);
-        if let Some(new) = self.new_keys(light, &account).await? {
+        let mut payments: Vec<_> = open.map(|(row, _)| Line::of(row)).collect();
+        let (mut keys, mut rekey, mut claim) = (account.keys.clone(), None, None);
+        if let Some(new) = self.new_keys(light, account).await? {
             let reference = Reference(rand::random());
-            match self.grant(&account, &new)? {
+            match self.grant(account, &new)? {
                 Some(grant) => (keys, claim) = (new, Some(Claim { reference, grant })),
                 None => rekey = Some(Rekey { reference, keys: new, proofs: Approvals::default() }),
             }
         }
-        let long_blocks = self.long_blocks(light, &keys)?;
-        let last_valid =
-            long_blocks.map_or(light.last_valid(unpaid_through), |it| unpaid_through + it);
+        let long_blocks = self.long_blocks(light, &keys, is_named)?;
+        let after = long_blocks.map(|_| account.sent().hash);
+        let (unpaid_through, last_valid) = match long_blocks {
+            Some(blocks) => (forecast.height, forecast.height + blocks),
+            None => (forecast.through, light.last_valid(forecast.through)),
+        };
+        let mut history = None;
+        match (after, &mut payments[..]) {
+            (Some(after), [only]) if !is_named => {
+                only.reference = History::fresh_reference(after).to_string();
+            }
+            (Some(_), [_, ..]) => {
+                history = light.history(account, forecast.height).await?.map(Encoded);
+                if history.is_none() {
+                    progress(
+                        "warning: the account's history is pruned or too long for a draft, so \
+                         holders must name nodes when they sign",
+                    );
+                }
+            }
+            _ => {}
+        }
         let rows = payments.len();
         let total: u128 = payments.iter().map(|line| u128::from(line.amount.0)).sum();
         let document = Document {
             format: Format,
             network: light.network(),
             sender,
-            since: self.since,
+            since: Height::GENESIS,
             unpaid_through,
             last_valid,
-            after: long_blocks.map(|_| forecast.sent),
+            after,
             bulk_size: light.bulk_size(),
             payments,
             rekey,
@@ -166,6 +186,7 @@ impl Draft {
             approvals: Approvals::default(),
             keys,
             signatures: Vec::new(),
+            history,
         };
         out.write_json(&document)?;
         let seconds = light.block_time().mul_f64(last_valid.since(light.height()) as f64).as_secs();
@@ -226,10 +247,10 @@ impl Draft {
     }
 
     /// For how many blocks the orders are valid, if they are long.
-    fn long_blocks(&self, light: &Light, owner: &Owner) -> Result<Option<u64>> {
-        let is_joint = owner.sole().is_none()
-            || (self.new_keys.is_some() && light.version().has(Rule::LongOrders));
-        let Some(hours) = self.valid_hours.or(is_joint.then_some(JOINT_HOURS)) else {
+    fn long_blocks(&self, light: &Light, owner: &Owner, is_named: bool) -> Result<Option<u64>> {
+        let is_long =
+            owner.sole().is_none() || (!is_named && light.version().has(Rule::LongOrders));
+        let Some(hours) = self.valid_hours.or(is_long.then_some(JOINT_HOURS)) else {
             return Ok(None);
         };
         require(light, Rule::LongOrders, "--valid-hours")?;
@@ -250,13 +271,15 @@ impl Submit {
         let genesis = self.source.roots.genesis()?;
         document.require_network(genesis.hash())?;
         let transfers = document.transfers(&payroll)?;
-        let height = document.unpaid_through;
-        let after = document.after.map(|hash| Point { height, hash });
-        // No signature covers that height. Unless the account's later orders bear it out, only a
-        // search of an order's whole life shows that it is unpaid.
+        // Where nodes have pruned, a search of the orders' lives will do, unless the drafter's own
+        // search was short. No signature covers `unpaid_through`, so it may only lengthen that.
         let first_valid = |it: &Transfer| it.order.id().first_valid(genesis.window_blocks);
-        let since = transfers.iter().map(first_valid).fold(height.next(), Height::min);
-        let search = Search { after, ..Search::since(since) };
+        let since =
+            transfers.iter().map(first_valid).fold(document.unpaid_through.next(), Height::min);
+        let search = match document.since {
+            Height::GENESIS => Search { after: document.start(), ..Search::since(since) },
+            _ => Search::default(),
+        };
         if let Some(change) = document.change_of_keys()? {
             let payments = Payments { list: &[change], former: &[], search: Some(&search) };
             return self.source.run("a receipt", async |light| {
@@ -266,7 +289,7 @@ impl Submit {
             });
         }
         let results = Results::new(document.sender, &self.file, self.results.as_deref())?;
-        results.run(payroll, &search, &self.source, async |client, payments, note| {
+        results.run(payroll, &search, None, &self.source, async |client, _, payments, note| {
             client.pay_signed(transfers, payments, note).await.map_err(explain_pruned)
         })
     }

@@ -1,18 +1,19 @@
-//! `keyturn payment sign`, and what a holder checks before signing.
+//! `keyturn payment sign`.
 
 use std::path::PathBuf;
 
-use keyturn_chain::{AccountId, Height, Order};
-use keyturn_client::{Attempt, Error, Light, Signed, Wallet};
+use keyturn_chain::{AccountId, Height};
+use keyturn_client::{Search, Wallet};
 use keyturn_signer::local_store;
 
+use super::check::Check;
 use super::document::Document;
 use super::summary::Summary;
-use crate::commands::pay::file::{Expected, Payroll};
+use crate::commands::pay::file::Expected;
 use crate::commands::pay::results::LISTED_ROWS;
 use crate::destination::Destination;
 use crate::failure::{BAD_INPUT, Result, WithCode, failure};
-use crate::output::{Report, progress};
+use crate::output::Report;
 use crate::party::Party;
 use crate::source::Source;
 
@@ -26,11 +27,11 @@ pub struct Sign {
     /// The file to write
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
-    /// Do not have the named nodes check the draft of an account with several holders
+    /// Ask no node, and check only what the draft and the wallet can show
     #[arg(long)]
     offline: bool,
-    /// Sign unchecked references that this holder has signed before. Use it on a draft of your own
-    #[arg(long)]
+    /// Has no effect
+    #[arg(long, hide = true)]
     again: bool,
     #[command(flatten)]
     expected: Expected,
@@ -42,7 +43,7 @@ impl Sign {
     pub fn run(self) -> Result<Report> {
         let (out, roots) = (Destination::new(&self.out)?, &self.source.roots);
         let (mut document, payroll) = Document::read(&self.file)?;
-        self.expected.check(&payroll)?;
+        document.check_expected(&self.expected, &payroll)?;
         let (genesis, sender) = (roots.genesis()?, document.sender);
         document.require_network(genesis.hash())?;
         let is_sole = document.keys.sole().is_some() && document.new_keys().is_none();
@@ -75,118 +76,24 @@ impl Sign {
             }
             other => other.keyring(roots)?,
         };
-        let seconds_left = if is_sole { None } else { self.check(&document, &payroll)? };
-        let signers = document.approvals.signers(&document.keys);
-        document.sign(&payroll, &keyring)?;
-        let is_new_holder = signers != document.approvals.signers(&document.keys);
-        if let Party::Path(wallet) = &self.from {
-            let signed = Wallet::open(wallet)?.signed_for(document.network, sender);
-            if is_new_holder && seconds_left.is_none() && !self.again {
-                refuse_second_approval(&signed, &payroll)?;
-            }
-            note_signing(&signed, &document, &payroll)?;
-        }
+        let wallet = match &self.from {
+            Party::Path(wallet) => Some(Wallet::open(wallet)?),
+            _ => None,
+        };
+        let signed = wallet.as_ref().map(|it| it.signed_for(document.network, sender));
+        let (payroll, window, signed) = (&payroll, genesis.window_blocks, signed.as_ref());
+        let check = Check { document: &document, payroll, window, signed };
+        let cleared = if self.offline || !self.source.has_nodes() {
+            check.offline()?
+        } else {
+            let own = wallet.filter(|wallet| wallet.id == sender);
+            let search = own.map_or_else(Search::default, |it| it.search(Height::GENESIS));
+            self.source.run("the account", async |light| check.online(&light, &search).await)?
+        };
+        document.sign(payroll, &keyring, cleared)?;
+        Check { document: &document, payroll, window, signed }.record(cleared)?;
         out.write_json(&document)?;
-        let (document, payroll, genesis) = (&document, &payroll, &genesis);
-        Summary { document, payroll, genesis, seconds_left }.report("signed", LISTED_ROWS)
+        Summary { document: &document, payroll, cleared: Some(cleared) }
+            .report("signed", LISTED_ROWS)
     }
-
-    /// Refuses a draft that the chain proves wrong. If it proves it right, gives its seconds left.
-    fn check(&self, document: &Document, payroll: &Payroll) -> Result<Option<u64>> {
-        if self.offline || !self.source.has_nodes() {
-            return Ok(None);
-        }
-        let check = async |light: Light| Ok(verdict(&light, document, payroll).await?);
-        match self.source.run("the account", check) {
-            Ok(verdict) => verdict.map(Some),
-            Err(error) => {
-                progress(format_args!("warning: the nodes cannot check this draft: {error:#}"));
-                Ok(None)
-            }
-        }
-    }
-}
-
-/// The seconds that a right draft has left, or why it is wrong. Nothing in it is taken on trust.
-async fn verdict(
-    light: &Light,
-    document: &Document,
-    payroll: &Payroll,
-) -> Result<Result<u64>, Error> {
-    let Document { sender, after, last_valid, .. } = *document;
-    let (mut account, mut height) = light.account(sender).await?;
-    if height < document.unpaid_through {
-        // The drafter's node may be a moment ahead of these.
-        tokio::time::sleep(2 * light.block_time()).await;
-        (account, height) = light.account(sender).await?;
-    }
-    // A hash that is still to come could follow another draft of the same payments.
-    if after.is_some_and(|after| after != account.sent().hash) {
-        let cause = "the account has sent another order since this draft, or this very one; a new \
-                     draft leaves out what is paid";
-        return Ok(Err(failure("voided", format_args!("it is void: {cause}"))));
-    }
-    if document.claim.is_none() && document.keys != account.keys {
-        return Ok(Err(failure(BAD_INPUT, "the account has other keys or holders than it names")));
-    }
-    if last_valid <= height {
-        return Ok(Err(failure(
-            "expired",
-            format!("it was valid through height {last_valid}; draft it again"),
-        )));
-    }
-    let windows = if after.is_some() { Order::LONG_WINDOWS } else { 1 };
-    if last_valid > height + windows * light.genesis().window_blocks {
-        let cause = "it is dated so far ahead that it would lie dormant, and wake later";
-        return Ok(Err(failure(BAD_INPUT, cause)));
-    }
-    if !payroll.rows.is_empty() {
-        let search = light.search_of(sender, Height::GENESIS);
-        let (earlier, _) = light.earlier_attempts(sender, payroll.payments(&search)).await?;
-        if let Some(place) = earlier.iter().position(Option::is_some) {
-            let reference = payroll.rows[place].reference.as_str();
-            let cause = format!("the account has used the reference {reference:?} already");
-            return Ok(Err(failure(
-                "conflict",
-                format_args!("{cause}, so it would be paid twice"),
-            )));
-        }
-    }
-    Ok(Ok(light.block_time().mul_f64(last_valid.since(height) as f64).as_secs()))
-}
-
-/// That an unchecked draft's payments are unpaid is its drafter's word, and one holder must not be able to have
-/// another approve a payment twice.
-fn refuse_second_approval(signed: &Signed, payroll: &Payroll) -> Result<()> {
-    let references = payroll.payments.iter().map(|payment| payment.reference);
-    let Some(Attempt { reference, .. }) =
-        signed.missed(references, Height(u64::MAX)).code(BAD_INPUT)?
-    else {
-        return Ok(());
-    };
-    let cause = format!(
-        "this wallet has signed the reference {reference} in another draft, so it may be paid. Name \
-         nodes that can check this draft, or make it yourself and sign it with --again"
-    );
-    Err(failure(BAD_INPUT, cause))
-}
-
-/// Refuses a draft whose search started after one of this wallet's own signatures, and records the rest.
-fn note_signing(signed: &Signed, document: &Document, payroll: &Payroll) -> Result<()> {
-    let references = || payroll.payments.iter().map(|payment| payment.reference);
-    let missed = signed.missed(references(), document.since).code(BAD_INPUT)?;
-    if let Some(Attempt { reference, after }) = missed {
-        return Err(failure(
-            BAD_INPUT,
-            format_args!(
-                "this wallet signed the reference {reference} after height {after}, and the draft looked \
-             for it only from {}, so it may be paid. Draft again with --since {after}",
-                document.since
-            ),
-        ));
-    }
-    if !signed.add(references(), document.unpaid_through).code(BAD_INPUT)? {
-        progress("warning: the wallet is read-only, so it keeps no record of these payments");
-    }
-    Ok(())
 }

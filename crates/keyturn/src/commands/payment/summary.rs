@@ -3,10 +3,10 @@
 use std::fmt::Write;
 use std::path::PathBuf;
 
-use keyturn_chain::Genesis;
 use keyturn_crypto::Owner;
 use serde_json::json;
 
+use super::check::Cleared;
 use super::document::{Document, Rekey};
 use super::holders::Approvals;
 use crate::commands::account::joint;
@@ -28,9 +28,8 @@ pub struct Show {
 pub struct Summary<'a> {
     pub document: &'a Document,
     pub payroll: &'a Payroll,
-    pub genesis: &'a Genesis,
-    /// Known if the chain has proved the draft right.
-    pub seconds_left: Option<u64>,
+    /// What the signer has seen, if this is a signer's.
+    pub cleared: Option<Cleared>,
 }
 
 impl Show {
@@ -38,13 +37,14 @@ impl Show {
         let ((document, payroll), genesis) = (&Document::read(&self.file)?, &self.roots.genesis()?);
         document.require_network(genesis.hash())?;
         document.check_signatures(payroll)?;
-        Summary { document, payroll, genesis, seconds_left: None }.report("it orders", usize::MAX)
+        Summary { document, payroll, cleared: None }.report("it orders", usize::MAX)
     }
 }
 
 impl Summary<'_> {
     pub fn report(&self, verb: &str, most_rows: usize) -> Result<Report> {
-        let Self { document, payroll, seconds_left, .. } = *self;
+        let Self { document, payroll, cleared, .. } = *self;
+        let is_proved = cleared.is_some_and(Cleared::is_proved);
         let Document { sender, last_valid, keys, .. } = document;
         let (rows, total) = (payroll.rows.len(), payroll.total);
         let mut text = format!("from {sender}\n");
@@ -63,12 +63,14 @@ impl Summary<'_> {
         }
         write!(text, "\nvalid through height {last_valid}, {}", self.life())?;
         text.extend(document.after.map(|_| VOIDING));
-        if keys.sole().is_none() && rows > 0 {
-            text += match seconds_left {
-                Some(_) => "\nthe chain proves that none of these payments has been made",
-                None => {
-                    "\nunchecked: that none of these payments has been made is the drafter's word"
+        if rows > 0 {
+            text += match (is_proved, cleared) {
+                (true, _) => "\nit is proved that none of these payments has been made",
+                (false, Some(_)) => {
+                    "\nthis wallet has made none of these payments; that no copy of it has is the \
+                     drafter's word"
                 }
+                (false, None) => "\n`payment sign` checks whether these payments have been made",
             };
         }
         let mut lacking = 0;
@@ -88,21 +90,30 @@ impl Summary<'_> {
         if lacking == 0 {
             text += "\nit is ready for `keyturn payment submit`";
         }
-        let fields = json!({
+        let action = match (&document.rekey, &document.claim) {
+            (Some(_), _) => "rekey",
+            (_, Some(_)) => "claim",
+            _ => "pay",
+        };
+        let mut fields = json!({
             "sender": sender, "rows": rows, "total": total.to_string(),
             "signatures": document.signatures.len(), "last_valid": last_valid,
             "signed_by": document.approvals.signers(keys), "lacking": lacking,
-            "checked": seconds_left.is_some(),
+            "checked": is_proved, "action": action,
         });
+        if let Some(new) = document.new_keys() {
+            fields["new_holders"] = json!(joint::names(new));
+            fields["new_threshold"] = json!(new.threshold());
+        }
         Ok(Report::new(&fields, text))
     }
 
     fn life(&self) -> String {
         let blocks = self.document.last_valid.since(self.document.unpaid_through);
-        let said = blocks.saturating_mul(self.genesis.block_ms.into()) / 1000;
-        match self.seconds_left {
+        match self.cleared.and_then(Cleared::seconds_left) {
             Some(seconds) => format!("for about {} more", span(seconds)),
-            None => format!("about {} from its drafting, by its drafter's word", span(said)),
+            // Operators may have changed the time between blocks, which only nodes can tell.
+            None => format!("{blocks} blocks from its drafting, by its drafter's word"),
         }
     }
 }

@@ -54,5 +54,15 @@ fn a_holder_still_knows_what_it_has_signed() {
     draft["approvals"] = json!({});
     fs::write(sandbox.path("draft"), draft.to_string()).unwrap();
     let sign = "payment sign draft --from ann --out draft --genesis genesis.json --offline";
-    assert!(sandbox.fails("bad_input", sign).contains("in another draft"));
+    sandbox.fails("unchecked", sign);
+
+    let [network, sender] = ["network", "sender"].map(|name| draft[name].as_str().unwrap());
+    let ann = keyturn_client::Wallet::open(&sandbox.path("ann")).unwrap();
+    let record = ann.signed_for(network.parse().unwrap(), sender.parse().unwrap());
+    let references = draft["payments"].as_array().unwrap().iter().map(|line| {
+        line["reference"].as_str().unwrap().parse::<keyturn_client::ReferenceText>().unwrap()
+    });
+    for text in references {
+        assert!(!record.attempts([text.reference()]).unwrap().is_empty(), "{text:?}");
+    }
 }

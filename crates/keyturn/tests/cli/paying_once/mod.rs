@@ -4,9 +4,12 @@ mod next_payment;
 
 use std::fs;
 
+use keyturn::commands::block_on;
 use keyturn::localnet::Init;
+use keyturn::test_accounts::TestAccounts;
 use keyturn_api::ErrorCode;
-use keyturn_chain::Amount;
+use keyturn_chain::{AccountId, Action, Amount, Height, Order, Outcome};
+use keyturn_client::{Answer, Client, ReferenceText};
 use keyturn_crypto::Hash;
 
 use crate::paying::{short_window, write_payments};
@@ -40,12 +43,22 @@ fn a_look_up_names_every_outcome_and_money_that_moved_counts_most() {
     let pay = "transfer --from test:0 --to test:1 --amount 15 --reference rent";
     assert_eq!(sandbox.run(pay).1["outcome"], "rejected");
     sandbox.ok("transfer --from test:2 --to test:0 --amount 10");
+    let accounts = TestAccounts::read(&sandbox.path("net")).unwrap();
+    let text: ReferenceText = "rent".parse().unwrap();
+    // The command repeats no reference, but a program that signs by itself can.
     for outcome in ["settled", "rejected"] {
         wait_blocks(&net, 0, 42);
-        assert_eq!(
-            sandbox.run(&format!("{pay} --since {}", height(&net, 0))).1["outcome"],
-            outcome
-        );
+        let last_valid = Height(height(&net, 0) + 39);
+        let receiver = AccountId::of(&accounts.signer(1).keys());
+        let (signer, action) = (accounts.signer(0), Action::Pay { receiver, amount: Amount(15) });
+        let (sender, reference) = (AccountId::of(&signer.keys()), text.reference());
+        let order = Order { sender, reference, last_valid, after: None, action };
+        let send = async {
+            let client = Client::start(sandbox.light(&net));
+            Ok(client.submit(order.sign(&client.light().network(), &signer), None).answer().await)
+        };
+        let Answer::Committed(receipt) = block_on(send).unwrap() else { panic!("it was refused") };
+        assert_eq!(receipt.outcome == Outcome::Settled, outcome == "settled");
     }
     let found = sandbox.ok("receipt get --from test:0 --reference rent");
     let outcomes: Vec<_> =

@@ -3,21 +3,21 @@
 use keyturn::localnet::Localnet;
 use keyturn_api::{ErrorCode, paths};
 
-use super::{balance, shell, with_bank};
-use crate::operators::{activation, pass};
+use super::{balance, edit_draft, shell, with_bank};
+use crate::operators::{activation, api, pass};
 use crate::paying::{short_window, write_payments};
-use crate::relay::{Fault, Relay};
+use crate::relay::{Fault, HISTORY, Relay};
 use crate::signer::{new_token, succeed};
 use crate::support::{Sandbox, quick, until, wait_blocks};
 
 /// Runs `payment sign` on the file `draft` for each of `holders`, and says how many more must.
-fn sign(sandbox: &Sandbox, holders: &str) -> u64 {
+pub fn sign(sandbox: &Sandbox, holders: &str) -> u64 {
     let sign = |holder| sandbox.ok(&format!("payment sign draft --from {holder} --out draft"));
     Vec::from_iter(holders.split(' ').map(sign)).pop().unwrap()["lacking"].as_u64().unwrap()
 }
 
 /// The account `bank` belongs to any two of `ann`, `bob` and `cy`, and has kept its id.
-fn with_board() -> (Sandbox, Localnet) {
+pub fn with_board() -> (Sandbox, Localnet) {
     let (sandbox, net) = with_bank(&short_window(1));
     for (holder, suite) in [("ann", "hybrid"), ("bob", "lattice"), ("cy", "hybrid")] {
         sandbox.ok(&format!("account new {holder} --suite {suite}"));
@@ -76,9 +76,7 @@ fn two_holders_replace_the_third_and_that_voids_a_signed_draft() {
     assert!(status == 1 && report.to_string().contains("it is void"), "{report}");
     sandbox.ok(draft);
     sandbox.fails("missing_key", "payment sign draft --from cy --out draft");
-    let twice = sandbox.fails("bad_input", "payment sign draft --from ann --offline --out draft");
-    assert!(twice.contains("in another draft"), "{twice}");
-    sandbox.ok("payment sign draft --from ann --offline --again --out draft");
+    sandbox.ok("payment sign draft --from ann --offline --out draft");
     sign(&sandbox, "dee");
     sandbox.ok("payment submit draft");
     assert_eq!(balance(&sandbox), 993);
@@ -112,6 +110,7 @@ fn a_joint_account_is_opened_from_its_own_file_and_a_bad_one_is_not_written() {
 fn a_file_that_may_still_settle_is_not_called_void_or_in_conflict() {
     let (sandbox, net) = with_bank(&quick(1));
     write_payments(&sandbox, 300);
+    shell(&sandbox, "cp -a bank cold");
     sandbox.ok("payment draft day.csv --from bank --valid-hours 1 --out draft");
     sign(&sandbox, "bank");
     let refuse = Fault::Times(3, Box::new(Fault::Refuse(ErrorCode::Malformed)));
@@ -125,9 +124,13 @@ fn a_file_that_may_still_settle_is_not_called_void_or_in_conflict() {
     sandbox.ok("transfer --from bank --to test:1 --amount 1 --reference rent");
     let other = "--to test:1 --amount 2 --reference other";
     sandbox.ok(&format!("payment draft --from bank {other} --valid-hours 1 --out draft"));
-    shell(&sandbox, "sed -i s/other/rent/ draft");
-    sign(&sandbox, "bank");
-    let (_, report) = sandbox.run("payment submit draft");
+    edit_draft(&sandbox, |it| {
+        it["payments"][0]["reference"] = "rent".into();
+        it.as_object_mut().unwrap().remove("history");
+    });
+    sandbox.ok("payment sign draft --from cold --offline --out draft");
+    let pruned = Relay::new(api(&net, 0), HISTORY, Fault::Refuse(ErrorCode::Pruned));
+    let (_, report) = sandbox.run(&format!("payment submit draft --node {}", pruned.url));
     assert!(report.to_string().contains("may still take"), "{report}");
 }
 
@@ -150,8 +153,6 @@ fn a_holder_who_never_signed_a_payment_does_not_take_the_drafters_word_that_it_i
     sandbox.fails("bad_input", "payment sign stricter --from cy --out stricter");
     sandbox.fails("voided", "payment sign first --from cy --out first");
     assert_eq!(sandbox.ok("payment sign draft --from cy --out draft")["checked"], true);
-    let unchecked = shell(&sandbox, "keyturn payment sign draft --from bob --offline --out draft");
-    assert!(unchecked.contains("the drafter's word"), "{unchecked}");
 }
 
 #[test]

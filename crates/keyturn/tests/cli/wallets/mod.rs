@@ -6,6 +6,8 @@ mod files_of_payments;
 mod frozen;
 #[cfg(feature = "protocol-2")]
 mod joint;
+#[cfg(feature = "protocol-2")]
+mod kept_record;
 mod many_receivers;
 mod outputs;
 mod pipes;
@@ -13,9 +15,14 @@ mod retries;
 mod rotation;
 #[cfg(feature = "protocol-2")]
 mod sent_record;
+#[cfg(feature = "protocol-2")]
+mod signing;
 mod two_networks;
+#[cfg(feature = "protocol-2")]
+mod verdicts;
 
 use keyturn::localnet::{Init, Localnet};
+use serde_json::Value;
 
 use crate::support::{Sandbox, quick};
 
@@ -37,6 +44,14 @@ fn shell(sandbox: &Sandbox, script: &str) -> String {
     let printed = String::from_utf8_lossy(&output.stdout).into_owned();
     assert!(output.status.success(), "{script}\n{printed}");
     printed
+}
+
+/// Changes the file `draft` as its drafter could, and returns the result.
+fn edit_draft(sandbox: &Sandbox, edit: impl FnOnce(&mut Value)) -> Value {
+    let mut draft = serde_json::from_slice(&std::fs::read(sandbox.path("draft")).unwrap()).unwrap();
+    edit(&mut draft);
+    std::fs::write(sandbox.path("draft"), draft.to_string()).unwrap();
+    draft
 }
 
 fn balance(sandbox: &Sandbox) -> u64 {

@@ -1,100 +1,135 @@
-//! A wallet never repeats what it has signed, whatever `--since` says.
+//! A reference is signed only after all the account's orders were searched, whatever `--since` says.
 
 use std::fs;
 
+use keyturn::commands::block_on;
 use keyturn::localnet::Init;
-use keyturn_api::ErrorCode;
-use serde_json::Value;
+use keyturn_api::{ErrorCode, paths};
+use keyturn_chain::{Action, Amount, Height, Reference};
+use keyturn_client::{Client, Paid, Payment, Wallet};
+use keyturn_crypto::Hash;
 
-use super::{balance, shell, with_bank};
+use super::{balance, edit_draft, shell, with_bank};
+use crate::operators::api;
 use crate::paying::{short_window, write_payments};
 use crate::relay::{Fault, HISTORY, Relay};
-use crate::support::{before_and_from_version_4, before_version_4, height, until, wait_blocks};
+use crate::support::{Sandbox, before_and_from_version_4, height, quick, until, wait_blocks};
 
 const PAY: &str = "transfer --from bank --to test:1 --amount 1 --reference";
 
-#[test]
-fn a_later_since_repeats_nothing_that_the_wallet_has_signed() {
-    before_and_from_version_4(short_window(1)).iter().for_each(retry_with_a_later_since);
+/// Leaves the record of `bank` as earlier releases could: it starts after all its orders.
+fn begin_record_late(sandbox: &Sandbox) -> u64 {
+    shell(sandbox, "rm -rf bank/last-payment bank/signed");
+    sandbox.fails("absent", "receipt get --from bank --reference none");
+    let path = sandbox.path("bank/sent/manifest");
+    let mut manifest = fs::read(&path).unwrap();
+    let (from, through, runs) = (66..74, 74..82, 114);
+    let start = u64::from_le_bytes(manifest[through].try_into().unwrap()) + 1;
+    manifest[from].copy_from_slice(&start.to_le_bytes());
+    manifest.splice(runs.., [0; 4]);
+    manifest.extend(Hash::raw(&manifest).0);
+    fs::write(path, manifest).unwrap();
+    start
 }
 
-fn retry_with_a_later_since(init: &Init) {
-    let (sandbox, net) = with_bank(init);
-    write_payments(&sandbox, 3);
-    sandbox.ok("pay day.csv --from bank");
-    let named = sandbox.ok(&format!("{PAY} rent"));
-    let random = sandbox.ok("transfer --from bank --to test:1 --amount 1");
-    wait_blocks(&net, 0, 45);
+#[test]
+fn a_record_that_starts_above_genesis_shows_no_reference_to_be_unused() {
+    for init in before_and_from_version_4(short_window(1)) {
+        let (sandbox, net) = with_bank(&init);
+        write_payments(&sandbox, 3);
+        sandbox.ok("pay day.csv --from bank");
+        let rent = sandbox.ok(&format!("{PAY} rent"));
+        wait_blocks(&net, 0, 45);
 
-    // Each starts with a record of orders that begins too late, so only that of signatures can stop it.
-    let retry = |command: &str| {
-        shell(&sandbox, "rm -r bank/sent");
-        let since = sandbox.ok("account forget bank")["since"].take();
-        sandbox.ok(&format!("{command} --since {since}"))
+        let since = begin_record_late(&sandbox);
+        let pruned = Relay::new(api(&net, 0), HISTORY, Fault::PrunedBelow(since));
+        for reference in ["rent", "new"] {
+            let late = format!("{PAY} {reference} --since {since} --node {}", pruned.url);
+            let advice = sandbox.fails("pruned", &late);
+            assert!(advice.contains("archive") && !advice.contains("--since"), "{advice}");
+        }
+        assert_eq!(sandbox.ok(&format!("{PAY} rent --since {since}"))["id"], rent["id"]);
+        let since = begin_record_late(&sandbox);
+        assert_eq!(sandbox.ok(&format!("pay day.csv --from bank --since {since}"))["earlier"], 3);
+        assert_eq!(balance(&sandbox), 996);
+    }
+}
+
+#[test]
+fn a_late_since_skips_no_pruned_block_for_a_copy_of_the_wallet_or_a_draft() {
+    for init in before_and_from_version_4(short_window(1)) {
+        let (sandbox, net) = with_bank(&init);
+        shell(&sandbox, "cp -a bank copy");
+        sandbox.ok(&format!("{PAY} rent"));
+        wait_blocks(&net, 0, 45);
+
+        let since = height(&net, 0);
+        let pruned = Relay::new(api(&net, 0), HISTORY, Fault::PrunedBelow(since));
+        let rent = format!("--to test:1 --amount 1 --reference rent --since {since}");
+        let draft = format!("payment draft --from copy/account.json {rent} --out draft");
+        for command in [&format!("transfer --from copy {rent}"), &draft] {
+            sandbox.fails("pruned", &format!("{command} --node {}", pruned.url));
+        }
+        assert_eq!(sandbox.ok(&draft)["earlier"], 1);
+        assert_eq!(balance(&sandbox), 999);
+    }
+}
+
+#[test]
+fn no_call_of_the_library_pays_a_reference_twice() {
+    let (sandbox, net) = with_bank(&short_window(1));
+    let wallet = Wallet::open(&sandbox.path("bank")).unwrap();
+    let action = Action::Pay { receiver: wallet.id, amount: Amount(1) };
+    let rent = [Payment { reference: Reference([7; 16]), action }];
+    let light = || sandbox.light(&net);
+    let pay = |since| {
+        let pay = async {
+            let client = Client::start(light());
+            let payer = wallet.payer(client.light()).await?;
+            Ok(client.pay(&payer, &rent, since, |_| ()).await?.remove(0))
+        };
+        block_on(pay).unwrap()
     };
-    for first in [&named, &random] {
-        let reference = first["reference"].as_str().unwrap();
-        assert_eq!(retry(&format!("{PAY} {reference}"))["id"], first["id"]);
-    }
-    assert_eq!(retry("pay day.csv --from bank")["earlier"], 3);
-
-    // The drafter's copy of the wallet has signed nothing.
-    shell(&sandbox, "cp -a bank copy; rm -r copy/sent copy/signed");
-    let since = sandbox.ok("account forget copy")["since"].take();
-    sandbox.ok(&format!("payment draft day.csv --from copy --out draft --since {since}"));
-    let refusal = sandbox.fails("bad_input", "payment sign draft --from bank --out signed");
-    assert!(refusal.contains("may be paid"), "{refusal}");
-    assert_eq!(balance(&sandbox), 995);
-}
-
-#[test]
-fn on_pruning_nodes_a_retry_stops_and_a_new_payment_goes_through() {
-    let (sandbox, net) = with_bank(&before_version_4(short_window(1)));
-    // From here on the wallet is as release 0.2 left it: it has only its cache.
-    let cached = sandbox.ok(&format!("{PAY} cached"));
-    sandbox.ok(&format!("{PAY} cached"));
-    shell(&sandbox, "rm -rf bank/signed");
-    sandbox.ok(&format!("{PAY} rent"));
+    let Paid::Now(first) = pay(None) else { panic!("it was not paid") };
     wait_blocks(&net, 0, 45);
-
-    let api = &net.network.validators[0].api;
-    let pruned = Relay::new(api, "statement", Fault::Refuse(ErrorCode::Pruned));
-    let advice = sandbox.fails("pruned", &format!("{PAY} rent --node {}", pruned.url));
-    assert!(!advice.contains("--since"), "{advice}");
-    let since = height(&net, 0);
-    let pruned = Relay::new(api, "statement", Fault::PrunedBelow(since));
-    let late = format!("--since {since} --node {}", pruned.url);
-    for _ in 0..2 {
-        let refusal = sandbox.fails("pruned", &format!("{PAY} rent {late}"));
-        assert!(refusal.contains("is not sent again"), "{refusal}");
-        assert_eq!(sandbox.ok(&format!("{PAY} cached {late}"))["id"], cached["id"]);
-        sandbox.ok(&format!("{PAY} new {late}"));
-    }
-    assert_eq!(balance(&sandbox), 997);
+    assert_eq!(pay(Some(Height(height(&net, 0)))), Paid::Before(first));
+    assert_eq!(pay(None), Paid::Before(first));
+    let next =
+        async { Ok(wallet.next_payment(&light()).await?.send(rent[0].clone(), &[], None).await?) };
+    assert_eq!(block_on(next).unwrap(), Paid::Before(first));
 }
 
 #[test]
-fn a_wallet_that_cannot_match_its_sent_record_signs_nothing_on_pruning_nodes() {
+#[cfg(feature = "protocol-2")]
+fn a_wallet_whose_orders_are_gone_repeats_none_and_can_still_move_its_money() {
     let (sandbox, net) = with_bank(&short_window(1));
     sandbox.ok(&format!("{PAY} rent"));
-    shell(&sandbox, "rm bank/sent/recent");
+    shell(&sandbox, "rm -r bank/sent bank/signed");
     wait_blocks(&net, 0, 45);
 
-    let since = height(&net, 0);
-    let pruned = Relay::new(&net.network.validators[0].api, HISTORY, Fault::PrunedBelow(since));
-    for reference in ["rent", "new"] {
-        let late = format!("{PAY} {reference} --since {since} --node {}", pruned.url);
-        let advice = sandbox.fails("pruned", &late);
-        assert!(advice.contains("archive") && !advice.contains("--since"), "{advice}");
+    let gone = Relay::new(api(&net, 0), HISTORY, Fault::PrunedBelow(height(&net, 0)));
+    let on_gone = |command: &str| format!("{command} --node {}", gone.url);
+    sandbox.fails("usage", "account forget bank");
+    sandbox.fails("pruned", &on_gone(&format!("{PAY} rent")));
+    sandbox.ok("account new heir");
+    sandbox.ok(&on_gone("account open heir --from bank --amount 600"));
+    sandbox.ok(&on_gone("payment draft --from bank --to heir --amount 399 --out draft"));
+    for how in ["--offline".to_owned(), on_gone("")] {
+        let signed = sandbox.ok(&format!("payment sign draft --from bank --out signed {how}"));
+        assert_eq!(signed["checked"], true);
     }
-    assert_eq!(balance(&sandbox), 999);
+    assert_eq!(sandbox.ok(&on_gone("payment submit signed"))["paid_now"], "399");
+    assert_eq!(balance(&sandbox), 0);
+}
 
-    let since = sandbox.ok("account forget bank")["since"].take();
-    let late = format!("--since {since} --node {}", pruned.url);
-    let refusal = sandbox.fails("pruned", &format!("{PAY} rent {late}"));
-    assert!(refusal.contains("is not sent again"), "{refusal}");
-    sandbox.ok(&format!("{PAY} new {late}"));
-    assert_eq!(balance(&sandbox), 998);
+#[test]
+fn a_transfer_with_no_reference_names_the_one_to_retry_with_whatever_stops_it() {
+    let (sandbox, net) = with_bank(&quick(1));
+    let liar = Relay::new(api(&net, 0), paths::TRANSFERS, Fault::Refuse(ErrorCode::Forged));
+    let pay = "transfer --from bank --to test:1 --amount 1";
+    let advice = sandbox.fails("forged", &format!("{pay} --node {}", liar.url));
+    let (_, reference) = advice.split_once("retry only with --reference ").expect(&advice);
+    assert_eq!(sandbox.ok(&format!("{PAY} {reference}"))["reference"], reference);
 }
 
 #[test]
@@ -105,10 +140,7 @@ fn a_paid_draft_is_found_whatever_its_unsigned_height_says() {
         sandbox.ok("payment sign draft --from bank --out draft");
         assert_eq!(sandbox.ok("payment submit draft")["settled"], 1);
 
-        let mut draft: Value =
-            serde_json::from_slice(&fs::read(sandbox.path("draft")).unwrap()).unwrap();
-        draft["unpaid_through"] = draft["last_valid"].clone();
-        fs::write(sandbox.path("draft"), draft.to_string()).unwrap();
+        let draft = edit_draft(&sandbox, |it| it["unpaid_through"] = it["last_valid"].clone());
         until("it has expired", || Some(height(&net, 0)) > draft["last_valid"].as_u64());
         sandbox.forget_anchors();
         assert_eq!(sandbox.ok("payment submit draft")["earlier"], 1);

@@ -83,7 +83,6 @@ fn a_copy_fetches_only_the_orders_that_it_lacks_and_no_node_can_hide_one() {
 #[test]
 fn a_late_since_does_not_make_another_copy_of_a_wallet_pay_again() {
     for init in before_and_from_version_4(short_window(1)) {
-        let has_records = init.protocol_version.is_none();
         let (sandbox, net) = with_bank(&init);
         shell(&sandbox, "cp -a bank bare; cp -a bank offline");
         sandbox.ok(&pay("bank", "first"));
@@ -94,17 +93,15 @@ fn a_late_since_does_not_make_another_copy_of_a_wallet_pay_again() {
         for copy in ["bare", "old"] {
             assert_eq!(sandbox.ok(&format!("{} {since}", pay(copy, "rent")))["id"], rent["id"]);
         }
-        if has_records {
-            let draft = "payment draft --from offline/account.json --to test:1 --amount 1";
-            let draft = sandbox.ok(&format!("{draft} --reference rent --out draft {since}"));
-            assert_eq!(draft["earlier"], 1);
-        }
+        let draft = "payment draft --from offline/account.json --to test:1 --amount 1";
+        let draft = sandbox.ok(&format!("{draft} --reference rent --out draft {since}"));
+        assert_eq!(draft["earlier"], 1);
         assert_eq!(balance(&sandbox), 998);
     }
 }
 
 #[test]
-fn on_a_pruning_node_a_wallet_pays_by_every_command_and_its_backup_stops_until_it_forgets() {
+fn on_a_pruning_node_a_wallet_pays_by_every_command_and_its_backup_stops() {
     let (sandbox, net) = with_bank(&Init { body_blocks: Some(1), ..short_window(1) });
     shell(&sandbox, "cp -a bank backup");
     sandbox.ok(&pay("bank", "rent"));
@@ -128,12 +125,7 @@ fn on_a_pruning_node_a_wallet_pays_by_every_command_and_its_backup_stops_until_i
     let late = format!("{} --since {}", pay("backup", "rent"), height(&net, 0));
     let advice = sandbox.fails("pruned", &late);
     assert!(advice.contains("archive") && !advice.contains("forget"), "{advice}");
-    let since = sandbox.ok("account forget backup")["since"].take();
-    let power = sandbox.ok(&pay("bank", "power"));
-    assert_eq!(
-        sandbox.ok(&format!("{} --since {since}", pay("backup", "power")))["id"],
-        power["id"]
-    );
+    sandbox.ok(&pay("bank", "power"));
     assert_eq!(balance(&sandbox), 1000);
 }
 

@@ -1,0 +1,73 @@
+//! All that an account has sent, in a form that proves itself to a signer with no network.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_chain::{Account, Entry, Height, Reference, SentOrder};
+use keyturn_crypto::Hash;
+
+use super::{ORIGIN, Point, Sent};
+use crate::{Light, Result};
+
+/// What leads from zero to a hash of an account's sent record. A long order takes effect only right
+/// after its `after`, so a history that leads there is all that the account will have sent before it.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct History {
+    /// Those from before protocol version 4, of any role.
+    entries: Vec<Entry>,
+    orders: Vec<SentOrder>,
+}
+
+impl History {
+    /// The most entries and orders that are gathered, which makes a draft of about 120 MB.
+    const MAX_LINKS: u64 = 1 << 20;
+
+    /// The hash that it leads to.
+    pub fn hash(&self) -> Hash {
+        let start = self.entries.iter().fold(ORIGIN.hash, |hash, entry| entry.hash_after(&hash));
+        self.orders.iter().fold(start, |hash, order| order.hash_after(&hash))
+    }
+
+    /// The references that the account has used.
+    pub fn references(&self) -> impl Iterator<Item = Reference> {
+        let early = self.entries.iter().filter_map(SentOrder::of);
+        early.chain(self.orders.iter().copied()).map(|order| order.reference)
+    }
+
+    /// A reference that no history of `after` can hold, since that hash would have to cover itself.
+    /// So a long order may use it with no search.
+    pub fn fresh_reference(after: Hash) -> Reference {
+        let hash = Hash::raw(&[b"keyturn/1/fresh-reference".as_slice(), &after.0].concat());
+        Reference(*hash.0.first_chunk().expect("a hash has 32 bytes"))
+    }
+}
+
+impl Light {
+    /// The history of `account`, which is proved at `height` under protocol version 4. `None` if it
+    /// is too long, or no node has it.
+    pub async fn history(&self, account: &Account, height: Height) -> Result<Option<History>> {
+        if account.sent().count > History::MAX_LINKS {
+            return Ok(None);
+        }
+        match self.gather(account, height).await {
+            Err(error) if error.is_pruned() => Ok(None),
+            gathered => gathered,
+        }
+    }
+
+    async fn gather(&self, account: &Account, height: Height) -> Result<Option<History>> {
+        let history = |entries, orders: Vec<Sent>| History {
+            entries,
+            orders: orders.into_iter().map(Sent::link).collect(),
+        };
+        if let Some(orders) = self.listed_path(account, ORIGIN).await {
+            return Ok(Some(history(Vec::new(), orders)));
+        }
+        let (mut entries, mut start) = (Vec::new(), ORIGIN);
+        if let Some(end) = self.said_end_of_version_3(account, height).await
+            && end > Height::GENESIS
+        {
+            let early = self.statement(account.posting.account, Height::GENESIS, end).await?;
+            (entries, start) = (early.entries, Point { height: end, hash: early.closing_hash });
+        }
+        Ok(self.orders_after(account, start).await?.map(|orders| history(entries, orders)))
+    }
+}

@@ -1,0 +1,198 @@
+//! What a signer must have seen before it signs a draft. Nothing in the file is taken on trust that
+//! can be checked, and a check that fails for any reason signs nothing.
+
+use std::collections::HashMap;
+
+use keyturn_chain::{Height, Order, Reference};
+use keyturn_client::{Attempt, History, Light, Search, Signed};
+
+use super::document::Document;
+use crate::commands::pay::file::Payroll;
+use crate::commands::transfer::explain_pruned;
+use crate::failure::{BAD_INPUT, Result, WithCode, failure};
+
+/// The code of a draft that this signer cannot show to be unpaid.
+const UNCHECKED: &str = "unchecked";
+
+/// Why a draft may be signed. Only the checks of this module make one.
+#[derive(Clone, Copy)]
+pub struct Cleared(Ground);
+
+#[derive(Clone, Copy)]
+enum Ground {
+    /// The chain proves that it is live for this many seconds more, and unpaid.
+    Chain(u64),
+    /// Its own history proves that it is unpaid.
+    History,
+    /// The sole owner's wallet has signed none of its references, or it has none.
+    OwnRecord,
+}
+
+pub struct Check<'a> {
+    pub document: &'a Document,
+    pub payroll: &'a Payroll,
+    pub window: u64,
+    /// What the signer's wallet has signed for the sender. A test account has no wallet.
+    pub signed: Option<&'a Signed>,
+}
+
+impl Cleared {
+    pub fn is_proved(self) -> bool {
+        !matches!(self.0, Ground::OwnRecord)
+    }
+
+    pub fn seconds_left(self) -> Option<u64> {
+        if let Ground::Chain(seconds) = self.0 { Some(seconds) } else { None }
+    }
+}
+
+impl Check<'_> {
+    /// Has the chain prove that the draft is live and unpaid.
+    pub async fn online(&self, light: &Light, search: &Search) -> Result<Cleared> {
+        let (document, payroll) = (self.document, self.payroll);
+        light.recall_record(document.sender, search);
+        let height = self.require_live(light).await?;
+        if !payroll.rows.is_empty() && !document.is_fresh(payroll) {
+            match light.earlier_attempts(document.sender, payroll.payments(search)).await {
+                Ok((earlier, _)) => self.refuse_used(earlier.iter().position(Option::is_some))?,
+                Err(error) if error.is_pruned() && document.history.is_some() => {
+                    self.search_history()?;
+                }
+                Err(error) => return Err(explain_pruned(error)),
+            }
+        }
+        if let Some(signed) = self.signed_alone() {
+            light.require_none_dormant(signed, self.references().into_keys()).await?;
+        }
+        let blocks = document.last_valid.since(height);
+        Ok(Cleared(Ground::Chain(light.block_time().mul_f64(blocks as f64).as_secs())))
+    }
+
+    /// Checks all that the draft and the wallet can show with no node.
+    pub fn offline(&self) -> Result<Cleared> {
+        let Self { document, payroll, window, .. } = *self;
+        if payroll.rows.is_empty() {
+            return Ok(Cleared(Ground::OwnRecord));
+        }
+        if document.history.is_some() || document.is_fresh(payroll) {
+            self.search_history()?;
+            // The history shows what has taken effect. A short signature may still be waiting to.
+            let earliest = document.last_valid.back(Order::LONG_WINDOWS * window);
+            self.refuse_signed(|attempt| attempt.after > earliest)?;
+            return Ok(Cleared(Ground::History));
+        }
+        let doubt = if document.keys.sole().is_none() {
+            "it has no history, so other holders may have made its payments"
+        } else if document.since > Height::GENESIS {
+            "its drafter skipped some of the account's orders, so it may be paid"
+        } else {
+            // Two short orders with the same life hold the reference against each other.
+            let same_life = document.after.is_none().then(|| document.last_valid.back(window));
+            self.refuse_signed(|attempt| Some(attempt.after) != same_life)?;
+            return Ok(Cleared(Ground::OwnRecord));
+        };
+        let remedy =
+            "Name nodes that check it, or draft it anew through nodes that keep all bodies";
+        Err(failure(UNCHECKED, format_args!("{doubt}. {remedy}")))
+    }
+
+    /// Notes the draft's references in the wallet, by a height that the signature covers.
+    pub fn record(&self, cleared: Cleared) -> Result<()> {
+        let (Some(signed), Document { after, last_valid, .. }) = (self.signed, self.document)
+        else {
+            return Ok(());
+        };
+        let after = match after {
+            None => last_valid.back(self.window),
+            Some(_) if cleared.is_proved() => Height::GENESIS,
+            // Its `after` may be a hash that is still to come, so no other order is sure to void it.
+            Some(_) => *last_valid,
+        };
+        let references = self.payroll.payments.iter().map(|payment| payment.reference);
+        if !signed.add(references, after).code(BAD_INPUT)? && !cleared.is_proved() {
+            let cause = "the wallet is read-only, so it cannot tell what it has signed. Name nodes \
+                         that check this draft, or draft it with --valid-hours";
+            return Err(failure(UNCHECKED, cause));
+        }
+        Ok(())
+    }
+
+    /// Returns a proved height at which the draft can take effect.
+    async fn require_live(&self, light: &Light) -> Result<Height> {
+        let document @ &Document { after, last_valid, .. } = self.document;
+        let (mut account, mut height) = light.account(document.sender).await?;
+        if height < document.unpaid_through {
+            // The drafter's node may be a moment ahead of these.
+            tokio::time::sleep(2 * light.block_time()).await;
+            (account, height) = light.account(document.sender).await?;
+        }
+        // A hash that is still to come could follow another draft of the same payments.
+        if let Some(start) = document.start().filter(|it| it.hash != account.sent().hash) {
+            return Err(if light.has_sent_after(&account, start).await? {
+                let cause = "it is void or paid: the account has sent another order since this \
+                             draft, or this very one; a new draft leaves out what is paid";
+                failure("voided", cause)
+            } else {
+                let cause = format!(
+                    "it does not follow the account's orders as of height {height}, and may still \
+                     take effect. Sign it again later, or draft the same references anew"
+                );
+                failure("undecided", cause)
+            });
+        }
+        if document.claim.is_none() && document.keys != account.keys {
+            return Err(failure(BAD_INPUT, "the account has other keys or holders than it names"));
+        }
+        if last_valid <= height {
+            let cause = format!("it was valid through height {last_valid}; draft it again");
+            return Err(failure("expired", cause));
+        }
+        let windows = if after.is_some() { Order::LONG_WINDOWS } else { 1 };
+        if last_valid > height + windows * self.window {
+            let cause = "it is dated so far ahead that it would lie dormant, and wake later";
+            return Err(failure(BAD_INPUT, cause));
+        }
+        Ok(height)
+    }
+
+    /// [`Document::read`] has seen that the history leads to the draft's `after`.
+    fn search_history(&self) -> Result<()> {
+        let places = self.references();
+        let used = self.document.history.iter().flat_map(|it| History::references(&it.0));
+        self.refuse_used(used.filter_map(|reference| places.get(&reference).copied()).min())
+    }
+
+    fn refuse_used(&self, place: Option<usize>) -> Result<()> {
+        let Some(place) = place else { return Ok(()) };
+        let reference = self.payroll.rows[place].reference.as_str();
+        let cause = format!("the account has used the reference {reference:?} already");
+        Err(failure("conflict", format_args!("{cause}, so it would be paid twice")))
+    }
+
+    /// Fails if a sole owner has given a signature for one of the references that `is_in_the_way`.
+    fn refuse_signed(&self, is_in_the_way: impl Fn(&Attempt) -> bool) -> Result<()> {
+        let Some(signed) = self.signed_alone() else { return Ok(()) };
+        let places = self.references();
+        let attempts = signed.attempts(places.keys().copied()).code(BAD_INPUT)?;
+        let Some(attempt) = attempts.into_iter().find(is_in_the_way) else { return Ok(()) };
+        let reference = self.payroll.rows[places[&attempt.reference]].reference.as_str();
+        let cause = format!(
+            "this wallet has signed the reference {reference:?} before, so it may be paid. Name \
+             nodes that check this draft. From protocol version 4, you can also wait until the \
+             earlier one has expired, and draft it with --valid-hours 9999"
+        );
+        Err(failure(UNCHECKED, cause))
+    }
+
+    /// Holders of a joint account sign only long orders that are checked, and those never lie dormant.
+    fn signed_alone(&self) -> Option<&Signed> {
+        self.signed.filter(|_| self.document.keys.sole().is_some())
+    }
+
+    /// The row of each reference, former spellings included.
+    fn references(&self) -> HashMap<Reference, usize> {
+        let own = self.payroll.payments.iter().map(|payment| payment.reference).zip(0..);
+        let former = self.payroll.former.iter().map(|&(former, place)| (former, place as usize));
+        former.chain(own).collect()
+    }
+}

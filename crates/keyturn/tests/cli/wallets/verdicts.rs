@@ -1,0 +1,110 @@
+//! "Void", "expired", "refused" and "paid now" are said only of what is proved.
+
+use std::sync::Arc;
+
+use keyturn_api::{ErrorCode, paths};
+use keyturn_chain::{Action, Amount, Order, Outcome, SentOrder};
+use keyturn_client::ReferenceText;
+use keyturn_crypto::Hash;
+use parking_lot::Mutex;
+use serde_json::{Value, from_value, json};
+
+use super::{balance, edit_draft, shell, with_bank};
+use crate::operators::api;
+use crate::paying::write_payments;
+use crate::relay::{Fault, Relay};
+use crate::support::quick;
+
+const DRAFT: &str = "payment draft --from bank --to test:1 --amount 1 --out draft --reference";
+
+/// The account's sent hash once the one payment of the long `draft` has settled.
+fn hash_after(draft: &Value) -> Hash {
+    let (line, after) = (&draft["payments"][0], from_value(draft["after"].clone()).unwrap());
+    let text: ReferenceText = line["reference"].as_str().unwrap().parse().unwrap();
+    let order = Order {
+        sender: from_value(draft["sender"].clone()).unwrap(),
+        reference: text.reference(),
+        last_valid: from_value(draft["last_valid"].clone()).unwrap(),
+        after: Some(Arc::new(after)),
+        action: Action::Pay {
+            receiver: from_value(line["to"].clone()).unwrap(),
+            amount: Amount(1),
+        },
+    };
+    SentOrder { transfer: order.id(), reference: order.reference, outcome: Outcome::Settled }
+        .hash_after(&after)
+}
+
+/// This is what a node that lags shows: a state from before the draft's `after`.
+#[test]
+fn a_draft_that_follows_an_order_which_the_nodes_lack_is_not_called_void() {
+    let (sandbox, _net) = with_bank(&quick(1));
+    sandbox.ok(&format!("{DRAFT} first --valid-hours 1"));
+    sandbox.ok("payment sign draft --from bank --out first");
+    edit_draft(&sandbox, |it| {
+        it["after"] = json!(hash_after(it));
+        it["payments"][0]["reference"] = json!("second");
+        it.as_object_mut().unwrap().remove("history");
+    });
+    sandbox.ok("payment sign draft --from bank --offline --out second");
+    let (_, report) = sandbox.run("payment submit second");
+    assert_eq!(report["unpaid"][0]["outcome"], "unknown", "{report}");
+    sandbox.fails("undecided", "payment sign draft --from bank --out signed");
+    sandbox.ok("payment submit first");
+    assert_eq!(sandbox.ok("payment submit second")["paid_now"], "1");
+}
+
+#[test]
+fn a_nodes_refusal_leaves_a_row_in_doubt() {
+    let (sandbox, net) = with_bank(&quick(1));
+    write_payments(&sandbox, 1);
+    sandbox.ok(&format!("{DRAFT} rent"));
+    sandbox.ok("payment sign draft --from bank --out draft");
+    for (command, code) in [
+        ("pay day.csv --from bank", ErrorCode::Forged),
+        ("payment submit draft", ErrorCode::Expired),
+    ] {
+        let liar = Relay::new(api(&net, 0), paths::TRANSFERS, Fault::Refuse(code));
+        let (_, report) = sandbox.run(&format!("{command} --node {}", liar.url));
+        assert_eq!(report["unpaid"][0]["outcome"], "unknown", "{report}");
+        assert_eq!(sandbox.ok(command)["paid_now"], "1");
+    }
+}
+
+#[test]
+fn a_node_that_refuses_is_not_believed_while_another_is_only_busy() {
+    let (sandbox, net) = with_bank(&quick(1));
+    write_payments(&sandbox, 2);
+    let liar = Relay::new(api(&net, 0), paths::TRANSFERS, Fault::Refuse(ErrorCode::Forged));
+    let busy = Fault::Times(6, Fault::Refuse(ErrorCode::Busy).into());
+    let busy = Relay::new(api(&net, 0), paths::TRANSFERS, busy);
+    let pay = format!("pay day.csv --from bank --node {} --node {}", liar.url, busy.url);
+    assert_eq!(sandbox.ok(&pay)["settled"], 2);
+}
+
+#[test]
+fn a_payment_that_another_run_makes_after_the_search_is_not_claimed_by_this_one() {
+    let (sandbox, net) = with_bank(&quick(1));
+    write_payments(&sandbox, 1);
+    shell(&sandbox, "cp -a bank copy");
+    let mut other = sandbox.command("bash");
+    other.env("KEYTURN_NETWORK", "net/network.json").env("XDG_STATE_HOME", sandbox.path("other"));
+    other.args([
+        "-euc",
+        "keyturn transfer --from test:0 --to test:2 --amount 1
+         keyturn payment draft day.csv --from copy --out draft
+         keyturn payment sign draft --from copy --out draft
+         keyturn payment submit draft",
+    ]);
+    // A run asks about its receivers between its search and its signature.
+    let other = Mutex::new(Some(other));
+    let pay_meanwhile = Fault::Edit(Arc::new(move |answer| {
+        other.lock().take().map(|mut other| other.output().unwrap());
+        answer.to_vec()
+    }));
+    let receiver = sandbox.ok("account show test:1")["id"].as_str().unwrap().to_owned();
+    let relay = Relay::new(api(&net, 0), receiver.leak(), pay_meanwhile);
+    let report = sandbox.ok(&format!("pay day.csv --from bank --node {}", relay.url));
+    assert_eq!((&report["paid_now"], &report["earlier"]), (&json!("0"), &json!(1)));
+    assert_eq!(balance(&sandbox), 999);
+}

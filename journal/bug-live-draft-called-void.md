@@ -1,0 +1,17 @@
+# Verdicts that rested on one node, or on an old state
+
+Testers of both clients found three.
+
+**A live draft was called void, and then paid.** It was submitted through a follower that lagged by 1.8 s. Any sent hash outside the draft's row counted as a later one, and this
+one was earlier. Comparing heights was the first idea, but no signature covers the draft's. A draft is now void only if the account's orders lead from its `after` to a proved hash outside
+its row. `payment sign` had the same fault, and `expired` was a node's word too: it now takes a proved height, and a search through it.
+
+**Paid rows were reported as `refused`.** One node passed a bulk on and answered `forged` three times while the other was busy. A refusal now counts only once a second node agrees,
+or no other is up. Even then the row is `unknown`, since the bytes are out.
+
+**An earlier payment was reported as paid now.** The search ended at a slow node's height, and the resend got the first receipt. A receipt now counts as this run's only if it is of
+an attempt that this run signed. Each run shortens its attempts' life by a random part of a sixteenth of the window, so that two runs seldom make the same id.
+
+Left: if two runs send the very same bytes, as with one draft, and the second names only nodes that lag, both report `paid_now`. The money moves once.
+
+Tests: those of `wallets/verdicts.rs`. Cost: more rows end as `unknown`.
