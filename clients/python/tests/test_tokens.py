@@ -12,7 +12,7 @@ from keyturn import Wallet
 MODULE, PIN = os.environ.get("KEYTURN_PKCS11_MODULE", ""), "a pin for tests"
 # The token's library reads its settings once, and needs its own OpenSSL, so it gets a new process.
 PROGRAM = """
-import sys, pytest
+import os, sys, pytest
 from keyturn import *
 
 directory, node, pin = sys.argv[1:]
@@ -21,11 +21,11 @@ client, shop = Client(genesis, [node]), Wallet.load_test(f"{directory}/net", 1).
 ann, bob, joint = (Wallet.load(name, pin) for name in ("ann", "bob", "joint"))
 
 for wrong, problem in ((None, "give its PIN"), ("wrong pin", "refuses the PIN")):
-    wallet = Wallet.load("ann", wrong)
-    # More tries than the token allows.
+    # More tries than the token allows, each as a new run of a job makes it.
     for _ in range(12):
         with pytest.raises(KeyFileError, match=problem):
-            client.pay(wallet, shop, 1, "INV-1")
+            client.pay(Wallet.load("ann", wrong), shop, 1, "INV-1")
+os.remove("ann/pin-refused")
 assert all(it.settled for it in client.pay_many(ann, [(shop, 1, f"P-{n}") for n in range(300)]))
 
 draft = client.draft(joint, [Payment(shop, 7, "INV-1")]).sign(ann, genesis)

@@ -35,4 +35,4 @@ pub use pay::{Drawn, NextPayment, Paid, Payer, Payment, Payments};
 pub use reference::ReferenceText;
 pub use sent::{Attempt, History, Point, Record, Search, Signed};
 pub use submit::{Answer, Client, Pending, Statistics};
-pub use wallet::{AccountFile, Wallet};
+pub use wallet::{AccountFile, Wallet, require_unreplaced};

@@ -2,15 +2,18 @@
 
 use std::path::{Path, PathBuf};
 
+use futures_util::future::try_join_all;
 use itertools::Itertools;
+use keyturn_api::ErrorCode;
 use keyturn_chain::{AccountId, Action, Format, Height, Reference, Rekeying};
 use keyturn_crypto::{Hash, KeyError, Keyring, Keys, Owner, Rule, SecretKey, Signer, Suite};
-use keyturn_files::{FileError, KeyDir, files};
+use keyturn_files::{FileError, KeyDir, Purpose, files, holds_keys, parse_key_name};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Light, Payer, Result, Search, Signed};
 
 const ACCOUNT_FILE: &str = "account.json";
+const NEW_WALLET: &str = "Replaced keys get no new power: make a new wallet, and name that";
 const RESTORE: &str = "If it is damaged, restore it from a backup";
 
 /// The public file `account.json`: all that someone needs to open the account or to pay it.
@@ -41,6 +44,27 @@ impl AccountFile {
         }
         Ok(file)
     }
+
+    /// As [`Self::read`], for keys that are to get power over an account. The file has a wallet's
+    /// first keys, so this refuses a wallet that has made later ones. See also [`require_unreplaced`].
+    pub fn read_for_new_use(path: &Path) -> Result<Self> {
+        let file = Self::read(path)?;
+        let real = path.canonicalize().map_err(FileError::at(path))?;
+        let wallet = if real.ends_with(ACCOUNT_FILE) { files::directory_of(&real) } else { &real };
+        let Some(first) = file.keys.sole().filter(|_| wallet.is_dir()) else { return Ok(file) };
+        let is_later = |key: &PathBuf| {
+            let name = key.file_stem().and_then(|stem| parse_key_name(stem.to_str()?));
+            name.is_some_and(|(scheme, number)| number > 0 || first.get(scheme).is_none())
+        };
+        // Whoever may not look into `keys/` has in effect only a copy of the public file.
+        let keys = KeyDir::new(wallet.join("keys"), None).paths().unwrap_or_default();
+        if keys.iter().any(is_later) {
+            let cause =
+                format!("the wallet has made keys to replace those in this file. {NEW_WALLET}");
+            return Err(FileError::at(path)(cause).into());
+        }
+        Ok(file)
+    }
 }
 
 /// A directory with `account.json`, the private keys in `keys/`, the record `signed/`, and the caches
@@ -67,10 +91,15 @@ impl Wallet {
         if path.exists() {
             return Err(FileError::at(directory)("it already holds a wallet").into());
         }
+        Purpose::Wallet.require_no_other(directory)?;
+        if holds_keys(directory)? {
+            let cause = "it already holds keys, perhaps of a node or a signer";
+            return Err(FileError::at(directory)(cause).into());
+        }
         let keys = make()?.into();
         let id = AccountId::of_owner(&keys);
         let file = AccountFile { format: Format, id, keys };
-        files::write_json(&path, &file).map_err(FileError::at(&path))?;
+        files::create_json(&path, &file).map_err(FileError::at(&path))?;
         Ok(Self { id, directory: directory.to_owned() })
     }
 
@@ -171,6 +200,25 @@ impl Payer {
         let missing = |cause| Error::MissingKey(format!("{cause}; {remedy}"));
         Ok(Self { account: id, signer: signer.map_err(missing)? })
     }
+}
+
+/// Refuses an `owner` with a holder whose own account has since been given other keys. A copy of
+/// `account.json` does not show that, and the keys may have been replaced since they were stolen.
+pub async fn require_unreplaced(light: &Light, owner: &Owner) -> Result<()> {
+    let check = async |keys: &Keys| {
+        let id = AccountId::of(keys);
+        match light.account(id).await {
+            Ok((account, _)) if account.keys.holders().contains(keys) => Ok(()),
+            Ok(_) => {
+                let cause = format!("the account {id} has replaced these keys. {NEW_WALLET}");
+                Err(FileError::at(Path::new(ACCOUNT_FILE))(cause).into())
+            }
+            // A holder needs no account of its own.
+            Err(error) if error.api_code() == Some(ErrorCode::NotFound) => Ok(()),
+            Err(error) => Err(error),
+        }
+    };
+    try_join_all(owner.holders().iter().map(check)).await.map(drop)
 }
 
 fn require_sole(owner: &Owner) -> Result<&Keys> {

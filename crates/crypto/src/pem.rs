@@ -11,7 +11,7 @@ use pkcs8::{
 };
 use zeroize::Zeroizing;
 
-use crate::{Scheme, SecretKey, Seed};
+use crate::{Hash, Scheme, SecretKey, Seed};
 
 /// Limits on the work that a file may ask for: 256 MiB for scrypt, and a few seconds for PBKDF2.
 const MAX_SCRYPT_BLOCKS: u128 = 1 << 21;
@@ -22,6 +22,9 @@ const MAX_PBKDF2_ROUNDS: u32 = 10_000_000;
 const SCRYPT_LOG_N: u8 = 14;
 const SCRYPT_R: u32 = 8;
 const SCRYPT_P: u32 = 8;
+
+/// Starts the line that names a file's key. PKCS#8 has no checksum, and every seed is a valid key.
+const FINGERPRINT_LABEL: &str = "Fingerprint: ";
 
 /// No message quotes a file's secrets.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -55,6 +58,13 @@ impl SecretKey {
         self.encode(passphrase).expect("a seed encodes, and the system has a random source")
     }
 
+    /// As [`Self::to_pem`], after a line with the key's fingerprint, by which damage shows. RFC 7468
+    /// allows text before a block, so other programs still read it.
+    pub fn to_file(&self, passphrase: Option<&str>) -> Zeroizing<String> {
+        let line = format!("{FINGERPRINT_LABEL}{}\n", self.public().fingerprint());
+        Zeroizing::new([line.as_str(), &self.to_pem(passphrase)].concat())
+    }
+
     /// Reads a key file, in PEM or DER form. A key that is not encrypted needs no passphrase, and
     /// ignores one.
     pub fn from_pem(
@@ -85,6 +95,9 @@ impl SecretKey {
         if info.public_key.is_some_and(|public| public.as_bytes() != Some(&key.public().bytes)) {
             return Err(PemError::Inconsistent("public key"));
         }
+        if stated_fingerprint(file.as_ref()).is_some_and(|it| it != key.public().fingerprint()) {
+            return Err(PemError::Inconsistent("fingerprint"));
+        }
         Ok(key)
     }
 
@@ -103,6 +116,11 @@ impl SecretKey {
         };
         Ok(document.to_pem(label, LineEnding::LF)?)
     }
+}
+
+/// Files of earlier releases and of other programs state none.
+fn stated_fingerprint(file: &[u8]) -> Option<Hash> {
+    str::from_utf8(file).ok()?.lines().next()?.strip_prefix(FINGERPRINT_LABEL)?.parse().ok()
 }
 
 fn seed_prefix(tag: u8) -> [u8; 2] {

@@ -53,7 +53,18 @@ pub fn read_genesis(path: &Path) -> Result<Genesis, FileError> {
 }
 
 pub fn write_json(path: &Path, value: &impl Serialize) -> io::Result<()> {
-    replace(path, (serde_json::to_string_pretty(value)? + "\n").as_bytes())
+    replace(path, json_of(value)?.as_bytes())
+}
+
+/// As [`write_json`], but it never replaces a file.
+pub fn create_json(path: &Path, value: &impl Serialize) -> io::Result<()> {
+    let mut replacement = Replacement::new(path)?;
+    replacement.write_all(json_of(value)?.as_bytes())?;
+    replacement.publish_by(NamedTempFile::persist_noclobber)
+}
+
+fn json_of(value: &impl Serialize) -> io::Result<String> {
+    Ok(serde_json::to_string_pretty(value)? + "\n")
 }
 
 /// Writes a file so that a crash leaves the old contents or the new ones.

@@ -4,11 +4,13 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
-use keyturn_crypto::{Keyring, Scheme, SecretKey};
+use keyturn_crypto::{Keyring, PemError, Scheme, SecretKey};
 use zeroize::Zeroizing;
 
-use super::FileError;
-use super::files::{create_directory, create_private, read, read_text, replace_private};
+use super::files::{
+    create_directory, create_private, directory_of, read, read_text, replace_private,
+};
+use super::{FileError, require_no_wallet};
 
 pub const PASSPHRASE_VARIABLE: &str = "KEYTURN_PASSPHRASE";
 pub const PASSPHRASE_FILE_VARIABLE: &str = "KEYTURN_PASSPHRASE_FILE";
@@ -42,14 +44,18 @@ impl KeyDir {
 
     /// Every file whose name ends in `.key`. A missing directory holds none.
     pub fn paths(&self) -> Result<Vec<PathBuf>, FileError> {
+        let mut paths = self.entries()?;
+        paths.retain(|path| path.extension().is_some_and(|extension| extension == "key"));
+        Ok(paths)
+    }
+
+    fn entries(&self) -> Result<Vec<PathBuf>, FileError> {
         let entries = match fs::read_dir(&self.dir) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
             entries => entries.map_err(FileError::at(&self.dir))?,
         };
         let paths: io::Result<Vec<_>> = entries.map(|entry| Ok(entry?.path())).collect();
-        let mut paths = paths.map_err(FileError::at(&self.dir))?;
-        paths.retain(|path| path.extension().is_some_and(|extension| extension == "key"));
-        Ok(paths)
+        paths.map_err(FileError::at(&self.dir))
     }
 
     pub fn read(&self, path: &Path) -> Result<KeyFile, FileError> {
@@ -85,17 +91,40 @@ impl KeyDir {
         create_directory(&self.dir, 0o700).map_err(FileError::at(&self.dir))?;
         let scheme = secret.public().scheme;
         let paths = self.paths()?;
+        self.require_passphrase_of(&paths)?;
         let names = paths.iter().filter_map(|path| parse_name(path));
         let last = names.filter(|name| name.0 == scheme).map(|name| name.1).max();
         let number = last.map_or(0, |last| last.saturating_add(1));
         let path = self.dir.join(format!("{scheme}.{number}.key"));
-        let text = secret.to_pem(self.passphrase());
+        let text = secret.to_file(self.passphrase());
         create_private(&path, text.as_bytes()).map_err(FileError::at(&path))?;
         Ok(KeyFile { path, number, secret })
     }
 
+    /// Refuses a passphrase that opens none of the sealed files among `paths`, if any is sealed. A
+    /// key that was written under it, or in the clear, would not be what the directory's users expect.
+    fn require_passphrase_of(&self, paths: &[PathBuf]) -> Result<(), FileError> {
+        let mut refusal = None;
+        for path in paths {
+            // A damaged key is no reason to make no new one.
+            let Ok(bytes) = read_private(path) else { continue };
+            if SecretKey::from_pem(&*bytes, None).err() != Some(PemError::NeedsPassphrase) {
+                continue;
+            }
+            match SecretKey::from_pem(&*bytes, self.passphrase()) {
+                Ok(_) => return Ok(()),
+                Err(cause) => refusal = Some((path, cause)),
+            }
+        }
+        let Some((path, cause)) = refusal else { return Ok(()) };
+        Err(FileError::at(path)(format!(
+            "{cause}, so no new key is written beside it. If it cannot be opened any more, move it \
+             elsewhere first"
+        )))
+    }
+
     /// Puts `file` under the passphrase, and says whether it was not yet. A crash leaves the old
-    /// file or the new one.
+    /// file or the new one. A symbolic link stays, and its target is encrypted.
     pub fn encrypt(&self, file: &KeyFile) -> Result<bool, FileError> {
         let path = &file.path;
         if SecretKey::from_pem(&*read_private(path)?, None).is_err() {
@@ -103,31 +132,71 @@ impl KeyDir {
         }
         let none =
             || FileError::at(path)(format!("give a passphrase in {PASSPHRASE_FILE_VARIABLE}"));
-        let text = file.secret.to_pem(Some(self.passphrase().ok_or_else(none)?));
-        replace_private(path, text.as_bytes()).map(|()| true).map_err(FileError::at(path))
+        let text = file.secret.to_file(Some(self.passphrase().ok_or_else(none)?));
+        let encrypt = || {
+            let real = path.canonicalize()?;
+            discard(&real, || replace_private(&real, text.as_bytes()))
+        };
+        encrypt().map(|()| true).map_err(FileError::at(path))
     }
 
-    /// Removes a key file and overwrites it. A file system may still hold old copies of its blocks.
+    /// Removes a key file and overwrites it, unless it has [another name](has_other_name). A file
+    /// system may still hold old copies of its blocks.
     pub fn erase(&self, file: &KeyFile) -> Result<(), FileError> {
-        let erase = || {
-            // A key may be kept read-only.
-            if fs::metadata(&file.path)?.permissions().readonly() {
-                fs::set_permissions(&file.path, fs::Permissions::from_mode(0o600))?;
-            }
-            let mut open = fs::OpenOptions::new().write(true).open(&file.path)?;
-            // The name goes first: a crash that left a file of zeros would keep the node from starting.
-            fs::remove_file(&file.path)?;
-            fs::File::open(&self.dir)?.sync_all()?;
-            let zeros = vec![0; open.metadata()?.len() as usize];
-            io::Write::write_all(&mut open, &zeros)?;
-            open.sync_all()
+        require_no_wallet(directory_of(&self.dir))?;
+        // Its name may have been given to another key since it was read.
+        if self.read(&file.path)?.secret.public() != file.secret.public() {
+            return Err(FileError::at(&file.path)("it now holds another key"));
+        }
+        self.erase_leftovers()?;
+        self.remove(&file.path)
+    }
+
+    /// Erases the temporary files of writers that were killed. No key is used before it has its name.
+    pub fn erase_leftovers(&self) -> Result<(), FileError> {
+        // The first form is this crate's, and the second that of the Python client.
+        let is_temporary = |name: &str| {
+            (name.starts_with(".tmp") && name.len() == ".tmpXXXXXX".len())
+                || (name.starts_with('.') && name.contains(".key.") && name.ends_with(".tmp"))
         };
-        erase().map_err(FileError::at(&file.path))
+        let mut paths = self.entries()?;
+        paths.retain(|path| path.file_name().and_then(|it| it.to_str()).is_some_and(is_temporary));
+        paths.iter().try_for_each(|path| self.remove(path))
+    }
+
+    fn remove(&self, path: &Path) -> Result<(), FileError> {
+        let unlink = || fs::remove_file(path).and_then(|()| fs::File::open(&self.dir)?.sync_all());
+        discard(path, unlink).map_err(FileError::at(path))
     }
 
     fn passphrase(&self) -> Option<&str> {
         self.passphrase.as_deref().map(String::as_str)
     }
+}
+
+/// Whether `path` is a symbolic link, or a file with several names. Its bytes then also belong to
+/// something else, such as a backup or another home.
+pub fn has_other_name(path: &Path) -> bool {
+    path.symlink_metadata().is_ok_and(|found| found.is_symlink() || found.nlink() > 1)
+}
+
+/// Has `unlink` take the name `path` from its file, and overwrites that file if it has no other.
+fn discard(path: &Path, unlink: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    if has_other_name(path) {
+        return unlink();
+    }
+    // A key may be kept read-only.
+    if fs::metadata(path)?.permissions().readonly() {
+        fs::set_permissions(path, fs::Permissions::from_mode(0o600))?;
+    }
+    let mut file = fs::OpenOptions::new().write(true).open(path)?;
+    // The name goes first: a crash that left a file of zeros would keep the node from starting.
+    unlink()?;
+    let found = file.metadata()?;
+    if found.nlink() == 0 {
+        io::Write::write_all(&mut file, &vec![0; found.len() as usize])?;
+    }
+    file.sync_all()
 }
 
 /// The passphrase that the environment gives, if any. An error names `user`, which wanted it.
@@ -181,16 +250,83 @@ pub fn parse_key_name(name: &str) -> Option<(Scheme, u32)> {
 mod tests {
     use super::*;
 
+    fn keys_in(dir: &Path, passphrase: Option<&str>) -> KeyDir {
+        KeyDir::new(dir.join("keys"), passphrase.map(|text| text.to_owned().into()))
+    }
+
+    fn new_key() -> SecretKey {
+        SecretKey::generate(Scheme::ED25519)
+    }
+
     #[test]
     fn a_read_only_key_is_erased_and_so_are_its_bytes() {
         let dir = tempfile::tempdir().unwrap();
-        let (keys, link) = (KeyDir::new(dir.path().join("keys"), None), dir.path().join("link"));
-        let file = keys.add(SecretKey::generate(Scheme::ED25519)).unwrap();
-        fs::hard_link(&file.path, &link).unwrap();
+        let keys = keys_in(dir.path(), None);
+        let file = keys.add(new_key()).unwrap();
+        let open = fs::File::open(&file.path).unwrap();
         fs::set_permissions(&file.path, fs::Permissions::from_mode(0o400)).unwrap();
         keys.erase(&file).unwrap();
         assert!(keys.paths().unwrap().is_empty());
-        assert!(fs::read(link).unwrap().iter().all(|byte| *byte == 0));
+        let left = io::read_to_string(open).unwrap();
+        assert!(!left.is_empty() && left.bytes().all(|byte| byte == 0));
+    }
+
+    #[test]
+    fn erasing_a_link_leaves_the_other_name_its_key() {
+        for is_symbolic in [false, true] {
+            let dir = tempfile::tempdir().unwrap();
+            let (keys, other) = (keys_in(dir.path(), None), dir.path().join("other"));
+            let file = keys.add(new_key()).unwrap();
+            let bytes = fs::read(&file.path).unwrap();
+            fs::hard_link(&file.path, &other).unwrap();
+            if is_symbolic {
+                fs::remove_file(&file.path).unwrap();
+                std::os::unix::fs::symlink(&other, &file.path).unwrap();
+            }
+            keys.erase(&file).unwrap();
+            assert!(keys.paths().unwrap().is_empty());
+            assert_eq!(fs::read(other).unwrap(), bytes);
+        }
+    }
+
+    #[test]
+    fn a_key_that_took_the_name_of_an_erased_one_is_not_erased_for_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let keys = keys_in(dir.path(), None);
+        let old = keys.add(new_key()).unwrap();
+        keys.erase(&old).unwrap();
+        assert_eq!(keys.add(new_key()).unwrap().path, old.path);
+        assert!(keys.erase(&old).is_err() && old.path.exists());
+    }
+
+    #[test]
+    fn no_key_is_written_that_the_passphrase_of_the_others_does_not_open() {
+        let dir = tempfile::tempdir().unwrap();
+        let keys = keys_in(dir.path(), Some("sesame"));
+        keys.add(new_key()).unwrap();
+        for wrong in [Some("sesmae"), None] {
+            let refusal = keys_in(dir.path(), wrong).add(new_key()).unwrap_err();
+            assert!(refusal.cause.contains("passphrase"), "{refusal}");
+        }
+        keys.add(new_key()).unwrap();
+        assert_eq!(keys.list().unwrap().len(), 2);
+    }
+
+    #[test]
+    fn a_flipped_bit_never_reads_as_another_key() {
+        let dir = tempfile::tempdir().unwrap();
+        let keys = keys_in(dir.path(), None);
+        let file = keys.add(SecretKey::from_seed(Scheme::ED25519, &[7; 32])).unwrap();
+        let whole = fs::read(&file.path).unwrap();
+        for bit in 0..8 * whole.len() {
+            let mut damaged = whole.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            fs::write(&file.path, damaged).unwrap();
+            match keys.read(&file.path) {
+                Ok(read) => assert_eq!(read.secret.public(), file.secret.public(), "bit {bit}"),
+                Err(error) => assert_eq!(error.path, file.path),
+            }
+        }
     }
 
     #[test]

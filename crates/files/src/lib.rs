@@ -4,15 +4,17 @@
 mod anchor;
 pub mod files;
 mod keys;
+mod purpose;
 
 use std::fmt;
 use std::path::{Path, PathBuf};
 
 pub use anchor::{AnchorError, AnchorFile};
 pub use keys::{
-    KeyDir, KeyFile, PASSPHRASE_FILE_VARIABLE, PASSPHRASE_VARIABLE, parse_key_name,
+    KeyDir, KeyFile, PASSPHRASE_FILE_VARIABLE, PASSPHRASE_VARIABLE, has_other_name, parse_key_name,
     passphrase_from_environment, read_private,
 };
+pub use purpose::{Purpose, holds_keys, require_no_wallet};
 
 /// A file that cannot be used, and why.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]

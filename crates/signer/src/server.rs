@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use keyturn_chain::encode;
 use keyturn_crypto::{Hash, SecretKey, Signer, Unsigned};
-use keyturn_files::{KeyFile, files};
+use keyturn_files::{KeyFile, Purpose, files};
 use parking_lot::{Mutex, RwLock};
 
 use crate::arbiter::{Arbiter, ConnectionId, LEASE, Served, Verdict};
@@ -47,11 +47,21 @@ pub struct Server {
 impl Server {
     /// Makes a signer's directory, with a credential for each role that names `address`.
     pub fn init(dir: &Path, address: &str, token: Option<&TokenSettings>) -> Result<()> {
-        ensure!(!Role::Operator.file_in(dir).exists(), "{} is a signer's already", dir.display());
+        Purpose::Signer.require_no_other(dir)?;
+        let (name, roles) = (dir.display(), [Role::Node, Role::Operator]);
+        ensure!(
+            !Purpose::Signer.is_of(dir) && roles.iter().all(|role| !role.file_in(dir).exists()),
+            "{name} is a signer's already. If its credentials are lost for good, make another \
+             directory, and move keys/ or token.json there"
+        );
+        ensure!(
+            token.is_none() || !keyturn_files::holds_keys(dir)?,
+            "{name} has keys already, in keys/ or by its token.json; to use those, name no token"
+        );
         // First, so that a wrong module, label or PIN leaves nothing behind.
         token.map(|token| Token::open(token, dir, None)).transpose()?;
         files::create_directory(dir, 0o700)?;
-        token.map(|token| token.write(dir)).transpose()?;
+        token.map(|token| token.create(dir)).transpose()?;
         Guard::init(dir)?;
         Credential::create(dir, Role::Node, address)?;
         Credential::create(dir, Role::Operator, address)?;
@@ -238,6 +248,10 @@ impl Server {
     ) -> Result<Reply> {
         policy::require(role, Role::Operator)?;
         let store = self.store.lock();
+        // Whatever keeps the keys from being read must stop the change, and not follow it.
+        store
+            .list()
+            .context("cannot read its keys; if they are under a new passphrase, restart it")?;
         let reply = change(store.as_ref())?;
         let keys = store.list()?;
         tracing::info!(keys = keys.len(), "the keys have changed");

@@ -12,6 +12,9 @@ use crate::client::Client;
 use crate::token::Token;
 use crate::{Credential, OPERATOR_CREDENTIAL_VARIABLE, Ownership, TokenSettings};
 
+/// While a directory has this file, no PIN is tried on its token.
+const PIN_REFUSED: &str = "pin-refused";
+
 /// Key files, a token or a signer. Sign with its keys through
 /// [`try_signing`](keyturn_crypto::try_signing).
 pub trait KeyStore: Send + Sync {
@@ -59,7 +62,7 @@ pub(crate) fn store_of_signer(dir: &Path, operator: &Credential) -> Result<Arc<d
     // Derived, so that the keys are found again if settings of release 0.2 are put back.
     let owner = Hash::of(Domain::new("keyturn/1/token-owner"), &operator.secret).0;
     settings.keys.get_or_insert(Ownership::inherited(*owner.first_chunk().expect("it is longer")));
-    let token = Token::open(&settings, dir, Some(dir.join("pin-refused")));
+    let token = Token::open(&settings, dir, Some(dir.join(PIN_REFUSED)));
     let named =
         || format!("cannot use the token that {} names", TokenSettings::path(dir).display());
     Ok(Arc::new(token.with_context(named)?))
@@ -68,7 +71,7 @@ pub(crate) fn store_of_signer(dir: &Path, operator: &Credential) -> Result<Arc<d
 /// The keys of a wallet: in the token that it names, or else in its `keys/`.
 pub fn local_store(dir: &Path) -> Result<Arc<dyn KeyStore>> {
     match TokenSettings::read(dir)? {
-        Some(settings) => Ok(Arc::new(Token::open(&settings, dir, None)?)),
+        Some(settings) => Ok(Arc::new(Token::open(&settings, dir, Some(dir.join(PIN_REFUSED)))?)),
         None => files_of(dir),
     }
 }

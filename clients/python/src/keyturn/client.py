@@ -29,6 +29,7 @@ from .queries import PAGE_ENTRIES, Queries
 from .reader import Account, Reader, VerifiedReceipt
 from .records import Records
 from .references import known_as, make_reference
+from .replaced import check_can_open, check_unreplaced
 from .searching import Intent, NewReference, Search, receipts_in
 from .sending import Conflict, Result
 from .signer import Signer
@@ -206,6 +207,7 @@ class Client:
         since: int = 0,
     ) -> VerifiedReceipt:
         """Opens and funds the account `keys.account_id`. It is as safe to repeat as `pay`."""
+        check_can_open(self._queries, keys)
         wallet.keep_opened(keys)
         return self._once(wallet, Open(keys, amount), reference, since)
 
@@ -285,6 +287,7 @@ class Client:
 
         With the file `grants`, a frozen account claims them, and only the new ones sign.
         """
+        check_unreplaced(self._queries, keys)
         return draft_rekey(self._queries, _id(sender), keys, valid_hours, grants)
 
     def check_draft(self, draft: Draft, wallet: Wallet | None = None, *, since: int = 0) -> float:

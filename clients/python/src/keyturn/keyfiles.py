@@ -17,8 +17,11 @@ from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption,
 from cryptography.x509 import ObjectIdentifier
 
 from . import pbes2
+from .encoding import encode
 from .errors import Invalid, KeyFileError, require
 from .files import write_file
+from .hashing import digest
+from .keys import PublicKey
 from .schemes import ED25519, ML_DSA_65, ML_DSA_87, PrivateKey, Scheme
 
 MAX_FILE_BYTES = 1 << 20
@@ -31,6 +34,7 @@ _SCHEMES = {
 # FIPS 204's k and l, and the length of an expanded key.
 _SHAPES = {ML_DSA_65: (6, 5, 4032), ML_DSA_87: (8, 7, 4896)}
 _PEM = re.compile(rb"-----BEGIN ([A-Z0-9 ]+)-----([^-]*)-----END \1-----")
+_FINGERPRINT = re.compile(rb"Fingerprint: ([0-9a-fA-F]{64})\r?\n")
 _SEED_TAG, _SEQUENCE_TAG = b"\x80", b"\x30"
 
 
@@ -61,7 +65,12 @@ def read_key(file: Path, passphrase: str | None) -> PrivateKey:
             _check_mode(file, os.fstat(opened.fileno()))
             data = opened.read(MAX_FILE_BYTES + 1)
         require(len(data) <= MAX_FILE_BYTES, "it is far too long for a key file")
-        return _private_key(_open(_der(data), passphrase))
+        key = _private_key(_open(_der(data), passphrase))
+        # Files of earlier releases and of other programs state no fingerprint.
+        if stated := _FINGERPRINT.match(data):
+            is_whole = stated[1].decode().lower() == _fingerprint(key)
+            require(is_whole, "it is damaged: its key does not have the fingerprint that it states")
+        return key
     except OSError as error:
         raise KeyFileError(f"cannot read the key {file}: {error.strerror}") from error
     except Invalid as error:
@@ -76,11 +85,18 @@ def write_key(file: Path, key: PrivateKey, passphrase: str | None) -> None:
     if passphrase:
         der, label = pbes2.encrypt(der, passphrase), f"ENCRYPTED {label}"
     lines = [
+        f"Fingerprint: {_fingerprint(key)}",
         f"-----BEGIN {label}-----",
         *wrap(b64encode(der).decode(), 64),
         f"-----END {label}-----",
     ]
     write_file(file, "".join(f"{line}\n" for line in lines).encode(), replace=False)
+
+
+def _fingerprint(key: PrivateKey) -> str:
+    """PKCS#8 has no checksum, and every seed is a valid key. RFC 7468 allows text before a block."""
+    scheme = next(it for it in _SCHEMES.values() if isinstance(key, it.private_type))
+    return digest("key", encode(PublicKey(scheme.id, key.public_key().public_bytes_raw()))).hex()
 
 
 def _check_mode(file: Path, status: os.stat_result) -> None:

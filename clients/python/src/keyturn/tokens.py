@@ -47,8 +47,11 @@ _sessions = _Sessions()
 class Token:
     """The keys that one wallet has in a token. It logs in when they are first needed."""
 
-    def __init__(self, module: str, label: str, prefixes: list[str], pin: str | None) -> None:
+    def __init__(
+        self, module: str, label: str, prefixes: list[str], pin: str | None, refusal_note: Path
+    ) -> None:
         self._module, self._label, self._pin = module, label, pin
+        self._refusal_note = refusal_note
         names = "|".join(scheme.name for scheme in SCHEMES)
         self._own = re.compile(f"(?:{'|'.join(prefixes)})({names})\\.[0-9]+")
         self._has_refused = False
@@ -62,9 +65,9 @@ class Token:
                 prefixes.append(f"keyturn/{from_hex(keys['owner']).hex()}/")
             if keys is None or keys["uses_unowned"]:
                 prefixes.append("keyturn/")
-            return Token(os.fspath(fields["module"]), fields["label"], prefixes, pin)
+            return Token(os.fspath(fields["module"]), fields["label"], prefixes, pin, note)
 
-        file = directory / FILE_NAME
+        file, note = directory / FILE_NAME, directory / "pin-refused"
         try:
             return read_json(file, "a token's settings", convert) if os.path.lexists(file) else None
         except Invalid as error:
@@ -121,8 +124,8 @@ class Token:
     def _log_in(self, pin: str) -> "pkcs11.Session":
         import pkcs11
 
-        # A loop that retries a payment must not use up the token's tries.
-        if not self._has_refused:
+        # Neither a loop nor a job that is run again and again may use up the token's tries.
+        if not (self._has_refused or self._refusal_note.exists()):
             library = pkcs11.lib(self._module)
             if _sessions.started_in.setdefault(self._module, os.getpid()) != os.getpid():
                 library.reinitialize()
@@ -134,7 +137,10 @@ class Token:
                 return token.open(user_pin=pin)
             except (pkcs11.PinIncorrect, pkcs11.PinLenRange):
                 self._has_refused = True
-        raise self._error("it refuses the PIN; load the wallet again with the right one")
+                with suppress(OSError):
+                    self._refusal_note.touch()
+        remedy = f"delete {self._refusal_note}, and load the wallet again with the right one"
+        raise self._error(f"it refuses the PIN; {remedy}")
 
     def _error(self, problem: str) -> KeyFileError:
         return KeyFileError(f"the wallet keeps its keys in a token, {self._label!r}: {problem}")

@@ -14,13 +14,15 @@ from .hashing import digest
 from .keyfiles import read_key
 from .keys import Keys, Suite
 from .owners import Joint, Owner, owner_from_json
-from .schemes import ED25519
+from .schemes import ED25519, find_scheme
 from .signer import JointSigner, Signer, check_can_receive, public_key, unsaved
 from .tokens import Token
 
 T = TypeVar("T")
 
 _log = logging.getLogger("keyturn")
+# By these a node's home or a signer's directory is known, also if its keys are elsewhere.
+_OTHERS_FILES = ("config.toml", "signer.json", "token.json", "signing.record", "fingerprints.json")
 
 
 class Wallet:
@@ -57,9 +59,18 @@ class Wallet:
 
     @staticmethod
     def read_keys(path: str | Path) -> Owner:
-        """The public keys in an `account.json`, or in that of a wallet."""
+        """The public keys in an `account.json`, or in that of a wallet, to give them an account.
+
+        They are the wallet's first keys, so a wallet that has made later ones is refused.
+        """
         file = Path(path, "account.json") if Path(path).is_dir() else Path(path)
-        return _read_keys(file)
+        keys, real = _read_keys(file), file.resolve()
+        if isinstance(keys, Keys) and real.name == "account.json":
+            first = {f"{find_scheme(scheme).name}.0.key" for scheme in keys.schemes}
+            if any(key.name not in first for key in _key_files(real.parent)):
+                problem = "the wallet has made keys to replace those in this file"
+                raise KeyFileError(f"{file}: {problem}; make a new wallet, and name that")
+        return keys
 
     @classmethod
     def load(cls, directory: str | Path, passphrase: str | None = None) -> Self:
@@ -159,7 +170,8 @@ class Wallet:
 
 
 def _require_no_keys(directory: str | Path) -> None:
-    if _key_files(directory) and not Path(directory, "account.json").exists():
+    is_used = _key_files(directory) or any(Path(directory, it).exists() for it in _OTHERS_FILES)
+    if is_used and not Path(directory, "account.json").exists():
         raise KeyFileError(f"{directory} already holds keys, perhaps of a node or a signer")
 
 

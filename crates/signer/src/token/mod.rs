@@ -6,6 +6,7 @@
 mod login;
 mod settings;
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -50,7 +51,7 @@ struct Object {
 }
 
 impl Token {
-    /// Logs in. A process that nobody watches gives a `refusal_note`, and so tries a wrong PIN once.
+    /// Logs in. With a `refusal_note`, a wrong PIN is tried once, however often a job is run.
     pub fn open(
         settings: &TokenSettings,
         dir: &Path,
@@ -68,31 +69,55 @@ impl Token {
         scheme: Scheme,
         create: impl FnOnce(&Session, Vec<Attribute>, Vec<Attribute>) -> Result<()>,
     ) -> Result<KeyFile> {
-        // Not sooner, since release 0.2 cannot read settings that name an owner.
-        if TokenSettings::read(&self.dir)?.is_some_and(|stored| stored.keys.is_none()) {
-            self.settings.write(&self.dir)?;
-        }
+        let _turn = self.take_turn()?;
         // Half a key, which a crash may have left, also uses up its number.
         let halves = self.objects(self.login.lock().session()?, &[])?;
         let numbers =
             halves.iter().filter(|half| half.scheme == scheme).map(|half| half.number + 1);
         let label = self.keys.label(scheme, numbers.max().unwrap_or(0));
-        let name = label.clone().into_bytes();
-        let both = [Attribute::Token(true), Attribute::Label(name.clone()), Attribute::Id(name)];
+        // A copy of the directory on another machine may pick the same label. The id tells this
+        // call's objects from those, which the other may already have put to use.
+        let id = Attribute::Id(rand::random::<[u8; 16]>().into());
+        let own = [Attribute::Label(label.clone().into()), id];
+        let both = [&[Attribute::Token(true)], &own[..]].concat();
         let secrecy =
             [Attribute::Private(true), Attribute::Sensitive(true), Attribute::Extractable(false)];
         let public = [&both[..], &[Attribute::Verify(true)]].concat();
         let private = [&both[..], &secrecy, &[Attribute::Sign(true)]].concat();
+        self.login.lock().forget_handles();
         let created = create(self.login.lock().session()?, public, private);
         let made = created.and_then(|()| {
             let key = self.list()?.into_iter().find(|key| key.path == Path::new(&label));
             let key = key.context("the token does not list it")?;
             // A token that reads the standard differently must not be found out by a failed vote.
+            // This also fails if another private key has the label.
             probe(&key)?;
             Ok(key)
         });
-        made.or_else(|error| self.destroy(&label).and(Err(error)))
+        made.or_else(|error| self.destroy(&own).and(Err(error)))
             .with_context(|| format!("cannot put a key of {scheme} in the token"))
+    }
+
+    /// Waits until no other process changes the directory's keys, and has its file name their owner.
+    fn take_turn(&self) -> Result<Option<File>> {
+        // A directory that is being made has an owner that no other process knows.
+        if TokenSettings::read(&self.dir)?.is_none() {
+            return Ok(None);
+        }
+        let path = self.dir.join("token.lock");
+        let opened = File::options().append(true).create(true).open(&path);
+        let lock = opened.and_then(|file| file.lock().map(|()| file));
+        let lock = lock.with_context(|| format!("cannot lock {}", path.display()))?;
+        match TokenSettings::read(&self.dir)?.and_then(|stored| stored.keys) {
+            // Not sooner, since release 0.2 cannot read settings that name an owner.
+            None => self.settings.write(&self.dir)?,
+            Some(stored) => ensure!(
+                stored.owner == self.keys.owner,
+                "{} has changed since this process read it; start it again",
+                TokenSettings::path(&self.dir).display()
+            ),
+        }
+        Ok(Some(lock))
     }
 
     /// The directory's objects that match `template`, by scheme and number.
@@ -111,11 +136,12 @@ impl Token {
         Ok(objects)
     }
 
-    fn destroy(&self, label: &str) -> Result<()> {
+    fn destroy(&self, template: &[Attribute]) -> Result<()> {
         let mut login = self.login.lock();
         login.forget_handles();
         let session = login.session()?;
-        let objects = session.find_objects(&[Attribute::Label(label.into())])?;
+        let objects = session.find_objects(template)?;
+        ensure!(objects.len() <= 2, "several keys have its label; use the token's own tool");
         Ok(objects.into_iter().try_for_each(|object| session.destroy_object(object))?)
     }
 }
@@ -174,7 +200,13 @@ impl KeyStore for Token {
     fn erase(&self, key: &KeyFile) -> Result<()> {
         let label = key.path.to_string_lossy();
         ensure!(has_known_owner(key), "{label} names no owner, so it may be another's");
-        self.destroy(&label)
+        keyturn_files::require_no_wallet(&self.dir)?;
+        let _turn = self.take_turn()?;
+        // Its label may have been given to another key since it was listed.
+        let is_it =
+            |held: &KeyFile| held.path == key.path && held.secret.public() == key.secret.public();
+        ensure!(self.list()?.iter().any(is_it), "{label} no longer holds this key");
+        self.destroy(&[Attribute::Label(label.as_bytes().into())])
     }
 }
 

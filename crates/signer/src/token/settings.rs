@@ -67,12 +67,18 @@ impl TokenSettings {
         files::write_json(&path, self).with_context(|| path.display().to_string())
     }
 
+    /// As [`Self::write`], but it never replaces the file, which alone says whose keys are whose.
+    pub(crate) fn create(&self, dir: &Path) -> Result<()> {
+        let path = Self::path(dir);
+        files::create_json(&path, self).with_context(|| path.display().to_string())
+    }
+
     /// Makes keys of `suite` in the token, and notes in `dir` that its keys are there.
     pub fn generate(&self, dir: &Path, suite: Suite) -> Result<Keys> {
         let token = Token::open(self, dir, None)?;
         let make = |&scheme| Ok(token.generate(scheme)?.secret.public().clone());
         let keys = Keys::new(suite.schemes().iter().map(make).collect::<Result<Vec<_>>>()?)?;
-        self.write(dir).map(|()| keys)
+        self.create(dir).map(|()| keys)
     }
 }
 

@@ -1,0 +1,43 @@
+"""Keys that a rekey has replaced get no new power, and a damaged key passes for no other."""
+
+import shutil
+
+import pytest
+
+from keyturn import KeyFileError, Signer, Wallet
+
+
+def test_no_account_is_given_the_keys_that_a_holder_has_replaced(network, client, tmp_path):
+    ann, bob = (Wallet.create(tmp_path / name, "classical") for name in ("ann", "bob"))
+    for name in ("ann", "bob"):
+        network.run("account", "open", tmp_path / name, "--from=test:0", "--amount=1000")
+    early = Wallet.create_joint(tmp_path / "early", 1, [ann.keys, bob.keys])
+    opened = client.open(bob, early.keys, 5, "OPEN-1")
+    client.rekey(ann, Signer.generate("lattice"), "REKEY-1")
+    assert client.open(bob, early.keys, 5, "OPEN-1").height == opened.height
+
+    with pytest.raises(KeyFileError, match="has made keys to replace"):
+        Wallet.read_keys(tmp_path / "ann")
+    copied = Wallet.read_keys(shutil.copy(tmp_path / "ann/account.json", tmp_path / "ann.json"))
+    joint = Wallet.create_joint(tmp_path / "joint", 2, [copied, bob.keys])
+    with pytest.raises(KeyFileError, match="has replaced these keys"):
+        client.open(bob, joint.keys, 500, "OPEN-2")
+    with pytest.raises(KeyFileError, match="has replaced these keys"):
+        client.draft_rekey(bob, joint.keys)
+
+
+@pytest.mark.parametrize("maker", ["python", "command"])
+def test_a_flipped_bit_never_reads_as_another_key(network, tmp_path, maker):
+    if maker == "python":
+        Wallet.create(tmp_path / "bank", "classical")
+    else:
+        network.run("account", "new", tmp_path / "bank", "--suite=classical")
+    file = tmp_path / "bank/keys/ed25519.0.key"
+    whole, keys = file.read_bytes(), Wallet.load(tmp_path / "bank").keys
+    for place, byte in enumerate(whole):
+        file.write_bytes(whole[:place] + bytes([byte ^ 1]) + whole[place + 1 :])
+        try:
+            is_right = Wallet.load(tmp_path / "bank").holds(keys)
+        except KeyFileError as error:
+            is_right = file.name in str(error)
+        assert is_right, place
