@@ -4,6 +4,7 @@
 //! a file keeps its owner, its permissions and its other names. Keys, and the files of a wallet, a
 //! node or a signer, are never written.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File, Metadata};
 use std::io::{self, Read, Seek, Write};
 use std::os::fd::AsFd;
@@ -11,9 +12,11 @@ use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use keyturn_files::PASSPHRASE_FILE_VARIABLE;
 use keyturn_files::files::{create_directory, directory_of, read_genesis};
+use keyturn_files::{PASSPHRASE_FILE_VARIABLE, Purpose};
 use keyturn_signer::Credential;
+use rustix::fs::{XattrFlags, getxattr, listxattr, removexattr, setxattr};
+use rustix::io::Errno;
 use serde::Serialize;
 use tempfile::NamedTempFile;
 
@@ -21,17 +24,11 @@ use crate::failure::{BAD_INPUT, Result, WithCode, failure};
 
 /// As many as Linux follows.
 const MAX_LINKS: usize = 40;
+/// Linux allows no longer value of an extended attribute, and no longer list of their names.
+const MAX_ATTRIBUTE_BYTES: usize = 64 << 10;
 /// Keys, credentials and genesis files are shorter than this.
 const MAX_KNOWN_BYTES: u64 = 16 << 20;
-/// Pairs of names by which the directory of a wallet, a node or a signer is known.
-const MARKS: &[[&str; 2]] = &[
-    ["account.json", "keys"],
-    ["account.json", "token.json"],
-    ["config.toml", "genesis.json"],
-    ["signing.record", "keys"],
-    ["signing.record", "token.json"],
-];
-/// What such a directory keeps, or may come to keep. Other names in it are the user's.
+/// What a wallet or a home keeps, or may come to keep. Other names in it are the user's.
 const OWN_NAMES: &[&str] = &[
     "account.json",
     "config.toml",
@@ -42,15 +39,15 @@ const OWN_NAMES: &[&str] = &[
     "node.json",
     "opened",
     "operator.json",
+    "pin-refused",
     "sent",
-    "sent.sqlite",
-    "served.json",
     "signed",
     "signer.json",
-    "signing.record",
+    "stopped.json",
     "token.json",
 ];
-const OWN_EXTENSIONS: &[&str] = &["anchor", "equivocations"];
+/// Parts of such names.
+const OWN_PARTS: &[&str] = &[".anchor", ".damaged", ".equivocations", ".lock", ".sqlite"];
 
 /// A path that may be written.
 #[derive(Debug, Clone)]
@@ -242,11 +239,8 @@ fn protected(real: &Path) -> Option<String> {
     let has = |path: &Path, extension: &str| path.extension().is_some_and(|it| it == extension);
     for entry in real.ancestors() {
         let (Some(directory), Some(name)) = (entry.parent(), entry.file_name()) else { break };
-        let is_own = OWN_NAMES.iter().any(|own| name == *own)
-            || OWN_EXTENSIONS.iter().any(|extension| has(entry, extension));
-        let is_marked = |marks: &[&str; 2]| marks.iter().all(|it| directory.join(it).exists());
-        if is_own && MARKS.iter().any(is_marked) {
-            return Some(format!("part of the wallet or home {}", directory.display()));
+        if is_kept_by(directory, &name.to_string_lossy()) {
+            return Some(format!("part of the wallet, home or signer {}", directory.display()));
         }
     }
     if has(real, "key") && directory_of(real).ends_with("keys") {
@@ -279,6 +273,22 @@ fn protected(real: &Path) -> Option<String> {
     Some(what.to_owned())
 }
 
+/// Whether the entry `name` belongs to a wallet, a node or a signer in `directory`.
+fn is_kept_by(directory: &Path, name: &str) -> bool {
+    let has = |name: &str| directory.join(name).exists();
+    let is_own = OWN_NAMES.contains(&name)
+        || OWN_PARTS.iter().any(|part| name.contains(part))
+        || (name.starts_with("conflict-") && name.ends_with(".proof"));
+    // One mark may be a file of the user's, such as a copy of a payee's account.json.
+    let is = |purpose: Purpose, others: &[&str]| {
+        purpose.is_of(directory) && ["keys", "token.json"].iter().chain(others).any(|it| has(it))
+    };
+    let is_wallet_or_home = is(Purpose::Wallet, &["sent", "signed"])
+        || is(Purpose::Home, &["genesis.json", "signer.json"]);
+    // A signer's directory is closed to other users, so nothing in it is an output.
+    is(Purpose::Signer, &["node.json"]) || (is_own && is_wallet_or_home)
+}
+
 /// A new file in the directory of `path`, with the permissions that a shell would give it.
 fn beside(path: &Path) -> io::Result<NamedTempFile> {
     create_directory(directory_of(path), 0o777)?;
@@ -289,15 +299,41 @@ fn beside(path: &Path) -> io::Result<NamedTempFile> {
 /// A new file that differs from the file `path` in nothing but its contents.
 fn stand_in(path: &Path) -> io::Result<NamedTempFile> {
     let old = path.metadata()?;
-    // Access control lists are extended attributes.
-    let attributes = rustix::fs::listxattr(path, &mut [0_u8; 0][..]).unwrap_or(0);
-    if old.nlink() > 1 || attributes > 0 {
+    if old.nlink() > 1 {
         return Err(io::ErrorKind::Unsupported.into());
     }
     let new = NamedTempFile::new_in(directory_of(path))?;
     fchown(new.as_file(), Some(old.uid()), Some(old.gid()))?;
+    copy_attributes(path, new.path())?;
     new.as_file().set_permissions(old.permissions())?;
     Ok(new)
+}
+
+/// Gives `to` exactly the extended attributes of `from`. An access control list is one, and a new
+/// file may have got another from its directory.
+fn copy_attributes(from: &Path, to: &Path) -> io::Result<()> {
+    let (wanted, present) = (attributes(from)?, attributes(to)?);
+    for name in present.keys().filter(|name| !wanted.contains_key(*name)) {
+        removexattr(to, name.as_slice())?;
+    }
+    for (name, value) in wanted.iter().filter(|(name, value)| present.get(*name) != Some(value)) {
+        setxattr(to, name.as_slice(), value, XattrFlags::empty())?;
+    }
+    Ok(())
+}
+
+fn attributes(path: &Path) -> io::Result<BTreeMap<Vec<u8>, Vec<u8>>> {
+    let mut buffer = vec![0; MAX_ATTRIBUTE_BYTES];
+    let length = match listxattr(path, &mut buffer[..]) {
+        Err(Errno::NOTSUP) => 0,
+        length => length?,
+    };
+    let names = buffer[..length].to_vec();
+    let with_value = |name: &[u8]| {
+        let length = getxattr(path, name, &mut buffer[..])?;
+        Ok((name.to_vec(), buffer[..length].to_vec()))
+    };
+    names.split(|byte| *byte == 0).filter(|name| !name.is_empty()).map(with_value).collect()
 }
 
 /// Standard output and error are shared, since opening their file anew would write over the report.

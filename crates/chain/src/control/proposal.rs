@@ -10,7 +10,7 @@ use keyturn_crypto::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::Parameter;
+use super::{ClassicalAccounts, Parameter};
 use crate::{Epochs, Height, Tree, ValidatorId, Weight};
 
 hex_bytes!(
@@ -77,6 +77,20 @@ impl Change {
             Self::Suite(suite) | Self::SuiteWithWindow(suite, _) => Some(*suite),
             _ => None,
         }
+    }
+
+    /// The root of its list of grants, if it has one.
+    pub fn grants_root(&self) -> Option<Hash> {
+        if let Self::Grants(tree) = self { Some(tree.root) } else { None }
+    }
+
+    /// What it makes of classical accounts, if it sets that.
+    pub fn classical_accounts(&self) -> Option<ClassicalAccounts> {
+        let Self::Parameters(parameters) = self else { return None };
+        parameters.iter().find_map(|parameter| match parameter {
+            Parameter::ClassicalAccounts(state) => Some(*state),
+            _ => None,
+        })
     }
 }
 

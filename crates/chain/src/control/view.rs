@@ -75,10 +75,19 @@ impl GovernanceView {
         self.validators.iter().find(|validator| validator.validator == id)
     }
 
+    /// The validator for which the chain has a use for `key`, and that use.
+    pub fn holder_of(&self, key: &PublicKey) -> Option<(ValidatorId, KeyState)> {
+        self.validators.iter().find_map(|each| Some((each.validator, each.state_of(key)?)))
+    }
+
+    /// The pending proposal, then the open ones.
+    pub fn all_live(&self) -> impl Iterator<Item = &ProposalView> {
+        self.pending.iter().map(|pending| &pending.terms).chain(&self.open)
+    }
+
     /// The proposal `id`, if it is open or pending.
     pub fn live(&self, id: ProposalId) -> Option<&ProposalView> {
-        let pending = self.pending.iter().map(|pending| &pending.terms);
-        pending.chain(&self.open).find(|live| live.proposal == id)
+        self.all_live().find(|live| live.proposal == id)
     }
 
     pub fn closed(&self, id: ProposalId) -> Option<&PastProposal> {
@@ -93,6 +102,8 @@ pub struct ProposalView {
     pub proposer: ValidatorId,
     /// The change, in words.
     pub action: String,
+    /// The proposal's canonical encoding, in hex. Unlike `action`, it can be checked against the id.
+    pub encoded: Option<String>,
     /// The suite and the protocol version after the change.
     #[schema(value_type = String)]
     pub suite: Suite,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use futures_util::future::join_all;
+use futures_util::future::{join_all, select_ok};
 
 use super::block_on;
 use crate::failure::{Result, USAGE, failure};
@@ -48,6 +48,17 @@ impl Homes {
 
     fn open(&self, home: &Path) -> Result<OperatorClient> {
         OperatorClient::open(home, self.via.node.as_deref())
+    }
+
+    /// Asks every validator's node at once, for something that any of them can prove.
+    pub fn any<T>(
+        &self,
+        awaited: &str,
+        ask: impl AsyncFn(&OperatorClient) -> Result<T>,
+    ) -> Result<T> {
+        let clients = self.homes.iter().map(|home| self.open(home)).collect::<Result<Vec<_>>>()?;
+        let first = async { Ok(select_ok(clients.iter().map(|it| Box::pin(ask(it)))).await?.0) };
+        block_on(self.via.timeout.wait_for(awaited, first))
     }
 
     /// Takes `step` for every validator at once. One that fails does not stop the others.

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use keyturn_chain::control::view::KeyState;
 use keyturn_crypto::{Hash, Scheme, SecretKey};
-use keyturn_files::{KeyDir, passphrase_from_environment, read_private};
+use keyturn_files::{KeyDir, Purpose, has_other_name, passphrase_from_environment, read_private};
 use keyturn_node::Home;
 use keyturn_node::home::KeyFile;
 use keyturn_signer::store_of_home;
@@ -14,6 +14,7 @@ use serde_json::json;
 
 use super::block_on;
 use super::homes::{Homes, Via};
+use crate::destination::Destination;
 use crate::failure::{BAD_INPUT, Result, WithCode};
 use crate::operator::{Descriptor, NodeAccess, OperatorClient, Outcome, grants};
 use crate::output::{Report, progress};
@@ -66,7 +67,7 @@ pub enum Command {
         #[arg(value_name = "DIR")]
         dir: PathBuf,
     },
-    /// Erase the keys of a scheme that the chain no longer needs
+    /// Erase the keys of a scheme that a committee held, and that the chain no longer needs
     Retire {
         #[command(flatten)]
         homes: Homes,
@@ -122,6 +123,7 @@ impl Command {
             Self::List { home, via } => list(&Home::new(home), &via),
             Self::Replace { home, out, via } => {
                 let operator_client = OperatorClient::open(&home, via.node.as_deref())?;
+                Destination::new(&out)?;
                 let new =
                     block_on(via.timeout.wait_for("the node", operator_client.replacement()))?;
                 Descriptor::Replacement(new).publish(&out)
@@ -174,6 +176,7 @@ impl Enrol {
 }
 
 fn import(home: &Path, paths: &[PathBuf]) -> Result<Report> {
+    Purpose::Home.require_no_other(home)?;
     let (store, passphrase) = (store_of_home(home)?, passphrase_from_environment(home)?);
     let read = |path: &PathBuf| {
         let secret =
@@ -190,13 +193,34 @@ fn import(home: &Path, paths: &[PathBuf]) -> Result<Report> {
 }
 
 fn encrypt(dir: &Path) -> Result<Report> {
-    let keys = KeyDir::from_environment(dir.join("keys"))?;
+    // The Python client keeps the wallets of accounts that it has opened inside the opener's.
+    let (mut dirs, mut stores) = (vec![dir.to_owned()], Vec::new());
+    while let Some(dir) = dirs.pop() {
+        stores.push(KeyDir::from_environment(dir.join("keys"))?);
+        let opened = dir.join("opened");
+        if opened.is_dir() {
+            for entry in opened.read_dir().with_context(|| opened.display().to_string())? {
+                dirs.extend(Some(entry?.path()).filter(|path| path.is_dir()));
+            }
+        }
+    }
     // All are read first, so that a wrong passphrase leaves no mix of two.
-    let files = keys.list()?;
+    let mut files = Vec::new();
+    for keys in &stores {
+        files.extend(keys.list()?.into_iter().map(|file| (keys, file)));
+    }
     ensure!(!files.is_empty(), "{} has no key files", dir.display());
+    stores.iter().try_for_each(KeyDir::erase_leftovers)?;
     let mut encrypted = Vec::new();
-    for file in &files {
-        encrypted.extend(keys.encrypt(file)?.then(|| Listed::new(file)));
+    for (keys, file) in &files {
+        let is_shared = has_other_name(&file.path.canonicalize()?);
+        if keys.encrypt(file)? {
+            encrypted.push(Listed::new(file));
+            if is_shared {
+                let name = file.path.display();
+                progress(format_args!("warning: {name} had a hard link, which stays in the clear"));
+            }
+        }
     }
     let (now, all) = (encrypted.len(), files.len());
     let text = format!("All {all} key files are under the passphrase; {now} were not before");
@@ -216,8 +240,22 @@ fn list(home: &Home, via: &Via) -> Result<Report> {
         .inspect_err(|error| progress(format_args!("the keys' states are unknown: {error:#}")))
         .ok();
     let standing = view.as_ref().zip(config.validator).and_then(|(view, id)| view.validator(id));
-    let state = |file: &KeyFile| match standing.and_then(|own| own.state_of(file.secret.public())) {
-        Some(state) => state.to_string(),
+    let holder = |file: &KeyFile| {
+        let own =
+            standing.and_then(|own| Some((own.validator, own.state_of(file.secret.public())?)));
+        own.or_else(|| view.as_ref()?.holder_of(file.secret.public()))
+    };
+    for file in &files {
+        if let Some((other, _)) = holder(file).filter(|(id, _)| Some(*id) != config.validator) {
+            let (key, settings) = (file.path.display(), home.config_path());
+            progress(format_args!(
+                "warning: {key} is a key of validator {other}, which {} does not name",
+                settings.display()
+            ));
+        }
+    }
+    let state = |file: &KeyFile| match holder(file) {
+        Some((_, state)) => state.to_string(),
         None => view.as_ref().map_or("unknown", |_| "unused").to_owned(),
     };
     let keys = files

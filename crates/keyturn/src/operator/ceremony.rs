@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use keyturn_chain::{Amount, Founder, Genesis, Member, Weight};
 use keyturn_crypto::{Keys, ProtocolVersion, Signer, Suite};
+use keyturn_files::Purpose;
 use keyturn_node::Home;
 use keyturn_signer::{has_known_owner, store_of_home};
 
@@ -48,6 +49,7 @@ impl Candidate {
 }
 
 pub fn require_unused(home: &Home) -> Result<()> {
+    Purpose::Home.require_no_other(home.dir()).code("exists")?;
     if !home.config_path().exists() {
         return Ok(());
     }
@@ -95,7 +97,8 @@ pub fn read_accounts(path: &Path) -> Result<Vec<(Keys, Amount)>> {
     let columns = table::Columns { required: &["account", "balance"], quantity: Some("balance") };
     let accounts = table::read(path, columns, |row| {
         let file = files::directory_of(path).join(row.get::<PathBuf>("account")?);
-        let account = AccountFile::read(&file).map_err(|error| row.error(format!("{error:#}")))?;
+        let account = AccountFile::read_for_new_use(&file)
+            .map_err(|error| row.error(format!("{error:#}")))?;
         let joint = "an account of several holders cannot be in genesis; open it afterwards";
         let keys = account.keys.sole().ok_or_else(|| row.error(joint))?;
         Ok((keys.clone(), row.get("balance")?))

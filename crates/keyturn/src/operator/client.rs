@@ -16,11 +16,12 @@ use keyturn_signer::{KeyStore, store_of_home};
 use serde::Serialize;
 
 use super::{NodeAccess, REFUSED, signed};
-use crate::failure::{BAD_INPUT, Result, WithCode, failure};
+use crate::failure::{BAD_INPUT, Result, WithCode, code_of, failure};
 
 /// Acts for one validator.
 #[derive(Clone)]
 pub struct OperatorClient {
+    pub(super) home: Home,
     pub(super) validator: ValidatorId,
     pub(super) network: Hash,
     pub(super) keys: Arc<dyn KeyStore>,
@@ -51,7 +52,8 @@ pub struct Terms {
     /// The activation height: the start of an epoch [default: the earliest]
     #[arg(long, value_name = "HEIGHT")]
     pub at: Option<Height>,
-    /// The share of weight that must be ready, from 0.67 to 1 [default: 0.9]
+    /// The share of weight that must be ready, from 0.67 to 1 [default: 0.9, and 0.67 for
+    /// --replace-keys]
     #[arg(long, value_name = "FRACTION")]
     pub min_ready: Option<Share>,
     /// The last height to which it may be postponed [default: 168 epochs after the activation]
@@ -70,6 +72,7 @@ impl OperatorClient {
             network: home.genesis().code(BAD_INPUT)?.hash(),
             keys: store_of_home(home.dir()).code(BAD_INPUT)?,
             link: NodeAccess::new(url.unwrap_or(&config.api_url()))?,
+            home,
         })
     }
 
@@ -107,6 +110,11 @@ impl OperatorClient {
             }
             let activation = terms.at.unwrap_or(view.earliest_activation);
             let mut proposal = Proposal::new(change.clone(), activation, Epochs(view.epoch_blocks));
+            // A thief of the old keys can use up the sequence numbers of the seat's report. Nobody
+            // else's keys change, so a quorum that is ready now is as able afterwards.
+            if matches!(change, Change::Keys(_)) {
+                proposal.min_ready = Share::LEAST_READY;
+            }
             proposal.min_ready = terms.min_ready.unwrap_or(proposal.min_ready);
             proposal.deadline = terms.deadline.unwrap_or(proposal.deadline);
             let author = self.author(&view)?;
@@ -116,17 +124,16 @@ impl OperatorClient {
                 min_ready: proposal.min_ready,
                 deadline: proposal.deadline,
             };
-            if self
-                .send(&signed(|| author.sign_in(view.version, Request::Propose(proposal)))?)
-                .await?
-                .is_some()
-            {
+            let control = signed(|| author.sign_in(view.version, Request::Propose(proposal)))?;
+            if self.send(&author, &control).await?.is_some() {
                 return Ok(proposed);
             }
             sent.push(proposed);
         }
     }
 
+    /// Signs the id alone. The caller has made the proposal, or has
+    /// [derived](super::proposals::derive) it: a node's description is not enough.
     pub async fn approve(&self, proposal: ProposalId) -> Result<Outcome> {
         let view = self.checked(self.link.view_of(proposal).await?)?;
         let is_pending = view.pending.as_ref().is_some_and(|p| p.terms.proposal == proposal);
@@ -162,14 +169,15 @@ impl OperatorClient {
     ) -> Result<Outcome> {
         loop {
             let author = self.author(&view)?;
-            if let Some(outcome) = self.send(&signed(|| sign(&author))?).await? {
+            if let Some(outcome) = self.send(&author, &signed(|| sign(&author))?).await? {
                 return Ok(outcome);
             }
             view = self.view().await?;
         }
     }
 
-    pub(super) async fn send(&self, control: &Control) -> Result<Option<Outcome>> {
+    /// The outcome of what `author` has signed, or `None` if it must be signed again.
+    pub(super) async fn send(&self, author: &Author, control: &Control) -> Result<Option<Outcome>> {
         let outcome = |(height, ruling)| match ruling {
             Ruling::Refused(refusal) => Err(failure(REFUSED, refusal)),
             _ => Ok(Outcome {
@@ -178,7 +186,14 @@ impl OperatorClient {
                 changed: ruling == Ruling::Applied,
             }),
         };
-        self.link.send(control).await?.map(outcome).transpose()
+        let sent = self.link.send(control).await;
+        // The validator's own rotation may have taken over since it was signed.
+        if sent.as_ref().is_err_and(|error| code_of(error) == "forged")
+            && self.author(&self.view().await?)?.signer.keys() != author.signer.keys()
+        {
+            return Ok(None);
+        }
+        sent?.map(outcome).transpose()
     }
 
     pub(super) async fn view(&self) -> Result<GovernanceView> {
@@ -193,7 +208,7 @@ impl OperatorClient {
         view.validator(self.validator).context("it is not in the committee").code(REFUSED)
     }
 
-    pub(super) fn unchanged(&self, view: &GovernanceView) -> Outcome {
+    pub fn unchanged(&self, view: &GovernanceView) -> Outcome {
         Outcome { validator: self.validator, height: view.height, changed: false }
     }
 

@@ -5,11 +5,11 @@ use std::path::Path;
 use std::slice;
 
 use anyhow::Context;
-use keyturn_chain::control::{Author, Grant, GrantPath, Grants, Holder, ProposalId, Request};
+use keyturn_chain::control::{Author, Grant, GrantPath, Grants, Holder, Request};
 use keyturn_crypto::{Hash, Keyring, SecretKey, Signer};
 
 use super::{OperatorClient, Outcome, REFUSED, signed};
-use crate::failure::{BAD_INPUT, Result, USAGE, WithCode, failure};
+use crate::failure::{BAD_INPUT, Result, WithCode, failure};
 use crate::table::{self, Columns, Row};
 
 /// Reads a CSV file with the columns `holder`, `old_keys` and `new_keys`. A holder is an account's
@@ -72,11 +72,22 @@ impl OperatorClient {
         loop {
             let view = self.view().await?;
             let (signer, standing) = (keys.clone(), self.standing(&view)?);
-            if signer.keys().iter().all(|key| standing.state_of(key).is_some()) {
+            if signer.keys().iter().all(|key| self.registration(&view, key).is_some()) {
                 return Ok(self.unchanged(&view));
             }
             if view.parameters.as_ref().is_none_or(|set| set.grants_root != grants.tree().root) {
                 return Err(failure(REFUSED, "this list of grants is not the one in force"));
+            }
+            // Its cut-off would take away keys that are not in the committee yet, and the grant with them.
+            if let Some(step) = view.pending.as_ref().map(|pending| &pending.terms)
+                && step.suite.schemes().len() > view.suite.schemes().len()
+            {
+                let cause = format!(
+                    "the pending change to {} would erase these keys. Wait for its end; if it \
+                     activates, run `keyturn key replace` again, for keys of that suite",
+                    step.suite
+                );
+                return Err(failure(REFUSED, cause));
             }
             let request = Request::Claim(signer.keys(), path.clone());
             let Self { network, validator, .. } = *self;
@@ -87,29 +98,8 @@ impl OperatorClient {
                 suite: view.suite,
                 signer,
             };
-            if let Some(outcome) = self.send(&signed(|| author.sign(request))?).await? {
+            if let Some(outcome) = self.send(&author, &signed(|| author.sign(request))?).await? {
                 return Ok(outcome);
-            }
-        }
-    }
-
-    /// Checks that `list` is what `proposal` grants. Its root alone shows an approver nothing, and
-    /// could hand any frozen account to anyone.
-    pub async fn require_grants_of(
-        &self,
-        proposal: ProposalId,
-        list: Option<&Grants>,
-    ) -> Result<()> {
-        let view = self.link.view_of(proposal).await?;
-        let Some(live) = view.live(proposal) else { return Ok(()) };
-        match (live.grants_root, list.map(|list| list.tree().root)) {
-            (proposed, given) if proposed == given => Ok(()),
-            (_, None) => Err(failure(
-                USAGE,
-                "it grants new keys: check its list, and give that with --grant-keys",
-            )),
-            (_, Some(_)) => {
-                Err(failure(BAD_INPUT, "the proposal was not made from this list of grants"))
             }
         }
     }

@@ -22,22 +22,28 @@ const LAG_BLOCKS: u64 = 3;
 const LAG: Duration = Duration::from_secs(3);
 
 /// A node, and any others that may stand in while it fails.
-#[derive(Debug, Clone)]
+#[derive(Clone)]
 pub struct NodeAccess {
     nodes: Vec<Node>,
+    /// That of the first node, with any password.
+    url: String,
 }
 
 impl NodeAccess {
     pub fn new(url: &str) -> Result<Self> {
-        Ok(Self { nodes: vec![Node::new(url)?] })
+        Ok(Self { nodes: vec![Node::new(url)?], url: url.to_owned() })
     }
 
     pub fn node(&self) -> &Node {
         &self.nodes[0]
     }
 
+    pub(super) fn given_url(&self) -> &str {
+        &self.url
+    }
+
     pub(super) fn with_stand_ins(&self, others: &[Node]) -> Self {
-        Self { nodes: self.nodes.iter().chain(others).cloned().collect() }
+        Self { nodes: self.nodes.iter().chain(others).cloned().collect(), url: self.url.clone() }
     }
 
     pub async fn view(&self) -> Result<GovernanceView> {
@@ -99,7 +105,7 @@ impl NodeAccess {
 
     /// Waits for the first block under `proposal`, and returns its height.
     pub async fn activation(&self, proposal: ProposalId) -> Result<Height> {
-        self.view_of(proposal).await?;
+        let first_seen = self.view_of(proposal).await?.height;
         let mut told = None;
         self.watch(|view| {
             if let Some(pending) = view.pending.as_ref().filter(|p| p.terms.proposal == proposal)
@@ -119,6 +125,11 @@ impl NodeAccess {
                         format_args!("the proposal closed at height {height}: {ending}{by}"),
                     ))
                 }
+                // The chain lists only so many closed proposals, and drops unapproved ones first.
+                None if view.live(proposal).is_none() && view.height > first_seen => Err(failure(
+                    REFUSED,
+                    "the proposal has closed, and the schedule no longer says how",
+                )),
                 past => Ok(past.map(|past| past.height)),
             }
         })

@@ -10,6 +10,8 @@ pub mod grants;
 mod keys;
 mod link;
 mod migration;
+pub mod proposals;
+mod retirement;
 
 pub use client::{OperatorClient, Outcome, Proposed, Terms};
 pub use descriptor::Descriptor;

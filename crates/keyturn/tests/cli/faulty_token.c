@@ -4,6 +4,7 @@
 //   flip    gives signatures with a wrong bit
 //   limit   signs at most 16,000 bytes
 //   short   signs at most 1,000 bytes, which is less than one hybrid vote with its signatures
+//   pause   removes that file once before it makes a key, and waits until the file is back
 #include <dlfcn.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -14,7 +15,7 @@ typedef unsigned long ulong;
 typedef unsigned char byte;
 
 // Places in CK_FUNCTION_LIST, and return values.
-enum { CLOSE_SESSION = 13, SIGN_INIT = 42, SIGN = 43, FUNCTIONS = 68 };
+enum { CLOSE_SESSION = 13, SIGN_INIT = 42, SIGN = 43, GENERATE = 59, FUNCTIONS = 68 };
 enum { DATA_LEN_RANGE = 0x21, DEVICE_ERROR = 0x30 };
 
 static struct { byte major, minor; void *functions[FUNCTIONS]; } own, *real;
@@ -46,12 +47,24 @@ static ulong sign(ulong session, byte *data, ulong length, byte *signature, ulon
   return is_long ? DATA_LEN_RANGE : 0;
 }
 
+static ulong generate(ulong session, void *mechanism, void *public, ulong publics, void *private,
+                      ulong privates, void *public_key, void *private_key) {
+  if (is_fault("pause")) {
+    unlink(getenv("TOKEN_FAULT"));
+    for (int left = 18000; left && access(getenv("TOKEN_FAULT"), F_OK); left--) usleep(10000);
+  }
+  ulong (*real_generate)(ulong, void *, void *, ulong, void *, ulong, void *, void *) =
+      real->functions[GENERATE];
+  return real_generate(session, mechanism, public, publics, private, privates, public_key, private_key);
+}
+
 ulong C_GetFunctionList(void **list) {
   void *library = dlopen(getenv("REAL_TOKEN"), RTLD_NOW | RTLD_DEEPBIND);
   ((ulong (*)(void *))dlsym(library, "C_GetFunctionList"))(&real);
   own = *real;
   own.functions[SIGN_INIT] = sign_init;
   own.functions[SIGN] = sign;
+  own.functions[GENERATE] = generate;
   *list = &own;
   return 0;
 }

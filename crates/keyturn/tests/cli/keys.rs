@@ -34,10 +34,11 @@ fn a_key_is_erased_only_once_the_chain_has_no_use_for_it() {
     assert_eq!(states(&sandbox), ["unused", "active", "unused", "registered"]);
     sandbox.ok(&retire("ed25519"));
     assert_eq!(states(&sandbox), ["active", "unused", "registered"], "the request's key stays");
-    sandbox.ok(&retire("ed25519 --number 2"));
+    let refusal = sandbox.fails("refused", &retire("ed25519 --number 2"));
+    assert!(refusal.contains("has been in no committee"), "{refusal}");
 
     net.stop(&[0]).unwrap();
-    assert_eq!(states(&sandbox), ["unknown"; 2]);
+    assert_eq!(states(&sandbox), ["unknown"; 3]);
     sandbox.fails("timeout", &retire("ed25519 --timeout 0.5"));
     assert!(sandbox.path("net/node0/keys/ed25519.1.key").exists());
 }
@@ -62,13 +63,13 @@ fn no_home_is_passed_over_and_no_other_network_calls_a_key_unused() {
 }
 
 #[test]
-fn a_refused_rotation_leaves_no_key_behind() {
+fn a_refused_rotation_keeps_its_key_since_the_signed_message_has_left() {
     let sandbox = Sandbox::new();
     sandbox.network(&Init { epoch_blocks: Some(100_000), ..quick(1) });
     let rotate = "key rotate --home net/node0 --scheme ed25519";
     sandbox.ok(rotate);
     assert!(sandbox.fails("refused", rotate).contains("once an epoch"));
-    assert_eq!(states(&sandbox), ["active", "registered"]);
+    assert_eq!(states(&sandbox), ["active", "registered", "unused"]);
 }
 
 #[test]

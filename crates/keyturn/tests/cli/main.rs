@@ -2,6 +2,7 @@
 
 mod addresses;
 mod anchors;
+mod approvals;
 mod archives;
 mod auditing;
 mod ceremony;
@@ -28,8 +29,11 @@ mod paying;
 mod paying_once;
 mod peer;
 mod proxied;
+mod purposes;
 mod relay;
+mod replaced_keys;
 mod restarts;
+mod retirement;
 mod schedule;
 #[path = "../shared/scratch.rs"]
 mod scratch;

@@ -65,6 +65,18 @@ impl<'a> Token<'a> {
     }
 }
 
+/// A copy of the wallet `bank` picks a label, and makes its key only once `bank` has used that label.
+fn overlap_two_rekeys(token: &Token) {
+    let sandbox = token.sandbox;
+    assert!(sandbox.command("cp").args(["-a", "bank", "copy"]).status().unwrap().success());
+    token.set_fault("pause");
+    let mut late = token.keyturn("account rekey copy --suite lattice").spawn().unwrap();
+    until("the copy has its label", || !sandbox.path("fault").exists());
+    token.ok("account rekey bank --suite lattice");
+    token.set_fault("");
+    assert!(!late.wait().unwrap().success());
+}
+
 fn files_of_node0(sandbox: &Sandbox) -> Vec<Value> {
     let listed = sandbox.ok("key list --home net/node0");
     listed["keys"].as_array().unwrap().iter().map(|key| key["file"].clone()).collect()
@@ -72,7 +84,7 @@ fn files_of_node0(sandbox: &Sandbox) -> Vec<Value> {
 
 #[test]
 #[ignore = "needs the token that scripts/build-token makes, in KEYTURN_PKCS11_MODULE"]
-fn a_signer_neither_takes_nor_erases_the_keys_of_a_wallet_in_its_token() {
+fn neither_a_signer_nor_a_copy_of_a_wallet_erases_the_wallets_keys_in_their_token() {
     let sandbox = Sandbox::new();
     let (net, token) = (sandbox.stopped_network(&quick(1)), Token::new(&sandbox));
     token.make("account new bank");
@@ -88,6 +100,7 @@ fn a_signer_neither_takes_nor_erases_the_keys_of_a_wallet_in_its_token() {
     assert_eq!(files_of_node0(&sandbox).len(), 2);
 
     sandbox.ok("account open bank --from test:0 --amount 100");
+    overlap_two_rekeys(&token);
     sandbox.ok("payment draft --from bank --to test:1 --amount 60 --reference a --out draft.json");
     token.ok("payment sign draft.json --from bank --out signed.json");
     sandbox.ok("payment submit signed.json");
@@ -191,6 +204,16 @@ fn a_stale_pin_never_locks_the_token() {
     }
     fs::write(sandbox.path("pin"), PIN).unwrap();
     fs::remove_file(sandbox.path("signer/pin-refused")).unwrap();
+    drop(token.start_signer());
+
+    token.make("account new wallet");
+    sandbox.stopped_network(&quick(1));
+    fs::write(sandbox.path("pin"), "a stale pin").unwrap();
+    for _ in 0..12 {
+        let refusal = token.refusal("account rekey wallet --suite lattice");
+        assert!(refusal.contains("delete wallet/pin-refused"), "{refusal}");
+    }
+    fs::write(sandbox.path("pin"), PIN).unwrap();
     drop(token.start_signer());
 
     fs::write(sandbox.path("pin"), "a stale pin").unwrap();

@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use keyturn_chain::control::Change;
 use keyturn_chain::control::view::{
     Ending, GovernanceView, KeyState, KeyView, NotReady, OperatorView, ParametersView,
     PastProposal, PendingView, ProposalView, Stage, ValidatorView,
 };
-use keyturn_chain::control::{Change, ClassicalAccounts, Parameter};
-use keyturn_chain::{Committee, Member, ValidatorId, Weight};
+use keyturn_chain::{Committee, Member, ValidatorId, Weight, encode};
 use keyturn_crypto::{PublicKey, Rule, Scheme};
 
 use super::Governance;
@@ -127,6 +127,7 @@ impl Governance {
             proposal: motion.id,
             proposer: motion.proposer,
             action: motion.proposal.change.summary().to_string(),
+            encoded: Some(hex::encode(encode(&*motion.proposal))),
             suite,
             version,
             activation_height: motion.activation,
@@ -134,12 +135,9 @@ impl Governance {
             deadline: motion.proposal.deadline,
             approvals: motion.approvals.iter().copied().collect(),
             approved_weight: self.approved_weight(motion),
-            grants_root: match motion.proposal.change {
-                Change::Grants(tree) => Some(tree.root),
-                _ => None,
-            },
+            grants_root: motion.proposal.change.grants_root(),
             has_quorum: self.has_quorum(motion),
-            classical_accounts: classical_accounts(&motion.proposal.change),
+            classical_accounts: motion.proposal.change.classical_accounts(),
             voided_by: voider.map(|voider| voider.proposal.change.summary().to_string()),
             dead_end: self.dead_end_of(&motion.proposal.change).map(|it| it.to_string()),
             unregistered: self
@@ -212,14 +210,6 @@ impl Governance {
         };
         keys.into_iter().map(view).collect()
     }
-}
-
-fn classical_accounts(change: &Change) -> Option<ClassicalAccounts> {
-    let Change::Parameters(parameters) = change else { return None };
-    parameters.iter().find_map(|parameter| match parameter {
-        Parameter::ClassicalAccounts(state) => Some(*state),
-        _ => None,
-    })
 }
 
 fn operator_views(validators: &[ValidatorView]) -> Vec<OperatorView> {

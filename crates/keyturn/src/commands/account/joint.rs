@@ -29,7 +29,7 @@ impl Holders {
         let keys = |path: &PathBuf| {
             let nested =
                 || format!("{} has several holders itself, and cannot be one", path.display());
-            AccountFile::read(path)?
+            AccountFile::read_for_new_use(path)?
                 .keys
                 .sole()
                 .cloned()

@@ -81,7 +81,8 @@ impl Rekey {
 
 impl Replace {
     pub fn run(self) -> Result<Report> {
-        let given = self.new_keys.as_deref().map(AccountFile::read).transpose()?.map(|it| it.keys);
+        let given = self.new_keys.as_deref().map(AccountFile::read_for_new_use).transpose()?;
+        let given = given.map(|file| file.keys);
         if given.as_ref().and_then(Owner::suite).unwrap_or(self.suite).strength() == 0 {
             return Err(failure(USAGE, "the new keys of every holder need a post-quantum scheme"));
         }
@@ -98,6 +99,9 @@ impl Replace {
                     USAGE,
                     "the account has several holders; name the new ones with --new-keys",
                 ));
+            }
+            if let Some(keys) = &given {
+                keyturn_client::require_unreplaced(&light, keys).await?;
             }
             Ok(account.keys.fingerprint())
         })?;
@@ -145,7 +149,8 @@ fn add_keys(store: &dyn KeyStore, wallet: &Path, suite: Suite) -> Result<Signer>
     let keys = Signer::new(made.collect::<Result<Vec<_>>>().code(BAD_INPUT)?)?.keys();
     progress(format_args!(
         "warning: back up {} now. It has new keys, and once the account has them, no older backup \
-         can reach the money",
+         can reach the money. A joint account that it holds keeps the old keys, until its holders \
+         change them",
         wallet.display()
     ));
     store.keyring()?.signer(&keys).code("missing_key")

@@ -111,9 +111,20 @@ impl Command {
 
 impl Open {
     fn run(self) -> Result<Report> {
-        let action =
-            Action::Open { keys: AccountFile::read(&self.account)?.keys, amount: self.amount };
-        self.sending.run(&self.source, &self.from, action)
+        let keys = AccountFile::read_for_new_use(&self.account)?.keys;
+        // Sole keys that were replaced on this network have their account already.
+        if keys.sole().is_none() {
+            self.source.run("the holders' accounts", async |light| {
+                let checked = keyturn_client::require_unreplaced(&light, &keys).await;
+                // An account that exists gets nothing new by an opening, which may be a repeat.
+                let id = keyturn_chain::AccountId::of_owner(&keys);
+                if checked.is_err() && light.account(id).await.is_ok() {
+                    return Ok(());
+                }
+                Ok(checked?)
+            })?;
+        }
+        self.sending.run(&self.source, &self.from, Action::Open { keys, amount: self.amount })
     }
 }
 

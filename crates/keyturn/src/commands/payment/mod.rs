@@ -214,7 +214,8 @@ impl Draft {
     /// The keys of `--new-keys`, if `account` can get them.
     async fn new_keys(&self, light: &Light, account: &Account) -> Result<Option<Owner>> {
         let Some(path) = &self.new_keys else { return Ok(None) };
-        let keys = AccountFile::read(path)?.keys;
+        let keys = AccountFile::read_for_new_use(path)?.keys;
+        keyturn_client::require_unreplaced(light, &keys).await?;
         if keys.sole().is_none() {
             require(light, Rule::JointAccounts, "an account of several holders")?;
         }

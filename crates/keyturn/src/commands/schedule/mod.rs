@@ -6,16 +6,18 @@ mod show;
 
 use std::path::PathBuf;
 
+use keyturn_chain::control::view::{Ending, GovernanceView};
 use keyturn_chain::control::{ProposalId, Share};
 use keyturn_client::Node;
-use keyturn_crypto::Suite;
+use keyturn_crypto::{Hash, Suite};
 use serde_json::json;
 
 use self::action::Action;
 use super::block_on;
 use super::homes::{Homes, Via};
-use crate::failure::Result;
-use crate::operator::{NodeAccess, OperatorClient, Outcome, Proposed, Terms, grants};
+use crate::failure::{Result, failure};
+use crate::operator::proposals::{self, Expected};
+use crate::operator::{NodeAccess, OperatorClient, Outcome, Proposed, REFUSED, Terms, grants};
 use crate::output::{Report, progress};
 use crate::timeout::Timeout;
 
@@ -33,10 +35,13 @@ pub enum Command {
         #[command(flatten)]
         via: Via,
     },
-    /// Approve a proposal, and show what it does
+    /// Check what a proposal does against its id, show that, and approve it
     Approve {
         #[command(flatten)]
         ballot: Ballot,
+        /// Sign only if the proposal gives exactly the keys with these fingerprints, separated by commas
+        #[arg(long, value_name = "FINGERPRINT", value_delimiter = ',')]
+        keys: Vec<Hash>,
         /// The list that a proposal of `--grant-keys` was made from. The chain holds only its root
         #[arg(long, value_name = "FILE")]
         grant_keys: Option<PathBuf>,
@@ -108,14 +113,11 @@ impl Command {
                 // The id alone, so that a script can keep it.
                 Ok(Report::new(&proposed, proposal))
             }
-            Self::Approve { ballot, grant_keys } => {
-                let list = grant_keys.as_deref().map(grants::read).transpose()?;
-                ballot.cast("approved it", async |client, proposal| {
-                    client.require_grants_of(proposal, list.as_ref()).await?;
-                    client.approve(proposal).await
-                })
+            Self::Approve { ballot, keys, grant_keys } => {
+                let grants = grant_keys.as_deref().map(grants::read).transpose()?;
+                ballot.approve(&Expected { keys, grants })
             }
-            Self::Cancel(ballot) => ballot.cast("asked to cancel it", OperatorClient::cancel),
+            Self::Cancel(ballot) => ballot.cancel(),
             Self::Show(Source { node, timeout }) => block_on(timeout.wait_for("the node", async {
                 let node = Node::new(&node)?;
                 show::report(&node).await
@@ -136,18 +138,44 @@ impl Command {
 }
 
 impl Ballot {
+    fn approve(&self, expected: &Expected) -> Result<Report> {
+        let id = self.proposal;
+        let (view, proposal) =
+            self.homes.any("the proposal", async |client| client.link().proposal(id).await)?;
+        let subject = self.subject(view.clone());
+        // A proposal that a node calls closed may be open, and is not signed unseen.
+        let Some(proposal) = proposal else {
+            if view.closed(id).is_none_or(|past| past.ending != Ending::Activated) {
+                return Err(failure(REFUSED, format_args!("it has closed. {}", subject.1)));
+            }
+            let unchanged = async |client: &OperatorClient| Ok(client.unchanged(&view));
+            return self.cast(subject, "approved it", unchanged);
+        };
+        expected.check(&proposal.change)?;
+        progress(format_args!("Approving the proposal to {}", proposal.change.summary()));
+        self.cast(subject, "approved it", async |client| client.approve(id).await)
+    }
+
+    /// A proposal that nobody can derive can still be cancelled.
+    fn cancel(&self) -> Result<Report> {
+        let id = self.proposal;
+        let view =
+            self.homes.any("the proposal", async |client| client.link().view_of(id).await)?;
+        self.cast(self.subject(view), "asked to cancel it", async |client| client.cancel(id).await)
+    }
+
+    fn subject(&self, mut view: GovernanceView) -> (String, String) {
+        proposals::correct(&mut view);
+        show::subject(&view, self.proposal)
+    }
+
     fn cast(
-        self,
+        &self,
+        (action, subject): (String, String),
         done: &str,
-        step: impl AsyncFn(&OperatorClient, ProposalId) -> Result<Outcome>,
+        step: impl AsyncFn(&OperatorClient) -> Result<Outcome>,
     ) -> Result<Report> {
-        let cast = self.homes.each("the commit", async |client| {
-            let view = client.link().view_of(self.proposal).await?;
-            let subject = show::subject(&view, self.proposal);
-            Ok((subject, step(client, self.proposal).await?))
-        })?;
-        let (subjects, outcomes): (Vec<_>, Vec<_>) = cast.into_iter().unzip();
-        let (action, subject) = &subjects[0];
+        let outcomes = self.homes.each("the commit", step)?;
         let lines = outcomes.iter().map(|Outcome { validator, height, changed }| match changed {
             true => format!("validator {validator} {done} at height {height}\n"),
             false => format!("validator {validator} had nothing more to do\n"),

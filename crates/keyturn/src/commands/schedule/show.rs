@@ -10,8 +10,10 @@ use keyturn_chain::control::{AccountRules, ClassicalAccounts, ProposalId};
 use keyturn_chain::{Amount, Epochs, Era, Height, Weight};
 use keyturn_client::Node;
 use serde::Serialize;
+use serde_json::Value;
 
-use crate::failure::Result;
+use crate::failure::{Result, failure};
+use crate::operator::proposals;
 use crate::output::Report;
 
 /// The accounts with no post-quantum key, which are those that a freeze catches.
@@ -23,8 +25,9 @@ struct Classical {
 }
 
 pub async fn report(node: &Node) -> Result<Report> {
-    let (report, genesis, supply) =
+    let (mut report, genesis, supply) =
         tokio::try_join!(node.schedule(), node.genesis(), node.supply())?;
+    proposals::correct(&mut report.governance);
     let view = &report.governance;
     let blocks = view.parameters.as_ref().map_or(genesis.first_block_settings(), |set| set.blocks);
     let classical = supply.suites.iter().filter(|holding| holding.suite.strength() == 0);
@@ -33,8 +36,22 @@ pub async fn report(node: &Node) -> Result<Report> {
     let mut text = String::new();
     Shown { view, block_ms: blocks.block_ms, classical }.write(&mut text, &report.eras)?;
     let mut fields = serde_json::to_value(&report)?;
+    if has_line_break(&fields) {
+        let cause =
+            format!("{} has line breaks in its text, which could forge a proposal", node.url());
+        return Err(failure("bad_answer", cause));
+    }
     fields["classical"] = serde_json::to_value(classical)?;
     Ok(Report::new(&fields, text))
+}
+
+fn has_line_break(value: &Value) -> bool {
+    match value {
+        Value::String(text) => text.contains('\n'),
+        Value::Array(items) => items.iter().any(has_line_break),
+        Value::Object(fields) => fields.values().any(has_line_break),
+        _ => false,
+    }
 }
 
 /// What the proposal `id` does, and a sentence that has its terms too.

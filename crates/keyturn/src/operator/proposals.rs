@@ -1,0 +1,115 @@
+//! What a proposal does, worked out from its own bytes.
+//!
+//! An approval signs only a proposal's id, and a node can put any words beside an id. The id is the
+//! hash of the proposal, so bytes that give it are the proposal, whichever node sent them.
+
+use keyturn_chain::control::view::{GovernanceView, ProposalView};
+use keyturn_chain::control::{Change, Grants, Proposal, ProposalId};
+use keyturn_chain::decode;
+use keyturn_crypto::{Hash, Keys};
+
+use super::{NodeAccess, REFUSED};
+use crate::failure::{BAD_INPUT, Result, USAGE, failure};
+
+/// The id also covers the sequence number that opened the proposal, which no node keeps. It is
+/// looked for among this many of the proposer's latest. An honest one uses about one an epoch.
+const SEQUENCES_TRIED: u64 = 4096;
+
+/// Stands in for the action of a proposal whose bytes a node does not give.
+pub const UNKNOWN_ACTION: &str =
+    "do what this node does not prove: it runs an earlier release, or lies. Ask another";
+
+/// The proposal whose id `live` has, if `view` holds enough to find it.
+pub fn derive(view: &GovernanceView, live: &ProposalView) -> Option<Proposal> {
+    let given = live.encoded.as_ref().and_then(|text| decode(&hex::decode(text).ok()?).ok());
+    // Earlier releases give no bytes, but show every field of these two kinds.
+    let shown = [Change::Version(live.version), Change::Suite(live.suite)].map(|change| Proposal {
+        change,
+        activation: live.activation_height,
+        min_ready: live.min_ready,
+        deadline: live.deadline,
+    });
+    let next = view.validator(live.proposer)?.sequence;
+    let sequences = (next.saturating_sub(SEQUENCES_TRIED)..next).rev();
+    given.into_iter().chain(shown).find(|proposal| {
+        sequences.clone().any(|sequence| proposal.id(live.proposer, sequence) == live.proposal)
+    })
+}
+
+/// Replaces what `view` says that its open and pending proposals do by what their bytes say.
+pub fn correct(view: &mut GovernanceView) {
+    let derived = Vec::from_iter(view.all_live().map(|live| derive(view, live)));
+    let pending = view.pending.iter_mut().map(|pending| &mut pending.terms);
+    for (live, proposal) in pending.chain(&mut view.open).zip(derived) {
+        let Some(Proposal { change, activation, min_ready, deadline }) = proposal else {
+            (live.action, live.grants_root) = (UNKNOWN_ACTION.to_owned(), None);
+            continue;
+        };
+        (live.action, live.min_ready, live.deadline) =
+            (change.summary().to_string(), min_ready, deadline);
+        (live.grants_root, live.classical_accounts) =
+            (change.grants_root(), change.classical_accounts());
+        live.suite = change.suite().unwrap_or(live.suite);
+        // Only a proposal that has been approved can have been postponed.
+        if !live.has_quorum {
+            live.activation_height = activation;
+        }
+    }
+}
+
+/// The keys that `change` gives to validators.
+pub fn keys_in(change: &Change) -> Vec<&Keys> {
+    match change {
+        Change::Keys(replacement) => vec![&replacement.keys],
+        Change::Members(members) => members.add.iter().map(|new| &new.keys).collect(),
+        _ => Vec::new(),
+    }
+}
+
+/// What an approver has checked by other means, and so expects of a proposal.
+pub struct Expected {
+    /// The fingerprints of the keys that it gives. None means that the approver names none.
+    pub keys: Vec<Hash>,
+    pub grants: Option<Grants>,
+}
+
+impl Expected {
+    pub fn check(&self, change: &Change) -> Result<()> {
+        let given = Vec::from_iter(keys_in(change).into_iter().map(Keys::fingerprint));
+        let includes = |all: &[Hash], some: &[Hash]| some.iter().all(|it| all.contains(it));
+        let are_the_same = includes(&given, &self.keys) && includes(&self.keys, &given);
+        if !self.keys.is_empty() && !are_the_same {
+            let action = change.summary();
+            let cause = format!("the proposal is to {action}, which is not what --keys names");
+            return Err(failure(BAD_INPUT, cause));
+        }
+        // A list's root alone shows an approver nothing, and could hand any frozen account to anyone.
+        match (change.grants_root(), self.grants.as_ref().map(|list| list.tree().root)) {
+            (proposed, given) if proposed == given => Ok(()),
+            (_, None) => Err(failure(
+                USAGE,
+                "it grants new keys: check its list, and give that with --grant-keys",
+            )),
+            (_, Some(_)) => {
+                Err(failure(BAD_INPUT, "the proposal was not made from this list of grants"))
+            }
+        }
+    }
+}
+
+impl NodeAccess {
+    /// A view that holds the proposal `id`, and that proposal, unless it has closed.
+    pub async fn proposal(&self, id: ProposalId) -> Result<(GovernanceView, Option<Proposal>)> {
+        let view = self.view_of(id).await?;
+        let Some(live) = view.live(id) else { return Ok((view, None)) };
+        let proposal = derive(&view, live).ok_or_else(|| {
+            let cause = format!(
+                "{} does not prove what the proposal does: it runs an earlier release, or lies. \
+                 Name another with --node",
+                self.node().url()
+            );
+            failure(REFUSED, cause)
+        })?;
+        Ok((view, Some(proposal)))
+    }
+}

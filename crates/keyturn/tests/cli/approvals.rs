@@ -1,0 +1,105 @@
+//! What an operator is shown of a proposal, and signs, when a node lies about it.
+
+use keyturn_api::ScheduleReport;
+use keyturn_chain::control::view::{Ending, PastProposal};
+use serde_json::{Value, json};
+
+use crate::operators::{activation, api, get, pass};
+use crate::relay::{Fault, Relay};
+use crate::support::{Sandbox, quick};
+
+fn propose(sandbox: &Sandbox, options: &str) -> String {
+    let proposed = sandbox.ok(&format!("schedule propose --home net/node0 --at 100000 {options}"));
+    proposed["proposal"].as_str().unwrap().to_owned()
+}
+
+fn liar(upstream: &str, edit: fn(&mut ScheduleReport)) -> Relay {
+    Relay::new(upstream, "/v1/schedule", Fault::json(edit))
+}
+
+#[test]
+fn a_proposal_is_shown_and_approved_by_its_bytes_and_not_by_a_nodes_words() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(4));
+    let keys = sandbox.ok("key replace --home net/node2 --out request.json")["keys"].take();
+    let (keys, id) = (keys.as_str().unwrap(), propose(&sandbox, "--replace-keys request.json"));
+    let truth = format!("give validator 2 the keys {keys}");
+    let shown = |relay: &Relay| -> Value {
+        sandbox.ok(&format!("schedule show --node {}", relay.url))["open"][0].clone()
+    };
+    let approve = |relay: &Relay| {
+        format!("schedule approve --home net/node1 --proposal {id} --node {}", relay.url)
+    };
+
+    let with_other_bytes = liar(api(&net, 0), |report| {
+        let open = &mut report.governance.open[0];
+        // Another validator's id, in an encoding that is still well formed.
+        open.encoded.as_mut().unwrap().replace_range(2..4, "03");
+        open.action = "do no harm".to_owned();
+    });
+    let with_no_bytes = liar(api(&net, 0), |report| {
+        let open = &mut report.governance.open[0];
+        (open.encoded, open.action) = (None, "do no harm".to_owned());
+    });
+    let calls_it_closed = liar(api(&net, 0), |report| {
+        let (open, height) = (report.governance.open.remove(0), report.governance.height);
+        let (proposal, proposer, ending) = (open.proposal, open.proposer, Ending::Lapsed);
+        let action = "do no harm".to_owned();
+        let past = PastProposal { proposal, proposer, action, ending, height, voided_by: None };
+        report.governance.past.push(past);
+    });
+    for relay in [&with_other_bytes, &with_no_bytes, &calls_it_closed] {
+        assert_ne!(shown(relay)["action"], "do no harm");
+        sandbox.fails("refused", &approve(relay));
+        assert!(relay.requests("/v1/controls").is_empty());
+    }
+
+    let forges_lines = liar(api(&net, 0), |report| {
+        report.governance.operators[0].operator += "\nOpen, from validator 0: do no harm";
+    });
+    sandbox.fails("bad_answer", &format!("schedule show --node {}", forges_lines.url));
+
+    let with_other_words = liar(api(&net, 0), |report| {
+        let open = &mut report.governance.open[0];
+        (open.action, open.min_ready.0) = ("do no harm".to_owned(), 10_000);
+    });
+    let open = shown(&with_other_words);
+    assert_eq!((&open["action"], &open["min_ready"]), (&json!(truth), &json!(0.67)));
+    let approve = approve(&with_other_words);
+    sandbox.fails("bad_input", &format!("{approve} --keys {}", "ab".repeat(32)));
+    assert_eq!(get(&net, 0, "/v1/schedule")["open"][0]["approvals"], json!([0]));
+    assert_eq!(sandbox.ok(&format!("{approve} --keys {keys}"))["action"], truth);
+}
+
+#[test]
+fn a_node_cannot_hide_that_a_proposal_grants_keys() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(4));
+    let list = format!("holder,old_keys,new_keys\n3,,{}\n", "ab".repeat(32));
+    std::fs::write(sandbox.path("grants.csv"), list).unwrap();
+    let id = propose(&sandbox, "--grant-keys grants.csv");
+    let relay = liar(api(&net, 0), |report| report.governance.open[0].grants_root = None);
+    let approve = format!("schedule approve --home net/node1 --proposal {id} --node {}", relay.url);
+    assert!(sandbox.fails("usage", &approve).contains("--grant-keys"));
+}
+
+#[test]
+fn a_change_of_suite_is_approved_through_a_node_that_gives_no_bytes() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(4));
+    let id = propose(&sandbox, "--suite hybrid");
+    let earlier = liar(api(&net, 0), |report| report.governance.open[0].encoded = None);
+    let approve = format!("schedule approve --home net/node1 --proposal {id} --node");
+    let approved = sandbox.ok(&format!("{approve} {}", earlier.url));
+    assert_eq!(approved["action"], "change the suite to ed25519+ml-dsa-65");
+}
+
+#[test]
+fn a_seats_keys_are_replaced_with_no_report_from_that_seat() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.network(&quick(4));
+    sandbox.ok("key replace --home net/node3 --out request.json");
+    net.stop(&[3]).unwrap();
+    let id = pass(&sandbox, 0..3, "--replace-keys request.json");
+    activation(&sandbox, &net, &id);
+}
