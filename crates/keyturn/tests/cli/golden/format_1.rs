@@ -95,7 +95,9 @@ fn the_receipts_verify_offline() {
 #[test]
 fn the_descriptor_and_the_account_file_found_a_network() {
     let sandbox = scratch_copy();
-    fs::write(sandbox.path("accounts.csv"), "account,balance\nwallet,5\n").unwrap();
+    // The wallet itself has been rekeyed since, and would be refused.
+    fs::copy(sandbox.path("wallet/account.json"), sandbox.path("first.json")).unwrap();
+    fs::write(sandbox.path("accounts.csv"), "account,balance\nfirst.json,5\n").unwrap();
     let build =
         "genesis build --name golden --accounts accounts.csv --protocol-version 1 --out new.json";
     assert_eq!(
