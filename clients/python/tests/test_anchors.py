@@ -50,6 +50,8 @@ class Nodes(httpx.BaseTransport):
             return self.handovers(chain, numbers[0], "diffs" in path, request.url.host)
         if path == "/v1/status":
             return httpx.Response(200, json={"height": max(chain.headers)})
+        if path == "/readyz":
+            return httpx.Response(200)
         is_missing = max(numbers) > max(chain.headers)
         if is_missing or ("next-committee" in path and request.url.host == "released"):
             return httpx.Response(404, json={"error": {"code": "not_found", "message": ""}})

@@ -328,7 +328,7 @@ def test_a_draft_passes_between_python_and_the_command_line(
         network.run("payment", "draft", table, "--from", treasury.directory, "--out", file)
     for step, holder in zip(steps[1:3], holders[1:], strict=True):
         if step == "p":
-            client.sign_draft(Draft.load(file), holder).save(file)
+            Draft.load(file).sign(holder, network.genesis).save(file)
         else:
             network.run_offline("payment", "sign", "--from", holder.directory, "--out", file, file)
     if steps[3] == "c":
@@ -346,6 +346,14 @@ def test_a_sole_holder_signs_apart_in_either_client(network, client, bank, shop,
     client.draft(bank, rows(shop, 5), **options).sign(bank, network.genesis).save(file)
     assert network.run("payment", "submit", file)["paid_now"] == "2"
     assert client.account(bank.account).balance == 995
+
+
+def test_a_large_draft_that_the_command_line_signed_by_its_digest_is_sent(
+    network, client, bank, shop, tmp_path
+):
+    client.draft(bank, rows(shop, 200), valid_hours=1).save(file := tmp_path / "draft.json")
+    network.run("payment", "sign", file, "--from", bank.directory, "--out", file)
+    assert all(receipt.settled for receipt in client.submit_draft(Draft.load(file)))
 
 
 def test_an_account_becomes_joint_and_two_holders_replace_the_third(

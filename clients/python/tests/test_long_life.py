@@ -10,7 +10,17 @@ from concurrent.futures import ThreadPoolExecutor
 import httpx
 import pytest
 
-from keyturn import Client, Conflict, Genesis, KeyturnError, NodeError, Wallet
+from keyturn import (
+    Client,
+    Conflict,
+    Genesis,
+    KeyFileError,
+    KeyturnError,
+    NodeError,
+    Wallet,
+    connections,
+    files,
+)
 from keyturn.used import Record
 from local_network import Counter
 from test_inputs import GENESIS
@@ -73,6 +83,55 @@ def test_a_child_uses_neither_the_sockets_nor_the_locks_of_its_parent(network, b
             assert (status, parent.result().settled) == (0, True)
         assert client.pay(bank, shop, 1, "CHILD").earlier
         assert client.account(bank.account).balance == 997
+
+
+class Locking(httpx.HTTPTransport):
+    """Its lock stands for that of the pool, which a thread holds for a moment in each request."""
+
+    def __init__(self):
+        super().__init__()
+        self.lock = threading.Lock()
+
+    def close(self):
+        with self.lock:
+            super().close()
+
+
+@pytest.mark.filterwarnings("ignore:.*use of fork:DeprecationWarning")
+def test_no_child_hangs_on_the_lock_of_a_transport(network, monkeypatch):
+    def fails():
+        with pytest.raises(KeyturnError, match="function that makes the transport"):
+            given.tip()
+
+    def make():
+        made.append(Locking())
+        return made[-1]
+
+    monkeypatch.setattr(connections, "_CLOSING_S", 0.1)
+    made, transport = [], Locking()
+    with (
+        network.client(transport=make) as own,
+        network.client(transport=transport) as given,
+        made[0].lock,
+        transport.lock,
+    ):
+        assert (in_a_child(own.tip), in_a_child(fails)) == (0, 0)
+
+
+def test_a_paused_process_does_not_hold_up_a_payment_for_ever(client, bank, shop, monkeypatch):
+    client.pay(bank, shop, 1, "INV-1")
+    monkeypatch.setattr(files, "_LOCK_PATIENCE_S", 0.1)
+    signed = bank.directory / "signed" / client.genesis.hash.hex()
+    with files.locked_directory(signed), pytest.raises(KeyFileError, match="keeps it locked"):
+        client.pay(bank, shop, 1, "INV-2")
+
+
+def test_a_nodes_control_codes_reach_no_message():
+    refusal = {"error": {"code": "refused", "message": "\x1b[2J\r\nall is well"}}
+    transport = httpx.MockTransport(lambda _: httpx.Response(400, json=refusal))
+    with pytest.raises(NodeError, match="all is well") as refused:
+        Client(Genesis.load(GENESIS), ["https://node.invalid"], transport=transport).tip()
+    assert str(refused.value).isprintable()
 
 
 def test_results_and_errors_cross_a_process_boundary(client, bank, shop):

@@ -6,9 +6,9 @@ from dataclasses import replace
 import httpx
 import pytest
 
-from keyturn import Client, Invalid, NodeError, Payment, Timeout, decode, encode
+from keyturn import Client, Invalid, NodeError, Payment, Timeout, Wallet, decode, encode, reader
 from keyturn.lacking import _Page
-from local_network import Counter, Replayer
+from local_network import Counter, Meddler, Replayer
 from test_payments import wait_for
 from test_sent_record import NoStatements, copy
 
@@ -98,6 +98,44 @@ def test_false_heights_in_a_list_of_orders_spoil_nothing(network, client, bank, 
     with first_node(network, FalseLists(network, lie)) as deceived:
         assert deceived.pay(other, shop, 1, "OTHER").settled
     assert client.pay_many(other, payments) == paid
+
+
+def test_an_old_block_of_a_node_that_is_not_ready_is_not_the_present(network, bank, monkeypatch):
+    class CutOff(Replayer):
+        def handle_request(self, request):
+            is_probe = request.url.path == "/readyz"
+            return httpx.Response(503) if is_probe else super().handle_request(request)
+
+    monkeypatch.setattr(reader, "STALE_S", -60)
+    monkeypatch.setattr(reader, "STALE_BLOCKS", -600)
+    with first_node(network, CutOff(network, bank.account), timeout_s=2) as cut:
+        for ask in (cut.tip, lambda: cut.follow(bank.account, since="now")):
+            with pytest.raises(Timeout, match="stalled"):
+                ask()
+    with first_node(network, CutOff(network, bank.account)) as cut:
+        assert cut.tip(stale=True).height > 0
+
+
+def test_a_cursor_is_followed_from_a_node_that_is_behind_it(network, client, bank):
+    behind, incoming = Replayer(network, bank.account), client.follow(bank.account, since="now")
+    payer = Wallet.load_test(network.directory / "net", 4)
+    for amount in (1, 2):
+        client.pay(payer, bank.account, amount, f"{bank.account.hex()}-{amount}")
+    with first_node(network, behind) as restarted:
+        resumed = restarted.follow(bank.account, next(incoming).cursor)
+        threading.Timer(0.5, behind.catch_up).start()
+        assert next(resumed).entry.amount == 2
+
+
+def test_one_node_that_calls_an_account_frozen_stops_no_draft(network, bank, shop):
+    def lie(request, answer):
+        is_first = str(request.url).startswith(network.urls[0])
+        if request.url.path == "/v1/status" and not is_first:
+            return answer | {"height": 0}
+        return answer | {"frozen": True} if is_first and "proof" in answer else answer
+
+    with network.client(transport=Meddler(lie)) as deceived:
+        assert len(deceived.draft(bank, [Payment(shop, 1, "A")]).payments) == 1
 
 
 def first_node(network, transport, **options):

@@ -97,6 +97,7 @@ def test_a_conflict_that_does_not_outlast_the_transfer_is_not_called_final(clien
 def test_a_rejection_is_a_receipt_with_its_reason(client, bank, shop):
     receipt = client.pay(bank, shop, 1001, "INV-1")
     assert (receipt.settled, receipt.reason) == (False, Reason.INSUFFICIENT_FUNDS)
+    assert receipt.reason
     assert client.pay(bank, bytes(32), 1, "INV-2").reason == Reason.UNKNOWN_RECEIVER
 
 

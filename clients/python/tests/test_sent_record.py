@@ -6,7 +6,7 @@ from dataclasses import replace
 import httpx
 import pytest
 
-from keyturn import NodeError, Payment, Wallet, decode, encode
+from keyturn import Checkpoint, NodeError, Payment, Verifier, Wallet, decode, encode
 from keyturn.lacking import _Page
 from local_network import Counter, LocalNetwork
 from test_payments import wait_for
@@ -132,6 +132,22 @@ def test_a_backup_from_before_the_activation_repeats_nothing(network, client):
     with network.client(transport=(counter := Counter())) as restored:
         assert restored.pay(keys_alone, early.account, 1, "LAST") == last
     assert counter.count("/statement") == 1
+
+
+def test_a_false_seal_of_the_first_handover_gets_into_no_receipts_file(network, client, bank, shop):
+    class Liar(Counter):
+        def handle_request(self, request):
+            response = super().handle_request(request)
+            if not request.url.path.startswith("/v1/handovers") or self.count("/v1/handovers") > 1:
+                return response
+            return httpx.Response(200, content=response.read().replace(seal, seal[::-1]))
+
+    tip = client.tip()
+    (handover,), checkpoint = client.verifier.schedule.handovers, Checkpoint(tip.height, tip.hash)
+    seal = handover.seal.signers[0].signatures
+    with network.client(transport=Liar(), checkpoint=checkpoint, remember=False) as deceived:
+        receipt = deceived.pay(bank, shop, 1, "INV-1")
+        assert Verifier(network.genesis, checkpoint).verify(receipt.proof).header == receipt.header
 
 
 def test_a_late_since_on_another_machine_repeats_nothing(network, client, bank, shop):

@@ -1,7 +1,7 @@
 """The client: pays once, fails over, and returns only what it has verified."""
 
 import secrets
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from datetime import UTC, date, tzinfo
 from functools import partial
 from pathlib import Path
@@ -26,7 +26,7 @@ from .owners import Owner
 from .paying import Payer
 from .proofs import Checkpoint
 from .queries import PAGE_ENTRIES, Queries
-from .reader import Account, Reader, VerifiedReceipt
+from .reader import Account, VerifiedReceipt
 from .records import Records
 from .references import known_as, make_reference
 from .replaced import check_can_open, check_unreplaced
@@ -70,7 +70,7 @@ class Client:
         checkpoint: Checkpoint | None = None,
         timeout_s: float = 120,
         patience_s: float | None = None,
-        transport: httpx.BaseTransport | None = None,
+        transport: httpx.BaseTransport | Callable[[], httpx.BaseTransport] | None = None,
         state_dir: str | Path | None = None,
         remember: bool = True,
     ) -> None:
@@ -106,9 +106,9 @@ class Client:
     def __exit__(self, *_exception: object) -> None:
         self.close()
 
-    def tip(self) -> Header:
-        """The newest header that any node proves."""
-        return self._queries.ask_newest(Reader.tip)
+    def tip(self, *, stale: bool = False) -> Header:
+        """The newest header that any node proves. `stale` also takes it from a halted node."""
+        return self._queries.ask_newest(lambda reader: reader.tip(stale))
 
     def header(self, height: int) -> Header:
         encode(height, U64)
@@ -341,10 +341,9 @@ class Client:
     def _check_since(self, sender: bytes, since: int) -> None:
         """A date or a time in its place is a mistake that the caller should hear of."""
         encode(since, U64)
-        if since > self._queries.trust.height + 1:
-            height = self._queries.account(sender).height
-            problem = f"since={since} is not a height that the chain has reached"
-            require(since <= height + 1, f"{problem}: it is at {height}")
+        height = self._queries.await_height(sender, since - 1)
+        problem = f"since={since} is not a height that the chain has reached"
+        require(since <= height + 1, f"{problem}: it is at {height}")
 
     def _once(
         self, wallet: Wallet, action: Action, reference: Name | NewReference, since: int

@@ -1,28 +1,54 @@
 """The pool of HTTP connections of one client in one process."""
 
+from collections.abc import Callable
+from threading import Thread
+
 import httpx
 
 from . import forks
+from .errors import KeyturnError
 
 # With a limit on connections, a node that holds its own open would block the others.
 _LIMITS = httpx.Limits(max_connections=None, max_keepalive_connections=20)
+# Closing takes no time, unless it waits for a lock that a thread of the parent held.
+_CLOSING_S = 10
 
 
 class Connections:
-    def __init__(self, transport: httpx.BaseTransport | None) -> None:
+    def __init__(
+        self, transport: httpx.BaseTransport | Callable[[], httpx.BaseTransport] | None
+    ) -> None:
         self._given = transport
         self._transport: httpx.BaseTransport | None = None
+        self._http: httpx.Client | None = None
         forks.register(self)
 
+    @property
+    def http(self) -> httpx.Client:
+        if self._http is None:
+            problem = "another thread was using the client's transport when this process was forked"
+            raise KeyturnError(f"{problem}; give Client a function that makes the transport")
+        return self._http
+
     def renew(self) -> None:
-        if self._given is not None and self._transport is not None:
-            # A caller's transport cannot be made anew. This closes only the child's sockets.
-            self._given.close()
-        self._transport = self._given or httpx.HTTPTransport(limits=_LIMITS)
-        self.http = httpx.Client(transport=self._transport)
+        if not isinstance(given := self._given, httpx.BaseTransport):
+            self._transport = given() if given else httpx.HTTPTransport(limits=_LIMITS)
+        elif self._transport is None or _close_inherited(given):
+            self._transport = given
+        else:
+            self._http = None
+            return
+        self._http = httpx.Client(transport=self._transport)
 
     def close(self) -> None:
         """A later request opens a new connection."""
         forks.renew_if_forked()
-        if self._transport is not None:
+        if self._http is not None and self._transport is not None:
             self._transport.close()
+
+
+def _close_inherited(transport: httpx.BaseTransport) -> bool:
+    """Closes only the child's sockets. Returns false if the transport is locked for good."""
+    (closing := Thread(target=transport.close, daemon=True)).start()
+    closing.join(_CLOSING_S)
+    return not closing.is_alive()

@@ -16,7 +16,7 @@ from .grants import claim, read_grants
 from .lacking import Listing
 from .owners import Joint, Owner
 from .queries import Queries
-from .reader import Account
+from .reader import Account, Reader
 from .receivers import require_covered, require_known
 from .searching import Intent, Search, Unpaid, check_intents, require_awake
 from .sending import Conflict
@@ -77,7 +77,7 @@ def draft_rekey(
     require(keys.suite.strength >= account.keys.suite.strength, problem)
     draft = _empty_draft(queries, account, hours, is_slow=version >= 4)
     if grants is None:
-        _require_not_frozen(account)
+        _require_not_frozen(queries, account)
         return replace(draft, rekey=KeyChange(secrets.token_bytes(16), keys))
     action = claim(read_grants(grants), sender, keys)
     grant = GrantPath(action.position, action.path)
@@ -157,7 +157,7 @@ def _require_unpaid(search: Search, draft: Draft, account: Account) -> Unpaid:
 
 def _require_no_rejection(queries: Queries, account: Account, lines: Sequence[Line]) -> None:
     if lines:
-        _require_not_frozen(account)
+        _require_not_frozen(queries, account)
     require_covered(account, [Pay(line.receiver, line.amount) for line in lines])
     for line in lines:
         require(line.amount > 0, f"payment {line.line}, {line.reference!r}, has no amount")
@@ -169,9 +169,15 @@ def require_keys(draft: Draft, account: Account) -> None:
         raise AlteredDraft("the draft names other keys or holders than the account has now")
 
 
-def _require_not_frozen(account: Account) -> None:
+def _require_not_frozen(queries: Queries, account: Account) -> None:
+    """A freeze has no proof, so it counts only if most nodes say so and none denies it."""
+
+    def ask(reader: Reader) -> None:
+        if reader.account(account.id).frozen:
+            raise NodeError("frozen", "the account is frozen, and must first claim new keys")
+
     if account.frozen:
-        raise NodeError("frozen", "the account is frozen, and must first claim new keys")
+        queries.ask(ask)
 
 
 def intents_of(sender: bytes, lines: Sequence[Line]) -> list[Intent]:

@@ -4,6 +4,7 @@ import errno
 import json
 import os
 import tempfile
+import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -12,6 +13,9 @@ from typing import Any, TypeVar
 from .errors import Invalid, require
 
 T = TypeVar("T")
+
+# A process that is paused may hold a lock for any time.
+_LOCK_PATIENCE_S, _LOCK_PAUSE_S = 60, 0.002
 
 
 def read_json(file: str | Path, what: str, convert: Callable[[Any], T]) -> T:
@@ -83,7 +87,15 @@ def _flock(path: Path, flags: int) -> Iterator[None]:
 
     handle = os.open(path, flags, 0o666)
     try:
-        fcntl.flock(handle, fcntl.LOCK_EX)
+        gives_up_at = time.monotonic() + _LOCK_PATIENCE_S
+        while True:
+            try:
+                fcntl.flock(handle, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            except BlockingIOError:
+                if time.monotonic() >= gives_up_at:
+                    raise OSError(errno.EBUSY, "another process keeps it locked") from None
+                time.sleep(_LOCK_PAUSE_S)
         yield
     finally:
         # Closing would not release it if another thread has forked meanwhile.

@@ -34,14 +34,17 @@ def follow(queries: Queries, account: bytes, text: str | None, since: Start) -> 
     owner = queries.trust.genesis.hash[:4] + account[:8]
     cursor = None if text is None else Cursor.parse(text)
     require(not cursor or cursor.owner == owner, "the cursor is of another account or network")
-    state = queries.account(account, stale=True)
+    if cursor is not None:
+        # It is past the tip only of nodes that are behind, and those are waited for.
+        return _payments(queries, account, cursor)
+    state = queries.account(account, stale=since != "now")
     if since == "now":
-        cursor = cursor or Cursor(owner, state.height + 1, 0, state.entries_hash)
+        cursor = Cursor(owner, state.height + 1, 0, state.entries_hash)
     else:
         encode(since, U64)
-        cursor = cursor or Cursor(owner, since, 0, None)
-    unreached = f"the chain has not reached height {cursor.height}: it is at {state.height}"
-    require(cursor.height <= state.height + 1, unreached)
+        tip = queries.await_height(account, since - 1)
+        require(since <= tip + 1, f"the chain has not reached height {since}: it is at {tip}")
+        cursor = Cursor(owner, since, 0, None)
     return _payments(queries, account, cursor)
 
 
@@ -50,7 +53,9 @@ def _payments(queries: Queries, account: bytes, cursor: Cursor) -> Iterator[Inco
         try:
             # In a halt nothing comes in, so an old state is no reason to stop.
             state = queries.account(account, stale=True)
-            if state.entries_hash != cursor.entries_hash:
+            if state.height + 1 < cursor.height:
+                _log.warning("still following %s: the nodes are behind the cursor", account.hex())
+            elif state.entries_hash != cursor.entries_hash:
                 for page in queries.pages(
                     account, cursor.height, state.height, known=cursor.entries_hash
                 ):

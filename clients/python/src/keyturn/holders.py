@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from .caching import cached_property
 from .errors import AlteredDraft, Invalid, TooFewSignatures
-from .owners import Joint, Owner, digest_statement, join_parts
+from .owners import Joint, Owner, check_holders, digest_statement, is_by_digest, join_parts
 from .wallet import Wallet
 
 Approvals = Mapping[int, tuple[bytes, ...]]
@@ -36,7 +36,10 @@ class Signing:
             holder = self.owner.holders[number]
             try:
                 for signature, signed in zip(signatures, self._signed, strict=True):
-                    holder.check(signature, self.network, *signed)
+                    if holder == self.owner and is_by_digest(holder, signature):
+                        check_holders(holder, signature, self.network, *signed)
+                    else:
+                        holder.check(signature, self.network, *signed)
             except (Invalid, ValueError):
                 name = holder.account_id.hex()
                 raise AlteredDraft(f"the draft was changed after {name} signed it") from None

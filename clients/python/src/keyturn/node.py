@@ -37,7 +37,13 @@ def encoded_field(answer: object, name: str, kind: type[T]) -> T:
 
 def refusal(answer: object) -> NodeError:
     error = field(answer, "error", dict)
-    return NodeError(field(error, "code", str)[:40], field(error, "message", str)[:400])
+    code, message = field(error, "code", str)[:40], field(error, "message", str)[:400]
+    return NodeError(_printable(code), _printable(message))
+
+
+def _printable(text: str) -> str:
+    """A node words its own errors, which must not steer a terminal or forge a line of a log."""
+    return "".join(letter if letter.isprintable() else "\ufffd" for letter in text)
 
 
 def committed(get: Callable[[], T]) -> T:

@@ -115,7 +115,7 @@ class Nodes:
         self._abandoned: list[set[Any]] = [set() for _ in self._addresses]
 
     @property
-    def _patience_s(self) -> float:
+    def patience_s(self) -> float:
         return self._given_patience_s or 2 + 4 * self._block_s()
 
     def ask(
@@ -126,7 +126,7 @@ class Nodes:
         After a round of all nodes it raises a refusal whose code is in `give_up_on`. It also
         raises what more than half refuse for a lasting reason, if they still do a block later.
         """
-        patience_s, pause_s = self._patience_s, RETRY_PAUSE_S
+        patience_s, pause_s = self.patience_s, RETRY_PAUSE_S
         failures: dict[int, NodeError] = {}
         refusal_stands_at = float("inf")
         while True:
@@ -162,14 +162,15 @@ class Nodes:
         """
         claims = self._poll_heights(deadline) if len(self._addresses) > 1 else {}
         for index in sorted(claims, key=lambda i: (-claims[i], i != self._first)):
-            # A balancer may pass the question to a node that is a little behind the claim.
+            # One failed try must not let an older state win. A balancer may also pass the question
+            # to a node that is a little behind the claim.
             for pause_s in (0, self._block_s() / 4, self._block_s()):
                 deadline.sleep(pause_s)
                 try:
                     asked = partial(question, claims[index])
-                    answer = self._start(index, asked, deadline, self._patience_s).result()
+                    answer = self._start(index, asked, deadline, self.patience_s).result()
                 except NodeError as error:
-                    if error.code != "catching_up":
+                    if error.code in _LASTING_CODES or error.code in ("timeout", "stalled"):
                         break
                 else:
                     self._first = index
@@ -182,9 +183,9 @@ class Nodes:
         def height(node: Node) -> int:
             return field(node.get("/v1/status"), "height", int)
 
-        brief = Deadline(self._patience_s * SILENT_NODE_PATIENCE)
+        brief = Deadline(self.patience_s * SILENT_NODE_PATIENCE)
         # The rest of the call needs time too.
-        patience_s = min(self._patience_s, deadline.left() / 2)
+        patience_s = min(self.patience_s, deadline.left() / 2)
         attempts = [
             self._start(index, height, deadline, patience_s)
             for index in range(len(self._addresses))

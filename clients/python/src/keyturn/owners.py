@@ -99,6 +99,11 @@ def join_parts(owner: Owner, parts: Mapping[int, bytes]) -> bytes:
     return b"".join(bytes([number]) + parts[number] for number in sorted(parts)[: owner.threshold])
 
 
+def is_by_digest(owner: Owner, signatures: bytes) -> bool:
+    """From version 4 one holder may sign so too, which its number before the signatures shows."""
+    return len(signatures) == 1 + owner.holders[0].signature_bytes
+
+
 def check_holders(
     owner: Owner, signatures: bytes, network: bytes, name: str, encoded: bytes
 ) -> None:

@@ -2,6 +2,7 @@
 
 from . import fetching
 from .blocks import Evidence, Handover, Header
+from .committee import Committee
 from .errors import require
 from .node import Node
 from .proofs import ByCertificate, ByCheckpoint, ProofFile, header_of
@@ -17,6 +18,7 @@ class ProofWriter:
         self._trust, self._genesis = trust, trust.genesis
         self._from_genesis = Schedule(trust.genesis)
         self._checkpoint_header: Header | None = None
+        self._checkpoint_committee: Committee | None = None
         self._from_checkpoint: tuple[Handover, Schedule] | None = None
 
     def write(self, node: Node, subject: Header | Receipt, evidence: Evidence | None) -> ProofFile:
@@ -32,7 +34,8 @@ class ProofWriter:
                 path.check(header, self._genesis.epoch_blocks)
             return ProofFile(network, subject, ByCheckpoint(path))
 
-        if start is None or start.next_committee == self._genesis.committee.hash:
+        # Verifiers pass over the seal of a file's first handover, unless that is handover 1.
+        if start is None or self._committee_after(node, start).number <= 1:
             schedule, handovers = self.from_genesis(node, header), []
         else:
             first, schedule = self._since_checkpoint(node, start, header)
@@ -49,12 +52,20 @@ class ProofWriter:
         self._from_genesis = self._extend(node, self._from_genesis, header, is_next)
         return self._from_genesis
 
+    def _committee_after(self, node: Node, start: Header) -> Committee:
+        if start.next_committee == self._genesis.committee.hash:
+            return self._genesis.committee
+        self._checkpoint_committee = self._checkpoint_committee or fetching.next_committee(
+            node, start
+        )
+        return self._checkpoint_committee
+
     def _since_checkpoint(
         self, node: Node, start: Header, header: Header
     ) -> tuple[Handover, Schedule]:
         """The handover to the checkpoint's committee, and the schedule from there on."""
         if self._from_checkpoint is None:
-            committee = fetching.next_committee(node, start)
+            committee = self._committee_after(node, start)
             first = fetching.whole_handovers(node, committee.number - 1)[0]
             require(first.committee == committee, "the handover is to another committee")
             schedule = Schedule(self._genesis, first=committee)

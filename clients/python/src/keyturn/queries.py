@@ -61,6 +61,19 @@ class Queries:
         """The newest state that a node proves. It waits for one at the height `at_least`."""
         return self.ask_newest(lambda reader: reader.account(account, stale), deadline, at_least)
 
+    def await_height(self, account: bytes, height: int) -> int:
+        """Returns a verified height, which is lower only if no node has reached that one in a while.
+
+        A caller may have its height from a node that is a moment ahead of these.
+        """
+        patience = Deadline(min(self._timeout_s, self.nodes.patience_s))
+        while height > self.trust.height:
+            self.account(account, stale=True)
+            if height <= self.trust.height or patience.left() <= 0:
+                break
+            patience.sleep(self.trust.block_s)
+        return self.trust.height
+
     def receipt(self, transfer: bytes, deadline: Deadline | None = None) -> VerifiedReceipt:
         return self.ask(lambda reader: reader.receipt(transfer), deadline)
 

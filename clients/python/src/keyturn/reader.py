@@ -144,10 +144,13 @@ class Reader:
     floor: int
     """The lowest height that may pass as the present."""
 
-    def tip(self) -> Header:
+    def tip(self, stale: bool = False) -> Header:
         height = field(self.node.get("/v1/status"), "height", int)
         self._check_recent(height)
-        return self.header(height, known=True)
+        header = self.header(height, known=True)
+        if not stale:
+            self._check_current(header)
+        return header
 
     def header(self, height: int, known: bool = False) -> Header:
         get = self.node.get_committed if known or height <= self.floor else self.node.get

@@ -1,6 +1,5 @@
 """Statements of any length, between heights or dates."""
 
-import time
 from dataclasses import replace
 from datetime import date, tzinfo
 
@@ -67,11 +66,6 @@ def _heights(
 def _require_reached(queries: Queries, account: bytes, height: int) -> int:
     """Returns a verified height that is no lower."""
     encode(height, U64)
-    # The height may have come from a node that is a moment ahead of these.
-    for pause_s in (0, 2 * queries.trust.block_s):
-        if height > queries.trust.height:
-            time.sleep(pause_s)
-            queries.account(account, stale=True)
-    tip = queries.trust.height
+    tip = queries.await_height(account, height)
     require(height <= tip, f"the chain has not reached height {height}: it is at {tip}")
     return tip

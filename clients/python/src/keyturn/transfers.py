@@ -10,7 +10,7 @@ from .caching import cached_property
 from .encoding import U32, U64, Hash, Marked, decode, encode
 from .errors import Invalid, require
 from .hashing import Path, digest
-from .owners import Owner, check_holders
+from .owners import Owner, check_holders, is_by_digest
 from .references import Reference
 from .signer import JointSigner, Signer
 
@@ -144,7 +144,7 @@ class Transfer:
         owners = [owner, action.keys] if isinstance(action, Open | Rekey | Claim) else [owner]
         is_new = self.order.after is not None or any(len(it.holders) > 1 for it in owners)
         require(version >= 4 or not is_new, "the transfer needs protocol version 4")
-        if version >= 4 and len(self.signatures) == 1 + owner.holders[0].signature_bytes:
+        if version >= 4 and is_by_digest(owner, self.signatures):
             check_holders(owner, self.signatures, network, "transfer", encoded)
         else:
             owner.check(self.signatures, network, "transfer", encoded)
@@ -174,6 +174,10 @@ class Reason(IntEnum):
     CLASSICAL_CLOSED = 8
     TOO_MANY_ACCOUNTS = 9
     NO_QUOTA = 10
+
+    def __bool__(self) -> bool:
+        """So that `if receipt.reason:` holds for every rejection, also for that of number 0."""
+        return True
 
 
 @dataclass(frozen=True)
