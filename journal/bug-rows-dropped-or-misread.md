@@ -13,6 +13,6 @@ the first node, and asked all nodes only if it was too low.
 **Fix.** A header is refused if it holds an id, or a number while no row is as wide as it. Names are compared by their letters and digits, and words such as `currency` count anywhere in a name.
 `pay_many` takes the newest state of all nodes, and none below the wallet's own last order.
 
-**Tests.** `no_row_is_swallowed_or_passed_over`, `a_column_that_changes_a_rows_meaning_is_refused_in_any_spelling`, and Python's `test_an_old_balance_gets_no_list_half_paid`.
+**Tests.** `no_row_is_swallowed_or_passed_over`, `a_column_that_changes_the_meaning_of_a_row_is_refused`, and Python's `test_an_old_balance_gets_no_list_half_paid`.
 
 **Cost.** `pay_many` waits for each named node's height once, so a silent node costs it some seconds.

@@ -303,7 +303,7 @@ def test_no_holder_signs_a_short_order_that_could_wake_after_the_payment(
     """No later order would void it, so it would pay again once the reference is released."""
     draft = client.draft(treasury, rows(shop, 1))
     later = draft.unpaid_through + 100_000
-    sleeper = replace(draft, after=None, unpaid_through=later, last_valid=later + 1)
+    sleeper = replace(draft, after=None, history=None, unpaid_through=later, last_valid=later + 1)
     with pytest.raises(Invalid, match="must be long"):
         sign(sleeper, holders[0])
     sleeper.save(file := tmp_path / "draft.json")

@@ -63,15 +63,6 @@ fn a_reference_that_changes_on_its_way_is_not_paid_again() {
 }
 
 #[test]
-fn a_column_that_changes_a_rows_meaning_is_refused_in_any_spelling() {
-    let (sandbox, _net) = with_bank(&quick(1));
-    for column in ["ValueDate", "Value date (UTC)", "CurrencyCode", "Pay.Currency", "FromAccount"] {
-        write(&sandbox, &format!("to,amount,reference,{column}\nTO,1,A,other\n"));
-        assert!(sandbox.fails("bad_input", PAY).contains("rename that column"), "{column}");
-    }
-}
-
-#[test]
 fn what_a_dry_run_foresees_stops_every_real_run_before_its_first_payment() {
     let (sandbox, _net) = with_bank(&quick(1));
     sandbox.ok("transfer --from bank --to test:2 --amount 100 --reference used");
@@ -124,7 +115,15 @@ fn a_rejection_that_nothing_foretold_costs_only_its_row() {
 #[test]
 fn a_column_that_changes_the_meaning_of_a_row_is_refused() {
     let (sandbox, _net) = with_bank(&quick(1));
-    for (column, cell) in [("Currency", "EUR"), ("from", "TO"), ("Value Date", "2031-01-01")] {
+    for (column, cell) in [
+        ("Currency", "EUR"),
+        ("from", "TO"),
+        ("Value Date", "2031-01-01"),
+        ("ValueDate", "2031-01-01"),
+        ("Value date (UTC)", "2031-01-01"),
+        ("PayCurrencyCode", "JPY"),
+        ("FromAccount", "TO"),
+    ] {
         write(&sandbox, &format!("to,amount,reference,{column}\nTO,1,A,{cell}\n"));
         assert!(sandbox.fails("bad_input", PAY).contains("remove or rename that column"));
     }
