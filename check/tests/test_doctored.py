@@ -321,12 +321,10 @@ def lost_records_vote_unasked(r: Record) -> Record:
 
 
 @breaks(disks.held_back, "resumed unasked")
-def a_third_resumes_with_lost_records(r: Record) -> Record:
+def one_resumes_with_a_lost_record(r: Record) -> Record:
     [fault] = Facts(r).timeline.of_kind("held_back")
-    for node in fault.nodes:
-        old = last(r, "status", lambda e, node=node: e.node == node and e.sent < fault.sure_until)
-        r = answering(r, old, voting=True, record_lost=True)
-    return r
+    old = last(r, "status", lambda e: e.node == fault.nodes[0] and e.sent < fault.sure_until)
+    return answering(r, old, voting=True, record_lost=True)
 
 
 @breaks(disks.exits_with_cause, "its status is 101")

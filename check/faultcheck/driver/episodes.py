@@ -158,7 +158,7 @@ async def held_back(f: Faults) -> None:
             await until(lambda: not any(f.tap.statuses[n] for n in lost), COMMIT_LIMIT_S, "silence")
         await until(decided, REJOIN_LIMIT_S, f"nodes {lost} to be held back")
         yield
-        # Once the first has resumed, the chain moves and the others need no decision.
+        # Once enough have resumed, the chain moves and the others need no decision.
         await asyncio.gather(*(attempt("resume", *f.net.home_options([node])) for node in lost))
 
     async with f.noted("held_back", lost, held()):

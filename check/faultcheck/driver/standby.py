@@ -122,7 +122,10 @@ async def _with_signers(f: Faults, nodes: list[int]) -> AsyncIterator[list[tuple
         try:
             yield signers
         finally:
-            async with f.down("stop", nodes):
-                for node in nodes:
-                    vault.use_files(f.net.home(node))
-                    await f.net.hosts.flush(node)
+            # A node that leaves its signer may lack a standby's votes, so the chain must move.
+            for first in range(0, len(nodes), f.spare):
+                async with f.down("stop", leaving := nodes[first : first + f.spare]):
+                    for node in leaving:
+                        vault.use_files(f.net.home(node))
+                        await f.net.hosts.flush(node)
+                await await_rejoin(f.tap)

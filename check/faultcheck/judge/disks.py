@@ -59,30 +59,23 @@ def _is_past(facts: Facts, sample: Exchange, time: float) -> bool:
 
 def unstored_votes_cost_nothing(facts: Facts, tally: Tally) -> None:
     """Nodes that die between their signers' votes and their own writes need no operator"""
-    marks = 0
     for trial in facts.asked("unstored"):
         with tally.case(trial):
             held = trial.answer["held_back"]
             require(not held, f"nodes {held} were held back after a crash with intact disks")
-        since = (e for e in facts.answered("status") if trial.sent < e.sent < trial.done)
-        marks += len({e.node for e in since if e.answer.get("record_lost")})
+            since = (e for e in facts.answered("status") if trial.sent < e.sent < trial.done)
+            marked = sorted({e.node for e in since if e.answer.get("record_lost")})
+            require(not marked, f"nodes {marked} took their records for lost")
     tally.applies = tally.cases > 0
-    tally.note = f"{marks} nodes marked their records"
 
 
 def held_back(facts: Facts, tally: Tally) -> None:
-    """With a third of the records lost in a stall, under a third resume without their operators"""
-    members = facts.genesis.committee.members
+    """In a stall, no node with a lost record resumes without its operator"""
     for fault in facts.timeline.of_kind("held_back"):
         statuses = (e for e in facts.answered("status") if fault.start < e.sent < fault.sure_until)
         unasked = {e.node for e in statuses if e.answer["voting"] and e.answer.get("record_lost")}
         with tally.case(fault):
-            weight = sum(member.weight for member in members if member.id in unasked)
-            is_few = 3 * weight < sum(member.weight for member in members)
-            require(is_few, f"nodes {sorted(unasked)} resumed unasked")
-        if unasked:
-            # They caught up first, and knew of too few lost records. The chain may move with them.
-            continue
+            require(not unasked, f"nodes {sorted(unasked)} resumed unasked")
         with tally.case(fault):
             first, last = facts.known.at(fault.sure_from), facts.known.at(fault.sure_until)
             require(first == last, f"the chain went from {first} to {last}")

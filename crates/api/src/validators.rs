@@ -121,7 +121,7 @@ impl Absence {
             Self::Behind => "behind: it is catching up",
             Self::SlowDisk => "slow disk",
             Self::Restarting => "restarting: it does not sign yet",
-            Self::HeldBack => "held back: it lost its signing record, and waits for its operator",
+            Self::HeldBack => "held back: it may have forgotten votes, and waits for the others",
             Self::Twin => "twin: another process signs with its keys",
             Self::Stopping => "stopping",
             Self::CutOff => "cut off: it hears too few of its peers",

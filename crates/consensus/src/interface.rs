@@ -17,20 +17,32 @@ pub struct Start {
     pub nonce: [u8; 16],
     /// The votes and proposals in its signing record.
     pub signed: Vec<Vote>,
-    /// Whether that record is marked as lost.
+    /// Whether that record is marked as lost, and so may lack votes.
     pub record_lost: bool,
+    pub unused: Unused,
     pub guarding: Guarding,
+}
+
+/// What is known of a signing record that has never held a vote.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Unused {
+    /// The fingerprints of the keys that were made with it, if it says nothing of other keys.
+    pub fresh_keys: Vec<Hash>,
+    /// Whether it is lost only since it is a copy, as in a home that was made on another machine.
+    pub is_copy: bool,
 }
 
 /// What a signer's guard, whose votes were merged into the signing record, says of that record.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum Guarding {
-    /// There is no guard, or it holds no vote.
+    /// The keys are in files.
     #[default]
     None,
-    /// It lacks no recent vote unless the signer was restored, as with any disk that looks intact.
+    /// The guard may lack votes, so the record's own mark stands.
+    Partial,
+    /// It lacks no vote of its two heights, unless the signer was rolled back with no trace.
     Intact,
-    /// It lacks no recent vote.
+    /// It lacks no vote of its two heights.
     Whole,
 }
 
@@ -108,8 +120,8 @@ pub enum Standing {
     #[error("restarted: it signs from height {0} on")]
     Waiting(Height),
     #[error(
-        "held back: the chain has stalled and a third of the weight or more has lost its signing \
-         record, so an operator must decide whether to resume"
+        "held back: the chain has stalled, and this node may have forgotten votes. It votes once \
+         the others commit blocks, so bring those back first: `keyturn resume` can fork the chain"
     )]
     HeldBack,
     /// The core knows no links, so only a node reports this. Its core goes on signing.

@@ -14,13 +14,14 @@ mod interface;
 mod machine;
 mod own_votes;
 mod recovery;
+mod seating;
 mod signer;
 mod vote_set;
 mod voting;
 
 pub use answer::{Answer, Inquiry, Report, VerifiedAnswer};
 pub use certificates::{Certificates, Certified};
-pub use interface::{Action, Guarding, Input, Proposal, Standing, Start};
+pub use interface::{Action, Guarding, Input, Proposal, Standing, Start, Unused};
 pub use machine::Core;
 pub use recovery::SILENT_HEIGHTS;
 pub use signer::{Seat, Signer};

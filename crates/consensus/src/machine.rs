@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use keyturn_chain::{Ballot, Height, Round, Statement, ValidatorId, Vote};
-use keyturn_crypto::{Hash, MissingKey};
+use keyturn_crypto::Hash;
 
 use crate::own_votes::OwnVotes;
 use crate::recovery::Recovery;
+use crate::seating::{Seating, seating_of, standing_without};
 use crate::voting::OpenHeight;
-use crate::{Action, Answer, Input, Inquiry, Report, Seat, Signer, Standing, Start};
+use crate::{Action, Answer, Guarding, Input, Inquiry, Report, Seat, Signer, Standing, Start};
 
 /// One process of one validator. It signs nothing until its first [`Input::Open`].
 #[derive(Debug, Clone)]
@@ -28,12 +29,13 @@ pub struct Core {
 
 impl Core {
     pub fn new(start: Start) -> Self {
-        let Start { validator, signer, nonce, signed, record_lost, guarding } = start;
+        let Start { validator, signer, nonce, signed, record_lost, unused, guarding } = start;
+        let is_guarded = matches!(guarding, Guarding::Intact | Guarding::Whole);
         Self {
             validator,
             signer,
-            own: OwnVotes::new(signed, record_lost),
-            recovery: Recovery::new(validator, nonce, guarding),
+            own: OwnVotes::new(signed, record_lost, is_guarded),
+            recovery: Recovery::new(validator, nonce, guarding, unused, record_lost),
             open: None,
             keys: Err(Standing::CatchingUp),
             holds_registered_keys: false,
@@ -50,13 +52,15 @@ impl Core {
         match (input, &mut self.open) {
             (Input::Open(height, schedule), open) => {
                 assert!(open.as_ref().is_none_or(|open| open.height < height), "the chain grows");
-                self.recovery.on_open(open.insert(OpenHeight::new(height, schedule)));
+                let next = OpenHeight::new(height, schedule);
+                self.recovery.on_open(open.as_ref(), &next, &mut self.own, &mut actions);
+                *open = Some(next);
                 self.unsigned.clear();
-                self.find_keys();
+                self.find_keys(true, &mut actions);
             }
             (Input::Keys(signer), _) => {
                 self.signer = signer;
-                self.find_keys();
+                self.find_keys(false, &mut actions);
             }
             (Input::LaterCommittee(first), _) => self.recovery.on_later_committee(first),
             (Input::Stop, _) => self.stopping = true,
@@ -152,27 +156,18 @@ impl Core {
         Some(Seat { network: open.schedule.network(), committee: open.committee().hash(), member })
     }
 
-    fn find_keys(&mut self) {
+    fn find_keys(&mut self, has_opened: bool, actions: &mut Vec<Action>) {
         let Some(open) = &self.open else { return };
-        let Some(Seat { member, .. }) = self.seat() else {
-            (self.keys, self.holds_registered_keys) = (Err(Standing::NotAMember), false);
-            return;
+        let member = self.validator.and_then(|id| open.committee().member(id));
+        let seating;
+        (seating, self.keys) = match (member, self.validator) {
+            (Some(member), _) => seating_of(member, open.committee(), &*self.signer),
+            (None, Some(_)) => (Seating::Unseated, Err(Standing::NotAMember)),
+            // A follower may be given any validator's keys later.
+            (None, None) => (Seating::Keyless, Err(Standing::NotAMember)),
         };
-        let held = self.signer.holds(&member.keys);
-        let mut schemes = open.committee().suite.schemes().iter();
-        let unregistered = schemes.find(|&&scheme| member.keys.get(scheme).is_none()).copied();
-        self.holds_registered_keys = held.is_ok();
-        self.keys = match unregistered {
-            Some(scheme) => Err(Standing::Unregistered(scheme)),
-            None => held.map_err(standing_without),
-        };
-    }
-}
-
-fn standing_without(missing: MissingKey) -> Standing {
-    match missing {
-        MissingKey::Private(key) => Standing::MissingKey(key.scheme),
-        MissingKey::NoneRegistered => unreachable!("a whole suite has a key"),
+        self.holds_registered_keys = member.is_some_and(|it| self.signer.holds(&it.keys).is_ok());
+        self.recovery.on_seating(seating, has_opened, open, &mut self.own, actions);
     }
 }
 

@@ -11,11 +11,13 @@ pub struct OwnVotes {
     votes: Vec<Vote>,
     /// Whether the record is marked as lost, so that it may lack some.
     lost: bool,
+    /// Whether a signer's guard vouches for both heights.
+    is_guarded: bool,
 }
 
 impl OwnVotes {
-    pub fn new(signed: Vec<Vote>, lost: bool) -> Self {
-        let mut own = Self { lost, ..Self::default() };
+    pub fn new(signed: Vec<Vote>, lost: bool, is_guarded: bool) -> Self {
+        let mut own = Self { lost, is_guarded, ..Self::default() };
         signed.into_iter().for_each(|vote| own.remember(vote));
         own
     }
@@ -28,11 +30,19 @@ impl OwnVotes {
         self.lost
     }
 
+    pub fn is_guarded(&self) -> bool {
+        self.is_guarded
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.votes.is_empty()
+    }
+
     /// Rule R6: the lowest height at which it may sign. It signed at its newest only once the one
-    /// before was committed. But a lost disk may have held the only copy of that block, and then
-    /// that height must be decided again.
+    /// before was committed. But a lost disk, or the node before a standby, may have held the only
+    /// copy of that block, and then that height must be decided again.
     pub fn floor(&self) -> Height {
-        self.newest.back(self.lost.into())
+        self.newest.back((self.lost || self.is_guarded).into())
     }
 
     /// In rising order of round.

@@ -2,17 +2,19 @@
 //!
 //! A restored backup looks like an intact disk, so every start takes this same path. If the chain
 //! moves, the node signs from a height that no earlier process can have reached. If the chain
-//! stalls, it resumes from its record, merged with the votes that its peers show. Only a process that
-//! knows all its votes, by a signer's guard or since it has run all along, waits for neither.
+//! stalls, it resumes from its record, unless that may lack votes: then only its operator can let it.
+//! A process that knows all its votes, by a signer's guard or since it has run all along, waits for
+//! neither.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keyturn_chain::{Height, ValidatorId, Vote, Weight};
+use keyturn_chain::{Height, ValidatorId, Vote};
 use keyturn_crypto::Hash;
 
 use crate::own_votes::OwnVotes;
+use crate::seating::Seating;
 use crate::voting::OpenHeight;
-use crate::{Action, Guarding, Inquiry, Report, Standing, VerifiedAnswer};
+use crate::{Action, Guarding, Inquiry, Report, Standing, Unused, VerifiedAnswer};
 
 /// Rule R4. A live validator misses a height now and then, when a block commits before it has voted.
 pub const SILENT_HEIGHTS: u64 = 3;
@@ -29,13 +31,17 @@ pub struct Recovery {
     /// The highest height at which a peer has shown a vote of this validator.
     last_shown: Option<Height>,
     /// The highest height of such a vote that the record lacked.
-    last_adopted: Option<Height>,
+    last_lacked: Option<Height>,
     /// Whether a quorum has gone on beyond that vote and `fresh_from`, and heard no later one.
     key_is_silent: bool,
     /// Whether its record is known to lack none of this validator's recent votes.
     knows_its_votes: bool,
-    /// Whether its record holds the votes of a guard, and no peer has shown one that both lacked.
-    has_intact_guard: bool,
+    has_signer: bool,
+    unused: Unused,
+    /// Whether its record was lost at the start, as that of a home's copy is.
+    began_lost: bool,
+    /// `None` until a height is open.
+    seating: Option<Seating>,
     /// Whether the chain has stalled since the inquiry's current attempt began.
     stalled: bool,
     resumed: bool,
@@ -52,17 +58,26 @@ pub struct Recovery {
 }
 
 impl Recovery {
-    pub fn new(about: Option<ValidatorId>, nonce: [u8; 16], guarding: Guarding) -> Self {
+    pub fn new(
+        about: Option<ValidatorId>,
+        nonce: [u8; 16],
+        guarding: Guarding,
+        unused: Unused,
+        began_lost: bool,
+    ) -> Self {
         Self {
             inquiry: Inquiry { nonce: Inquiry::nonce_from(nonce), attempt: 0, about },
             first_attempt: 0,
             reports: BTreeMap::new(),
             fresh_from: None,
             last_shown: None,
-            last_adopted: None,
+            last_lacked: None,
             key_is_silent: false,
             knows_its_votes: guarding == Guarding::Whole,
-            has_intact_guard: guarding != Guarding::None,
+            has_signer: guarding != Guarding::None,
+            unused,
+            began_lost,
+            seating: None,
             stalled: false,
             resumed: false,
             resumed_for_handover: false,
@@ -77,12 +92,16 @@ impl Recovery {
     /// What keeps a validator that holds its keys from signing at `open`, if anything.
     pub fn standing(&self, open: Height) -> Standing {
         match self.fresh_from {
-            _ if self.twin || self.rival_in.is_some() => Standing::Twin,
+            _ if self.has_copy() => Standing::Twin,
             _ if self.resumed || self.is_settled(open) => Standing::Voting,
             _ if self.held_back => Standing::HeldBack,
             Some(_) if !self.knows_its_votes => Standing::Waiting(self.silent_from()),
             _ => Standing::CatchingUp,
         }
+    }
+
+    fn has_copy(&self) -> bool {
+        self.twin || self.rival_in.is_some()
     }
 
     /// Whether this process is past all that an earlier one can have signed.
@@ -127,12 +146,91 @@ impl Recovery {
         self.newest_committee_from = self.newest_committee_from.max(first);
     }
 
-    pub fn on_open(&mut self, open: &OpenHeight) {
+    pub fn on_open(
+        &mut self,
+        before: Option<&OpenHeight>,
+        open: &OpenHeight,
+        own: &mut OwnVotes,
+        actions: &mut Vec<Action>,
+    ) {
+        if before.is_some_and(|before| self.has_other_keys(before, open)) {
+            // Rule R11. What a thief or a copy signed with the old keys is over.
+            if self.fresh_from.is_some_and(|from| open.height >= from) {
+                own.mark_lost(false, actions);
+            }
+            if self.has_copy() {
+                self.start_anew();
+            }
+        }
         self.on_moving();
         self.resumed &= !std::mem::take(&mut self.resumed_for_handover);
         // A node that is behind may have been answered under keys that are retired by now.
         self.rival_in.take_if(|committee| *committee != open.committee().hash());
         self.reports.retain(|_, report| report.committee == open.committee().hash());
+    }
+
+    /// Whether the committee of `open` has replaced every key that this validator had `before`.
+    fn has_other_keys(&self, before: &OpenHeight, open: &OpenHeight) -> bool {
+        let members = self
+            .inquiry
+            .about
+            .and_then(|id| before.committee().member(id).zip(open.committee().member(id)));
+        members.is_some_and(|(old, new)| {
+            new.keys.iter().all(|key| old.keys.get(key.scheme) != Some(key))
+        })
+    }
+
+    /// Rule R11: a process that could not sign has been silent, so a copy may have begun.
+    pub fn on_seating(
+        &mut self,
+        seating: Seating,
+        has_opened: bool,
+        open: &OpenHeight,
+        own: &mut OwnVotes,
+        actions: &mut Vec<Action>,
+    ) {
+        use Seating::{Keyless, Seated, Unseated};
+        let goes_on = match (self.seating.replace(seating), seating) {
+            (None, _) => true,
+            // Its signer serves no other process meanwhile.
+            (Some(Seated), Keyless) | (Some(Keyless), Seated) if self.has_signer => true,
+            // No process could sign before this height, and a copy of its home waits for rule R4.
+            (Some(Unseated), Seated) => has_opened && !self.began_lost,
+            (Some(before), _) => before == seating,
+        };
+        if !goes_on {
+            self.start_anew();
+        }
+        let member = self.inquiry.about.and_then(|id| open.committee().member(id));
+        if let Some(member) = member.filter(|_| seating == Seated) {
+            let fresh = std::mem::take(&mut self.unused.fresh_keys);
+            if !fresh.is_empty()
+                && !member.keys.iter().any(|key| fresh.contains(&key.fingerprint()))
+            {
+                self.doubt(own, actions);
+            }
+        }
+    }
+
+    /// Forgets all that answers have shown, as a restart does.
+    fn start_anew(&mut self) {
+        (self.fresh_from, self.last_shown, self.rival_in) = (None, None, None);
+        (self.twin, self.knows_its_votes) = (false, false);
+        self.on_moving();
+        self.ask_again();
+    }
+
+    fn ask_again(&mut self) {
+        (self.key_is_silent, self.resumed) = (false, false);
+        self.inquiry.attempt += 1;
+        self.first_attempt = self.inquiry.attempt;
+        self.reports.clear();
+    }
+
+    /// Its record may lack votes.
+    fn doubt(&mut self, own: &mut OwnVotes, actions: &mut Vec<Action>) {
+        (self.knows_its_votes, self.unused.is_copy) = (false, false);
+        own.mark_lost(true, actions);
     }
 
     /// Begins a new attempt. A node that is cut off also sees no commits, so only answers to this
@@ -144,8 +242,8 @@ impl Recovery {
         self.stalled = true;
         self.inquiry.attempt += 1;
         // Rule R6: the disk has lost a block that it held, and perhaps the votes on that block.
-        if open.height.next() == own.newest() {
-            own.mark_lost(true, actions);
+        if open.height.next() == own.newest() && !own.is_guarded() {
+            self.doubt(own, actions);
         }
     }
 
@@ -157,10 +255,7 @@ impl Recovery {
     pub fn on_left_behind(&mut self, open: &OpenHeight) {
         if self.resumed || self.is_settled(open.height) {
             self.knows_its_votes |= self.is_settled(open.height);
-            (self.key_is_silent, self.resumed) = (false, false);
-            self.inquiry.attempt += 1;
-            self.first_attempt = self.inquiry.attempt;
-            self.reports.clear();
+            self.ask_again();
         }
     }
 
@@ -194,14 +289,19 @@ impl Recovery {
         if !counts || (is_superseded && !is_at_handover) {
             return;
         }
+        // Nobody can have signed with the keys of a process that is not seated yet.
+        let bears_on_it = !is_superseded && self.seating != Some(Seating::Unseated);
         if Some(report.signer) == self.inquiry.about {
             // Rule R4: the one that was there first goes on.
-            if report.voting && !is_superseded && self.standing(open.height) != Standing::Voting {
+            if report.voting && bears_on_it && self.standing(open.height) != Standing::Voting {
                 self.rival_in = Some(report.committee);
+                self.doubt(own, actions);
             }
-            return;
-        }
-        if !is_superseded {
+            // To a standby, its active node is a voter like any other.
+            if self.seating == Some(Seating::Seated) || !report.voting {
+                return;
+            }
+        } else if bears_on_it {
             shown.into_iter().for_each(|vote| self.on_shown(vote, open, own, actions));
         }
         let age = |report: &Report| (report.inquiry.attempt, report.open_height);
@@ -231,12 +331,11 @@ impl Recovery {
         if !is_current || own.contains(&vote.statement) {
             return;
         }
+        self.doubt(own, actions);
+        self.last_lacked = self.last_lacked.max(Some(height));
         if self.fresh_from.is_some_and(|from| height >= from) {
             self.twin = true;
-        } else {
-            (self.knows_its_votes, self.has_intact_guard) = (false, false);
-            self.last_adopted = self.last_adopted.max(Some(height));
-            own.mark_lost(true, actions);
+        } else if self.seating == Some(Seating::Seated) {
             own.adopt(vote, actions);
         }
     }
@@ -245,29 +344,31 @@ impl Recovery {
     pub fn conclude(&mut self, open: &OpenHeight, own: &mut OwnVotes, actions: &mut Vec<Action>) {
         if self.is_superseded(open.height) {
             // Rule R8: nothing that outlasts this height may rest on such a committee's word.
-            return self.resume_in_stall(open, own.is_lost());
+            return self.resume_in_stall(open, own);
         }
         if !self.is_settled(open.height) {
             self.fresh_from = self.fresh_from.or_else(|| self.unreached_height(open, None));
             self.caught_up |= self.fresh_from.is_some();
             // Rule R4: a running copy of this validator would have voted since.
             let beyond = self.voters().filter(|(_, at)| *at >= self.silent_from());
-            let weight = open.committee().weight_of(beyond.map(|(id, _)| id));
-            self.key_is_silent = open.committee().is_quorum(weight);
+            self.key_is_silent = is_quorum(open, beyond.map(|(id, _)| id));
             self.resume_with_known_votes(open, own);
-            // Its mark may stand only for the certificates and blocks that its votes rest on.
-            let has_its_votes =
-                (self.knows_its_votes || self.has_intact_guard) && open.height >= own.newest();
-            self.resume_in_stall(open, own.is_lost() && !has_its_votes);
+            self.resume_first_start(open, own, actions);
+            self.resume_in_stall(open, own);
+            // A lost record vouches for no height, until its operator has resumed it.
+            let voters = self.voters().map(|(id, _)| id).chain(self.inquiry.about);
+            self.caught_up |= is_quorum(open, voters) && self.resumed;
         }
         // Rule R7. The others may never be a quorum without this node. Once it has resumed with a
         // lost record it counts as faulty anyway, so its own weight can stand in that quorum.
         let has_passed =
             || self.unreached_height(open, self.inquiry.about).is_some_and(|at| open.height >= at);
         // A copy that ran beside this process may have signed at the height of R3, or above it.
-        let is_past_adopted = Some(open.height) > self.last_adopted;
+        let is_past_lacked = Some(open.height) > self.last_lacked;
+        let is_alone = !self.has_copy() && self.seating != Some(Seating::Keyless);
         if own.is_lost()
-            && is_past_adopted
+            && is_past_lacked
+            && is_alone
             && (self.is_settled(open.height) || (self.resumed && has_passed()))
         {
             own.mark_lost(false, actions);
@@ -278,12 +379,12 @@ impl Recovery {
     /// member of it is among any quorum of answers. Other restarted nodes may have forgotten, so
     /// only answers of voters count. The quorum with the lowest heights lets this node sign soonest.
     fn unreached_height(&self, open: &OpenHeight, with: Option<ValidatorId>) -> Option<Height> {
-        let is_quorum = |highest: &Height| {
+        let has_quorum = |highest: &Height| {
             let voters = self.voters().filter(|(_, at)| at <= highest).map(|(id, _)| id);
-            open.committee().is_quorum(open.committee().weight_of(voters.chain(with)))
+            is_quorum(open, voters.chain(with))
         };
         let heights = BTreeSet::from_iter(self.voters().map(|(_, at)| at));
-        let highest = heights.into_iter().find(is_quorum)?;
+        let highest = heights.into_iter().find(has_quorum)?;
         // The two quorums meet only if the next height has the same committee.
         let stays = open.height > highest || !open.schedule.epochs().is_last(highest);
         stays.then_some(highest + 2)
@@ -294,32 +395,60 @@ impl Recovery {
     fn resume_with_known_votes(&mut self, open: &OpenHeight, own: &OwnVotes) {
         let vouching = self.reports.values().filter(|report| report.voting || self.caught_up);
         let ids = vouching.map(|report| report.signer).chain(self.inquiry.about);
-        if self.knows_its_votes
-            && open.height >= own.newest()
-            && open.committee().is_quorum(open.committee().weight_of(ids))
-        {
+        if self.knows_its_votes && open.height >= own.newest() && is_quorum(open, ids) {
             self.caught_up = true;
             self.resume(open);
         }
     }
 
-    /// Rule R5.
-    fn resume_in_stall(&mut self, open: &OpenHeight, is_lost: bool) {
-        let committee = open.committee();
-        let weigh = |counts: &dyn Fn(&Report) -> bool| -> Weight {
-            let here = self.reports.values().filter(|report| report.open_height == open.height);
-            let others = here.filter(|report| counts(report)).map(|report| report.signer);
-            committee.weight_of(others.chain(self.inquiry.about))
-        };
-        let attempt = self.inquiry.attempt;
-        if self.stalled && committee.is_quorum(weigh(&|report| report.inquiry.attempt == attempt)) {
-            // Answers from before the stall count too: the first quorum may leave out the lost.
-            let lost = weigh(&|report| report.record_lost);
-            self.held_back = is_lost && !lost.is_under_a_third_of(committee.total_weight());
-            self.caught_up |= !self.is_superseded(open.height);
-            if !self.held_back {
+    /// Whether the chain has stalled for this node and, by their answers, for a quorum with it.
+    /// `counts` chooses among the others, and `with` is this node if it counts.
+    fn has_stalled_for(
+        &self,
+        open: &OpenHeight,
+        with: Option<ValidatorId>,
+        counts: impl Fn(&Report) -> bool,
+    ) -> bool {
+        let now = (self.inquiry.attempt, open.height);
+        let here = self.reports.values().filter(|it| (it.inquiry.attempt, it.open_height) == now);
+        let others = here.filter(|report| counts(report)).map(|report| report.signer);
+        self.stalled && is_quorum(open, others.chain(with))
+    }
+
+    /// Rule R12. Homes are often made in one place and copied to their machines.
+    fn resume_first_start(
+        &mut self,
+        open: &OpenHeight,
+        own: &mut OwnVotes,
+        actions: &mut Vec<Action>,
+    ) {
+        if self.unused.is_copy
+            && own.is_empty()
+            && open.height == Height::GENESIS.next()
+            && self.seating == Some(Seating::Seated)
+            && self.has_stalled_for(open, self.inquiry.about, |_| true)
+        {
+            own.mark_lost(false, actions);
+        }
+    }
+
+    /// Rule R5. What others say of their own records is no ground to resume, since a liar admits
+    /// nothing.
+    fn resume_in_stall(&mut self, open: &OpenHeight, own: &OwnVotes) {
+        let me = self.inquiry.about;
+        let is_lost = own.is_lost();
+        if open.height >= own.floor() && self.has_stalled_for(open, me, |_| true) {
+            let vouches = |report: &Report| report.voting || !report.record_lost;
+            self.caught_up |= !self.is_superseded(open.height)
+                && self.has_stalled_for(open, me.filter(|_| !is_lost), vouches);
+            self.held_back = is_lost;
+            if !is_lost {
                 self.resume(open);
             }
         }
     }
+}
+
+fn is_quorum(open: &OpenHeight, ids: impl Iterator<Item = ValidatorId>) -> bool {
+    open.committee().is_quorum(open.committee().weight_of(BTreeSet::from_iter(ids)))
 }

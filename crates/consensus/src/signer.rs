@@ -21,6 +21,9 @@ pub trait Signer: Debug + Send + Sync {
     /// Whether it can sign with all of `keys`.
     fn holds(&self, keys: &Keys) -> Result<(), MissingKey>;
 
+    /// Whether it has keys, and none of them is among `keys`.
+    fn holds_only_others(&self, keys: &Keys) -> bool;
+
     fn vote(&self, seat: Seat<'_>, statement: Statement) -> Result<Vote, MissingKey>;
 
     fn answer(&self, seat: Seat<'_>, report: Report) -> Result<Answer, MissingKey>;
@@ -29,6 +32,10 @@ pub trait Signer: Debug + Send + Sync {
 impl Signer for Keyring {
     fn holds(&self, keys: &Keys) -> Result<(), MissingKey> {
         self.signer(keys).map(drop)
+    }
+
+    fn holds_only_others(&self, keys: &Keys) -> bool {
+        !self.0.is_empty() && !keys.iter().any(|key| self.0.iter().any(|it| it.public() == key))
     }
 
     fn vote(&self, seat: Seat<'_>, statement: Statement) -> Result<Vote, MissingKey> {

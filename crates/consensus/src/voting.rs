@@ -116,12 +116,11 @@ impl OpenHeight {
         (0..=self.round.0).map(|round| self.statement(Round(round), Ballot::Skip)).collect()
     }
 
-    /// The commit votes of a lost record whose prepare certificate this node no longer has. It cannot
+    /// The commit votes, from a peer or a guard, whose prepare certificate this node lacks. It cannot
     /// skip those rounds, so it helps to form the certificates again. Each commit shows that its
     /// block was justified.
     pub fn uncertified_commits(&self, own: &OwnVotes) -> impl Iterator<Item = (Round, Hash)> {
-        let votes = own.at(self.height).filter(|_| own.is_lost());
-        votes.filter_map(|vote| match vote.statement {
+        own.at(self.height).filter_map(|vote| match vote.statement {
             Statement { round, ballot: Ballot::Commit(block), .. } => {
                 (!self.certificates.is_prepared(round)).then_some((round, block))
             }

@@ -1,12 +1,12 @@
-//! When the mark of a lost record is cleared (rule R7).
+//! What a lost record does in a stall (rule R5), and when its mark is cleared (rule R7).
 
 mod common;
 
 use std::sync::Arc;
 
-use common::{key, schedule};
+use common::{Process, key, schedule};
 use keyturn_chain::{Ballot, Height, Round, Statement, ValidatorId, Vote};
-use keyturn_consensus::{Core, Guarding, Input, Report, Start};
+use keyturn_consensus::{Core, Guarding, Input, Report, Standing, Start, Unused};
 use keyturn_crypto::{Keyring, Signer};
 
 const ME: ValidatorId = ValidatorId(6);
@@ -29,6 +29,7 @@ fn the_mark_outlasts_a_vote_that_a_copy_signed_after_this_process_had_started() 
         nonce: [0; 16],
         signed: Vec::new(),
         record_lost: false,
+        unused: Unused::default(),
         guarding: Guarding::None,
     });
     core.step(Input::Open(OPEN, schedule.clone()));
@@ -41,8 +42,38 @@ fn the_mark_outlasts_a_vote_that_a_copy_signed_after_this_process_had_started() 
     (1..6).for_each(|peer| answer(&mut core, peer, OPEN.back(2), Vec::new()));
     core.step(Input::Stalled);
     (0..4).for_each(|peer| answer(&mut core, peer, OPEN, Vec::new()));
+    core.step(Input::Resume);
     assert!(core.is_voting() && core.is_record_lost());
 
     core.step(Input::Open(OPEN.next(), schedule.clone()));
     assert!(!core.is_record_lost());
+}
+
+#[test]
+fn a_lost_record_is_held_back_in_a_stall_though_no_peer_admits_to_one() {
+    let mut process = Process::start(OPEN, |start| start.record_lost = true);
+    process.stall([(0, false), (1, false)]);
+    assert_eq!(process.core.standing(), Standing::HeldBack);
+    process.core.step(Input::Resume);
+    assert!(process.core.is_voting());
+}
+
+#[test]
+fn lost_records_vouch_for_no_height_until_their_operators_resume_them() {
+    let mut wiped = Process::start(OPEN, |start| start.record_lost = true);
+    wiped.stall([(0, false), (1, false)]);
+    let mut laggard = Process::start(OPEN, |_| {});
+    laggard.stall([(0, true), (1, true)]);
+    assert!(laggard.core.is_voting());
+    assert!(!wiped.core.is_caught_up() && !laggard.core.is_caught_up());
+
+    (0..2).for_each(|peer| laggard.hear(peer, true, true, Vec::new()));
+    assert!(laggard.core.is_caught_up());
+}
+
+#[test]
+fn a_standby_catches_up_on_the_word_of_a_quorum_that_includes_its_active_node() {
+    let mut standby = Process::start(OPEN, |start| start.signer = Arc::new(Keyring::default()));
+    [0, 1, common::ME].into_iter().for_each(|peer| standby.hear(peer, true, false, Vec::new()));
+    assert!(standby.core.is_caught_up());
 }

@@ -8,12 +8,13 @@ use std::fs;
 use keyturn_chain::{Ballot, Height, Round, Statement, ValidatorId, Vote};
 use keyturn_crypto::Signatures;
 use keyturn_protocol::{Log, Record};
-use keyturn_store::SigningRecord;
+use keyturn_store::{Keeper, SigningRecord};
 
 const MAX_STEPS: usize = 64;
 
 fn open(dir: &std::path::Path) -> std::io::Result<(SigningRecord, Vec<Vote>, bool)> {
-    let (record, recovered) = SigningRecord::open(dir)?;
+    let (record, recovered) =
+        SigningRecord::open(dir, Keeper { validator: Some(ValidatorId(0)), signer: None })?;
     let vote = |record| if let Record::Signed(vote) = record { vote } else { panic!("invented") };
     Ok((record, recovered.records.into_iter().map(vote).collect(), recovered.lost))
 }

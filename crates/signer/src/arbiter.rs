@@ -6,11 +6,10 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use keyturn_chain::Vote;
 use keyturn_crypto::{Hash, Signatures, Signer};
-use keyturn_storage::Log;
 use serde::{Deserialize, Serialize};
 
 use crate::link::ProcessId;
-use crate::{Guard, Guarded, Role, policy};
+use crate::{Guard, GuardLog, Guarded, Role, policy};
 
 /// A node asks five times a second. One that is silent for this long gives way to a standby.
 pub const LEASE: Duration = Duration::from_secs(2);
@@ -43,7 +42,7 @@ pub enum Verdict {
     Busy,
 }
 
-impl<L: Log> Arbiter<L> {
+impl<L: GuardLog> Arbiter<L> {
     /// The node that was served before a restart gets the first chance.
     pub fn new(now: Duration, guard: Guard<L>, last_served: Option<Served>) -> Self {
         Self { guard, last_served, holder: None, reserved_until: now + LEASE }
@@ -90,6 +89,10 @@ impl<L: Log> Arbiter<L> {
             Some(statement) => self.guard.sign(statement, message, keys),
             None => Ok(keys.sign_encoded(message)?),
         }
+    }
+
+    pub fn guard(&mut self) -> &mut Guard<L> {
+        &mut self.guard
     }
 
     /// The guard's.

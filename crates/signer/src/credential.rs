@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
+use keyturn_crypto::{Domain, Hash};
 use keyturn_files::{FileError, files};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -58,6 +59,11 @@ impl Credential {
         // The parser's own message could quote the secret.
         let malformed = |_| FileError::at(path)("it is not a signer's credential");
         serde_json::from_slice(&keyturn_files::read_private(path)?).map_err(malformed)
+    }
+
+    /// Tells its signer from others, and gives nothing of the secret away.
+    pub fn fingerprint(&self) -> Hash {
+        Hash::of(Domain::new("keyturn/1/signer-credential"), &self.secret)
     }
 
     pub(crate) fn create(dir: &Path, role: Role, address: &str) -> Result<()> {

@@ -9,7 +9,7 @@ use tempfile::TempDir;
 
 use crate::fingerprints::{last_served, note_served, served_path};
 use crate::tests::{A, B, Running, at, of_suite, take, vote};
-use crate::{Guard, Mirrored, Server, TokenSettings, local_store};
+use crate::{Coverage, Guard, Mirrored, Server, TokenSettings, local_store};
 
 type Files = Vec<(PathBuf, Vec<u8>)>;
 
@@ -117,7 +117,7 @@ fn the_files_that_release_0_3_added_are_still_read() {
     fs::remove_file(TokenSettings::path(dir.path())).unwrap();
 
     fs::remove_file(&Mirrored::paths(dir.path())[0]).unwrap();
-    Guard::init(dir.path()).unwrap();
+    Guard::init(dir.path(), Coverage::All).unwrap();
     Server::open(dir.path()).unwrap();
     let guard = Guard::open(dir.path()).unwrap();
     assert_eq!(guard.votes().iter().map(|vote| vote.statement.height.0).max(), Some(83));

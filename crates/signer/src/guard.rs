@@ -4,19 +4,27 @@ use std::io;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{Height, Statement, ValidatorId, Vote};
 use keyturn_crypto::registry::Claim;
 use keyturn_crypto::{Signatures, Signer};
 use keyturn_storage::{Log, Record};
-use keyturn_store::SigningRecord;
+use keyturn_store::{Coverage, Label, SigningRecord};
 
 use crate::Mirrored;
+
+/// Where a guard keeps its votes.
+pub trait GuardLog: Log {
+    /// Durably.
+    fn set_coverage(&mut self, coverage: Coverage) -> io::Result<()>;
+}
 
 /// The votes of the two newest heights, under any keys.
 pub struct Guard<L = Mirrored> {
     record: L,
     /// Their `signer` means nothing, since a signer is not told whose keys it holds.
     votes: Vec<Vote>,
+    coverage: Coverage,
     /// The height of the first vote that this process has signed.
     began_at: Option<Height>,
     /// After a failed write, what the file holds is unknown.
@@ -24,10 +32,12 @@ pub struct Guard<L = Mirrored> {
 }
 
 /// What a guard gives to a node that it begins to serve.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Guarded {
     pub votes: Vec<Vote>,
-    /// Whether no other vote can have been signed at their heights or above.
+    /// What its files say.
+    pub coverage: Coverage,
+    /// Whether the signer's process has itself seen all that was signed at their heights or above.
     pub is_whole: bool,
 }
 
@@ -39,24 +49,25 @@ impl Guarded {
 }
 
 impl Guard {
-    pub fn init(dir: &Path) -> io::Result<()> {
-        SigningRecord::init(dir)
+    pub fn init(dir: &Path, coverage: Coverage) -> io::Result<()> {
+        SigningRecord::init_as(dir, &Label { coverage, ..Label::default() })
     }
 
     pub fn open(dir: &Path) -> Result<Self> {
-        let (record, records) = Mirrored::open(dir)?;
-        Ok(Self::new(record, records)?)
+        let (record, records, coverage) = Mirrored::open(dir)?;
+        Ok(Self::new(record, records, coverage)?)
     }
 }
 
-impl<L: Log> Guard<L> {
+impl<L: GuardLog> Guard<L> {
     /// `records` are all that `record` holds.
-    pub fn new(record: L, records: Vec<Record>) -> io::Result<Self> {
+    pub fn new(record: L, records: Vec<Record>, coverage: Coverage) -> io::Result<Self> {
         let votes = records.into_iter().filter_map(|record| match record {
             Record::Signed(vote) => Some(vote),
             _ => None,
         });
-        let mut guard = Self { record, votes: votes.collect(), began_at: None, is_broken: false };
+        let mut guard =
+            Self { record, votes: votes.collect(), coverage, began_at: None, is_broken: false };
         guard.forget_old()?;
         Ok(guard)
     }
@@ -65,11 +76,34 @@ impl<L: Log> Guard<L> {
         &self.votes
     }
 
-    /// Files that were restored from a backup look whole, and so do those that were reset. So the guard
-    /// answers only for heights that this process has seen from their beginning.
     pub fn guarded(&self) -> Guarded {
-        let is_whole = self.began_at.is_some_and(|began_at| began_at < self.floor());
-        Guarded { votes: self.votes.clone(), is_whole }
+        Guarded { votes: self.votes.clone(), coverage: self.coverage, is_whole: self.is_whole() }
+    }
+
+    /// A snapshot of the disk that was put back leaves no trace. So the guard answers only for heights
+    /// that this process has seen from their beginning.
+    fn is_whole(&self) -> bool {
+        self.began_at.is_some_and(|began_at| began_at < self.floor())
+    }
+
+    /// The signer has made its first key, which so has never signed.
+    pub fn on_first_key(&mut self) -> io::Result<()> {
+        if self.votes.is_empty() { self.cover(Coverage::All) } else { Ok(()) }
+    }
+
+    /// The signer is about to take a key that may have signed elsewhere.
+    pub fn on_import(&mut self) -> io::Result<()> {
+        let is_unused = self.votes.is_empty() && self.coverage != Coverage::Unknown;
+        if is_unused { self.cover(Coverage::SinceMade) } else { Ok(()) }
+    }
+
+    fn cover(&mut self, coverage: Coverage) -> io::Result<()> {
+        if coverage != self.coverage {
+            let was_broken = std::mem::replace(&mut self.is_broken, true);
+            self.record.set_coverage(coverage)?;
+            (self.coverage, self.is_broken) = (coverage, was_broken);
+        }
+        Ok(())
     }
 
     pub fn require_working(&self) -> Result<()> {
@@ -100,6 +134,9 @@ impl<L: Log> Guard<L> {
         self.votes.push(vote);
         self.began_at.get_or_insert(height);
         self.forget_old()?;
+        if self.is_whole() {
+            self.cover(Coverage::All)?;
+        }
         self.is_broken = false;
         Ok(signatures)
     }

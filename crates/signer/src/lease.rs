@@ -48,7 +48,10 @@ impl Lease {
         let Self { network, process, validator, .. } = *self;
         let (continues, guarded, hash) =
             match self.client.ask(&Request::Acquire { network, process })? {
-                Reply::Acquired { continues, guarded, keys } => (continues, guarded, keys),
+                Reply::Acquired { continues, guarded, keys } => {
+                    (continues, Guarded::from_wire(guarded), keys)
+                }
+                Reply::Taken { guarded, keys } => (false, guarded, keys),
                 Reply::Busy => return Ok(Renewal::Busy),
                 _ => return Err(unexpected()),
             };
@@ -57,7 +60,7 @@ impl Lease {
             None => self.client.keyring()?,
         };
         self.keys = Some((hash, keyring.clone()));
-        let guarded = Guarded::from_wire(guarded).by(validator);
+        let guarded = guarded.by(validator);
         Ok(if continues { Renewal::Kept(keyring) } else { Renewal::Taken(keyring, guarded) })
     }
 }

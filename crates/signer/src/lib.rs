@@ -27,8 +27,9 @@ mod token;
 
 pub use arbiter::{Arbiter, Served, Verdict};
 pub use credential::{Credential, OPERATOR_CREDENTIAL_VARIABLE, Role};
-pub use guard::{Guard, Guarded};
+pub use guard::{Guard, GuardLog, Guarded};
 pub use keyturn_consensus::Guarding;
+pub use keyturn_store::Coverage;
 pub use lease::{Lease, Renewal};
 pub use mirror::Mirrored;
 pub use server::Server;

@@ -16,9 +16,10 @@ use keyturn_tls::Tls;
 use rustls::{ConnectionCommon, SideData, StreamOwned};
 use zeroize::Zeroizing;
 
-use crate::{Credential, Guarded, Role};
+use crate::{Coverage, Credential, Guarded, Role};
 
-const PROTOCOL: &[u8] = b"keyturn-signer/1";
+/// In order of preference. The second lacks [`Reply::Taken`].
+const PROTOCOLS: [&[u8]; 2] = [b"keyturn-signer/2", b"keyturn-signer/1"];
 /// The longest statement is an answer that shows a peer of release 0.2 all its votes of a long stall.
 const MAX_FRAME_BYTES: usize = 32 << 20;
 
@@ -59,21 +60,38 @@ pub enum Reply {
     Added(Listed),
     Erased,
     Refused(String),
+    /// Takes the place of an `Acquired` that does not continue.
+    Taken {
+        guarded: Guarded,
+        keys: Hash,
+    },
 }
 
-/// Release 0.2 refuses a new field, but ignores the `signer` of the guard's votes. So that field says
-/// whether they are whole.
+/// In the first protocol, the `signer` of the guard's votes says whether they are whole.
 impl Guarded {
     const WHOLE: ValidatorId = ValidatorId(0);
     const IN_DOUBT: ValidatorId = ValidatorId(1);
 
-    pub(crate) fn into_wire(self) -> Vec<Vote> {
+    fn into_wire(self) -> Vec<Vote> {
         let mark = if self.is_whole { Self::WHOLE } else { Self::IN_DOUBT };
         self.by(mark).votes
     }
 
     pub(crate) fn from_wire(votes: Vec<Vote>) -> Self {
-        Self { is_whole: votes.first().is_some_and(|vote| vote.signer == Self::WHOLE), votes }
+        let is_whole = votes.first().is_some_and(|vote| vote.signer == Self::WHOLE);
+        let coverage = if votes.is_empty() { Coverage::SinceMade } else { Coverage::All };
+        Self { votes, coverage, is_whole }
+    }
+}
+
+impl Reply {
+    pub fn in_first_protocol(self) -> Self {
+        match self {
+            Self::Taken { guarded, keys } => {
+                Self::Acquired { continues: false, guarded: guarded.into_wire(), keys }
+            }
+            other => other,
+        }
     }
 }
 
@@ -86,7 +104,7 @@ pub struct Listed {
 }
 
 pub fn tls() -> Result<Tls> {
-    Ok(Tls::new(vec![PROTOCOL.to_vec()])?)
+    Ok(Tls::new(PROTOCOLS.map(<[u8]>::to_vec).into())?)
 }
 
 trait Stream: Read + Write + Send {}
@@ -94,7 +112,11 @@ trait Stream: Read + Write + Send {}
 impl<T: Read + Write + Send> Stream for T {}
 
 /// An authenticated connection.
-pub struct Link(Box<dyn Stream>);
+pub struct Link {
+    stream: Box<dyn Stream>,
+    /// Whether the far end knows only the first protocol.
+    pub is_first_protocol: bool,
+}
 
 impl Link {
     /// Every later read and write also fails after `timeout`.
@@ -106,8 +128,8 @@ impl Link {
         socket.set_read_timeout(Some(timeout))?;
         socket.set_write_timeout(Some(timeout))?;
         let (mut link, exporter) = Self::handshake(tls()?.dial()?, socket)?;
-        link.0.write_all(proof(credential, "client", &exporter).as_ref())?;
-        link.0.flush()?;
+        link.stream.write_all(proof(credential, "client", &exporter).as_ref())?;
+        link.stream.flush()?;
         let answer = link.read_proof().context("it does not accept this credential")?;
         let is_genuine =
             verify_slices_are_equal(&answer, proof(credential, "signer", &exporter).as_ref());
@@ -128,8 +150,8 @@ impl Link {
                 .is_ok()
         };
         let credential = credentials.iter().find(is_proved).context("it proved no credential")?;
-        link.0.write_all(proof(credential, "signer", &exporter).as_ref())?;
-        link.0.flush()?;
+        link.stream.write_all(proof(credential, "signer", &exporter).as_ref())?;
+        link.stream.flush()?;
         Ok((link, credential.role))
     }
 
@@ -144,24 +166,26 @@ impl Link {
         }
         let exporter =
             connection.export_keying_material([0; 32], b"EXPORTER-keyturn-signer", None)?;
-        Ok((Self(Box::new(StreamOwned::new(connection, socket))), exporter))
+        let is_first_protocol = connection.alpn_protocol() != Some(PROTOCOLS[0]);
+        let stream = Box::new(StreamOwned::new(connection, socket));
+        Ok((Self { stream, is_first_protocol }, exporter))
     }
 
     fn read_proof(&mut self) -> Result<[u8; 32]> {
-        Ok(BorshDeserialize::deserialize_reader(&mut self.0)?)
+        Ok(BorshDeserialize::deserialize_reader(&mut self.stream)?)
     }
 
     pub fn send(&mut self, value: &impl BorshSerialize) -> Result<()> {
         let bytes = Zeroizing::new(encode(value));
-        self.0.write_all(&Zeroizing::new(encode(&*bytes)))?;
-        Ok(self.0.flush()?)
+        self.stream.write_all(&Zeroizing::new(encode(&*bytes)))?;
+        Ok(self.stream.flush()?)
     }
 
     pub fn receive<T: BorshDeserialize>(&mut self) -> Result<T> {
-        let length = u32::deserialize_reader(&mut self.0)? as usize;
+        let length = u32::deserialize_reader(&mut self.stream)? as usize;
         ensure!(length <= MAX_FRAME_BYTES, "a message of {length} bytes is too long");
         let mut bytes = Zeroizing::new(vec![0; length]);
-        self.0.read_exact(&mut bytes)?;
+        self.stream.read_exact(&mut bytes)?;
         Ok(decode(&bytes)?)
     }
 }

@@ -13,12 +13,15 @@ use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
 use keyturn_chain::{Height, decode, encode};
 use keyturn_crypto::Hash;
-use keyturn_storage::{Log, Record};
-use keyturn_store::SigningRecord;
+use keyturn_storage::{Log, Record, Recovered};
+use keyturn_store::{Coverage, Found, Label, SigningRecord};
+
+use crate::guard::GuardLog;
 
 const FORMAT: u32 = 1;
 
 pub struct Mirrored {
+    dir: PathBuf,
     record: SigningRecord,
     copy: File,
     held: Vec<Record>,
@@ -30,10 +33,10 @@ impl Mirrored {
         [SigningRecord::path(dir), dir.join("signing.copy")]
     }
 
-    /// Gives all that either file holds, once both hold it.
-    pub fn open(dir: &Path) -> Result<(Self, Vec<Record>)> {
+    /// Gives all that either file holds, once both hold it, and how much that is.
+    pub fn open(dir: &Path) -> Result<(Self, Vec<Record>, Coverage)> {
         let [record_path, copy_path] = Self::paths(dir);
-        let (record, recovered) = SigningRecord::open(dir)?;
+        let Found { recovered, label, is_copy } = SigningRecord::find(dir)?;
         ensure!(
             !recovered.lost,
             "the guard {} is missing or damaged; see \"A lost guard\" in docs/signer.md",
@@ -41,15 +44,41 @@ impl Mirrored {
         );
         let named = || copy_path.display().to_string();
         let copy = File::options().create(true).truncate(false).write(true).open(&copy_path);
-        let mut both = Self { record, copy: copy.with_context(named)?, held: recovered.records };
+        let (copy, mut held) = (copy.with_context(named)?, recovered.records);
         let mut lacking = parse_copy(&std::fs::read(&copy_path).with_context(named)?);
-        lacking.retain(|record| !both.held.contains(record));
+        lacking.retain(|record| !held.contains(record));
         if !lacking.is_empty() {
             tracing::warn!("{} lacked votes that {} has", record_path.display(), named());
         }
-        both.append_and_sync(&lacking)?;
-        let held = both.held.clone();
-        Ok((both, held))
+        held.extend(lacking);
+        // An earlier release's guard does not say whether it was reset, or its keys imported.
+        let unlabelled = if held.is_empty() { Coverage::SinceMade } else { Coverage::All };
+        let coverage = match label.map_or(unlabelled, |label| label.coverage) {
+            coverage if !is_copy => coverage,
+            Coverage::All if held.is_empty() => Coverage::UnusedCopy,
+            coverage if held.is_empty() => coverage,
+            _ => Coverage::Unknown,
+        };
+        if is_copy {
+            tracing::warn!("{} is a copy, so it may lack votes", record_path.display());
+        }
+        let record = Self::write(dir, &held, coverage)?;
+        let mut both = Self { dir: dir.to_owned(), record, copy, held: held.clone() };
+        both.append_and_sync(&[])?;
+        Ok((both, held, coverage))
+    }
+
+    /// Puts a record that holds `records` in the place of any other.
+    fn write(dir: &Path, records: &[Record], coverage: Coverage) -> io::Result<SigningRecord> {
+        let contents = Recovered { records: records.to_vec(), ..Recovered::default() };
+        SigningRecord::create(dir, &contents, &Label { coverage, ..Label::default() })
+    }
+}
+
+impl GuardLog for Mirrored {
+    fn set_coverage(&mut self, coverage: Coverage) -> io::Result<()> {
+        self.record = Self::write(&self.dir, &self.held, coverage)?;
+        Ok(())
     }
 }
 

@@ -7,14 +7,14 @@ use keyturn_chain::{
     Allocation, Amount, Ballot, Founder, Genesis, Height, Round, Schedule, ValidatorId, Vote,
     Weight,
 };
-use keyturn_consensus::{Action, Core, Input, Proposal, Report, Standing, Start};
+use keyturn_consensus::{Action, Core, Input, Proposal, Report, Standing, Start, Unused};
 use keyturn_crypto::{Hash, Keyring, Scheme, SecretKey, Suite};
-use keyturn_storage::Record;
-use keyturn_store::SigningRecord;
+use keyturn_storage::{Log, Record};
+use keyturn_store::{Keeper, SigningRecord};
 use tempfile::TempDir;
 
 use crate::tests::{A, B, Running, at, of_suite, take, vote};
-use crate::{Guard, Renewal, Tenure};
+use crate::{Coverage, Guard, KeyStore, Renewal, Role, Tenure};
 
 const ME: ValidatorId = ValidatorId(0);
 const OPEN: Height = Height(9);
@@ -34,8 +34,13 @@ struct Node {
 }
 
 impl Node {
-    /// Its record holds none of the votes of `guard`.
+    /// Its record looks intact, and holds none of the votes of `guard`.
     fn served_by(guard: &Guard) -> Self {
+        Self::with_record(guard, Some(&[]))
+    }
+
+    /// `own` are the votes of its record, unless that is missing.
+    fn with_record(guard: &Guard, own: Option<&[Vote]>) -> Self {
         let founder =
             |id| Founder::sign("test", format!("operator-{id}"), Weight(1), &key(id).into());
         let accounts = Allocation { count: 0, supply: Amount(0), root: Hash::default() };
@@ -43,17 +48,20 @@ impl Node {
         let (schedule, data) =
             (Arc::new(Schedule::new(&genesis).unwrap()), TempDir::new().unwrap());
 
-        SigningRecord::init(data.path()).unwrap();
-        let (mut record, mut recovered) = SigningRecord::open(data.path()).unwrap();
+        own.inspect(|_| SigningRecord::init(data.path()).unwrap());
+        let keeper = Keeper { validator: Some(ME), signer: None };
+        let (mut record, mut recovered) = SigningRecord::open(data.path(), keeper).unwrap();
+        recovered.records.extend(own.into_iter().flatten().cloned().map(Record::Signed));
+        record.append_and_sync(&recovered.records).unwrap();
         let renewal = Renewal::Taken(Keyring(vec![key(ME.0)]), guard.guarded().by(ME));
         let tenure = Tenure::start(Some(renewal), &mut record, &mut recovered).unwrap();
-        let signed = |record| if let Record::Signed(vote) = record { Some(vote) } else { None };
         let mut core = Core::new(Start {
             validator: Some(ME),
             signer: Arc::new(tenure.keyring().clone()),
             nonce: [1; 16],
-            signed: recovered.records.into_iter().filter_map(signed).collect(),
+            signed: recovered.votes().cloned().collect(),
             record_lost: recovered.lost,
+            unused: Unused::default(),
             guarding: tenure.guarding(),
         });
         core.step(Input::Open(OPEN, schedule.clone()));
@@ -75,6 +83,12 @@ impl Node {
         })
     }
 
+    fn in_a_stall(mut self) -> Standing {
+        self.core.step(Input::Stalled);
+        let [.., last] = self.hear(false, &[]);
+        last
+    }
+
     fn prepares_another(&mut self) -> bool {
         self.core.step(Input::Proposed(Proposal { round: Round(0), block: B, prepared: None }));
         self.core.step(Input::Valid(B)).iter().any(|action| matches!(action, Action::Cast(_)))
@@ -91,11 +105,24 @@ fn standby_prepares_another(guard: &Guard) -> bool {
 
 /// A guard that has signed up to `newest`.
 fn guard_up_to(newest: Height) -> (TempDir, Guard) {
+    guard_of(Coverage::All, newest)
+}
+
+/// It has signed from height 5 on.
+fn guard_of(coverage: Coverage, newest: Height) -> (TempDir, Guard) {
     let dir = TempDir::new().unwrap();
-    Guard::init(dir.path()).unwrap();
+    Guard::init(dir.path(), coverage).unwrap();
     let mut guard = Guard::open(dir.path()).unwrap();
     (5..=newest.0).for_each(|height| prepare(&mut guard, Height(height)));
     (dir, guard)
+}
+
+fn copy_of(dir: &TempDir) -> TempDir {
+    let copy = TempDir::new().unwrap();
+    for file in fs::read_dir(dir).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), copy.path().join(file.file_name())).unwrap();
+    }
+    copy
 }
 
 fn restarted((dir, guard): (TempDir, Guard)) -> (TempDir, Guard) {
@@ -135,11 +162,9 @@ fn a_guard_that_a_peer_shows_to_be_restored_is_held_back_in_a_stall() {
 
 #[test]
 fn a_standby_does_not_take_a_restored_guard_for_all_that_was_signed() {
-    let ((dir, mut guard), backup) = (guard_up_to(OPEN.back(1)), TempDir::new().unwrap());
+    let (dir, mut guard) = guard_up_to(OPEN.back(1));
     assert!(standby_prepares_another(&guard), "nothing has been signed there yet");
-    for file in fs::read_dir(dir.path()).unwrap().map(Result::unwrap) {
-        fs::copy(file.path(), backup.path().join(file.file_name())).unwrap();
-    }
+    let backup = copy_of(&dir);
     prepare(&mut guard, OPEN);
 
     assert!(!standby_prepares_another(&guard));
@@ -156,4 +181,50 @@ fn a_node_is_told_that_the_guard_is_whole_once_it_holds_no_vote_of_its_first_hei
     };
     let told = [5, 6, 7, 8].map(sign_and_hand_over);
     assert_eq!(told, [(0, false), (1, false), (2, false), (2, true)]);
+}
+
+#[test]
+fn a_guard_that_was_copied_back_is_held_back_in_a_stall_also_after_a_restart() {
+    let backup = copy_of(&guard_up_to(OPEN.back(1)).0);
+    for _ in 0..2 {
+        let guard = Guard::open(backup.path()).unwrap();
+        assert_eq!(Node::served_by(&guard).in_a_stall(), Standing::HeldBack);
+    }
+}
+
+#[test]
+fn a_new_or_reset_guard_vouches_only_once_it_has_signed_at_three_heights() {
+    for coverage in [Coverage::SinceMade, Coverage::Unknown] {
+        let standings = [5, 6, 7].map(|newest| {
+            let (_dir, guard) = restarted(guard_of(coverage, Height(newest)));
+            Node::with_record(&guard, None).in_a_stall()
+        });
+        assert_eq!(standings, [Standing::HeldBack, Standing::HeldBack, Standing::Voting]);
+    }
+}
+
+#[test]
+fn a_nodes_own_record_makes_up_for_a_new_guard_but_not_for_one_that_was_reset() {
+    let standings = [Coverage::SinceMade, Coverage::Unknown]
+        .map(|coverage| Node::served_by(&guard_of(coverage, Height(5)).1).in_a_stall());
+    assert_eq!(standings, [Standing::Voting, Standing::HeldBack]);
+}
+
+#[test]
+fn a_guard_that_lacks_a_vote_of_the_nodes_own_record_is_held_back_in_a_stall() {
+    let (later, earlier) = (guard_up_to(OPEN), restarted(guard_up_to(OPEN.back(1))));
+    let own = later.1.guarded().by(ME).votes;
+    assert_eq!(Node::with_record(&earlier.1, Some(&own)).in_a_stall(), Standing::HeldBack);
+}
+
+#[test]
+fn an_empty_guard_vouches_only_for_keys_that_its_signer_has_made() {
+    let signer = Running::with_no_keys();
+    let coverage = || take(&mut signer.lease()).1.coverage;
+    assert_eq!(coverage(), Coverage::SinceMade);
+    signer.client(Role::Operator).generate(Scheme::ED25519).unwrap();
+    assert_eq!(coverage(), Coverage::All);
+    signer.client(Role::Operator).import(key(0)).unwrap();
+    signer.client(Role::Operator).generate(Scheme::ED25519).unwrap();
+    assert_eq!(coverage(), Coverage::SinceMade);
 }

@@ -22,7 +22,7 @@ use crate::link::{self, Link, Listed, Reply, Request};
 use crate::mirror::Mirrored;
 use crate::store::store_of_signer;
 use crate::token::Token;
-use crate::{Credential, KeyStore, Role, TokenSettings, policy};
+use crate::{Coverage, Credential, KeyStore, Role, TokenSettings, policy};
 
 /// Frees the thread of a connection whose far end has vanished.
 const IDLE: Duration = Duration::from_secs(600);
@@ -62,7 +62,7 @@ impl Server {
         token.map(|token| Token::open(token, dir, None)).transpose()?;
         files::create_directory(dir, 0o700)?;
         token.map(|token| token.create(dir)).transpose()?;
-        Guard::init(dir)?;
+        Guard::init(dir, Coverage::SinceMade)?;
         Credential::create(dir, Role::Node, address)?;
         Credential::create(dir, Role::Operator, address)?;
         Fingerprints::of(dir, &[])?.write(dir)
@@ -105,7 +105,7 @@ impl Server {
         for path in Mirrored::paths(dir).into_iter().chain([served_path(dir)]) {
             path.exists().then(|| std::fs::remove_file(&path)).transpose()?;
         }
-        Ok(Guard::init(dir)?)
+        Ok(Guard::init(dir, Coverage::Unknown)?)
     }
 
     /// The address that its credentials name.
@@ -157,6 +157,7 @@ impl Server {
                 tracing::warn!(?role, "refused a request: {error:#}");
                 Reply::Refused(format!("{error:#}"))
             });
+            let reply = if link.is_first_protocol { reply.in_first_protocol() } else { reply };
             if link.send(&reply).is_err() {
                 break;
             }
@@ -176,12 +177,19 @@ impl Server {
             Request::Sign { keys, message } => self.sign(id, role, &keys, &message),
             Request::Generate(scheme) => {
                 scheme.entry().context("this signer's build does not know the scheme")?;
-                self.change_keys(role, |store| Ok(Reply::Added(listed(&store.generate(scheme)?))))
+                self.change_keys(role, |store| {
+                    let (is_first, key) = (store.list()?.is_empty(), store.generate(scheme)?);
+                    is_first.then(|| self.arbiter.lock().guard().on_first_key()).transpose()?;
+                    Ok(Reply::Added(listed(&key)))
+                })
             }
             Request::Import(scheme, seed) => {
                 scheme.entry().context("this signer's build does not know the scheme")?;
                 let secret = SecretKey::from_seed(scheme, &seed);
-                self.change_keys(role, |store| Ok(Reply::Added(listed(&store.import(secret)?))))
+                self.change_keys(role, |store| {
+                    self.arbiter.lock().guard().on_import()?;
+                    Ok(Reply::Added(listed(&store.import(secret)?)))
+                })
             }
             Request::Erase(key) => self
                 .change_keys(role, |store| store.erase(&self.find(key)?).map(|()| Reply::Erased)),
@@ -201,12 +209,12 @@ impl Server {
             Ok(())
         };
         let verdict = self.arbiter.lock().acquire(self.started.elapsed(), (id, asker), store)?;
-        let (continues, guarded) = match verdict {
-            Verdict::Kept => (true, Vec::new()),
-            Verdict::Taken(guarded) => (false, guarded.into_wire()),
-            Verdict::Busy => return Ok(Reply::Busy),
-        };
-        Ok(Reply::Acquired { continues, guarded, keys: Hash::raw(&encode(&self.list(Role::Node))) })
+        let keys = Hash::raw(&encode(&self.list(Role::Node)));
+        Ok(match verdict {
+            Verdict::Kept => Reply::Acquired { continues: true, guarded: Vec::new(), keys },
+            Verdict::Taken(guarded) => Reply::Taken { guarded, keys },
+            Verdict::Busy => Reply::Busy,
+        })
     }
 
     fn sign(&self, id: ConnectionId, role: Role, keys: &[Hash], message: &[u8]) -> Result<Reply> {

@@ -2,11 +2,12 @@
 
 use std::io;
 
+use keyturn_chain::Vote;
 use keyturn_consensus::Guarding;
 use keyturn_crypto::{Keyring, PublicKey};
 use keyturn_storage::{Log, Record, Recovered};
 
-use crate::{Guarded, Renewal};
+use crate::{Coverage, Guarded, Renewal};
 
 /// Whether one process of a node is served, and with which keys.
 #[derive(Debug, Default)]
@@ -27,37 +28,39 @@ pub struct Restart {
 }
 
 impl Tenure {
-    /// Takes the first answer, which is `None` if the signer gave none. If the guard holds votes that
-    /// `record` lacks, it gets them, and is marked as lost: it also lacks the certificates and blocks
-    /// that they rest on.
+    /// Takes the first answer, which is `None` if the signer gave none. `record` gets the guard's
+    /// votes, and the guard says whether it is lost: a standby's own record proves nothing.
     pub fn start(
         renewal: Option<Renewal>,
         record: &mut impl Log,
         recovered: &mut Recovered,
     ) -> io::Result<Self> {
-        let Some(Renewal::Taken(keyring, Guarded { votes: mut guarded, is_whole })) = renewal
-        else {
-            return Ok(Self::default());
+        let Some(Renewal::Taken(keyring, guarded)) = renewal else { return Ok(Self::default()) };
+        let (coverage, is_unused) =
+            (coverage_beside(&guarded, recovered), recovered.votes().next().is_none());
+        let (guarding, lost) = match coverage {
+            Coverage::All if guarded.is_whole => (Guarding::Whole, false),
+            Coverage::All => (Guarding::Intact, false),
+            Coverage::SinceMade => (Guarding::Partial, recovered.lost),
+            Coverage::UnusedCopy | Coverage::Unknown => (Guarding::Partial, true),
         };
-        let guarding = match is_whole {
-            true => Guarding::Whole,
-            false if guarded.is_empty() => Guarding::None,
-            false => Guarding::Intact,
-        };
-        guarded.retain(|vote| {
-            let is_it = |held: &Record| matches!(held, Record::Signed(own) if own.statement == vote.statement);
-            !recovered.records.iter().any(is_it)
-        });
-        if !guarded.is_empty() {
-            tracing::warn!(
-                votes = guarded.len(),
+        if coverage != Coverage::SinceMade {
+            recovered.is_unused_copy = coverage == Coverage::UnusedCopy && is_unused;
+            recovered.fresh_keys.clear();
+        }
+        let is_held = |vote: &Vote| recovered.votes().any(|own| own.statement == vote.statement);
+        let lacking = guarded.votes.into_iter().filter(|vote| !is_held(vote));
+        let lacking = Vec::from_iter(lacking.map(Record::Signed));
+        if !lacking.is_empty() {
+            tracing::info!(
+                votes = lacking.len(),
                 "the signer holds votes that this node's record lacks"
             );
-            let lacking: Vec<_> = guarded.into_iter().map(Record::Signed).collect();
-            record.set_lost(true)?;
             record.append_and_sync(&lacking)?;
             recovered.records.extend(lacking);
-            recovered.lost = true;
+        }
+        if std::mem::replace(&mut recovered.lost, lost) != lost {
+            record.set_lost(lost)?;
         }
         Ok(Self { may_sign: true, guarding, keyring })
     }
@@ -86,6 +89,21 @@ impl Tenure {
     /// As of this process's start.
     pub fn guarding(&self) -> Guarding {
         self.guarding
+    }
+}
+
+/// What the guard covers, given what the node's own `record` shows of it.
+fn coverage_beside(guarded: &Guarded, record: &Recovered) -> Coverage {
+    let lowest = guarded.votes.iter().map(|vote| vote.statement.height).min();
+    let is_guarded = |own: &Vote| guarded.votes.iter().any(|it| it.statement == own.statement);
+    let lacks_votes =
+        record.votes().any(|own| Some(own.statement.height) >= lowest && !is_guarded(own));
+    match (guarded.coverage, lowest) {
+        // The record's votes are by keys that the validator had before this signer.
+        (Coverage::All, None) if lacks_votes => Coverage::SinceMade,
+        (Coverage::All, Some(_)) if lacks_votes => Coverage::Unknown,
+        (Coverage::UnusedCopy, Some(_)) => Coverage::SinceMade,
+        (coverage, _) => coverage,
     }
 }
 

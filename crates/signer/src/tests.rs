@@ -12,7 +12,7 @@ use tempfile::TempDir;
 
 use crate::client::Client;
 use crate::guard::Guard;
-use crate::{Credential, Guarded, KeyStore, Lease, Renewal, Role, Server};
+use crate::{Coverage, Credential, Guarded, KeyStore, Lease, Renewal, Role, Server};
 
 const NETWORK: Hash = Hash([1; 32]);
 const ME: ValidatorId = ValidatorId(7);
@@ -24,22 +24,26 @@ pub struct Running(pub TempDir);
 
 impl Running {
     pub fn new() -> Self {
-        let (dir, listener) = (TempDir::new().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
-        Server::init(dir.path(), &listener.local_addr().unwrap().to_string(), None).unwrap();
-        let server = Server::open(dir.path()).unwrap();
-        thread::spawn(move || server.serve(&listener));
-        let running = Self(dir);
+        let running = Self::with_no_keys();
         for &scheme in Suite::HYBRID.schemes() {
             running.client(Role::Operator).generate(scheme).unwrap();
         }
         running
     }
 
+    pub fn with_no_keys() -> Self {
+        let (dir, listener) = (TempDir::new().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        Server::init(dir.path(), &listener.local_addr().unwrap().to_string(), None).unwrap();
+        let server = Server::open(dir.path()).unwrap();
+        thread::spawn(move || server.serve(&listener));
+        Self(dir)
+    }
+
     fn credential(&self, role: Role) -> Credential {
         Credential::read(&role.file_in(self.0.path())).unwrap()
     }
 
-    fn client(&self, role: Role) -> Client {
+    pub fn client(&self, role: Role) -> Client {
         Client::for_commands(self.credential(role))
     }
 
@@ -106,7 +110,7 @@ fn the_guard_outlasts_its_process_and_is_missed_if_it_is_gone() {
     let dir = TempDir::new().unwrap();
     let keys = Signer::from(SecretKey::generate(Scheme::ML_DSA_65));
     let sign = |statement, message: &[u8]| Guard::open(dir.path())?.sign(statement, message, &keys);
-    Guard::init(dir.path()).unwrap();
+    Guard::init(dir.path(), Coverage::All).unwrap();
     let first = sign(at(5, 0, Ballot::Commit(A)), b"commit").unwrap();
     sign(at(6, 0, Ballot::Prepare(B)), b"next").unwrap();
     assert_eq!(sign(at(5, 0, Ballot::Commit(A)), b"commit").unwrap(), first);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keyturn_chain::{Certificate, Height, Vote};
+use keyturn_crypto::Hash;
 use keyturn_ledger::{Batch, Block};
 
 /// One entry of the signing record.
@@ -34,8 +35,21 @@ impl Record {
 pub struct Recovered {
     /// In the order of writing. Some may be below the height that was last discarded to.
     pub records: Vec<Record>,
-    /// A record that was missing or damaged is marked as lost, durably, before it is handed over.
+    /// A record that was missing, damaged or copied is marked as lost, durably, before it is handed over.
     pub lost: bool,
+    /// Whether it is lost only since it is a copy of a record that had never held a vote.
+    pub is_unused_copy: bool,
+    /// While it holds no vote: the keys that were made with it, if it says nothing of others.
+    pub fresh_keys: Vec<Hash>,
+}
+
+impl Recovered {
+    pub fn votes(&self) -> impl Iterator<Item = &Vote> {
+        self.records.iter().filter_map(|record| match record {
+            Record::Signed(vote) => Some(vote),
+            _ => None,
+        })
+    }
 }
 
 /// The durable signing record. Any error stops the node.

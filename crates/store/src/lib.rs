@@ -10,6 +10,7 @@ mod file_set;
 mod frame;
 mod frame_file;
 mod index;
+mod label;
 mod layout;
 mod probe;
 mod record;
@@ -21,7 +22,8 @@ mod uncached;
 
 pub use chain::{ChainStore, Released, Retention};
 pub use frame::{Framing, Head, Preamble};
+pub use label::{Coverage, Label};
 pub use probe::DiskProbe;
-pub use record::SigningRecord;
+pub use record::{Found, Keeper, SigningRecord};
 pub use room::DiskRoom;
 pub use snapshots::{link_genesis_accounts, write_genesis_accounts};

@@ -8,6 +8,9 @@
 //!
 //! Damage to the last frame looks like a torn write. So a [`Mark`] beside the record names the last
 //! frame that was synced, and a record that ends before that one is lost.
+//!
+//! A backup that was put back looks whole too. So each start makes a new file, whose first page names
+//! that very file, and a record that names another is lost.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -17,12 +20,13 @@ use std::path::{Path, PathBuf};
 use borsh::{BorshDeserialize, BorshSerialize};
 use fs_err::os::unix::fs::FileExt;
 use fs_err::{File, OpenOptions};
-use keyturn_chain::Height;
+use keyturn_chain::{Height, ValidatorId};
 use keyturn_crypto::Hash;
 use keyturn_storage::{Log, Record, Recovered};
 
 use crate::durable;
-use crate::frame::{Framing, Kind, Preamble};
+use crate::frame::{Framing, Head, Kind, Preamble};
+use crate::label::{Coverage, FileId, Label};
 use crate::small_files::Mark;
 
 const KIND: Kind = *b"sign";
@@ -66,11 +70,34 @@ pub struct SigningRecord {
     mark: Option<(Mark<Synced>, Hash)>,
 }
 
+/// What follows the preamble.
+type Labelled = (Label, Option<FileId>);
+
 /// The owner of a record's preamble, and the number of a frame that was synced in it.
 type Synced = (Hash, u64);
 
 fn open_mark(data: &Path) -> io::Result<(Mark<Synced>, Option<Synced>)> {
     Mark::open(&data.join("signing.mark"), Preamble::new(*b"sigm", Hash::default()))
+}
+
+/// Who opens a node's record.
+#[derive(Debug, Clone, Copy)]
+pub struct Keeper {
+    /// `None` for a follower.
+    pub validator: Option<ValidatorId>,
+    /// Stands for the signer that holds the keys.
+    pub signer: Option<Hash>,
+}
+
+/// A record's file as it is.
+#[derive(Debug)]
+pub struct Found {
+    /// What could be saved. It is lost if the file is marked so, missing or damaged.
+    pub recovered: Recovered,
+    /// `None` if an earlier release wrote it.
+    pub label: Option<Label>,
+    /// Whether it was written as another file.
+    pub is_copy: bool,
 }
 
 impl SigningRecord {
@@ -81,17 +108,85 @@ impl SigningRecord {
 
     /// Writes the first, empty record of a validator that has never signed.
     pub fn init(data: &Path) -> io::Result<()> {
+        Self::init_as(data, &Label::default())
+    }
+
+    /// Writes an empty record, unless there is one.
+    pub fn init_as(data: &Path, label: &Label) -> io::Result<()> {
         let path = Self::path(data);
         if path.exists() {
             let cause = format!("{} exists already", path.display());
             return Err(io::Error::new(io::ErrorKind::AlreadyExists, cause));
         }
-        Self::create(data, &Recovered::default()).map(drop)
+        Self::create(data, &Recovered::default(), label).map(drop)
     }
 
-    /// Opens the record. One that is missing or damaged gets the mark of a lost record, and keeps
-    /// what could be saved.
-    pub fn open(data: &Path) -> io::Result<(Self, Recovered)> {
+    /// Has the record say that `keys`, which were made just now, have never signed. One that holds
+    /// votes is left as it is.
+    pub fn init_for(data: &Path, keys: Vec<Hash>) -> io::Result<()> {
+        if keys.is_empty() || Self::read(data)?.0.recovered.votes().next().is_some() {
+            return Ok(());
+        }
+        let label = Label { fresh_keys: keys, ..Label::default() };
+        Self::create(data, &Recovered::default(), &label).map(drop)
+    }
+
+    /// Opens a node's record. One that may lack votes of the `keeper` gets the mark of a lost
+    /// record, and keeps what could be saved. Another validator's is refused.
+    pub fn open(data: &Path, keeper: Keeper) -> io::Result<(Self, Recovered)> {
+        let Found { mut recovered, label, is_copy } = Self::find(data)?;
+        let (path, label) = (Self::path(data), label.unwrap_or_default());
+        let signers = recovered.votes().map(|vote| vote.signer);
+        if let Some((other, own)) =
+            signers.zip(keeper.validator.into_iter().cycle()).find(|(a, b)| a != b)
+        {
+            return Err(io::Error::other(format!(
+                "{} holds the votes of validator {other}, and this is validator {own}. Correct \
+                 `validator` in config.toml. Or, if the file came from another node, delete it",
+                path.display()
+            )));
+        }
+        let is_unused = recovered.votes().next().is_none();
+        let was_sound = !recovered.lost || label.coverage == Coverage::UnusedCopy;
+        let doubt = match keeper {
+            Keeper { validator: None, .. } => Some("is a follower's"),
+            _ if label.signer.is_some_and(|last| Some(last) != keeper.signer) => {
+                Some("was kept beside another signer")
+            }
+            _ => None,
+        };
+        if let Some(why) = doubt.or(is_copy.then_some("is a copy")) {
+            if keeper.validator.is_some() {
+                tracing::warn!(path = %path.display(), "the signing record {why}, so it may lack votes");
+            }
+            recovered.lost = true;
+        }
+        recovered.is_unused_copy = recovered.lost && is_unused && was_sound && doubt.is_none();
+        recovered.fresh_keys = if is_unused { label.fresh_keys } else { Vec::new() };
+        let label = Label {
+            coverage: if recovered.is_unused_copy { Coverage::UnusedCopy } else { Coverage::All },
+            signer: keeper.signer,
+            fresh_keys: recovered.fresh_keys.clone(),
+        };
+        // The last frame may be only in the kernel's cache, and after a failed sync Linux no longer
+        // means to write it. Writing it again in place could tear one that is durable already.
+        Ok((Self::create(data, &recovered, &label)?, recovered))
+    }
+
+    /// Reads the record, and keeps a copy of it if it is damaged. Follow it with [`Self::create`].
+    pub fn find(data: &Path) -> io::Result<Found> {
+        let (path, (found, spoilt)) = (Self::path(data), Self::read(data)?);
+        if let Some(bytes) = spoilt {
+            tracing::warn!(path = %path.display(), "the signing record is missing or damaged");
+            if !bytes.is_empty() {
+                durable::replace(&durable::damaged_name(&path), &bytes)?;
+            }
+        }
+        Ok(found)
+    }
+
+    /// Also gives the file's bytes, unless it is whole.
+    fn read(data: &Path) -> io::Result<(Found, Option<Vec<u8>>)> {
         let path = Self::path(data);
         let bytes = durable::if_present(fs_err::read(&path))?.unwrap_or_default();
         let preamble = Preamble::parse(&path, KIND, &bytes)?;
@@ -102,16 +197,20 @@ impl SigningRecord {
             .1
             .zip(preamble)
             .is_some_and(|((owner, synced), preamble)| owner == preamble.owner && last < synced);
-        if !whole || is_cut {
-            tracing::warn!(path = %path.display(), "the signing record is missing or damaged");
-            if !bytes.is_empty() {
-                durable::replace(&durable::damaged_name(&path), &bytes)?;
-            }
+        let Some(preamble) = preamble.filter(|_| whole && !is_cut) else {
             recovered.lost = true;
-        }
-        // The last frame may be only in the kernel's cache, and after a failed sync Linux no longer
-        // means to write it. Writing it again in place could tear one that is durable already.
-        Ok((Self::create(data, &recovered)?, recovered))
+            return Ok((Found { recovered, label: None, is_copy: false }, Some(bytes)));
+        };
+        let place = &bytes[Preamble::BYTES..PAGE_BYTES];
+        let frame = preamble.framing().split(place);
+        let (label, is_copy) =
+            match frame.map(|(_, payload)| borsh::from_slice::<Labelled>(payload)) {
+                Some(Ok((label, None))) => (Some(label), false),
+                Some(Ok((label, Some(id)))) => (Some(label), id.differs_from(FileId::of(&path)?)),
+                // Earlier releases left this place blank. A spoilt label may have named another file.
+                _ => (None, place[..Head::BYTES].iter().any(|byte| *byte != 0)),
+            };
+        Ok((Found { recovered, label, is_copy }, None))
     }
 
     fn empty(file: File, framing: Framing) -> Self {
@@ -120,7 +219,8 @@ impl SigningRecord {
         Self { file, framing, held, next_number: 0, lost: false, discard_below, buffer, mark: None }
     }
 
-    fn create(data: &Path, contents: &Recovered) -> io::Result<Self> {
+    /// Puts a new file in place of the record, at once.
+    pub fn create(data: &Path, contents: &Recovered, label: &Label) -> io::Result<Self> {
         durable::create_dir(data)?;
         let path = Self::path(data);
         let draft = path.with_extension(durable::DRAFT);
@@ -128,7 +228,10 @@ impl SigningRecord {
         // from passing as a frame.
         let preamble = Preamble::new(KIND, Hash(rand::random()));
         let mut record = Self::empty(File::create(&draft)?, preamble.framing());
-        record.file.write_all_at(&preamble.to_bytes(), 0)?;
+        let mut first_page = preamble.to_bytes();
+        let labelled: Labelled = (label.clone(), FileId::of(&draft)?);
+        preamble.framing().push(&mut first_page, 0, &labelled)?;
+        record.file.write_all_at(&first_page, 0)?;
         record.lost = contents.lost;
         // A frame a height, so that each can go as early as it would have.
         let heights = contents.records.chunk_by(|a, b| a.height() == b.height());
@@ -224,6 +327,10 @@ impl Scan {
         let entries = frames.range(oldest_needed..).filter_map(|(_, payload)| decode(payload));
         let writes: Vec<_> = entries.map(|entry| entry.records).collect();
         let whole = oldest_needed + writes.len() as u64 == last + 1 && highest_begun <= last + 1;
-        Self { recovered: Recovered { records: writes.concat(), lost }, whole, last }
+        Self {
+            recovered: Recovered { records: writes.concat(), lost, ..Recovered::default() },
+            whole,
+            last,
+        }
     }
 }

@@ -1,9 +1,15 @@
 //! A committee of equal weights, whose cores the tests drive by hand.
 
+#![allow(dead_code, reason = "each file of tests uses a part")]
+
 use std::sync::Arc;
 
-use keyturn_chain::{Allocation, Amount, Founder, Genesis, Schedule, Weight};
-use keyturn_crypto::{Hash, Scheme, SecretKey};
+use keyturn_chain::{
+    Allocation, Amount, Ballot, Founder, Genesis, Height, Round, Schedule, Statement, ValidatorId,
+    Vote, Weight,
+};
+use keyturn_consensus::{Core, Guarding, Input, Report, Start, Unused};
+use keyturn_crypto::{Hash, Keyring, Scheme, SecretKey};
 
 pub fn key(id: u32) -> SecretKey {
     SecretKey::from_seed(Scheme::ED25519, &[id as u8 + 1; 32])
@@ -14,4 +20,63 @@ pub fn schedule(validators: u32) -> Arc<Schedule> {
     let accounts = Allocation { count: 0, supply: Amount(0), root: Hash::default() };
     let founders = (0..validators).map(founder).collect();
     Arc::new(Schedule::new(&Genesis::new("test".to_owned(), 0, founders, accounts)).unwrap())
+}
+
+pub const ME: u32 = 3;
+
+/// A process of the last of four validators.
+pub struct Process {
+    pub core: Core,
+    schedule: Arc<Schedule>,
+}
+
+impl Process {
+    /// It has its key, and an intact and empty record, unless `change` says otherwise.
+    pub fn start(open: Height, change: impl FnOnce(&mut Start)) -> Self {
+        let mut start = Start {
+            validator: Some(ValidatorId(ME)),
+            signer: Arc::new(Keyring(vec![key(ME)])),
+            nonce: [0; 16],
+            signed: Vec::new(),
+            record_lost: false,
+            unused: Unused::default(),
+            guarding: Guarding::None,
+        };
+        change(&mut start);
+        let (mut core, schedule) = (Core::new(start), schedule(4));
+        core.step(Input::Open(open, schedule.clone()));
+        Self { core, schedule }
+    }
+
+    pub fn give_keys(&mut self, ids: impl IntoIterator<Item = u32>) {
+        self.core.step(Input::Keys(Arc::new(Keyring(ids.into_iter().map(key).collect()))));
+    }
+
+    pub fn hear(&mut self, peer: u32, voting: bool, record_lost: bool, shown: Vec<Vote>) {
+        let (inquiry, signer) = (self.core.inquiry(), ValidatorId(peer));
+        let (open_height, committee) = (self.core.height(), self.schedule.newest().hash());
+        let report = Report { inquiry, signer, open_height, committee, voting, record_lost, shown };
+        let answer = report.sign(self.schedule.network(), &key(peer).into());
+        self.core.step(Input::Answer(answer.verify(&self.schedule).unwrap()));
+    }
+
+    /// The other three commit `blocks`, and answer at each height. They show the votes of a copy of
+    /// this validator, if one votes.
+    pub fn pass(&mut self, blocks: u64, copy_votes: bool) {
+        for _ in 0..blocks {
+            let height = self.core.height().next();
+            self.core.step(Input::Open(height, self.schedule.clone()));
+            let (network, committee) = (self.schedule.network(), self.schedule.newest().hash());
+            let skip = Statement { height, round: Round(0), ballot: Ballot::Skip };
+            let vote = Vote::sign(network, committee, skip, ValidatorId(ME), &key(ME).into());
+            let shown = Vec::from_iter(copy_votes.then_some(vote));
+            (0..ME).for_each(|peer| self.hear(peer, true, false, shown.clone()));
+        }
+    }
+
+    /// The chain stalls. These peers have just started, and each says whether its record is lost.
+    pub fn stall(&mut self, peers: impl IntoIterator<Item = (u32, bool)>) {
+        self.core.step(Input::Stalled);
+        peers.into_iter().for_each(|(peer, is_lost)| self.hear(peer, false, is_lost, Vec::new()));
+    }
 }

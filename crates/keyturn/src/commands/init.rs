@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use keyturn_api::{NextCommittee, paths};
 use keyturn_chain::control::Applicant;
 use keyturn_chain::control::view::GovernanceView;
-use keyturn_chain::{Checkpoint, Genesis, Trust, ValidatorId, Weight};
+use keyturn_chain::{Checkpoint, Genesis, Trust, ValidatorId};
 use keyturn_client::Node;
 use keyturn_crypto::Keyring;
 use keyturn_files::AnchorFile;
@@ -14,7 +14,6 @@ use keyturn_ledger::State;
 use keyturn_node::home::PeerAddress;
 use keyturn_node::{Config, Home};
 use keyturn_signer::store_of_home;
-use keyturn_store::SigningRecord;
 use serde_json::json;
 
 use super::block_on;
@@ -104,17 +103,14 @@ impl Init {
         let checkpoint = self.trusted.checkpoint()?;
         let keyring = store_of_home(home.dir()).and_then(|keys| keys.keyring()).code(BAD_INPUT)?;
         let identity = (!keyring.0.is_empty()).then(|| self.identify(&genesis, &keyring));
-        let (validator, is_new) = identity.transpose()?.unzip();
+        let validator = identity.transpose()?;
 
         let data = home.data_dir();
         if let Some(path) = &self.accounts {
             let state = State::genesis(&genesis, ceremony::read_accounts_of(&genesis, path)?)?;
             keyturn_store::write_genesis_accounts(&data, &genesis, state.freeze().into_parts())?;
         }
-        // An empty record would claim that a validator which has voted never did.
-        if is_new != Some(false) && !SigningRecord::path(&data).exists() {
-            SigningRecord::init(&data)?;
-        }
+        // It writes no signing record, which would claim that these keys have never voted.
         home.write_genesis(&genesis)?;
         let Self { p2p, api, peers, .. } = self;
         // Last, so that an attempt that fails can be made again.
@@ -125,19 +121,18 @@ impl Init {
         Ok(Report::new(&json!({"validator": validator, "network": genesis.hash()}), text))
     }
 
-    /// The validator whose keys these are, and whether it has yet to sign anything.
-    fn identify(&self, genesis: &Genesis, keyring: &Keyring) -> Result<(ValidatorId, bool)> {
+    /// The validator whose keys these are.
+    fn identify(&self, genesis: &Genesis, keyring: &Keyring) -> Result<ValidatorId> {
         let Some(url) = &self.node else {
             let why = "the home's keys are no founder's; on a running network, give --node";
-            let founders = founder_ids(genesis, keyring).into_iter().map(|id| (id, true));
-            return self.choose(&Vec::from_iter(founders))?.ok_or(failure(BAD_INPUT, why));
+            return self.choose(&founder_ids(genesis, keyring))?.ok_or(failure(BAD_INPUT, why));
         };
         let (link, network) = (NodeAccess::new(url)?, genesis.hash());
         let find = |view: &GovernanceView| {
             link.require_network(view, network)?;
             let holders = view.validators.iter().filter_map(|each| {
                 each.keys.iter().find_map(|key| key.secret(keyring))?;
-                Some((each.validator, each.weight == Weight(0)))
+                Some(each.validator)
             });
             self.choose(&Vec::from_iter(holders))
         };
@@ -146,14 +141,13 @@ impl Init {
     }
 
     /// Picks among the validators whose keys the home has. In a token of release 0.2 they may be many.
-    fn choose(&self, holders: &[(ValidatorId, bool)]) -> Result<Option<(ValidatorId, bool)>> {
-        let is_named = |(id, _): &&(ValidatorId, bool)| self.validator.is_none_or(|it| it == id.0);
+    fn choose(&self, holders: &[ValidatorId]) -> Result<Option<ValidatorId>> {
+        let is_named = |id: &&ValidatorId| self.validator.is_none_or(|it| it == id.0);
         match holders.iter().filter(is_named).collect::<Vec<_>>()[..] {
             [&holder] => Ok(Some(holder)),
             _ if holders.is_empty() => Ok(None),
             _ => {
-                let ids =
-                    Vec::from_iter(holders.iter().map(|(id, _)| id.to_string())).join(" and ");
+                let ids = Vec::from_iter(holders.iter().map(ToString::to_string)).join(" and ");
                 let why =
                     format!("the keys are those of validator {ids}; name one with --validator");
                 Err(failure(BAD_INPUT, why))

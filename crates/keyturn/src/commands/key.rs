@@ -16,7 +16,7 @@ use super::block_on;
 use super::homes::{Homes, Via};
 use crate::destination::Destination;
 use crate::failure::{BAD_INPUT, Result, WithCode};
-use crate::operator::{Descriptor, NodeAccess, OperatorClient, Outcome, grants};
+use crate::operator::{Descriptor, NodeAccess, OperatorClient, Outcome, ceremony, grants};
 use crate::output::{Report, progress};
 
 #[derive(Debug, clap::Subcommand)]
@@ -126,6 +126,7 @@ impl Command {
                 Destination::new(&out)?;
                 let new =
                     block_on(via.timeout.wait_for("the node", operator_client.replacement()))?;
+                ceremony::note_new_keys(&Home::new(home), new.keys.iter())?;
                 Descriptor::Replacement(new).publish(&out)
             }
             Self::Claim { homes, grant_keys } => {

@@ -42,7 +42,7 @@ pub enum Command {
     Status(status::Args),
     /// Keep a validator's keys in a process of their own, in files or a PKCS#11 token
     Signer(signer::Args),
-    /// Let a node vote that is held back after a third of the weight lost its signing record
+    /// Let a node vote that is held back in a halt, though it may have forgotten votes. This can fork the chain
     Resume(node::Resume),
     /// Pay an account, and wait for the verified receipt
     Transfer(transfer::Args),

@@ -5,10 +5,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use keyturn_chain::{Amount, Founder, Genesis, Member, Weight};
-use keyturn_crypto::{Keys, ProtocolVersion, Signer, Suite};
+use keyturn_crypto::{Keys, ProtocolVersion, PublicKey, Signer, Suite};
 use keyturn_files::Purpose;
 use keyturn_node::Home;
 use keyturn_signer::{has_known_owner, store_of_home};
+use keyturn_store::SigningRecord;
 
 use super::Descriptor;
 use crate::failure::{BAD_INPUT, Result, WithCode, failure};
@@ -44,8 +45,17 @@ impl Candidate {
             Some(file) => Ok(file.secret.clone()),
             None => Ok(keys.generate(scheme)?.secret),
         };
-        Ok(Signer::new(suite.schemes().iter().map(secret).collect::<Result<Vec<_>>>()?)?)
+        let signer = Signer::new(suite.schemes().iter().map(secret).collect::<Result<Vec<_>>>()?)?;
+        let is_new = |key: &&PublicKey| files.iter().all(|file| file.secret.public() != *key);
+        note_new_keys(&home, signer.keys().iter().filter(is_new))?;
+        Ok(signer)
     }
+}
+
+/// Has the home's signing record say that `keys`, which were made just now, have never signed.
+pub fn note_new_keys<'a>(home: &Home, keys: impl Iterator<Item = &'a PublicKey>) -> Result<()> {
+    let keys = keys.map(PublicKey::fingerprint).collect();
+    SigningRecord::init_for(&home.data_dir(), keys).context("cannot write the signing record")
 }
 
 pub fn require_unused(home: &Home) -> Result<()> {

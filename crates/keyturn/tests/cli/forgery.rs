@@ -19,7 +19,7 @@ fn fork(sandbox: &Sandbox) -> [Localnet; 2] {
     let honest =
         Localnet::init(&sandbox.path("net"), &Init { keep_certificates: true, ..quick(1) })
             .unwrap();
-    assert!(sandbox.command("cp").args(["-rp", "net", "forged"]).status().unwrap().success());
+    sandbox.snapshot("net", "forged");
     let honest = honest.with_binary(BINARY);
     block_on(honest.up()).unwrap();
 

@@ -38,7 +38,7 @@ fn a_node_that_meets_a_longer_branch_of_its_committee_stops_and_keeps_the_proofs
     net.down().unwrap();
     for index in 0..3 {
         fs::remove_dir_all(net.home(index).data_dir()).unwrap();
-        copy(&sandbox, &format!("backup/node{index}/data"), &format!("net/node{index}"));
+        sandbox.snapshot(format!("backup/node{index}/data"), format!("net/node{index}"));
     }
     net.start(&[0, 1, 2]).unwrap();
     block_on(net.wait_until_voting(&[0, 1, 2])).unwrap();
@@ -89,7 +89,7 @@ fn a_forger_with_every_classical_key_gains_nothing_from_a_wiped_or_a_new_node() 
     let sandbox = Sandbox::new();
     let net = sandbox.network(&quick(4));
     net.down().unwrap();
-    copy(&sandbox, "net", "stolen");
+    sandbox.snapshot("net", "stolen");
     start_until_voting(&net);
     let activation = block_on(net.migrate(Suite::HYBRID, Terms::default())).unwrap();
     wait_blocks(&net, 3, 2);

@@ -64,7 +64,7 @@ fn a_copy_of_a_running_network_acts_only_on_itself_and_runs_where_it_lies() {
     let sandbox = Sandbox::new();
     let net = sandbox.voting_network(&quick(4));
     assert_eq!(sandbox.ok("localnet pause --dir net 0 1 2 3")["paused"], json!([0, 1, 2, 3]));
-    assert!(sandbox.command("cp").args(["-a", "net", "copy"]).status().unwrap().success());
+    sandbox.snapshot("net", "copy");
     sandbox.ok("localnet resume --dir net 0 1 2");
 
     assert_eq!(sandbox.ok("localnet kill --dir copy 0 1 2 3")["killed"], json!([]));

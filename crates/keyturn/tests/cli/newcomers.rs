@@ -1,9 +1,10 @@
 //! Nodes that must not take themselves to be ready: a follower of a restored peer, and a copy.
+//! And one that must: a validator's new machine.
 
 use std::time::Duration;
 use std::{fs, thread};
 
-use keyturn::localnet::free_ports;
+use keyturn::localnet::{Init, free_ports};
 use keyturn_node::Standing;
 
 use crate::history::{copy, new_home, start_home, status};
@@ -59,4 +60,28 @@ fn a_copy_of_a_running_validators_home_stops_itself_and_not_the_first() {
     });
     wait_blocks(&net, 3, 20);
     assert_eq!(reason(&net, 3), None);
+}
+
+#[test]
+fn a_new_machine_with_new_keys_votes_though_the_old_one_voted_until_the_activation() {
+    let sandbox = Sandbox::new();
+    // Every quorum needs validator 0.
+    let weights = sandbox.path("weights.csv");
+    fs::write(&weights, "validator,operator,weight\n0,a,2\n1,b,1\n2,c,1\n3,d,1\n").unwrap();
+    let net = sandbox.network(&Init { weights: Some(weights), ..quick(4) });
+    let peers = Vec::from_iter(net.network.validators[1..].iter().map(|it| it.p2p.clone()));
+    new_home(&sandbox, "new", &peers, "");
+    let path = sandbox.path("new/config.toml");
+    fs::write(&path, format!("validator = 0\n{}", fs::read_to_string(&path).unwrap())).unwrap();
+    let (_, new) = start_home(&sandbox, &net, "new");
+    until("it has caught up", || status(&new).is_some_and(|status| status.caught_up));
+
+    sandbox.ok("key replace --home new --out keys.json");
+    let proposed = sandbox.ok("schedule propose --home net/node1 --replace-keys keys.json");
+    let proposal = proposed["proposal"].as_str().unwrap();
+    for home in ["net/node0", "net/node2"] {
+        sandbox.ok(&format!("schedule approve --home {home} --proposal {proposal}"));
+    }
+    until("it votes", || status(&new).is_some_and(|status| status.voting));
+    wait_blocks(&net, 1, 5);
 }

@@ -143,6 +143,52 @@ fn two_of_four_with_empty_disks_are_held_back_until_an_operator_resumes_them() {
     });
 }
 
+/// Validator 0 is dead, and the quorum needs validator 3, to whose home `harm` is done.
+fn is_held_back_after(harm: impl FnOnce(&Sandbox, &Localnet)) {
+    survives(|sandbox, net| {
+        net.kill(&[0, 3]).unwrap();
+        harm(sandbox, net);
+        net.start(&[3]).unwrap();
+        until("it is held back", || reason(net, 3).is_some_and(|it| it.starts_with("held back")));
+    });
+}
+
+#[test]
+fn a_home_that_init_makes_for_a_founders_old_keys_is_held_back_in_a_stall() {
+    is_held_back_after(|sandbox, net| {
+        let (home, config) = (net.home(3), net.home(3).config().unwrap());
+        fs::remove_dir_all(home.data_dir()).unwrap();
+        fs::remove_file(home.config_path()).unwrap();
+        sandbox.ok("init --home net/node3 --genesis net/genesis.json");
+        home.write_config(&config).unwrap();
+    });
+}
+
+#[test]
+fn a_backup_that_is_copied_back_is_held_back_in_a_stall() {
+    is_held_back_after(|sandbox, net| {
+        let data = net.home(3).data_dir();
+        fs::rename(&data, sandbox.path("backup")).unwrap();
+        assert!(
+            sandbox.command("cp").args(["-a", "backup"]).arg(&data).status().unwrap().success()
+        );
+    });
+}
+
+#[test]
+fn homes_that_were_copied_before_their_first_start_need_no_operator() {
+    let sandbox = Sandbox::new();
+    let net = sandbox.stopped_network(&quick(4));
+    for home in net.all().into_iter().map(|index| net.home(index)) {
+        let aside = home.dir().with_extension("made");
+        fs::rename(home.dir(), &aside).unwrap();
+        let mut copy = sandbox.command("cp");
+        assert!(copy.arg("-a").arg(aside).arg(home.dir()).status().unwrap().success());
+    }
+    start_until_voting(&net);
+    wait_blocks(&net, 0, 3);
+}
+
 #[test]
 fn resuming_a_node_that_turns_out_to_need_no_decision_succeeds() {
     survives(|sandbox, net| {

@@ -10,6 +10,7 @@ use keyturn::localnet::{Init, Localnet, Process};
 use keyturn_client::{Light, Options};
 use keyturn_crypto::ProtocolVersion;
 use keyturn_node::Home;
+use keyturn_store::SigningRecord;
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -90,6 +91,13 @@ impl Sandbox {
         Light::with_options(genesis, None, &net.network.apis(), options).unwrap()
     }
 
+    /// Copies `from` to `to` as a snapshot of the volume would, so that no signing record notices.
+    pub fn snapshot(&self, from: impl AsRef<Path>, to: impl AsRef<Path>) {
+        let (from, to) = (from.as_ref(), to.as_ref());
+        assert!(self.command("cp").arg("-a").args([from, to]).status().unwrap().success());
+        relabel_records(&self.0.path().join(to));
+    }
+
     /// Makes the next command one of a machine that has never run any.
     pub fn forget_anchors(&self) {
         let _ = fs::remove_dir_all(self.path("state-home"));
@@ -131,6 +139,17 @@ impl Sandbox {
 impl Drop for Sandbox {
     fn drop(&mut self) {
         kill_nodes(self.0.path());
+    }
+}
+
+fn relabel_records(directory: &Path) {
+    if SigningRecord::path(directory).exists() {
+        let found = SigningRecord::find(directory).unwrap();
+        if let Some(label) = found.label.filter(|_| found.is_copy) {
+            SigningRecord::create(directory, &found.recovered, &label).unwrap();
+        }
+    } else if let Ok(entries) = fs::read_dir(directory) {
+        entries.flatten().for_each(|entry| relabel_records(&entry.path()));
     }
 }
 

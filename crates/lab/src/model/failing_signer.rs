@@ -6,9 +6,9 @@ use keyturn_chain::{Ballot, Height, Round, Statement, Vote};
 use keyturn_consensus::{Action, Answer, Core, Input, Report, Seat, Signer};
 use keyturn_crypto::{Keyring, Keys, MissingKey};
 
-use super::node::Node;
+use super::node::{Event, GuardFate, Node, RecordFate};
 use super::statements::{Id, Statements, block};
-use super::world::World;
+use super::world::{Reply, World};
 
 /// It seems to hold the keys, but no signature comes back. It may have made one all the same.
 #[derive(Debug)]
@@ -17,6 +17,10 @@ struct Unanswering;
 impl Signer for Unanswering {
     fn holds(&self, _: &Keys) -> Result<(), MissingKey> {
         Ok(())
+    }
+
+    fn holds_only_others(&self, _: &Keys) -> bool {
+        false
     }
 
     fn vote(&self, seat: Seat<'_>, statement: Statement) -> Result<Vote, MissingKey> {
@@ -45,7 +49,15 @@ fn signed_after(world: &World, inputs: impl IntoIterator<Item = Input>) -> Vec<S
         });
         votes.collect()
     };
-    let mut core = Node::new(Height(1), world).unwrap().core;
+    let mut node = Node::new(Height(1), world).unwrap();
+    let fate = RecordFate::Guarded(GuardFate::Intact);
+    for event in [
+        Event::LoseDisk(Height(1), fate),
+        Event::Resume(Reply { from: 1, ..Reply::lie(Height(1)) }),
+    ] {
+        node = node.after(event, world).unwrap();
+    }
+    let mut core = node.core;
     for input in [Input::Keys(Arc::new(Unanswering))].into_iter().chain(inputs) {
         assert_eq!(cast(&mut core, input), []);
     }

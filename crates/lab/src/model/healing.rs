@@ -8,6 +8,7 @@ use keyturn_chain::{Ballot, Round, ValidatorId};
 
 use super::network::{Evidence, Local, Network, State, canonical, certifiable};
 use super::node::{Event, Verdict};
+use super::scenario::Faults;
 use super::statements::{Id, MAX_ROUND, Statements};
 use super::world::Reply;
 
@@ -20,8 +21,8 @@ pub struct Healing(HashSet<State>);
 
 impl Healing {
     pub fn check(&mut self, network: &mut Network, mut state: State) -> Verdict {
-        // Two lost records of four may be held back, and only their operators can end that.
-        if network.lost_disks(state) > 1 {
+        // Operators who resume two of four, or one beside a liar, go beyond the fault bound.
+        if network.lost_disks(state) > 1 || network.scenario.faults == Faults::LiarInStall {
             return Ok(());
         }
         // A state goes in before it has healed. If it does not heal, the whole search ends.
@@ -75,8 +76,9 @@ fn next_state(network: &mut Network, state: State) -> Verdict<Option<State>> {
     }
     let all_vote = network.locals(state).iter().all(|it| it.is_voting);
     let stall = (!all_vote && !fourth_helps(network)).then_some(Event::Stall);
+    let resume = stall.into_iter().flat_map(|stall| [stall, Event::Overrule]);
     for event in
-        stall.into_iter().chain(proposal(network, state)).chain([Event::GiveUp, Event::Stall])
+        resume.chain(proposal(network, state)).chain([Event::GiveUp, Event::Stall, Event::Overrule])
     {
         if let Some(next) = happen(network, state, 0..state.len(), event)? {
             return Ok(Some(next));
@@ -100,7 +102,7 @@ fn happen(
     Ok((next != state).then_some(next))
 }
 
-/// A validator that resumes with a lost record counts as faulty, so beside it progress is promised
+/// A validator that is resumed with a lost record counts as faulty, so beside it progress is promised
 /// only if the fourth does its part. With a fourth that does not lie, it is checked anyway.
 fn fourth_helps(network: &Network) -> bool {
     network.scenario.chain_moves()

@@ -8,7 +8,7 @@ use keyturn_chain::{Ballot, Height, Round, Statement, ValidatorId};
 use keyturn_consensus::Inquiry;
 use keyturn_crypto::Hash;
 
-use super::node::{Event, Node, RecordFate, Verdict};
+use super::node::{Event, GuardFate, Node, RecordFate, Verdict};
 use super::scenario::{Faults, Scenario};
 use super::statements::{Id, MAX_HEIGHT, Statements, block};
 use super::world::{HANDOVER, LIAR, Reply, Shown, World};
@@ -87,14 +87,9 @@ impl Network {
         };
         let heights = (1..=MAX_HEIGHT.0).filter(|_| scenario.chain_moves());
         let granted = heights.map(prepared).filter_map(Id::of).collect();
-        Self {
-            scenario,
-            granted,
-            world: World::on_this_thread(scenario.has_handover()),
-            locals: Vec::new(),
-            numbers,
-            outcomes,
-        }
+        let mut world = World::on_this_thread(scenario.has_handover());
+        world.judges_only_forks = scenario.faults == Faults::LiarInStall;
+        Self { scenario, granted, world, locals: Vec::new(), numbers, outcomes }
     }
 
     pub fn first_state(&mut self) -> Verdict<State> {
@@ -201,7 +196,8 @@ impl Network {
 
     /// The ways in which the validator at `place` can lose its disk.
     fn losses(&self, state: State, place: usize, events: &mut Vec<Event>) {
-        use RecordFate::{Guarded, Kept, Missing, RolledBack};
+        use GuardFate::{Intact, New, Restored, Whole};
+        use RecordFate::{Copied, Guarded, Kept, Missing, RolledBack};
         let (locals, first) = (self.locals(state), self.scenario.first_height());
         let heights = (first.0..=locals[place].height.0).map(Height);
         let with = |fate| heights.clone().map(move |at| Event::LoseDisk(at, fate));
@@ -212,12 +208,20 @@ impl Network {
                 events.push(wipe);
             }
             if fates[place].is_none() && !locals.iter().any(|it| it.node.has_kept_its_votes()) {
-                events.extend(with(Guarded).chain(with(Kept)));
+                events.extend([Guarded(Whole), Guarded(Intact), Kept].into_iter().flat_map(with));
             }
+        } else if self.scenario.faults == Faults::LiarInStall {
+            let guards = [Whole, Intact, New, Restored].map(Guarded);
+            let fates = [Kept, Missing, Copied].into_iter().chain(guards);
+            events.extend(fates.filter(|_| locals[place].node.fate.is_none()).flat_map(with));
         } else if self.scenario.is_plain() {
             events.push(wipe);
         } else {
-            events.extend([Kept, Missing, RolledBack, Guarded].into_iter().flat_map(with));
+            events.extend(
+                [Kept, Missing, RolledBack, Guarded(Whole), Guarded(Intact)]
+                    .into_iter()
+                    .flat_map(with),
+            );
         }
     }
 
@@ -255,7 +259,9 @@ impl Network {
         let honest = [1, 2].map(|distance| self.reply(state, place, distance));
         let honest = honest.into_iter().filter(|reply| reply.height <= *height);
         let showing = |reply, shown| Event::Answer(Reply { shown, ..reply });
-        if self.scenario.faults == Faults::LiarAndStandby && node.has_kept_its_votes() {
+        let is_standby =
+            self.scenario.faults == Faults::LiarAndStandby && node.has_kept_its_votes();
+        if is_standby || self.scenario.faults == Faults::LiarInStall {
             // With two validators taking single answers in any order, it would not finish.
             events.extend(honest.filter(|_| !is_voting).map(Event::Resume));
         } else if self.scenario.has_liar() {
@@ -267,7 +273,7 @@ impl Network {
                 events.extend(shown[..kinds].iter().map(|shown| showing(lie, *shown)));
             }
         } else {
-            events.push(Event::Stall);
+            events.extend([Event::Stall, Event::Overrule]);
             events.extend((0..self.scenario.blocks).map(Event::Valid));
             for reply in honest {
                 let each = node.sent.since(reply.height.back(1)).iter().map(Shown::One);

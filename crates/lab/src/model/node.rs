@@ -2,9 +2,12 @@
 
 use keyturn_chain::{Ballot, Height, Round, Statement};
 use keyturn_consensus::{Action, Core, Guarding, Input, Proposal, Standing, Start};
+use keyturn_crypto::Keyring;
+use keyturn_signer::{Coverage, Guarded, Renewal, Tenure};
 
 use super::statements::{Id, Statements, block};
 use super::world::{HANDOVER, LIAR, Reply, Shown, World};
+use crate::sim::MemoryLog;
 
 pub type Verdict<T = ()> = Result<T, String>;
 
@@ -31,6 +34,8 @@ pub enum Event {
     Answer(Reply),
     /// It stalls and gets this answer, and then the liar's from its own height.
     Resume(Reply),
+    /// Its operator resumes it, if it is held back.
+    Overrule,
     /// It crashes, starts again, and resumes in a stall.
     Reboot,
     /// It starts again with the chain below this height, and with this record.
@@ -43,8 +48,28 @@ pub enum RecordFate {
     Missing,
     /// It is as old as the chain, and looks intact.
     RolledBack,
+    /// It is as old as the chain, and the start notices that it is a copy.
+    Copied,
     /// It has only the votes that a signer's guard holds, as a standby does.
-    Guarded,
+    Guarded(GuardFate),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum GuardFate {
+    /// Its signer has run all along.
+    Whole,
+    /// Its signer has started again.
+    Intact,
+    /// Its keys were imported just before the last vote.
+    New,
+    /// It was copied back from a backup that is as old as the chain.
+    Restored,
+}
+
+impl RecordFate {
+    fn has_sound_guard(self) -> bool {
+        matches!(self, Self::Guarded(GuardFate::Whole | GuardFate::Intact))
+    }
 }
 
 #[derive(Debug, Clone, Copy, Default)]
@@ -67,8 +92,9 @@ pub struct Node {
     pub lost_disks: u8,
     /// What became of its record when it last lost its disk.
     pub fate: Option<RecordFate>,
-    /// Whether this process has been told of a stall, under a committee that it can still trust.
-    pub has_stalled: bool,
+    /// Whether this process counts as faulty where it has forgotten votes: its operator has resumed
+    /// it, or it has met a stall after a rollback that left no trace.
+    pub is_excused: bool,
     /// Whether this process knows a later committee than that of its open height.
     pub is_superseded: bool,
     /// Whether any process of this validator has been told that it was left behind.
@@ -79,6 +105,21 @@ pub struct Node {
 fn contradicts(a: Statement, b: Statement) -> bool {
     let is_prepare = |it: Statement| matches!(it.ballot, Ballot::Prepare(_));
     a.round == b.round && a.ballot != b.ballot && is_prepare(a) == is_prepare(b)
+}
+
+/// What the product makes of a guard that holds `votes`, and whether the record is then lost.
+fn take_over(
+    votes: Statements,
+    coverage: Coverage,
+    is_whole: bool,
+    world: &World,
+) -> (Guarding, bool) {
+    let votes = votes.iter().map(|id| world.vote(0, id.statement())).collect();
+    let renewal = Renewal::Taken(Keyring::default(), Guarded { votes, coverage, is_whole });
+    let mut log = MemoryLog::lost();
+    let mut recovered = log.held.clone();
+    let tenure = Tenure::start(Some(renewal), &mut log, &mut recovered);
+    (tenure.expect("memory can be written").guarding(), recovered.lost)
 }
 
 impl Node {
@@ -93,7 +134,7 @@ impl Node {
             forgotten: Height::GENESIS,
             lost_disks: 0,
             fate: None,
-            has_stalled: false,
+            is_excused: false,
             is_superseded: false,
             was_left_behind: false,
         };
@@ -111,11 +152,13 @@ impl Node {
                 next = steps.into_iter().try_fold(next, |node, step| node.after(step, world))?;
             }
             _ => {
-                next.has_stalled |= event == Event::Stall;
+                let is_traceless = self.fate == Some(RecordFate::RolledBack) && !self.disk.lost;
+                next.is_excused |= (event == Event::Stall && is_traceless)
+                    || (event == Event::Overrule && self.core.standing() == Standing::HeldBack);
                 next.was_left_behind |= event == Event::LeftBehind;
                 // A stall on the word of a superseded committee excuses nothing beyond it.
                 if event == Event::Commit && open == HANDOVER && self.is_superseded {
-                    (next.has_stalled, next.is_superseded) = (false, false);
+                    (next.is_excused, next.is_superseded) = (false, false);
                 }
                 match event {
                     Event::Certificate(id) => next.held.insert(id),
@@ -123,7 +166,9 @@ impl Node {
                     Event::LaterCommittee => next.is_superseded = true,
                     _ => {}
                 }
-                self.inputs(event, world).into_iter().try_for_each(|input| next.step(input))?;
+                self.inputs(event, world)
+                    .into_iter()
+                    .try_for_each(|input| next.step(input, world))?;
                 match event {
                     Event::Commit => next.restore_certificates(world)?,
                     Event::GiveUp => next.check_no_round_is_left_open()?,
@@ -143,7 +188,7 @@ impl Node {
         actions.retain(|action| matches!(action, Action::Cast(_) | Action::Store(_)));
         let torn = |count: usize| {
             let mut next = self.clone();
-            actions[..count].iter().try_for_each(|action| next.obey(action))?;
+            actions[..count].iter().try_for_each(|action| next.obey(action, world))?;
             next.reboot(self.core.height(), world).map(|()| next)
         };
         (1..actions.len()).map(torn).collect()
@@ -166,6 +211,7 @@ impl Node {
             }
             Event::LaterCommittee => vec![Input::LaterCommittee(HANDOVER.next())],
             Event::Stall => vec![Input::Stalled],
+            Event::Overrule => vec![Input::Resume],
             Event::LeftBehind => vec![Input::LeftBehind],
             Event::Answer(reply) => {
                 vec![Input::Answer(world.answer(&self.core, reply, self.sent))]
@@ -176,50 +222,59 @@ impl Node {
 
     fn start(&mut self, open: Height, guarding: Guarding, world: &World) -> Verdict {
         self.core = Core::new(Start { guarding, ..world.start(self.disk.votes, self.disk.lost) });
-        (self.held, self.has_stalled, self.is_superseded) = (Statements::default(), false, false);
-        self.step(Input::Open(open, world.schedule(open).clone()))?;
+        (self.held, self.is_excused, self.is_superseded) = (Statements::default(), false, false);
+        self.step(Input::Open(open, world.schedule(open).clone()), world)?;
         self.restore_certificates(world)
     }
 
     fn restore_certificates(&mut self, world: &World) -> Verdict {
         self.disk.certificates.at(self.core.height()).try_for_each(|id| {
             self.held.insert(id);
-            self.step(Input::StoredCertificate(world.certificate(id)))
+            self.step(Input::StoredCertificate(world.certificate(id)), world)
         })
     }
 
     /// An intact record holds all that peers could show, so it does not matter which of them answer.
     fn reboot(&mut self, height: Height, world: &World) -> Verdict {
         self.start(height, Guarding::None, world)?;
-        self.step(Input::Stalled)?;
+        self.step(Input::Stalled, world)?;
         [1, LIAR].into_iter().try_for_each(|from| {
             let reply =
                 Reply { from, height, voting: false, record_lost: false, shown: Shown::Nothing };
-            self.step(Input::Answer(world.answer(&self.core, reply, self.sent)))
+            self.step(Input::Answer(world.answer(&self.core, reply, self.sent)), world)
         })
     }
 
     fn lose_disk(&mut self, open: Height, fate: RecordFate, world: &World) -> Verdict {
-        let before = self.disk.votes;
+        let (before, mut guarding) = (self.disk.votes, Guarding::None);
+        let old = self.sent.since(open.back(2)) - self.sent.since(open);
         self.disk = match fate {
             RecordFate::Kept => self.disk,
             RecordFate::Missing => Disk { lost: true, ..Disk::default() },
-            RecordFate::Guarded => Disk { votes: self.guard(), lost: true, ..Disk::default() },
-            RecordFate::RolledBack => {
-                let votes = self.sent.since(open.back(2)) - self.sent.since(open);
-                Disk { votes, ..Disk::default() }
+            RecordFate::RolledBack => Disk { votes: old, ..Disk::default() },
+            RecordFate::Copied => Disk { votes: old, lost: true, ..Disk::default() },
+            RecordFate::Guarded(fate) => {
+                let (votes, coverage) = match fate {
+                    GuardFate::Whole | GuardFate::Intact => (self.guard(), Coverage::All),
+                    GuardFate::New => {
+                        (self.sent.iter().last().into_iter().collect(), Coverage::SinceMade)
+                    }
+                    GuardFate::Restored => (old, Coverage::Unknown),
+                };
+                let lost;
+                (guarding, lost) = take_over(votes, coverage, fate == GuardFate::Whole, world);
+                Disk { votes, lost, ..Disk::default() }
             }
         };
         let forgotten = (before - self.disk.votes).iter().last().map(|id| id.statement().height);
         self.forgotten = self.forgotten.max(forgotten.unwrap_or_default());
         (self.lost_disks, self.fate) = (self.lost_disks + 1, Some(fate));
-        let is_guarded = fate == RecordFate::Guarded;
-        self.start(open, if is_guarded { Guarding::Whole } else { Guarding::None }, world)
+        self.start(open, guarding, world)
     }
 
     /// Whether it has lost its disk, but none of its votes.
     pub fn has_kept_its_votes(&self) -> bool {
-        matches!(self.fate, Some(RecordFate::Kept | RecordFate::Guarded))
+        self.fate.is_some_and(|fate| fate == RecordFate::Kept || fate.has_sound_guard())
     }
 
     /// What a signer's guard holds: all that it has signed at the two newest heights.
@@ -228,10 +283,15 @@ impl Node {
         self.sent.since(newest.unwrap_or_default().back(1))
     }
 
-    fn step(&mut self, input: Input) -> Verdict {
-        self.core.step(input).iter().try_for_each(|action| self.obey(action))?;
+    fn step(&mut self, input: Input, world: &World) -> Verdict {
+        self.core.step(input).iter().try_for_each(|action| self.obey(action, world))?;
         if self.core.standing() == Standing::Twin {
             return Err("it stops for a twin that it lacks".into());
+        }
+        if self.core.standing() == Standing::HeldBack
+            && self.fate.is_none_or(RecordFate::has_sound_guard)
+        {
+            return Err("it is held back with all its votes".into());
         }
         if self.core.is_record_lost() != self.disk.lost {
             return Err("its disk does not say whether its record is lost".into());
@@ -239,10 +299,10 @@ impl Node {
         Ok(())
     }
 
-    fn obey(&mut self, action: &Action) -> Verdict {
+    fn obey(&mut self, action: &Action, world: &World) -> Verdict {
         let id = |statement| Id::of(statement).ok_or(format!("it records {statement:?}"));
         match action {
-            Action::Cast(vote) => self.cast(id(vote.statement)?)?,
+            Action::Cast(vote) => self.cast(id(vote.statement)?, world)?,
             Action::Adopt(vote) => self.disk.votes.insert(id(vote.statement)?),
             Action::Store(held) => self.disk.certificates.insert(id(held.statement)?),
             Action::MarkLost(lost) => self.disk.lost = *lost,
@@ -282,14 +342,14 @@ impl Node {
         left.map_or(Ok(()), |round| Err(format!("it neither commits nor skips round {round}")))
     }
 
-    fn cast(&mut self, id: Id) -> Verdict {
+    fn cast(&mut self, id: Id, world: &World) -> Verdict {
         let statement = id.statement();
         let has_forgotten = statement.height <= self.forgotten;
-        if has_forgotten && !self.has_stalled {
-            return Err(format!("it signs {id:?} with no stall, and has forgotten votes there"));
+        if has_forgotten && !self.is_excused && !world.judges_only_forks {
+            return Err(format!("it signs {id:?} by itself, and has forgotten votes there"));
         }
         let guard = self.guard().iter().last().map(|newest| newest.statement().height.back(1));
-        if self.fate == Some(RecordFate::Guarded) && Some(statement.height) < guard {
+        if self.fate.is_some_and(RecordFate::has_sound_guard) && Some(statement.height) < guard {
             return Err(format!("it asks its signer for {id:?}, below all that the guard holds"));
         }
         let known = if has_forgotten { self.disk.votes } else { self.sent };

@@ -14,7 +14,7 @@ pub enum Size {
     Full,
 }
 
-/// Each stays within the fault bound: only one validator lies, or resumes with a lost record.
+/// Each stays within the fault bound: only one validator lies, or is resumed with a lost record.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Faults {
     /// The fourth validator signs anything. The others crash any number of times, also in the
@@ -29,6 +29,9 @@ pub enum Faults {
     /// As `LiarAndLostDisks`, around a change of committee. Once the validator that lost its disk
     /// knows the new committee, the adversary answers it with every key of the old one (rule R8).
     LiarAndOldKeys,
+    /// The fourth signs anything, and says that the chain has stalled. The others lose their disks,
+    /// with each kind of record and guard that shows it, and no operator resumes them.
+    LiarInStall,
     /// The fourth is down for good, so every quorum needs the one that loses its disk.
     LostDiskInStall,
     /// As the last, but the fourth votes for a while first. So a certificate may lack one of the rest.
@@ -68,6 +71,7 @@ impl Scenario {
                 safety(3),
                 of(LiarAndCrashes, 1, 2, 1, 0),
                 of(LiarAndLostDisks, 3, 1, 1, 1),
+                of(LiarInStall, 1, 1, 2, 1),
                 paused(of(LostDiskInStall, 1, 1, 1, 1)),
                 of(LostDiskAsFourthDies, 1, 1, 1, 1),
             ],
@@ -78,6 +82,9 @@ impl Scenario {
                 of(LiarAndLostDisks, 3, 1, 1, 2),
                 of(LiarAndStandby, 3, 1, 1, 2),
                 of(LiarAndOldKeys, 3, 1, 1, 1),
+                of(LiarInStall, 1, 1, 2, 2),
+                of(LiarInStall, 1, 2, 1, 1),
+                of(LiarInStall, 2, 1, 1, 1),
                 of(LostDiskInStall, 2, 1, 1, 1),
                 of(LostDiskInStall, 1, 2, 1, 1),
                 paused(of(LiarAndLostDisks, 3, 1, 1, 1)),
@@ -101,7 +108,7 @@ impl Scenario {
 
     /// Whether the liar does its part for progress, so that only heights matter, and no rounds.
     pub fn chain_moves(&self) -> bool {
-        self.has_liar() && self.lost_disks > 0
+        self.has_liar() && self.lost_disks > 0 && self.faults != Faults::LiarInStall
     }
 
     /// With several lost disks, no record is rolled back and no votes are shown, or it would not finish.
@@ -126,6 +133,7 @@ impl fmt::Display for Scenario {
             Faults::LiarAndLostDisks => "a liar and lost disks",
             Faults::LiarAndStandby => "a liar, a standby and a lost disk",
             Faults::LiarAndOldKeys => "a liar, a lost disk and an old committee's keys",
+            Faults::LiarInStall => "a liar and lost disks in a stall",
             Faults::LostDiskInStall => "a lost disk in a stall",
             Faults::LostDiskAsFourthDies => "a lost disk as the fourth dies",
         };

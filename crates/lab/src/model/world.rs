@@ -10,7 +10,7 @@ use keyturn_chain::{
     Statement, ValidatorId, Verified, Vote, Weight,
 };
 use keyturn_consensus::{
-    Certified, Core, Guarding, PartlyPrepared, Report, Start, VerifiedAnswer, VoteSet,
+    Certified, Core, Guarding, PartlyPrepared, Report, Start, Unused, VerifiedAnswer, VoteSet,
 };
 use keyturn_crypto::registry::{self, Algorithm, Claim, Sign};
 use keyturn_crypto::{Hash, Keyring, Scheme, SecretKey, Seed};
@@ -58,6 +58,8 @@ pub struct World {
     /// What a node knows up to the handover, and after it.
     schedules: [Arc<Schedule>; 2],
     keys: Vec<SecretKey>,
+    /// Whether a validator may sign where it has forgotten votes, so that only a fork is a violation.
+    pub judges_only_forks: bool,
 }
 
 impl World {
@@ -75,7 +77,7 @@ impl World {
         let first = Schedule::new(&Genesis { epoch_blocks, ..genesis });
         let first = first.expect("the genesis is sound");
         let later = if has_handover { after_handover(&first) } else { first.clone() };
-        Self { schedules: [first, later].map(Arc::new), keys }
+        Self { schedules: [first, later].map(Arc::new), keys, judges_only_forks: false }
     }
 
     /// The schedule of a node whose open height this is.
@@ -90,11 +92,12 @@ impl World {
             nonce: [0; 16],
             signed: signed.iter().map(|id| self.vote(0, id.statement())).collect(),
             record_lost,
+            unused: Unused::default(),
             guarding: Guarding::None,
         }
     }
 
-    fn vote(&self, signer: u8, statement: Statement) -> Vote {
+    pub fn vote(&self, signer: u8, statement: Statement) -> Vote {
         let (schedule, keys) = (self.schedule(statement.height), &self.keys[usize::from(signer)]);
         let (committee, signer) = (schedule.newest().hash(), ValidatorId(signer.into()));
         Vote::sign(schedule.network(), committee, statement, signer, &keys.clone().into())

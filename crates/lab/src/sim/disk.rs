@@ -4,6 +4,7 @@ use std::io;
 
 use keyturn_chain::{Ballot, Genesis, Height, Statement, Vote};
 use keyturn_protocol::{Log, Record, Recovered};
+use keyturn_signer::{Coverage, GuardLog};
 use keyturn_storage::MemoryChain;
 
 pub struct Disk {
@@ -20,6 +21,8 @@ pub struct MemoryLog {
     pub tear_after: Option<usize>,
     /// The signatures that were written since the judge last looked.
     pub fresh: Vec<Vote>,
+    /// What it was given by a signer's guard, which holds no blocks or certificates.
+    pub merged: Vec<Statement>,
 }
 
 impl Disk {
@@ -35,14 +38,18 @@ impl Disk {
     }
 
     pub fn backup(&self) -> Self {
-        let log = MemoryLog { held: self.log.held.clone(), ..MemoryLog::default() };
+        let log = MemoryLog {
+            held: self.log.held.clone(),
+            merged: self.log.merged.clone(),
+            ..MemoryLog::default()
+        };
         Self { log, chain: self.chain.backup() }
     }
 }
 
 impl MemoryLog {
     pub fn lost() -> Self {
-        Self { held: Recovered { records: Vec::new(), lost: true }, ..MemoryLog::default() }
+        Self { held: Recovered { lost: true, ..Recovered::default() }, ..MemoryLog::default() }
     }
 
     /// Newest first.
@@ -73,6 +80,13 @@ impl MemoryLog {
             }
             _ => false,
         })
+    }
+}
+
+/// A simulated signer never starts again, so it reads nothing back.
+impl GuardLog for MemoryLog {
+    fn set_coverage(&mut self, _: Coverage) -> io::Result<()> {
+        Ok(())
     }
 }
 

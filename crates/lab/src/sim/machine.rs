@@ -32,6 +32,10 @@ pub struct Machine {
     pub checkpoint: Option<Checkpoint>,
     pub disk: Disk,
     pub backup: Option<Disk>,
+    pub was_damaged: bool,
+    /// Whether it may sign where it has forgotten votes: since its disk was last damaged, an operator
+    /// has resumed it, or the damage left no trace.
+    pub may_forget: bool,
     pub clock: Clock,
     /// A thread that now takes up to this long for each step.
     pub slow: Option<(Thread, Duration)>,

@@ -29,6 +29,7 @@ mod versions;
 mod world;
 
 pub use command::{Args, Run, Summary};
+pub(crate) use disk::MemoryLog;
 pub use group::Group;
 pub use judge::{Counts, Finding, Inclusion, Promise};
 pub use liar::Tactic;

@@ -14,8 +14,8 @@ use crate::{ALL, is_commit, running, running_with, seconds, tap, vote_in};
 const MOMENT: Duration = Duration::from_millis(200);
 
 /// One validator is down and misses round 0. Of the other three only one gets the prepare
-/// certificate. It signs commit, and loses its record. Returns the leader, too.
-fn with_a_lost_prepare_certificate() -> (Simulation, Height, usize) {
+/// certificate. It signs commit, and loses its record. Returns the leader and that one, too.
+fn with_a_lost_prepare_certificate() -> (Simulation, Height, usize, usize) {
     let mut network = running(15, 4);
     let (open, leader) = (network.height().next(), network.leader(Round(0)));
     let (absent, victim, other) = ((leader + 1) % 4, (leader + 2) % 4, (leader + 3) % 4);
@@ -24,18 +24,19 @@ fn with_a_lost_prepare_certificate() -> (Simulation, Height, usize) {
     network.wait_for(|network| network.signed_by(victim, open).iter().any(is_commit));
     network.run_for(MOMENT);
     network.lose_record(victim);
-    (network, open, leader)
+    (network, open, leader, victim)
 }
 
 /// The story of seed 9075997. The one that was absent has to take the leader's place in the
 /// certificate, though it never sees the proposal.
 #[test]
 fn a_prepare_certificate_forms_again_with_a_voter_that_missed_the_proposal() {
-    let (mut network, open, leader) = with_a_lost_prepare_certificate();
+    let (mut network, open, leader, victim) = with_a_lost_prepare_certificate();
     network.kill(leader);
     network.run_for(MOMENT);
     network.heal();
     network.start(Group::from(0..4) - leader.into());
+    network.resume_once_held_back(victim);
     assert!(network.wait_for(|network| network.height() >= open + 2) < seconds(30));
     assert_eq!(network.header_at(open).round, Round(0));
     assert_eq!(network.counts().equivocations, 0);
@@ -43,12 +44,13 @@ fn a_prepare_certificate_forms_again_with_a_voter_that_missed_the_proposal() {
 
 #[test]
 fn a_node_that_has_lost_its_keys_repeats_the_votes_in_its_record() {
-    let (mut network, open, leader) = with_a_lost_prepare_certificate();
+    let (mut network, open, leader, victim) = with_a_lost_prepare_certificate();
     network.withhold_keys(leader, Scheme::ED25519);
     network.run_for(MOMENT);
     network.heal();
     let sent = tap(&mut network);
     network.start(0..4);
+    network.resume_once_held_back(victim);
     network.run_until(open + 2);
 
     let is_leaders_prepare = |message: &Message| {
@@ -71,14 +73,54 @@ fn the_mark_of_a_node_that_resumed_a_stall_is_gone_three_blocks_later() {
     network.lose_record(1);
     network.start(0..6);
     let stalled_at = network.height().next();
+    network.wait_for(|network| network.status(1).standing == Standing::HeldBack);
+    network.resume_once_held_back(0);
+    network.overrule(1);
     network.run_until(stalled_at + 2);
     network.run_for(MOMENT);
 
-    // With the first two still marked, this one would be held back.
-    network.lose_record(2);
-    network.kill(3);
-    network.start(2);
+    // With their marks, they would be held back again.
+    network.kill(0..2);
+    network.start(0..2);
     network.run_until(network.height() + 3);
+}
+
+/// Two processes with one validator's keys play the liar, one on each side of a partition.
+#[test]
+fn one_liar_and_one_lost_disk_cause_no_fork() {
+    let (liar, holder, laggard, wiped) = (0, 1, 2, 3);
+    let mut network = running(3, 4);
+    let twin = network.add_twin(liar);
+    network.pause(liar);
+    network.start(twin);
+    network.wait_until_voting(twin);
+    network.resume(liar);
+    network.wait_until_voting([liar, twin]);
+    let cut = network.impose(Rule::partition([laggard, twin]));
+    network.run_until(network.height() + 10);
+
+    network.wipe(wiped);
+    network.impose(Rule::partition([liar, holder]));
+    network.lift(cut);
+    network.start(wiped);
+    let is_held = |network: &Simulation| network.status(wiped).standing == Standing::HeldBack;
+    network.wait_for(is_held);
+    network.run_while(seconds(30), is_held);
+    assert!(!network.status(wiped).caught_up);
+}
+
+#[test]
+fn a_wiped_node_waits_for_a_dead_one_and_then_needs_no_operator() {
+    let mut network = running(17, 4);
+    network.kill(0);
+    network.wipe(3);
+    network.start(3);
+    let is_held = |network: &Simulation| network.status(3).standing == Standing::HeldBack;
+    network.wait_for(is_held);
+    network.run_while(seconds(30), is_held);
+
+    network.start(0);
+    network.wait_until_voting(0..4);
 }
 
 #[test]

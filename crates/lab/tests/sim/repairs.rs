@@ -38,6 +38,7 @@ fn a_node_that_kept_only_its_record_helps_to_decide_its_last_block_again() {
     network.kill(0);
     network.heal();
     network.start(3);
+    network.resume_once_held_back(3);
     network.run_until(open + 2);
     assert_eq!(network.counts().equivocations, 0);
 }

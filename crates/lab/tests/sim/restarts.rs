@@ -41,6 +41,7 @@ fn a_wiped_node_gets_back_all_its_votes_of_every_round() {
 
     network.wipe(3);
     network.start(3);
+    network.resume_once_held_back(3);
     network.wait_until_voting(3);
     let record = network.record_of(3);
     assert!(signed.len() >= 5 && signed.iter().all(|statement| record.contains(statement)));
@@ -268,6 +269,7 @@ fn a_node_that_lost_the_only_copy_of_a_block_helps_to_decide_it_again() {
     network.kill(0);
     network.heal();
     network.start(3);
+    network.resume_once_held_back(3);
     network.run_until(open + 2);
 }
 
@@ -309,6 +311,7 @@ fn a_node_that_lost_the_only_prepare_certificate_helps_to_form_it_again() {
     network.wipe(victim);
     network.heal();
     network.start(victim);
+    network.resume_once_held_back(victim);
     network.run_until(open + 2);
     assert_eq!(network.counts().equivocations, 0);
 }
@@ -327,6 +330,7 @@ fn a_node_that_alone_committed_a_handover_and_lost_its_data_helps_to_decide_it_a
     network.kill(3);
     network.heal();
     network.start(0);
+    network.resume_once_held_back(0);
     network.run_until(handover + 3);
     let anchor = network.chain_of(0).anchor().unwrap().unwrap();
     assert_eq!(anchor.header.height, handover);

@@ -25,8 +25,9 @@ use keyturn_chain::{Genesis, ValidatorId};
 use keyturn_crypto::Keyring;
 use keyturn_protocol::executor::{Executor, Settings as ExecutorSettings};
 use keyturn_protocol::{Replica, Settings};
+use keyturn_signer::Credential;
 use keyturn_storage::{ChainReader, ChainWriter, Proofs};
-use keyturn_store::{ChainStore, DiskProbe, Released, SigningRecord};
+use keyturn_store::{ChainStore, DiskProbe, Keeper, Released, SigningRecord};
 use net::Net;
 use post::Post;
 use reload::Reload;
@@ -59,8 +60,11 @@ fn start_and_run(home: &Home) -> Result<()> {
     let store = store.context("cannot open the chain")?;
     damage::require_headers(&store, config.validator)?;
     home.require_retention(&store, config.retention)?;
+    let signer = Credential::of_home(home.dir())?.map(|credential| credential.fingerprint());
     let (mut record, mut recovered) =
-        SigningRecord::open(&home.data_dir()).context("cannot open the signing record")?;
+        SigningRecord::open(&home.data_dir(), Keeper { validator: config.validator, signer })
+            .context("cannot open the signing record")?;
+    watch.note_record();
     let probe = DiskProbe::new(&home.data_dir()).context("cannot write to the disk")?;
     crate::spill_keys_into(&home.data_dir()).context("cannot make a file for accounts' keys")?;
     watch.connect_signer((genesis.hash(), config.validator), &mut record, &mut recovered)?;

@@ -63,7 +63,7 @@ impl RemoteKeys {
 
 /// Runs this program anew in this process, which to its files is a kill. It returns only on failure,
 /// or if the node has been told to stop: the new program would know nothing of that.
-fn restart(Restart { why }: Restart, is_stopping: &AtomicBool) -> Result<()> {
+pub fn restart(Restart { why }: Restart, is_stopping: &AtomicBool) -> Result<()> {
     if !is_stopping.load(SeqCst) {
         signals::exit_when_stopped()?;
     }

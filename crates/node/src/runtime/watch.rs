@@ -13,15 +13,16 @@ use anyhow::{Context, Result};
 use keyturn_chain::ValidatorId;
 use keyturn_crypto::{Hash, Keyring, SecretKey};
 use keyturn_protocol::{Input, wiring};
-use keyturn_signer::{Credential, Guarding, Lease};
+use keyturn_signer::{Credential, Guarding, Lease, Restart};
 use keyturn_storage::{Log, Recovered};
+use keyturn_store::SigningRecord;
 use parking_lot::RwLock;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use super::inbox::{Command, Inbox};
 use super::post::Post;
 use super::reload::Reload;
-use super::remote_keys::RemoteKeys;
+use super::remote_keys::{RemoteKeys, restart};
 use crate::home::KeyDir;
 use crate::{Home, HomeError};
 
@@ -37,6 +38,8 @@ pub struct Watch {
     files: BTreeMap<PathBuf, ReadKey>,
     /// Takes the place of the files, if the home names a signer.
     remote: Option<RemoteKeys>,
+    /// The inode of the signing record that this process writes to.
+    record: Option<u64>,
     usable: Arc<RwLock<Vec<Hash>>>,
     stands_by: Arc<AtomicBool>,
     signer_trouble: Arc<RwLock<Option<String>>>,
@@ -75,6 +78,7 @@ impl Watch {
             keys: home.keys()?,
             files: [].into(),
             remote: None,
+            record: None,
             usable: Arc::default(),
             stands_by: Arc::default(),
             signer_trouble: Arc::default(),
@@ -82,6 +86,15 @@ impl Watch {
         let (_, errors) = watch.scan();
         watch.publish_usable();
         errors.into_iter().next().map_or(Ok(watch), |error| Err(error.into()))
+    }
+
+    /// Call it once the signing record is open.
+    pub fn note_record(&mut self) {
+        self.record = self.record_on_disk();
+    }
+
+    fn record_on_disk(&self) -> Option<u64> {
+        SigningRecord::path(&self.home.data_dir()).metadata().ok().map(|file| file.ino())
     }
 
     /// Turns to the home's signer, if it names one, and holds the signing record against its guard.
@@ -152,6 +165,10 @@ impl Watch {
             if self.home.take_resume_request() {
                 tracing::warn!("the operator asks to resume");
                 inbox.push(Command::Input(Input::Resume));
+            }
+            // A command that makes a validator's new keys writes a record for them.
+            if self.record_on_disk().is_some_and(|now| Some(now) != self.record) {
+                restart(Restart { why: "its signing record was replaced" }, &self.is_stopping)?;
             }
             reload.look();
             let (has_changed, errors) = match &mut self.remote {

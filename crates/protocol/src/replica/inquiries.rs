@@ -57,7 +57,7 @@ impl Inquiries {
 
     /// Notes that the chain has moved to `open`, and returns the answers that can be verified now.
     pub fn advance(&mut self, open: Height, cx: &mut Context) -> Vec<Answer> {
-        if cx.core.is_caught_up() && is_urgent(cx) {
+        if (cx.core.is_caught_up() || cx.core.is_voting()) && is_urgent(cx) {
             // It may be waiting for answers from this very height.
             self.next = cx.fx.now;
         }
@@ -105,10 +105,9 @@ impl Inquiries {
     }
 }
 
-/// Whether the node waits for answers to vote, or to clear its mark of a lost record. The mark cannot
-/// clear in a stall, and there it counts toward holding other nodes back.
+/// Whether the node waits for answers to vote, to serve clients, or to clear its mark of a lost record.
 fn is_urgent(cx: &Context) -> bool {
-    !cx.core.is_voting() || cx.core.is_record_lost()
+    !cx.core.is_voting() || !cx.core.is_caught_up() || cx.core.is_record_lost()
 }
 
 /// A follower or a standby may be linked to too few voters for a quorum of answers. Then it goes by

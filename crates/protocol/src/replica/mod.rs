@@ -34,7 +34,7 @@ pub use interface::{Event, Input, Settings, Status};
 use keyturn_chain::control::BlockSettings;
 use keyturn_chain::{Committee, Genesis, Height, ValidatorId};
 pub use keyturn_consensus::{Answer, Guarding, Inquiry, Report, Standing};
-use keyturn_consensus::{Core, Input as CoreInput, Start, VoteSet};
+use keyturn_consensus::{Core, Input as CoreInput, Start, Unused, VoteSet};
 use keyturn_crypto::Hash;
 use keyturn_ledger::{Batch, Bundle};
 pub use tuning::Tuning;
@@ -173,10 +173,19 @@ impl Replica {
             }
         }
         let (signer, record_lost) = (Arc::new(keyring), record.lost);
+        let unused = Unused { fresh_keys: record.fresh_keys, is_copy: record.is_unused_copy };
         let cx = Context {
             me,
             fx: Effects::default(),
-            core: Core::new(Start { validator: me, signer, nonce, signed, record_lost, guarding }),
+            core: Core::new(Start {
+                validator: me,
+                signer,
+                nonce,
+                signed,
+                record_lost,
+                unused,
+                guarding,
+            }),
             pacemaker: Pacemaker::new(block),
             peers: Peers::default(),
             sources: Sources::default(),

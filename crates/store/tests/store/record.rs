@@ -3,12 +3,14 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 use keyturn_chain::{Ballot, Height, Round, Statement, ValidatorId, Vote};
-use keyturn_crypto::Signatures;
+use keyturn_crypto::{Hash, Signatures};
 use keyturn_storage::{Log, Record, Recovered};
-use keyturn_store::SigningRecord;
+use keyturn_store::{Keeper, SigningRecord};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tempfile::{TempDir, tempdir};
+
+pub const KEEPER: Keeper = Keeper { validator: Some(ValidatorId(0)), signer: None };
 
 fn vote(height: u64, bytes: usize) -> Record {
     let statement = Statement { height: Height(height), round: Round(0), ballot: Ballot::Skip };
@@ -19,7 +21,7 @@ fn vote(height: u64, bytes: usize) -> Record {
 fn fresh() -> (TempDir, SigningRecord) {
     let data = tempdir().unwrap();
     SigningRecord::init(data.path()).unwrap();
-    let (record, recovered) = SigningRecord::open(data.path()).unwrap();
+    let (record, recovered) = SigningRecord::open(data.path(), KEEPER).unwrap();
     assert_eq!(recovered, Recovered::default());
     (data, record)
 }
@@ -29,11 +31,14 @@ fn bytes(data: &TempDir) -> Vec<u8> {
 }
 
 fn reopen(data: &Path) -> Recovered {
-    SigningRecord::open(data).unwrap().1
+    SigningRecord::open(data, KEEPER).unwrap().1
 }
 
+/// As if the file in which they were written held `bytes`.
 fn open_bytes(data: &TempDir, bytes: &[u8]) -> Recovered {
     fs::write(SigningRecord::path(data.path()), bytes).unwrap();
+    let found = SigningRecord::find(data.path()).unwrap();
+    SigningRecord::create(data.path(), &found.recovered, &found.label.unwrap_or_default()).unwrap();
     reopen(data.path())
 }
 
@@ -41,13 +46,16 @@ fn open_bytes(data: &TempDir, bytes: &[u8]) -> Recovered {
 fn a_missing_record_stays_lost_across_restarts_until_it_is_cleared() {
     let data = tempdir().unwrap();
     assert!(reopen(data.path()).lost);
-    let (mut record, recovered) = SigningRecord::open(data.path()).unwrap();
+    let (mut record, recovered) = SigningRecord::open(data.path(), KEEPER).unwrap();
     assert!(recovered.lost);
     record.append_and_sync(&[vote(1, 64)]).unwrap();
-    let (mut record, recovered) = SigningRecord::open(data.path()).unwrap();
+    let (mut record, recovered) = SigningRecord::open(data.path(), KEEPER).unwrap();
     assert!(recovered.lost);
     record.set_lost(false).unwrap();
-    assert_eq!(reopen(data.path()), Recovered { records: vec![vote(1, 64)], lost: false });
+    assert_eq!(
+        reopen(data.path()),
+        Recovered { records: vec![vote(1, 64)], lost: false, ..Recovered::default() }
+    );
 }
 
 #[test]
@@ -100,7 +108,7 @@ fn a_last_write_that_was_synced_does_not_pass_for_a_torn_one() {
         let mut pages = (0..damaged.len()).step_by(4096);
         let start = pages.find(|&at| before.get(at..at + 20) != Some(&damaged[at..at + 20]));
         spoil(&mut damaged, start.unwrap());
-        let saved = Recovered { records: vec![vote(1, 20)], lost: true };
+        let saved = Recovered { records: vec![vote(1, 20)], lost: true, ..Recovered::default() };
         assert_eq!(open_bytes(&data, &damaged), saved);
         assert!(fs::read(data.path().join("signing.record.damaged")).unwrap() == damaged);
     }
@@ -114,7 +122,8 @@ fn damage_to_an_earlier_write_marks_the_record_lost_and_saves_the_rest() {
         record.append_and_sync(&[vote(height, 20)]).unwrap();
     }
     let intact = bytes(&data);
-    let saved = Recovered { records: vec![vote(2, 20), vote(3, 20)], lost: true };
+    let saved =
+        Recovered { records: vec![vote(2, 20), vote(3, 20)], lost: true, ..Recovered::default() };
     for at in start..start + 75 {
         let mut damaged = intact.clone();
         damaged[at] ^= 0x10;
@@ -145,9 +154,12 @@ fn recycling_keeps_every_needed_record_and_the_file_small() {
         }
         if random.random_ratio(1, 5) {
             let recovered;
-            (record, recovered) = SigningRecord::open(data.path()).unwrap();
+            (record, recovered) = SigningRecord::open(data.path(), KEEPER).unwrap();
             written.retain(|record| record.height() >= Height(height - 1));
-            assert_eq!(recovered, Recovered { records: written.clone(), lost: false });
+            assert_eq!(
+                recovered,
+                Recovered { records: written.clone(), lost: false, ..Recovered::default() }
+            );
         }
     }
     assert!(bytes(&data).len() < 300_000);
@@ -163,6 +175,99 @@ fn what_a_start_recovers_does_not_rest_on_the_writes_of_the_last_process() {
 
     // As if the pages that it read had never reached the disk, though a second sync succeeded.
     earlier.set_len(0).unwrap();
-    assert_eq!(recovered, Recovered { records: vec![vote(1, 64)], lost: false });
+    assert_eq!(
+        recovered,
+        Recovered { records: vec![vote(1, 64)], lost: false, ..Recovered::default() }
+    );
     assert_eq!(reopen(data.path()), recovered);
+}
+
+fn with_a_vote() -> TempDir {
+    let (data, mut record) = fresh();
+    record.append_and_sync(&[vote(1, 64)]).unwrap();
+    data
+}
+
+fn copy_of(data: &TempDir) -> TempDir {
+    let copy = tempdir().unwrap();
+    for file in fs::read_dir(data).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), copy.path().join(file.file_name())).unwrap();
+    }
+    copy
+}
+
+#[test]
+fn a_copy_is_lost_and_keeps_its_votes_and_a_record_that_was_moved_is_not() {
+    let data = with_a_vote();
+    let copy = copy_of(&data);
+    for _ in 0..2 {
+        let saved = Recovered { records: vec![vote(1, 64)], lost: true, ..Recovered::default() };
+        assert_eq!(reopen(copy.path()), saved);
+    }
+    let moved = copy.path().join("moved");
+    fs::rename(data.path(), &moved).unwrap();
+    let mode = std::os::unix::fs::PermissionsExt::from_mode(0o600);
+    fs::set_permissions(SigningRecord::path(&moved), mode).unwrap();
+    assert!(!reopen(&moved).lost);
+}
+
+#[test]
+fn a_backup_from_before_the_last_start_is_lost_even_if_it_is_written_over_the_record() {
+    let data = with_a_vote();
+    let backup = bytes(&data);
+    assert!(!reopen(data.path()).lost);
+    fs::write(SigningRecord::path(data.path()), backup).unwrap();
+    assert!(reopen(data.path()).lost);
+}
+
+#[test]
+fn a_copy_of_an_unused_record_is_told_from_a_missing_one_until_it_holds_a_vote() {
+    let copy = copy_of(&fresh().0);
+    assert!(reopen(copy.path()).is_unused_copy);
+    let (mut record, recovered) = SigningRecord::open(copy.path(), KEEPER).unwrap();
+    assert!(recovered.lost && recovered.is_unused_copy);
+    record.append_and_sync(&[vote(1, 64)]).unwrap();
+    assert!(!reopen(copy.path()).is_unused_copy);
+    let missing = tempdir().unwrap();
+    assert!(!reopen(missing.path()).is_unused_copy && !reopen(missing.path()).is_unused_copy);
+}
+
+#[test]
+fn another_validators_record_is_refused_and_left_alone() {
+    let data = with_a_vote();
+    let other = Keeper { validator: Some(ValidatorId(1)), ..KEEPER };
+    let error = SigningRecord::open(data.path(), other).unwrap_err().to_string();
+    assert!(error.contains("votes of validator 0, and this is validator 1"), "{error}");
+    assert_eq!(
+        reopen(data.path()),
+        Recovered { records: vec![vote(1, 64)], ..Recovered::default() }
+    );
+}
+
+#[test]
+fn a_record_is_lost_once_its_node_has_followed_or_has_left_a_signer() {
+    let beside = |signer| Keeper { signer: Some(Hash([signer; 32])), ..KEEPER };
+    let follower = Keeper { validator: None, ..KEEPER };
+    for (first, then, is_lost) in [
+        (beside(1), beside(1), false),
+        (beside(1), beside(2), true),
+        (beside(1), KEEPER, true),
+        (follower, KEEPER, true),
+    ] {
+        let data = with_a_vote();
+        SigningRecord::open(data.path(), first).unwrap();
+        assert_eq!(SigningRecord::open(data.path(), then).unwrap().1.lost, is_lost);
+    }
+}
+
+#[test]
+fn new_keys_get_an_intact_record_that_names_them_and_never_cost_a_vote() {
+    let (empty, used, keys) = (tempdir().unwrap(), with_a_vote(), vec![Hash([1; 32])]);
+    assert!(reopen(empty.path()).lost);
+    for data in [&empty, &used] {
+        SigningRecord::init_for(data.path(), keys.clone()).unwrap();
+        reopen(data.path());
+    }
+    assert_eq!(reopen(empty.path()), Recovered { fresh_keys: keys, ..Recovered::default() });
+    assert_eq!(reopen(used.path()).records, [vote(1, 64)]);
 }

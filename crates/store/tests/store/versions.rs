@@ -8,6 +8,7 @@ use keyturn_store::{ChainStore, Retention, SigningRecord};
 use tempfile::tempdir;
 
 use crate::index::{BLOCKS, crowded};
+use crate::record::KEEPER;
 use crate::retention::snapshot;
 use crate::support::{Chain, files, maintain, raise_version};
 
@@ -15,7 +16,7 @@ const KEEP_ALL: Retention =
     Retention { keep_certificates: true, body_blocks: None, signature_blocks: None };
 
 fn read_everything(chain: &Chain, data: &Path) -> io::Result<()> {
-    SigningRecord::open(data)?;
+    SigningRecord::open(data, KEEPER)?;
     let store = ChainStore::open(data, &chain.genesis)?;
     store.adopt_retention(KEEP_ALL)?.unwrap();
     while store.maintain(KEEP_ALL)? {}

@@ -23,7 +23,7 @@ const LAGGARD: usize = 3;
 
 /// A copy of the network before its first block, on other ports: the same genesis, and all its keys.
 fn forged_network(sandbox: &Sandbox) -> Localnet {
-    assert!(sandbox.command("cp").args(["-rp", "net", "forged"]).status().unwrap().success());
+    sandbox.snapshot("net", "forged");
     let mut forged = Localnet::open(&sandbox.path("forged")).unwrap().with_binary(BINARY);
     let first = free_ports(8).unwrap();
     let at = |offset: usize| SocketAddr::from(([127, 0, 0, 1], first + offset as u16));

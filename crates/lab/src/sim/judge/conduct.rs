@@ -89,8 +89,9 @@ impl Judge {
         votes.any(|known| known.signer == vote.signer && known.statement == vote.statement)
     }
 
-    /// An honest node has written `vote` to its record.
-    pub fn signed(&mut self, vote: &Vote, resumed_in_stall: bool) -> Verdict {
+    /// An honest node has written `vote` to its record. It `is_excused` if it resumed a stall at its
+    /// operator's word, or after a rollback that left no trace.
+    pub fn signed(&mut self, vote: &Vote, is_excused: bool) -> Verdict {
         let Vote { signer, statement, .. } = vote;
         let height = statement.height;
         if self.is_signed(vote) {
@@ -101,9 +102,9 @@ impl Judge {
         let has_forgotten = self.conduct.forgotten.get(signer) >= Some(&height);
         if has_forgotten && !self.conduct.guarded.contains_key(signer) {
             require!(
-                resumed_in_stall,
+                is_excused,
                 Restarts,
-                "{} with no stall, though it has forgotten statements of that height or later",
+                "{} by itself, though it has forgotten statements of that height or later",
                 words()
             )?;
             self.count_as_forgetful(*signer, height)?;
@@ -173,7 +174,7 @@ impl Judge {
         require!(log.holds(statement), Voting, "{} before it is on disk", words())?;
         let has_forgotten = self.conduct.forgotten.get(&validator) >= Some(&statement.height);
         let has_taken_over = self.conduct.guarded.contains_key(&validator)
-            && (log.held.lost || statement.height <= self.height());
+            && (log.merged.contains(statement) || statement.height <= self.height());
         let is_backed = has_forgotten || has_taken_over || log.backs(statement);
         require!(is_backed, Voting, "{} before what it rests on is on disk", words())
     }

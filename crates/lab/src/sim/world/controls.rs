@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keyturn_chain::Height;
 use keyturn_protocol::executor::{self, Executor};
-use keyturn_protocol::{Input, Replica, Settings};
+use keyturn_protocol::{Input, Replica, Settings, Standing};
 use keyturn_signer::Tenure;
 
 use super::{Simulation, trace};
@@ -149,7 +149,16 @@ impl Simulation {
 
     /// An operator's decision to resume a node that is held back.
     pub fn overrule(&mut self, group: impl Into<Group>) {
-        group.into().for_each(|machine| self.tell_replica(machine, Input::Resume));
+        for machine in group.into() {
+            self.machines[machine].may_forget = true;
+            self.tell_replica(machine, Input::Resume);
+        }
+    }
+
+    /// Waits until `machine` is held back, and then has its operator resume it.
+    pub fn resume_once_held_back(&mut self, machine: usize) {
+        self.wait_for(|network| network.status(machine).standing == Standing::HeldBack);
+        self.overrule(machine);
     }
 
     pub fn back_up(&mut self, machine: usize) {
@@ -157,12 +166,23 @@ impl Simulation {
         self.machines[machine].backup = Some(self.machines[machine].disk.backup());
     }
 
-    /// Kills the process, and puts the last backup in place of the disk. With none, it is wiped.
+    /// Kills the process, and puts the last backup in place of the disk with no trace, as a snapshot
+    /// of the volume does. With none, it is wiped.
     pub fn restore(&mut self, machine: usize) {
         self.damage(machine, "is restored from its backup", |world| {
             let backup = world.machines[machine].backup.as_ref().map(Disk::backup);
             world.machines[machine].disk = backup.unwrap_or_else(|| Disk::empty(&world.genesis));
         });
+        let host = &mut self.machines[machine];
+        host.may_forget = !host.disk.log.held.lost;
+    }
+
+    /// As [`Self::restore`], by copying files, which the next start notices.
+    pub fn copy_back(&mut self, machine: usize) {
+        self.restore(machine);
+        trace!(self, Story, "m{machine} has a copy for a signing record");
+        let host = &mut self.machines[machine];
+        (host.disk.log.held.lost, host.may_forget) = (true, false);
     }
 
     /// Kills the process and empties the disk.
@@ -183,7 +203,8 @@ impl Simulation {
         self.kill(machine);
         trace!(self, Story, "m{machine} {what}");
         change(self);
-        let host = &self.machines[machine];
+        let host = &mut self.machines[machine];
+        (host.was_damaged, host.may_forget) = (true, false);
         self.judge.disk_replaced(host.validator, &host.disk.log);
     }
 

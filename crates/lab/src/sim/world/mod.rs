@@ -138,6 +138,8 @@ impl Simulation {
             checkpoint: None,
             disk: Disk::empty(&self.genesis),
             backup: None,
+            was_damaged: false,
+            may_forget: false,
             clock: Clock::TRUE,
             slow: None,
             liar: None,

@@ -42,17 +42,21 @@ impl Simulation {
 
     pub(super) fn watch_progress(&mut self) {
         let (height, committee) = (self.judge.height(), self.judge.committee().clone());
-        let fit = self.fit_in(&committee);
+        let fit = self.fit_in(&committee) - self.held_back();
         let mut steady = self.watch.steady & fit;
         // The block that only others hold may have to be decided again, by its own committee.
         let best = steady.filter_map(|machine| Some(self.process(machine)?.height)).max();
         let open = best.unwrap_or(height).next();
         let earlier = self.judge.committee_at(open).clone();
-        steady = steady & self.fit_in(&earlier);
+        // A standby cannot go back to the heights that its signer has left behind.
+        let is_ahead =
+            |it: &Machine| it.disk.log.merged.last().is_some_and(|last| last.height > open.next());
+        steady = (steady & self.fit_in(&earlier)) - self.machines_that(is_ahead);
         let is_promised = [committee, earlier]
             .iter()
             .all(|committee| is_quorum(self.weight_of(steady, committee), committee));
-        if self.operators_resume() || height > self.watch.height || !is_promised {
+        self.operators_resume();
+        if height > self.watch.height || !is_promised {
             self.watch = Watch { steady: fit, since: self.now, height };
             return;
         }
@@ -69,10 +73,15 @@ impl Simulation {
         self.check(verdict);
     }
 
-    /// The liars, and the machines that have lost their records or forgotten statements.
+    /// The liars, and the machines that have lost records or certificates, or forgotten statements.
     pub(in crate::sim) fn doubtful(&self) -> Group {
         self.machines_that(|it| {
-            !it.is_honest() || it.disk.log.held.lost || self.judge.has_forgotten(it.validator)
+            let lacks_certificates =
+                it.disk.log.merged.last().is_some_and(|it| it.height >= self.judge.height());
+            !it.is_honest()
+                || it.disk.log.held.lost
+                || lacks_certificates
+                || self.judge.has_forgotten(it.validator)
         })
     }
 
@@ -102,24 +111,18 @@ impl Simulation {
             && votes.iter().any(is_bound)
     }
 
-    /// Operators resume nodes that are held back, if those have a reason to be: liars may claim to
-    /// have lost their records too.
-    fn operators_resume(&mut self) -> bool {
-        let held = self.machines_that(|machine| {
+    fn held_back(&self) -> Group {
+        self.machines_that(|machine| {
             machine.running().is_some_and(|process| process.status.standing == Standing::HeldBack)
-        });
-        let doubtful = self.machines_that(|it| !it.is_honest() || it.disk.log.held.lost);
-        let has_reason = |machine: &usize| {
-            let open = self.process(*machine).map(|process| process.status.open_height);
-            let committee = self.judge.committee_at(open.unwrap_or_default());
-            !is_under_a_third(self.weight_of(doubtful, committee), committee)
-        };
-        let held: Group = held.filter(has_reason).collect();
+        })
+    }
+
+    fn operators_resume(&mut self) {
+        let held = self.held_back();
         if self.agenda.resumes && !held.is_empty() && self.rng.percent(2) {
             trace!(self, Story, "operators resume {held:?}");
             self.overrule(held);
         }
-        !held.is_empty()
     }
 
     /// Where each machine stands, for the report of a violation.

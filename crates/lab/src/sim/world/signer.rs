@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use keyturn_crypto::{Custodian, Keyring, PublicKey, SecretKey, Signer, Unsigned};
-use keyturn_signer::{Arbiter, Guard, Renewal, Served, Tenure, Verdict};
+use keyturn_signer::{Arbiter, Coverage, Guard, Renewal, Served, Tenure, Verdict};
 use parking_lot::Mutex;
 
 use super::{Simulation, trace};
@@ -77,7 +77,8 @@ impl Simulation {
         let standby = self.add_machine(validator, keys.clone());
         trace!(self, Story, "m{standby} stands by for m{machine}");
         self.machines[standby].disk = disk;
-        let guard = Guard::new(MemoryLog::default(), Vec::new()).expect("memory can be written");
+        let guard = Guard::new(MemoryLog::default(), Vec::new(), Coverage::All)
+            .expect("memory can be written");
         let (arbiter, none) = (Arbiter::new(self.now, guard, None), Group::default());
         let signer = RemoteSigner { arbiter, keys, served: 0, cut_off: none, loses_reply: none };
         let signer = Arc::new(Mutex::new(signer));
@@ -148,7 +149,9 @@ impl Simulation {
         let (renewal, host) = (self.ask_signer(&connection), &mut self.machines[machine]);
         let mut recovered = host.disk.log.held.clone();
         let tear_after = host.disk.log.tear_after.take();
+        let before = recovered.votes().count();
         let tenure = Tenure::start(renewal, &mut host.disk.log, &mut recovered);
+        host.disk.log.merged.extend(recovered.votes().skip(before).map(|vote| vote.statement));
         host.disk.log.tear_after = tear_after;
         Some(Remote { connection, tenure: tenure.expect("this write does not fail") })
     }

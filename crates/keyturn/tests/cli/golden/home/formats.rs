@@ -48,7 +48,7 @@ fn the_mark_and_the_retention_hold_what_they_did() {
 #[test]
 fn the_signing_mark_names_the_last_frame_of_its_record() {
     let (_sandbox, home) = home_with(&["data/signing.mark", "data/signing.record"]);
-    assert!(!SigningRecord::open(&home.data_dir()).unwrap().1.lost);
+    assert!(!SigningRecord::find(&home.data_dir()).unwrap().recovered.lost);
 
     let (_sandbox, home) = home_with(&["data/signing.mark"]);
     let (mut record, mark) = (bytes("data/signing.record"), bytes("data/signing.mark"));
@@ -56,7 +56,7 @@ fn the_signing_mark_names_the_last_frame_of_its_record() {
     let last = (4096..record.len()).step_by(4096).find(|&at| record[at..].starts_with(key));
     record[last.unwrap()] ^= 1;
     fs::write(SigningRecord::path(&home.data_dir()), record).unwrap();
-    assert!(SigningRecord::open(&home.data_dir()).unwrap().1.lost);
+    assert!(SigningRecord::find(&home.data_dir()).unwrap().recovered.lost);
 }
 
 #[test]

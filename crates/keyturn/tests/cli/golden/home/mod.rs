@@ -33,7 +33,7 @@ fn place(home: &Home, peer: Option<&Home>) {
 }
 
 fn copy(sandbox: &Sandbox, from: &Path, to: &Path) {
-    assert!(sandbox.command("cp").arg("-a").args([from, to]).status().unwrap().success());
+    sandbox.snapshot(from, to);
 }
 
 impl Running {

@@ -1,0 +1,77 @@
+//! A process whose keys come, go or are replaced while it runs (rule R11), and one that has never
+//! signed (rule R12).
+
+mod common;
+
+use common::{ME, Process, key};
+use keyturn_chain::Height;
+use keyturn_consensus::{Input, Standing, Unused};
+
+const OPEN: Height = Height(5);
+const OTHER_KEY: u32 = 9;
+
+#[test]
+fn a_process_that_gets_its_keys_back_does_not_sign_beside_a_copy() {
+    let mut process = Process::start(OPEN, |_| {});
+    process.pass(3, false);
+    assert!(process.core.is_voting());
+
+    process.give_keys([]);
+    process.pass(3, false);
+    process.give_keys([ME]);
+    assert_eq!(process.core.standing(), Standing::CatchingUp);
+    process.pass(3, true);
+    assert_eq!(process.core.standing(), Standing::Twin);
+    assert!(process.core.is_record_lost(), "it lacks the copy's votes, also after a restart");
+}
+
+#[test]
+fn a_process_that_gets_its_keys_back_votes_again_if_it_is_alone() {
+    let mut process = Process::start(OPEN, |_| {});
+    process.pass(3, false);
+    process.give_keys([]);
+    process.give_keys([ME]);
+    process.pass(3, false);
+    assert!(process.core.is_voting());
+}
+
+#[test]
+fn a_process_with_no_keys_never_clears_its_mark() {
+    let mut process = Process::start(OPEN, |start| start.record_lost = true);
+    process.give_keys([]);
+    process.pass(6, false);
+    assert!(process.core.is_caught_up() && process.core.is_record_lost());
+}
+
+#[test]
+fn votes_by_the_keys_that_it_is_to_replace_are_not_held_against_a_process() {
+    let mut process = Process::start(OPEN, |_| {});
+    process.give_keys([OTHER_KEY]);
+    process.pass(6, true);
+    assert!(process.core.is_settled() && !process.core.is_record_lost());
+    assert_eq!(process.core.signed().count(), 0);
+}
+
+#[test]
+fn a_record_that_was_made_for_new_keys_does_not_vouch_for_the_old_ones() {
+    for (made, standing) in [(ME, Standing::Voting), (OTHER_KEY, Standing::HeldBack)] {
+        let fresh_keys = vec![key(made).public().fingerprint()];
+        let mut process = Process::start(OPEN, |start| start.unused.fresh_keys = fresh_keys);
+        process.stall([(0, false), (1, false)]);
+        assert_eq!(process.core.standing(), standing);
+    }
+}
+
+#[test]
+fn a_copy_of_a_home_that_has_never_signed_resumes_only_at_the_first_block() {
+    for (open, standing) in [(Height(1), Standing::Voting), (Height(2), Standing::HeldBack)] {
+        let mut process = Process::start(open, |start| {
+            start.record_lost = true;
+            start.unused = Unused { is_copy: true, ..Unused::default() };
+        });
+        process.stall([(0, true), (1, true)]);
+        assert_eq!(process.core.standing(), standing);
+        process.core.step(Input::Resume);
+        assert!(process.core.is_voting());
+    }
+}
